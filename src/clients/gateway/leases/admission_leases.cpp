@@ -323,7 +323,8 @@ void Admission::inherit_past(SpooledLease& lease, const SensorPast& past,
   if (past.former != past.sensor) {
     const auto own = std::ranges::equal_range(former_holds, past.sensor, {}, &FormerHold::sensor);
     const auto last = std::ranges::find(own, past.former, &FormerHold::former);
-    if (last == own.end()) {
+    // The collector puts a removed sensor's repeats into the extremes at once, and those cannot be amended.
+    if (last == own.end() || (last->has_extremes && was_absent_between(past.former, past.sensor))) {
       timeline.close_before(timeline.repeats().end());
     } else {
       timeline.renumber(last->ids_back, [&](std::uint32_t ids_back) {
