@@ -5,7 +5,7 @@ add_executable(grove-sim-gateway main.cpp)
 add_test(NAME sim_gateway COMMAND grove-sim-gateway 1 1000)
 
 # Each of these has shown a bug. A change of a message gives a seed another story, so the bugs have unit tests too.
-foreach(seed 500661 615299 721951 727689 728832 738799 822304 1002603 1008822 1035773 1055094 1062811 1072730 1074281 1074400 2004106)
+foreach(seed 1906 500661 615299 721951 727689 728832 738799 822304 1002603 1008822 1035773 1055094 1062811 1072730 1074281 1074400 2004106)
   add_test(NAME sim_gateway_seed_${seed} COMMAND grove-sim-gateway ${seed})
 endforeach()
 
