@@ -67,7 +67,7 @@ std::vector<std::string> LeaseSearch::settle_segments(std::span<const std::strin
 
 // The ids that all the names have had at one time, the latest first.
 std::vector<LeaseSearch::Ids> LeaseSearch::id_lists(std::span<const std::string> names) const {
-  const std::vector<Sensor>& sensors = client_.campus.sensors;
+  const auto& sensors = client_.campus.sensors;
   std::map<std::string, std::size_t, std::less<>> places;
   for (const std::string& name : names) places.emplace(normalized(name), places.size());
   if (places.size() < names.size()) return {};

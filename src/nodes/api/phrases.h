@@ -18,8 +18,8 @@ std::string length_text(Micros length);
 // "512 B", "3.4 MB", "27 GB".
 std::string size_text(double bytes);
 
-template <class Ids, class Named>
-std::vector<std::string> names_of(const Ids& ids, const std::vector<Named>& all) {
+template <class Ids, class Table>
+std::vector<std::string> names_of(const Ids& ids, const Table& all) {
   std::vector<std::string> names;
   names.reserve(ids.size());
   for (const auto id : ids) names.push_back(all[id].name);

@@ -18,8 +18,8 @@ using Json = nlohmann::ordered_json;
 constexpr std::size_t max_listed = 100;
 constexpr std::size_t busiest_listed = 5;
 
-template <class Named>
-Json names_json(const std::vector<std::uint32_t>& ids, const std::vector<Named>& all) {
+template <class Table>
+Json names_json(const std::vector<std::uint32_t>& ids, const Table& all) {
   Json names = Json::array();
   for (std::size_t i = 0; i < std::min(ids.size(), max_listed); ++i) names.push_back(all[ids[i]].name);
   return {{"count", ids.size()}, {"names", std::move(names)}};

@@ -28,7 +28,7 @@ std::string sums_legend(const Campus& campus) {
   std::string text = R"({"series": [)";
   for (const Series& series : campus.series) {
     const Metric& metric = campus.metrics[series.metric];
-    if (&series != campus.series.data()) text += ',';
+    if (&series != &campus.series.front()) text += ',';
     text += nlohmann::json{{"metric", metric.name},
                            {"unit", metric.unit},
                            {"min", to_string(metric.min)},
