@@ -192,6 +192,20 @@ def test_load_writes_records_that_check_holds_against_the_results(cluster: Clust
     assert "cannot use" in grove("check", cluster.campus_file, cluster.campus_file, check=False).stderr
 
 
+def test_a_load_is_checked_across_an_edit_that_adds_series(cluster: Cluster) -> None:
+    options = ["--rate", "20", "--warm-up", "0", "--seconds", "5", "--json"]
+    with subprocess.Popen([GROVE, "load", "--dir", cluster.dir, *options], stdout=subprocess.PIPE) as load:
+        wait_until(cluster.results, "results")
+        edited = cluster.campus()
+        edited["segments"].append({"name": "annex", "mbps": 10, "relays": ["f1"], "tags": {"floor": "0"},
+                                   "sensors": [{"name": "annex-t", "metric": "temperature"}]})
+        cluster.campus_file.write_text(json.dumps(edited))
+        cluster.run("apply", cluster.campus_file)
+        assert load.poll() is None
+        figures = json.loads(load.communicate(timeout=90)[0])
+    assert (figures["readings_checked"], figures["wrong"], load.returncode) == (100 * 6, 0, 0)
+
+
 @pytest.mark.parametrize("load", [[], ["--loggers", "0.1,0.5"]], ids=["lockstep", "loggers"])
 def test_records_of_many_hosts_are_one_history(hosts: list[Cluster], tmp_path: Path,  # noqa: F811
                                                load: list[str]) -> None:

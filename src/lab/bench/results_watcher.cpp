@@ -21,6 +21,13 @@ constexpr auto live_patience = 2s;
 constexpr Micros sizes_wanted_for = 2 * second;
 constexpr Round provisional_sample_rounds = 4;
 
+auto keys_of(const Campus& campus) {
+  auto keys = std::make_shared<std::vector<check::SeriesKey>>();
+  for (const Series& series : campus.series)
+    keys->push_back(check::series_key(campus.metrics[series.metric].name, series.group));
+  return keys;
+}
+
 }  // namespace
 
 ResultsWatcher::ResultsWatcher(ApiAddresses addresses, const Campus& campus, const check::RunTerms& terms,
@@ -30,10 +37,8 @@ ResultsWatcher::ResultsWatcher(ApiAddresses addresses, const Campus& campus, con
       start_(start),
       final_below_(terms.first_round),
       read_below_(terms.first_round),
+      series_keys_(keys_of(campus)),
       live_(terms, "live results") {
-  for (const Series& series : campus.series) {
-    series_keys_.push_back(check::series_key(campus.metrics[series.metric].name, series.group));
-  }
   // Every replica's notices count, so that a paused one hides no round that the others have made final.
   for (std::size_t replica = 0; replica < addresses_.urls.size(); ++replica) {
     threads_.emplace_back([this, replica] { keep_trying(only(replica), &ResultsWatcher::follow_notices); });
@@ -91,13 +96,19 @@ void ResultsWatcher::follow_rounds(ApiClient& client) {
   });
 }
 
+std::shared_ptr<const ResultsWatcher::SeriesKeys> ResultsWatcher::series_keys(std::size_t count) {
+  const std::lock_guard lock(keys_mutex_);
+  if (series_keys_->size() < count) series_keys_ = keys_of(ApiClient(addresses_).campus());
+  return series_keys_;
+}
+
 void ResultsWatcher::observe(const RoundTable& table, check::FinalsObserver& observer, bool live) {
+  const std::shared_ptr<const SeriesKeys> keys = series_keys(table.series_count);
   std::vector<check::SeriesResult> results(table.series_count);
   for (Round round = table.rounds.first; round < table.rounds.end; ++round) {
     const std::span<const Sums> row = table.row(round);
     for (std::size_t series = 0; series < row.size(); ++series) {
-      results[series] = {series_keys_.at(series),
-                         {row[series].count, row[series].sum, row[series].sum_squares}};
+      results[series] = {keys->at(series), {row[series].count, row[series].sum, row[series].sum_squares}};
     }
     observer.on_final(round, results, live ? std::optional(time_of_finality(round)) : std::nullopt);
   }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -29,6 +30,8 @@ class ResultsWatcher {
   static constexpr std::size_t max_notices = std::size_t{1} << 20;
   static constexpr std::size_t max_provisional_rows = std::size_t{1} << 21;
 
+  using SeriesKeys = std::vector<check::SeriesKey>;  // By SeriesId.
+
   struct Notice {
     Round final_below = 0;
     Micros at = 0;
@@ -49,6 +52,8 @@ class ResultsWatcher {
   void poll_status(ApiClient& client);
   void sample_provisional(ApiClient& client, Round first);
   Micros time_of_finality(Round round);
+  // Of at least `count` series. It asks the collector about those that an edit has added.
+  std::shared_ptr<const SeriesKeys> series_keys(std::size_t count);
   void observe(const RoundTable& table, check::FinalsObserver& observer, bool live);
   check::FinalsRecord read_back(std::size_t replica, Micros patience);
   void stop();
@@ -56,11 +61,13 @@ class ResultsWatcher {
   const ApiAddresses addresses_;
   const check::RunTerms terms_;
   const Micros start_;
-  std::vector<check::SeriesKey> series_keys_;  // By SeriesId.
   std::atomic<bool> stopping_ = false;
   std::atomic<Round> final_below_;
   std::atomic<Round> read_below_;
   std::atomic<Round> last_round_end_ = no_round;
+
+  std::mutex keys_mutex_;
+  std::shared_ptr<const SeriesKeys> series_keys_;
 
   std::mutex mutex_;  // For the next two.
   std::deque<Notice> notices_;
