@@ -73,6 +73,22 @@ TEST_F(Guards, ChangesNeedTheAdminToken) {
   EXPECT_EQ(post({bearer("")}), 401);
 }
 
+TEST_F(Guards, SchemesAndHostsMayBeInAnyCaseButTokensNot) {
+  start({.read_token_file = folder / "read"});
+  for (const std::string scheme : {"bearer ", "BEARER   ", "token ", "tOKEN "})
+    EXPECT_EQ(get("/data", {{"authorization", scheme + read_token}}), 200) << scheme;
+  for (const std::string scheme : {"", "Bearer", "Bearers ", "Basic "})
+    EXPECT_EQ(get("/data", {{"Authorization", scheme + read_token}}), 401) << scheme;
+  std::string capitals = read_token;
+  std::ranges::transform(capitals, capitals.begin(), ::toupper);
+  EXPECT_EQ(get("/data", {bearer(capitals)}), 401);
+  EXPECT_EQ(HttpRequest({.headers = {{"Authorization", "bASIC  YTpi"}}}).basic_password(), "b");
+
+  start({});
+  EXPECT_EQ(get("/data", {{"Host", "LocalHost"}, {"Origin", "HTTP://localhost"}}), 200);
+  EXPECT_EQ(HttpCall({"HTTP" + url().substr(4), "/data"}).status(), 200);
+}
+
 TEST_F(Guards, RefusesUnsafeSettingsBeforeItListens) {
   EXPECT_THAT([&] { HttpServer({.host = "0.0.0.0", .read_token_file = folder / "read"}, {}); },
               ThrowsMessage<UserError>(HasSubstr("needs a token and a TLS certificate")));

@@ -7,6 +7,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "io/deploy/files.h"
+#include "io/http/header_values.h"
 #include "io/http/url.h"
 
 namespace grove {
@@ -19,7 +20,7 @@ bool is_loopback(std::string_view host) {
   if (inet_pton(AF_INET, std::string(host).c_str(), &address) == 1) {
     return ntohl(address.s_addr) >> 24 == IN_LOOPBACKNET;
   }
-  return host == "localhost" || host == "::1";
+  return boost::iequals(host, "localhost") || host == "::1";
 }
 
 std::vector<std::string> read_tokens(const std::filesystem::path& file) {
@@ -36,11 +37,9 @@ std::vector<std::string> read_tokens(const std::filesystem::path& file) {
 }
 
 std::string_view token_in(std::string_view authorization) {
+  const std::string_view bearer = credentials_in(authorization, "Bearer");
   // Clients of InfluxDB say "Token".
-  for (const std::string_view scheme : {"Bearer ", "Token "}) {
-    if (authorization.starts_with(scheme)) return authorization.substr(scheme.size());
-  }
-  return {};
+  return bearer.empty() ? credentials_in(authorization, "Token") : bearer;
 }
 
 bool is_token(std::string_view given, std::string_view token) {
@@ -51,7 +50,7 @@ bool is_from_another_site(const HttpRequest& request) {
   const std::string_view origin = request.header("Origin");
   const std::string_view site = request.header("Sec-Fetch-Site");
   const auto has_origin = [&](const char* scheme) {
-    return origin == scheme + std::string(request.header("Host"));
+    return boost::iequals(origin, scheme + std::string(request.header("Host")));
   };
   return (!origin.empty() && !has_origin("http://") && !has_origin("https://")) ||
          (!site.empty() && site != "same-origin" && site != "none");

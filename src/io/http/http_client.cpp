@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include "io/http/header_values.h"
 #include "io/http/url.h"
 #include "io/keys/identity.h"
 #include "io/net/event_loop.h"
@@ -62,8 +63,9 @@ HttpSocket connect(const Endpoint& endpoint) {
 }  // namespace
 
 struct HttpCall::Address {
-  explicit Address(const std::string& url) : uses_tls(url.starts_with("https://")), host_and_port(url) {
-    if (uses_tls || url.starts_with("http://")) host_and_port.erase(0, url.find("//") + 2);
+  explicit Address(const std::string& url)
+      : uses_tls(starts_in_any_case(url, "https://")), host_and_port(url) {
+    if (uses_tls || starts_in_any_case(url, "http://")) host_and_port.erase(0, url.find("//") + 2);
     if (host_and_port.ends_with('/')) host_and_port.pop_back();
     const auto [host, port] = split_host_and_port(host_and_port);
     unsigned number = uses_tls ? 443 : 80;

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <strings.h>
 
+#include "io/http/header_values.h"
+
 namespace grove {
 
 std::optional<std::string_view> find_header(const HttpHeaders& headers, std::string_view name) {
@@ -22,12 +24,9 @@ std::string_view HttpRequest::param(const std::string& name) const {
 }
 
 std::optional<std::string> HttpRequest::basic_password() const {
-  constexpr std::string_view scheme = "Basic ";
-  const std::string_view given = header("Authorization");
   std::string login;
-  if (!given.starts_with(scheme) || !absl::Base64Unescape(std::string(given.substr(scheme.size())), &login)) {
+  if (!absl::Base64Unescape(std::string(credentials_in(header("Authorization"), "Basic")), &login))
     return std::nullopt;
-  }
   const std::size_t colon = login.find(':');
   return colon == std::string::npos ? std::nullopt : std::optional(login.substr(colon + 1));
 }

@@ -20,7 +20,7 @@ RequestBody::RequestBody(const HttpHead& head, const HttpRequest& request, std::
                          Quota& memory)
     : max_bytes_(max_bytes), stated_bytes_(head.content_length.value_or(0)), memory_(memory) {
   const std::string encoding = absl::AsciiStrToLower(std::string(request.header("Content-Encoding")));
-  is_zipped_ = encoding == "gzip";
+  is_zipped_ = encoding == "gzip" || encoding == "x-gzip";
   if (!is_zipped_ && !encoding.empty() && encoding != "identity") {
     throw HttpError(415, "send the body plain or in gzip");
   }
