@@ -49,6 +49,7 @@ def test_its_readings_keep_their_time_under_another_origin(cleanup: ExitStack, c
 
 
 def test_names_and_units_that_look_like_formulas_are_read_back(clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"bus": ["=AHU1-BT1"]}, metric={"unit": "-"}), "--replicas", 1)
-    text = "round,sensor,value,unit_after_calibration\n0,'=AHU1-BT1,0.90,'-\n"
-    assert site.run("send", "-", "--replay", stdin=text).stdout.endswith(",saved\n")
+    site = clusters.up(campus_of({"bus": ["=AHU1-BT1", "x;=3+3"]}, metric={"unit": "-"}), "--replicas", 1)
+    text = "round,sensor,value,unit_after_calibration\n0,'=AHU1-BT1,0.90,'-\n0,x;'=3+3,0.90,'-\n"
+    assert site.run("send", "-", "--replay", stdin=text).stdout.splitlines()[1:] == [
+        "0,'=AHU1-BT1,saved", "0,x;'=3+3,saved"]

@@ -9,7 +9,7 @@ SensorNames::SensorNames(const Campus& campus)
 
 std::optional<SensorId> SensorNames::search(std::string_view name) {
   if (const auto sensor = exact_.find(name)) return sensor;
-  if (const auto sensor = exact_.find(without_formula_guard(name))) return sensor;
+  if (const auto sensor = exact_.find(without_formula_guards(name))) return sensor;
   if (by_folded_name_.empty()) {
     for (SensorId sensor = 0; sensor < campus_.sensors.size(); ++sensor) {
       if (campus_.sensors[sensor].retired()) continue;

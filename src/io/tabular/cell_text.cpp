@@ -3,7 +3,35 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace grove {
+namespace {
+
+// The size of the one that `text` starts with, or 0.
+std::size_t prefix_size(std::string_view text, std::initializer_list<std::string_view> prefixes) {
+  const auto* found = std::ranges::find_if(prefixes, [&](auto prefix) { return text.starts_with(prefix); });
+  return found == prefixes.end() ? 0 : found->size();
+}
+
+// Copies `text`, and calls before_formula(copy) ahead of each sign that could start a formula.
+std::string copy_around_formulas(std::string_view text, auto before_formula) {
+  std::string copy;
+  for (bool starts_cell = true; !text.empty();) {
+    if (starts_cell && prefix_size(text, {"=", "+", "-", "@", "\uff1d", "\uff0b", "\uff0d", "\uff20"}) != 0)
+      before_formula(copy);
+    // A name's own apostrophe is passed over too, so that it is never taken for a guard.
+    const std::size_t passed =
+        starts_cell ? prefix_size(text, {" ", "\u00a0", "\u3000", "\ufeff", "\"", "'"}) : 0;
+    starts_cell = passed != 0 || text.front() == ';' || static_cast<unsigned char>(text.front()) < ' ';
+    const std::size_t size = std::max<std::size_t>(passed, 1);
+    copy += text.substr(0, size);
+    text.remove_prefix(size);
+  }
+  return copy;
+}
+
+}  // namespace
 
 std::string_view trim_any_spaces(std::string_view text) {
   for (std::size_t before = 0; before != text.size();) {
@@ -41,9 +69,15 @@ std::string missing_columns(
 }
 
 std::string csv_cell(std::string_view text) {
-  std::string cell = fmt::format("{}{}", text.find_first_of("=+-@") == 0 ? "'" : "", text);
+  std::string cell = copy_around_formulas(text, [](std::string& copy) { copy += '\''; });
   if (cell.find_first_of(",\"\r\n") == std::string::npos) return cell;
   return fmt::format("\"{}\"", absl::StrReplaceAll(cell, {{"\"", "\"\""}}));
+}
+
+std::string without_formula_guards(std::string_view cell) {
+  return copy_around_formulas(cell, [](std::string& copy) {
+    if (copy.ends_with('\'')) copy.pop_back();
+  });
 }
 
 }  // namespace grove

@@ -31,10 +31,14 @@ std::optional<std::size_t> find_column(std::span<const std::string_view> header,
 std::string missing_columns(
     std::initializer_list<std::pair<std::string_view, std::optional<std::size_t>>> columns);
 
-// As a cell of CSV output. An apostrophe goes before text that a spreadsheet would run as a formula.
+// As a cell of CSV output. An apostrophe goes before each sign that a spreadsheet could take for the start of
+// a formula, also one that trims cells or splits them at semicolons or tabs.
 std::string csv_cell(std::string_view text);
 
-// Without that apostrophe.
+// Without those apostrophes.
+std::string without_formula_guards(std::string_view cell);
+
+// Without the one at its start, which is all that a unit can have.
 inline std::string_view without_formula_guard(std::string_view cell) {
   return cell.starts_with('\'') && cell.find_first_of("=+-@") == 1 ? cell.substr(1) : cell;
 }
