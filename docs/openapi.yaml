@@ -293,6 +293,21 @@ paths:
                 required: [version, effective_round]
                 properties: {version: {type: integer}, effective_round: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/found:
+    post:
+      summary: Let empty replicas begin a log. Use `grove found`, which first checks that there has been none.
+      security: [{bearer: []}]
+      responses:
+        "200":
+          description: A log that the replicas already have is left alone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [term]
+                properties:
+                  term: {type: integer, description: This replica's term.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/retire:
     post:
       summary: Stop waiting for sensors until they return, or give up on a gateway

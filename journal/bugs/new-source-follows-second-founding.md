@@ -28,4 +28,4 @@ The second made surveys 8 bytes longer, which failed a seed of `grove-sim-false-
 link has time for only two probes, and a node asks whether TCP is resending only when the time is up. Changing both mended that seed,
 but failed `wire` and `sim_locality`, and was dropped.
 
-**Test.** `test_founding.py`. `test_a_new_source_delivers_nothing_to_a_second_founding` is expected to fail.
+**Since then** bundles found nothing: see [founding a log once](../founding-once.md).

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "admin/bundle/founding.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
 #include "nodes/api/api_client.h"
@@ -33,10 +32,8 @@ class ClusterOption {
     return addresses;
   }
 
-  // Call it when an answer has shown that the collector has a log.
-  void note_founded() const {
-    if (!dir_.empty()) admin::try_to_note_founded(Deployment(dir_));
-  }
+  // Empty with --url.
+  const std::string& dir() const { return dir_; }
 
  private:
   std::string dir_;

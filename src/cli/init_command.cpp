@@ -11,21 +11,22 @@ struct InitArguments {
   std::string campus;
   std::string dir;
   std::optional<unsigned> replicas;
-  bool has_never_run = false;
 };
 
 void run_init(const InitArguments& arguments) {
   const admin::InitOutcome outcome =
-      admin::init_deployment(arguments.campus, arguments.dir, arguments.replicas, arguments.has_never_run);
+      admin::init_deployment(arguments.campus, arguments.dir, arguments.replicas);
   if (outcome == admin::InitOutcome::moved_replicas) {
     fmt::print(
-        "Replicas have moved, and will begin no log of their own. Install the bundles in {0}/bundles, then "
+        "Replicas have moved. Install the bundles in {0}/bundles, then "
         "`grove restore` a backup.\n"
-        "If this deployment has never run, first run this command again with --new.\n",
+        "If this deployment has never run, run `grove found --dir {0}` instead of the restore.\n",
         arguments.dir);
   } else if (outcome == admin::InitOutcome::bundles) {
     fmt::print(
-        "Run `grove install` on each machine, with its file from {0}/bundles. Keep {0}/keys to yourself.\n",
+        "Run `grove install` on each machine, with its file from {0}/bundles, and then `grove status --dir "
+        "{0}`.\n"
+        "Keep {0}/keys to yourself.\n",
         arguments.dir);
   } else {
     fmt::print(
@@ -43,8 +44,7 @@ void add_init(CLI::App& grove) {
   init->add_option("--dir", arguments->dir, "Where to write them")->required();
   init->add_option("--replicas", arguments->replicas, "Of the collector; 3 unless given")
       ->check(CLI::IsMember(replica_counts));
-  init->add_flag("--new", arguments->has_never_run,
-                 "Replicas have moved, but have never run, so they need no restore");
+  init->add_flag("--new")->group("");  // No longer needed.
   init->footer(R"(Settings come from the campus file's "addresses", which names every relay and replica:
   "addresses": {"f1": "10.0.1.5", "f2": "10.0.2.5:7500", "collector-1": "db1.example.org", ...}
 

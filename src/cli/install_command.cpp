@@ -1,10 +1,10 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include "admin/bundle/founding.h"
 #include "admin/bundle/install.h"
 #include "admin/bundle/rollout.h"
 #include "admin/provision/provision.h"
+#include "admin/upkeep/founding.h"
 #include "cli/command.h"
 
 namespace grove::cli {
@@ -25,8 +25,9 @@ void install_everywhere(const Deployment& deployment) {
         for (const auto line : absl::StrSplit(lines, '\n', absl::SkipWhitespace()))
           fmt::print("{}: {}\n", host, std::string(line));
       });
-  if (admin::has_installed_founders(deployment)) admin::note_founded(deployment);
   if (!has_changed) fmt::print("Every machine has its bundle.\n");
+  if (const std::string line = admin::found_log_if_first(deployment); !line.empty())
+    fmt::print(stderr, "{}\n", line);
   if (failures != 0)
     throw UserError(fmt::format("it failed on {} of the machines: run this again for those", failures));
 }

@@ -46,7 +46,6 @@ void print_results(Options options) {
   };
   const auto print_hint = [](std::string_view line) { fmt::print(stderr, "grove: {}", line); };
   ApiClient(options.cluster.addresses(), patience).stream_rows(options.query, print_rows, print_hint);
-  options.cluster.note_founded();
   is_written(std::fflush(stdout) == 0);
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "admin/upkeep/founding.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "nodes/api/status_text.h"
@@ -16,13 +17,12 @@ struct Options {
   bool map = false;
 };
 
-bool knows_a_leader(const ReplicaReport& report) {
-  return !report.status.is_null() && !report.status.at("replica").at("leader").is_null();
-}
-
 void print_status(const Options& options) {
+  if (!options.cluster.dir().empty()) {
+    const std::string line = admin::found_log_if_first(Deployment(options.cluster.dir()));
+    if (!line.empty()) fmt::print(stderr, "{}\n", line);
+  }
   const std::vector<ReplicaReport> reports = ask_each_replica(options.cluster.addresses(), options.map);
-  if (std::ranges::any_of(reports, knows_a_leader)) options.cluster.note_founded();
   if (options.json) {
     fmt::print("{}\n", best_status(reports).dump());
   } else {

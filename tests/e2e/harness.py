@@ -122,6 +122,10 @@ class Cluster:
     def status(self) -> Json:
         return json.loads(self.run("status", "--json").stdout)
 
+    def first_status(self) -> None:
+        """The last step of an install, which founds the log."""
+        wait_until(lambda: ", leader in term" in self.run("status", check=False).stdout, "the first leader")
+
     def leader(self) -> str:
         """The name of the replica that leads, once one does."""
         return f"collector-{wait_until(lambda: self.status()['replica']['leader'], 'a leader')}"

@@ -19,6 +19,7 @@ def started(clusters: Clusters, machines: Machines, host: str) -> Cluster:
     site.run("init", site.campus_file, "--replicas", 1)
     for folder in "replicas/1", "relays/f1":
         machines.start(site.dir / folder)
+    site.first_status()
     site.send_and_check(range(2))
     return site
 

@@ -2,31 +2,57 @@
 import json
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from conftest import Clusters, Machines
-from harness import Cluster, grove, own_loopback, small_campus, wait_until, with_addresses
+from harness import GROVE, Cluster, grove, own_loopback, small_campus, wait_until, with_addresses
+from test_clocks import with_clock
 
 
-def marks(site: Cluster) -> int:
-    bundles = [json.loads(file.read_text())["files"] for file in site.dir.glob("bundles/*.bundle")]
-    paths = [*site.dir.glob("replicas/*/data/*"), *(Path(path) for files in bundles for path in files)]
-    return [path.name for path in paths].count("founder")
+def init(clusters: Clusters, replicas: int = 3) -> Cluster:
+    campus = with_addresses(small_campus(floors=1))
+    if replicas == 1:
+        campus["addresses"] = {"collector": own_loopback(0), "f1": own_loopback(1)}
+    site = clusters.prepare(campus)
+    site.run("init", site.campus_file, "--replicas", replicas)
+    return site
 
 
-def waits_for_a_log(site: Cluster) -> bool:
-    return "no replica holds a log" in site.run("status", check=False).stdout
+def copy_of(site: Cluster, *options: str) -> Cluster:
+    subprocess.run(["cp", "--archive", *options, site.dir, site.dir.with_name("copy")], check=True)
+    return Cluster(site.dir.with_name("copy"), site.campus_file)
 
 
-def test_machines_that_are_all_replaced_wait_for_the_restore(clusters: Clusters, machines: Machines,
-                                                             tmp_path: Path) -> None:
-    site = clusters.prepare(with_addresses(small_campus(floors=1)))
-    site.run("init", site.campus_file)
-    folders = [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]
-    for folder in folders:
+def stop_all(machines: Machines) -> None:
+    for process in machines.processes.values():
+        process.kill()
+        process.wait()
+
+
+def start_new_machines(site: Cluster, machines: Machines) -> None:
+    stop_all(machines)
+    shutil.rmtree(machines.root, ignore_errors=True)
+    for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
+
+
+def assert_founds_nothing(site: Cluster) -> None:
+    wait_until(lambda: "The replicas are empty" in site.run("status", check=False).stderr, "every replica")
+    wait_until(lambda: "no replica holds a log" in site.run("status").stdout, "the replicas to meet")
+    assert site.status()["replica"]["term"] == 0
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_machines_that_are_all_replaced_from_the_oldest_copy_wait_for_the_restore(
+    clusters: Clusters, machines: Machines, tmp_path: Path, replicas: int
+) -> None:
+    site = init(clusters, replicas)
+    copy = copy_of(site)
+    start_new_machines(site, machines)
+    site.first_status()
     site.send_and_check(range(3))
     results = site.final_results(2)
 
@@ -36,24 +62,77 @@ def test_machines_that_are_all_replaced_wait_for_the_restore(clusters: Clusters,
         return grove("backup", tmp_path / "backup", "--settings", settings, check=False).returncode == 0
 
     wait_until(backs_up, "a backup of a replica that has caught up")
+    start_new_machines(copy, machines)
+    copy.run("init", site.campus_file)
+    assert_founds_nothing(copy)
+    assert "has had a log" in site.run("found", check=False).stderr
+    assert site.status()["replica"]["term"] == 0
+    shutil.rmtree(site.dir)
+    shutil.copytree(copy.dir, site.dir)
+    assert_founds_nothing(site)
 
-    def stop_all() -> None:
-        for process in machines.processes.values():
-            process.kill()
-            process.wait()
-
-    stop_all()
-    shutil.rmtree(machines.root)
-    for folder in folders:
-        machines.start(folder)
-    wait_until(lambda: waits_for_a_log(site), "the replicas to ask for a restore")
-
-    stop_all()
-    for number in "123":
-        grove("restore", tmp_path / "backup", "--settings", machines.root / number / "settings.json")
-    for folder in folders:
-        machines.restart(folder.name)
+    stop_all(machines)
+    for folder in site.dir.glob("replicas/*"):
+        grove("restore", tmp_path / "backup", "--settings", machines.root / folder.name / "settings.json")
+    for name in machines.processes:
+        machines.restart(name)
     assert site.final_results(2) == results
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.7.0"])
+def test_the_first_bundle_of_an_earlier_release_founds_nothing(clusters: Clusters, machines: Machines,
+                                                               release: str) -> None:
+    site = init(clusters, 1)
+    data = site.dir / "replicas/1/data"
+    shutil.rmtree(data)
+    if release == "0.2.0":
+        shutil.unpack_archive(Path(__file__).with_name("first_log_0_2_0.tar.xz"), data.parent)
+    else:
+        data.mkdir()
+        (data / "founder").touch()
+    start_new_machines(site, machines)
+    assert_founds_nothing(site)
+
+
+@pytest.mark.parametrize("doubt", ["a copy", "hard links", "an old snapshot"])
+def test_a_directory_in_doubt_founds_when_told_to_and_only_once(clusters: Clusters, machines: Machines,
+                                                                tmp_path: Path, doubt: str) -> None:
+    site = init(clusters)
+    if doubt == "an old snapshot":
+        site.prefix = ["env", "NO_FAKE_STAT=1", *with_clock(tmp_path / "clock", "+2d")]
+    else:
+        site = copy_of(site, *(["--link"] if doubt == "hard links" else []))
+    start_new_machines(site, machines)
+    assert_founds_nothing(site)
+    assert "Founded" in site.run("found").stdout
+    Cluster(site.dir, site.campus_file).send_and_check(range(3))
+    assert "already" in site.run("found").stdout
+    assert len(site.final_results(2)) == 3
+    start_new_machines(site, machines)
+    wait_until(lambda: "has had a log" in site.run("found", check=False).stderr, "the refusal")
+    assert site.status()["replica"]["term"] == 0
+
+
+def test_no_log_is_founded_while_a_replica_is_away(clusters: Clusters, machines: Machines) -> None:
+    site = init(clusters)
+    for folder in "replicas/1", "replicas/2", "relays/f1":
+        machines.start(site.dir / folder)
+    wait_until(lambda: site.run("status", check=False).stdout.count("in term 0") == 2, "two replicas")
+    assert "does not answer" in site.run("found", check=False).stderr
+    machines.start(site.dir / "replicas/3")
+    site.first_status()
+    site.send_and_check(range(3))
+
+
+def test_a_replica_that_runs_in_the_directory_uses_up_its_mark(clusters: Clusters,
+                                                               machines: Machines) -> None:
+    site = init(clusters, 1)
+    machines.processes["1"] = subprocess.Popen([GROVE.with_name("grove-collector"),
+                                                site.dir / "replicas/1/settings.json"])
+    machines.start(site.dir / "relays/f1")
+    assert set(site.send([(0, "f1-t.0", 1)]).values()) == {"saved"}
+    stop_all(machines)
+    assert not list(site.dir.glob("replicas/1/data/founder*"))
 
 
 def test_an_address_is_corrected_before_the_first_start(clusters: Clusters, machines: Machines) -> None:
@@ -62,30 +141,10 @@ def test_an_address_is_corrected_before_the_first_start(clusters: Clusters, mach
     site = clusters.prepare({**campus, "addresses": typo})
     site.run("init", site.campus_file)
     site.campus_file.write_text(json.dumps(campus))
-    assert "--new" in site.run("init", site.campus_file).stdout and marks(site) == 0
-    site.run("init", site.campus_file, "--new")
-    for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
-        machines.start(folder)
+    assert "restore" not in site.run("init", site.campus_file).stdout
+    start_new_machines(site, machines)
+    site.first_status()
     site.send_and_check(range(3))
-    assert "has run" in site.run("init", site.campus_file, "--new", check=False).stderr and marks(site) == 0
-
-
-@pytest.mark.parametrize("command", ["status", "sensors", "apply", "rotate"])
-def test_the_marks_go_with_the_first_answer(clusters: Clusters, machines: Machines, command: str) -> None:
-    addresses = {"collector": own_loopback(0), "f1": own_loopback(1)}
-    site = clusters.prepare({**small_campus(floors=1), "addresses": addresses})
-    site.run("init", site.campus_file, "--replicas", 1)
-    site.run("status", check=False)
-    assert marks(site) == 2
-    machines.start(site.dir / "replicas/1")
-    arguments = {"apply": [str(site.campus_file)], "rotate": ["bus1"]}.get(command, [])
-
-    def removes_them() -> bool:
-        assert f"{own_loopback(0)}.bundle" not in site.run(command, *arguments, check=False).stdout
-        return marks(site) == 0
-
-    wait_until(removes_them, "the marks to go")
-    assert f"{own_loopback(0)}.bundle" not in site.run("apply", site.campus_file).stdout
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
@@ -105,16 +164,3 @@ def test_a_repair_leaves_its_files_to_the_replicas_user(clusters: Clusters, tmp_
         assert owners() == {(nobody, nobody)}
     site.run("restore", tmp_path / "backup")
     assert owners() == {(nobody, nobody)}
-
-
-def test_the_marks_go_once_they_are_all_installed(clusters: Clusters, tmp_path: Path) -> None:
-    site = clusters.prepare(with_addresses(small_campus(floors=1)))
-    site.run("init", site.campus_file)
-    site.prefix = ["env", f"PATH={tmp_path}:{os.environ['PATH']}"]
-    ssh = tmp_path / "ssh"
-    for unreachable, left in (own_loopback(2), 6), ("none", 0):
-        ssh.write_text(f'#!/bin/sh\ncat > /dev/null\n[ "$4" != {unreachable} ]\n')
-        ssh.chmod(0o755)
-        site.run("install", check=False)
-        assert marks(site) == left
-    assert site.run("install").stdout == "Every machine has its bundle.\n"

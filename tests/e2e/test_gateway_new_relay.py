@@ -27,6 +27,7 @@ def test_a_gateway_leaves_a_dead_relay_for_a_stated_address(
     site.run("init", site.campus_file)
     for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
+    site.first_status()
     gateway = remote_gateway(cleanup, site)
     shutil.rmtree(site.dir.with_name("own") / "relays")
     machines.processes["f1"].kill()

@@ -42,28 +42,6 @@ def test_a_remote_gateway_follows_edits_after_a_restore(
     wait_until(lambda: sums(site) == [("new", 7), ("x", 21.5)], "both readings")
 
 
-def test_a_spool_waits_for_the_restore_on_replaced_machines(
-    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
-) -> None:
-    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
-    gateway = serving(Gateway(cleanup, site, *HTTP, *QUICK, segment="a"))
-    site.run("backup", tmp_path / "backup")
-    site.down()
-    put(gateway, x=5)
-    data = next(site.dir.glob("**/synced")).parent
-    shutil.rmtree(data)
-    data.mkdir()
-    (data / "founder").touch()
-    site.up()
-    gateway.logged("begun again with nothing|the lease was ended")
-    assert "the lease was ended" not in gateway.log_file.read_text()
-    assert gateway.metric("spooled_readings") == 1 and sums(site) == []
-    site.down()
-    site.run("restore", tmp_path / "backup")
-    site.up()
-    wait_until(lambda: sums(site) == [("x", 5)], "the spooled reading", 60)
-
-
 def test_a_gateway_that_awaits_a_segment_keeps_its_own(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:

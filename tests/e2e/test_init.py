@@ -21,6 +21,7 @@ def test_copied_folders_run_the_job_and_take_an_edit(clusters: Clusters, machine
         assert stat.S_IMODE(secret.stat().st_mode) & 0o077 == 0, secret
     for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
+    site.first_status()
     site.send_and_check(range(0, 3))
 
     site.campus_file.write_text(json.dumps(with_addresses(small_campus(floors=3))))
@@ -41,6 +42,7 @@ def test_the_first_folders_are_no_backup_and_destroy_no_log(clusters: Clusters, 
     site.run("init", site.campus_file, "--replicas", 4)
     for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
+    site.first_status()
     site.send_and_check(range(3))
     results = site.final_results(2)
     assert "holds no log" in site.run("backup", tmp_path / "backup", check=False).stderr
@@ -69,6 +71,7 @@ def from_0_2_0(clusters: Clusters, machines: Machines) -> Cluster:
     shutil.unpack_archive(Path(__file__).with_name("first_log_0_2_0.tar.xz"), site.dir / "replicas/1")
     for folder in ("replicas/1", "relays/f1"):
         machines.start(site.dir / folder)
+    wait_until(lambda: site.run("found", check=False).returncode == 0, "the replica")
     site.send_and_check(range(3))
     machines.processes["1"].terminate()
     machines.processes["1"].wait()

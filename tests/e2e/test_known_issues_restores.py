@@ -10,29 +10,12 @@ from grove_client import Sender
 from harness import Cluster, wait_until
 from site_steps import apply, await_round, campus_of, pause, put
 from test_gateway_ownership import serving
-from test_second_founding import replace_the_machine
 
 
 def restore(site: Cluster, backup: Path) -> None:
     site.fault("kill", "collector-1")
     site.run("restore", backup)
     site.fault("start", "collector-1")
-
-
-@pytest.mark.xfail(reason="an old copy of a first bundle founds a second log", strict=False)
-def test_a_new_source_delivers_nothing_to_a_second_founding(cleanup: ExitStack, clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
-    site.fault("kill", "collector-1")
-    replace_the_machine(site)
-    # Its term is then past the first log's.
-    for run in range(3):
-        if run:
-            site.fault("kill", "collector-1")
-        site.fault("start", "collector-1")
-        wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
-    gateway = Gateway(cleanup, site, *HTTP, segment="a")
-    pause(5)
-    assert gateway.write("x value=7") == 503
 
 
 @pytest.mark.xfail(reason="nothing shows that a sender's restored lease had been closed", strict=False)

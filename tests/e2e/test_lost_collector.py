@@ -14,6 +14,7 @@ def test_a_backup_is_restored_at_a_new_address(clusters: Clusters, machines: Mac
     site.run("init", site.campus_file, "--replicas", 1)
     for folder in "replicas/1", "relays/f1":
         machines.start(site.dir / folder)
+    site.first_status()
     site.send_and_check(range(3))
     grove("backup", tmp_path / "backup", "--settings", machines.root / "1/settings.json")
     old_key = (machines.root / "1/key.pem").read_text()

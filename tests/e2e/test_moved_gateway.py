@@ -34,6 +34,7 @@ def start(clusters: Clusters, machines: Machines, campus: Json) -> Cluster:
     site.run("init", site.campus_file)
     for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
+    site.first_status()
     wait_until(lambda: site.run("results", check=False).returncode == 0, "the replicas")
     return site
 
@@ -156,6 +157,7 @@ def test_a_machine_with_a_relay_and_its_gateway_is_replaced(cleanup: ExitStack, 
     fleet[collector].run("chown", "-R", "grove:", "/var/lib/grove")
     install(collector)
     install(old)
+    site.first_status()
     wait_until(lambda: write(f"held value=5 {now_ms()}"), "the old gateway")
     first, late_ms = present(site) + 1, now_ms() + 100
     apply(site, on(new))

@@ -18,6 +18,7 @@ def lone_site(clusters: Clusters, machines: Machines, **fields: object) -> tuple
     site.run("init", site.campus_file, "--replicas", 1)
     machines.start(site.dir / "replicas/1")
     machines.start(site.dir / "relays/r-a")
+    site.first_status()
     wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica")
     return site, campus
 

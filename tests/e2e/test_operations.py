@@ -14,6 +14,7 @@ def test_a_replica_moves_and_every_node_restarts_in_turn(clusters: Clusters, mac
     site.run("init", site.campus_file)
     for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
+    site.first_status()
     receipts: list[Receipt] = []
 
     def keep_sending_until_ready(replicas: list[str]) -> None:

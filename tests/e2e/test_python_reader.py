@@ -112,6 +112,7 @@ def test_a_real_deployment_is_read_over_tls(clusters: Clusters, machines: Machin
     cluster.run("init", cluster.campus_file)
     for folder in [*cluster.dir.glob("replicas/*"), *cluster.dir.glob("relays/*")]:
         machines.start(folder)
+    cluster.first_status()
     with Sender(cluster.dir, SENSORS) as sender:
         sender.send(0, [1] * len(SENSORS))
     assert [row.sum for row in Reader.of(cluster.dir).results()] == [2, 2, 2]

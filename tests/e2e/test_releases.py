@@ -13,6 +13,7 @@ def test_nodes_of_another_release_are_named(clusters: Clusters, machines: Machin
     site.run("init", site.campus_file)
     for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
+    site.first_status()
 
     def relays_by_release() -> dict[str, list[str]]:
         status = site.status() if site.run("status", check=False).stdout else {}

@@ -99,6 +99,7 @@ def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters
           "-o", site.campus_file)
     site.run("init", site.campus_file)
     fleet.play(site.dir, f"package={package}")
+    site.first_status()
     units = fleet.units()
     assert sorted(units) == ["grove-collector@1", "grove-collector@2", "grove-collector@3",
                              "grove-gateway@main_20hall", "grove-relay@_C3_89tage_202", "grove-relay@f1"]
@@ -174,6 +175,7 @@ def test_a_site_certificate_that_is_removed_is_served_no_more(clusters: Clusters
     own = [Path(shutil.copy(certificate, site.dir / "replicas/1/site.pem")),
            Path(shutil.copy(key, site.dir / "replicas/1/site.key"))]
     fleet.play(site.dir, f"package={package}")
+    site.first_status()
     site.run("apply", site.campus_file)
     site.run("install")
 
@@ -197,6 +199,7 @@ def test_an_old_copy_of_the_directory_brings_no_revoked_token_back(clusters: Clu
     site.campus_file.write_text(json.dumps(campus))
     site.run("init", site.campus_file, "--replicas", 1)
     fleet.play(site.dir, f"package={package}")
+    site.first_status()
     copy = Cluster(shutil.copytree(site.dir, tmp_path / "copy"), site.campus_file, site.prefix)
     leaked = (site.dir / "keys/read.token").read_text()
     accepted = fleet.machines[HOSTS[0]].root / "var/lib/grove/replicas/1/read.token"

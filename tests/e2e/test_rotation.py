@@ -18,6 +18,7 @@ def running(clusters: Clusters, machines: Machines) -> Cluster:
     site.run("init", site.campus_file)
     for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
+    site.first_status()
     site.send_and_check(range(3))
     return site
 

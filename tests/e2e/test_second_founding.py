@@ -1,21 +1,29 @@
-"""Replacement replicas that start before the restore are given nothing that it would discard."""
+"""Gateways give nothing to a second log that was founded by mistake, since the restore would discard it."""
+import json
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
 
+from api_calls import request
 from conftest import Clusters
+from gateway_harness import HTTP, QUICK, Gateway
 from harness import Cluster, wait_until
 from site_steps import campus_of, put
-from test_gateway_ownership import pair
+from test_gateway_ownership import pair, serving
 from test_gateway_restores import sums
 
 
-def replace_the_machine(site: Cluster) -> None:
-    """The first bundle leaves the replica nothing but the mark of a founder."""
-    data = next(site.dir.glob("**/synced")).parent
-    shutil.rmtree(data)
-    data.mkdir()
-    (data / "founder").touch()
+def found_again(site: Cluster) -> None:
+    """Starts a lone replica with an empty disk, and does what `grove found` does in an old copy."""
+    shutil.rmtree(site.dir / "data/collector-1")
+    for node in site.nodes():
+        site.run("start", node)
+    api = json.loads((site.dir / "deployment.json").read_text())["api"][0]
+    token = {"Authorization": "Bearer " + (site.dir / "keys/api.token").read_text().strip()}
+    wait_until(lambda: "no replica holds a log" in site.run("status", check=False).stdout, "the replica")
+    assert request(f"http://{api['host']}:{api['port']}/v1/found", {}, b"").status == 401
+    assert request(f"http://{api['host']}:{api['port']}/v1/found", token, b"").status == 200
+    site.up()
 
 
 def test_a_standby_joins_no_second_founding(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
@@ -26,8 +34,7 @@ def test_a_standby_joins_no_second_founding(cleanup: ExitStack, clusters: Cluste
     put(first, x=5)
     twin.process.terminate()
     twin.process.wait()
-    replace_the_machine(site)
-    site.up()
+    found_again(site)
     twin.start()
     assert twin.logged("begun again with nothing|granted")[0] != "granted"
     assert twin.write("x value=7") == 503
@@ -43,8 +50,26 @@ def test_a_standby_serves_a_collector_that_was_bootstrapped(cleanup: ExitStack, 
     first, twin = pair(cleanup, site)
     first.crash()
     site.down()
-    replace_the_machine(site)
+    shutil.rmtree(site.dir / "data/collector-1")
     site.run("bootstrap", "collector-1")
     site.up()
     put(twin, x=7)
     wait_until(lambda: sums(site) == [("x", 7)], "the reading")
+
+
+def test_a_spool_waits_for_the_restore_on_replaced_machines(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, *QUICK, segment="a"))
+    site.run("backup", tmp_path / "backup")
+    site.down()
+    put(gateway, x=5)
+    found_again(site)
+    gateway.logged("begun again with nothing|the lease was ended")
+    assert "the lease was ended" not in gateway.log_file.read_text()
+    assert gateway.metric("spooled_readings") == 1 and sums(site) == []
+    site.down()
+    site.run("restore", tmp_path / "backup")
+    site.up()
+    wait_until(lambda: sums(site) == [("x", 5)], "the spooled reading", 60)

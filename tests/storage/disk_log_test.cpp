@@ -5,6 +5,7 @@
 #include <random>
 
 #include "io/storage/backup.h"
+#include "io/storage/founder_mark.h"
 #include "storage/log_folder.h"
 
 namespace grove::testing {
@@ -66,10 +67,10 @@ TEST_F(LogFolder, StopsAtTheFilesOfAnotherDirectory) {
 }
 
 TEST_F(LogFolder, AFoundersMarkCountsOnlyAtTheFirstStart) {
-  mark_as_founder(root / "new");
+  storage::make_founder_mark(root / "new");
   for (int start = 0; start < 2; ++start) EXPECT_EQ(DiskLog(root / "new", OnLoss::refuse).term(), 1);
   EXPECT_EQ(DiskLog(root / "wiped", OnLoss::refuse).term(), 0);
-  mark_as_founder(root / "wiped");
+  storage::make_founder_mark(root / "wiped");
   EXPECT_EQ(DiskLog(root / "wiped", OnLoss::refuse).term(), 0);
 }
 

@@ -20,7 +20,7 @@
 #include "io/deploy/files.h"
 #include "io/http/server_certificate.h"
 #include "io/process/tool.h"
-#include "io/storage/disk_log.h"
+#include "io/storage/file.h"
 
 namespace grove::admin {
 namespace {
@@ -69,20 +69,11 @@ class AsGroveUser {
   }
 };
 
-// An empty data directory may be a mount point on a new machine. The settings are written after the mark.
-bool has_had_replica(const fs::path& data_dir) {
-  const auto is_data = [](const fs::path& path) { return path.filename() != "lost+found"; };
-  return fs::exists(data_dir) && (fs::exists(data_dir.parent_path() / "settings.json") ||
-                                  std::ranges::any_of(fs::directory_iterator(data_dir), is_data));
-}
-
 std::size_t write_files(const Bundle& bundle) {
   const AsGroveUser user;
   std::size_t written = 0;
   for (const auto& [path, content] : bundle.files) {
     const fs::path file = fs::path(state_folder) / path;
-    // The mark of a founder is for a replica's first start only.
-    if (file.filename() == founder_mark && has_had_replica(file.parent_path())) continue;
     written += replace_file(file, content, Sync::yes) ? 1 : 0;
   }
   return written;

@@ -5,7 +5,6 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "admin/bundle/founding.h"
 #include "admin/provision/campus_input.h"
 #include "admin/provision/edit_summary.h"
 #include "admin/provision/moved_segments.h"
@@ -125,7 +124,6 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
         fmt::format("{}. Nothing was changed: take a backup, then confirm with --delete-results", *loss));
   }
   issue_keys(deployment, next);
-  note_founded(deployment);
   if (!deployment.is_lab()) note_moved_segments(deployment, api, current, next.campus());
 
   const Topology made(commit(api, current, next.campus()), deployment.replica_count());

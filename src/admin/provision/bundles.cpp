@@ -7,7 +7,6 @@
 #include "admin/bundle/rollout.h"
 #include "clients/gateway/sensor_choice.h"
 #include "io/deploy/files.h"
-#include "io/storage/disk_log.h"
 #include "model/campus/restored_ids.h"
 
 namespace grove::admin {
@@ -35,8 +34,6 @@ void add_node(Bundle& bundle, const Deployment& deployment, const Member& member
   if (member.replica == 0)
     return bundle.units.push_back({"relay", instance, std::to_string(addresses.listen(member).front().port)});
   bundle.units.push_back({"collector", instance, addresses.api(member).url()});
-  if (const fs::path mark = addresses.data_dir(member) / founder_mark; fs::exists(mark))
-    add_file(bundle, deployment, mark);
 }
 
 void add_gateway(Bundle& bundle, const Bundle& earlier, const Deployment& deployment, const Campus& campus,

@@ -159,22 +159,6 @@ std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& 
   return changed;
 }
 
-void move_first_logs(const Deployment& deployment, const Topology& topology, const Addressing& addressing) {
-  for (unsigned number = 1; number <= topology.replica_count(); ++number) {
-    const Member& replica = topology.member(replica_peer(number));
-    const fs::path first = deployment.data_dir(replica.name);
-    const fs::path place = addressing.data_dir(replica);
-    replace_first_log(first);
-    if (!addressing.has(replica)) continue;
-    replace_first_log(place);
-    if (!fs::exists(first) || fs::exists(place)) continue;
-    fs::create_directories(place.parent_path());
-    fs::copy(first, place, fs::copy_options::recursive);
-    ::syncfs(Descriptor(::open(place.c_str(), O_RDONLY | O_CLOEXEC)).get());
-    fs::remove_all(first);
-  }
-}
-
 Descriptor lock_directory(const Deployment& deployment) {
   Descriptor folder(::open(deployment.dir().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!folder || ::flock(folder.get(), LOCK_EX) != 0) {
@@ -201,7 +185,6 @@ void create_deployment(const Deployment& deployment, const Topology& topology, s
   write_new_token(deployment.api_token_file());
   write_new_token(deployment.read_token_file());
   deployment.write_campus(topology.campus(), campus_text);
-  for (const Member& replica : replicas) mark_as_founder(deployment.data_dir(replica.name));
   deployment.write_api_addresses(std::vector<ApiAddress>(topology.replica_count()));
 }
 

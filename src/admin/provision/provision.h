@@ -32,15 +32,12 @@ void write_new_token(const std::filesystem::path& file);
 std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& topology,
                                   const Addressing& addressing);
 
-// Takes the founders' marks to the replicas' own data directories, unless those exist.
-void move_first_logs(const Deployment& deployment, const Topology& topology, const Addressing& addressing);
-
 // Held while its files, or a lab's processes and links, change, so that commands on one directory take turns.
 Descriptor lock_directory(const Deployment& deployment);
 
 void make_private_directory(const Deployment& deployment);
 
-// Makes the campus files, the keys and the replicas' first logs, but no settings.
+// Makes the campus files and the keys, but no settings.
 void create_deployment(const Deployment& deployment, const Topology& topology, std::string_view campus_text);
 
 // The count to use, given the one asked for and the one that the deployment has, if it exists.

@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "admin/bundle/founding.h"
 #include "admin/provision/bundles.h"
 #include "admin/provision/campus_input.h"
 #include "admin/provision/rotation.h"
 #include "io/http/server_certificate.h"
 #include "io/keys/authority.h"
 #include "io/storage/disk_log.h"
+#include "io/storage/founder_mark.h"
 #include "model/campus/numbering.h"
 
 namespace grove::admin {
@@ -56,9 +56,6 @@ bool move_replicas(const Deployment& deployment, const std::filesystem::path& ca
   const RealSite site;
   site.check(deployment, topology);
   issue_keys(deployment, topology);
-  // The new machines must wait for the restore.
-  const StatedAddresses addresses(deployment, topology);
-  for (const Member& replica : moved) std::filesystem::remove(addresses.data_dir(replica) / founder_mark);
   site.adopt(deployment, topology, NodeState::as_in_directory);
   deployment.write_campus(topology.campus(), input.text);
   return true;
@@ -81,33 +78,29 @@ std::vector<ChangedBundle> RealSite::adopt(const Deployment& deployment, const T
   const StatedAddresses addresses(deployment, next);
   name_hosts_in_certificates(deployment, next, addresses);
   write_all_settings(deployment, next, addresses);
-  move_first_logs(deployment, next, addresses);
+  for (const Member& replica : std::span(next.members()).first(next.replica_count()))
+    remove_first_log(addresses.data_dir(replica));
   return write_bundles(deployment, next, addresses, state);
 }
 
 InitOutcome init_deployment(const std::filesystem::path& campus_file, const std::filesystem::path& dir,
-                            std::optional<unsigned> replicas, bool has_never_run) {
+                            std::optional<unsigned> replicas) {
   const Deployment deployment(dir);
   if (deployment.is_lab()) throw UserError(fmt::format("{} is a lab that `grove up` made", dir.string()));
   const unsigned replica_count = settle_replica_count(deployment, replicas);
-  if (has_never_run && is_founded(deployment))
-    throw UserError(fmt::format(
-        "{} has run, so leave out --new. `grove bootstrap` begins again with no results", dir.string()));
-  if (deployment.exists() && move_replicas(deployment, campus_file) && !has_never_run)
-    return InitOutcome::moved_replicas;
+  if (deployment.exists() && move_replicas(deployment, campus_file))
+    return storage::has_founder_mark(deployment.founder_folder()) ? InitOutcome::bundles
+                                                                  : InitOutcome::moved_replicas;
   const CampusInput input = campus_to_run(deployment, campus_file);
   const Topology topology(input.campus, replica_count);
   const bool has_addresses = !topology.campus().addresses.empty();
   const RealSite site;
   if (has_addresses) site.check(deployment, topology);
-  if (!deployment.exists()) create_deployment(deployment, topology, input.text);
-  issue_keys(deployment, topology);
-  if (has_addresses && has_never_run) {
-    const StatedAddresses addresses(deployment, topology);
-    move_first_logs(deployment, topology, addresses);
-    for (const Member& replica : std::span(topology.members()).first(topology.replica_count()))
-      mark_as_founder(addresses.data_dir(replica));
+  if (!deployment.exists()) {
+    create_deployment(deployment, topology, input.text);
+    if (has_addresses) storage::make_founder_mark(deployment.founder_folder());
   }
+  issue_keys(deployment, topology);
   if (has_addresses) site.adopt(deployment, topology, NodeState::as_in_directory);
   return has_addresses ? InitOutcome::bundles : InitOutcome::keys_only;
 }

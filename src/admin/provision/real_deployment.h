@@ -11,10 +11,9 @@ namespace grove::admin {
 enum class InitOutcome : std::uint8_t { keys_only, bundles, moved_replicas };
 
 // `grove init`. Makes a deployment without starting it, and adds settings and bundles if the campus has
-// "addresses". Run again, it writes only what is missing, or moves replicas. Moved replicas wait for a
-// restore, unless `has_never_run`.
+// "addresses". Run again, it writes only what is missing, or moves replicas.
 InitOutcome init_deployment(const std::filesystem::path& campus_file, const std::filesystem::path& dir,
-                            std::optional<unsigned> replicas, bool has_never_run = false);
+                            std::optional<unsigned> replicas);
 
 // Takes an edit by writing settings and bundles, which the operator installs on the machines.
 class RealSite final : public Site {

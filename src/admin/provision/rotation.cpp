@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "admin/bundle/founding.h"
 #include "admin/provision/moved_segments.h"
 #include "admin/provision/provision.h"
 #include "base/nearest_word.h"
@@ -54,7 +53,6 @@ Topology commit_new_keys(const Deployment& deployment, const Topology& current, 
   if (encode_numbered(api.campus()) != encode_numbered(current.campus()))
     throw UserError("the collector has an edit that this directory lacks: run `grove apply` first");
   if (!rotation.is_forced) require_moves_finished(deployment, api, current.campus(), peers);
-  note_founded(deployment);
   Campus campus = current.campus();
   ++campus.version;
   for (const Peer& peer : peers) supersede_key(deployment, campus, peer);

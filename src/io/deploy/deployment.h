@@ -41,12 +41,14 @@ class Deployment {
   std::filesystem::path folder(const Peer& peer) const;
   std::filesystem::path settings_file(const Peer& peer) const { return folder(peer) / "settings.json"; }
   Credentials credentials(const Peer& peer) const;
-  // Where a replica's first log is made, and where a node's data stays unless it is given another place.
+  // Where a lab's node keeps its data unless it is given another place.
   std::filesystem::path data_dir(std::string_view node) const;
   std::filesystem::path numbered_campus_file() const { return dir_ / "campus.numbered"; }
   std::filesystem::path campus_text_file() const { return dir_ / "campus.as-written.json"; }
   std::filesystem::path summary_file() const { return dir_ / "deployment.json"; }
   std::filesystem::path bundles_folder() const { return dir_ / "bundles"; }
+  // Has the founder's mark, so a first replica that runs in this very directory uses that up.
+  std::filesystem::path founder_folder() const { return folder({Peer::Role::replica, "1"}) / "data"; }
   // If it exists, `grove install` has ended the gateway with this spool, and all that the campus names are
   // others.
   std::filesystem::path dismissal_mark(const std::filesystem::path& spool) const {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "io/storage/founder_mark.h"
 #include "io/storage/one_history.h"
 
 namespace grove {
@@ -38,9 +39,8 @@ DiskLog::DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
   last_ = repaired.last;
   first_index_ = base().index + 1;
   writer_.emplace(data_dir, segments_, last_, std::move(callbacks));
-  if (term() == 0 && exists(data_dir / founder_mark) && !storage::was_used(data_dir))
+  if (storage::take_founder_mark(data_dir) && term() == 0 && !storage::was_used(data_dir))
     state_file_.save({.term = log_origin.term});
-  remove(data_dir / founder_mark);
   storage::mark_as_used(data_dir);
   storage::sync_folder(data_dir);
   storage::sync_folder(data_dir / "..");
@@ -197,17 +197,9 @@ void DiskLog::reset(const Checkpoint& checkpoint) {
   recent_bytes_ = 0;
 }
 
-void mark_as_founder(const std::filesystem::path& data_dir) {
-  const File lock = DiskLog::lock_directory(data_dir);
-  File(data_dir / founder_mark, File::Mode::create_or_update).sync();
-  storage::sync_folder(data_dir);
-  storage::sync_folder(data_dir / "..");
-}
-
-void replace_first_log(const std::filesystem::path& data_dir) {
+void remove_first_log(const std::filesystem::path& data_dir) {
   if (!exists(data_dir / storage::StateFile::name) || DiskLog::is_in_use(data_dir)) return;
   if (storage::was_used(data_dir) || !storage::StateFile(data_dir).is_of_first_log()) return;
-  mark_as_founder(data_dir);
   // The state goes last, so that an interrupted call can be repeated.
   for (const std::string_view name : std::initializer_list<std::string_view>{
            "log", "checkpoints", storage::SyncedFile::name, storage::StateFile::name})

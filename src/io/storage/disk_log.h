@@ -65,14 +65,9 @@ class DiskLog final : public LogStorage, public LogReader {
   std::future<void> chore_;  // Slow work that no commit should wait for.
 };
 
-// Lets a replica that starts on this directory begin a new collector's history, unless one has run
-// there before. The mark is a file of its own, so copying a first directory over one in use destroys nothing.
-void mark_as_founder(const std::filesystem::path& data_dir);
-inline constexpr std::string_view founder_mark = "founder";  // The empty file that it makes.
-
-// Release 0.2.0 made an empty log instead, whose files have the names of a real one's. Puts the mark in the
-// place of such a log, and leaves any other directory alone.
-void replace_first_log(const std::filesystem::path& data_dir);
+// Release 0.2.0 put an empty log in each replica's folder, whose files have the names of a real one's.
+// Removes such a log, and leaves any other directory alone.
+void remove_first_log(const std::filesystem::path& data_dir);
 
 // Founds the history at once, from `term`. Throws UserError if the directory holds entries.
 void bootstrap_replica(const std::filesystem::path& data_dir, Term term = log_origin.term);

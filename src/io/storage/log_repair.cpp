@@ -45,6 +45,7 @@ RepairedLog repair_log(const std::filesystem::path& data_dir, StateFile& state_f
                        const CheckpointFiles& checkpoints, OnLoss on_loss) {
   require_one_history(data_dir, state_file);
   State state = state_file.state() ? *state_file.state() : guess_state(segments, checkpoints);
+  if (state_file.is_of_first_log()) state.term = 0;  // Every copy of it would found a log.
   segments.cover(state.base.index + 1);
   const std::vector<LogIndex> checkpointed = checkpoints.files().list();
   const LogIndex once_synced = std::max({SyncedFile::load(data_dir).index, segments.newest() - 1,

@@ -4,6 +4,8 @@
 #include <thread>
 
 #include "admin/provision/campus_input.h"
+#include "io/storage/disk_log.h"
+#include "io/storage/one_history.h"
 #include "lab/cluster/kernel_links.h"
 #include "lab/cluster/lab_state.h"
 #include "lab/cluster/uplink.h"
@@ -129,7 +131,7 @@ class Lab::Starter {
       remove_kernel_links(layout.names());
       state_.write_link_faults({});
       if (state_.kernel()) make_links(layout);
-      admin::move_first_logs(state_.deployment(), layout.topology(), layout);
+      if (!state_.deployment().is_lab()) found_log();
     }
     admin::issue_keys(state_.deployment(), layout.topology());
     admin::write_all_settings(state_.deployment(), layout.topology(), layout);
@@ -168,6 +170,13 @@ class Lab::Starter {
   }
 
  private:
+  void found_log() const {
+    for (const NodeProcess& node : state_.nodes) {
+      if (node.peer.role != Peer::Role::replica) continue;
+      if (!fs::exists(node.data_dir) || !storage::was_used(node.data_dir)) bootstrap_replica(node.data_dir);
+    }
+  }
+
   void start_singly(Peer::Role role) {
     for (NodeProcess& node : state_.nodes) {
       if (node.pid != 0 || node.peer.role != role) continue;

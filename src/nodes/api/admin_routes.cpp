@@ -12,6 +12,7 @@
 #include "nodes/api/sensor_health.h"
 #include "protocol/brief_absence.h"
 #include "protocol/collector/collector.h"
+#include "protocol/consensus/replica_status.h"
 
 namespace grove::routes {
 namespace {
@@ -236,6 +237,14 @@ Retirement commit_retiring(const Backend& backend, const Request& request, const
 }
 
 }  // namespace
+
+void found(const Backend& backend, const Request& request, Response& response) {
+  allow_only(request, {});
+  backend.host.found_log();
+  const std::uint64_t term =
+      backend.on_loop([](Collector&, const ReplicaStatus& replica) { return replica.term; });
+  response.set_content(nlohmann::json{{"term", term}}.dump(), json_type);
+}
 
 void apply(const Backend& backend, const Request& request, Response& response) {
   const std::shared_ptr<const Campus> next = campus_in(request.body);

@@ -89,6 +89,8 @@ std::string ApiClient::sensors(const QueryParameters& query) {
 
 Campus ApiClient::campus() { return decode_numbered(caller_->fetch({"/v1/campus"})); }
 
+void ApiClient::found_log() { caller_->fetch({"/v1/found", {}, ""}); }
+
 void ApiClient::apply(const Campus& next_version) {
   caller_->fetch({"/v1/campus", {}, encode_numbered(next_version), long_silence});
 }

@@ -47,6 +47,8 @@ class ApiClient {
   std::string sensors(const QueryParameters& query);
   // The numbered campus, which gives series ids their meaning.
   Campus campus();
+  // Lets empty replicas begin a log. It does nothing to one that they have.
+  void found_log();
   // Returns once `next_version`, from apply_edit, is committed.
   void apply(const Campus& next_version);
   // Stops waiting for the named sensors and for those of the named segments.

@@ -18,6 +18,8 @@ class ApiHost {
   virtual bool read_barrier(Micros timeout) = 0;
   // Runs `work` on the event loop and then polls the machines. It may be dropped once the loop has stopped.
   virtual void post(std::function<void(Collector&, const ReplicaStatus&)> work) = 0;
+  // Lets a replica that has no log begin one, ahead of any work that is posted later.
+  virtual void found_log() {}
 };
 
 }  // namespace grove

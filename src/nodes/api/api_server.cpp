@@ -39,6 +39,7 @@ class ApiServer::Routes {
         {"GET", "/metrics", handler(std::bind_front(&HealthRoutes::metrics, &health_))},
         {"GET", "/v1/campus", handler(campus)},
         {"POST", "/v1/campus", handler(routes::apply), Access::admin, max_entry_bytes},
+        {"POST", "/v1/found", handler(routes::found), Access::admin},
         {"POST", "/v1/retire", handler(routes::retire), Access::admin, max_names_bytes},
         // The page holds no data, and asks for the token itself.
         {"GET", "*", page, Access::open},

@@ -47,12 +47,6 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       collector_(std::make_shared<const Campus>(decode_numbered(read_text_file(settings.first_campus))),
                  transport_, consensus_, *this),
       housekeeping_(loop, [this] { keep_house(); }) {
-  if (settings.count == 1 && log_.term() == 0) {
-    throw UserError(
-        fmt::format("{} holds no log, and there is no other replica to copy: restore a backup, or "
-                    "start a new history with `grove bootstrap`",
-                    data_dir_.string()));
-  }
   consensus_.on_aside(std::bind_front(&ResultStore::on_peer_message, &results_));
   consensus_.start(collector_, results_.indexed_through());
   transport_.on_note(log_line);
@@ -115,6 +109,10 @@ void Replica::post(std::function<void(Collector&, const ReplicaStatus&)> work) {
     work(collector_, consensus_.status());
     transport_.wake();
   });
+}
+
+void Replica::found_log() {
+  post([this](Collector&, const ReplicaStatus&) { consensus_.found_log(); });
 }
 
 void Replica::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {

@@ -28,6 +28,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
 
   bool read_barrier(Micros timeout) override;
   void post(std::function<void(Collector&, const ReplicaStatus&)> work) override;
+  void found_log() override;
   // Fails every read barrier from now on, so that the API's threads can end.
   void stop_reads();
   // Takes new addresses and keys. Throws UserError, and then keeps the old ones.

@@ -66,6 +66,8 @@ class Consensus final : public Machine, public ReplicatedLog {
   bool recovering() const { return !core_; }
   // Recovering, or without a leader and behind the log that its peers told it of.
   bool waits_for_peers() const { return recovering() || (tenure_.leader == 0 && is_behind_floor()); }
+  // Lets the replicas begin a log if they all prove to be empty.
+  void found_log();
   // The operator's override, while it waits for peers: see RestartRule::override. It loses whatever only an
   // absent or emptied replica held. `term` must be above any that such a replica can have reached.
   void override_restart_rule(Term term);

@@ -61,6 +61,10 @@ void Consensus::conclude_survey() {
   if (!members_.empty()) hasten_election();
 }
 
+void Consensus::found_log() {
+  if (storage_.term() == 0) storage_.save_term(log_origin.term);
+}
+
 void Consensus::override_restart_rule(Term term) {
   if (!waits_for_peers()) return;
   override_term_ = term;

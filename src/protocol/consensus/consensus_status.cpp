@@ -17,8 +17,8 @@ constexpr LogIndex max_unremarkable_lag = 4096;
 
 std::string Consensus::what_it_waits_for() const {
   if (restart_rule_.all_are_empty(storage_.last())) {
-    return "no replica holds a log: bring back their disks or restore a backup. `grove bootstrap` starts "
-           "again with no results";
+    return "no replica holds a log: bring back their disks or restore a backup. If there never was one, "
+           "`grove found` begins it. `grove bootstrap` starts again with no results";
   }
   std::vector<ReplicaId> silent;
   ReplicaId empty = 0;
@@ -61,7 +61,7 @@ bool Consensus::could_lead() const {
 }
 
 std::string Consensus::trouble() const {
-  if (recovering() && members_.empty()) return "starting";
+  if (recovering() && members_.empty() && storage_.term() != 0) return "starting";
   if (std::string reason = waits_for_peers() ? what_it_waits_for() : ""; !reason.empty()) return reason;
   if (!storage_.has_room())
     return "its disk is full or failing: make room, but delete nothing in its data directory";

@@ -1,0 +1,107 @@
+#include "admin/upkeep/founding.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "io/deploy/files.h"
+#include "io/storage/founder_mark.h"
+#include "nodes/api/status_text.h"
+
+namespace grove::admin {
+namespace {
+
+namespace fs = std::filesystem;
+using Reports = std::vector<ReplicaReport>;
+
+constexpr std::chrono::seconds election_patience{3};
+constexpr std::chrono::milliseconds poll_interval{50};
+constexpr const char* done = "Founded the collector's log.";
+
+fs::path record_of(const Deployment& deployment) { return deployment.dir() / "founded"; }
+
+bool is_silent(const ReplicaReport& report) { return report.status.is_null(); }
+
+bool has_log(const ReplicaReport& report) {
+  return !is_silent(report) && report.status.at("replica").at("term") != 0;
+}
+
+std::string awaits_replicas(const Deployment& deployment) {
+  return fmt::format("A new collector saves nothing until `grove status --dir {}` has reached every replica.",
+                     deployment.dir().string());
+}
+
+void record_founding(const Deployment& deployment) {
+  storage::take_founder_mark(deployment.founder_folder());
+  const fs::path record = record_of(deployment);
+  replace_file(record, "", Sync::yes);
+  // The command may run under sudo.
+  struct stat owner{};
+  if (::geteuid() == 0 && ::stat(deployment.dir().c_str(), &owner) == 0 &&
+      ::lchown(record.c_str(), owner.st_uid, owner.st_gid) != 0)
+    throw UserError(fmt::format("cannot give {} back to its owner", record.string()));
+}
+
+bool leads(const ReplicaReport& report) {
+  return !is_silent(report) && report.status.at("replica").at("role") == "leader" &&
+         report.status.contains("campus");
+}
+
+void found(const Deployment& deployment) {
+  const ApiAddresses addresses = api_addresses(deployment);
+  ApiClient(addresses).found_log();
+  record_founding(deployment);
+  const auto deadline = std::chrono::steady_clock::now() + election_patience;
+  while (std::ranges::none_of(ask_each_replica(addresses, false), leads) &&
+         std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(poll_interval);
+}
+
+}  // namespace
+
+std::string found_log(const Deployment& deployment) {
+  const Reports reports = ask_each_replica(api_addresses(deployment), false);
+  if (std::ranges::any_of(reports, has_log)) {
+    record_founding(deployment);
+    return "The collector has its log already.";
+  }
+  if (const auto silent = std::ranges::find_if(reports, is_silent); silent != reports.end())
+    throw UserError(fmt::format("{} does not answer, and may hold a log: start every replica", silent->url));
+  if (exists(record_of(deployment))) {
+    throw UserError(
+        "this deployment has had a log: bring back the replicas' disks, or `grove restore` a backup. `grove "
+        "bootstrap` begins again with no results");
+  }
+  // First, or an answer that is lost would leave it for a second log.
+  storage::take_founder_mark(deployment.founder_folder());
+  found(deployment);
+  return done;
+}
+
+std::string found_log_if_first(const Deployment& deployment) try {
+  if (!exists(deployment.bundles_folder()) || exists(record_of(deployment))) return "";
+  const Reports reports = ask_each_replica(api_addresses(deployment), false);
+  if (std::ranges::any_of(reports, has_log)) {
+    record_founding(deployment);
+    return "";
+  }
+  if (std::ranges::any_of(reports, is_silent)) return awaits_replicas(deployment);
+  if (!storage::take_founder_mark(deployment.founder_folder())) {
+    return fmt::format(
+        "The replicas are empty. If this deployment has ever run, `grove restore` a backup. Only if it never "
+        "has, run `grove found --dir {}`.",
+        deployment.dir().string());
+  }
+  found(deployment);
+  return done;
+} catch (const ApiUnavailable&) {
+  return awaits_replicas(deployment);
+} catch (const std::runtime_error& error) {
+  return fmt::format("The log cannot be founded, or {} cannot note that it is: {}", deployment.dir().string(),
+                     error.what());
+}
+
+}  // namespace grove::admin

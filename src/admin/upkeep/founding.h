@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "io/deploy/deployment.h"
+
+// Empty replicas cannot tell whether they are the first or replace lost ones. A second log would acknowledge
+// readings that the restore then discards, so they begin one only when the deployment's directory says so.
+namespace grove::admin {
+
+// `grove found`. Returns what was done. Throws UserError if the directory has known a log that is now gone.
+std::string found_log(const Deployment& deployment);
+
+// Does the same unasked, if every replica is empty and the founder's mark shows that they are the first.
+// Returns a line for the operator, or none. A failure is such a line too.
+std::string found_log_if_first(const Deployment& deployment);
+
+}  // namespace grove::admin

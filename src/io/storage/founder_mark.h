@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+// The proof that a deployment has never had a log. New machines that replace lost ones get the same files and
+// commands as the first did, so no file's content can be that proof. The mark therefore holds only in the
+// very files that were made, and not in a copy. A snapshot of the disk has those too, so it also expires.
+namespace grove::storage {
+
+void make_founder_mark(const std::filesystem::path& data_dir);
+bool has_founder_mark(const std::filesystem::path& data_dir);
+// Removes it for good, or what is left of one. True for at most one caller, and only if it held.
+bool take_founder_mark(const std::filesystem::path& data_dir);
+
+}  // namespace grove::storage
