@@ -11,7 +11,12 @@ void ModelBroker::publish(const std::string& topic, const std::string& payload, 
                           const OnPuback& on_puback) {
   for (const auto& [filter, id] : subscriptions_) {
     if (!matches(filter, topic)) continue;
-    enqueue({topic, payload, retain, id, on_puback});
+    enqueue({.topic = topic,
+             .payload = payload,
+             .retain = retain,
+             .subscription = id,
+             .on_puback = on_puback,
+             .filter = filter});
   }
   send_queue();
 }
@@ -31,7 +36,8 @@ void ModelBroker::publish_at_qos_0(const std::string& topic, const std::string& 
 }
 
 void ModelBroker::enqueue(Queued message) {
-  if (!habits_.takes_lowest_free_id) message.id = next_id();
+  message.number = next_number_++;
+  if (habits_.ids == Ids::count_up) message.id = next_id();
   if (queue_.size() < habits_.max_queued) queue_.push_back(std::move(message));
 }
 
@@ -72,7 +78,8 @@ void ModelBroker::change_subscription(PacketType type, ByteReader body) {
     subscriptions_[filter] =
         properties.empty() ? 0 : ByteReader(properties.subspan(1)).number<SubscriptionId>();
     send(PacketType::suback, {request[0], request[1], 0, 1});
-    if (filter == "$SYS/broker/version" && !habits_.takes_lowest_free_id) enqueue({filter, "model", true});
+    if (filter == "$SYS/broker/version" && habits_.is_mosquitto)
+      enqueue({filter, "mosquitto version 2", true});
   } else {
     subscriptions_.erase(filter);
     send(PacketType::unsuback, {request[0], request[1], 0, 0});
@@ -84,11 +91,18 @@ void ModelBroker::lose_connection() {
   sent_count_ = 0;
   std::erase_if(queue_, std::mem_fn(&Queued::is_at_qos_0));
   output.clear();
+  if (habits_.ids == Ids::restart) last_id_ = 0;
+  if (habits_.ids < Ids::restart) return;
+  for (Queued& message : queue_) message.id = 0;
 }
 
-void ModelBroker::send(PacketType type, const Bytes& body, int flags) {
+void ModelBroker::send(PacketType type, const Bytes& body, int flags, int number) {
+  const std::size_t read_bytes = sent_bytes_ - output.size();
+  sent_numbers_.erase(sent_numbers_.begin(), sent_numbers_.upper_bound(read_bytes));
   output.push_back(static_cast<std::uint8_t>(static_cast<int>(type) << 4 | flags));
   ByteWriter(output).blob(body);
+  sent_bytes_ = read_bytes + output.size();
+  sent_numbers_[sent_bytes_] = number;
 }
 
 void ModelBroker::send_queue() {
@@ -104,6 +118,8 @@ void ModelBroker::send_queue() {
 }
 
 void ModelBroker::send_publish(Queued& message) {
+  if (habits_.stamps_as_it_sends && subscriptions_.contains(message.filter))
+    message.subscription = subscriptions_.at(message.filter);
   Bytes properties;
   if (message.subscription != 0) {
     properties.push_back(0x0b);
@@ -120,11 +136,14 @@ void ModelBroker::send_publish(Queued& message) {
   out.blob(properties);
   out.raw(as_bytes(message.payload));
   send(PacketType::publish, body,
-       (std::exchange(message.dup, true) ? 8 : 0) | (message.is_at_qos_0 ? 0 : 2) | (message.retain ? 1 : 0));
+       (std::exchange(message.dup, true) && habits_.sets_dup ? 8 : 0) | (message.is_at_qos_0 ? 0 : 2) |
+           (message.retain ? 1 : 0),
+       message.number);
 }
 
 PacketId ModelBroker::next_id() {
-  if (!habits_.takes_lowest_free_id) return last_id_ = last_id_ % 65'535 + 1;
+  if (habits_.ids == Ids::scatter) return last_id_ = (last_id_ + 25'032) % 65'535 + 1;
+  if (habits_.ids != Ids::lowest_free) return last_id_ = last_id_ % 65'535 + 1;
   PacketId id = 1;
   while (std::ranges::find(queue_, id, &Queued::id) != queue_.end()) ++id;
   return id;

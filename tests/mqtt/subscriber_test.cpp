@@ -14,6 +14,7 @@ using testing::ElementsAre;
 using testing::Field;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using enum ModelBroker::Ids;
 
 // A subscriber with its disk, a broker, and the bytes between them.
 class Rig : public Subscriber::Listener {
@@ -56,7 +57,12 @@ class Rig : public Subscriber::Listener {
 
   void on_message(const Subscriber::Message& message) override {
     (message.doubt.cause.empty() ? taken : doubted).emplace_back(message.payload);
-    if (!message.doubt.cause.empty()) doubts.push_back(message.doubt);
+    if (message.doubt.cause.empty()) {
+      ++times_taken[broker.number_at(as_bytes(message.topic).data() - broker.output.data())];
+    } else {
+      doubts.push_back(message.doubt);
+      subscriber->refuse(message.number, Reply::refused);
+    }
   }
   void on_loss(const std::string& how) override { losses.push_back(how); }
   void on_possible_loss() override { ++possible_losses; }
@@ -73,6 +79,9 @@ class Rig : public Subscriber::Listener {
   Micros now = 0;
   std::vector<std::string> taken;
   std::vector<std::string> doubted;
+  // These go by the broker's own numbers, which tell equal messages apart.
+  std::map<int, int> times_taken;
+  std::vector<int> acknowledged;
   std::vector<Subscriber::Doubt> doubts;
   int possible_losses = 0;
   std::vector<std::string> losses;
@@ -87,7 +96,10 @@ std::vector<std::string> publish_through_faults(Rig& rig, unsigned seed, bool is
     const auto draw = random() % 100;
     if (draw < 30) {
       published.push_back(is_steady ? "5" : std::to_string(step));
-      rig.broker.publish("site/a", published.back());
+      rig.broker.publish("site/a", published.back(), false,
+                         [&rig, number = rig.broker.next_number()](bool is_success) {
+                           if (is_success) rig.acknowledged.push_back(number);
+                         });
     } else if (draw < 60) {
       rig.run_subscriber(random() % 400);
     } else if (draw < 94) {
@@ -103,20 +115,98 @@ std::vector<std::string> publish_through_faults(Rig& rig, unsigned seed, bool is
 
 TEST(Subscriber, TakesEachMessageOnceThroughFaults) {
   for (unsigned seed = 0; seed < 200; ++seed) {
-    const ModelBroker::Habits habits{.takes_lowest_free_id = seed % 2 == 0, .window = 1 + seed % 41};
+    const ModelBroker::Habits habits{.ids = seed % 2 == 0 ? lowest_free : count_up, .window = 1 + seed % 41};
     Rig rig(habits, seed % 3 == 0 ? std::vector<std::string>{"site/+", "#"} : std::vector<std::string>{"#"});
     // With reused ids, an equal message that was lost on its way cannot be told from a resend.
-    const bool is_steady = !habits.takes_lowest_free_id && seed % 4 == 1;
+    const bool is_steady = habits.ids == count_up && seed % 4 == 1;
     const std::vector<std::string> published = publish_through_faults(rig, seed, is_steady);
     ASSERT_EQ(rig.taken, published) << seed;
     ASSERT_THAT(rig.losses, IsEmpty()) << seed;
   }
 }
 
+// Each way to number, flag and stamp a resend, at a broker that does not say what it is.
+void for_each_kind_of_broker(const std::function<void(ModelBroker::Habits)>& check) {
+  for (const ModelBroker::Ids ids : {count_up, lowest_free, restart, go_on, scatter}) {
+    for (int kind = 0; kind < 6; ++kind) {
+      SCOPED_TRACE(testing::Message() << "ids " << static_cast<int>(ids) << ", kind " << kind);
+      check({.ids = ids,
+             .has_subscription_ids = kind % 3 > 0,
+             .is_mosquitto = false,
+             .sets_dup = kind < 3,
+             .stamps_as_it_sends = kind % 3 == 2});
+    }
+  }
+}
+
+TEST(Subscriber, AtAnyBrokerEachDistinctMessageIsTakenOnceAndNoLossIsMadeUp) {
+  for_each_kind_of_broker([](ModelBroker::Habits habits) {
+    for (unsigned seed = 0; seed < 20; ++seed) {
+      habits.window = 1 + 2 * seed;
+      Rig rig(habits);
+      const std::vector<std::string> published = publish_through_faults(rig, seed, false);
+      ASSERT_EQ(rig.taken, published) << seed;
+      ASSERT_THAT(rig.losses, IsEmpty()) << seed;
+    }
+  });
+}
+
+TEST(Subscriber, AtAnyBrokerASteadyValueIsNeitherDoubledNorFalselyAcknowledged) {
+  for_each_kind_of_broker([](ModelBroker::Habits habits) {
+    for (unsigned seed = 0; seed < 20; ++seed) {
+      habits.window = 1 + 2 * seed;
+      Rig rig(habits);
+      publish_through_faults(rig, seed, true);
+      ASSERT_THAT(rig.times_taken, testing::Each(testing::Pair(testing::_, 1))) << seed;
+      for (const int number : rig.acknowledged) ASSERT_TRUE(rig.times_taken.contains(number)) << seed;
+      for (int left = 1000; left > 0; --left) {
+        rig.doubted.clear();
+        rig.broker.publish("site/a", "5");
+        rig.settle();
+        if (rig.doubted.empty()) break;
+      }
+      ASSERT_THAT(rig.doubted, IsEmpty()) << "the doubt ends, " << seed;
+      ASSERT_THAT(rig.losses, IsEmpty()) << seed;
+    }
+  });
+}
+
+TEST(Subscriber, AtAnyBrokerACleanRestartCostsNoBacklog) {
+  for_each_kind_of_broker([](ModelBroker::Habits habits) {
+    // The second is past the receipts' history.
+    for (const int seconds : {1, 20}) {
+      Rig rig(habits);
+      for (int value = 0; value < seconds * 2000; ++value) {
+        rig.broker.publish("site/b", std::to_string(value));
+        rig.now += second / 2000;
+        if (value % 20 == 19) rig.settle();
+      }
+      rig.broker.lose_connection();
+      rig.broker.publish("site/a", "queued");
+      rig.restart();
+      rig.settle();
+      EXPECT_EQ(rig.taken.back(), "queued");
+      EXPECT_THAT(rig.losses, IsEmpty());
+    }
+  });
+}
+
+TEST(Subscriber, ARenumberedRunOfCopiesChangesNoState) {
+  Rig rig({.ids = restart});
+  rig.broker.publish("site/a", "0");
+  rig.settle();
+  for (const char* payload : {"1", "2", "1"}) rig.broker.publish("site/a", payload);
+  rig.run_subscriber();
+  rig.restart();
+  rig.settle();
+  ASSERT_THAT(rig.doubted, ElementsAre("1", "2", "1"));
+  EXPECT_TRUE(rig.doubts.back().ends_repetition);
+}
+
 TEST(Subscriber, AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad) {
   for (unsigned seed = 0; seed < 400; ++seed) {
     std::mt19937 random(seed);
-    Rig rig({.takes_lowest_free_id = seed % 2 == 0, .window = 1 + seed % 7});
+    Rig rig({.ids = seed % 2 == 0 ? lowest_free : count_up, .window = 1 + seed % 7});
     std::size_t published = 0;
     const auto step = [&](bool is_loaded) {
       while (is_loaded && published < rig.taken.size() + 10)
@@ -135,7 +225,7 @@ TEST(Subscriber, AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad) 
 
 TEST(Subscriber, NeverDoublesASteadyValueUnderReusedIds) {
   for (unsigned seed = 0; seed < 100; ++seed) {
-    Rig rig({.takes_lowest_free_id = true, .window = 1 + seed % 41});
+    Rig rig({.ids = lowest_free, .window = 1 + seed % 41});
     const std::size_t published = publish_through_faults(rig, seed, true).size();
     ASSERT_LE(rig.taken.size(), published) << seed;
     ASSERT_EQ(rig.subscriber->repeat_count(), 0U) << "no copy is provably one, so none gets success";
@@ -202,7 +292,7 @@ TEST(Subscriber, NorDoesAQueueThatBuiltUpWhileItWasConnected) {
   for (const bool reuses_ids : {false, true}) {
     // The second is past the receipts' history, and the third past a wrap of the ids.
     for (const std::size_t later_count : {0, 40'000, 70'000}) {
-      Rig rig({.takes_lowest_free_id = reuses_ids});
+      Rig rig({.ids = reuses_ids ? lowest_free : count_up});
       for (int value = 0; value < 100; ++value) rig.broker.publish("site/a", std::to_string(value));
       const ModelBroker saved = rig.broker;
       for (std::size_t left = later_count; left > 0; --left) rig.broker.publish("site/b", "5");
@@ -249,7 +339,7 @@ void publish_for_a_second(Rig& rig, const std::string& topic, int count, const s
 
 TEST(Subscriber, UnderReusedIdsAnOldQueueIsDoubtedAndANewBacklogIsNot) {
   for (const bool hands_over : {false, true}) {
-    Rig rig({.takes_lowest_free_id = true});
+    Rig rig({.ids = lowest_free});
     rig.broker.publish("site/a", "old");
     const ModelBroker saved = rig.broker;
     for (int left = 20; left > 0; --left) publish_for_a_second(rig, "site/b", 2000);
@@ -271,7 +361,7 @@ TEST(Subscriber, UnderReusedIdsAnOldQueueIsDoubtedAndANewBacklogIsNot) {
 
 TEST(Subscriber, UnderReusedIdsACopyThatChangesNoStateSaysSo) {
   using Doubt = Subscriber::Doubt;
-  Rig rig({.takes_lowest_free_id = true});
+  Rig rig({.ids = lowest_free});
   publish_for_a_second(rig, "site/a", 50);
   for (const char* payload : {"1", "2", "3"}) rig.broker.publish("site/a", payload);
   rig.run_subscriber();
@@ -362,7 +452,7 @@ TEST(Subscriber, ABrokersStartIsToldButNoAnswerToAProbe) {
   rig.broker.publish("$SYS/broker/version", "model");
   rig.settle();
   EXPECT_EQ(rig.possible_losses, 1);
-  EXPECT_FALSE(Rig({.takes_lowest_free_id = true}).subscriber->is_told_of_starts());
+  EXPECT_FALSE(Rig({.ids = lowest_free}).subscriber->is_told_of_starts());
 }
 
 TEST(Subscriber, AnotherClientsMessageStaysInDoubtHoweverOftenItComes) {
@@ -379,6 +469,17 @@ TEST(Subscriber, AnotherClientsMessageStaysInDoubtHoweverOftenItComes) {
   rig.restart();
   rig.settle();
   EXPECT_THAT(rig.taken, ElementsAre("sent", "new"));
+}
+
+TEST(Subscriber, ASkipInIdsThatHaveRisenByOneIsADropAtAnyBroker) {
+  Rig rig({.max_queued = 100, .is_mosquitto = false});
+  rig.broker.lose_connection();
+  for (int value = 0; value < 300; ++value) rig.broker.publish("site/a", std::to_string(value));
+  rig.restart();
+  rig.settle();
+  rig.broker.publish("site/a", "next");
+  rig.settle();
+  EXPECT_THAT(rig.losses, ElementsAre(HasSubstr("dropped 200")));
 }
 
 TEST(Subscriber, CountsWhatAFullQueueDroppedThoughNothingFollows) {
@@ -511,8 +612,7 @@ TEST(Subscriber, ASurveyOfAnotherClientsBacklogOutlastsItsConnection) {
 
 TEST(Subscriber, AnotherClientsBacklogIsDoubtedIfNoStartCanBeRuledOut) {
   // The first broker marks no start, and the second keeps the end of its queue out of sight.
-  for (const ModelBroker::Habits habits :
-       {ModelBroker::Habits{.takes_lowest_free_id = true}, {.window = 1}}) {
+  for (const ModelBroker::Habits habits : {ModelBroker::Habits{.ids = lowest_free}, {.window = 1}}) {
     for (const bool restarts : {false, true}) {
       Rig rig(habits);
       rig.broker.lose_connection();

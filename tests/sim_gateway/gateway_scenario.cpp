@@ -75,8 +75,9 @@ std::unique_ptr<BrokerNode> random_broker(Stage& stage) {
   // Enough to gain on a backlog over the slowest connection.
   const std::size_t least_window = 8 * second / stage.campus->round_period;
   return std::make_unique<BrokerNode>(
-      stage,
-      mqtt::ModelBroker::Habits{stage.random.one_in(5), least_window + stage.random.pick({0, 20, 200})});
+      stage, mqtt::ModelBroker::Habits{stage.random.one_in(5) ? mqtt::ModelBroker::Ids::lowest_free
+                                                              : mqtt::ModelBroker::Ids::count_up,
+                                       least_window + stage.random.pick({0, 20, 200})});
 }
 
 Site::Site(World& world, const Setting& setting)

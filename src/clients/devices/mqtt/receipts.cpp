@@ -13,8 +13,15 @@ namespace {
 
 constexpr std::uint64_t no_repetition = std::numeric_limits<std::uint64_t>::max();
 constexpr std::size_t id_count = 65'535;
+// After so many, a skipped id is no habit of the broker.
+constexpr std::size_t telling_steps = 16;
+
+// The bits of a delivery's content that no subscription id touches. RabbitMQ gives a resend the newest one.
+Digest look_of(Digest content) { return content & ~(Digest{max_variable_integer} << 32); }
 
 }  // namespace
+
+Digest Receipts::Receipt::look() const { return look_of(digest ^ packet_id); }
 
 void Receipts::begin_connection(Session session) {
   if (session != Session::kept) {
@@ -24,7 +31,7 @@ void Receipts::begin_connection(Session session) {
     newest_id_.reset();
     confirmed_end_ = end_;
     remembered_from_ = 0;
-    is_reuse_ruled_out_ = false;
+    is_mosquitto_ = false;
     numbering_ = session == Session::lost ? Numbering::unknown : Numbering::foreign;
     has_changed_ = true;
   }
@@ -37,6 +44,12 @@ void Receipts::begin_connection(Session session) {
     used_later[receipt.packet_id] = true;
     may_be_resent_.insert(receipt.digest);
   }
+  lookalikes_ = {};
+  for (std::uint64_t position = begin(); position < end_; ++position)
+    lookalikes_.add(at(position).look(), position >= confirmed_end_);
+  doubted_.clear();
+  has_delivery_ = false;
+  steps_of_one_ = 0;
   awaits_resends_ = !may_be_resent_.empty();
   // Otherwise an open receipt's id may since have gone to an equal message, whose first attempt was lost.
   are_resends_proven_ = numbering_ == Numbering::counts_up && end_ - confirmed_end_ <= history;
@@ -50,12 +63,48 @@ void Receipts::begin_connection(Session session) {
   has_gone_back_ = false;
 }
 
+void Receipts::end_resends() {
+  awaits_resends_ = false;
+  lookalikes_.end_resends();
+}
+
+// RabbitMQ numbers each connection's deliveries from 1, resends too.
+void Receipts::note_first_id(PacketId packet_id) {
+  have_ids_restarted_ = packet_id == 1 && !log_.empty() && ids_skipped_before(packet_id) > 0;
+  are_ids_kept_ = is_mosquitto_ && !have_ids_restarted_;
+  are_resends_proven_ = are_resends_proven_ && !have_ids_restarted_;
+}
+
 Receipts::Novelty Receipts::take(const Delivery& delivery) {
   GROVE_ASSERT(delivery.packet_id != 0);
-  const Digest digest = delivery.digest();
-  if (delivery.dup && is_resend(digest)) {
-    if (are_resends_proven_) return Novelty::resent;
-    follow_repetition(digest);
+  if (!std::exchange(has_delivery_, true)) note_first_id(delivery.packet_id);
+  const std::uint64_t position = end_;
+  const Novelty novelty = judge(delivery);
+  if (novelty != Novelty::resent && end_ == position && !are_ids_kept_) doubted_.push_back(delivery);
+  if (doubted_.size() > receive_maximum) doubted_.pop_front();
+  return novelty;
+}
+
+// One of them may be new. If it came again, it would use up the receipt of an equal one behind it.
+void Receipts::add_doubted() {
+  for (; !doubted_.empty(); doubted_.pop_front()) {
+    add(doubted_.front());
+    note_reply(end_ - 1, Reply::refused);
+  }
+}
+
+Receipts::Novelty Receipts::judge(const Delivery& delivery) {
+  const Digest look = look_of(delivery.content);
+  const bool looks_alike = !are_ids_kept_ && lookalikes_.take(look, delivery.dup);
+  const bool has_same_id = delivery.dup && is_resend(delivery.digest());
+  if (has_same_id && are_resends_proven_) {
+    are_ids_kept_ = true;
+    return Novelty::resent;
+  }
+  if (has_same_id || looks_alike) {
+    // If one resend has another id, the next can have an earlier one's by chance.
+    are_resends_proven_ = false;
+    follow_repetition(look);
     return Novelty::doubtful;
   }
   repeated_end_ = no_repetition;
@@ -73,6 +122,7 @@ Receipts::Novelty Receipts::take(const Delivery& delivery) {
   }
   if (may_be_replay(delivery)) return Novelty::doubtful;
   if (may_be_forgotten(delivery)) return Novelty::forgotten;
+  add_doubted();
   if (!delivery.dup) {
     end_resends();
     learn_numbering(delivery.packet_id);
@@ -80,27 +130,33 @@ Receipts::Novelty Receipts::take(const Delivery& delivery) {
   // Mosquitto numbers a message before it finds the queue full.
   if (numbering_ == Numbering::counts_up && !log_.empty() && !std::exchange(has_gone_back_, false))
     note_skipped_ids(delivery);
+  if (steps_of_one_ < telling_steps && !log_.empty())
+    steps_of_one_ = ids_skipped_before(delivery.packet_id) == 0 ? steps_of_one_ + 1 : 0;
   add(delivery);
   return Novelty::fresh;
 }
 
+void Receipts::note_dropped(std::size_t count) {
+  if (is_mosquitto_ || steps_of_one_ == telling_steps) mishaps_.dropped += count;
+}
+
 void Receipts::note_skipped_ids(const Delivery& delivery) {
   const std::size_t skipped = ids_skipped_before(delivery.packet_id);
-  if (!delivery.may_overtake || skipped >= history) {
-    mishaps_.dropped += skipped;
-    return;
-  }
+  if (!delivery.may_overtake || skipped >= history) return note_dropped(skipped);
   mishaps_.ids_have_jumped = mishaps_.ids_have_jumped || skipped > 0;
   for (std::size_t back = 1; back <= skipped; ++back)
     overtaken_.insert(static_cast<PacketId>((id_count + delivery.packet_id - 1 - back) % id_count + 1));
 }
 
-void Receipts::end_overtaking() { mishaps_.dropped += std::exchange(overtaken_, {}).size(); }
+void Receipts::end_backlog() {
+  note_dropped(std::exchange(overtaken_, {}).size());
+  if (reuses_ids() || (replay_ != Replay::undecided && !are_ids_kept_)) replay_ = Replay::none;
+}
 
 void Receipts::add(const Delivery& delivery) {
   newest_id_.reset();
   // The ids have wrapped around since.
-  mishaps_.dropped += overtaken_.erase(delivery.packet_id);
+  note_dropped(overtaken_.erase(delivery.packet_id));
   log_.push_back(
       {delivery.packet_id, delivery.was_backlog, delivery.digest(), Reply::success, delivery.next_origin});
   ++end_;
@@ -132,14 +188,14 @@ bool Receipts::is_resend(Digest digest) {
   return true;
 }
 
-void Receipts::follow_repetition(Digest digest) {
-  if (!repeated_end_) {
+void Receipts::follow_repetition(Digest look) {
+  if (!repeated_end_ || ends_repetition()) {
     std::uint64_t position = end_ - 1;
-    while (position > confirmed_end_ && at(position).digest != digest) --position;
+    while (position > confirmed_end_ && at(position).look() != look) --position;
     repeated_end_ = position;
   }
   const std::uint64_t position = *repeated_end_;
-  const bool goes_on = position >= begin() && position < end_ && at(position).digest == digest;
+  const bool goes_on = position >= begin() && position < end_ && at(position).look() == look;
   repeated_end_ = goes_on ? position + 1 : no_repetition;
 }
 
@@ -168,16 +224,18 @@ bool Receipts::may_be_replay(const Delivery& delivery) {
       replay_ = Replay::none;
       return false;
     }
-    mishaps_.ids_have_jumped = true;
     // A queue from before the history may seem to lie ahead, since ids wrap around. A short history may have
     // begun in another client's session.
     // But if all deliveries under its subscription id have receipts, messages were only dropped or expired.
     const bool is_in_reach = delivery.is_own_origin && delivery.origin >= replay_keys_from_;
-    const bool may_be_older = !is_known && ((log_.size() >= short_history && !is_in_reach) ||
-                                            (skipped >= history && precedes_log(delivery.packet_id)));
+    const bool may_be_older = !is_known && (are_ids_kept_ || !is_in_reach) &&
+                              ((log_.size() >= short_history && !is_in_reach) ||
+                               (skipped >= history && precedes_log(delivery.packet_id)));
     replay_ = may_be_older ? Replay::of_anything : Replay::of_receipts;
     has_gone_back_ = is_known || may_be_older || skipped >= history;
-    mishaps_.went_back = has_gone_back_ && numbering_ == Numbering::counts_up;
+    mishaps_.ids_have_jumped = is_mosquitto_ || !have_ids_restarted_ || may_be_older;
+    // At another broker, that may be only its way of numbering.
+    mishaps_.went_back = has_gone_back_ && is_mosquitto_;
   }
   if (!delivery.was_backlog && (!is_known || delivery.origin != no_subscription_id)) replay_ = Replay::none;
   return replay_ == Replay::of_anything || (replay_ != Replay::none && is_known);
@@ -192,14 +250,14 @@ bool Receipts::precedes_log(PacketId packet_id) const {
   return distance > 0 && distance < history;
 }
 
-void Receipts::rule_out_reuse() {
-  if (numbering_ == Numbering::foreign || std::exchange(is_reuse_ruled_out_, true)) return;
+void Receipts::note_mosquitto() {
+  if (numbering_ == Numbering::foreign || std::exchange(is_mosquitto_, true)) return;
   numbering_ = Numbering::counts_up;
   has_changed_ = true;
 }
 
 void Receipts::learn_numbering(PacketId fresh) {
-  if (is_reuse_ruled_out_) return;
+  if (is_mosquitto_) return;
   // The lowest free id is never above Receive Maximum.
   if (fresh <= last_fresh_id_ && last_fresh_id_ <= receive_maximum) {
     numbering_ = Numbering::reuses_ids;
@@ -214,8 +272,8 @@ void Receipts::confirm(std::uint64_t position) {
   GROVE_ASSERT(position <= end_);
   if (position <= confirmed_end_) return;
   confirmed_end_ = position;
-  // A broker that counts up cannot give a new message one of these ids soon, so no sync is spent on this.
-  has_changed_ = has_changed_ || numbering_ != Numbering::counts_up;
+  // Mosquitto's ids tell a new message from these anyway, so no sync is spent on this.
+  has_changed_ = has_changed_ || !is_mosquitto_;
   trim();
 }
 

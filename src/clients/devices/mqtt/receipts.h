@@ -9,12 +9,14 @@
 
 #include "base/codec.h"
 #include "clients/devices/mqtt/digest.h"
+#include "clients/devices/mqtt/lookalikes.h"
 #include "clients/devices/mqtt/packets.h"
 
 namespace grove::mqtt {
 
 // The deliveries at QoS 1 that were taken in one session, in order, so that none is taken twice. A receipt is
-// confirmed once the broker is known to have read its PUBACK.
+// confirmed once the broker is known to have read its PUBACK. Packet ids prove something only where the
+// broker has shown that they do. Elsewhere a delivery that looks like an earlier one is in doubt.
 class Receipts {
  public:
   // How far back a broker that returns to an old state is recognized. Half of all packet ids: within that
@@ -67,11 +69,11 @@ class Receipts {
   // Whether the session is another client's, and has brought nothing yet that is known to be new.
   bool is_foreign() const { return numbering_ == Numbering::foreign; }
   bool reuses_ids() const { return numbering_ == Numbering::reuses_ids; }
-  // The broker has said what it is, so an id that goes back has wrapped around.
-  void rule_out_reuse();
-  bool is_reuse_ruled_out() const { return is_reuse_ruled_out_; }
-  // The broker holds nothing back, so what was overtaken and has not come was dropped.
-  void end_overtaking();
+  // The broker has said that it is one. It counts up as it queues, and keeps a message's id.
+  void note_mosquitto();
+  bool is_mosquitto() const { return is_mosquitto_; }
+  // The broker holds nothing back. What was overtaken and has not come was dropped, and no old queue follows.
+  void end_backlog();
   Mishaps take_mishaps() { return std::exchange(mishaps_, {}); }
   // The position that the next delivery gets, if it is new.
   std::uint64_t end() const { return end_; }
@@ -79,7 +81,7 @@ class Receipts {
   void note_reply(std::uint64_t position, Reply reply);
   Reply reply_to(const Delivery& delivery) const;
   // The broker has had its time: what it has not resent by now, it never will.
-  void end_resends() { awaits_resends_ = false; }
+  void end_resends();
 
   // What to confirm once the broker has read the PUBACKs of all deliveries so far.
   std::uint64_t position() const { return awaits_resends_ ? confirmed_end_ : end_; }
@@ -110,18 +112,24 @@ class Receipts {
     Reply reply = Reply::success;
     SubscriptionId next_origin = 0;
     GROVE_FIELDS(packet_id, was_backlog, digest, reply)
+
+    Digest look() const;
   };
 
   std::uint64_t begin() const { return end_ - log_.size(); }
   const Receipt& at(std::uint64_t position) const { return log_[position - begin()]; }
+  void note_first_id(PacketId packet_id);
+  Novelty judge(const Delivery& delivery);
+  void add_doubted();
   void add(const Delivery& delivery);
   bool is_resend(Digest digest);
   Digest replay_key(Digest digest, PacketId packet_id) const;
-  void follow_repetition(Digest digest);
+  void follow_repetition(Digest look);
   bool may_be_forgotten(const Delivery& delivery) const;
   bool may_be_replay(const Delivery& delivery);
   std::size_t ids_skipped_before(PacketId packet_id) const;
   void note_skipped_ids(const Delivery& delivery);
+  void note_dropped(std::size_t count);
   bool precedes_log(PacketId packet_id) const;
   void learn_numbering(PacketId fresh);
   void drop_oldest();
@@ -131,7 +139,7 @@ class Receipts {
   std::uint64_t end_ = 0;
   std::uint64_t confirmed_end_ = 0;
   Numbering numbering_ = Numbering::unknown;
-  bool is_reuse_ruled_out_ = false;
+  bool is_mosquitto_ = false;
   SubscriptionId remembered_from_ = 0;  // Every delivery under this subscription id or a later is in the log.
   std::uint64_t saved_end_ = 0;
   bool has_changed_ = false;
@@ -140,6 +148,12 @@ class Receipts {
 
   // Of this connection.
   std::unordered_multiset<Digest> may_be_resent_;
+  Lookalikes lookalikes_;
+  std::deque<Delivery> doubted_;  // Since the last fresh one. They have no receipts yet.
+  bool has_delivery_ = false;
+  bool have_ids_restarted_ = false;
+  bool are_ids_kept_ = false;     // A resend is known to have its first id.
+  std::size_t steps_of_one_ = 0;  // Between the ids of fresh deliveries.
   bool awaits_resends_ = false;
   bool are_resends_proven_ = false;
   Replay replay_ = Replay::none;

@@ -70,7 +70,7 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     subscriptions_.load_lags(in);
     later_note_bytes_ += note.size();
   }
-  if (is_mosquitto) receipts_.rule_out_reuse();
+  if (is_mosquitto) receipts_.note_mosquitto();
   had_session_ = !notes.empty();
   format_1_receipts_ = {format_1_receipts.begin(), format_1_receipts.end()};
 }
@@ -101,7 +101,7 @@ Subscriber::Note Subscriber::write_note(bool replaces) {
   receipts_.save_reach(out);
   out.number(is_told_of_starts_);
   subscriptions_.save_awaited_copies(out, note.replaces);
-  out.number(receipts_.is_reuse_ruled_out());
+  out.number(receipts_.is_mosquitto());
   out.number(may_have_missed_states_);
   retained_.save_rhythms(out, note.replaces);
   out.number(has_others_backlog_);
@@ -312,7 +312,7 @@ void Subscriber::note_backlog_read() {
   link_.is_past_backlog = true;
   if (needs_new_connection()) return;
   link_.has_read_backlog = true;
-  receipts_.end_overtaking();
+  receipts_.end_backlog();
   has_others_backlog_ = false;
 }
 
@@ -400,7 +400,7 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
   const Match match = publish_.retain ? last_messages_.match(topic, content) : Match::differs;
   // It may be of any age, since what was retained before our first subscription has never come.
   const bool may_be_old = !last_messages_.knows(topic) && retained_.may_be_old(topic, now);
-  last_messages_.note(topic, content, publish_.retain || receipts_.reuses_ids());
+  last_messages_.note(topic, content, publish_.retain || !receipts_.is_mosquitto());
   if (!publish_.retain || retained_.take(topic, content, match != Match::differs || may_be_old, now))
     return Doubt{};
   return Doubt{"it may be its topic's retained message, which a bridge publishes again",
@@ -451,7 +451,7 @@ void Subscriber::tell_mishaps(Listener& listener) {
 // Only the answer to a probe has the retain flag.
 void Subscriber::on_version(bool is_new, Listener& listener) {
   is_told_of_starts_ = true;
-  if (publish_.payload.starts_with("mosquitto version")) receipts_.rule_out_reuse();
+  if (publish_.payload.starts_with("mosquitto version")) receipts_.note_mosquitto();
   if (is_new && !publish_.retain) listener.on_possible_loss();
 }
 
