@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+
+#include "store/block_format.h"
+#include "store/folder.h"
+
+namespace grove::store {
+
+// Long work calls it between short pieces, and under no lock that a reader or the log needs. It may wait, to
+// let other work go first, or throw, to end the work.
+using Step = absl::FunctionRef<void()>;
+inline void uninterrupted() {}
+
+class DamagedBlock : public UserError {
+ public:
+  DamagedBlock(const BlockInfo& block, const std::string& cause)
+      : UserError("the results in " + block.name() + " are damaged: " + cause) {}
+};
+
+// A block's open file. For any thread. A read that meets damage marks the block and throws DamagedBlock.
+class Block {
+ public:
+  // Reads nothing. A file that is missing or has the wrong size is damaged.
+  Block(const Folder& folder, const BlockInfo& info);
+
+  const BlockInfo& info() const { return info_; }
+  bool is_damaged() const { return is_damaged_; }
+
+  // Replaces `content`.
+  void read_page(PagePlace place, Bytes& content) const;
+  // Unchecked, for a copy, whose receiver checks the digest.
+  void read_bytes(std::uint64_t offset, std::span<std::uint8_t> into) const;
+  // Gives the whole file in pieces, and then checks its digest.
+  void read_all(absl::FunctionRef<void(ByteView)> take) const;
+
+  [[noreturn]] void fail(const std::string& cause) const;
+
+ private:
+  BlockInfo info_;
+  std::uint64_t seed_;
+  std::unique_ptr<InputFile> file_;
+  mutable std::atomic<bool> is_damaged_;
+};
+
+}  // namespace grove::store

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "store/block.h"
+
+namespace grove::store {
+
+// Finds chunks in a block. It keeps the pages on its path, so rising keys read each page once.
+// For one thread. Throws DamagedBlock, and is of no use after that.
+class BlockCursor {
+ public:
+  // Keeps the reference.
+  explicit BlockCursor(const Block& block) : block_(block), path_(block.info().depth) {}
+
+  // Goes to the chunk with the first cell at or after the key. False if there is none.
+  bool seek(CellKey key);
+  // Whether that chunk is of this series, and starts before the slots end.
+  bool seek(SeriesId series, SlotRange slots) {
+    return !slots.empty() && seek({series, slots.first}) && series_ == series && slots_.first < slots.end;
+  }
+  bool next() { return seek({series_, slots_.end}); }
+
+  // Of the chunk that was found.
+  SeriesId series() const { return series_; }
+  SlotRange slots() const { return slots_; }
+  // Replaces `out`.
+  void read(SlotRange wanted, Run& out) const;
+
+  // Of the series' cells within these slots.
+  std::optional<Slot> first_slot(SeriesId series, SlotRange slots);
+  std::optional<Slot> last_slot(SeriesId series, SlotRange slots);
+
+ private:
+  struct IndexPage {
+    std::optional<PagePlace> place;
+    std::vector<IndexEntry> entries;
+  };
+
+  bool find_page(CellKey key);
+  void load(PagePlace place, IndexPage& page) const;
+  void parse_chunk();
+
+  const Block& block_;
+  std::vector<IndexPage> path_;  // From the root.
+  std::optional<PagePlace> page_place_;
+  Bytes page_;
+  CellKey page_last_;
+  std::optional<CellKey> sought_;  // No chunk before the present one reaches it. Unset if there is none.
+  std::size_t parsed_bytes_ = 0;   // Of the page, up to the end of the present chunk.
+  std::size_t chunk_bytes_ = 0;
+  SeriesId series_ = 0;
+  SlotRange slots_;
+};
+
+}  // namespace grove::store

@@ -1,0 +1,60 @@
+#include "store/cells.h"
+
+#include "base/assert.h"
+
+namespace grove::store {
+
+void Cells::clear() {
+  band_count = 0;
+  resize(0);
+}
+
+void Cells::resize(std::size_t size) {
+  sums.resize(size);
+  if (!extremes.empty()) extremes.resize(size);
+  bands.resize(size * band_count);
+}
+
+void Cells::add(std::size_t index, const Cells& other, std::size_t first, std::size_t end) {
+  Cell total;
+  for (std::size_t i = first; i < end; ++i) total.sums += other.sums[i];
+  if (!other.extremes.empty()) {
+    for (std::size_t i = first; i < end; ++i) total.extremes.merge(other.extremes[i]);
+  }
+  add(index, total);
+  if (other.band_count == 0) return;
+  for (std::size_t i = first; i < end; ++i) add_bands(index, other[i].bands);
+}
+
+void Cells::add_bands(std::size_t index, std::span<const std::uint64_t> more) {
+  if (more.size() > band_count) {
+    std::vector<std::uint64_t> wider(size() * more.size());
+    for (std::size_t i = 0; i < bands.size(); ++i)
+      wider[i / band_count * more.size() + i % band_count] = bands[i];
+    bands = std::move(wider);
+    band_count = more.size();
+  }
+  for (std::size_t band = 0; band < more.size(); ++band) bands[index * band_count + band] += more[band];
+}
+
+void Run::clear() {
+  slots.clear();
+  cells.clear();
+}
+
+void Run::add(Slot slot, const Cell& cell) {
+  if (empty() || slot != slots.back()) {
+    GROVE_ASSERT(empty() || slot > slots.back());
+    slots.push_back(slot);
+    cells.sums.emplace_back();
+    if (!cells.extremes.empty()) cells.extremes.emplace_back();
+    cells.bands.resize(size() * cells.band_count);
+  }
+  cells.add(size() - 1, cell);
+}
+
+void Run::append(const Run& other, std::size_t first, std::size_t end) {
+  for (std::size_t i = first; i < end; ++i) add(other.slots[i], other.cells[i]);
+}
+
+}  // namespace grove::store

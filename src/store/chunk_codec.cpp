@@ -1,0 +1,176 @@
+#include "store/chunk_codec.h"
+
+#include <array>
+
+#include "base/assert.h"
+
+// All arithmetic wraps, so any cell comes back as it was, even one that no readings could give.
+namespace grove::store {
+namespace {
+
+using Word = std::uint64_t;
+using Column = std::array<Word, max_column_size>;
+
+// In stored order. A column of zeros is left out, as those from `odd_spread` on nearly always are.
+enum Field : std::uint8_t {
+  gap,
+  count,
+  sum,
+  half_spread,
+  below_mean,
+  above_mean,
+  min_sensor,
+  max_sensor,
+  odd_spread,
+  sum_high,
+  squares_high,
+  squares_carry,
+  field_count,
+};
+using Columns = std::array<Column, field_count>;
+
+struct Header {
+  Word fields = 0;  // A bit for each that is stored.
+  std::size_t band_count = 0;
+  // What a reading usually adds. It is taken out of the columns, so that a change of count hardly shows.
+  Word usual_sum = 0;
+  Word usual_half_spread = 0;
+
+  bool has(unsigned field) const { return (fields >> field & 1) != 0; }
+};
+
+struct Mean {
+  Mean(Word sum, Word count) : floor(sum / std::max<Word>(count, 1)) {
+    const Word rest = sum - floor * count;
+    least_squares = floor * (sum + rest) + rest;
+  }
+
+  Word floor;
+  Word least_squares;  // Of any readings with that sum. The true sum of squares is an even number more.
+};
+
+void split(const Run& run, Columns& columns) {
+  for (std::size_t i = 0; i < run.size(); ++i) {
+    const auto [sums, extremes, bands] = run.cells[i];
+    const Mean mean(static_cast<Word>(sums.sum), sums.count);
+    const Word spread = static_cast<Word>(sums.sum_squares) - mean.least_squares;
+    columns[gap][i] = i == 0 ? 0 : run.slots[i] - run.slots[i - 1] - 1;
+    columns[count][i] = sums.count;
+    columns[sum][i] = static_cast<Word>(sums.sum);
+    columns[half_spread][i] = spread / 2;
+    columns[below_mean][i] = extremes.empty() ? 0 : mean.floor - extremes.min;
+    columns[above_mean][i] = extremes.empty() ? 0 : extremes.max - mean.floor;
+    columns[min_sensor][i] = SensorId{extremes.min_sensor + 1};  // Nobody is 0.
+    columns[max_sensor][i] = SensorId{extremes.max_sensor + 1};
+    columns[odd_spread][i] = spread % 2;
+    columns[sum_high][i] = static_cast<Word>(sums.sum >> 64);
+    columns[squares_high][i] = static_cast<Word>(sums.sum_squares >> 64);
+    columns[squares_carry][i] = sums.sum_squares_carry;
+  }
+}
+
+// Returns what it took out for each reading.
+Word take_out_usual(std::span<const Word> counts, Column& column) {
+  Word readings = 0;
+  Word total = 0;
+  for (std::size_t i = 0; i < counts.size(); ++i) {
+    readings += counts[i];
+    total += column[i];
+  }
+  const Word usual = total / std::max<Word>(readings, 1);
+  for (std::size_t i = 0; i < counts.size(); ++i) column[i] -= usual * counts[i];
+  return usual;
+}
+
+void join(const Columns& columns, const Header& header, std::size_t first, Cells& out) {
+  static constexpr Column zeros{};
+  std::array<const Word*, field_count> in{};
+  for (unsigned field = 0; field < field_count; ++field)
+    in[field] = header.has(field) ? &columns[field][first] : zeros.data();
+  const bool has_extremes = header.has(min_sensor);
+  out.extremes.assign(has_extremes ? out.size() : 0, {});
+  for (std::size_t i = 0; i < out.size(); ++i) {
+    const Word readings = in[count][i];
+    const Word low_sum = in[sum][i] + header.usual_sum * readings;
+    const Mean mean(low_sum, readings);
+    const Word spread = 2 * (in[half_spread][i] + header.usual_half_spread * readings) + in[odd_spread][i];
+    out.sums[i] = {.sum = Uint128{in[sum_high][i]} << 64 | low_sum,
+                   .sum_squares = Uint128{in[squares_high][i]} << 64 | (mean.least_squares + spread),
+                   .sum_squares_carry = in[squares_carry][i],
+                   .count = readings};
+    if (!has_extremes || in[min_sensor][i] == 0) continue;
+    out.extremes[i] = {mean.floor - in[below_mean][i], mean.floor + in[above_mean][i],
+                       static_cast<SensorId>(in[min_sensor][i] - 1),
+                       static_cast<SensorId>(in[max_sensor][i] - 1)};
+  }
+}
+
+// Turns the gaps into slots.
+void read_slots(ByteReader& in, const Header& header, SlotRange slots, std::span<Word> out) {
+  header.has(gap) ? decode_column(in, out.size(), out) : std::fill(out.begin(), out.end(), 0);
+  require_format(out.front() == 0, "a chunk starts late");
+  for (Word& slot : out) {
+    require_format(slot < slots.size(), "a cell is outside its chunk");
+    slot += slots.first;
+    slots.first = slot + 1;
+  }
+  require_format(slots.empty(), "a chunk ends early");
+}
+
+}  // namespace
+
+void encode_chunk(const Run& run, Bytes& out) {
+  GROVE_ASSERT(!run.empty() && run.size() <= max_column_size && run.cells.band_count <= max_bands);
+  Columns columns;
+  split(run, columns);
+  const auto values = [&](unsigned field) { return std::span(columns[field]).first(run.size()); };
+  Header header{.band_count = run.cells.band_count};
+  if (std::ranges::min(values(count)) != std::ranges::max(values(count))) {
+    header.usual_sum = take_out_usual(values(count), columns[sum]);
+    header.usual_half_spread = take_out_usual(values(count), columns[half_spread]);
+  }
+  for (unsigned field = 0; field < field_count; ++field) {
+    if (std::ranges::any_of(values(field), std::identity())) header.fields |= Word{1} << field;
+  }
+  for (const Word number :
+       {run.size(), header.fields, header.band_count, header.usual_sum, header.usual_half_spread})
+    ByteWriter(out).number(number);
+  for (unsigned field = 0; field < field_count; ++field) {
+    if (header.has(field)) encode_column(values(field), out);
+  }
+  for (std::size_t band = 0; band < header.band_count; ++band) {
+    Column counts;
+    for (std::size_t i = 0; i < run.size(); ++i) counts[i] = run.cells[i].bands[band];
+    encode_column(std::span(counts).first(run.size()), out);
+  }
+}
+
+void decode_chunk(ByteView bytes, SlotRange slots, SlotRange wanted, Run& out) {
+  ByteReader in(bytes);
+  const std::size_t size = in.number(max_column_size);
+  require_format(size > 0, "a chunk is empty");
+  const Header header{in.number((1U << field_count) - 1), in.number(max_bands), in.number(), in.number()};
+  Columns columns;
+  const std::span all_slots(columns[gap].data(), size);
+  read_slots(in, header, slots, all_slots);
+  const std::size_t first = std::ranges::lower_bound(all_slots, wanted.first) - all_slots.begin();
+  const std::size_t end = std::ranges::lower_bound(all_slots, wanted.end) - all_slots.begin();
+  if (first >= end) return out.clear();
+
+  out.slots.assign(all_slots.begin() + first, all_slots.begin() + end);
+  out.cells.band_count = header.band_count;
+  out.cells.resize(end - first);
+  for (unsigned field = count; field < field_count; ++field) {
+    if (header.has(field)) decode_column(in, size, std::span(columns[field]).first(end));
+  }
+  join(columns, header, first, out.cells);
+  for (std::size_t band = 0; band < header.band_count; ++band) {
+    Column counts;
+    decode_column(in, size, std::span(counts).first(end));
+    for (std::size_t i = first; i < end; ++i)
+      out.cells.bands[(i - first) * header.band_count + band] = counts[i];
+  }
+  require_format(in.done(), "a chunk is too long");
+}
+
+}  // namespace grove::store

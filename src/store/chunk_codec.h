@@ -1,0 +1,15 @@
+#pragma once
+
+#include "store/cells.h"
+#include "store/column_codec.h"
+
+// A chunk is a short run, coded column by column. It needs no other chunk to be decoded.
+namespace grove::store {
+
+// Takes 1 to max_column_size cells. The first one's slot is not stored.
+void encode_chunk(const Run& run, Bytes& out);
+
+// Replaces `out` with the cells in `wanted` of a chunk that spans `slots`. Throws MalformedInput.
+void decode_chunk(ByteView bytes, SlotRange slots, SlotRange wanted, Run& out);
+
+}  // namespace grove::store

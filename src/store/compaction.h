@@ -1,0 +1,19 @@
+#pragma once
+
+#include "store/block.h"
+#include "store/manifest.h"
+#include "store/tuning.h"
+
+namespace grove::store {
+
+// The next merge of each partition that needs one, as neighbours in manifest.blocks, the smallest first.
+//
+// It is the merge that would have come first had compaction kept up with every flush. So replicas that flush
+// at the same entries end with the same blocks, however their threads were timed.
+std::vector<std::span<const BlockInfo>> due_merges(const Manifest& manifest);
+
+// Writes the sum of such neighbours as one block. It holds a few chunks of each at a time.
+BlockInfo merge_blocks(Folder& folder, std::span<const std::shared_ptr<const Block>> blocks,
+                       const Tuning& tuning, Step step);
+
+}  // namespace grove::store

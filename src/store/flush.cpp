@@ -1,0 +1,102 @@
+#include "store/flush.h"
+
+#include <deque>
+#include <map>
+
+#include "store/block_writer.h"
+
+namespace grove::store {
+namespace {
+
+// Retention frees whole partitions, so space comes back at most this share of its period late.
+constexpr Micros partitions_per_retention = 8;
+
+Slot partition_slots(const Manifest& manifest, std::size_t level, const Retention& retention,
+                     const Tuning& tuning) {
+  const Levels levels(manifest.clock);
+  const Slot by_size = tuning.partition_cells / std::max<SeriesId>(manifest.series_end, 1);
+  const Slot by_time = levels.kept_for(level, retention) / partitions_per_retention / levels.length(level);
+  return std::bit_floor(std::max(std::min(by_size, by_time), tuning.min_partition_slots));
+}
+
+void roll_up(const Levels& levels, std::size_t level, const Run& finer, Run& out) {
+  out.clear();
+  for (std::size_t first = 0, end = 0; first < finer.size(); first = end) {
+    const Slot slot = levels.slot_of(level, levels.first_round(level - 1, finer.slots[first]));
+    end = finer.count_before(levels.slot_of(level - 1, levels.first_round(level, slot + 1) - 1) + 1);
+    out.add(slot, {});
+    out.cells.add(out.size() - 1, finer.cells, first, end);
+  }
+}
+
+// One level's new blocks. They are made in memory, as a backlog may touch more than can be open at once.
+class LevelWriter {
+ public:
+  LevelWriter(const Manifest& manifest, BlockScope scope, Slot partition_slots, const Tuning& tuning)
+      : manifest_(manifest), scope_(scope), partition_slots_(partition_slots), tuning_(tuning) {}
+
+  void add(SeriesId series, const Run& run) {
+    for (std::size_t first = 0, end = 0; first < run.size(); first = end) {
+      const Slot start = run.slots[first] / partition_slots_ * partition_slots_;
+      scope_.partition = {start, start + partition_slots_};
+      end = run.count_before(scope_.partition.end);
+      if (manifest_.has_dropped(scope_)) continue;
+      blocks_.try_emplace(start, scope_, tuning_).first->second.writer.add(series, run, first, end);
+    }
+  }
+
+  void publish(Folder& folder, std::vector<BlockInfo>& published) {
+    for (; !blocks_.empty(); blocks_.erase(blocks_.begin())) {
+      NewBlock& block = blocks_.begin()->second;
+      published.push_back(block.writer.finish());
+      Draft draft(folder);
+      draft.append(block.bytes);
+      draft.publish(published.back().name());
+    }
+  }
+
+ private:
+  struct NewBlock {
+    NewBlock(const BlockScope& scope, const Tuning& tuning)
+        : writer(scope, tuning, [this](ByteView more) { ByteWriter(bytes).raw(more); }) {}
+    NewBlock(const NewBlock&) = delete;
+
+    Bytes bytes;
+    BlockWriter writer;
+  };
+
+  const Manifest& manifest_;
+  BlockScope scope_;
+  Slot partition_slots_;
+  const Tuning& tuning_;
+  std::map<Slot, NewBlock> blocks_;
+};
+
+}  // namespace
+
+std::vector<BlockInfo> write_blocks(Folder& folder, const Tail& tail, LogIndex after,
+                                    const Manifest& manifest, const Retention& retention,
+                                    const Tuning& tuning) {
+  const Levels levels(manifest.clock);
+  std::deque<LevelWriter> writers;
+  for (std::size_t level = 0; level < levels.count(); ++level) {
+    const BlockScope scope{
+        .level = static_cast<std::uint8_t>(level), .after = after, .through = manifest.flushed};
+    writers.emplace_back(manifest, scope, partition_slots(manifest, level, retention, tuning), tuning);
+  }
+  std::array<Run, max_levels> runs;
+  const auto add = [&](SeriesId series) {
+    for (std::size_t level = 0; level < levels.count(); ++level) {
+      level == 0 ? tail.read(series, runs[0]) : roll_up(levels, level, runs[level - 1], runs[level]);
+      writers[level].add(series, runs[level]);
+    }
+  };
+  for (SeriesId series = 0; series < tail.series_end(); ++series) add(series);
+  add(all_series);
+
+  std::vector<BlockInfo> published;
+  for (LevelWriter& writer : writers) writer.publish(folder, published);
+  return published;
+}
+
+}  // namespace grove::store

@@ -1,0 +1,87 @@
+#include "store/manifest.h"
+
+#include <fmt/format.h>
+
+namespace grove::store {
+namespace {
+
+constexpr std::string_view magic = "grove manifest\n";
+
+void check_blocks(const Manifest& manifest) {
+  const std::size_t level_count = Levels(manifest.clock).count();
+  const BlockScope* before = nullptr;
+  for (const BlockInfo& block : manifest.blocks) {
+    const BlockScope& scope = block.scope;
+    require_format(scope.level < level_count, "a block has no level");
+    require_format(scope.after < scope.through && scope.through <= manifest.flushed,
+                   "a block's entries are not flushed");
+    require_format(!block.slots.empty() && intersection(block.slots, scope.partition) == block.slots,
+                   "a block is outside its partition");
+    require_format(before == nullptr || std::pair(before->partition_key(), before->through) <= scope.key(),
+                   "two blocks hold the same entry, or are out of order");
+    before = &scope;
+  }
+}
+
+}  // namespace
+
+Bytes encode_manifest(const Manifest& manifest) {
+  Bytes bytes(magic.begin(), magic.end());
+  ByteWriter out(bytes);
+  out.number(format_version);
+  encode(out, manifest);
+  append_checksum(bytes, 0);
+  return bytes;
+}
+
+bool Manifest::has_dropped(const BlockScope& scope) const {
+  return Levels(clock).first_round(scope.level, scope.partition.end) <= kept_from[scope.level];
+}
+
+Manifest decode_manifest(ByteView bytes) {
+  ByteReader in(checked_content(bytes, 0));
+  require_format(as_text(in.raw(magic.size())) == magic, "it is no manifest");
+  if (const std::uint64_t version = in.number(); version != format_version) {
+    throw UserError(fmt::format("the results have format {}, and this release reads only format {}", version,
+                                format_version));
+  }
+  auto manifest = decoded<Manifest>(in);
+  require_format(in.done(), "a manifest is too long");
+  require_format(manifest.clock.period > 0, "rounds have no length");
+  require_format(manifest.kept_from.size() == max_levels && manifest.kept_from[0] <= no_round &&
+                     std::ranges::is_sorted(manifest.kept_from, std::greater()),
+                 "the retention is impossible");
+  check_blocks(manifest);
+  return manifest;
+}
+
+// The file has two copies, since all of the history hangs on it.
+Manifest read_manifest(const Folder& folder) {
+  const std::unique_ptr<InputFile> file = folder.open(manifest_name);
+  if (!file) return {};
+  const std::uint64_t size = file->size() / 2;
+  std::string cause;
+  for (const std::uint64_t offset : {std::uint64_t{0}, size}) {
+    try {
+      Bytes copy(size);
+      copy.resize(file->read_at(offset, copy));
+      return decode_manifest(copy);
+    } catch (const std::runtime_error& error) {
+      cause = error.what();
+    }
+  }
+  throw UserError("cannot read the manifest of the results: " + cause);
+}
+
+void write_manifest(Folder& folder, const Manifest& manifest) {
+  check_blocks(manifest);
+  const Bytes bytes = encode_manifest(manifest);
+  folder.sync();
+  Draft draft(folder);
+  draft.append(bytes);
+  draft.append(bytes);
+  draft.publish(manifest_name);
+  folder.sync();
+}
+
+}  // namespace grove::store

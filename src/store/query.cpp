@@ -1,0 +1,181 @@
+#include "store/query.h"
+
+#include "base/assert.h"
+#include "store/block_cursor.h"
+
+namespace grove::store {
+namespace {
+
+// Slots of one level that go to one row, or each to a row of its own from that one on.
+struct Piece {
+  SlotRange slots;
+  std::size_t row = 0;
+  bool has_row_per_slot = false;
+
+  std::size_t row_of(Slot slot) const { return has_row_per_slot ? row + (slot - slots.first) : row; }
+};
+using Pieces = std::span<const Piece>;  // In order, and apart.
+
+Pieces ending_after(Pieces pieces, Slot slot) {
+  if (pieces.empty() || pieces.front().slots.end > slot) return pieces;
+  return {std::ranges::upper_bound(pieces, slot, {}, [](const Piece& piece) { return piece.slots.end; }),
+          pieces.end()};
+}
+
+// Says which cells go to which row, and then adds them up.
+class Plan {
+ public:
+  Plan(const Snapshot& snapshot, const Columns& columns, Cells& out, Step step)
+      : snapshot_(snapshot), columns_(columns), out_(out), step_(step) {}
+
+  void add(const Piece& rounds) {
+    if (rounds.slots.empty()) return;
+    GROVE_ASSERT(rounds.slots.end <= no_round);
+    GROVE_ASSERT(in_tails_.empty() || in_tails_.back().slots.end <= rounds.slots.first);
+    in_tails_.push_back(rounds);
+    if (rounds.has_row_per_slot) return add_piece(0, rounds);
+    split(snapshot_.levels().count() - 1, rounds.slots, rounds.row);
+  }
+
+  void run(std::size_t row_count) {
+    out_.clear();
+    out_.resize(row_count * columns_.count());
+    if (in_tails_.empty()) return;
+    for (std::size_t level = 0; level < max_levels; ++level) {
+      const Pieces pieces = in_blocks_[level];
+      if (pieces.empty()) continue;
+      for (const Block* block : snapshot_.blocks_in(level, hull(pieces.front().slots, pieces.back().slots)))
+        read_block(*block, ending_after(pieces, block->info().slots.first));
+    }
+    for (const Tail& tail : snapshot_.tails()) read_tail(tail);
+  }
+
+ private:
+  void add_piece(std::size_t level, const Piece& piece) {
+    if (in_blocks_[level].empty()) {
+      const Round first = snapshot_.levels().first_round(level, piece.slots.first);
+      if (first < snapshot_.kept_from(level)) throw RoundsDropped(first, snapshot_.kept_from());
+    }
+    in_blocks_[level].push_back(piece);
+  }
+
+  void split(std::size_t level, RoundRange rounds, std::size_t row) {
+    if (rounds.empty()) return;
+    const SlotRange slots = snapshot_.levels().whole_slots(level, rounds);
+    if (slots.empty()) return split(level - 1, rounds, row);
+    const RoundRange whole = snapshot_.levels().rounds_of(level, slots);
+    split(level - 1, {rounds.first, whole.first}, row);
+    add_piece(level, {slots, row});
+    split(level - 1, {whole.end, rounds.end}, row);
+  }
+
+  void read_block(const Block& block, Pieces pieces) {
+    if (pieces.front().slots.first >= block.info().slots.end) return;
+    BlockCursor cursor(block);
+    for (const auto [series, column] : columns_.members()) {
+      SlotRange wanted{0, pieces.back().slots.end};
+      for (Pieces rest = pieces; !rest.empty(); rest = ending_after(rest, wanted.first)) {
+        step_();
+        wanted.first = std::max(wanted.first, rest.front().slots.first);
+        if (!cursor.seek(series, wanted)) break;
+        cursor.read(wanted, chunk_);
+        add_chunk(rest, column);
+        wanted.first = cursor.slots().end;
+      }
+    }
+  }
+
+  void add_chunk(Pieces pieces, std::size_t column) {
+    if (chunk_.empty()) return;
+    std::size_t next = 0;
+    const auto pass = [&](Slot slot) {
+      while (next < chunk_.size() && chunk_.slots[next] < slot) ++next;
+      return next;
+    };
+    for (const Piece& piece : ending_after(pieces, chunk_.slots.front())) {
+      const std::size_t first = pass(piece.slots.first);
+      if (first == chunk_.size()) return;
+      const std::size_t end = pass(piece.slots.end);
+      if (!piece.has_row_per_slot) {
+        out_.add(place(piece.row, column), chunk_.cells, first, end);
+        continue;
+      }
+      for (std::size_t i = first; i < end; ++i)
+        out_.add(place(piece.row_of(chunk_.slots[i]), column), chunk_.cells[i]);
+    }
+  }
+
+  void read_tail(const Tail& tail) {
+    const RoundRange rounds = hull(in_tails_.front().slots, in_tails_.back().slots);
+    if (intersection(rounds, tail.rounds()).empty()) return;
+    for (const Columns::Member member : columns_.members()) {
+      step_();
+      tail.for_each(member.series, rounds, [&](Round round, const Cell& cell) {
+        const Piece& piece = ending_after(in_tails_, round).front();
+        if (round >= piece.slots.first) out_.add(place(piece.row_of(round), member.column), cell);
+      });
+    }
+  }
+
+  std::size_t place(std::size_t row, std::size_t column) const { return row * columns_.count() + column; }
+
+  const Snapshot& snapshot_;
+  const Columns& columns_;
+  Cells& out_;
+  Step step_;
+  std::vector<Piece> in_tails_;                           // They have only rounds.
+  std::array<std::vector<Piece>, max_levels> in_blocks_;  // The same rounds, each at one level.
+  Run chunk_;
+};
+
+}  // namespace
+
+Columns::Columns(std::vector<Member> members, std::size_t count)
+    : members_(std::move(members)), count_(count) {
+  GROVE_ASSERT(std::ranges::all_of(members_, [&](Member member) { return member.column < count; }));
+  std::ranges::sort(members_, {}, &Member::series);
+}
+
+Columns Columns::each_of(std::span<const SeriesId> series) {
+  std::vector<Member> members;
+  for (const SeriesId one : series) members.push_back({one, static_cast<std::uint32_t>(members.size())});
+  return {std::move(members), series.size()};
+}
+
+Columns Columns::sum_of(std::span<const SeriesId> series) {
+  std::vector<Member> members;
+  for (const SeriesId one : series) members.push_back({one, 0});
+  return {std::move(members), 1};
+}
+
+void read_rounds(const Snapshot& snapshot, const Columns& columns, std::span<const RoundRange> ranges,
+                 Table& out, Step step) {
+  Plan plan(snapshot, columns, out.cells, step);
+  out.column_count = columns.count();
+  out.rows.clear();
+  for (const RoundRange rounds : ranges) {
+    plan.add({.slots = rounds, .row = out.rows.size(), .has_row_per_slot = true});
+    for (Round round = rounds.first; round < rounds.end; ++round) out.rows.push_back({round, round + 1});
+  }
+  plan.run(out.rows.size());
+}
+
+void read_windows(const Snapshot& snapshot, const Columns& columns, std::span<const RoundRange> windows,
+                  Table& out, Step step) {
+  Plan plan(snapshot, columns, out.cells, step);
+  for (std::size_t row = 0; row < windows.size(); ++row) plan.add({windows[row], row});
+  out.column_count = columns.count();
+  out.rows.assign(windows.begin(), windows.end());
+  plan.run(windows.size());
+}
+
+Cells read_total(const Snapshot& snapshot, const Columns& columns, std::span<const RoundRange> windows,
+                 Step step) {
+  Cells total;
+  Plan plan(snapshot, columns, total, step);
+  for (const RoundRange window : windows) plan.add({window});
+  plan.run(1);
+  return total;
+}
+
+}  // namespace grove::store

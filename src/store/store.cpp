@@ -1,0 +1,258 @@
+#include "store/store.h"
+
+#include <set>
+
+#include "base/assert.h"
+#include "store/compaction.h"
+#include "store/flush.h"
+
+namespace grove::store {
+
+void Batch::add(SeriesId series, Round round, const Cell& cell) {
+  GROVE_ASSERT(series != all_series);
+  if (cell.sums.count == 0) return;
+  tail_.add(series, round, cell);
+  counts_[round] += cell.sums.count;
+}
+
+void Batch::finish() {
+  std::vector<std::pair<Round, std::uint64_t>> counts(counts_.begin(), counts_.end());
+  std::ranges::sort(counts);
+  for (const auto& [round, count] : counts) tail_.add(all_series, round, {.sums = {.count = count}});
+}
+
+Store::Store(Folder& folder, const Tuning& tuning) : folder_(folder), tuning_(tuning) {
+  // The last writer may have been killed before its manifest's name was durable.
+  folder.sync();
+  show(BlockSet::open(folder, read_manifest(folder), {}));
+  for (const std::string& name : folder.list()) {
+    if (name.ends_with(Draft::extension)) folder.remove(name);
+  }
+  // Without a manifest they are of a first copy, which can go on.
+  if (flushed() != 0) remove_unlisted_blocks();
+}
+
+void Store::remove_unlisted_blocks() {
+  const auto set = blocks();
+  std::set<std::string> listed;
+  for (const BlockInfo& block : set->manifest.blocks) listed.insert(block.name());
+  for (const std::string& name : folder_.list()) {
+    if (name.ends_with(block_extension) && !listed.contains(name)) folder_.remove(name);
+  }
+}
+
+bool Store::append(const Entry& entry, absl::FunctionRef<void(Batch&)> fill) noexcept {
+  const std::lock_guard lock(state_mutex_);
+  if (entry.index <= last_.index) return true;
+  GROVE_ASSERT(refused_ <= last_.index || entry.index == refused_);
+  if (sealed_.size() >= max_sealed_tails) {
+    refused_ = entry.index;
+    return false;
+  }
+  if (entry.clock.fields() != std::as_const(last_).clock.fields()) {
+    GROVE_ASSERT(blocks_->manifest.series_end == 0 && tail_.bytes() == 0);
+    GROVE_ASSERT(std::ranges::all_of(sealed_, [](const SealedTail& one) { return one.tail.bytes() == 0; }));
+  }
+  if (last_.index <= cut_ && cut_ < entry.index) seal_tail();
+  Batch batch(tail_);
+  fill(batch);
+  batch.finish();
+  last_ = entry;
+  last_.unix_time = std::max<Micros>(entry.unix_time, 0);
+  // Both depend only on the log, and the second brings replicas back in step if they ever cut differently.
+  if (tail_.bytes() >= tuning_.tail_bytes ||
+      last_.unix_time / tuning_.tail_period != sealed_unix_ / tuning_.tail_period)
+    seal_tail();
+  return true;
+}
+
+LogIndex Store::sealed_through() const {
+  return sealed_.empty() ? blocks_->manifest.flushed : sealed_.back().last.index;
+}
+
+void Store::seal_tail() {
+  if (last_.index == sealed_through()) return;
+  sealed_.push_back({std::exchange(tail_, Tail(tuning_.tail_bytes)), last_});
+  sealed_unix_ = last_.unix_time;
+}
+
+void Store::seal() {
+  const std::lock_guard lock(state_mutex_);
+  seal_tail();
+}
+
+Snapshot Store::snapshot() const {
+  std::vector<Tail> tails;
+  const std::lock_guard lock(state_mutex_);
+  for (const SealedTail& sealed : sealed_) tails.push_back(sealed.tail);
+  tails.push_back(tail_);
+  return {blocks_, std::move(tails), last_.index, last_.clock};
+}
+
+std::shared_ptr<const BlockSet> Store::blocks() const {
+  const std::lock_guard lock(state_mutex_);
+  return blocks_;
+}
+
+LogIndex Store::flushed() const { return blocks()->manifest.flushed; }
+
+std::vector<BlockInfo> Store::damaged() const {
+  const auto set = blocks();
+  std::vector<BlockInfo> found;
+  for (const auto& block : set->blocks) {
+    if (block->is_damaged()) found.push_back(block->info());
+  }
+  return found;
+}
+
+void Store::show(std::shared_ptr<const BlockSet> blocks) {
+  std::vector<SealedTail> done;  // Freed after the lock.
+  const std::lock_guard lock(state_mutex_);
+  blocks_.swap(blocks);
+  const Manifest& manifest = blocks_->manifest;
+  for (; !sealed_.empty() && sealed_.front().last.index <= manifest.flushed; sealed_.pop_front())
+    done.push_back(std::move(sealed_.front()));
+  if (last_.index > manifest.flushed) return;
+  tail_ = Tail(tuning_.tail_bytes);
+  last_ = {manifest.flushed, manifest.flushed_unix, manifest.clock};
+  sealed_unix_ = manifest.flushed_unix;
+}
+
+void Store::commit(absl::FunctionRef<void(Manifest&)> change) {
+  const std::lock_guard lock(commit_mutex_);
+  const auto before = blocks();
+  Manifest manifest = before->manifest;
+  change(manifest);
+  // With the new ones, since retention may have passed them while they were written.
+  std::vector<BlockInfo> on_disk = before->manifest.blocks;
+  std::ranges::copy_if(manifest.blocks, std::back_inserter(on_disk),
+                       [&](const BlockInfo& block) { return !before->find(block); });
+  std::erase_if(manifest.blocks, [&](const BlockInfo& block) { return manifest.has_dropped(block.scope); });
+  std::ranges::sort(manifest.blocks, {}, [](const BlockInfo& block) { return block.scope.key(); });
+
+  const auto after = BlockSet::open(folder_, std::move(manifest), *before);
+  write_manifest(folder_, after->manifest);
+  show(after);
+  for (const BlockInfo& block : on_disk) {
+    if (!after->find(block)) folder_.remove(block.name());
+  }
+}
+
+bool Store::flush() {
+  const std::lock_guard flush_lock(flush_mutex_);
+  std::unique_lock lock(state_mutex_);
+  if (sealed_.empty()) return false;
+  const SealedTail sealed = sealed_.front();
+  lock.unlock();
+
+  const auto advance = [&](Manifest& manifest) {
+    manifest.clock = sealed.last.clock;
+    manifest.flushed = sealed.last.index;
+    manifest.flushed_unix = sealed.last.unix_time;
+    manifest.series_end = std::max(manifest.series_end, sealed.tail.series_end());
+  };
+  Manifest planned = blocks()->manifest;
+  const LogIndex after = planned.flushed;
+  advance(planned);
+  const auto written = write_blocks(folder_, sealed.tail, after, planned, sealed.last.retention, tuning_);
+  commit([&](Manifest& manifest) {
+    advance(manifest);
+    manifest.blocks.insert(manifest.blocks.end(), written.begin(), written.end());
+  });
+  return true;
+}
+
+bool Store::compact(Step step) {
+  const std::lock_guard lock(compaction_mutex_);
+  const auto set = blocks();
+  for (const std::span<const BlockInfo> merge : due_merges(set->manifest)) {
+    const auto inputs =
+        std::span(set->blocks).subspan(merge.data() - set->manifest.blocks.data(), merge.size());
+    if (std::ranges::any_of(inputs, &Block::is_damaged)) continue;
+    const BlockInfo merged = merge_blocks(folder_, inputs, tuning_, step);
+    commit([&](Manifest& manifest) {
+      for (const BlockInfo& input : merge) std::erase(manifest.blocks, input);
+      manifest.blocks.push_back(merged);
+    });
+    return true;
+  }
+  return false;
+}
+
+void Store::expire(const Horizon& horizon) {
+  const std::lock_guard lock(flush_mutex_);  // So that it removes no block that install() counts on.
+  const auto kept_from = [&](const Manifest& manifest) {
+    const Levels levels(manifest.clock);
+    std::vector<Round> firsts = manifest.kept_from;
+    for (std::size_t level = 0; level < levels.count(); ++level)
+      firsts[level] = std::max(firsts[level], levels.kept_from(level, horizon));
+    return firsts;
+  };
+  // Until a cell is flushed, the manifest's clock may not be the lasting one.
+  const auto set = blocks();
+  if (set->manifest.series_end == 0 || kept_from(set->manifest) == set->manifest.kept_from) return;
+  commit([&](Manifest& manifest) { manifest.kept_from = kept_from(manifest); });
+}
+
+void Store::scrub(Step step) const {
+  // One at a time, so that a slow scrub keeps no other block's space from being freed.
+  const std::vector<BlockInfo> listed = blocks()->manifest.blocks;
+  for (const BlockInfo& info : listed) {
+    try {
+      if (const auto block = blocks()->find(info)) block->read_all([&](ByteView) { step(); });
+    } catch (const DamagedBlock&) {
+      continue;  // The read has marked it.
+    }
+  }
+}
+
+std::vector<BlockInfo> Store::lacking(const Manifest& manifest) const {
+  const auto set = blocks();
+  std::vector<BlockInfo> found;
+  for (const BlockInfo& info : manifest.blocks) {
+    const auto own = set->find(info);
+    if (own ? own->is_damaged() : Block(folder_, info).is_damaged()) found.push_back(info);
+  }
+  return found;
+}
+
+void Store::receive(const BlockInfo& block,
+                    absl::FunctionRef<void(absl::FunctionRef<void(ByteView)>)> fetch) {
+  Draft draft(folder_);
+  std::uint64_t size = 0;
+  std::uint64_t digest = 0;
+  fetch([&](ByteView piece) {
+    size += piece.size();
+    if (size > block.bytes) throw DamagedBlock(block, "the copy is too long");
+    digest = extend_digest(digest, piece);
+    draft.append(piece);
+  });
+  if (size != block.bytes || digest != block.digest) throw DamagedBlock(block, "the copy's digest is wrong");
+
+  const std::lock_guard lock(commit_mutex_);
+  draft.publish(block.name());
+  BlockSet mended = *blocks();
+  const auto own = mended.find(block);
+  if (!own) return;
+  std::ranges::replace(mended.blocks, own, std::make_shared<const Block>(folder_, block));
+  show(std::make_shared<BlockSet>(std::move(mended)));
+  folder_.sync();
+}
+
+bool Store::cut_after(LogIndex index) {
+  const std::lock_guard lock(state_mutex_);
+  if (index >= last_.index) cut_ = index;
+  return index >= last_.index || index == blocks_->manifest.flushed ||
+         std::ranges::any_of(sealed_, [&](const SealedTail& sealed) { return sealed.last.index == index; });
+}
+
+bool Store::install(const Manifest& manifest) {
+  const std::lock_guard compaction_lock(compaction_mutex_);
+  const std::lock_guard flush_lock(flush_mutex_);
+  if (!lacking(manifest).empty() || !cut_after(manifest.flushed)) return false;
+  commit([&](Manifest& own) { own = manifest; });
+  remove_unlisted_blocks();
+  return true;
+}
+
+}  // namespace grove::store

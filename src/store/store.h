@@ -1,0 +1,120 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <mutex>
+
+#include "store/snapshot.h"
+#include "store/tuning.h"
+
+namespace grove::store {
+
+// A committed log entry, and the campus's settings as of it.
+struct Entry {
+  LogIndex index = 0;
+  Micros unix_time = 0;
+  RoundClock clock;  // It cannot change once the store has a cell.
+  Retention retention;
+};
+
+// Takes one entry's cells, in any order. Several for the same series and round add up.
+class Batch {
+ public:
+  // A cell with a count of 0 is ignored.
+  void add(SeriesId series, Round round, const Cell& cell);
+
+ private:
+  friend class Store;
+  explicit Batch(Tail& tail) : tail_(tail) {}
+  void finish();
+
+  Tail& tail_;
+  absl::flat_hash_map<Round, std::uint64_t> counts_;
+};
+
+// The sum of a log's cells: the recent ones in tails in memory, and the rest in blocks.
+//
+// It starts no thread, and any thread may call it. Flushes and compactions should have one each, so that a
+// long merge holds up no flush. A call that throws has changed no answer, and may be made again.
+class Store {
+ public:
+  static constexpr std::size_t max_sealed_tails = 2;
+
+  // Keeps the reference. Reads only the manifest. The log must then be replayed from after flushed().
+  explicit Store(Folder& folder, const Tuning& tuning = {});
+
+  // These never wait for the disk.
+
+  // Entries come in rising order, and one that the store has is ignored. `fill` must not throw. Returns
+  // false, with nothing taken, while flushes are too far behind: then the same entry must come next.
+  [[nodiscard]] bool append(const Entry& entry, absl::FunctionRef<void(Batch&)> fill) noexcept;
+  // Makes all that was appended due for a flush. Replicas leave that to append(), so that their files match.
+  void seal();
+  Snapshot snapshot() const;
+  // The store needs no entry up to this one again.
+  LogIndex flushed() const;
+  // The blocks in which a read has met damage.
+  std::vector<BlockInfo> damaged() const;
+
+  // Upkeep. These two do one piece of work, and return false if there was none.
+
+  bool flush();
+  // It leaves out blocks that are known to be damaged.
+  bool compact(Step step = uninterrupted);
+  // Drops what is before the horizon, complete or not, and writes only the manifest. A reading that comes
+  // later for a dropped round still counts in the resolutions that are kept.
+  void expire(const Horizon& horizon);
+  // Reads every block, so that damaged() is complete.
+  void scrub(Step step = uninterrupted) const;
+
+  // Copying from another store.
+
+  // The manifest's blocks of which there is no sound file here.
+  std::vector<BlockInfo> lacking(const Manifest& manifest) const;
+  // Stores a block whose bytes `fetch` gives, in pieces, to its argument. That mends a damaged block of the
+  // same name at once, and any other waits for install(). Throws DamagedBlock if the bytes are wrong.
+  void receive(const BlockInfo& block, absl::FunctionRef<void(absl::FunctionRef<void(ByteView)>)> fetch);
+  // Replaces all blocks with the manifest's in one step, and keeps later entries. Returns false if it lacks a
+  // block, or if the manifest ends before flushed() or inside a tail: a newer one will do.
+  [[nodiscard]] bool install(const Manifest& manifest);
+
+ private:
+  struct SealedTail {
+    Tail tail;
+    Entry last;
+  };
+
+  std::shared_ptr<const BlockSet> blocks() const;
+  // Writes the manifest as `change` leaves it, shows it to readers, and removes the blocks that it lost.
+  void commit(absl::FunctionRef<void(Manifest&)> change);
+  void show(std::shared_ptr<const BlockSet> blocks);
+  void remove_unlisted_blocks();
+  // Makes sure that no tail will hold entries on both sides of `index`. False if one does.
+  bool cut_after(LogIndex index);
+
+  // These need state_mutex_.
+  void seal_tail();
+  LogIndex sealed_through() const;
+
+  Folder& folder_;
+  const Tuning tuning_;
+
+  // In the order of locking. The first three are held during I/O.
+  std::mutex compaction_mutex_;
+  std::mutex flush_mutex_;
+  std::mutex commit_mutex_;
+  mutable std::mutex state_mutex_;  // For all that follows.
+
+  // Each entry up to last_ is in exactly one of these three, which are in the order of the log.
+  std::shared_ptr<const BlockSet> blocks_;
+  std::deque<SealedTail> sealed_;
+  Tail tail_;
+
+  Entry last_;
+  Micros sealed_unix_ = 0;  // Of the last entry before tail_.
+  LogIndex cut_ = 0;        // tail_ must be sealed before it takes a later entry.
+  LogIndex refused_ = 0;    // No later entry may come before this one.
+};
+
+}  // namespace grove::store

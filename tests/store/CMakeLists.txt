@@ -1,0 +1,3 @@
+grove_test(store grove_store)
+target_sources(store_test PRIVATE ../fuzz/mutation.cpp)
+target_compile_definitions(store_test PRIVATE STORE_OF_FORMAT_1="${CMAKE_CURRENT_SOURCE_DIR}/format_1")

@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include "fuzz/mutation.h"
+#include "store/chunk_codec.h"
+
+namespace grove::store {
+namespace {
+
+// Noise, a walk, a slope or a constant, of any width, with or without outliers.
+std::vector<std::uint64_t> random_column(std::size_t size, sim::Random& random) {
+  const auto any_width = [&] { return random.bits() >> random.below(64); };
+  const std::uint64_t noise = random.pick<std::uint64_t>({1, 3, any_width() | 1});
+  const std::uint64_t slope = random.pick<std::uint64_t>({0, 0, any_width(), -any_width()});
+  const bool walks = random.one_in(3);
+  const std::uint64_t outlier_gap = random.pick({3, 50, 1 << 30});
+  std::uint64_t level = random.pick<std::uint64_t>({0, any_width(), ~std::uint64_t{0}});
+  std::vector<std::uint64_t> values(size);
+  for (std::uint64_t& value : values) {
+    value = random.one_in(outlier_gap) ? any_width() : level + random.below(noise);
+    level = (walks ? value : level) + slope;
+  }
+  return values;
+}
+
+// No readings could give most of these cells.
+store::Run random_run(std::size_t size, sim::Random& random) {
+  std::vector<std::vector<std::uint64_t>> columns(12);
+  for (auto& column : columns)
+    column = random.one_in(3) ? std::vector<std::uint64_t>(size) : random_column(size, random);
+  const std::size_t band_count = random.below(3);
+  const std::uint64_t extremes_gap = random.pick({1, 2, 1 << 30});
+  const std::uint64_t longest_gap = random.pick<std::uint64_t>({1, 1, 5, std::uint64_t{1} << 50});
+  store::Run run;
+  for (Slot slot = random.below(1000); run.size() < size; slot += 1 + random.below(longest_gap)) {
+    const auto at = [&, i = run.size()](std::size_t column) { return columns[column][i]; };
+    const Sums sums{Uint128{at(0)} << 64 | at(1), Uint128{at(2)} << 64 | at(3), at(4), at(5)};
+    const Extremes extremes{at(6), at(7), static_cast<SensorId>(at(8)), static_cast<SensorId>(at(9))};
+    const std::array bands{at(10), at(11)};
+    run.add(slot,
+            {sums, random.one_in(extremes_gap) ? extremes : Extremes{}, std::span(bands).first(band_count)});
+  }
+  return run;
+}
+
+SlotRange span_of(const store::Run& run) { return {run.slots.front(), run.slots.back() + 1}; }
+
+TEST(ColumnCodec, GivesBackAnyStartOfAnyNumbers) {
+  for (std::uint64_t seed = 0; seed < fuzz::seed_count(5000); ++seed) {
+    sim::Random random(seed);
+    const auto values = random_column(random.pick<std::size_t>({1, 2, 3, 57, 300, max_column_size}), random);
+    Bytes bytes;
+    encode_column(values, bytes);
+    std::vector<std::uint64_t> back(
+        random.pick<std::size_t>({values.size(), 1 + random.below(values.size())}));
+    ByteReader in(bytes);
+    decode_column(in, values.size(), back);
+    ASSERT_TRUE(in.done() && std::equal(back.begin(), back.end(), values.begin())) << "seed " << seed;
+  }
+}
+
+TEST(ColumnCodec, ChargesAnOutlierOnlyForItself) {
+  std::vector<std::uint64_t> values(512, 24);
+  values[100] = std::uint64_t{1} << 60;
+  Bytes bytes;
+  encode_column(values, bytes);
+  EXPECT_LE(bytes.size(), 16);
+}
+
+TEST(ChunkCodec, GivesBackAnyPartOfAnyCells) {
+  store::Run back;
+  for (std::uint64_t seed = 0; seed < fuzz::seed_count(2000); ++seed) {
+    SCOPED_TRACE(seed);
+    sim::Random random(seed);
+    const store::Run run = random_run(random.pick<std::size_t>({1, 2, 40, 40, max_column_size}), random);
+    Bytes bytes;
+    encode_chunk(run, bytes);
+    const Slot from = random.among(run.slots) + random.below(2);
+    const SlotRange wanted =
+        random.pick<SlotRange>({{0, no_round}, {from, std::max(from, random.among(run.slots))}});
+    decode_chunk(bytes, span_of(run), wanted, back);
+    const std::size_t first = run.count_before(wanted.first);
+    ASSERT_EQ(back.size(), run.count_before(wanted.end) - first);
+    for (std::size_t i = 0; i < back.size(); ++i) {
+      ASSERT_EQ(back.slots[i], run.slots[first + i]);
+      ASSERT_EQ(back.cells[i].sums, run.cells[first + i].sums);
+      ASSERT_EQ(back.cells[i].extremes, run.cells[first + i].extremes);
+      ASSERT_TRUE(std::ranges::equal(back.cells[i].bands, run.cells[first + i].bands));
+    }
+  }
+}
+
+TEST(ChunkCodec, RefusesChangedBytesOrGivesAnOrderedRun) {
+  std::uint64_t refused = 0;
+  const std::uint64_t seeds = fuzz::seed_count(20'000);
+  for (std::uint64_t seed = 0; seed < seeds; ++seed) {
+    sim::Random random(seed);
+    store::Run run = random_run(random.pick({1, 4, 30}), random);
+    const SlotRange slots = span_of(run);
+    Bytes bytes;
+    encode_chunk(run, bytes);
+    fuzz::mutate(bytes, random);
+    bytes.shrink_to_fit();
+    try {
+      decode_chunk(bytes, slots, slots, run);
+      ASSERT_EQ(span_of(run), slots) << "seed " << seed;
+      ASSERT_EQ(std::ranges::adjacent_find(run.slots, std::greater_equal()), run.slots.end())
+          << "seed " << seed;
+    } catch (const MalformedInput&) {
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, seeds / 10);
+  EXPECT_LT(refused, seeds - seeds / 10);
+}
+
+}  // namespace
+}  // namespace grove::store
