@@ -64,7 +64,7 @@ TEST(Placement, AnEditMovesNoRelay) {
   Campus campus = generated(40);
   const Placement before = place_relays(campus, 3, 5);
   const NodeId first = campus.nodes.size();
-  campus.nodes.insert(campus.nodes.end(), {{"far"}, {"near"}, {"alone"}});
+  for (const char* name : {"far", "near", "alone"}) campus.nodes.push_back({name});
   campus.links.insert(campus.links.end(), {{first, first + 1, 1}, {first + 1, 30, 1}});
   Placement expected = before;
   expected.insert(expected.end(), {before[30], before[30], 0});

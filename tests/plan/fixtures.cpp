@@ -19,7 +19,7 @@ Campus bare_campus(NodeId relays, std::vector<Link> links) {
 
 void add_segment(Campus& campus, std::vector<NodeId> relays, SeriesId series, std::uint32_t sensors,
                  double mbps) {
-  if (series >= campus.series.size()) campus.series.resize(series + 1);
+  while (series >= campus.series.size()) campus.series.push_back({});
   campus.series[series].sensor_count += sensors;
   Segment segment{.relays = std::move(relays), .mbps = mbps};
   while (segment.sensors.size() < sensors) {

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "clients/gateway/payloads/line_protocol.h"
+#include "model/campus/slice.h"
 #include "sim_gateway/tally.h"
 
 namespace grove::sim {
@@ -49,7 +50,7 @@ void GatewayNode::start() {
   stage_.log(name_, "starts");
   if (setup_.sees_directory) campus_ = stage_.campus;
   admission_.emplace(
-      setup_.intake, disk_, campus_, [this](std::string_view lines) { read_verdicts(lines); }, now());
+      setup_.intake, disk_, own_slice(), [this](std::string_view lines) { read_verdicts(lines); }, now());
   disk_.write(admission_->spool.begin_write());
   admission_->spool.end_write();
   serve();
@@ -213,11 +214,19 @@ void GatewayNode::exit_when_done() {
   crash();
 }
 
+// Of the version that it has, as the collector would send it.
+std::shared_ptr<const Campus> GatewayNode::own_slice() const {
+  const Slicer slicer(*campus_);
+  const Campus slice = slicer.slice(slicer.segments().matching(setup_.choice.segments));
+  return std::make_shared<const Campus>(decode_numbered(encode_numbered(slice)));
+}
+
 void GatewayNode::serve() {
-  const std::vector<SensorId> sensors = setup_.choice.in(*campus_);
-  table_ = std::make_shared<const gateway::SensorTable>(
-      *campus_, sensors, std::map<std::string, std::string>(), setup_.mappings);
-  admission_->serve(campus_, sensors, now());
+  const std::shared_ptr<const Campus> slice = own_slice();
+  const std::vector<SensorId> sensors = setup_.choice.in(*slice);
+  table_ = std::make_shared<const gateway::SensorTable>(*slice, sensors, std::map<std::string, std::string>(),
+                                                        setup_.mappings);
+  admission_->serve(slice, sensors, now());
   renew_links();
 }
 

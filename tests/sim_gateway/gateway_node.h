@@ -94,6 +94,7 @@ class GatewayNode final : private gateway::UplinkHost, private Process {
   void poll_inputs() override;
 
   void later(Micros delay, std::function<void()> action);
+  std::shared_ptr<const Campus> own_slice() const;
   void serve();
   void renew_links();
   void tick();

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "model/campus/campus.h"
+#include "model/campus/patterns.h"
 
 namespace grove::gateway {
 
@@ -14,11 +14,13 @@ struct SensorChoice {
 
   // In increasing order.
   std::vector<SensorId> in(const Campus& campus) const;
+  std::vector<SensorId> in(const Campus& campus, const SegmentIndex& index) const;
   // Throws UserError if an entry of `segments` has never given a sensor. An edit may have emptied a segment
   // since, and the gateway must start all the same, to deliver its spool.
   void check(const Campus& campus) const;
   // The same, if one gives none now.
-  void check_in_service(const Campus& campus) const;
+  void check_in_service(const Campus& campus, const SegmentIndex& index) const;
+  void check_in_service(const Campus& campus) const { check_in_service(campus, SegmentIndex(campus)); }
 };
 
 // Whether one of the campus's "gateways" asks for any of these ids, which are of one segment.

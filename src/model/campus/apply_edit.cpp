@@ -17,15 +17,14 @@ namespace grove {
 namespace {
 
 // Overwrites the entry of `kept` that has the key of each edited one, or appends it. Returns their ids.
-template <class Entry, class KeyOf>
-std::vector<std::uint32_t> merge_by_key(std::vector<Entry>& kept, const std::vector<Entry>& edited,
-                                        KeyOf key_of) {
+template <class Table, class KeyOf>
+std::vector<std::uint32_t> merge_by_key(Table& kept, const Table& edited, KeyOf key_of) {
   std::map<decltype(key_of(kept.front())), std::uint32_t> id_of_key;
   for (std::uint32_t id = 0; id < kept.size(); ++id) id_of_key.emplace(key_of(kept[id]), id);
   std::vector<std::uint32_t> ids;
-  for (const Entry& entry : edited) {
+  for (const auto& entry : edited) {
     const auto [found, added] = id_of_key.try_emplace(key_of(entry), kept.size());
-    if (added) kept.emplace_back();
+    if (added) kept.push_back({});
     kept[found->second] = entry;
     ids.push_back(found->second);
   }
@@ -33,7 +32,7 @@ std::vector<std::uint32_t> merge_by_key(std::vector<Entry>& kept, const std::vec
 }
 
 template <class Entry, class IsRetired>
-void raise_key_generations(std::vector<Entry>& next, const std::vector<Entry>& known, IsRetired is_retired) {
+void raise_key_generations(IdTable<Entry>& next, const IdTable<Entry>& known, IsRetired is_retired) {
   std::map<std::string_view, const Entry*> known_by_name;
   for (const Entry& entry : known) known_by_name.emplace(entry.name, &entry);
   for (Entry& entry : next) {
@@ -202,10 +201,11 @@ Campus apply_edit(const Campus& current, const Campus& as_written) {
 
   merge_sensors(next, current, edited, merge_by_key(next.metrics, edited.metrics, definition_of), segment_ids,
                 forms);
-  require_at_most(next.sensors.size(), max_sensors, "sensors, counting retired ones");
-  require_at_most(next.nodes.size() - 1, max_relays, "relays, counting retired ones");
-  require_at_most(next.segments.size(), max_segments, "segments, counting retired ones");
-  require_at_most(next.metrics.size(), max_metrics, "metrics, counting retired ones");
+  require_at_most(next.sensors.size(), max_ids, "sensors, counting retired ones");
+  require_at_most(next.series.size(), max_ids, "series, counting retired ones");
+  require_at_most(next.nodes.size(), max_ids, "nodes, counting retired ones");
+  require_at_most(next.segments.size(), max_ids, "segments, counting retired ones");
+  require_at_most(next.metrics.size(), max_ids, "metrics, counting retired ones");
   return next;
 }
 

@@ -13,6 +13,7 @@
 
 #include "base/units.h"
 #include "model/campus/decimal.h"
+#include "model/campus/id_table.h"
 
 namespace grove {
 
@@ -55,6 +56,8 @@ struct Sensor {
   std::shared_ptr<const Calibration> calibration;  // Null if it declares nothing.
 
   bool retired() const { return retired_in != 0; }
+  // What a slice has for the ids of other sites.
+  static Sensor blank() { return {.retired_in = 1}; }
 };
 
 struct Segment {
@@ -64,6 +67,10 @@ struct Segment {
   Tags tags;
   std::vector<SensorId> sensors;     // Those in service, in increasing order.
   std::uint32_t key_generation = 0;  // As for a node.
+
+  // In a slice, another site's segment has no name, or one that no file can give.
+  static std::string foreign_name(SegmentId id) { return '#' + std::to_string(id); }
+  bool is_foreign() const { return name.empty() || name.starts_with('#'); }
 };
 
 struct Node {
@@ -71,6 +78,8 @@ struct Node {
   bool retired = false;
   // Earlier keys are shut out. It rises with `grove rotate`, and when a retired name comes back.
   std::uint32_t key_generation = 0;
+
+  static Node blank() { return {.retired = true}; }
 };
 
 struct Link {
@@ -90,7 +99,7 @@ struct GatewayEntry {
 // A source that is cut off gets no less time than one that is merely silent.
 constexpr Micros default_outage(Micros grace) { return std::max(3600 * second, grace); }
 
-// A checked campus. An id is an index into its vector. Edits only append and retire, so ids keep their
+// A checked campus. An id is an index into its table. Edits only append and retire, so ids keep their
 // meaning in every later version: a changed metric, series or sensor is a new one. Links have no lasting id.
 struct Campus {
   std::string name;
@@ -102,10 +111,10 @@ struct Campus {
   std::optional<Micros> origin;           // "origin": when round 0 starts. By default, at the first start.
   std::vector<std::string> group_by;
   std::vector<Metric> metrics;
-  std::vector<Series> series;
-  std::vector<Sensor> sensors;
-  std::vector<Segment> segments;
-  std::vector<Node> nodes;  // nodes[collector_node] is the collector, and the rest are relays.
+  IdTable<Series> series;
+  IdTable<Sensor> sensors;
+  IdTable<Segment> segments;
+  IdTable<Node> nodes;  // nodes[collector_node] is the collector, and the rest are relays.
   std::vector<Link> links;
   std::map<std::string, std::string> addresses;  // "addresses": where nodes listen in a real deployment.
   std::vector<Tags> tag_sets = {Tags{}};         // The distinct values of sensors' own tags.
@@ -113,6 +122,8 @@ struct Campus {
   std::vector<std::uint32_t> replica_key_generations;  // Replica 1 first. Those past the end are 0.
   std::map<SensorId, std::string> lasting_names;       // Only those that differ from the id's own name.
 
+  // See slice.h.
+  bool is_slice() const { return sensors.is_sparse(); }
   // All the ids that edits have given to one sensor share it, even if they have respelt its name.
   std::string_view lasting_name(SensorId sensor) const {
     const auto found = lasting_names.find(sensor);

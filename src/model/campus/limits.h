@@ -7,7 +7,10 @@
 
 namespace grove {
 
-// Retired entries keep their ids, so they count too.
+// Of each kind of entry, retired ones included. It is what covers and a gateway's spool can hold.
+inline constexpr std::size_t max_ids = std::size_t{1} << 22;
+
+// In service.
 inline constexpr std::size_t max_sensors = 4'000'000;
 inline constexpr std::size_t max_series = 1'000'000;
 inline constexpr std::size_t max_relays = 100'000;

@@ -25,7 +25,7 @@ class SensorIndex {
 
   Found search(std::string_view name) const;
 
-  const std::vector<Sensor>* sensors_;
+  const IdTable<Sensor>* sensors_;
   std::vector<SensorId> slots_;  // Open addressing, at four bytes a slot: campuses have millions of names.
   std::optional<SensorId> first_duplicate_;
 };

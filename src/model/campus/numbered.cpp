@@ -7,11 +7,13 @@
 #include "model/campus/campus.h"
 #include "model/campus/limits.h"
 #include "model/campus/numbering.h"
+#include "model/campus/packed_slice.h"
 
 namespace grove {
 namespace {
 
 constexpr std::uint64_t format_version = 4;
+constexpr std::uint64_t slice_format = 7;
 
 // Sensors that are alike but for a number at the end of their names, which counts up, are stored once.
 struct Run {
@@ -51,7 +53,7 @@ class Encoder : ByteWriter {
     if (format >= 2) put(campus.outage);
     put_all(campus.group_by, campus.addresses, campus.metrics, campus.series, campus.tag_sets, campus.nodes,
             campus.links, campus.segments, campus.sensors.size());
-    for (std::span<const Sensor> rest = campus.sensors; !rest.empty();) {
+    for (std::span<const Sensor> rest = campus.sensors.stored(); !rest.empty();) {
       const Sensor& first = rest.front();
       const Run run = first_run(rest);
       put_all(run.length, run.first_number, std::string(run.stem));
@@ -120,6 +122,10 @@ class Encoder : ByteWriter {
     number(items.size());
     for (const Item& item : items) put(item);
   }
+  template <class Item>
+  void put(const IdTable<Item>& items) {
+    put(static_cast<const std::vector<Item>&>(items));
+  }
 };
 
 class Decoder : ByteReader {
@@ -138,13 +144,13 @@ class Decoder : ByteReader {
     campus_.outage = format == 1 ? default_outage(campus_.grace) : number<Micros>(max_duration);
     campus_.group_by = list(max_tags, [&] { return text(); });
     campus_.addresses = tags();
-    campus_.metrics = list(max_metrics, [&] { return metric(); });
-    campus_.series = list(max_series, [&] { return Series{id_in(campus_.metrics), tags()}; });
+    campus_.metrics = list(max_ids, [&] { return metric(); });
+    campus_.series = table([&] { return Series{id_in(campus_.metrics), tags()}; });
     campus_.tag_sets = list(remaining(), [&] { return tags(); });
-    campus_.nodes = list(max_relays + 1, [&] { return Node{text(), number(1) == 1}; });
+    campus_.nodes = table([&] { return Node{text(), number(1) == 1}; });
     campus_.links = list(max_links, [&] { return Link{id_in(campus_.nodes), id_in(campus_.nodes), rate()}; });
-    campus_.segments = list(max_segments, [&] { return segment(); });
-    const auto sensors = number<std::size_t>(max_sensors);
+    campus_.segments = table([&] { return segment(); });
+    const auto sensors = number<std::size_t>(max_ids);
     campus_.sensors.reserve(sensors);
     while (campus_.sensors.size() < sensors) add_run(sensors - campus_.sensors.size());
     if (format >= 2) {
@@ -173,8 +179,12 @@ class Decoder : ByteReader {
     return items;
   }
 
-  template <class Item>
-  std::uint32_t id_in(const std::vector<Item>& items) {
+  template <class Read>
+  auto table(Read read) -> IdTable<decltype(read())> {
+    return IdTable<decltype(read())>(list(max_ids, read));
+  }
+
+  std::uint32_t id_in(const auto& items) {
     const auto id = number<std::uint32_t>();
     require_format(id < items.size(), "the stored campus refers to an entry that it lacks");
     return id;
@@ -276,20 +286,59 @@ std::string encode_in(std::uint64_t format, const Campus& campus) {
   return std::string(as_text(stored));
 }
 
+std::string encode_slice(const PackedSlice& slice) {
+  Bytes stored;
+  ByteWriter out(stored);
+  out.number(slice_format);
+  for (const PackedSlice::Ids* ids : {&slice.series, &slice.sensors, &slice.segments, &slice.nodes}) {
+    out.number(ids->end);
+    out.number(ids->stored.size());
+    std::uint32_t next = 0;
+    for (const std::uint32_t id : ids->stored) out.number(id - std::exchange(next, id + 1));
+  }
+  return std::string(as_text(stored)) + encode_numbered(slice.campus);
+}
+
+// From after its format.
+PackedSlice decode_slice(ByteReader& in) {
+  PackedSlice slice;
+  for (PackedSlice::Ids* ids : {&slice.series, &slice.sensors, &slice.segments, &slice.nodes}) {
+    ids->end = in.number<std::size_t>(max_ids);
+    for (std::size_t left = in.count(), next = 0; left > 0; --left) {
+      next += in.number<std::size_t>(max_ids);
+      require_format(next < ids->end, "the stored slice has an id that its campus lacks");
+      ids->stored.push_back(static_cast<std::uint32_t>(next++));
+    }
+  }
+  const Campus& campus = slice.campus = Decoder(in.rest()).campus();
+  require_format(campus.series.size() == slice.series.stored.size() &&
+                     campus.sensors.size() == slice.sensors.stored.size() &&
+                     campus.segments.size() == slice.segments.stored.size() &&
+                     campus.nodes.size() == slice.nodes.stored.size() &&
+                     slice.nodes.stored.front() == collector_node,
+                 "the stored slice's ids do not match its entries");
+  return slice;
+}
+
 }  // namespace
 
 // Programs of 0.3.0 read format 2. They must stop at a calibration, since they would not apply it.
 std::string encode_numbered(const Campus& campus) {
+  if (campus.is_slice()) return encode_slice(packed(campus));
   if (!campus.lasting_names.empty()) return encode_in(format_version, campus);
   return encode_in(std::ranges::any_of(campus.sensors, is_calibrated) ? 3 : 2, campus);
 }
 
 std::string encode_numbered_for_sources(const Campus& campus) {
+  if (campus.is_slice() || !campus.gateways.empty()) return encode_numbered(campus);
   std::string oldest = encode_in(1, campus);
   std::string newest = encode_numbered(campus);
   return encode_numbered(decode_numbered(oldest)) == newest ? oldest : newest;
 }
 
-Campus decode_numbered(std::string_view stored) { return Decoder(as_bytes(stored)).campus(); }
+Campus decode_numbered(std::string_view stored) {
+  ByteReader in(as_bytes(stored));
+  return in.number() == slice_format ? unpacked(decode_slice(in)) : Decoder(as_bytes(stored)).campus();
+}
 
 }  // namespace grove

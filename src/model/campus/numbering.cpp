@@ -29,10 +29,10 @@ Numbering::Numbering(Campus& campus) : campus_(campus) {
 SeriesId Numbering::series(MetricId metric, const Tags& group) {
   const auto [entry, added] = series_.try_emplace({metric, group}, campus_.series.size());
   if (added) {
+    require_at_most(++series_count_, max_series, "series");
     count_bytes(group);
     campus_.series.push_back({metric, group, 0});
   }
-  require_at_most(campus_.series.size(), max_series, "series");
   return entry->second;
 }
 
@@ -52,19 +52,21 @@ std::uint32_t Numbering::tag_set(const Tags& tags) {
 
 void append_sensors(Campus& campus, const Sensor& sensor, std::size_t first, std::size_t count) {
   if (count == 0) campus.sensors.push_back(sensor);
-  for (std::size_t index = 0; index < count; ++index)
-    campus.sensors.emplace_back(sensor).name += std::to_string(first + index);
+  for (std::size_t index = 0; index < count; ++index) {
+    campus.sensors.push_back(sensor);
+    campus.sensors.back().name += std::to_string(first + index);
+  }
 }
 
 void count_sensors_in_service(Campus& campus) {
-  for (Series& series : campus.series) series.sensor_count = 0;
-  for (Segment& segment : campus.segments) segment.sensors.clear();
-  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-    const Sensor& sensor = campus.sensors[id];
-    if (sensor.retired()) continue;
+  campus.series.for_each([&](SeriesId id, const Series&) { campus.series[id].sensor_count = 0; });
+  campus.segments.for_each([&](SegmentId id, const Segment&) { campus.segments[id].sensors.clear(); });
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    if (sensor.retired()) return;
     ++campus.series[sensor.series].sensor_count;
-    campus.segments[sensor.segment].sensors.push_back(id);
-  }
+    Segment& segment = campus.segments[sensor.segment];
+    if (!campus.is_slice() || !segment.is_foreign()) segment.sensors.push_back(id);
+  });
 }
 
 void require_at_most(std::size_t count, std::size_t limit, std::string_view what) {

@@ -23,7 +23,9 @@ class Numbering {
   void count_bytes(const Tags& tags);
 
   Campus& campus_;
-  std::size_t tag_bytes_ = 0;  // Of what it has appended.
+  // Of what it has appended.
+  std::size_t series_count_ = 0;
+  std::size_t tag_bytes_ = 0;
   std::map<std::pair<MetricId, Tags>, SeriesId> series_;
   std::map<Tags, std::uint32_t> tag_sets_;
 };

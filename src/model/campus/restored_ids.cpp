@@ -5,9 +5,13 @@
 namespace grove {
 namespace {
 
-template <class Entry, class Identity>
-bool is_prefix(const std::vector<Entry>& earlier, const std::vector<Entry>& later, Identity identity) {
-  return std::ranges::mismatch(earlier, later, {}, identity, identity).in1 == earlier.end();
+template <class Entry, class IsSame>
+bool is_prefix(const IdTable<Entry>& earlier, const IdTable<Entry>& later, IsSame is_same) {
+  bool holds = earlier.size() <= later.size();
+  earlier.for_each([&](std::uint32_t id, const Entry& entry) {
+    holds = holds && (!later.stores(id) || is_same(entry, later[id]));
+  });
+  return holds;
 }
 
 auto scale_of(const Metric& metric) {
@@ -17,13 +21,26 @@ auto scale_of(const Metric& metric) {
 }  // namespace
 
 bool keeps_ids(const Campus& earlier, const Campus& later) {
-  return is_prefix(earlier.nodes, later.nodes, &Node::name) &&
-         is_prefix(earlier.segments, later.segments, &Segment::name) &&
-         is_prefix(earlier.metrics, later.metrics, scale_of) &&
-         is_prefix(earlier.series, later.series,
-                   [](const Series& one) { return std::tie(one.metric, one.group); }) &&
-         is_prefix(earlier.sensors, later.sensors,
-                   [](const Sensor& one) { return std::tie(one.name, one.series, one.segment); });
+  const bool has_slice = earlier.is_slice() || later.is_slice();
+  const auto agree = [&](const auto& one, const auto& other) {
+    return one == other || (has_slice && (one.empty() || other.empty()));
+  };
+  const auto is_same_node = [](const Node& one, const Node& other) { return one.name == other.name; };
+  const auto is_same_segment = [](const Segment& one, const Segment& other) {
+    return one.name == other.name || one.is_foreign() || other.is_foreign();
+  };
+  const auto is_same_series = [&](const Series& one, const Series& other) {
+    return one.metric == other.metric && agree(one.group, other.group);
+  };
+  const auto is_same_sensor = [&](const Sensor& one, const Sensor& other) {
+    return one.series == other.series && one.segment == other.segment && agree(one.name, other.name);
+  };
+  return std::ranges::mismatch(earlier.metrics, later.metrics, {}, scale_of, scale_of).in1 ==
+             earlier.metrics.end() &&
+         is_prefix(earlier.nodes, later.nodes, is_same_node) &&
+         is_prefix(earlier.segments, later.segments, is_same_segment) &&
+         is_prefix(earlier.series, later.series, is_same_series) &&
+         is_prefix(earlier.sensors, later.sensors, is_same_sensor);
 }
 
 bool has_new_ways(const Campus& earlier, const Campus& later) {

@@ -6,7 +6,8 @@
 // later.
 namespace grove {
 
-// Whether each id of `earlier` means the same in `later`, whatever their versions.
+// Whether each id of `earlier` means the same in `later`, whatever their versions. Slices are compared in
+// what both know.
 bool keeps_ids(const Campus& earlier, const Campus& later);
 // Whether a reading that was taken under this id of `earlier` means the same in `later`.
 bool keeps_id(const Campus& earlier, const Campus& later, SensorId sensor);

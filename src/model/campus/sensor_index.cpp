@@ -22,13 +22,13 @@ bool differ_only_in_form(std::string_view one, std::string_view other) {
 }  // namespace
 
 SensorIndex::SensorIndex(const Campus& campus)
-    : sensors_(&campus.sensors), slots_(std::bit_ceil(campus.sensors.size() * 2 + 1), empty_slot) {
-  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-    if (campus.sensors[id].retired()) continue;
-    const auto [slot, match] = search(campus.sensors[id].name);
+    : sensors_(&campus.sensors), slots_(std::bit_ceil(campus.sensors.stored().size() * 2 + 1), empty_slot) {
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    if (sensor.retired()) return;
+    const auto [slot, match] = search(sensor.name);
     if (slots_[slot] == empty_slot) slots_[slot] = id;
     if (match && !first_duplicate_) first_duplicate_ = id;
-  }
+  });
 }
 
 // A stored campus may have one name in two forms, so the very same bytes win.

@@ -10,12 +10,13 @@ std::vector<FormerId> former_ids(const Campus& campus, std::span<const SensorId>
     if (campus.sensors[sensor].added_in > 1) added.emplace(campus.lasting_name(sensor), sensor);
   }
   std::vector<FormerId> found;
-  for (SensorId id = 0; !added.empty() && id < campus.sensors.size(); ++id) {
-    if (!campus.sensors[id].retired()) continue;
+  if (added.empty()) return found;
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    if (!sensor.retired()) return;
     for (auto [same, end] = added.equal_range(campus.lasting_name(id)); same != end; ++same) {
       if (id < same->second) found.push_back({same->second, id});
     }
-  }
+  });
   return found;
 }
 

@@ -1,6 +1,5 @@
 #include "protocol/ledger/namesakes.h"
 
-#include <numeric>
 #include <set>
 #include <unordered_map>
 
@@ -13,15 +12,16 @@ RoundRange service_of(const Sensor& sensor, std::span<const Round> version_start
   return {start_of(sensor.added_in), sensor.retired() ? start_of(sensor.retired_in) : no_round};
 }
 
-Namesakes::Namesakes(const Campus& campus) : next_(campus.sensors.size()) {
-  std::iota(next_.begin(), next_.end(), SensorId{0});
+Namesakes::Namesakes(const Campus& campus) : steps_(campus.sensors.alike<SensorId>()) {
   std::unordered_map<std::string_view, SensorId> retired;
-  for (SensorId id = 0; id < next_.size(); ++id) {
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
     const std::string_view name = campus.lasting_name(id);
-    if (const auto former = retired.find(name); former != retired.end())
-      std::swap(next_[former->second], next_[id]);
-    if (campus.sensors[id].retired()) retired[name] = id;
-  }
+    if (const auto former = retired.find(name); former != retired.end()) {
+      steps_[id] = next(former->second) - id;
+      steps_[former->second] = id - former->second;
+    }
+    if (sensor.retired()) retired[name] = id;
+  });
 }
 
 std::uint32_t removed_in(SensorId sensor, const Campus& campus, const Namesakes& namesakes) {

@@ -17,7 +17,7 @@ class Namesakes {
  public:
   explicit Namesakes(const Campus& campus);
 
-  bool has_any(SensorId sensor) const { return next_[sensor] != sensor; }
+  bool has_any(SensorId sensor) const { return steps_[sensor] != 0; }
   // The id that it had just before this one.
   std::optional<SensorId> former_of(SensorId sensor) const {
     std::optional<SensorId> former;
@@ -29,11 +29,14 @@ class Namesakes {
   // Calls visit(SensorId) for each of the sensor's other ids.
   template <class Visit>
   void for_each(SensorId sensor, Visit visit) const {
-    for (SensorId other = next_[sensor]; other != sensor; other = next_[other]) visit(other);
+    for (SensorId other = next(sensor); other != sensor; other = next(other)) visit(other);
   }
 
  private:
-  std::vector<SensorId> next_;  // The ids of a sensor form a ring.
+  // The ids of a sensor form a ring.
+  SensorId next(SensorId sensor) const { return sensor + steps_[sensor]; }
+
+  IdTable<SensorId> steps_;  // To the next id. The one from the last to the first wraps around.
 };
 
 // The rounds in which each id stands in for its namesakes, in order of id.

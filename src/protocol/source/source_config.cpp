@@ -12,7 +12,8 @@ constexpr std::size_t max_bytes_per_round = 1024;
 
 std::size_t largest_row_bytes(const Campus& campus) {
   const auto sensor_count = [](const Segment& segment) { return segment.sensors.size(); };
-  const std::size_t sensors = sensor_count(*std::ranges::max_element(campus.segments, {}, sensor_count));
+  const std::size_t sensors =
+      sensor_count(*std::ranges::max_element(campus.segments.stored(), {}, sensor_count));
   return sensors * sizeof(Cell) *
          RowLayout::columns_for(std::ranges::max_element(campus.metrics, {}, &Metric::steps)->steps);
 }

@@ -36,17 +36,18 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
   GROVE_ASSERT(std::ranges::is_sorted(sensors));
   campus_ = std::move(campus);
   report.set_campus(campus_);
-  routes_.resize(campus_->sensors.size());
+  std::exchange(routes_, campus_->sensors.alike<Route>()).for_each([&](SensorId id, const Route& route) {
+    if (routes_.stores(id)) routes_[id] = route;
+  });
   accepts_.resize(campus_->segments.size());
   wanted_.assign(sensors.begin(), sensors.end());
   has_withdrawn_ = false;
   former_ids_ = former_ids(*campus_, wanted_);
   namesakes_.emplace(*campus_);
-  first_ids_.resize(campus_->sensors.size());
-  std::iota(first_ids_.begin(), first_ids_.end(), SensorId{0});
+  first_ids_ = campus_->sensors.alike<SensorId>();
+  campus_->sensors.for_each([&](SensorId id, const Sensor&) { first_ids_[id] = id; });
+  proof_ids_ = first_ids_;
   for (const auto& [sensor, former] : former_ids_) first_ids_[sensor] = std::min(first_ids_[sensor], former);
-  proof_ids_.resize(campus_->sensors.size());
-  std::iota(proof_ids_.begin(), proof_ids_.end(), SensorId{0});
   former_scales_.clear();
   for (const FormerId& ids : former_ids_) {
     const auto is_alike = [&](SensorId other) { return counts_alike(ids.former, other); };

@@ -289,9 +289,9 @@ class Admission final : public FeedListener {
   std::optional<Namesakes> namesakes_;
   std::vector<SensorId> wanted_;
   std::vector<FormerId> former_ids_;  // Of those.
-  std::vector<SensorId> first_ids_;   // By sensor: the id that it had before any edit.
+  IdTable<SensorId> first_ids_;       // By sensor: the id that it had before any edit.
   // By sensor: its first id with the present scale. Proofs name that, since equal steps of two scales differ.
-  std::vector<SensorId> proof_ids_;
+  IdTable<SensorId> proof_ids_;
   // Likewise for each other scale that it has had.
   std::map<SensorId, std::vector<SensorId>> former_scales_;
   std::map<SegmentId, std::vector<SensorId>> duties_;
@@ -300,7 +300,7 @@ class Admission final : public FeedListener {
   std::map<SegmentId, BlockedMoves> blocked_moves_;
   std::set<SegmentId> awaiting_moves_;
   std::set<SensorId> left_to_senders_;       // Wanted, but bound by a source that is no gateway.
-  std::vector<Route> routes_;                // By sensor.
+  IdTable<Route> routes_;                    // By sensor.
   std::vector<bool> accepts_;                // By segment, as of the last assess().
   std::optional<std::uint64_t> calm_terms_;  // The spool's version, if every lease took readings then.
   std::optional<RoundClock> clock_;

@@ -131,7 +131,6 @@ void Sealer::note_taken(Micros unix_time, Instant now) {
 }
 
 void Sealer::note_overdue(SensorId sensor, Micros unix_time, Instant now) {
-  if (sensor >= backlogs_.size()) backlogs_.resize(sensor + 1);
   Backlog& backlog = backlogs_[sensor];
   const Micros lag = now.steady - unix_time;
   const bool gains = lag <= backlog.least_lag - least_backlog_gain;

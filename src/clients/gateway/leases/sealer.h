@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "model/moments/claim.h"
@@ -122,8 +123,8 @@ class Sealer {
   Micros broker_awaited_until_ = 0;
   std::optional<Micros> broker_away_since_;
   Micros backlog_reached_ = 0;
-  std::vector<Backlog> backlogs_;  // By sensor.
-  bool has_resumed_ = false;       // Or the collector has told it of a leap, which is better to go by.
+  std::unordered_map<SensorId, Backlog> backlogs_;
+  bool has_resumed_ = false;  // Or the collector has told it of a leap, which is better to go by.
   bool is_resuming_ = false;
   std::optional<Micros> ran_at_;  // In Unix time, which also goes on while a machine sleeps.
 };

@@ -13,7 +13,7 @@ constexpr std::size_t max_unflushed_bytes = std::size_t{64} << 10;
 
 void VerdictReport::set_campus(std::shared_ptr<const Campus> campus) {
   campus_ = std::move(campus);
-  quoted_names_.resize(campus_->sensors.size());
+  quoted_names_ = campus_->sensors.alike<std::string>();
 }
 
 void VerdictReport::add(std::optional<Round> round, SensorId sensor, Verdict verdict,

@@ -54,7 +54,7 @@ class VerdictReport {
                   std::string_view cause = {});
 
   std::shared_ptr<const Campus> campus_;
-  std::vector<std::string> quoted_names_;  // By sensor. Empty until first used.
+  IdTable<std::string> quoted_names_;  // By sensor. Empty until first used.
   Reported reported_;
   Output output_;
   std::string lines_;

@@ -25,6 +25,7 @@ Aliases read_aliases(const std::filesystem::path& file, const Campus& campus) {
     const std::string_view spelling = table.cell(row, sensor_column);
     if (name.empty() || spelling.empty()) table.fail(row, "a cell is missing");
     const auto id = sensors.find(spelling);
+    if (!id && campus.is_slice()) continue;  // One file may serve many sites.
     if (!id) table.fail(row, fmt::format("the campus has no sensor {}", shown(spelling)));
     const std::string& sensor = campus.sensors[*id].name;
     if (aliases.emplace(normalized(name), sensor).first->second != sensor)

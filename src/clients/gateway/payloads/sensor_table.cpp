@@ -23,7 +23,7 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
   std::set<std::string_view> segments;
   for (const GatewaySensor& sensor : sensors_) segments.insert(sensor.segment);
   served_ = {campus.version, {segments.begin(), segments.end()}};
-  for (const Sensor& former : campus.sensors) {
+  for (const Sensor& former : campus.sensors.stored()) {
     std::uint32_t& first =
         filled_in_.try_emplace(campus.segments[former.segment].name, former.added_in).first->second;
     first = std::min(first, former.added_in);
