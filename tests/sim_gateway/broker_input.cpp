@@ -78,6 +78,8 @@ bool BrokerInput::dial() {
   if (!line_) return false;
   reader_.note_holds(process_.admission());
   reader_.connect(now, unsent_, process_.admission().ownership.may_be_retired(now));
+  new_burst();
+  store();
   step_ = Step::answer;
   return true;
 }
