@@ -153,11 +153,11 @@ def test_what_is_not_used_is_logged_once_with_its_remedy(
     publish(broker, {name: {"temperature": 20, **spare} for name in ("hall", "lab")})
     for _ in range(2):
         site.gateway.write("air,sensor=attic value=1")
-    site.gateway.write("air,sensor=loft,host=pi,einheit=K value=20")
+    site.gateway.write("air,sensor=loft,host=pi,yksikko=K value=20")
     site.expect({"hall": "20", "lab": "20", "loft": "20"})
     log = site.gateway.log_file.read_text()
     for remedy in ('"time": "gathered"', '"unit": "mass"', '"quality": "cond"', 'add the sensor "hall.rssi"',
-                   '"quality": "aux_status"', '"unit": "einheit"', '"attic" is no sensor'):
+                   '"quality": "aux_status"', '"unit": "yksikko"', '"attic" is no sensor'):
         assert log.count(remedy) == 1, log
     assert log.count("is not used") == 6, log
 

@@ -107,6 +107,11 @@ def test_a_stream_of_a_logger_gets_its_leeway(clusters: Clusters) -> None:
     assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(6))
 
 
+def test_a_stream_gives_its_first_early_times_the_leeway(clusters: Clusters) -> None:
+    site, rows = hourly(clusters), rows_at([3598, 3601, 3600, 3599, 3602, 3600])
+    assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(1, 7))
+
+
 @pytest.mark.parametrize("start, row, hour", [
     ("time (Etc/GMT+5),hall", "", 17), ("Time zone: Etc/GMT+5\ntime,hall", "", 17),
     ("Timezone: (GMT+01:00) Europe/Brussels\ntime,hall", "", 10), ("UTC offset: -04:00\ntime,hall", "", 16),

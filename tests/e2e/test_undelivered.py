@@ -48,6 +48,15 @@ def test_its_readings_keep_their_time_under_another_origin(cleanup: ExitStack, c
     assert anew.run("send", file).stdout.endswith(f"{round_at(site, taken_ms) + 60},f1-t.0,saved\n")
 
 
+def test_beside_a_running_gateway_the_gateway_is_named(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus(), "--replicas", 1)
+    serving(Gateway(cleanup, site, *HTTP, *ALL, segment="bus"))
+    text = f"round,sensor,value,unit_after_calibration,time\n0,hall,20.00,degC,{now_ms()}\n"
+    done = site.run("send", "-", stdin=text)
+    assert done.stdout.endswith(",hall,refused:held\n")
+    assert "a gateway has its sensors" in done.stderr and "round 0" not in done.stderr
+
+
 def test_names_and_units_that_look_like_formulas_are_read_back(clusters: Clusters) -> None:
     site = clusters.up(campus_of({"bus": ["=AHU1-BT1", "x;=3+3"]}, metric={"unit": "-"}), "--replicas", 1)
     text = "round,sensor,value,unit_after_calibration\n0,'=AHU1-BT1,0.90,'-\n0,x;'=3+3,0.90,'-\n"

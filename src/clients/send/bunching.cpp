@@ -19,6 +19,7 @@ void Bunching::add(Micros time) {
   const Micros jitter = jitter_of(interval_);
   const Micros phase = phase_of(time, origin_, interval_);
   ++all_;
+  if (std::min(phase + 1, interval_ - phase) <= std::min(jitter, interval_ / 10)) ++punctual_;
   if (phase < jitter) {
     ++prompt_;
   } else if (phase >= interval_ - jitter) {
@@ -31,6 +32,8 @@ void Bunching::add(Micros time) {
 Micros Bunching::leeway(bool whole) const {
   if (early_ == 0 || 2 * earlier_ > early_ || (on_deployment_clock_ && prompt_ == 0)) return 0;
   const Micros jitter = jitter_of(interval_);
+  // A stream cannot wait for proof, and a logger is far likelier than chance to have started so.
+  if (!whole && punctual_ == all_) return jitter;
   const double chance = 2 * static_cast<double>(jitter) / static_cast<double>(interval_);
   const double expected = chance * static_cast<double>(all_);
   const std::size_t near = prompt_ + early_;

@@ -29,6 +29,7 @@ class Bunching {
   Micros interval_ = 1;
   bool on_deployment_clock_ = false;
   std::size_t all_ = 0;
+  std::size_t punctual_ = 0;  // Within the jitter and a tenth of a round of a start.
   // In the stretches of one jitter just after a start, just before it, and before that.
   std::size_t prompt_ = 0;
   std::size_t early_ = 0;

@@ -28,7 +28,6 @@ constexpr std::size_t max_title_bytes = 1024;
 constexpr std::size_t max_describing_all = 16;
 constexpr std::size_t max_role_bytes = 32;
 constexpr std::size_t max_unknown_units = 16;
-constexpr std::size_t max_title_words = 16;
 constexpr std::string_view title_gaps = " _.:-([";
 
 // Programs make repeated titles differ: "Unit.1" in R and pandas, "Unit...3" in readr, "Unit_1" in others.
@@ -43,23 +42,6 @@ std::string_view without_copy_number(std::string_view title) {
 Meaning general_meaning(std::string_view name) {
   const Meaning meaning = read_key(name);
   return meaning.subject.empty() ? meaning : Meaning{};
-}
-
-// The runs of letters and of digits, with camel case taken apart.
-std::vector<std::string_view> words_of(std::string_view title) {
-  std::vector<std::string_view> words;
-  char before = ' ';
-  const auto is_gap = [](char letter) { return absl::ascii_isascii(letter) && !absl::ascii_isalnum(letter); };
-  for (const char& letter : title) {
-    const bool starts_word = is_gap(before) || absl::ascii_isdigit(before) != absl::ascii_isdigit(letter) ||
-                             (absl::ascii_islower(before) && absl::ascii_isupper(letter));
-    before = letter;
-    if (is_gap(letter)) continue;
-    if (starts_word && words.size() == max_title_words) break;
-    if (starts_word) words.emplace_back(&letter, 0);
-    words.back() = {words.back().data(), words.back().size() + 1};
-  }
-  return words;
 }
 
 void mention(std::vector<std::string>& units, std::string_view unit) {
@@ -103,6 +85,7 @@ class ColumnFinder {
     find_units_and_statuses(unit, status);
     find_units_above();
     find_mentions();
+    if (dialect_.status_column.empty()) preamble_.require_no_bad_status();
     find_strays();
     if (!columns_.sensor && (dialect_.time_columns.empty() || columns_.values.size() > 1)) find_other_times();
     columns_.titles = {row_.begin(), row_.end()};
@@ -287,7 +270,9 @@ class ColumnFinder {
     if (!sensor && dialect_.sensor.empty())
       sensor =
           first_titled({"sensor", "sensor_name", "sensor_id", "point", "point_name", "entity_id", "name"});
-    if (!value) value = first_titled({"value", "reading", "_value", "state"});
+    if (!value)
+      value = first_titled(
+          {"value", "reading", "_value", "val", "curval", "present_value", "presentvalue", "state"});
     if (sensor && value) {
       columns_.sensor = take(sensor);
       add_values(*value, 0, unit_of_values(*value));
@@ -296,8 +281,10 @@ class ColumnFinder {
     if (!named) find_sensor_columns();
     if (!columns_.values.empty()) return;
     const std::optional<SensorId> only = only_sensor(value);
-    if (const auto rest = free_columns(); only && !value && rest.size() == 1) value = rest[0];
+    if (only && !value) value = column_of(*only);
     if (only && value) {
+      columns_.sensor_is_given = !dialect_.sensor.empty();
+      if (dialect_.value_column.empty()) require_no_other_sensor(*only, *value);
       add_values(*value, *only, unit_of_values(*value));
     } else if (only || sensor) {
       if (dialect_.value_column.empty())
@@ -310,6 +297,28 @@ class ColumnFinder {
           R"(columns named as the campus's sensors, or "sensor" and "value" (or name them with )"
           "--sensor-column and --value-column, or the file's one sensor with --sensor)");
     }
+  }
+
+  // The one that is titled for it, or the only one that is left.
+  Column column_of(SensorId sensor) {
+    std::vector<std::size_t> rest = free_columns();
+    if (rest.size() > 1) {
+      std::erase_if(rest, [&](std::size_t column) {
+        const auto titled = sensor_titled(row_[column]);
+        return !titled || titled->sensor != sensor;
+      });
+    }
+    return rest.size() == 1 ? Column(rest[0]) : std::nullopt;
+  }
+
+  void require_no_other_sensor(SensorId sensor, std::size_t column) {
+    const auto titled = sensor_titled(row_[column]);
+    const std::optional<SensorId> own = titled ? titled->sensor : sensor_of_history();
+    if (!own || own == sensor) return;
+    conflict_ = fmt::format(
+        "the column {0} is that of the sensor {1}, but --sensor names {2}; leave out --sensor, or give "
+        "--value-column {0}",
+        shown(row_[column]), shown(campus_.sensors[*own].name), shown(dialect_.sensor));
   }
 
   // For a column whose title is no sensor's name, so that any word of it may be the unit.
@@ -327,7 +336,11 @@ class ColumnFinder {
           fmt::format("the campus has no sensor {}, which --sensor names", shown(dialect_.sensor)));
     }
     if (const auto titled = value ? sensor_titled(row_[*value]) : std::nullopt) return titled->sensor;
-    // Niagara's first line is history:STATION/POINT.
+    return sensor_of_history();
+  }
+
+  // Niagara's first line is history:STATION/POINT.
+  std::optional<SensorId> sensor_of_history() {
     const std::string_view history = preamble_.stated({"history"});
     return history.empty() ? std::nullopt : sensors_.find(history.substr(history.rfind('/') + 1));
   }
@@ -404,6 +417,11 @@ class ColumnFinder {
   Meaning meaning_of(std::size_t column) {
     if (const auto split = with_sensor_last(row_[column])) return general_meaning(split->first);
     const std::string_view title = without_unit(row_[column]);
+    if (title.size() == 1) {
+      const Role role = role_of_letter(
+          title, [&](std::string_view other) { return plain_titles_.contains(std::string(other)); });
+      if (is_status(role)) return {role};
+    }
     const bool is_copy = titles_[folded(original_of(title))] > 1;
     const Meaning as_written = general_meaning(is_copy ? original_of(title) : title);
     return as_written.role != Role::none ? as_written : general_meaning(role_of(row_[column]));
@@ -465,7 +483,7 @@ class ColumnFinder {
 
   // Whether some of the title's words, but not all, pass the test.
   bool has_part(std::size_t column, const auto& test) const {
-    const std::vector<std::string_view> words = words_of(row_[column]);
+    const std::vector<std::string_view> words = words_of_key(row_[column]);
     for (std::size_t first = 0; first < words.size(); ++first) {
       for (std::size_t last = first; last < words.size() - (first == 0 ? 1 : 0); ++last) {
         if (test(std::string_view(words[first].begin(), words[last].end()))) return true;
@@ -496,7 +514,7 @@ class ColumnFinder {
       return (unit != nullptr || names_any_quantity(metric.name)) &&
              !names_another_quantity(title, metric.name, unit);
     };
-    return std::ranges::all_of(words_of(title), says_nothing) || has_part(column, names_values) ||
+    return std::ranges::all_of(words_of_key(title), says_nothing) || has_part(column, names_values) ||
            (names_any_quantity(title) && std::ranges::any_of(campus_.metrics, is_measured));
   }
 
@@ -514,19 +532,17 @@ class ColumnFinder {
     }
     for (std::size_t column = 0; column < row_.size(); ++column) {
       if (taken_[column] || (!columns_.sensor && names_other_column(column))) continue;
-      const std::vector<std::string_view> words = words_of(row_[column]);
+      const std::vector<std::string_view> words = words_of_key(row_[column]);
       // Programs make up these titles for columns that have none.
       const bool is_untitled = words.empty() || is_among({"unnamed", "column"}, words[0]);
       Columns::Stray stray{column, dialect_.unit_column.empty(), is_untitled};
       if (is_untitled) stray.status = Role::state;
-      if (words.size() == 1 && is_among({"qualität", "qualitaet", "qualité", "qualite", "statut", "calidad",
-                                         "qualità", "qualidade", "kwaliteit"},
-                                        words[0]))
-        stray.status = Role::quality;
+      if (const Role role = role_in_other_language(row_[column]); is_status(role)) stray.status = role;
       for (const std::string_view word : words) {
         const Role role = general_meaning(word).role;
-        stray.may_hold_letters_for_units |=
-            role == Role::unit || is_among({"scale", "eu", "einheit", "unité", "unidad", "eenheid"}, word);
+        stray.may_hold_letters_for_units |= role == Role::unit ||
+                                            role_in_other_language(word) == Role::unit ||
+                                            is_among({"scale", "eu"}, word);
         if (!is_status(role) || names_other_column(column)) continue;
         if (may_be_about_values(column)) {
           stray.status = role;
@@ -537,7 +553,7 @@ class ColumnFinder {
       }
       const std::string_view unit = unit_within(row_[column]);
       const std::string before(row_[column].substr(0, unit.empty() ? 0 : unit.data() - row_[column].data()));
-      if (unit.size() > 1 && (words_of(before).empty() || before.ends_with("in ")))
+      if (unit.size() > 1 && (words_of_key(before).empty() || before.ends_with("in ")))
         stray.unit_in_title = find_unit(unit);
       if (!dialect_.status_column.empty()) stray.status.reset();
       // A first column with no title numbers the rows.
@@ -583,7 +599,7 @@ class ColumnFinder {
     // HOBOware logs events such as "Stopped" in columns of their own.
     if (general_meaning(title).role != Role::none || title.find("(LGR S/N:") != title.npos) return true;
     if (described_.contains(folded(title))) return true;
-    return std::ranges::all_of(words_of(title), [](std::string_view word) {
+    return std::ranges::all_of(words_of_key(title), [](std::string_view word) {
       return absl::ascii_isdigit(word[0]) || is_harmless_word(word) || as_subject(word).empty() ||
              general_meaning(word).role != Role::none || (word.size() > 1 && find_unit(word) != nullptr);
     });

@@ -59,7 +59,8 @@ struct Columns {
 
   std::optional<std::size_t> sensor;  // With this, a row holds one reading.
   std::vector<Values> values;
-  bool are_calibrated = false;  // So neither a sensor's settings nor its name apply to its values.
+  bool sensor_is_given = false;  // By --sensor, for all rows.
+  bool are_calibrated = false;   // So neither a sensor's settings nor its name apply to its values.
   std::vector<std::size_t>
       may_hold_units;  // Columns with no role, beside the only values and no unit column.
   // A value stops the file if any of these would change it.

@@ -20,12 +20,15 @@ namespace {
 
 constexpr std::size_t max_columns_named = 20;
 constexpr std::size_t max_unit_bytes = 24;
+// From a value to what states a unit for several.
+constexpr std::uint32_t distance_of_row = 1;
+constexpr std::uint32_t distance_of_head = 2;
 constexpr Micros max_clock_lead = 120 * second;  // Of a live logger.
 constexpr Micros max_live_age = 1200 * second;   // A quarter-hour's value may be stamped at its start.
 
 const Unit* unit_in_cell(std::string_view text) {
   const Unit* const unit = find_unit(text);
-  return unit != nullptr ? unit : find_unit(unit_within(text));
+  return unit != nullptr ? unit : sure_unit_in(text);
 }
 
 // No reading is from the future.
@@ -38,6 +41,11 @@ bool may_be_one_number(std::string_view left, std::string_view right, bool has_d
   const std::size_t digits = std::min(right.find_first_not_of("0123456789"), right.size());
   if (digits == 0 || !NumberText::scan(left)) return false;
   return !has_decimal_points || (digits == 3 && left.find('.') == std::string_view::npos);
+}
+
+// Spares short numbers the search.
+bool may_have_status(std::string_view text) {
+  return text.ends_with('}') || (text.size() >= std::size("0 {} @ 1") && text.find('}') != text.npos);
 }
 
 std::string_view spelling_of(const Unit* unit) { return NamedUnit{unit}.spelling(); }
@@ -147,6 +155,13 @@ void EntryParser::read(Batch& batch, Pass pass) {
 void EntryParser::release_held_rows(Batch& batch) { std::exchange(held_, std::nullopt)->release(batch); }
 
 void EntryParser::note_assumptions(Batch& batch) {
+  const bool assumes_utc =
+      columns_.timed && time_.zone_is_assumed && !columns_.zone && dialect_.time_zone.empty();
+  if (assumes_utc && !preamble_.lines().empty() && !std::exchange(noted_remarks_, true)) {
+    batch.notes.push_back(fmt::format(
+        "the times are read as UTC; if a line above the header, such as {}, says otherwise, give --time-zone",
+        shown(preamble_.lines().front().text)));
+  }
   if (times_.short_dates().year() == ShortDates::Year::probably_last && !std::exchange(noted_year_, true)) {
     batch.notes.push_back(fmt::format(
         "dates such as {} are read with the year last; if it comes first, give --dates year-first",
@@ -162,6 +177,7 @@ void EntryParser::take_header(Batch& batch) {
   if (columns_.zone && !dialect_.time_zone.empty())
     batch.notes.emplace_back("the header states the times' zone, so --time-zone is not used");
   quantities_.emplace(campus_, columns_);
+  if (columns_.sensor_is_given) other_sensors_.emplace(campus_, columns_, sensors_);
   if (!unknown_columns_) unknown_columns_.emplace(campus_, columns_);
   if (!left_out_times_) left_out_times_.emplace(campus_, columns_, !dialect_.time_columns.empty());
   left_out_times_->rewind();
@@ -199,6 +215,7 @@ inline void EntryParser::take_row(Batch& to) {
   if (!columns_.conditions.empty() && !meets_conditions()) return;
   if (!columns_.sensor) {
     Batch& batch = settle_moment(to, campus_.sensors.size());
+    if (other_sensors_) check_sensor();
     if (quantities_->has_suspects()) check_quantities(std::nullopt);
     if (left_out_times_->has_suspects()) check_time(std::nullopt);
     if (!columns_.strays.empty()) check_strays();
@@ -262,6 +279,13 @@ void EntryParser::check_quantities(std::optional<SensorId> sensor) {
   }
 }
 
+void EntryParser::check_sensor() {
+  if (const std::string cause = other_sensors_->check(reader_->cells()); !cause.empty()) {
+    doubts_earlier_rows_ = true;
+    raise_doubt(cause);
+  }
+}
+
 void EntryParser::check_time(std::optional<SensorId> sensor) {
   if (!time_problem_.empty()) return;
   if (const std::string cause = left_out_times_->check(reader_->cells(), sensor, time_, !input_.can_rewind());
@@ -281,8 +305,9 @@ void EntryParser::check_strays() {
                              : text.empty() ? stray.unit_in_title
                                             : nullptr;
     if (stray.may_hold_units && unit != nullptr) stray_units_.emplace_back(stray.column, unit);
-    if (stray.status && doubt_.empty() &&
-        statuses_.judge(stray.column, *stray.status, text) != Quality::good) {
+    if (!stray.status || !doubt_.empty()) continue;
+    const Quality quality = statuses_.judge(stray.column, *stray.status, text);
+    if (refusal_for(quality) || (quality == Quality::unclear && stray.status != Role::state)) {
       raise_doubt(fmt::format(
           "{} in column {} ({}) may be the status of a value, but the header does not tell of which; give it "
           "a "
@@ -305,38 +330,64 @@ void EntryParser::note_unit_in_row(SensorId sensor, std::string_view text, const
   units_in_rows_[sensor] = recall<find_unit>(stated);
 }
 
-// A value whose unit is not plainly its own must agree with every unit that the file mentions for its
-// quantity.
-void EntryParser::check_unit(const Measurement& measurement, SensorId sensor, const Columns::Values& values) {
-  const bool has_unit_cell = values.unit_column && !cell(*values.unit_column).empty();
-  const bool is_declared = measurement.calibration != nullptr && !measurement.calibration->unit.empty();
-  if (!doubt_.empty() || columns_.are_calibrated || is_declared || (has_unit_cell && columns_.sensor) ||
-      (!has_unit_cell && !values.unit.empty() && !values.unit_is_from_remark) ||
-      (!has_unit_cell && values.unit.empty() && unit_in_name(sensor).is_sure()))
-    return;
-  const std::string_view taken = measurement.unit.empty() ? campus_.metric_of(sensor).unit : measurement.unit;
-  const Unit* const unit = recall<find_unit>(taken);
-  const auto check = [&](std::string_view mentioned, const auto& place) {
-    const Unit* const other = recall<find_unit>(mentioned);
-    const bool disagrees = other == nullptr
-                               ? measurement.unit.empty() && !taken.empty() && !same_unit(mentioned, taken)
-                               : unit != nullptr && other != unit && other->quantity == unit->quantity;
-    if (!disagrees || !NumberText::scan(measurement.text, measurement.decimal_mark)) return;
-    raise_doubt(fmt::format(
-        "{} has the unit {}, which leaves it unclear whether the sensor {} is in {}; put each unit in "
-        "its title, as in "
-        "hall (°F), or give --unit",
-        place(), shown(mentioned), shown(campus_.sensors[sensor].name), shown(taken)));
-  };
-  for (const auto& [column, other] : stray_units_)
-    check(spelling_of(other),
-          [&] { return fmt::format("column {} ({})", column + 1, shown(columns_.titles[column])); });
-  if (has_unit_cell) return;
-  if (!units_in_rows_.empty() && units_in_rows_[sensor] != nullptr)
-    check(spelling_of(units_in_rows_[sensor]), [] { return "an earlier row"; });
-  for (const auto* units : {&std::as_const(columns_).units_mentioned, &values.units_mentioned}) {
-    for (const std::string& mentioned : *units) check(mentioned, [] { return "the file's head"; });
+UnitEvidence::Ruling EntryParser::rule_on_unit(const Measurement& measurement, SensorId sensor,
+                                               const Columns::Values& values) {
+  const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
+  const Unit* const wanted = parsers_[metric].known_unit();
+  const auto fits = [&](std::string_view unit) { return measure_the_same(recall<find_unit>(unit), wanted); };
+  UnitEvidence evidence(campus_.metrics[metric].unit, wanted);
+  if (measurement.calibration != nullptr && !measurement.calibration->unit.empty()) evidence.declare();
+  evidence.assume(dialect_.unit);
+  const std::string& title = columns_.titles[values.column];
+  const Name& name = unit_in_name(sensor);
+  evidence.name(name, name.is_title ? title : campus_.sensors[sensor].name,
+                name.is_title ? 0 : distance_of_head);
+  const std::string_view in_row = values.unit_column ? cell(*values.unit_column) : "";
+  const std::uint32_t near = in_row.empty() || columns_.sensor ? 0 : distance_of_row;
+  if (!in_row.empty()) evidence.state({in_row, columns_.titles[*values.unit_column], near, "the column"});
+  // Brackets in a title may also hold a remark, such as "avg".
+  if (!values.unit.empty() && dialect_.unit.empty() && (in_row.empty() || fits(values.unit))) {
+    evidence.state(values.unit_is_from_remark
+                       ? UnitEvidence::Claim{values.unit, "", distance_of_head, "the file's head"}
+                       : UnitEvidence::Claim{values.unit, title, near, "the title"});
   }
+  for (const std::size_t column : columns_.may_hold_units) {
+    // A letter is more often a wing or a phase.
+    const std::string_view text = cell(column);
+    if (text.size() > 1 && text.size() <= max_unit_bytes && !absl::ascii_isdigit(text[0]) && fits(text))
+      evidence.state({text, columns_.titles[column], distance_of_head, "the column"});
+  }
+  add_mentions(evidence, sensor, values);
+  return evidence.rule();
+}
+
+void EntryParser::add_mentions(UnitEvidence& evidence, SensorId sensor, const Columns::Values& values) const {
+  for (const auto& [column, unit] : stray_units_) {
+    const std::string& title = columns_.titles[column];
+    evidence.mention(
+        {spelling_of(unit), title, distance_of_row, title.empty() ? "a column with no title" : "the column"});
+  }
+  if (!units_in_rows_.empty() && units_in_rows_[sensor] != nullptr &&
+      (!values.unit_column || cell(*values.unit_column).empty()))
+    evidence.mention({spelling_of(units_in_rows_[sensor]), "", distance_of_head, "an earlier row"});
+  for (const auto* units : {&columns_.units_mentioned, &values.units_mentioned}) {
+    for (const std::string& unit : *units) evidence.mention({unit, "", distance_of_head, "the file's head"});
+  }
+}
+
+// False if it has refused the newest entry.
+bool EntryParser::settle_unit(Batch& batch, Measurement& measurement, SensorId sensor,
+                              const Columns::Values& values) {
+  using Flaw = UnitEvidence::Ruling::Flaw;
+  const UnitEvidence::Ruling ruling = rule_on_unit(measurement, sensor, values);
+  measurement.unit = ruling.claim.unit;
+  // The value has a unit in its cell, or is none.
+  if (ruling.flaw == Flaw::none || !NumberText::scan(measurement.text, measurement.decimal_mark)) return true;
+  const std::string cause =
+      ruling.cause + R"(; give the sensor its "unit" in the campus file, or give --unit)";
+  if (ruling.flaw == Flaw::doubt) raise_doubt(cause + ", or put each unit in its title, as in hall (°F)");
+  refuse(batch, Verdict::wrong_unit, cause, values);
+  return false;
 }
 
 // False for a row that holds no readings.
@@ -582,7 +633,7 @@ void EntryParser::check_date_of_stream(std::string_view text) {
       refuse_by_row(batch, values))
     return;
   std::string_view text = cell(values.column);
-  if (text.ends_with('}') && refuse_by_own_status(batch, values, text)) [[unlikely]]
+  if (may_have_status(text) && refuse_by_own_status(batch, values, text)) [[unlikely]]
     return;
   const NumberStyle::Plain number = numbers_->read(text);
   // A stream gets no second look, at which a later number could have shown this one to have thousands.
@@ -601,13 +652,12 @@ void EntryParser::check_date_of_stream(std::string_view text) {
   if (!columns_.are_calibrated) {
     measurement.calibration =
         edited_ ? calibration_after_edit(sensor) : campus_.sensors[sensor].calibration.get();
-    if (measurement.unit.empty() && (named.unit != nullptr || !columns_.may_hold_units.empty()))
-      infer_unit(measurement, sensor);
+    const bool has_rivals = has_mentions || named.unit != nullptr || !columns_.may_hold_units.empty() ||
+                            (values.unit_column && !values.unit.empty());
+    if (has_rivals && !settle_unit(batch, measurement, sensor, values)) return;
   } else {
     measurement.unit = without_formula_guard(measurement.unit);
   }
-  if (has_mentions) [[unlikely]]
-    check_unit(measurement, sensor, values);
   if (pass_ == Pass::survey) return;
   MeasurementParser& parser = parsers_[metric];
   const ParsedValue parsed = parser.parse(measurement);
@@ -616,59 +666,36 @@ void EntryParser::check_date_of_stream(std::string_view text) {
     refuse_value(batch, *parsed.refusal, parser, measurement, values);
 }
 
-inline const NamedUnit& EntryParser::unit_in_name(SensorId sensor) {
-  std::optional<NamedUnit>& named = units_in_names_[sensor];
+inline const EntryParser::Name& EntryParser::unit_in_name(SensorId sensor) {
+  std::optional<Name>& named = units_in_names_[sensor];
   if (!named) [[unlikely]]
     named = find_unit_in_name(sensor);
   return *named;
 }
 
 // A column is like a message's field, and a name in a cell is like its device's.
-NamedUnit EntryParser::find_unit_in_name(SensorId sensor) const {
+EntryParser::Name EntryParser::find_unit_in_name(SensorId sensor) const {
+  const Unit* const wanted = recall<find_unit>(campus_.metric_of(sensor).unit);
   const std::string& name = campus_.sensors[sensor].name;
-  const NamedUnit named = unit_for(recall<find_unit>(campus_.metric_of(sensor).unit), units_in_name(name));
-  return columns_.sensor && name.find('.') == std::string::npos ? as_name_of_device(named) : named;
+  NamedUnit named = unit_for(wanted, units_in_name(name));
+  if (columns_.sensor && name.find('.') == std::string::npos) named = as_name_of_device(named);
+  if (columns_.values.size() > 1 || !columns_.values[0].unit.empty()) return {named};
+  const NamedUnit titled =
+      unit_for(wanted, recall<units_in_name>(columns_.titles[columns_.values[0].column]));
+  if (titled.unit == nullptr || (named.is_sure() && (!titled.is_sure() || titled.unit == named.unit)))
+    return {named};
+  return {{titled.unit, named.is_sure() ? NamedUnit::Certainty::doubtful : titled.certainty}, true};
 }
 
-// For a value whose column states none.
-void EntryParser::infer_unit(Measurement& measurement, SensorId sensor) {
-  if (measurement.calibration != nullptr && !measurement.calibration->unit.empty()) return;
-  const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
-  measurement.unit = unit_in_other_cells(metric);
-  const NamedUnit& named = unit_in_name(sensor);
-  if (!measurement.unit.empty() || named.unit == nullptr) return;
-  const std::string& wanted = campus_.metrics[metric].unit;
-  if (named.unit == recall<find_unit>(wanted) || !split_off_unit(measurement.text).unit.empty()) return;
-  if (named.is_sure() && (wanted.empty() || parsers_[metric].converts_from(named.unit))) {
-    measurement.unit = named.spelling();
-  } else if (doubt_.empty()) {
-    raise_doubt(fmt::format(
-        R"(the name {} {} the unit {}, but its metric is in {}; give the sensor its "unit" in the campus file, or give --unit)",
-        shown(campus_.sensors[sensor].name), named.is_sure() ? "states" : "may state", named.spelling(),
-        shown(wanted)));
-  }
-}
-
-// A cell such as "°F" or "kW" is the value's unit under any title, if it fits the metric.
-std::string_view EntryParser::unit_in_other_cells(MetricId metric) {
-  for (const std::size_t column : columns_.may_hold_units) {
-    const std::string_view text = cell(column);
-    // A letter is more often a wing or a phase.
-    if (text.size() < 2 || text.size() > max_unit_bytes || absl::ascii_isdigit(text[0])) continue;
-    if (parsers_[metric].converts_from(recall<find_unit>(text))) return text;
-  }
-  return {};
-}
-
-// Niagara writes "70.2 °F {ok}". Takes the status off `text`.
+// Takes a good status off `text`.
 bool EntryParser::refuse_by_own_status(Batch& batch, const Columns::Values& values, std::string_view& text) {
-  const std::size_t brace = text.rfind('{');
-  const Quality quality = brace == std::string_view::npos
-                              ? Quality::unclear
-                              : statuses_.judge(values.column, Role::status, text.substr(brace));
-  if (quality == Quality::good) text = trimmed(text.substr(0, brace));
-  if (quality == Quality::good || quality == Quality::unclear) return false;
-  refuse(batch, *refusal_for(quality), "", values);
+  const auto [value, status] = split_off_status(text);
+  const Quality quality = statuses_.judge(values.column, Role::status, status);
+  if (quality == Quality::good) {
+    text = value;
+    return false;
+  }
+  refuse(batch, refusal_for(quality).value_or(Verdict::bad_quality), "", values);
   return true;
 }
 
@@ -677,6 +704,10 @@ void EntryParser::refuse_value(Batch& batch, Verdict refusal, const MeasurementP
   std::string cause;
   if (refusal == Verdict::wrong_unit && !noted_[static_cast<std::size_t>(refusal)]) {
     cause = parser.describe_wrong_unit(measurement);
+    const bool is_in_row = values.unit_column && !cell(*values.unit_column).empty() &&
+                           split_off_unit(measurement.text).unit.empty();
+    cause += fmt::format(" (from the column {})",
+                         shown(columns_.titles[is_in_row ? *values.unit_column : values.column]));
     if (measurement.unit == values.unit && !values.unit.empty()) cause += "; --unit overrides a title";
   }
   refuse(batch, refusal, cause, values);

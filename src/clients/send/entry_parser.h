@@ -11,6 +11,7 @@
 #include "clients/send/held_rows.h"
 #include "clients/send/left_out_times.h"
 #include "clients/send/mixed_quantities.h"
+#include "clients/send/other_sensors.h"
 #include "clients/send/pace.h"
 #include "clients/send/repeated_hours.h"
 #include "clients/send/statuses.h"
@@ -18,7 +19,7 @@
 #include "io/deploy/campus_watch.h"
 #include "io/tabular/number_style.h"
 #include "model/readings/measurement_parser.h"
-#include "model/readings/named_unit.h"
+#include "model/readings/unit_evidence.h"
 
 namespace grove::send {
 
@@ -49,6 +50,10 @@ class alignas(128) EntryParser {
   bool needs_third_look() const { return repeated_hours_ && repeated_hours_->has_second_thoughts(); }
 
  private:
+  struct Name : NamedUnit {
+    bool is_title = false;  // Of the only column of values, as opposed to the sensor's.
+  };
+
   void open_reader();
   void follow_edit();
   const Calibration* calibration_after_edit(SensorId sensor) const;
@@ -59,10 +64,14 @@ class alignas(128) EntryParser {
   void check_width();
   bool meets_conditions() const;
   void check_quantities(std::optional<SensorId> sensor);
+  void check_sensor();
   void check_strays();
   void check_time(std::optional<SensorId> sensor);
   void note_unit_in_row(SensorId sensor, std::string_view text, const Columns::Values& values);
-  void check_unit(const Measurement& measurement, SensorId sensor, const Columns::Values& values);
+  UnitEvidence::Ruling rule_on_unit(const Measurement& measurement, SensorId sensor,
+                                    const Columns::Values& values);
+  void add_mentions(UnitEvidence& evidence, SensorId sensor, const Columns::Values& values) const;
+  bool settle_unit(Batch& batch, Measurement& measurement, SensorId sensor, const Columns::Values& values);
   bool read_moment();
   bool read_new_moment(std::string_view text);
   void look_for_zone_in_cells();
@@ -75,10 +84,8 @@ class alignas(128) EntryParser {
   Moment parse_round(std::string_view text) const;
   TimeParser::Time parse_time(std::string_view text, std::size_t column);
   void add_entry(Batch& batch, SensorId sensor, const Columns::Values& values);
-  std::string_view unit_in_other_cells(MetricId metric);
-  const NamedUnit& unit_in_name(SensorId sensor);
-  NamedUnit find_unit_in_name(SensorId sensor) const;
-  void infer_unit(Measurement& measurement, SensorId sensor);
+  const Name& unit_in_name(SensorId sensor);
+  Name find_unit_in_name(SensorId sensor) const;
   bool refuse_by_own_status(Batch& batch, const Columns::Values& values, std::string_view& text);
   void refuse_value(Batch& batch, Verdict refusal, const MeasurementParser& parser,
                     const Measurement& measurement, const Columns::Values& values);
@@ -96,9 +103,9 @@ class alignas(128) EntryParser {
   CampusWatch& watch_;
   std::optional<Campus> edited_;  // The newest, once a stream has met an edit.
   SensorNames sensors_;
-  std::vector<MeasurementParser> parsers_;                // By metric.
-  std::vector<std::optional<NamedUnit>> units_in_names_;  // By sensor, once it has appeared.
-  std::vector<const Unit*> units_in_rows_;  // By sensor, the latest. Empty until a row states one.
+  std::vector<MeasurementParser> parsers_;           // By metric.
+  std::vector<std::optional<Name>> units_in_names_;  // By sensor, once it has appeared.
+  std::vector<const Unit*> units_in_rows_;           // By sensor, the latest. Empty until a row states one.
   TimeParser times_;
   std::optional<RepeatedHours> repeated_hours_;  // Only if the zone may have them.
   std::optional<HeldRows> held_;
@@ -112,6 +119,7 @@ class alignas(128) EntryParser {
   Preamble preamble_;
   Columns columns_;
   std::optional<MixedQuantities> quantities_;
+  std::optional<OtherSensors> other_sensors_;
   // These two keep what they have seen through a rewind.
   std::optional<UnknownColumns> unknown_columns_;
   std::optional<LeftOutTimes> left_out_times_;
@@ -136,6 +144,7 @@ class alignas(128) EntryParser {
   std::string first_bad_time_;  // Stops a file that has no good one.
   std::bitset<verdict_kinds> noted_;
   bool noted_year_ = false;
+  bool noted_remarks_ = false;
 };
 
 }  // namespace grove::send

@@ -3,13 +3,15 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <optional>
 
+#include "base/errors.h"
 #include "io/tabular/cell_text.h"
 #include "model/readings/named_unit.h"
-#include "model/readings/vocabulary.h"
+#include "model/readings/quality.h"
 
 namespace grove::send {
 namespace {
@@ -44,7 +46,8 @@ std::string_view bare(std::string_view cell) {
 }
 
 bool is_unit_key(std::string_view key) {
-  return is_among({"unit", "units", "engineering_units", "uom"}, key);
+  const Meaning meaning = read_key(key);
+  return meaning.role == Role::unit && meaning.subject.empty() && !key.ends_with("scale");
 }
 
 std::optional<Preamble::UnitLine> as_unit_line(std::string_view line) {
@@ -113,6 +116,21 @@ std::vector<std::string_view> Preamble::units_remarked_on(std::string_view title
   return {general_units_.begin(), general_units_.end()};
 }
 
+void Preamble::require_no_bad_status() const {
+  for (const Line& line : lines_) {
+    const Meaning meaning = read_key(line.key);
+    const Role role = meaning.role == Role::none ? role_in_other_language(line.key) : meaning.role;
+    const std::string_view text = stated({line.key});
+    // A legend, such as "Status: 0 = bad", has codes.
+    if ((role != Role::status && role != Role::quality) || !meaning.subject.empty() ||
+        text.find_first_of("0123456789=") != npos || !refusal_for(quality_of(text, role)))
+      continue;
+    throw UserError(
+        fmt::format("the file says {} above its header; if its values are good, give --status-column none",
+                    shown(line.text)));
+  }
+}
+
 std::vector<std::string> units_mentioned_in(const Preamble::Line& line) {
   std::string phrases = absl::StrReplaceAll(line.text, {{"=", ":"}, {"<", ":"}, {"'", ":"}, {"}", ":"}});
   // A slash parts a quantity from its unit in Temp/F, and not in km/h or dd/mm.
@@ -127,9 +145,7 @@ std::vector<std::string> units_mentioned_in(const Preamble::Line& line) {
   std::string_view rest = line.text;
   for (take_until(rest, ":=,;\t\""); !rest.empty();) {
     const std::string_view word = bare(take_until(rest, ",;\t\""));
-    const bool names_equipment =
-        word.size() > 1 && absl::ascii_isalpha(word[0]) && absl::ascii_isdigit(word.back());
-    if (is_unit_key(line.key) ? !word.empty() && word != "-" && !names_equipment
+    if (is_unit_key(line.key) ? !word.empty() && word != "-" && !names_equipment(word)
                               : is_among({"imperial", "english", "us", "ip"}, word))
       words.emplace_back(word);
   }

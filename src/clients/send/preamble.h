@@ -19,6 +19,8 @@ class Preamble {
   std::string_view stated(std::initializer_list<std::string_view> keys) const;
   // In the line that explains this title, or else in those such as "Values in °F".
   std::vector<std::string_view> units_remarked_on(std::string_view title) const;
+  // Throws UserError at a line such as "Status: fault".
+  void require_no_bad_status() const;
 
   struct Line {
     std::string text;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/errors.h"
@@ -144,16 +145,28 @@ class Sender {
                                     options_.dir.string(), options_.connect_timeout_s));
       }
     }
+    if (survey.timed && follows_clock && !dispatcher_.clock()) refuse_without_clock(whole);
     clock_ = dispatcher_.clock().value_or(Timeline{unix_time(), campus_.round_period});
     if (!survey.timed && !wanted.replay) leaps_.emplace(campus_, survey, whole, dispatcher_);
     settle_timeline(survey, whole);
+  }
+
+  // Only a source that is let in learns when round 0 began. Without that, no time has a round.
+  void refuse_without_clock(bool whole) {
+    for (const Lane& lane : dispatcher_.lanes()) {
+      if (const std::optional<Verdict> reason = lane.feed().stop_reason())
+        kept_out_[lane.segment()] = *reason;
+    }
+    if (whole) return;
+    trouble_.note_waits();
+    fail("nothing was sent, since the collector has refused the stream's first sensors");
   }
 
   Round present_round() const { return std::max<std::int64_t>(clock_.round_of(unix_time()), 0); }
 
   void settle_timeline(const Survey& survey, bool whole) {
     TimelineOptions wanted = options_.timeline;
-    if (!wanted.replay && !wanted.origin && is_history(survey, whole, clock_)) {
+    if (dispatcher_.clock() && !wanted.replay && !wanted.origin && is_history(survey, whole, clock_)) {
       const Timeline replay = choose_timeline(survey, whole, clock_, {{}, wanted.interval, true});
       undated_history_ = fmt::format(
           "these times are from before round 0, at {}, so they are late. To keep their dates, start a "
@@ -214,6 +227,11 @@ class Sender {
     const Round present = present_round();
     for (; position_ < batch_.entries.size(); ++position_) {
       const Entry& entry = batch_.entries[position_];
+      if (!kept_out_.empty()) {
+        refuse(entry, -1,
+               entry.refusal ? *entry.refusal : kept_out_.at(campus_.sensors[entry.sensor].segment));
+        continue;
+      }
       if (is_stream_ && batch_.timed && entry.known() && entry.moment <= horizon) follow(entry.moment);
       const std::int64_t round = timeline_.round_of(entry.moment);
       const Round open = dispatcher_.open_round();
@@ -320,6 +338,7 @@ class Sender {
   Timeline clock_;
   Timeline timeline_;
   std::optional<std::string> undated_history_;  // Why the input's times have no rounds.
+  std::map<SegmentId, Verdict> kept_out_;       // If all the segments of a file of times are.
   std::optional<Leaps> leaps_;
   Batch batch_;
   std::size_t position_ = 0;

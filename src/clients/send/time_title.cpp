@@ -76,9 +76,16 @@ bool has_words_for_zones(const std::string& upper) {
   return (has("LOCAL") && has("TIME")) || ((has("UTC") || has("GMT")) && has("OFFSET")) ||
          std::ranges::any_of(
              std::initializer_list<std::string_view>{
-                 "TIMEZONE", "TIMEOFFSET", "LOCALDATE", "STANDARDTIME", "DAYLIGHTTIME", "DAYLIGHTSAVING",
-                 "SUMMERTIME", "WINTERTIME", "EASTERNTIME", "CENTRALTIME", "MOUNTAINTIME", "PACIFICTIME",
-                 "EUROPEANTIME", "FROMUTC", "FROMGMT", "ZEITZONE", "ORTSZEIT"},
+                 "TIMEZONE",       "TIMEOFFSET",  "LOCALDATE",    "STANDARDTIME", "DAYLIGHTTIME",
+                 "DAYLIGHTSAVING", "SUMMERTIME",  "WINTERTIME",   "EASTERNTIME",  "CENTRALTIME",
+                 "MOUNTAINTIME",   "PACIFICTIME", "EUROPEANTIME", "FROMUTC",      "FROMGMT",
+                 "ZEITZONE",       "ORTSZEIT",    "LOKALZEIT",    "LOKALEZEIT",   "SOMMERZEIT",
+                 "WINTERZEIT",     "NORMALZEIT",  "ZOMERTIJD",    "WINTERTIJD",   "TIJDZONE",
+                 "LOKALETIJD",     "FUSEAU",      "HEURELOCALE",  "HEURED'",      "HEURED\u2019",
+                 "HORALOCAL",      "RIODEVER",    "RIODEINV",     "ZONAHORARIA",  "FUSOHOR",
+                 "FUSOORARIO",     "ORALEGALE",   "ORASOLARE",    "ORALOCALE",    "TIDSZON",
+                 "TIDSSONE",       "SOMMARTID",   "SOMMERTID",    "VINTERTID",    "LOKALTID",
+                 "CZASLETNI",      "CZASZIMOWY",  "CZASLOKALNY",  "STREFACZASOWA"},
              has);
 }
 

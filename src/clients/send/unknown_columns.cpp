@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <map>
 
 #include "io/tabular/cell_text.h"
@@ -12,7 +13,6 @@ namespace grove::send {
 namespace {
 
 constexpr std::size_t max_codes = 16;
-constexpr int good_code_of_opc = 192;
 
 constexpr std::string_view harmless_words =
     " id uid uuid guid index idx row line number num no nr n seq sequence serial count key entity friendly"
@@ -25,11 +25,20 @@ constexpr std::string_view harmless_words =
     " flow frequency illuminance light lighting occupancy motion battery rssi linkquality load demand usage"
     " consumption wind rain weather air water gas indoor outdoor inside outside supply return phase fan pump"
     " valve damper door window hvac action target heating cooling mode high low min max mean avg average "
-    "total sum ";
+    "total sum ack lc from ";
 
 bool is_blank(std::string_view text) { return is_among({"", "-", "--", "na", "n/a", "nan"}, text); }
 
 bool is_letter(char byte) { return absl::ascii_isalpha(byte) || !absl::ascii_isascii(byte); }
+
+// Those of OPC, OPC UA and HTTP, and the highest numbers of a register or a display.
+bool is_long_code(Int128 number) {
+  constexpr std::array codes = {192, 200, 216, 255,  404,    408,    500,
+                                503, 504, 999, 9999, 32'767, 32'768, 65'535};
+  const Int128 size = number < 0 ? -number : number;
+  return std::ranges::count(codes, size) > 0 ||
+         (size >= 0x4000'0000 && size <= 0xFFFF'0000 && size % 0x1'0000 == 0);
+}
 
 // Or a date, or a number with thousands. Unlike "E12" and "3 (chyba)".
 bool may_be_time(std::string_view text) {
@@ -93,8 +102,8 @@ bool UnknownColumns::Suspect::may_be_status(std::string_view text) {
     // 6.000 is more likely a measurement, and a column of codes also has its good ones.
     const std::size_t mark = text.find_first_of(".,");
     const int highest_code = mark != text.npos && text.size() - mark > 3 ? 1 : 9;
-    return !holds_measurements && ((number->units >= -highest_code && number->units <= highest_code) ||
-                                   number->units == good_code_of_opc);
+    return !holds_measurements &&
+           ((number->units >= -highest_code && number->units <= highest_code) || is_long_code(number->units));
   }
   if (const std::string_view unit = split_off_unit(text).unit;
       !unit.empty() && recall<find_unit>(unit) != nullptr)

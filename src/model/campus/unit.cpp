@@ -21,6 +21,9 @@ constexpr Unit units[] = {
     {"temperature", "C Cel celsius centigrade"},
     {"temperature", "F fahrenheit", 5, 9, -160},
     {"temperature", "K kelvin", 100, 100, -27'315},
+    {"temperature", "millicelsius millidegreescelsius mdegC", 1, kilo},
+    {"temperature", "centicelsius centidegreescelsius", 1, 100},
+    {"temperature", "decicelsius decidegreescelsius", 1, 10},
     {"share", "% %RH RH% RH %rF %r.H. percent pct percentrelativehumidity"},
     {"concentration", "ppm partspermillion"},
     {"concentration", "ppb partsperbillion", 1, kilo},
@@ -31,7 +34,9 @@ constexpr Unit units[] = {
     {"power", "mW milliwatts", 1, kilo},
     {"power", "kW kilowatt kilowatts", kilo},
     {"power", "MW megawatt megawatts", mega},
-    {"power", "Btu/h btusperhour", 105'505'585'262, 3600 * 100'000'000LL},
+    {"power", "Btu/h btuh", 105'505'585'262, 3600 * 100'000'000LL},
+    {"power", "kBtu/h MBH kbtuh", 105'505'585'262, 3600 * 100'000LL},
+    {"power, in tons", "tons tonsrefrigeration"},
     {"apparent power", "VA voltamperes"},
     {"apparent power", "kVA kilovoltamperes", kilo},
     {"reactive power", "var"},
@@ -45,10 +50,18 @@ constexpr Unit units[] = {
     {"energy", "Wh watthours", 3600},
     {"energy", "kWh kilowatthours", 3600 * kilo},
     {"energy", "MWh megawatthours", 3600 * mega},
+    {"energy", "GWh", 3600 * giga},
     {"energy", "Btu btus", 105'505'585'262, 100'000'000},
     {"energy", "kBtu", 105'505'585'262, 100'000},
+    {"energy", "MMBtu", 105'505'585'262, 100},
+    {"energy, in therms", "therms"},
+    {"energy, in ton-hours", "tonhours tonhrs tonhr"},
+    {"energy, in calories", "kcal"},
+    {"energy, in calories", "Mcal", kilo},
+    {"energy, in calories", "Gcal", mega},
     {"voltage", "V volt volts"},
     {"voltage", "mV millivolts", 1, kilo},
+    {"voltage", "microvolts", 1, mega},
     {"voltage", "kV kilovolts", kilo},
     {"current", "A amp amps ampere amperes"},
     {"current", "mA milliamperes", 1, kilo},
@@ -58,11 +71,16 @@ constexpr Unit units[] = {
     {"pressure", "Pa pascal pascals"},
     {"pressure", "hPa mbar hectopascals millibars", 100},
     {"pressure", "kPa kilopascals", kilo},
+    {"pressure", "MPa", mega},
+    {"pressure", "mPa", 1, kilo},
+    {"pressure", "cbar", kilo},
     {"pressure", "bar bars", 100 * kilo},
-    {"pressure", "psi", 44'482'216'152'605, 6'451'600'000},
-    {"pressure", "mmHg", 133'322'387'415, giga},
-    {"pressure", "inHg", 3'386'388'640'341, giga},
-    {"pressure", "inH2O inWC inchesofwater", 24'908'891, 100 * kilo},
+    {"pressure", "psi psig poundsforcepersquareinch poundspersquareinch", 44'482'216'152'605, 6'451'600'000},
+    {"pressure", "mmHg millimetersofmercury", 133'322'387'415, giga},
+    {"pressure", "inHg inchesofmercury", 3'386'388'640'341, giga},
+    {"pressure", "inH2O inWC inWG inchesofwater", 24'908'891, 100 * kilo},
+    {"pressure", "mmH2O millimetersofwater", 980'665, 100 * kilo},
+    {"pressure", "cmH2O centimetersofwater", 980'665, 10 * kilo},
     {"illuminance", "lx lux luxes"},
     {"illuminance", "fc footcandles lum/ft2", 100 * mega, 9'290'304},
     {"irradiance", "W/m2"},
@@ -72,30 +90,47 @@ constexpr Unit units[] = {
     {"volume", "m3 cubicmeters", kilo},
     {"volume", "ft3 cubicfeet", 28'316'846'592, giga},
     {"volume", "USgal usgallons", 3'785'411'784, giga},
-    {"flow", "L/s liters/s litres/s lps literspersecond"},
-    {"flow", "L/min liters/min litres/min lpm litersperminute", 1, 60},
-    {"flow", "L/h liters/h litres/h litersperhour", 1, 3600},
+    {"volume", "CCF", 28'316'846'592, 10 * mega},
+    {"volume", "MCF", 28'316'846'592, mega},
+    {"volume, in gallons", "gal"},
+    {"volume, in gallons", "kgal", kilo},
+    {"flow", "L/s lps"},
+    {"flow", "L/min lpm lmin", 1, 60},
+    {"flow", "L/h lph", 1, 3600},
     {"flow", "m3/s", kilo},
-    {"flow", "m3/h cubicmetersperhour", kilo, 3600},
-    {"flow", "cfm ft3/min cubicfeetperminute", 28'316'846'592, 60 * giga},
+    {"flow", "m3/h m3h m3ph cmh", kilo, 3600},
+    {"flow", "cfm ft3/min", 28'316'846'592, 60 * giga},
     {"flow", "USgpm usgallonsperminute", 3'785'411'784, 60 * giga},
-    {"speed", "m/s meters/s metres/s meterspersecond"},
-    {"speed", "km/h kph kmh kilometers/h kilometres/h kilometersperhour", kilo, 3600},
-    {"speed", "mph mi/h miles/h milesperhour", 44'704, 100 * kilo},
-    {"speed", "kn kt knots", 1852, 3600},
-    {"speed", "ft/min feet/min fpm feetperminute", 508, 100 * kilo},
-    {"speed", "ft/s feet/s feetpersecond", 3048, 10 * kilo},
+    {"flow", "mL/s", 1, kilo},
+    {"flow", "mL/min", 1, 60 * kilo},
+    {"flow", "L/d", 1, 86'400},
+    {"flow", "m3/min", kilo, 60},
+    {"flow", "m3/d", kilo, 86'400},
+    {"flow", "cfs ft3/s", 28'316'846'592, giga},
+    {"flow", "cfh ft3/h", 28'316'846'592, 3600 * giga},
+    {"flow, in gallons", "gpm gal/min"},
+    {"flow, in gallons", "gph gal/h", 1, 60},
+    {"flow, in gallons", "gpd gal/d", 1, 1440},
+    {"speed", "m/s mps"},
+    {"speed", "km/h kph kmh kmph", kilo, 3600},
+    {"speed", "mph mi/h", 44'704, 100 * kilo},
+    {"speed", "kn kt kts knot knots", 1852, 3600},
+    {"speed", "ft/min fpm", 508, 100 * kilo},
+    {"speed", "ft/s", 3048, 10 * kilo},
+    {"speed", "mm/h", 1, 3600 * kilo},
+    {"speed", "in/h", 254, 36 * mega},
     {"length", "m meters metres"},
     {"length", "mm millimeters", 1, kilo},
     {"length", "cm", 1, 100},
     {"length", "km", kilo},
     {"length", "in inch inches", 254, 10 * kilo},
     {"length", "ft feet", 3048, 10 * kilo},
-    {"mass", "g"},
+    {"length", "miles mi", 1'609'344, kilo},
+    {"mass", "g grams"},
     {"mass", "kg", kilo},
-    {"mass", "lb lbs", 45'359'237, 100 * kilo},
+    {"mass", "lb lbs pounds", 45'359'237, 100 * kilo},
     {"duration", "s sec seconds"},
-    {"duration", "ms", 1, kilo},
+    {"duration", "ms milliseconds", 1, kilo},
     {"duration", "min minutes", 60},
     {"duration", "h hr hours", 3600},
 };
@@ -133,6 +168,23 @@ std::string plain_spelling(std::string_view spelling) {
   return plain;
 }
 
+// "kilometersperhour" gives km/h.
+std::string in_symbols(const std::string& lower_case) {
+  static const std::vector<std::pair<absl::string_view, absl::string_view>> symbols = {
+      // clang-format off
+      {"micro", "u"}, {"milli", "m"}, {"centi", "c"}, {"hecto", "h"}, {"kilo", "k"}, {"mega", "M"}, {"giga", "G"},
+      {"per", "/"}, {"second", "s"}, {"sec", "s"}, {"minute", "min"}, {"hours", "h"}, {"hour", "h"}, {"hrs", "h"},
+      {"hr", "h"}, {"day", "d"}, {"watts", "W"}, {"watt", "W"}, {"kw", "kW"}, {"joules", "J"}, {"joule", "J"},
+      {"btus", "Btu"}, {"btu", "Btu"}, {"volts", "V"}, {"volt", "V"}, {"amperes", "A"}, {"ampere", "A"},
+      {"amps", "A"}, {"amp", "A"}, {"hertz", "Hz"}, {"pascals", "Pa"}, {"pascal", "Pa"}, {"grams", "g"},
+      {"gram", "g"}, {"liters", "L"}, {"liter", "L"}, {"gallons", "gal"}, {"gallon", "gal"}, {"meters", "m"},
+      {"meter", "m"}, {"miles", "mi"}, {"feet", "ft"}, {"inches", "in"}, {"cubicmeters", "m3"},
+      {"cubicmeter", "m3"}, {"cubicfeet", "ft3"}, {"squaremeter", "m2"}, {"lper", "L/"}, {"gal", "gal"},
+      // clang-format on
+  };
+  return absl::StrReplaceAll(absl::StrReplaceAll(lower_case, {{"tre", "ter"}}), symbols);
+}
+
 struct Spellings {
   std::unordered_map<std::string, const Unit*> exact;
   std::unordered_map<std::string, const Unit*> lower_case;  // Null where two units share one.
@@ -159,12 +211,31 @@ const Unit* find_unit(std::string_view spelling) {
   // MV is not mV.
   if (plain.starts_with('M') && plain.size() == 2) return nullptr;
   const auto found = known.lower_case.find(absl::AsciiStrToLower(plain));
-  return found == known.lower_case.end() ? nullptr : found->second;
+  if (found != known.lower_case.end()) return found->second;
+  if (plain.size() < 4 || !absl::ascii_isalpha(plain.back())) return nullptr;
+  const auto spelt_out = known.exact.find(in_symbols(absl::AsciiStrToLower(plain)));
+  // "Milli" is no metre, and a column "Hour" or "Minute" has no durations.
+  const bool is_unit =
+      spelt_out != known.exact.end() && spelt_out->first.size() > 1 && spelt_out->first != "min";
+  return is_unit ? spelt_out->second : nullptr;
+}
+
+bool measure_the_same(const Unit* one, const Unit* other) {
+  const auto kind = [](const Unit* unit) { return unit->quantity.substr(0, unit->quantity.find(',')); };
+  return one != nullptr && other != nullptr && kind(one) == kind(other);
+}
+
+bool differ_only_by_country(const Unit* one, const Unit* other) {
+  const auto symbol = [](const Unit* unit) {
+    const std::string_view first = unit->spellings.substr(0, unit->spellings.find(' '));
+    return first.substr(first.starts_with("US") ? 2 : 0);
+  };
+  return one != nullptr && other != nullptr && one != other && symbol(one) == symbol(other);
 }
 
 bool same_unit(std::string_view one, std::string_view other) {
   const Unit* const unit = find_unit(one);
-  if (unit != find_unit(other)) return false;
+  if (unit != find_unit(other)) return differ_only_by_country(unit, find_unit(other));
   const std::string a = plain_spelling(one);
   const std::string b = plain_spelling(other);
   const bool milli_or_mega = a.starts_with('M') != b.starts_with('M');

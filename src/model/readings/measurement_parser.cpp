@@ -7,6 +7,7 @@
 
 #include "model/campus/json_value.h"
 #include "model/readings/recall.h"
+#include "model/readings/vocabulary.h"
 
 namespace grove {
 namespace {
@@ -76,7 +77,8 @@ MeasurementParser::MeasurementParser(const Metric& metric)
       // ValueParser compares error codes to 8 more digits.
       decimals_(std::max({metric.min.scale, metric.max.scale, metric.resolution.scale}) + 8),
       unit_(metric.unit),
-      known_unit_(find_unit(unit_)) {}
+      known_unit_(find_unit(unit_)),
+      has_no_unit_(unit_.empty()) {}
 
 ParsedValue MeasurementParser::parse_with_unit(const Measurement& measurement) {
   const auto [text, own_unit] = split_off_unit(measurement.text);
@@ -88,6 +90,7 @@ ParsedValue MeasurementParser::parse_with_unit(const Measurement& measurement) {
   const ParsedValue unconvertible{0, is_no_unit ? Verdict::not_a_number : Verdict::wrong_unit};
   const Calibration& calibration =
       measurement.calibration != nullptr ? *measurement.calibration : no_calibration;
+  if (calibration.unit.empty() && may_multiply(own_unit)) return unconvertible;
   // A declaration is the remedy for a code or a word that Grove does not know.
   if (own_unit.empty() && !calibration.unit.empty() && recall<find_unit>(unit) == nullptr) unit = {};
   if (contradicts(unit, calibration)) return unconvertible;
@@ -100,6 +103,11 @@ ParsedValue MeasurementParser::parse_with_unit(const Measurement& measurement) {
   return values_.parse(converted(*number, measurement.factor, calibration,
                                  conversion.needless ? same_as_metric : *conversion.from,
                                  conversion.needless ? same_as_metric : *known_unit_, decimals_));
+}
+
+// Dashboards shorten a count of 1,200 to 1.20 K.
+bool MeasurementParser::may_multiply(std::string_view suffix) const {
+  return has_no_unit_ && is_among({"k", "m", "g", "mi"}, suffix);
 }
 
 // An offset with no unit of its own is in the metric's, and would mean something else in any other.
@@ -136,14 +144,19 @@ const MeasurementParser::Conversion& MeasurementParser::conversion_from(std::str
   const Unit* const from = find_unit(unit);
   if (unit_.empty() && from != nullptr) unit_ = unit;
   const bool needless = unit.empty() || unit_.empty() || same_unit(unit, unit_);
-  return conversions_.emplace_back(
-      Conversion{std::string(unit), needless, converts_from(from) ? from : nullptr});
+  const bool converts = from != nullptr && known_unit_ != nullptr && from->quantity == known_unit_->quantity;
+  return conversions_.emplace_back(Conversion{std::string(unit), needless, converts ? from : nullptr});
 }
 
 std::string MeasurementParser::describe_wrong_unit(const Measurement& measurement) const {
   const std::string_view own_unit = split_off_unit(measurement.text).unit;
   const std::string_view stated = own_unit.empty() ? measurement.unit : own_unit;
   const Calibration* const calibration = measurement.calibration;
+  if (may_multiply(own_unit)) {
+    return fmt::format(
+        R"({} may be a unit or a factor; write the number in full, or give the sensor its "unit")",
+        shown(own_unit));
+  }
   if (calibration == nullptr || !contradicts(stated, *calibration))
     return fmt::format("the unit {} cannot be converted to {}", shown(stated), shown(unit_));
   if (calibration->unit.empty())

@@ -35,9 +35,7 @@ class MeasurementParser {
     return parse_with_unit(measurement);
   }
 
-  bool converts_from(const Unit* unit) const {
-    return unit != nullptr && known_unit_ != nullptr && unit->quantity == known_unit_->quantity;
-  }
+  const Unit* known_unit() const { return known_unit_; }
 
   // Why parse() gave wrong_unit, naming both units.
   std::string describe_wrong_unit(const Measurement& measurement) const;
@@ -50,6 +48,7 @@ class MeasurementParser {
   };
 
   ParsedValue parse_with_unit(const Measurement& measurement);
+  bool may_multiply(std::string_view suffix) const;
   bool contradicts(std::string_view stated_unit, const Calibration& calibration) const;
   bool is_sent_as_error_code(std::string_view text, const Measurement& measurement, bool keeps_unit) const;
   const Conversion& conversion_from(std::string_view unit);
@@ -60,6 +59,7 @@ class MeasurementParser {
   // A metric with no unit takes the first that is stated, and refuses others: its values must not mix.
   std::string unit_;
   const Unit* known_unit_;
+  bool has_no_unit_;
   std::vector<Conversion> conversions_;  // The latest few.
 };
 

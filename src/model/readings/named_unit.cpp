@@ -14,6 +14,11 @@ using Certainty = NamedUnit::Certainty;
 constexpr std::size_t npos = std::string_view::npos;
 constexpr std::size_t max_name_bytes = 1024;
 constexpr std::size_t max_unit_bytes = 32;
+constexpr std::size_t max_unit_words = 5;
+
+// Words that are a unit only perhaps, or that may be either of two.
+constexpr std::pair<std::string_view, std::string_view> doubtful_words[] = {
+    {"in", "in"}, {"mw", "mW"}, {"mwh", "mWh"}, {"mpa", "MPa"}, {"mb", "mbar"}, {"ms", "m/s"}, {"ls", "L/s"}};
 
 bool is_number(std::string_view word) { return std::ranges::all_of(word, absl::ascii_isdigit); }
 
@@ -36,18 +41,45 @@ bool may_start_ending(std::string_view key, std::size_t at) {
 }
 
 NamedUnit unit_after(std::string_view stem, std::string_view ending) {
-  // Milli or mega, or just a word.
-  if (ending == "mw" || ending == "mwh" || ending == "in") {
-    return {recall<find_unit>(ending == "in" ? "in" : ending == "mw" ? "mW" : "mWh"), Certainty::doubtful};
-  }
+  if (ending == "in" || ending.find_first_of("- ") != npos) return {};
   std::string spelling(ending);
-  if (!starts_like(ending, "deg")) std::ranges::replace(spelling, '_', '/');
-  const Unit* const unit =
-      spelling.find_first_of("- ") == std::string::npos ? recall<find_unit>(spelling) : nullptr;
+  std::ranges::replace(spelling, '_', '/');
+  const Unit* unit = recall<find_unit>(spelling);
+  // Unlike deg_f and watt_hours, m_a is no mA.
+  if (unit == nullptr && ending.size() > 4) unit = recall<find_unit>(ending);
   if (unit == nullptr) return {};
   if (ending.size() > 1) return {unit, Certainty::word};
   const bool is_clear = stem == "t" || stem == "t_" || stem.starts_with("value") || names_a_quantity(stem);
   return {unit, is_clear ? Certainty::letter : Certainty::initial};
+}
+
+// Weather stations part no words: tempf, soiltemp1f, windspeedmph, dailyrainin.
+NamedUnit unit_run_together(std::string_view key) {
+  const std::string_view word = key.substr(key.find_last_of("_- ") + 1);
+  for (std::size_t at = 3; at < word.size() && word.size() <= max_unit_bytes; ++at) {
+    const std::string_view stem = word.substr(0, word.find_last_not_of("0123456789", at - 1) + 1);
+    const auto follows = [&](std::initializer_list<std::string_view> quantities) {
+      return std::ranges::any_of(quantities, [&](std::string_view one) {
+        return stem.size() >= one.size() && same_but_for_case(stem.substr(stem.size() - one.size()), one);
+      });
+    };
+    std::string_view ending = word.substr(at);
+    if (ending == "in") {
+      ending = follows({"barom", "baromrel", "baromabs"}) ? "inHg"
+               : follows({"rainrate"})                    ? "in/h"
+               : follows({"rain"})                        ? "in"
+                                                          : "";
+    } else if (ending.size() == 1) {
+      if (!follows({"temp", "temperature", "tempin", "dewpt", "dewpoint", "windchill", "heatindex"}))
+        continue;
+    } else if (!follows({"temp", "temperature", "speed", "wind", "gust", "power", "energy", "total",
+                         "pressure", "flow", "voltage", "current"})) {
+      continue;
+    }
+    if (const Unit* const unit = recall<find_unit>(ending))
+      return {unit, ending.size() > 1 ? Certainty::word : Certainty::letter};
+  }
+  return {};
 }
 
 NamedUnit unit_at_end(std::string_view key) {
@@ -56,10 +88,7 @@ NamedUnit unit_at_end(std::string_view key) {
     if (const NamedUnit found = unit_after(key.substr(0, at), key.substr(at)); found.unit != nullptr)
       return found;
   }
-  // Weather stations write tempf and temp1f.
-  if (key.starts_with("temp") && key.ends_with('f') && key.size() <= 7)
-    return {recall<find_unit>("F"), Certainty::letter};
-  return {};
+  return unit_run_together(key);
 }
 
 bool is_gap(char letter) { return std::string_view(" _-.,;:\t\"()[]{}<>").find(letter) != npos; }
@@ -112,15 +141,21 @@ std::vector<UnitWord> unit_words_of(std::string_view text) {
                        word_before, first + 1 < words.size() ? words[first + 1] : ""});
       continue;
     }
-    // Two words first, as in "DEG F", "Watt Hours" and "m_s".
-    for (const std::size_t last : {std::min(first + 1, words.size() - 1), first}) {
+    // The longest first, as in "DEG F", "m_s" and "meters_per_second".
+    for (std::size_t last = std::min(first + max_unit_words, words.size()); last-- > first;) {
+      // Longer units are spelt out, so names such as b4-f7-s0-t.12 need not pay for them.
+      if (last > first + 1 && words[first + 1].size() < 3 && words[first + 1] != "of") continue;
       const std::string_view phrase(words[first].begin(), words[last].end());
       const Unit* unit = unit_after("", phrase).unit;
       if (unit == nullptr) unit = recall<find_unit>(phrase);
+      const std::string_view word_after = last + 1 < words.size() ? words[last + 1] : "";
+      for (const auto& [word, spelling] : doubtful_words) {
+        if (phrase == word && recall<find_unit>(spelling) != unit)
+          found.push_back({recall<find_unit>(spelling), phrase, false, word_before, word_after});
+      }
       if (unit == nullptr) continue;
-      const bool is_sure =
-          phrase != "mw" && phrase != "mwh" && is_surely_a_unit(unit, phrase, {text.begin(), phrase.begin()});
-      found.push_back({unit, phrase, is_sure, word_before, last + 1 < words.size() ? words[last + 1] : ""});
+      const bool is_sure = is_surely_a_unit(unit, phrase, {text.begin(), phrase.begin()});
+      found.push_back({unit, phrase, is_sure, word_before, word_after});
       if (!is_sure) continue;
       first = last;
       break;
@@ -148,13 +183,14 @@ bool is_electric(const Unit* unit) {
 
 // Short words are too often something else: rh is also a reheat coil.
 bool is_plainly_wrong(const NamedUnit& named, const Unit* metric_unit) {
+  if (measure_the_same(named.unit, metric_unit)) return true;
   if (named.certainty != Certainty::word) return named.certainty == Certainty::stated;
   if (is_electric(named.unit) && is_electric(metric_unit)) return true;
   if (!named.is_last) return false;
   if (named.spelling().starts_with("kW")) return true;
   return metric_unit != nullptr && named.unit->quantity != "share" &&
          (named.unit->quantity == "temperature" || named.spelling().size() > 2) &&
-         may_end_a_name(named.unit) && !is_among({"bar", "var"}, named.spelling());
+         may_end_a_name(named.unit) && !is_among({"bar", "var", "tons"}, named.spelling());
 }
 
 }  // namespace
@@ -172,9 +208,16 @@ std::vector<NamedUnit> units_in_name(std::string_view name) {
   }
   std::vector<NamedUnit> named;
   const std::string_view key = last_key(name);
-  const NamedUnit ending = unit_at_end(key);
+  const std::vector<UnitWord> words = unit_words_of(name);
+  NamedUnit ending = unit_at_end(key);
+  // As "watts" is in "milli watts".
+  const bool ends_longer_unit = std::ranges::any_of(words, [&](const UnitWord& word) {
+    return word.is_sure && word.text.end() == key.end() && word.unit != ending.unit && word.text.size() > 5 &&
+           word.text.find_first_of(" -") != npos;
+  });
+  if (ends_longer_unit) ending = {};
   if (ending.unit != nullptr) named.push_back(ending);
-  for (const UnitWord& word : unit_words_of(name)) {
+  for (const UnitWord& word : words) {
     const Certainty certainty = certainty_within(word, key);
     if (certainty != Certainty::none && word.unit != ending.unit)
       named.push_back({word.unit, certainty, false});
@@ -193,6 +236,7 @@ NamedUnit unit_for(const Unit* metric_unit, const std::vector<NamedUnit>& named)
   NamedUnit fitting;
   NamedUnit wrong;
   for (const NamedUnit& one : named) {
+    if (differ_only_by_country(one.unit, metric_unit)) continue;
     if (metric_unit != nullptr && one.unit->quantity == metric_unit->quantity) {
       if (one.certainty > fitting.certainty) fitting = one;
     } else if (wrong.unit == nullptr && is_plainly_wrong(one, metric_unit)) {
@@ -213,6 +257,15 @@ std::string_view unit_within(std::string_view text) {
   const std::vector<UnitWord> words = unit_words_of(text);
   const auto sure = std::ranges::find_if(words, &UnitWord::is_sure);
   return sure == words.end() ? "" : sure->text;
+}
+
+const Unit* sure_unit_in(std::string_view text) {
+  const Unit* last = nullptr;
+  for (const UnitWord& word : unit_words_of(text.substr(0, max_name_bytes))) {
+    if (word.is_sure && (word.word_before.empty() || !is_number(word.word_before) || text.ends_with(')')))
+      last = word.unit;
+  }
+  return last;
 }
 
 std::vector<std::string_view> units_mentioned_in(std::string_view text) {

@@ -42,6 +42,9 @@ NamedUnit as_name_of_device(NamedUnit named);
 // A word anywhere in the text that can only be a unit, or "": "TempF", "kW Demand", "Temp°F", "power_kw_avg".
 std::string_view unit_within(std::string_view text);
 
+// What a name or a description surely says its values are in, or null. Unlike "500 kW chiller".
+const Unit* sure_unit_in(std::string_view text);
+
 // Every word of a remark that may give values their unit. That is one which can only be a unit, and any other
 // that ends a phrase or follows "in", unless it is a size or a label: "2 m", "Type: K".
 std::vector<std::string_view> units_mentioned_in(std::string_view text);

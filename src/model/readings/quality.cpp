@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 #include <string>
 
 #include "model/campus/decimal.h"
@@ -17,7 +18,7 @@ namespace {
 // true.
 constexpr std::string_view good_words =
     " ok okay good normal valid online available reliable healthy connected active success none alarm unacked"
-    " overridden override manual ";
+    " overridden override manual gut bon bonne buena buona goed ";
 // They may stand beside a good word.
 constexpr std::string_view plain_words =
     " is in all status quality sensor device data value reading detected high low local non specific 0 0x0 "
@@ -29,6 +30,13 @@ constexpr std::string_view bad_words =
     " bad fault faulty faulted fail failed failure error err down disabled offline unavailable invalid null"
     " unknown uncertain unreliable suspect questionable timeout lost loss missing disconnected unreachable"
     " broken defective nok oos hidden overrange underrange overflow ";
+// What equipment does, as opposed to how a sensor is.
+constexpr std::string_view modes =
+    " on off idle standby auto automatic heat heating cool cooling fan only dry eco comfort boost night day "
+    "away home"
+    " open opened opening closed closing locked unlocked run running stop stopped start started starting "
+    "stopping"
+    " occupied unoccupied charging discharging full enabled inactive ready collecting paused defrost ";
 constexpr std::string_view stale_words = " stale old outdated expired frozen ";
 
 // "BadSensorFailure (0x8)" gives " bad sensor failure 0x8 ".
@@ -64,8 +72,15 @@ bool has_only(std::string_view words, std::initializer_list<std::string_view> li
   return true;
 }
 
+bool is_mode(std::string_view state) { return has_only(words_of(state), {modes, good_words, plain_words}); }
+
 template <bool are_flags>
 Quality quality_of_words(std::string_view status) {
+  // OPC UA's libraries explain a status before they name it: "The operation succeeded. StatusGood (0x0)".
+  for (const std::string_view name : {"StatusBad", "StatusUncertain", "StatusGood"}) {
+    if (const std::size_t at = status.find(name); at != status.npos)
+      status.remove_prefix(at + std::strlen("Status"));
+  }
   const std::string said = absl::StrReplaceAll(
       words_of(status), {{" faults", " fault"}, {" errors", " error"}, {" alarms", " alarm"}});
   const std::string words = absl::StrReplaceAll(said, {{" no fault", " ok"},
@@ -122,6 +137,8 @@ Quality quality_of_code(std::int64_t code, Role role) {
     case Role::quality:
       // Classic OPC's good codes are 192 to 219. Its 0 is bad, and OPC UA's is good.
       return good_if(code == 1 || code == 100 || (code >= 192 && code <= 219));
+    case Role::code:
+      return good_if(code == 0 || code == 192 || code == 200);
     case Role::flags:
       return good_if(code == 0);
     case Role::status:
@@ -167,7 +184,17 @@ Quality quality_of(std::string_view status, Role role) {
   const Quality words =
       role == Role::flags ? recall<quality_of_words<true>>(status) : recall<quality_of_words<false>>(status);
   if (words != Quality::unclear) return words;
-  return role == Role::state ? Quality::good : role == Role::fault ? Quality::bad : Quality::unclear;
+  if (role == Role::state && recall<is_mode>(status)) return Quality::good;
+  return role == Role::fault ? Quality::bad : Quality::unclear;
+}
+
+ValueAndStatus split_off_status(std::string_view text) {
+  const std::size_t open = text.find('{');
+  const std::size_t close = text.find('}', open);
+  if (close == text.npos || (close + 1 < text.size() && !text.substr(close + 1).starts_with(" @")))
+    return {text};
+  const std::string_view value = text.substr(0, open);
+  return {value.substr(0, value.find_last_not_of(' ') + 1), text.substr(open, close + 1 - open)};
 }
 
 }  // namespace grove

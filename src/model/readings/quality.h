@@ -16,6 +16,13 @@ enum class Quality : std::uint8_t { good, bad, stale, unclear };
 // of this role. A blank one is good. An unknown word or code is unclear, and must not count as good.
 Quality quality_of(std::string_view status, Role role = Role::status);
 
+struct ValueAndStatus {
+  std::string_view value;
+  std::string_view status;  // With its braces. Empty if there is none.
+};
+// Niagara writes "70.2 °F {ok}", and after that a writable point's priority: "@ def".
+ValueAndStatus split_off_status(std::string_view text);
+
 // Of true and false, on and off, or yes and no.
 std::optional<bool> truth_of(std::string_view text);
 

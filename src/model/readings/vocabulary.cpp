@@ -10,7 +10,7 @@ namespace grove {
 namespace {
 
 constexpr Role moment = Role::time;  // The C library has taken the name.
-using Role::age, Role::date, Role::fault, Role::flags, Role::health, Role::last_seen, Role::none,
+using Role::age, Role::code, Role::date, Role::fault, Role::flags, Role::health, Role::last_seen, Role::none,
     Role::quality, Role::quantity, Role::stale, Role::state, Role::status, Role::unit, Role::valid;
 
 struct Word {
@@ -41,28 +41,59 @@ constexpr auto words = std::to_array<Word>({
     {"unit", unit}, {"units", unit}, {"uom", unit}, {"unitofmeasurement", unit}, {"unitofmeasure", unit},
     {"engineeringunit", unit}, {"engineeringunits", unit}, {"engunit", unit}, {"engunits", unit},
     {"tempscale", unit}, {"temperaturescale", unit}, {"unitcode", unit}, {"unitname", unit}, {"unitsymbol", unit},
+    {"unittext", unit}, {"unitlabel", unit}, {"unitstring", unit}, {"unitsofmeasure", unit}, {"egu", unit},
+    {"unitsofmeasurement", unit}, {"uomcode", unit}, {"unitsystem", unit}, {"usunits", unit},
 
     {"metric", quantity}, {"metricname", quantity}, {"quantity", quantity}, {"measurement", quantity},
     {"measurand", quantity}, {"variable", quantity}, {"parameter", quantity}, {"property", quantity},
     {"field", quantity}, {"channel", quantity}, {"type", quantity},
 
     {"quality", quality}, {"qual", quality}, {"dataquality", quality}, {"reliability", quality},
-    {"qualitycode", quality}, {"qualitystring", quality}, {"qualitytext", quality},
-    {"status", status}, {"statuscode", status}, {"statustext", status}, {"statusstring", status},
+    {"qualitycode", quality}, {"qualitystring", quality}, {"qualitytext", quality}, {"qualityname", quality},
+    {"qualityvalue", quality},
+    {"status", status}, {"statuscode", code}, {"statustext", status}, {"statusstring", status},
     {"sensorstatus", status}, {"pointstatus", status}, {"qualityflag", status}, {"qc", status},
-    {"availability", status},
+    {"availability", status}, {"statusname", status},
     {"flag", flags}, {"flags", flags}, {"statusflags", flags},
-    {"state", state}, {"q", state}, {"health", health},
+    {"state", state}, {"q", state}, {"statusmessage", state}, {"statusmsg", state}, {"health", health},
 
     {"fault", fault}, {"faults", fault}, {"faulty", fault}, {"faultcode", fault}, {"sensorfault", fault},
     {"error", fault}, {"errors", fault}, {"err", fault}, {"errorcode", fault}, {"sensorerror", fault},
     {"errormessage", fault}, {"errormsg", fault}, {"bad", fault}, {"invalid", fault}, {"failed", fault},
     {"failure", fault}, {"offline", fault}, {"outofservice", fault}, {"isnull", fault}, {"outofrange", fault},
     {"unreliable", fault}, {"uncertain", fault}, {"unavailable", fault}, {"questionable", fault},
-    {"suspect", fault},
+    {"suspect", fault}, {"errorflag", fault}, {"faultflag", fault}, {"errorstate", fault}, {"faultstate", fault},
+    {"errorstatus", fault}, {"faultstatus", fault}, {"errcode", fault},
     {"stale", stale},
     {"valid", valid}, {"isvalid", valid}, {"validity", valid}, {"ok", valid}, {"good", valid}, {"isgood", valid},
     {"online", valid}, {"available", valid}, {"reachable", valid}, {"connected", valid}, {"inservice", valid},
+    // clang-format on
+});
+
+constexpr auto translations = std::to_array<Word>({
+    // clang-format off
+    {"einheit", unit}, {"unité", unit}, {"unite", unit}, {"unidad", unit}, {"unidade", unit}, {"unità", unit},
+    {"eenheid", unit}, {"enhet", unit}, {"jednotka", unit}, {"jednostka", unit},
+    {"qualität", quality}, {"qualitaet", quality}, {"qualité", quality}, {"qualite", quality}, {"calidad", quality},
+    {"qualità", quality}, {"qualidade", quality}, {"kwaliteit", quality}, {"kvalitet", quality},
+    {"kvalita", quality}, {"jakość", quality},
+    {"statut", status}, {"estado", status}, {"stato", status}, {"zustand", status}, {"stav", status},
+    {"stan", status},
+    // clang-format on
+});
+
+struct Letter {
+  std::string_view key;
+  std::string_view neighbour;
+  Role role;
+};
+
+// The first that fits counts. ioBroker's q is 0 unless something is wrong, and beside p it is a reactive
+// power.
+constexpr auto letters_by_neighbour = std::to_array<Letter>({
+    // clang-format off
+    {"q", "ack", fault}, {"q", "lc", fault}, {"q", "p", none}, {"q", "v", quality}, {"q", "val", quality},
+    {"q", "value", quality}, {"u", "v", unit}, {"u", "val", unit}, {"u", "value", unit}, {"n", "v", quantity},
     // clang-format on
 });
 
@@ -122,7 +153,101 @@ std::string_view last_telling_word(std::string_view name) {
   return name;
 }
 
+bool is_general_word(std::string_view word) {
+  const Meaning meaning = read_key(word);
+  return as_subject(word).empty() ||
+         (meaning.role >= unit && meaning.subject.empty() && !same_but_for_case(word, "type")) ||
+         is_among({"meta",       "metadata", "header",       "headers",     "attributes", "attribute",
+                   "attrs",      "attr",     "tags",         "labels",      "label",      "properties",
+                   "props",      "facets",   "annotations",  "info",        "details",    "detail",
+                   "context",    "extra",    "diagnostics",  "diagnostic",  "diag",       "description",
+                   "descriptor", "schema",   "definition",   "displayname", "fields",     "values",
+                   "val",        "readings", "measurements", "metrics",     "points",     "payload",
+                   "body",       "result",   "item",         "cur",         "present",    "pv",
+                   "out",        "ua",       "opcua"},
+                  word);
+}
+
+// Where it starts, and its size.
+std::pair<std::size_t, std::size_t> telling_part(std::string_view subject) {
+  if (is_general_word(subject)) return {};
+  const std::vector<std::string_view> all = words_of_key(subject);
+  const auto first = std::ranges::find_if_not(all, is_general_word);
+  if (first == all.end()) return {};
+  const auto last = std::find_if_not(all.rbegin(), all.rend(), is_general_word);
+  return {first->begin() - subject.begin(), last->end() - first->begin()};
+}
+
 }  // namespace
+
+std::vector<std::string_view> words_of_key(std::string_view key) {
+  constexpr std::size_t max_words = 16;
+  std::vector<std::string_view> found;
+  char before = ' ';
+  const auto is_gap = [](char letter) { return absl::ascii_isascii(letter) && !absl::ascii_isalnum(letter); };
+  for (const char& letter : key) {
+    const bool starts_word = is_gap(before) || absl::ascii_isdigit(before) != absl::ascii_isdigit(letter) ||
+                             (absl::ascii_islower(before) && absl::ascii_isupper(letter));
+    before = letter;
+    if (is_gap(letter)) continue;
+    if (starts_word && found.size() == max_words) break;
+    if (starts_word) found.emplace_back(&letter, 0);
+    found.back() = {found.back().data(), found.back().size() + 1};
+  }
+  return found;
+}
+
+std::string_view without_general_words(std::string_view subject) {
+  const auto [start, size] = recall<telling_part>(subject.substr(0, max_key_bytes));
+  return subject.substr(start, size);
+}
+
+Role role_of_letter(std::string_view key, const std::function<bool(std::string_view)>& is_beside) {
+  const auto* const found = std::ranges::find_if(letters_by_neighbour, [&](const Letter& letter) {
+    return same_but_for_case(letter.key, key) && is_beside(letter.neighbour);
+  });
+  return found == letters_by_neighbour.end() ? none : found->role;
+}
+
+Role role_in_other_language(std::string_view key) {
+  const auto* const found = std::ranges::find_if(
+      translations, [&](const Word& word) { return same_but_for_case(word.letters, key); });
+  return found == translations.end() ? none : found->role;
+}
+
+bool is_value_key(std::string_view key) {
+  return is_among({"value", "val", "curval", "presentvalue", "present_value", "present-value"}, key);
+}
+
+bool has_own_quality(std::string_view subject) {
+  return std::ranges::any_of(words_of_key(subject.substr(0, max_key_bytes)), [](std::string_view word) {
+    return is_among(
+        {"air",    "iaq",   "aqi",  "co",   "voc",   "water", "soil",  "power",  "sleep",    "link",
+         "signal", "radio", "rssi", "wifi", "wlan",  "lte",   "gsm",   "modem",  "cellular", "network",
+         "net",    "gps",   "gnss", "fix",  "image", "video", "audio", "battery"},
+        word);
+  });
+}
+
+bool names_equipment(std::string_view text) {
+  const std::string_view word = text.substr(0, text.find_first_of("0123456789-_ "));
+  return word.size() >= 3 && std::ranges::all_of(word, absl::ascii_isalpha) &&
+         absl::ascii_isdigit(text.back()) && text.find('/') == text.npos;
+}
+
+bool names_quantity_of(std::string_view text, std::string_view metric, const Unit* metric_unit) {
+  return std::ranges::any_of(quantity_words, [&](const QuantityWord& word) {
+    return has_word(text, word) &&
+           (has_word(metric, word) || (metric_unit != nullptr && metric_unit->quantity == word.quantity));
+  });
+}
+
+bool is_quantity(std::string_view word) {
+  return is_among(
+      {"temp", "temperature", "dewpoint", "power", "energy", "volt", "voltage", "current", "pressure",
+       "speed", "distance", "humidity", "co2", "illuminance", "flow", "frequency", "battery", "rssi"},
+      word);
+}
 
 std::optional<std::string_view> before_last_words(std::string_view letters, std::string_view key) {
   std::size_t start = key.size();
@@ -182,17 +307,12 @@ bool names_another_quantity(std::string_view text, std::string_view metric, cons
   };
   return !same_but_for_case(text, metric) && names_any_quantity(text) &&
          (metric_unit != nullptr || std::ranges::any_of(quantity_words, is_of_metric)) &&
-         std::ranges::none_of(quantity_words,
-                              [&](const auto& word) { return has_word(text, word) && is_of_metric(word); });
+         !names_quantity_of(text, metric, metric_unit);
 }
 
 bool is_name_of_another_quantity(std::string_view name, std::string_view metric, const Unit* metric_unit) {
   const std::string_view last = last_telling_word(name.substr(0, max_key_bytes));
-  const bool is_quantity = is_among(
-      {"temp", "temperature", "dewpoint", "power", "energy", "volt", "voltage", "current", "pressure",
-       "speed", "distance", "humidity", "co2", "illuminance", "flow", "frequency", "battery", "rssi"},
-      last);
-  if (!is_quantity) return false;
+  if (!is_quantity(last)) return false;
   // Nearly any quantity may be given in per cent, and a battery's state in volts.
   const std::string_view of_unit = metric_unit != nullptr ? metric_unit->quantity : "";
   if (same_but_for_case(last, "battery") && of_unit == "voltage") return false;

@@ -4,15 +4,15 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "model/campus/unit.h"
 
 // The keys of messages and the titles of columns that describe readings. Every input reads them here.
-//
-// The list is frozen, since a new word would change what inputs that work today are read as. Any other key
-// is named to the user, who declares it in a mapping or an option.
+// Any other key is named to the user, who declares it in a mapping or an option.
 namespace grove {
 
 // What a field says about readings.
@@ -27,8 +27,9 @@ enum class Role : std::uint8_t {
   // The rest are statuses.
   quality,
   status,  // Like quality, but its numbers follow no standard.
-  flags,   // Likewise, but 0 means that none is set.
-  state,   // More often a mode, such as "heating", so only a bad word counts.
+  code,    // A status whose good numbers are those of OPC and HTTP.
+  flags,   // Like a status, but 0 means that none is set.
+  state,   // More often a mode, such as "heating".
   health,  // A status in words, or a score.
   fault,   // Bad unless it is false, 0 or empty.
   stale,
@@ -51,6 +52,33 @@ Meaning read_key(std::string_view key);
 
 // Empty for a general word, as in is_valid and sensor_error, which singles out no reading.
 std::string_view as_subject(std::string_view text);
+
+// The role of a lone letter, which only the keys beside it can tell. Role::none if they do not.
+Role role_of_letter(std::string_view key, const std::function<bool(std::string_view)>& is_beside);
+
+// Of a key that is just the word for a unit, a quality or a status in another language.
+Role role_in_other_language(std::string_view key);
+
+// The runs of letters and of digits, with camel case taken apart. At most 16.
+std::vector<std::string_view> words_of_key(std::string_view key);
+
+// Without the words at either end that single out nothing: "temp" for meta_temp_info, and "" for facets.
+std::string_view without_general_words(std::string_view subject);
+
+// Such as `value` and `presentValue`: the key of what its object is about.
+bool is_value_key(std::string_view key);
+
+// Air and radio links have a quality that says nothing against a reading.
+bool has_own_quality(std::string_view subject);
+
+// As in "unit": "AHU-1". No unit is a word with a number after it.
+bool names_equipment(std::string_view text);
+
+// Whether the text has a word for this metric's quantity.
+bool names_quantity_of(std::string_view text, std::string_view metric, const Unit* metric_unit);
+
+// Whether it is just a word such as "temperature".
+bool is_quantity(std::string_view word);
 
 // The part of `key` before `letters`, if they are its last words.
 std::optional<std::string_view> before_last_words(std::string_view letters, std::string_view key);

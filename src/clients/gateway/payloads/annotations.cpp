@@ -1,5 +1,6 @@
 #include "clients/gateway/payloads/annotations.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -11,9 +12,11 @@
 namespace grove::gateway {
 namespace {
 
+using Basis = Annotation::Basis;
+
 constexpr std::uint8_t last_rank = std::numeric_limits<std::uint8_t>::max();
 
-// The fields of such an object are about the object around it.
+// The fields of such an object are about the object around it, whatever else it holds.
 bool is_wrapper(std::string_view key) {
   return is_among({"meta", "metadata", "header", "attributes", "tags"}, key);
 }
@@ -26,7 +29,17 @@ Annotation annotation_of(std::string_view key) {
           .age_unit_ms = meaning.age_unit_ms};
 }
 
-// "fahrenheit": true, "is_celsius": false, "scale": "F", and "°F" under any key.
+// Of the same object. The search is short, since each field of a long line may ask.
+bool has_neighbour(const Message& message, const Message::Field& field, const auto& fits) {
+  constexpr std::size_t reach = 32;
+  const std::size_t at = &field - message.fields.data();
+  const std::span rest = std::span(message.fields).subspan(at - std::min(at, reach));
+  return std::ranges::any_of(rest.first(std::min(rest.size(), 2 * reach)), [&](const Message::Field& other) {
+    return other.object == field.object && &other != &field && fits(other.key);
+  });
+}
+
+// "fahrenheit": true, "is_celsius": false and "scale": "F".
 Annotation read_temperature_scale(std::string_view key, std::string_view text) {
   const auto ends_in = [&](std::initializer_list<std::string_view> endings) {
     return std::ranges::any_of(
@@ -39,10 +52,30 @@ Annotation read_temperature_scale(std::string_view key, std::string_view text) {
       scale.unit = is_on ? "degC" : "degF";
     return scale.unit.empty() ? Annotation{} : scale;
   }
-  const Unit* const unit = ends_in({"scale", "format"}) || text.starts_with("°") || text.starts_with("deg")
-                               ? recall<find_unit>(text)
-                               : nullptr;
+  const Unit* const unit = ends_in({"scale", "format"}) ? recall<find_unit>(text) : nullptr;
   return unit != nullptr && unit->quantity == "temperature" ? scale : Annotation{};
+}
+
+// Text under any key: "kW", "Zone temperature (°F)", or the last of [68, "F"] and [0, "bad"].
+Annotation read_text(const Message::Field& field) {
+  const std::string_view text = field.text;
+  if (field.position.count > 0) {
+    if (recall<find_unit>(text) != nullptr) return {.role = Role::unit, .basis = Basis::text};
+    return refusal_for(quality_of(text, Role::state)) ? Annotation{.role = Role::state, .basis = Basis::text}
+                                                      : Annotation{};
+  }
+  const Unit* const unit = recall<sure_unit_in>(text);
+  if (unit == nullptr) return {};
+  if (unit == recall<find_unit>(text)) return {.role = Role::unit, .basis = Basis::text};
+  return {.role = Role::unit, .unit = NamedUnit{unit}.spelling(), .basis = Basis::phrase};
+}
+
+// Ids differ from one message to the next, so each would have to be searched anew.
+bool may_have_unit(const Message::Field& field, const Message& message) {
+  const std::string_view text = field.text;
+  if (text.empty() || text.size() > max_key_bytes || text.find_first_of("+-0123456789") == 0) return false;
+  if (text == message.device || text.data() == message.objects[field.object].name.data()) return false;
+  return std::ranges::count_if(text, absl::ascii_isdigit) < 2 || text.find_first_of(" (") != text.npos;
 }
 
 // Keys that are too common to go by without their values: t is mostly a temperature, and unit_power a power.
@@ -86,7 +119,7 @@ Annotation by_mapping(const Message::Field& field, const Annotation& usual, cons
               .rank = static_cast<std::uint8_t>(rank),
               .subject = is_usual && is_pattern ? usual.subject : "",
               .scope = is_pattern ? field.object : 0,
-              .unit = usual.unit,
+              .unit = usual.basis == Basis::key ? usual.unit : "",
               .age_unit_ms = usual.age_unit_ms};
     }
   }
@@ -116,6 +149,24 @@ bool is_named(std::string_view name, std::string_view subject) {
 
 Annotation Annotations::by_convention(const Message::Field& field) const {
   Annotation found = annotation_of(field.key);
+  if (field.key.size() == 1) {
+    // The value of a named item goes by that name.
+    const std::string_view item = message_->objects[field.object].name;
+    const Role role = role_of_letter(field.key, [&](std::string_view wanted) {
+      return has_neighbour(*message_, field, [&](std::string_view key) {
+        return same_but_for_case(!item.empty() && key == item ? sole_field : key, wanted);
+      });
+    });
+    // With a number, u is a voltage. So is a lone q some reading, and is logged if it is no sensor's.
+    const bool is_number = NumberText::scan(field.text).has_value();
+    if (role != Role::none && !(role == Role::unit && is_number)) found.role = role;
+    if (found.role == Role::state && is_number && quality_of(field.text, found.role) == Quality::good)
+      found = {};
+  }
+  if (found.role == Role::none) {
+    found.role = role_in_other_language(field.key);
+    found.may_be_mode = found.role == Role::status;
+  }
   // Such keys are common, and mostly say something else.
   if (found.role == Role::quantity && !(found.subject.empty() && recall<names_any_quantity>(field.text)))
     found = {};
@@ -125,6 +176,8 @@ Annotation Annotations::by_convention(const Message::Field& field) const {
   const Message::Object& object = message_->objects[field.object];
   const Annotation around = annotation_of(object.key);
   if (around.role == Role::quantity) return found;
+  if (object.position.count > 0 && (found.role == Role::unit || is_status(found.role))) return found;
+  if (around.role == Role::unit && field.text.data() == object.name.data()) return {};
   const bool is_table = around.role == Role::unit || (around.role != Role::none && around.subject.empty());
   if (is_table && found.role == Role::none) {
     found = {.role = around.role,
@@ -136,10 +189,71 @@ Annotation Annotations::by_convention(const Message::Field& field) const {
   return found;
 }
 
-bool Annotations::read(const Message& message, const Mapping& mapping) {
+void Annotations::find_contents(const Mapping& mapping, const SensorTable& table) {
+  const std::vector<Message::Object>& objects = message_->objects;
+  contents_.assign(objects.size(), Contents::words);
+  const SensorTable::Name* const device = table.find_name(message_->device);
+  std::string storage;
+  const auto is_reading = [&](const Message::Field& field) {
+    const std::optional<std::string_view> name = mapping.field_name(field.path);
+    const Mapping::Rule* const rule = name ? mapping.rule_for(*name) : nullptr;
+    return name && table.match(device, message_->device,
+                               rule != nullptr && !rule->as.empty() ? rule->as : *name, storage);
+  };
+  for (const Message::Field& field : message_->fields) {
+    Contents& contents = contents_[field.object];
+    if (field.object == 0 || field.is_tag || contents == Contents::values) continue;
+    const bool is_value =
+        is_value_key(field.key) || field.key == "v" || field.key == objects[field.object].name;
+    if ((is_value && !has(field)) || is_reading(field)) {
+      contents = Contents::values;
+    } else if (!has(field) && NumberText::scan(field.text) && recall<names_any_quantity>(field.key)) {
+      contents = Contents::quantities;
+    }
+  }
+  // An element that lacks its value says nothing of the others in its list.
+  absl::flat_hash_set<const void*> lists;
+  for (std::size_t object = objects.size(); --object > 0;) {
+    if (contents_[object] != Contents::values) continue;
+    contents_[objects[object].parent] = Contents::values;
+    if (objects[object].position.count > 0) lists.insert(objects[object].key.data());
+  }
+  for (std::size_t object = 1; object < objects.size() && !lists.empty(); ++object) {
+    if (lists.contains(objects[object].key.data()) && read_key(objects[object].name).role == Role::none)
+      contents_[object] = Contents::values;
+  }
+}
+
+// An object with no value of its own describes the one around it, and its key is like a word before the
+// field's.
+void Annotations::lift(Annotation& annotation) const {
+  const Message::Field& field = *annotation.field;
+  if (!annotation.subject.empty() && annotation.scope == field.object &&
+      has_neighbour(*message_, field,
+                    [&](std::string_view key) { return is_named(key, annotation.subject); }))
+    return;
+  while (annotation.scope != 0 && contents_[annotation.scope] != Contents::values) {
+    const Message::Object& object = message_->objects[annotation.scope];
+    const std::string_view key = object.name.empty()        ? object.key
+                                 : object.name == field.key ? ""
+                                                            : object.name;
+    const bool is_general = without_general_words(key).empty();
+    const bool has_quantities = contents_[annotation.scope] == Contents::quantities;
+    if (has_quantities && !is_general && annotation.subject.empty()) return;
+    annotation.is_vague |=
+        (has_quantities && annotation.role == Role::unit) || (!is_general && !annotation.subject.empty());
+    if (!is_general && annotation.subject.empty()) annotation.subject = key;
+    if (annotation.position.count == 0) annotation.position = object.position;
+    annotation.may_be_mode = true;
+    annotation.scope = object.parent;
+  }
+}
+
+bool Annotations::read(const Message& message, const Mapping& mapping, const SensorTable& table) {
   message_ = &message;
   all_.clear();
   number_counts_.clear();
+  contents_.clear();
   has_link_quality_.reset();
   const bool is_mapped = mapping.time || mapping.unit || mapping.quality;
   const bool is_in_doubt = mapping.is_guess && !(mapping.is_for_zigbee2mqtt() && has_link_quality());
@@ -154,17 +268,29 @@ bool Annotations::read(const Message& message, const Mapping& mapping) {
   for (const Message::Field& field : message.fields) {
     if (field.key == sole_field && field.object == 0 && !is_mapped) continue;
     Annotation annotation = by_convention(field);
+    if (annotation.role == Role::none && (!mapping.unit || has_usual_unit) && may_have_unit(field, message)) {
+      annotation = read_text(field);
+      annotation.scope = field.object;
+    }
     if (is_mapped) {
       const Annotation mapped = by_mapping(field, annotation, mapping);
       if (mapped.role != Role::none || !stays(annotation.role)) annotation = mapped;
     }
     if (annotation.role == Role::none || matches(mapping.ignore, field.path)) continue;
     annotation.field = &field;
+    annotation.position = field.position;
+    annotation.may_be_mode |= matches(mapping.modes, field.path);
     all_.push_back(annotation);
   }
+  unit_count_ = std::ranges::count(all_, Role::unit, &Annotation::role);
   if (all_.empty()) return true;
   is_annotation_.assign(message.fields.size(), false);
   for (const Annotation& annotation : all_) is_annotation_[annotation.field - message.fields.data()] = true;
+  for (Annotation& annotation : all_) {
+    if (annotation.scope == 0 || (annotation.role != Role::unit && !is_status(annotation.role))) continue;
+    if (contents_.empty()) find_contents(mapping, table);
+    lift(annotation);
+  }
   std::ranges::sort(all_, {},
                     [](const Annotation& one) { return std::tuple(one.scope, one.rank, one.field); });
   for (std::size_t at = max_in_scope; at < all_.size(); ++at) {
@@ -181,7 +307,7 @@ bool Annotations::is_mere_number(const Message::Field& field) const {
   const auto means_nothing = [&](std::string_view number) {
     return read_key_and_text({.key = field.key, .text = number}).role == Role::none;
   };
-  return !has(field) && means_nothing("-1") && means_nothing("1700000000");
+  return !has(field) && field.key != "q" && means_nothing("-1") && means_nothing("1700000000");
 }
 
 bool Annotations::has_time() const {
@@ -209,13 +335,66 @@ std::span<const Annotation> Annotations::of(std::uint32_t object) const {
   return std::ranges::equal_range(all_, object, {}, &Annotation::scope);
 }
 
-bool Annotations::names(const Annotation& annotation, const Message::Field& field,
-                        std::string_view metric) const {
+// The field itself, or an object between it and the annotation.
+bool Annotations::names(std::string_view subject, const Annotation& annotation,
+                        const Message::Field& field) const {
+  for (std::uint32_t object = field.object; object != annotation.scope;
+       object = message_->objects[object].parent) {
+    if (is_named(message_->objects[object].key, subject)) return true;
+  }
+  return is_named(field.key, subject);
+}
+
+bool Annotations::names_a_field(const Annotation& annotation) const {
+  if (!annotation.names_a_field) {
+    annotation.names_a_field = std::ranges::any_of(message_->fields, [&](const Message::Field& field) {
+      if (field.is_tag || has(field)) return false;
+      return is_named(field.key, annotation.subject) ||
+             (is_value_key(field.key) && is_named(message_->objects[field.object].key, annotation.subject));
+    });
+  }
+  return *annotation.names_a_field;
+}
+
+Bearing Annotations::bearing_by_subject(const Annotation& annotation, const Message::Field& field,
+                                        const MetricReader& metric) const {
   const std::string_view subject = annotation.subject;
-  if (subject.empty()) return false;
-  if (is_named(field.key, subject)) return true;
-  if (field.object != annotation.scope) return is_named(message_->objects[field.object].key, subject);
-  return field.key == sole_field && is_named(metric, subject);
+  if (subject.empty()) return Bearing::shared;
+  if (names(subject, annotation, field)) return Bearing::own;
+  const bool names_metric =
+      field.key == sole_field && field.object == annotation.scope && is_named(metric.name(), subject);
+  if (annotation.role < Role::unit) return names_metric ? Bearing::own : Bearing::none;
+  const std::string_view core = without_general_words(subject);
+  const bool is_its_quantity =
+      recall<names_any_quantity>(core) && names_quantity_of(core, metric.name(), metric.unit());
+  if (names_a_field(annotation)) {
+    // A device has one unit for a quantity: TempUnit reaches a dew point.
+    if (annotation.role != Role::unit || !is_its_quantity) return Bearing::none;
+    return is_quantity(core) ? Bearing::quantity : Bearing::possible;
+  }
+  if (names_metric || (!core.empty() && names(core, annotation, field))) return Bearing::own;
+  if (core.empty() || same_but_for_case(subject, message_->device)) return Bearing::shared;
+  if (is_its_quantity && (annotation.role == Role::unit || is_quantity(core))) return Bearing::quantity;
+  // In {"a": {"value": 1}, "b": {"quality": "bad"}}, b is another point.
+  const Message::Object& home = message_->objects[field.object];
+  const bool is_apart =
+      field.object != annotation.scope && (!home.name.empty() || !without_general_words(home.key).empty());
+  return is_apart || (!is_its_quantity && is_quantity(core)) ? Bearing::none : Bearing::possible;
+}
+
+Bearing Annotations::bearing(const Annotation& annotation, const Message::Field& field,
+                             const MetricReader& metric) const {
+  if (annotation.field == &field) return Bearing::none;
+  const auto list_of = [](const Message::Field& one) { return one.path.substr(0, one.path.rfind('.') + 1); };
+  if (annotation.basis == Basis::text && annotation.field->position.count > 0)
+    return field.position.count > 0 && list_of(field) == list_of(*annotation.field) ? Bearing::shared
+                                                                                    : Bearing::none;
+  // Lists of one length go together element by element.
+  const bool is_parallel = field.position.count > 1 && field.position.count == annotation.position.count;
+  if (is_parallel && field.position.index != annotation.position.index) return Bearing::none;
+  const Bearing found = bearing_by_subject(annotation, field, metric);
+  if (is_parallel && found != Bearing::none) return Bearing::own;
+  return annotation.is_vague ? std::min(found, Bearing::possible) : found;
 }
 
 }  // namespace grove::gateway

@@ -7,23 +7,47 @@
 
 #include "clients/gateway/payloads/mapping.h"
 #include "clients/gateway/payloads/message.h"
+#include "clients/gateway/payloads/sensor_table.h"
 
 namespace grove::gateway {
 
 struct Annotation {
+  // What shows its role.
+  enum class Basis : std::uint8_t {
+    key,
+    text,    // "kW" under any key, or "bad" in the value's own list.
+    phrase,  // A unit among other words, as in a description.
+  };
+
   const Message::Field* field = nullptr;
   Role role = Role::none;
   std::uint8_t rank = 0;
-  std::string_view subject;                // These two are as in a Meaning.
-  std::uint32_t scope = 0;                 // It is about the readings in this object, at any depth.
-  std::string_view unit;                   // What a switch such as "fahrenheit": true stands for.
-  mutable std::optional<DeviceTime> time;  // Read when a reading first needs it.
-  mutable std::optional<Quality> quality;  // Likewise.
-  mutable bool is_used = false;            // Its subject is a reading of the message.
+  std::string_view subject;  // These two are as in a Meaning.
+  std::uint32_t scope = 0;   // It is about the readings in this object, at any depth.
+  std::string_view unit;     // Where that is not its text, as in "fahrenheit": true.
   std::uint32_t age_unit_ms = 1000;
+  Basis basis = Basis::key;
+  bool may_be_mode = false;  // So an unknown word in it is no flaw.
+  bool is_vague = false;     // It lies beside other numbers, or within something else, and may be about that.
+  Message::Position position;  // Its own, or that of an object that it has been lifted out of.
+
+  // What the readings of the message have found out.
+  mutable std::optional<DeviceTime> time;
+  mutable std::optional<Quality> quality;
+  mutable std::optional<bool> names_a_field;
+  mutable bool is_used = false;
 
   // Cut short, since each reading of the message may look at it.
   std::string_view text() const { return field->text.substr(0, max_key_bytes); }
+};
+
+// What an annotation is to one reading, from the least to the most.
+enum class Bearing : std::uint8_t {
+  none,
+  possible,  // Its subject is nothing that the message has.
+  quantity,  // Its subject is what the reading measures.
+  shared,    // It has no subject.
+  own,
 };
 
 // The fields of a message that give the time, unit or quality of others. Keeps its memory for the next.
@@ -33,9 +57,10 @@ class Annotations {
   static constexpr std::size_t max_in_scope = 1000;
 
   // Keeps the reference to the message. Returns false if one object has too many.
-  bool read(const Message& message, const Mapping& mapping);
+  bool read(const Message& message, const Mapping& mapping, const SensorTable& table);
 
   bool empty() const { return all_.empty(); }
+  std::size_t unit_count() const { return unit_count_; }
   bool has(const Message::Field& field) const;
   std::span<const Annotation> all() const { return all_; }
   // Whether a field with a number says nothing of the others, whichever number it has.
@@ -56,16 +81,27 @@ class Annotations {
     }
   }
 
-  // Whether the annotation's subject is this field, or its sensor's metric.
-  bool names(const Annotation& annotation, const Message::Field& field, std::string_view metric) const;
+  // For an annotation in one of the field's scopes.
+  Bearing bearing(const Annotation& annotation, const Message::Field& field,
+                  const MetricReader& metric) const;
 
  private:
+  enum class Contents : std::uint8_t { words, quantities, values };
+
   std::span<const Annotation> of(std::uint32_t object) const;
   Annotation by_convention(const Message::Field& field) const;
+  void find_contents(const Mapping& mapping, const SensorTable& table);
+  void lift(Annotation& annotation) const;
+  Bearing bearing_by_subject(const Annotation& annotation, const Message::Field& field,
+                             const MetricReader& metric) const;
+  bool names(std::string_view subject, const Annotation& annotation, const Message::Field& field) const;
+  bool names_a_field(const Annotation& annotation) const;
 
   const Message* message_ = nullptr;
   std::vector<Annotation> all_;  // In order of scope.
+  std::size_t unit_count_ = 0;
   std::vector<bool> is_annotation_;
+  std::vector<Contents> contents_;                    // By object. Empty until needed.
   mutable std::vector<std::uint32_t> number_counts_;  // By object. Empty until needed.
   mutable std::optional<bool> has_link_quality_;
 };

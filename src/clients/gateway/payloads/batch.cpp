@@ -25,7 +25,7 @@ std::optional<Batch::Offer> offer_if_good(const ReadingContext& reading, const M
 
 void Batch::add(const Message& message, const Mapping& mapping) {
   derivations_.clear();
-  if (!annotations_.read(message, mapping)) {
+  if (!annotations_.read(message, mapping, table_)) {
     return add_malformed(message.device, "one object has more than 1,000 times, units and flags");
   }
   const std::size_t earlier_offers = offers.size();
@@ -100,7 +100,8 @@ void Batch::note_unused(const Message& message, const Mapping& mapping, bool nam
     if (field.is_tag && !message.measurement.empty() && !annotations_.has(field)) note(field);
   }
   for (const Annotation& annotation : annotations_.all()) {
-    if (!annotation.subject.empty() && !annotation.is_used) note(*annotation.field);
+    const bool may_matter = !annotation.subject.empty() || annotation.quality == Quality::unclear;
+    if (may_matter && !annotation.is_used) note(*annotation.field);
   }
 }
 
@@ -321,7 +322,8 @@ void Batch::add_malformed(std::string_view where, std::string_view cause) {
 
 const std::vector<NamedUnit>& Batch::units_of_measurement(const Message& message, const Mapping& mapping) {
   // A measurement that names the device is read as that name.
-  const bool may_hold_unit = message.measurement.data() != message.device.data() && !mapping.unit;
+  const bool may_hold_unit =
+      message.measurement.data() != message.device.data() && !(mapping.unit && mapping.unit->empty());
   const std::string_view measurement = may_hold_unit ? message.measurement : "";
   if (measurement != last_measurement_) {
     last_measurement_ = measurement;

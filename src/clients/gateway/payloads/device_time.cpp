@@ -46,7 +46,7 @@ Micros to_micros(std::int64_t units, std::int64_t unit_ns) {
 }
 
 DeviceTime checked(Micros time, bool zone_is_assumed = false) {
-  return time < earliest_real_time ? DeviceTime{.problem = unset_clock}
+  return time < earliest_real_time ? DeviceTime{.problem = unset_clock, .clock_is_unset = true}
                                    : DeviceTime{time, {}, zone_is_assumed};
 }
 
@@ -78,7 +78,9 @@ DeviceTime time_of_text(std::string_view text, const std::string& zone, Micros n
   thread_local std::map<std::string, TimeParser> parsers;
   TimeParser& parser = parsers.try_emplace(zone, zone, DateOrder::day_first).first->second;
   const std::optional<TimeParser::Time> time = parser.parse(text);
-  if (!time || time->flaw != TimeParser::Time::Flaw::none) return {.problem = parser.problem()};
+  if (!time || time->flaw != TimeParser::Time::Flaw::none)
+    return {.problem = parser.problem(),
+            .clock_is_unset = time && time->flaw == TimeParser::Time::Flaw::unset_clock};
   const Micros second_time = time->unix_time + time->repeats_after;
   if (time->repeats_after == 0 || second_time > now + max_clock_lead)
     return checked(time->unix_time, time->zone_is_assumed);

@@ -14,6 +14,7 @@ struct DeviceTime {
   std::optional<Micros> unix_time;
   std::string_view problem;  // A literal, to follow "its time".
   bool zone_is_assumed = false;
+  bool clock_is_unset = false;  // That is the problem.
 };
 
 // The precision of InfluxDB 3's default, which goes by the size of each timestamp.

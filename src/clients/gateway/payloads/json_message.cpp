@@ -8,6 +8,7 @@
 #include <memory_resource>
 #include <span>
 
+#include "clients/gateway/payloads/message_list.h"
 #include "clients/gateway/payloads/text.h"
 
 namespace grove::gateway {
@@ -35,14 +36,17 @@ class Flattener {
     try {
       json::document document = parser_.iterate(padded_.data(), text.size(), padded_.size());
       const bool is_list = text.starts_with('[');
+      paths_.release();
+      path_bytes_ = 0;
       start();
       if (is_list) {
-        read_list(document.get_array(), take);
+        read_list(document.get_array());
       } else {
         add_members(document.get_object(), {}, 0, 0);
       }
       if (document.current_location().error() == simdjson::SUCCESS) return "more text follows its JSON";
-      if (!is_list || !message_.fields.empty()) take(message_);
+      if (is_list) return list_.pass_on(take);
+      take(message_);
       return nullptr;
     } catch (const simdjson::simdjson_error& error) {
       return error.error() == simdjson::UTF8_ERROR ? "it is not in UTF-8" : "it is not valid JSON";
@@ -54,27 +58,29 @@ class Flattener {
  private:
   void start() {
     message_.fields.clear();
-    message_.objects.resize(1);
-    paths_.release();
-    path_bytes_ = 0;
+    message_.objects.assign(1, {});
   }
 
   // Each object is a message. Plain values are the fields 0, 1, ... of one.
-  void read_list(json::array list, const std::function<void(Message&)>& take) {
+  void read_list(json::array list) {
+    const auto end_message = [&] {
+      list_.add(message_);
+      start();
+    };
+    list_.clear();
     std::size_t index = 0;
     for (json::value item : list) {
       if (is_object(item)) {
-        if (!message_.fields.empty()) take(message_);
-        start();
+        if (!message_.fields.empty()) end_message();
         add_members(item.get_object(), {}, 0, 0);
         name_item(0, 0, {}, {});
-        take(message_);
-        start();
+        end_message();
       } else {
-        add(item, {.path = join({}, fmt::format_int(index).c_str())}, 0);
+        add(item, {.path = join({}, fmt::format_int(index).c_str()), .position = {0, 1}}, 0);
       }
       ++index;
     }
+    if (!message_.fields.empty()) end_message();
   }
 
   static bool is_object(json::value& value) { return value.raw_json_token().starts_with('{'); }
@@ -84,7 +90,7 @@ class Flattener {
     if (depth > max_depth) throw TooLarge();
     const std::string_view token = value.raw_json_token();
     if (token.starts_with('{')) {
-      message_.objects.push_back({field.object, field.key});
+      message_.objects.push_back({field.object, field.key, {}, field.position});
       return add_members(value.get_object(), field.path, last_object(), depth + 1);
     }
     if (token.starts_with('[')) return add_items(value.get_array(), field, depth + 1);
@@ -104,13 +110,14 @@ class Flattener {
 
   void add_items(json::array list, const Message::Field& place, std::size_t depth) {
     const std::string_view outer = place.path.substr(0, place.path.size() - place.key.size());
-    std::size_t index = 0;
+    Message::Position position{0, static_cast<std::uint16_t>(list.count_elements().value())};
     for (json::value item : list) {
       const std::size_t first_field = message_.fields.size();
       const std::uint32_t object = last_object() + 1;
       const bool may_be_named = is_object(item) && place.path.ends_with(place.key);
-      const std::string_view path = join(place.path, fmt::format_int(index++).c_str());
-      add(item, {.path = path, .key = place.key, .object = place.object}, depth);
+      const std::string_view path = join(place.path, fmt::format_int(position.index).c_str());
+      add(item, {.path = path, .key = place.key, .object = place.object, .position = position}, depth);
+      ++position.index;
       if (may_be_named) name_item(object, first_field, path, outer.substr(0, outer.size() - 1));
     }
   }
@@ -129,8 +136,12 @@ class Flattener {
       return nullptr;
     };
     Message::Field* value = find(value_keys);
-    Message::Field* name = value != nullptr ? find(name_keys) : nullptr;
+    Message::Field* name = find(name_keys);
     if (name == nullptr || name->text.empty()) return;
+    if (value == nullptr && name->key == "type" && !names_any_quantity(name->text))
+      return;  // Such as "float".
+    message_.objects[object].name = name->text;
+    if (value == nullptr) return;
     const std::string_view own_path = join(outer, name->text);
     const std::size_t prefix = path.empty() ? 0 : path.size() + 1;
     const std::string_view value_key = value->key;
@@ -162,6 +173,7 @@ class Flattener {
   json::parser parser_;
   std::string padded_;
   Message message_;
+  MessageList list_;
   std::size_t path_bytes_ = 0;
   std::vector<char> usual_paths_ = std::vector<char>(std::size_t{64} << 10);
   std::pmr::monotonic_buffer_resource paths_{usual_paths_.data(), usual_paths_.size()};

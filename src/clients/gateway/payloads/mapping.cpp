@@ -79,7 +79,7 @@ std::span<const JsonValue> one_or_many(const JsonValue& json) {
 Mapping read_mapping(const JsonValue& json) {
   require_keys(json, "a mapping",
                {"topics", "ignore_topics", "measurements", "device", "values", "ignore", "time", "zone",
-                "stale_s", "unit", "quality", "good", "fields", "wills"});
+                "stale_s", "unit", "quality", "good", "modes", "unset_clock", "fields", "wills"});
   Mapping mapping{.topics = list_of(json, "topics").value_or(Patterns{}),
                   .ignore_topics = list_of(json, "ignore_topics").value_or(Patterns{}),
                   .measurements = list_of(json, "measurements").value_or(Patterns{}),
@@ -88,7 +88,12 @@ Mapping read_mapping(const JsonValue& json) {
                   .time = list_of(json, "time"),
                   .unit = list_of(json, "unit"),
                   .quality = list_of(json, "quality"),
-                  .good = list_of(json, "good").value_or(Patterns{})};
+                  .good = list_of(json, "good").value_or(Patterns{}),
+                  .modes = list_of(json, "modes").value_or(Patterns{})};
+  if (const auto unset_clock = text_of(json, "unset_clock")) {
+    if (*unset_clock != "arrival") throw UserError(R"("unset_clock" can only be "arrival")");
+    mapping.sends_before_clock_is_set = true;
+  }
   for (const std::string& filter : mapping.topics) mqtt::check_filter(filter);
   if (const auto device = text_of(json, "device")) mapping.device.emplace(*device);
   if (const auto zone = text_of(json, "zone")) mapping.zone = *zone;

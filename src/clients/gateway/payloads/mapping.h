@@ -55,6 +55,8 @@ struct Mapping {
   std::optional<Patterns> unit;
   std::optional<Patterns> quality;
   std::vector<std::string> good;
+  Patterns modes;  // Statuses in which an unknown word or code is no flaw.
+  bool sends_before_clock_is_set = false;
   std::string zone = "localtime";
   Micros stale_after = max_silence;
   std::vector<Rule> rules;

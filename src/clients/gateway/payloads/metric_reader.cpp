@@ -6,6 +6,7 @@ namespace grove::gateway {
 
 MetricReader::MetricReader(const Metric& metric)
     : name_(metric.name),
+      unit_spelling_(metric.unit),
       unit_(find_unit(metric.unit)),
       takes_truth_(metric.min.units == 0 && (metric.unit.empty() || metric.max == Decimal{1, 0})),
       plain_(metric),

@@ -19,8 +19,8 @@ class MetricReader {
 
   const std::string& name() const { return name_; }
   const Unit* unit() const { return unit_; }
+  std::string_view unit_spelling() const { return unit_spelling_; }
   bool is_in(const Unit* unit) const { return unit == unit_; }
-  bool converts_from(const Unit* unit) const { return converting_.converts_from(unit); }
   // Whether true and false may stand for 1 and 0. For a temperature they would be a misreading.
   bool takes_truth() const { return takes_truth_; }
 
@@ -28,6 +28,7 @@ class MetricReader {
   bool needs_no_conversion(const Measurement& measurement) const;
 
   const std::string name_;
+  const std::string unit_spelling_;
   const Unit* const unit_;
   const bool takes_truth_;
   const ValueParser plain_;

@@ -4,21 +4,21 @@
 
 #include "clients/gateway/payloads/text.h"
 #include "model/campus/json_value.h"
+#include "model/readings/unit_evidence.h"
 
 namespace grove::gateway {
 namespace {
 
 using Scope = std::span<const Annotation>;
 
-bool is_named_by(const Annotation& annotation, const ReadingContext& reading) {
-  const bool is_named = reading.annotations.names(annotation, reading.field, reading.match.metric->name());
-  annotation.is_used |= is_named;
-  return is_named;
+Bearing bearing_of(const Annotation& annotation, const ReadingContext& reading) {
+  return reading.annotations.bearing(annotation, reading.field, *reading.match.metric);
 }
 
 bool is_about(const Annotation& annotation, const ReadingContext& reading) {
-  return annotation.field != &reading.field &&
-         (annotation.subject.empty() || is_named_by(annotation, reading));
+  const bool is_about = bearing_of(annotation, reading) >= Bearing::shared;
+  annotation.is_used |= is_about;
+  return is_about;
 }
 
 std::string quoted(const Annotation& annotation) {
@@ -44,7 +44,10 @@ DeviceTime read_time(const Annotation& annotation, Scope scope, const Mapping& m
   const bool is_in_utc =
       starts_like(key, utc) || (key.size() > 3 && starts_like(key.substr(key.size() - 3), utc));
   const std::string& zone = is_in_utc ? utc : mapping.zone;
-  if (!is_time_of_day(text)) return time_of_text(text, zone, arrival);
+  if (!is_time_of_day(text)) {
+    const DeviceTime time = time_of_text(text, zone, arrival);
+    return time.clock_is_unset && mapping.sends_before_clock_is_set ? DeviceTime{} : time;
+  }
   const auto date = std::ranges::find_if(scope, [&](const Annotation& other) {
     return other.role == Role::date && other.subject == annotation.subject;
   });
@@ -97,7 +100,16 @@ bool measures_another_quantity(const ReadingContext& reading) {
 
 // Quality
 
-Quality judge(const Annotation& annotation, const ReadingContext& reading) {
+// As in "status": {"code": 0, "text": "OK"}.
+bool is_explained_as_good(const Annotation& code, Scope scope) {
+  return code.text() == "0" && std::ranges::any_of(scope, [&](const Annotation& word) {
+           return word.role == code.role && word.subject == code.subject &&
+                  word.field->object == code.field->object && word.position.count == 0 &&
+                  is_among({"ok", "good"}, word.text());
+         });
+}
+
+Quality judge(const Annotation& annotation, Scope scope, const ReadingContext& reading) {
   const Message::Field& field = *annotation.field;
   const std::vector<std::string>& good = reading.mapping.good;
   if (!good.empty()) return std::ranges::count(good, field.text) > 0 ? Quality::good : Quality::bad;
@@ -107,7 +119,9 @@ Quality judge(const Annotation& annotation, const ReadingContext& reading) {
     return Quality::good;
   if (field.key == "q" && field.text == "false") return Quality::bad;
   const Quality quality = quality_of(field.text, annotation.role);
-  if (quality != Quality::unclear || annotation.role == Role::quality) return quality;
+  if (quality != Quality::unclear) return quality;
+  if (is_explained_as_good(annotation, scope)) return Quality::good;
+  if (annotation.role == Role::quality && field.key.size() > 1) return quality;
   // A pump's status that the campus has as a sensor is a reading, and says nothing of the others.
   std::string storage;
   const std::optional<std::string_view> name = reading.mapping.field_name(field.path);
@@ -115,54 +129,28 @@ Quality judge(const Annotation& annotation, const ReadingContext& reading) {
                                                                                       : quality;
 }
 
+// A bad word counts wherever it bears on the value. An unknown one counts only where it can be nothing else.
+bool speaks_against(const Annotation& status, Quality quality, Bearing bearing) {
+  if (quality == Quality::good || bearing == Bearing::none) return false;
+  const bool is_only_for_values = status.role == Role::quality || status.role == Role::code ||
+                                  (status.role == Role::flags && starts_like(status.field->key, "status"));
+  if (bearing < Bearing::shared) {
+    return quality != Quality::unclear && (bearing == Bearing::quantity || status.role == Role::quality) &&
+           !recall<has_own_quality>(status.subject);
+  }
+  const bool may_be_mode = status.may_be_mode || status.role == Role::state ||
+                           (bearing == Bearing::shared && !status.subject.empty());
+  return quality != Quality::unclear || is_only_for_values || !may_be_mode;
+}
+
 // Unit
 
 bool is_only_reading(const ReadingContext& reading) {
-  return reading.field.key == sole_field || !reading.annotations.has_other_number(reading.field);
-}
-
-// As in "unit": "AHU-1". No unit is a word with a number after it.
-bool names_equipment(const Annotation& annotation) {
-  const std::string_view text = annotation.text();
-  const std::string_view word = text.substr(0, text.find_first_of("0123456789-_ "));
-  return same_but_for_case(annotation.field->key, "unit") && word.size() >= 3 &&
-         std::ranges::all_of(word, absl::ascii_isalpha) && absl::ascii_isdigit(text.back()) &&
-         text.find('/') == text.npos;
+  return is_value_key(reading.field.key) || !reading.annotations.has_other_number(reading.field);
 }
 
 std::string_view unit_of(const Annotation& annotation) {
   return annotation.unit.empty() ? annotation.text() : annotation.unit;
-}
-
-// A unit that readings of several kinds share is for those that it fits.
-bool is_shared_with(const Annotation& annotation, const ReadingContext& reading) {
-  const std::string_view text = unit_of(annotation);
-  const Unit* const unit = recall<find_unit>(text);
-  if (reading.match.metric->converts_from(unit)) {
-    return annotation.subject.empty() || recall<names_a_quantity>(annotation.subject);
-  }
-  if (!annotation.subject.empty()) return false;
-  if (same_but_for_case(text, "metric")) return false;
-  if (unit == nullptr) return !names_equipment(annotation);
-  return annotation.scope == reading.field.object && is_only_reading(reading);
-}
-
-const Annotation* annotated_unit(const ReadingContext& reading) {
-  const Annotation* unit = nullptr;
-  reading.annotations.visit_scopes(reading.field, [&](Scope scope) {
-    for (const Annotation& annotation : scope) {
-      const std::string_view text = annotation.field->text;
-      if (annotation.role != Role::unit || annotation.field == &reading.field || text.empty()) continue;
-      if (is_named_by(annotation, reading)) {
-        unit = &annotation;
-        break;
-      }
-      if (unit == nullptr && is_shared_with(annotation, reading)) unit = &annotation;
-    }
-    return unit != nullptr;
-  });
-  if (unit != nullptr) unit->is_used = true;
-  return unit;
 }
 
 // Zigbee2MQTT passes on this setting of a device's display, and its values stay in Celsius.
@@ -175,12 +163,6 @@ bool may_be_for_display(const Annotation& unit, const ReadingContext& reading) {
          (reading.annotations.has_link_quality() || reading.mapping.is_for_zigbee2mqtt());
 }
 
-struct StatedUnit {
-  std::string_view spelling;
-  std::string_view doubt;  // Why it may not be the value's.
-  std::string_view rival;  // Another unit that the value has as good a claim to.
-};
-
 // As in {"temp_c": 21, "temp_f": 70, "unit": "C"}.
 bool is_in_name_of_other(const Unit* unit, const ReadingContext& reading) {
   return std::ranges::any_of(reading.message.fields, [&](const Message::Field& other) {
@@ -190,53 +172,119 @@ bool is_in_name_of_other(const Unit* unit, const ReadingContext& reading) {
   });
 }
 
-// For a value whose name gives it the unit `spelling`. A letter on its own may be only that of a phase.
-StatedUnit checked_against_fields(std::string_view spelling, bool is_letter, const ReadingContext& reading) {
-  const Annotation* const field = reading.annotations.empty() ? nullptr : annotated_unit(reading);
-  if (field == nullptr || may_be_for_display(*field, reading)) return {spelling};
-  const Unit* const stated = recall<find_unit>(unit_of(*field));
-  if (stated == nullptr || stated == recall<find_unit>(spelling)) return {spelling};
-  const bool is_its_own =
-      is_named_by(*field, reading) || (field->scope == reading.field.object && is_only_reading(reading));
-  const std::string_view key = reading.field.key;
-  if (key == "tC" || key == "tF") return {spelling};  // Shelly's, whose `units` are those of the display.
-  if (is_its_own && is_letter && key.size() > 2 && key[key.size() - 2] == ' ') return {unit_of(*field)};
-  if (!is_its_own && is_in_name_of_other(stated, reading)) return {spelling};
-  return {.spelling = spelling, .rival = unit_of(*field)};
-}
+// Gathers what a message says of one reading's unit.
+class UnitSearch {
+ public:
+  UnitSearch(const ReadingContext& reading, std::string_view mapped)
+      : reading_(reading),
+        metric_(*reading.match.metric),
+        evidence_(metric_.unit_spelling(), metric_.unit()),
+        named_(reading.match.is_by_field ? reading.match.unit_in_name
+                                         : as_name_of_device(reading.match.unit_in_name)) {
+    const Calibration* const declared = reading.match.calibration;
+    if (declared != nullptr && !declared->unit.empty()) evidence_.declare();
+    evidence_.assume(mapped);
+  }
 
-// The surest statement wins: the name or another field, the line's measurement, and last the mapping.
-StatedUnit stated_unit(const ReadingContext& reading, std::string_view mapped) {
-  const MetricReader& metric = *reading.match.metric;
-  // A declared unit leaves nothing to infer from names or from a mapping, which serves many devices.
-  if (const Calibration* const declared = reading.match.calibration;
-      declared != nullptr && !declared->unit.empty()) {
-    const Annotation* const unit = reading.annotations.empty() ? nullptr : annotated_unit(reading);
-    return {unit != nullptr && !may_be_for_display(*unit, reading) ? unit_of(*unit) : ""};
+  UnitEvidence::Ruling rule() {
+    std::uint32_t distance = 0;
+    reading_.annotations.visit_scopes(reading_.field, [&](Scope scope) {
+      for (const Annotation& annotation : scope) {
+        if (annotation.role == Role::unit && !annotation.text().empty()) add(annotation, distance);
+      }
+      distance += steps_per_object;
+      return false;
+    });
+    if (!reading_.units_of_measurement.empty()) add_measurement();
+    evidence_.name(named_, name_);
+    return evidence_.rule();
   }
-  NamedUnit named =
-      reading.match.is_by_field ? reading.match.unit_in_name : as_name_of_device(reading.match.unit_in_name);
-  if (named.is_sure()) {
-    return checked_against_fields(mapped.empty() ? named.spelling() : mapped,
-                                  named.certainty == NamedUnit::Certainty::letter, reading);
+
+ private:
+  // Distances within one object, after what is the value's alone.
+  static constexpr std::uint32_t abbreviated = 1;  // "temp" names temp_b too, but less so than "temp_b" does.
+  static constexpr std::uint32_t shared = 2;
+  static constexpr std::uint32_t unkeyed = 3;
+  static constexpr std::uint32_t steps_per_object = 4;
+
+  void add(const Annotation& annotation, std::uint32_t distance) {
+    const Bearing bearing = bearing_of(annotation, reading_);
+    if (bearing == Bearing::none) return;
+    UnitEvidence::Claim claim{unit_of(annotation), annotation.field->path, distance + unkeyed};
+    const Unit* const unit = recall<find_unit>(claim.unit);
+    const bool fits = measure_the_same(unit, metric_.unit());
+    if (bearing == Bearing::possible || annotation.basis == Annotation::Basis::phrase ||
+        may_be_for_display(annotation, reading_)) {
+      if (fits) evidence_.mention(claim);
+      if (fits && reading_.mapping.is_guess) evidence_.assume("");  // A guess settles no doubt.
+      return;
+    }
+    const bool is_keyed = annotation.basis == Annotation::Basis::key;
+    const bool is_alone = bearing == Bearing::shared && distance == 0 && is_only_reading(reading_);
+    const bool is_own = is_keyed && (bearing == Bearing::own || is_alone);
+    // A unit that readings of several kinds share is for those that it fits.
+    if (unit == nullptr ? is_no_unit(annotation) : !fits && !is_own) return;
+    annotation.is_used = true;
+    if (named_.is_sure() && unit != named_.unit && yields_to_name(unit, is_own)) return;
+    const bool is_exact = annotation.subject.empty() ||
+                          annotation.subject.size() >= reading_.field.key.size() ||
+                          reading_.annotations.unit_count() == 1 || is_only_reading(reading_);
+    if (is_keyed) claim.distance = distance + (!is_own ? shared : is_exact ? 0 : abbreviated);
+    evidence_.state(claim);
   }
-  if (const Annotation* unit = reading.annotations.empty() ? nullptr : annotated_unit(reading)) {
-    return {
-        unit_of(*unit),
-        may_be_for_display(*unit, reading)
-            ? R"(may be only its display's; use --mapping zigbee2mqtt, or name its key as a mapping's "unit")"
-            : ""};
+
+  static bool is_no_unit(const Annotation& annotation) {
+    return is_among({"metric", "si"}, annotation.text()) ||
+           (same_but_for_case(annotation.field->key, "unit") && names_equipment(annotation.text()));
   }
-  if (!reading.units_of_measurement.empty()) {
-    const NamedUnit measured = unit_for(metric.unit(), reading.units_of_measurement);
-    if (measured.unit != nullptr && (reading.field.key == sole_field || metric.converts_from(measured.unit)))
-      named = measured;
+
+  bool yields_to_name(const Unit* unit, bool is_own) {
+    const std::string_view key = reading_.field.key;
+    if (key == "tC" || key == "tF") return true;  // Shelly's, whose `units` are those of the display.
+    // A letter on its own may be only that of a phase.
+    if (is_own && named_.certainty == NamedUnit::Certainty::letter && key.size() > 2 &&
+        key[key.size() - 2] == ' ')
+      named_ = {};
+    return !is_own && (unit == nullptr || is_in_name_of_other(unit, reading_));
   }
-  if (named.is_sure()) return {named.spelling()};
-  if (named.unit == nullptr || !mapped.empty()) return {mapped};
-  return {
-      named.spelling(),
-      R"(may be what its name says; give the sensor its "unit" in the campus file, or the field in a mapping)"};
+
+  void add_measurement() {
+    const NamedUnit measured = unit_for(metric_.unit(), reading_.units_of_measurement);
+    const bool is_own = reading_.field.key == sole_field;
+    if (measured.unit == nullptr ||
+        (!is_own && (named_.is_sure() || !measure_the_same(measured.unit, metric_.unit()))))
+      return;
+    const std::string_view measurement = reading_.message.measurement;
+    if (measured.is_sure()) {
+      evidence_.state({measured.spelling(), measurement, is_own ? 0 : unkeyed, "the measurement"});
+    } else if (!named_.is_sure()) {
+      named_ = measured;
+      name_ = measurement;
+    }
+  }
+
+  const ReadingContext& reading_;
+  const MetricReader& metric_;
+  UnitEvidence evidence_;
+  NamedUnit named_;
+  std::string_view name_ = reading_.match.is_by_field ? reading_.field.path : reading_.message.device;
+};
+
+// What is no plain number may have its status after it, be Haystack's "n:68 °F", or be a truth.
+std::optional<Objection> parse_text(const MetricReader& metric, Measurement& measurement,
+                                    ParsedValue& value) {
+  const std::string_view whole = measurement.text;
+  const auto [text, status] = split_off_status(whole);
+  if (const Quality quality = quality_of(status); quality != Quality::good) {
+    return Objection{refusal_for(quality).value_or(Verdict::bad_quality),
+                     fmt::format("its status is {}", shown(status))};
+  }
+  measurement.text = text.substr(text.starts_with("n:") ? 2 : 0);
+  const std::optional<bool> truth = metric.takes_truth() ? truth_of(text) : std::nullopt;
+  if (!truth && measurement.text.size() == whole.size()) return std::nullopt;
+  value = metric.parse(truth ? Measurement{.text = *truth ? "1" : "0", .calibration = measurement.calibration}
+                             : measurement);
+  return std::nullopt;
 }
 
 }  // namespace
@@ -314,8 +362,8 @@ std::optional<Micros> time_of_message(const Annotations& annotations, const Mapp
 }
 
 std::optional<Objection> ReadingContext::check_quantity() const {
-  if (field.key != sole_field) return std::nullopt;
-  if (measures_another_quantity(*this)) {
+  if (field.key != sole_field && field.key != "v") return std::nullopt;
+  if (field.key == sole_field && measures_another_quantity(*this)) {
     return Objection{
         Verdict::unknown_sensor,
         fmt::format(R"(its measurement is {}, but the sensor measures {}; if that name says nothing of the )"
@@ -326,7 +374,7 @@ std::optional<Objection> ReadingContext::check_quantity() const {
   std::optional<Objection> objection;
   annotations.visit_scopes(field, [&](Scope scope) {
     const auto other = std::ranges::find_if(scope, [&](const Annotation& one) {
-      return one.role == Role::quantity &&
+      return one.role == Role::quantity && (field.key == sole_field || one.field->key == "n") &&
              names_another_quantity(one.text(), match.metric->name(), match.metric->unit());
     });
     if (other != scope.end()) {
@@ -345,10 +393,14 @@ std::optional<Objection> ReadingContext::check_quality() const {
   std::optional<Objection> objection;
   annotations.visit_scopes(field, [&](Scope scope) {
     for (const Annotation& annotation : scope) {
-      if (!is_status(annotation.role) || !is_about(annotation, *this)) continue;
-      if (!annotation.quality) annotation.quality = judge(annotation, *this);
+      if (!is_status(annotation.role) || annotation.field == &field) continue;
+      if (!annotation.quality) annotation.quality = judge(annotation, scope, *this);
       const Quality quality = *annotation.quality;
-      if (quality == Quality::good) continue;
+      if (quality == Quality::good && (annotation.is_used || annotation.subject.empty())) continue;
+      const Bearing bearing = bearing_of(annotation, *this);
+      const bool is_against = speaks_against(annotation, quality, bearing);
+      annotation.is_used |= is_against || (quality == Quality::good && bearing > Bearing::possible);
+      if (!is_against) continue;
       objection = {refusal_for(quality).value_or(Verdict::bad_quality), quoted(annotation)};
       if (quality == Quality::unclear)
         objection->cause +=
@@ -364,32 +416,32 @@ std::optional<Objection> ReadingContext::check_quality() const {
 std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, Measurement& measurement,
                                                     std::uint64_t& steps) const {
   const MetricReader& metric = *match.metric;
-  const auto [unit, doubt, rival] = stated_unit(*this, rule != nullptr ? rule->unit : std::string_view());
-  if (!rival.empty()) {
-    return Objection{
-        Verdict::wrong_unit,
-        fmt::format(
-            R"(its name says {}, but its message says {}; give the sensor its "unit" in the campus file)",
-            unit, shown(rival))};
+  constexpr std::string_view cure = R"(; give the sensor its "unit" in the campus file)";
+  UnitEvidence::Claim unit{.unit = rule != nullptr ? rule->unit : std::string_view(), .kind = "the mapping"};
+  if (annotations.unit_count() > 0 || match.unit_in_name.unit != nullptr || !units_of_measurement.empty()) {
+    using Flaw = UnitEvidence::Ruling::Flaw;
+    UnitEvidence::Ruling ruling = UnitSearch(*this, unit.unit).rule();
+    // Nothing is nearer than a unit after the number.
+    if (ruling.flaw != Flaw::none && split_off_unit(split_off_status(field.text).value).unit.empty()) {
+      ruling.cause.append(cure).append(
+          ruling.flaw == Flaw::contradiction ? R"(, and put a wrong field in a mapping's "ignore")" : "");
+      return Objection{Verdict::wrong_unit, std::move(ruling.cause)};
+    }
+    unit = ruling.claim;
   }
-  if (!doubt.empty() && !metric.is_in(recall<find_unit>(unit))) {
-    return Objection{Verdict::wrong_unit, fmt::format("the unit {} {}", unit, doubt)};
-  }
-  measurement = {.text = field.text, .unit = unit, .calibration = match.calibration};
+  measurement = {.text = field.text, .unit = unit.unit, .calibration = match.calibration};
   if (rule != nullptr && rule->scale) measurement.factor = *rule->scale;
   ParsedValue value = metric.parse(measurement);
-  if (value.refusal == Verdict::not_a_number && metric.takes_truth()) {
-    if (const std::optional<bool> truth = truth_of(field.text))
-      value = metric.parse({.text = *truth ? "1" : "0", .calibration = match.calibration});
+  if (value.refusal == Verdict::not_a_number || value.refusal == Verdict::wrong_unit) {
+    if (auto objection = parse_text(metric, measurement, value)) return objection;
   }
   steps = value.steps;
   if (!value.refusal) return std::nullopt;
-  if (value.refusal == Verdict::wrong_unit && !unit.empty() && recall<find_unit>(unit) == nullptr) {
-    return Objection{Verdict::wrong_unit, metric.describe_wrong_unit(measurement) +
-                                              R"(; give the sensor its "unit" in the campus file)"};
-  }
-  return Objection{*value.refusal,
-                   value.refusal == Verdict::wrong_unit ? metric.describe_wrong_unit(measurement) : ""};
+  if (value.refusal != Verdict::wrong_unit) return Objection{*value.refusal};
+  std::string cause = metric.describe_wrong_unit(measurement);
+  if (!unit.unit.empty() && split_off_unit(measurement.text).unit.empty())
+    cause += fmt::format(" (from {}){}", unit.where(), recall<find_unit>(unit.unit) == nullptr ? cure : "");
+  return Objection{Verdict::wrong_unit, std::move(cause)};
 }
 
 }  // namespace grove::gateway

@@ -18,9 +18,11 @@ constexpr const char* zigbee2mqtt = R"({
             {"topic": "+/+/+/bridge/state", "payload": "*offline*", "ends": "+/+/+/#"}],
   "time": "last_seen",
   "unit": [],
+  "modes": "*",
   "ignore": ["value", "update*", "device.*", "elapsed", "temperature_unit*", "temperature_display_mode"],
   "fields": {
     "color_temp*": {}, "*temperature": {"unit": "degC"}, "*_setpoint": {"unit": "degC"},
+    "temperature_probe": {"unit": "degC"}, "temperature_l*": {"unit": "degC"},
     "pressure": {"unit": "hPa"}, "power": {"unit": "W"}, "co2": {"unit": "ppm"},
     "power_factor*": {}, "power_o*": {}, "power_type": {}, "power_source": {}, "energy_flow*": {},
     "power_apparent*": {"unit": "VA"}, "power_reactive*": {"unit": "var"}, "power_*": {"unit": "W"},
@@ -36,6 +38,7 @@ constexpr const char* tasmota = R"({
   "wills": [{"topic": "tele/+/LWT", "payload": "Offline"}, {"topic": "+/tele/LWT", "payload": "Offline"},
             {"topic": "+/+/LWT", "payload": "Offline"}, {"topic": "+/+/+/LWT", "payload": "Offline"},
             {"topic": "+/+/+/+/LWT", "payload": "Offline"}, {"topic": "+/+/+/+/+/LWT", "payload": "Offline"}],
+  "unset_clock": "arrival",
   "ignore": ["*.Id", "ENERGY.TotalStartTime"],
   "fields": {
     "ENERGY.Total": {"unit": "kWh"}, "ENERGY.Total.*": {"unit": "kWh"}, "ENERGY.Today*": {"unit": "kWh"},
@@ -47,7 +50,7 @@ constexpr const char* tasmota = R"({
     "ENERGY.TotalReactive*": {"unit": "kvarh"}, "ENERGY.ImportTariff*": {"unit": "kWh"},
     "ENERGY.ActivePower*": {"unit": "W"}, "ENERGY.ApparentPower*": {"unit": "VA"},
     "ENERGY.ReactivePower*": {"unit": "var"}, "ENERGY.Frequency*": {"unit": "Hz"},
-    "*.CarbonDioxide": {"unit": "ppm"}
+    "*.CarbonDioxide": {"unit": "ppm"}, "*.eCO2": {"unit": "ppm"}, "ZbReceived.*.Temperature": {"unit": "degC"}
   }
 })";
 
@@ -59,16 +62,22 @@ constexpr const char* shelly = R"([{
             {"topic": "+/+/+/online", "payload": "false"}, {"topic": "+/+/+/+/online", "payload": "false"}],
   "values": "params",
   "time": "params.ts",
-  "ignore": ["*.id", "*.source", "*.tF", "*.by_minute.*", "*.minute_ts", "params.events.*", "params.sys.*"],
+  "unset_clock": "arrival",
+  "modes": "*",
+  "ignore": ["*.id", "*.source", "*.tF", "*.by_minute.*", "*.minute_ts", "params.events.*", "params.sys.*",
+             "*.flags.*"],
   "fields": {
     "*.apower": {"unit": "W"}, "*act_power": {"unit": "W"}, "*aenergy.total": {"unit": "Wh"},
-    "*aprt_power": {"unit": "VA"},
+    "*aprt_power": {"unit": "VA"}, "*.xvoltage": {},
     "*.total_act*": {"unit": "Wh"}, "*_energy": {"unit": "Wh"}, "*voltage": {"unit": "V"}, "*current": {"unit": "A"}
   }
 }, {
   "topics": "shellies/+/info",
   "time": "unixtime",
-  "ignore": ["time", "*.tF", "wifi_sta.*", "cloud.*", "mqtt.*", "update.*", "*.counters.*", "*.timestamp"],
+  "unset_clock": "arrival",
+  "modes": "*",
+  "ignore": ["time", "*.tF", "wifi_sta.*", "cloud.*", "mqtt.*", "update.*", "*.counters.*", "*.timestamp",
+             "ext_sensors.*"],
   "fields": {
     "temperature": {"unit": "degC"}, "*meters.*.power": {"unit": "W"}, "emeters.*.total*": {"unit": "Wh"},
     "total_power": {"unit": "W"}, "emeters.*.reactive": {"unit": "var"},
@@ -83,7 +92,8 @@ constexpr const char* the_things_network = R"({
   "time": "received_at"
 })";
 
-// Its MQTT event stream, and then its InfluxDB integration.
+// Its MQTT event stream, and then its InfluxDB integration. Attributes are whatever an integration likes, so
+// only the state's own unit counts.
 constexpr const char* home_assistant = R"([{
   "topics": "homeassistant/events",
   "wills": {"topic": "homeassistant/status", "payload": "offline"},
@@ -91,11 +101,15 @@ constexpr const char* home_assistant = R"([{
   "values": "event_data.new_state.state",
   "time": ["event_data.new_state.last_reported", "event_data.new_state.last_updated"],
   "unit": "event_data.new_state.attributes.unit_of_measurement",
-  "quality": []
+  "ignore": "event_data.old_state.*",
+  "modes": "*"
 }, {
   "measurements": "*",
   "device": "{domain}.{entity_id}",
-  "values": "value"
+  "values": "value",
+  "time": "last_seen_str",
+  "unit": ["unit_of_measurement_str", "unit_of_measurement"],
+  "modes": "*"
 }])";
 
 }  // namespace

@@ -1,0 +1,1 @@
+grove_test(inputs grove_gateway grove_send)

@@ -1,0 +1,244 @@
+// Made-up inputs in the shapes that real products give theirs.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "inputs/doors.h"
+
+namespace grove::doors {
+namespace {
+
+using testing::HasSubstr;
+
+struct Case {
+  const char* sensors;
+  const char* text;
+  const char* result;
+  const char* says = "";
+  const char* unit = "degC";
+};
+
+void expect(const std::function<Outcome(const Case&)>& read, std::initializer_list<Case> cases) {
+  for (const Case& one : cases) {
+    const Outcome outcome = read(one);
+    EXPECT_EQ(outcome.result, one.result) << one.text << '\n' << outcome.said;
+    EXPECT_THAT(outcome.said, HasSubstr(one.says)) << one.text;
+  }
+}
+
+void expect_payloads(std::initializer_list<Case> cases, const char* mapping = "",
+                     const char* topic = "grove/s/d") {
+  expect([&](const Case& one) { return payload(one.sensors, one.unit, one.text, mapping, topic); }, cases);
+}
+
+void expect_lines(std::initializer_list<Case> cases, const char* mapping = "") {
+  expect([&](const Case& one) { return line(one.sensors, one.unit, one.text, mapping); }, cases);
+}
+
+void expect_files(std::initializer_list<Case> cases, const send::Dialect& dialect = {}) {
+  expect([&](const Case& one) { return file(one.sensors, one.unit, one.text, dialect); }, cases);
+}
+
+// clang-format off
+TEST(Products, BuildingSystems) {
+  expect_payloads({
+    // Niagara
+    {"d", R"({"value":68,"status":"{ok}","facets":{"units":"°F","precision":1,"min":0}})", "20"},
+    {"d.out", R"({"out":{"value":68,"status":"{ok}"},"facets":{"units":"fahrenheit"}})", "20"},
+    {"d", R"({"value":68,"facets":"units=u:fahrenheit;°F;(K);|precision=i:1"})", "wrong_unit", "facets"},
+    // VOLTTRON
+    {"d.Zone,d.Zones", R"([{"Zone":68,"Zones":21},{"Zone":{"units":"degreesFahrenheit","tz":"UTC","type":"float"},
+                           "Zones":{"units":"degreesCelsius","tz":"UTC","type":"float"}}])", "20 21"},
+    {"d.0", R"([68,{"units":"F","tz":"UTC","type":"float"}])", "20"},
+    {"d.Flow", R"([{"Flow":10,"Fan":1},{"Flow":{"units":"GPM"},"Fan":{"units":"On/Off"}}])", "wrong_unit", "Flow.units", "L/h"},
+    // Haystack
+    {"d.curVal", R"({"curVal":"n:68 °F","curStatus":"s:ok"})", "20"},
+    {"d.curVal", R"({"curVal":68,"unit":"°F","curStatus":"remoteDown"})", "bad_quality", "curStatus"},
+    {"d.curVal.val", R"({"curVal":{"_kind":"number","val":68,"unit":"°F"},"curStatus":"ok"})", "20"},
+    {"d.curVal.val", R"({"curVal":{"_kind":"number","val":68,"unit":"°F"},"curStatus":"stale"})", "stale"},
+    // BACnet
+    {"d.presentValue", R"({"presentValue":68,"properties":{"units":64}})", "wrong_unit", "properties.units"},
+    {"d.presentValue", R"({"presentValue":0,"properties":{"statusFlags":[0,1,0,0]}})", "bad_quality"},
+    {"d.presentValue", R"({"presentValue":0,"properties":{"reliability":"no-sensor"}})", "bad_quality"},
+    {"d.presentValue", R"({"presentValue":20,"properties":{"statusFlags":[1,0,0,0],"reliability":"no-fault-detected"}})", "20"},
+  });
+}
+
+TEST(Products, IndustrialGateways) {
+  expect_payloads({
+    // OPC UA
+    {"d.Value.Body", R"({"Value":{"Type":11,"Body":20},"StatusCode":{"Code":0,"Symbol":"Good"}})", "20"},
+    {"d.Value.Body", R"({"Value":{"Type":11,"Body":0},"StatusCode":{"Code":2156658688}})", "bad_quality"},
+    {"d.Value", R"({"Value":68,"EngineeringUnits":{"UnitId":4604232,"DisplayName":{"Text":"°F"}}})", "20"},
+    // Kepware
+    {"d.a,d.b", R"({"values":[{"id":"a","v":20,"q":192},{"id":"b","v":0,"q":0}]})", "20 bad_quality", "b.q"},
+    // Ignition
+    {"d", R"({"value":20,"quality":{"code":192,"level":"Good"}})", "20"},
+    {"d", R"({"value":0,"quality":{"level":"Bad"}})", "bad_quality", "quality.level"},
+    {"d.a", R"({"metrics":[{"name":"a","value":68,"properties":{"engUnit":{"type":"String","value":"F"}}}]})", "20"},
+    {"d.a,d.b", R"({"metrics":[{"name":"a","value":0,"properties":{"Quality":{"type":"Int32","value":0}}},
+                               {"name":"b","value":20}]})", "20 bad_quality"},
+    // A meter's p and q
+    {"d.v", R"({"v":230,"p":1200,"q":300})", "230", "", "V"},
+    // Telegraf's JSON
+    {"d.fields.a", R"x({"fields":{"Quality":"The operation succeeded. StatusGood (0x0)","a":68},"tags":{"unit":"F"}})x", "20"},
+  });
+}
+
+TEST(Products, HomeAutomation) {
+  expect_payloads({
+    // ioBroker
+    {"d.val", R"({"val":20,"ack":true,"q":0,"from":"system.adapter.hm-rpc.0"})", "20"},
+    {"d.val", R"({"val":0,"ack":true,"q":66})", "bad_quality", "\"q\""},
+    {"d.val", R"({"val":68,"common":{"unit":"°F","role":"value.temperature"}})", "wrong_unit", "common.unit"},
+    // openHAB
+    {"d.state", R"({"state":"68 °F","type":"Number:Temperature","stateDescription":{"pattern":"%.1f K"}})", "20"},
+    {"d.state", R"({"state":"20 °C","stateDescription":{"pattern":"%.1f °F"}})", "20"},
+    {"d.state", R"({"state":"68","stateDescription":{"pattern":"%.1f °F"}})", "wrong_unit", "pattern"},
+  });
+}
+
+TEST(Products, SenML) {
+  expect_payloads({
+    {"d.v", R"([{"bn":"m","bt":1699999990,"bu":"kW","v":1},{"t":5,"v":2},{"t":6,"u":"W","v":3}])", "1000@-10 2000@-5 3@-4", "", "W"},
+    {"d.v", R"([{"n":"temp","u":"[degF]","v":68}])", "wrong_unit", "\"u\""},
+    {"d.v", R"([{"n":"temp","v":20},{"n":"humidity","v":40}])", "20 unknown_sensor"},
+  });
+}
+
+TEST(Products, WhatLiesBesideAValueDescribesIt) {
+  expect_payloads({
+    {"d.data.temp", R"({"data":{"temp":68},"info":{"sensor":{"unit":"F"}}})", "20"},
+    {"d.a,d.b", R"({"a":68,"b":21,"meta":{"a":{"unit":"F"},"b":{"quality":"bad"}}})", "20 bad_quality", "meta.b.quality"},
+    {"d.a,d.b", R"({"a":68,"b":21,"meta":[{"name":"a","unit":"F"},{"name":"b","unit":"C"}]})", "20 21"},
+    {"d.temp", R"({"temp":68,"rssi":-70,"temp_info":{"unit":"F"}})", "20"},
+    {"d", R"({"value":68,"tags":[{"key":"unit","value":"F"},{"key":"floor","value":"3"}]})", "20"},
+    {"d", R"({"value":68,"props":[{"key":"unit","value":"F"},{"key":"floor","value":"3"}]})", "20"},
+    {"d.a", R"({"items":[{"name":"a","value":68},{"name":"a_unit","value":"F"}]})", "20"},
+    {"d.a", R"([{"name":"a","value":68},{"name":"unit","value":"F"}])", "20"},
+    {"d", R"([{"unit":"F"},{"value":68},{"value":50,"ts":1700000001}])", "20 10@1"},
+    {"d", R"([{"value":0},{"quality":"bad"}])", "bad_quality"},
+    {"d.t.0,d.t.1", R"({"t":[68,21],"units":["F","C"]})", "20 21"},
+    {"d.t.0,d.t.1", R"({"t":[0,21],"quality":["bad","good"]})", "21 bad_quality"},
+    {"d.t.0,d.t.1", R"({"t":[68,21],"channels":[{"unit":"F"},{"unit":"C"}]})", "20 21"},
+    {"d.a.0,d.b.0", R"({"a":[68,"F"],"b":[0,"C","bad"]})", "20 bad_quality", "b.2"},
+    {"d.0", R"([68,"F"])", "20"},
+    {"d", R"({"value":68,"config":{"interval":60,"unit":"F"}})", "wrong_unit", "config.unit"},
+    {"d", R"({"value":0,"plc":{"io":{"quality":"bad"}}})", "bad_quality", "plc.io.quality"},
+    {"d", R"({"value":0,"diagnostics":{"sensor":{"fault":true}}})", "bad_quality"},
+    {"d", R"({"value":0,"diagnostics":{"rssi":-70,"status":"fault"}})", "bad_quality"},
+    {"d", R"({"value":20,"status":{"code":0,"text":"OK"}})", "20"},
+  });
+}
+
+TEST(Products, WhatIsAboutSomethingElseRefusesNothing) {
+  expect_payloads({
+    {"d", R"({"value":20,"wifi":{"status":"disconnected","quality":"bad"},"cloud":{"connected":false}})", "20", "wifi.status"},
+    {"d", R"({"value":20,"setpoint":{"value":68,"unit":"F"},"cpu":{"temp":120,"unit":"F"}})", "20"},
+    {"d", R"({"value":20,"device":{"status":"running","temp":120,"temp_unit":"F"}})", "20"},
+    {"d", R"({"value":20,"unit":"C","display":{"unit":"F"}})", "20"},
+    {"d", R"({"value":230,"battery":{"level":3000,"unit":"mV"}})", "230", "", "V"},
+    {"d", R"({"value":20,"crc_errors":3,"pump_fault":true,"state":"Texas"})", "20", "pump_fault"},
+    {"d.a", R"({"a":{"value":20},"b":{"quality":"bad","unit":"F"}})", "20"},
+    {"d.a", R"({"values":[{"id":"a","value":20},{"id":"b","quality":"bad"}]})", "20"},
+    {"d.a", R"([{"id":"a","value":20},{"id":"b","quality":"bad"}])", "20"},
+    {"d.readings.0", R"({"readings":[{"value":20},{"quality":"bad"}]})", "20"},
+    {"d", R"([{"ts":1700000000,"value":20},{"ts":1700000001,"quality":"bad"}])", "20 malformed"},
+    {"d.x.t", R"({"x":{"t":20},"y":{"t":0,"t_status":"fault"}})", "20"},
+  });
+}
+
+TEST(ReadyMappings, HomeAssistant) {
+  expect_lines({
+    {"sensor.a", R"(°F,domain=sensor,entity_id=a value=68,temperature=20,temperature_unit_str="celsius")", "20"},
+    {"sensor.a", R"(°C,domain=sensor,entity_id=a value=20,unit_str="F",friendly_name_str="Hall °F")", "20"},
+    {"sensor.a", R"(state,domain=sensor,entity_id=a value=68,unit_of_measurement_str="°F")", "20"},
+    {"sensor.a", R"(kWh,domain=sensor,entity_id=a value=2,status_str="collecting",last_period=10)", "2", "", "kWh"},
+    {"sensor.a", R"(kWh,domain=sensor,entity_id=a value=2,status_str="paused",date_str="2020-01-01",age=40000000)", "2", "", "kWh"},
+    {"sensor.a", R"(°C,domain=sensor,entity_id=a value=0,status_str="fault")", "bad_quality"},
+    {"sensor.a", R"(gal/min,domain=sensor,entity_id=a value=2)", "wrong_unit", "gal/min", "L/min"},
+    {"sensor.a", R"(CCF,domain=sensor,entity_id=a value=1)", "2.83", "", "m3"},
+  }, "home-assistant");
+  expect_payloads({
+    {"sensor.a", R"({"event_data":{"entity_id":"sensor.a","old_state":{"state":"unavailable","attributes":{"quality":"bad"}},
+       "new_state":{"state":"68","attributes":{"unit_of_measurement":"°F","status":"collecting"}}}})", "20"},
+    {"sensor.a", R"({"event_data":{"entity_id":"sensor.a","new_state":{"state":"0","attributes":{"status":"fault"}}}})", "bad_quality"},
+  }, "home-assistant", "homeassistant/events");
+  expect_lines({
+    {"d", R"(°F,sensor=d value=68,temperature=20,temperature_unit_str="celsius")", "20"},
+    {"d", R"(°F,sensor=d,unit=C value=68)", "wrong_unit", "measurement"},
+  });
+}
+
+TEST(ReadyMappings, Shelly) {
+  expect_payloads({
+    {"d.temperature:0.tC", R"({"params":{"ts":1.42,"temperature:0":{"id":0,"tC":20,"tF":68},"sys":{"unixtime":null},
+       "cloud":{"connected":false},"wifi":{"status":"got ip"},"ws":{"connected":false}}})", "20"},
+    {"d.temperature:100.tC", R"({"params":{"ts":1700000001,"temperature:100":{"tC":20},
+       "temperature:101":{"tC":null,"errors":["read"]}}})", "20@1"},
+    {"d.em1:0.act_power", R"({"params":{"em1:0":{"act_power":2000,"flags":["count_disabled"]}}})", "2", "", "kW"},
+  }, "shelly", "d/events/rpc");
+  expect_payloads({
+    {"d.temperature,d.ext_temperature.0.tC", R"({"temperature":60,"temperature_status":"High","update":{"status":"unknown"},
+       "ext_sensors":{"temperature_unit":"F"},"ext_temperature":{"0":{"tC":20,"tF":68}}})", "60 20"},
+    {"d.tmp,d.hum", R"({"unixtime":3,"tmp":{"value":68,"units":"F","is_valid":true},"hum":{"value":0,"is_valid":false}})", "20 bad_quality"},
+  }, "shelly", "shellies/d/info");
+}
+
+TEST(ReadyMappings, TasmotaAndZigbee2Mqtt) {
+  expect_payloads({
+    {"d.AM2301.Temperature", R"({"Time":"1970-01-01T00:00:12","AM2301":{"Temperature":68},"TempUnit":"F"})", "20"},
+    {"d.TX23.Speed.Act", R"({"TX23":{"Speed":{"Act":36},"Dir":{"Card":"W"}},"SpeedUnit":"km/h"})", "10", "", "m/s"},
+    {"d.BME280.SeaPressure", R"({"BME280":{"Pressure":750,"SeaPressure":760},"PressureUnit":"mmHg","TempUnit":"C"})", "1013.25", "", "hPa"},
+  }, "tasmota", "tele/d/SENSOR");
+  expect_payloads({
+    {"d.temperature", R"({"temperature":20,"status":"idle","air_quality":"unknown","update":{"state":"idle"}})", "20"},
+    {"d.temperature", R"({"temperature":0,"fault":true})", "bad_quality"},
+  }, "zigbee2mqtt", "zigbee2mqtt/d");
+}
+
+TEST(Exports, TheOptionForOneSensorTakesNoOthersRows) {
+  expect_files({
+    {"a,b", "round,sensor,value\n0,a,20\n1,b,30", "stop", "--where"},
+    {"a,b", "round,sensor,value\n0,b,30", "stop", "--where"},
+    {"a,b", "round,room,value\n0,a,20\n1,b,30", "stop", "\"room\""},
+    {"a,b", "round,Device ID,value\n0,17,20\n1,18,30", "stop", "Device ID"},
+    {"a,b", "round,b\n0,30", "stop", "--value-column"},
+    {"a,b", "history:Plant/b\nround,value\n0,30", "stop", "--value-column"},
+    {"a,b", "round,b,a\n0,30.5,20", "20"},
+    {"a,b", "round,entity_id,state\n0,sensor.old_name,20\n1,sensor.old_name,21", "20 21"},
+    {"a,b", "round,id,value\n0,1,20\n1,2,21", "20 21"},
+  }, {.sensor = "a"});
+  expect_files({{"a,b", "round,sensor,value\n0,a,20\n1,b,30", "20"}}, {.sensor = "a", .conditions = {"sensor=a"}});
+}
+
+TEST(Exports, UnitsAndStatusesInCells) {
+  expect_files({
+    // Niagara
+    {"a", "round,a\n0,68.0 °F {ok} @ def\n1,5 °C {ok} @ 8\n2,32.0 °F {fault} @ def\n3,1 {odd}", "20 5 bad_quality bad_quality"},
+    // Grafana
+    {"a", "round,a\n0,850\n1,1.20 K\n2,1.5 Mil", "850 wrong_unit not_a_number", "factor", ""},
+    {"a", "round,a (W)\n0,850 W\n1,1.20 kW", "850 1200", "", "W"},
+    {"a", "round,sensor,value (°F),unit\n0,a,68,°C\n1,a,68,", "20 wrong_unit", "\"unit\""},
+    {"a_degF", "Unit: °C\nround,a_degF\n0,68", "wrong_unit", "a_degF"},
+  });
+}
+
+TEST(Exports, RemarksCodesAndWordsThatMayMatterStopTheFile) {
+  expect_files({
+    {"a", "Czas letni\ntime,a\n2024-07-01 12:00,20", "stop", "--time-zone"},
+    {"a", "Heure d'été\ntime,a\n2024-07-01 12:00,20", "stop", "--time-zone"},
+    {"a", "Horário de verão\ntime,a\n2024-07-01 12:00,20", "stop", "--time-zone"},
+    {"a", "Hala 3\ntime,a\n2024-07-01 12:00,20", "20", "read as UTC"},
+    {"a", "Sensor status: fault\nround,a\n0,99", "stop", "--status-column none"},
+    {"a", "Status: 0 = bad\nMissing value: -9999\nround,a\n0,20", "20"},
+    {"a", "round,a,Stav\n0,99,37", "stop", "Stav"},
+    {"a", "round,a,Wynik\n0,99,404", "stop", "Wynik"},
+    {"a", "round,a,SC\n0,99,2156658688", "stop", "SC"},
+    {"a", "round,a,state\n0,99,chyba", "stop", "--good-status"},
+    {"a", "round,a,state\n0,20,fan_only\n1,21,OFF", "20 21"},
+  });
+}
+// clang-format on
+
+}  // namespace
+}  // namespace grove::doors
