@@ -80,7 +80,7 @@ void add_run_options(CLI::App& command, bench::Rate& rate, bench::RunOptions& ru
                                                 "to loggers that deliver at these periods")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::Range(0.001, 3600.0))
+      ->check(CLI::Range(load::shortest_flush_s, load::longest_flush_s))
       ->option_text("SECONDS,...")
       ->excludes(late, untidy, per_sensor);
   command.add_option("--workers", load.workers,
@@ -101,11 +101,27 @@ void report(const check::Figures& figures, bool json) {
   if (figures["wrong"] != 0) throw CLI::RuntimeError(1);
 }
 
+void add_portfolio_option(CLI::App& command, bench::BenchOptions& options) {
+  const auto set = [&command, &options](const std::string& name) {
+    options.portfolio = name == "calm" ? bench::PortfolioLoad::calm : bench::PortfolioLoad::troubled;
+    options.keeps_campus_rate = command.count("--rate") == 0;
+    if (command.count("--values") == 0) set_values(options.run.load, "room");
+  };
+  command
+      .add_option_function<std::string>(
+          "--portfolio", set,
+          "Room values from each segment's x-loggers, at the campus's own rate. "
+          "troubled also takes sites away and kills the leader")
+      ->check(CLI::IsMember({"calm", "troubled"}))
+      ->excludes("--late", "--untidy", "--source-per-sensor");
+}
+
 void add_bench(CLI::App& grove) {
   static bench::BenchOptions options;
   CLI::App& command = *grove.add_subcommand("bench", "Start a cluster, load it, check every result and stop");
   command.add_option("campus", options.campus_file, "The campus file")->required();
   add_run_options(command, options.rate, options.run);
+  add_portfolio_option(command, options);
   add_seconds(command, "--seconds", options.run.load.measured, "Time to measure (default 60)", 0.1);
   command
       .add_option_function<std::string>(
@@ -134,6 +150,7 @@ void add_bench(CLI::App& grove) {
       "or <replicas>.\n\n"
       "Examples:\n"
       "  grove bench campus.json --rate max --seconds 60 --links kernel\n"
+      "  grove bench portfolio.json --portfolio troubled --seconds 1800\n"
       "  grove bench campus.json --rate 40 --faults 7 --json");
   command.callback([&json] { report(bench::run_bench(options), json); });
 }

@@ -8,6 +8,7 @@
 #include "lab/bench/efficiency.h"
 #include "lab/bench/fault_runner.h"
 #include "lab/bench/interrupt.h"
+#include "lab/bench/outage_runner.h"
 #include "lab/cluster/process.h"
 
 namespace grove::bench {
@@ -48,9 +49,14 @@ class Scratch {
   fs::path dir_;
 };
 
-FaultSchedule schedule_of(const BenchOptions& options) {
+FaultSchedule schedule_of(const BenchOptions& options, const load::LoadOptions& load) {
+  if (options.portfolio == PortfolioLoad::troubled) {
+    if (!options.faults.empty())
+      throw UserError("the troubled load has its own faults, and takes no --faults");
+    if (load.rounds_per_s == 0) throw UserError("the troubled load needs a fixed --rate");
+    return {leaders_death(load.measured)};
+  }
   if (options.faults.empty()) return {};
-  const load::LoadOptions& load = options.run.load;
   const bool is_seed =
       options.faults.size() < 20 && options.faults.find_first_not_of("0123456789") == std::string::npos;
   FaultSchedule schedule = is_seed
@@ -66,7 +72,7 @@ FaultSchedule schedule_of(const BenchOptions& options) {
     if (scheduled.fault.needs_kernel_links() && !load.kernel_links) {
       throw UserError(fmt::format("`{}` needs --links kernel", words));
     }
-    if (scheduled.source_fault == SourceFault::ahead && options.rate.number == 0) {
+    if (scheduled.source_fault == SourceFault::ahead && load.rounds_per_s == 0) {
       throw UserError(fmt::format("`{}` needs a fixed --rate", words));
     }
     if (scheduled.source_fault == SourceFault::ahead && !load.loggers.empty())
@@ -76,16 +82,43 @@ FaultSchedule schedule_of(const BenchOptions& options) {
   return schedule;
 }
 
+// What the options come to on their campus.
+struct Script {
+  double bound = 0;
+  RunOptions run;
+  FaultSchedule faults;
+  std::vector<Site> sites;
+  std::vector<Outage> outages;
+};
+
+Script script_of(const BenchOptions& options) {
+  const std::string text = read_campus_text(options.campus_file);
+  const Campus campus = load_campus(options.campus_file, text);
+  const double bound = bound_of(campus);
+  Script script{bound, options.run};
+  load::LoadOptions& load = script.run.load;
+  load.rounds_per_s = options.keeps_campus_rate ? static_cast<double>(second) / campus.round_period
+                                                : options.rate.rounds_per_s(bound);
+  load.expect_bound(bound);
+  load.buffer_s = options.buffer_s.value_or(load.rounds_per_s > bound ? overload_buffer_s : load.buffer_s);
+  if (options.portfolio != PortfolioLoad::none) {
+    Portfolio portfolio = read_portfolio(campus, text);
+    script.sites = std::move(portfolio.sites);
+    if (load.loggers.empty()) {
+      load.loggers = {second, second, second, 10 * second};
+      load.own_loggers = std::move(portfolio.loggers);
+    }
+  }
+  script.faults = schedule_of(options, load);
+  if (options.portfolio == PortfolioLoad::troubled) script.outages = draw_outages(script.sites.size(), load);
+  return script;
+}
+
 }  // namespace
 
 check::Figures run_bench(const BenchOptions& options) {
-  const FaultSchedule schedule = schedule_of(options);
-  const double bound = bound_of(load_campus(options.campus_file));
-  RunOptions run_options = options.run;
-  load::LoadOptions& load = run_options.load;
-  load.rounds_per_s = options.rate.rounds_per_s(bound);
-  load.expect_bound(bound);
-  load.buffer_s = options.buffer_s.value_or(load.rounds_per_s > bound ? overload_buffer_s : load.buffer_s);
+  const auto [bound, run_options, schedule, sites, outage_plan] = script_of(options);
+  const load::LoadOptions& load = run_options.load;
 
   catch_interrupts();
   const Scratch scratch(options.keep_dir);
@@ -102,7 +135,12 @@ check::Figures run_bench(const BenchOptions& options) {
   Run run(lab, lab.local_segments(), run_options);
   FaultRunner faults(lab, run.load(), schedule, std::hash<std::string>()(options.faults),
                      run_options.shows_progress);
-  run.offer([&] { faults.poll(); });
+  OutageRunner outages(lab, run.load(), sites, outage_plan, run_options.shows_progress);
+  run.offer([&] {
+    outages.poll();
+    faults.poll();
+  });
+  outages.poll();
   faults.undo_all();
 
   check::History history = check::join_records(run.finish());
@@ -110,12 +148,13 @@ check::Figures run_bench(const BenchOptions& options) {
     if (!lab.running(node)) history.load.problems.add(node.name + " died: --keep saves its log");
   }
   check::Figures figures = figures_on(lab.campus(), history, bound);
-  figures["mean_relay_mb_by_second"] = run.meter().mean_relay_mb();
-  figures["largest_replica_mb_by_second"] = run.meter().largest_replica_mb();
+  run.meter().add_memory(figures);
   figures["relays_started"] =
       options.starts_relays_singly || !lab::can_start_relays_together() ? "singly" : "together";
   figures["links"] = load.kernel_links ? "kernel" : "paced";
   if (!schedule.empty()) figures["faults"] = faults.figures(history);
+  if (!sites.empty()) figures["sites"] = sites.size();
+  if (!outage_plan.empty()) figures["outages"] = outages.figures();
   return figures;
 }
 

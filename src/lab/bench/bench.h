@@ -9,10 +9,14 @@
 
 namespace grove::bench {
 
+enum class PortfolioLoad : std::uint8_t { none, calm, troubled };
+
 struct BenchOptions {
   std::filesystem::path campus_file;
+  PortfolioLoad portfolio = PortfolioLoad::none;
   Rate rate;
-  RunOptions run;  // Its load's rate comes from `rate`.
+  bool keeps_campus_rate = false;  // A round for each "round_ms", in place of `rate`.
+  RunOptions run;                  // Its load's rate comes from `rate`.
   unsigned replicas = 3;
   bool starts_relays_singly = false;
   std::string faults;  // A schedule file, or the seed of a random schedule, or empty.

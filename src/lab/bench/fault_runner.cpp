@@ -7,11 +7,10 @@
 namespace grove::bench {
 namespace {
 
+using check::in_seconds;
 using Kind = lab::Fault::Kind;
 
 constexpr auto status_patience = std::chrono::milliseconds(300);
-
-check::Figures in_seconds(Micros time) { return check::rounded(static_cast<double>(time) / second); }
 
 std::vector<NodeId> nodes_in(const nlohmann::json& list) {
   std::vector<NodeId> nodes;

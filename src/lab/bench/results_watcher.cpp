@@ -19,7 +19,6 @@ constexpr auto status_interval = 500ms;
 constexpr auto live_patience = 2s;
 // The map is large, so it is asked for only as the measured time ends.
 constexpr Micros sizes_wanted_for = 2 * second;
-constexpr Round provisional_sample_rounds = 4;
 
 auto keys_of(const Campus& campus) {
   auto keys = std::make_shared<std::vector<check::SeriesKey>>();
@@ -38,7 +37,9 @@ ResultsWatcher::ResultsWatcher(ApiAddresses addresses, const Campus& campus, con
       final_below_(terms.first_round),
       read_below_(terms.first_round),
       series_keys_(keys_of(campus)),
-      live_(terms, "live results") {
+      live_(terms, "live results"),
+      picker_(campus.series.size(), terms),
+      samples_(terms, "provisional results") {
   // Every replica's notices count, so that a paused one hides no round that the others have made final.
   for (std::size_t replica = 0; replica < addresses_.urls.size(); ++replica) {
     threads_.emplace_back([this, replica] { keep_trying(only(replica), &ResultsWatcher::follow_notices); });
@@ -133,19 +134,18 @@ void ResultsWatcher::poll_status(ApiClient& client) {
     const Round final_below = status["rounds"]["final_below"];
     const bool load_has_ended = EventLoop::now() - start_ > terms_.warm_up + terms_.measured;
     if (load_has_ended && status["sensors"]["expected"] == 0) last_round_end_ = final_below;
-    if (status["rounds"]["highest"] > final_below && final_below >= terms_.first_round) {
-      sample_provisional(client, final_below);
-    }
+    if (final_below >= terms_.first_round)
+      sample_provisional(client,
+                         picker_.pick({final_below, status["rounds"]["highest"]}, EventLoop::now() - start_));
   }
   std::this_thread::sleep_for(status_interval);
 }
 
-// The oldest open rounds are the ones that wait for something, which is when counts can go wrong.
-void ResultsWatcher::sample_provisional(ApiClient& client, Round first) {
-  if (provisional_rows_ >= max_provisional_rows) return;
-  std::map<Round, std::vector<check::SeriesResult>> rounds;
-  const QueryParameters query = {{"from", std::to_string(first)},
-                                 {"to", std::to_string(first + provisional_sample_rounds)},
+void ResultsWatcher::sample_provisional(ApiClient& client, RoundRange rounds) {
+  if (rounds.empty()) return;
+  std::map<Round, std::vector<check::SeriesResult>> by_round;
+  const QueryParameters query = {{"from", std::to_string(rounds.first)},
+                                 {"to", std::to_string(rounds.end)},
                                  {"follow", "false"},
                                  {"format", "jsonl"}};
   client.stream_rows(query, [&](std::string_view rows) {
@@ -154,20 +154,16 @@ void ResultsWatcher::sample_provisional(ApiClient& client, Round first) {
       if (line.find("\"provisional\"") == std::string::npos) continue;
       const auto row = nlohmann::json::parse(line);
       if (row.at("status") != "provisional") continue;
-      rounds[row.at("round")].push_back(
-          {check::series_key(row.at("metric"), row.at("group")), {row.at("count")}});
+      by_round[row.at("round")].push_back(
+          {check::series_key(row.at("metric"), row.at("group")), {row.at("count")}, row.at("complete")});
     }
     return !stopping_;
   });
-  for (const auto& [round, results] : rounds) {
-    provisional_[round].insert(provisional_[round].end(), results.begin(), results.end());
-    provisional_rows_ += results.size();
-  }
+  for (const auto& [round, results] : by_round) samples_.on_provisional(round, results);
 }
 
 check::FinalsRecord ResultsWatcher::read_back(std::size_t replica, Micros patience) {
-  check::FinalsObserver observer(terms_, fmt::format("replica {}", replica + 1));
-  for (const auto& [round, results] : provisional_) observer.on_provisional(round, results);
+  check::FinalsObserver observer = samples_.copy_for(fmt::format("replica {}", replica + 1));
   Micros progress_at = EventLoop::now();
   try {
     ApiClient(only(replica), std::chrono::milliseconds(patience / millisecond))
@@ -189,6 +185,7 @@ std::vector<check::FinalsRecord> ResultsWatcher::finish(Micros patience) {
   passes.front().restarts = restarts_.total;
   passes.front().coded_sizes = coded_sizes_;
   passes.front().problems += problems_;
+  passes.front().problems += samples_.record().problems;
   std::vector<std::future<check::FinalsRecord>> readers;
   readers.reserve(addresses_.urls.size());
   for (std::size_t replica = 0; replica < addresses_.urls.size(); ++replica) {

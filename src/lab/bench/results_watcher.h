@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "lab/bench/sample_picker.h"
 #include "lab/check/finals_observer.h"
 #include "nodes/api/api_client.h"
 
@@ -20,6 +21,8 @@ class ResultsWatcher {
 
   Round final_below() const { return final_below_; }
   Round read_below() const { return read_below_; }
+  std::uint64_t epochs() const { return epochs_.total; }
+  std::uint64_t restarts() const { return restarts_.total; }
   // Whether every source of every host has said goodbye, and all that they sent has been read.
   bool read_everything() const { return read_below_ >= last_round_end_; }
 
@@ -28,7 +31,6 @@ class ResultsWatcher {
 
  private:
   static constexpr std::size_t max_notices = std::size_t{1} << 20;
-  static constexpr std::size_t max_provisional_rows = std::size_t{1} << 21;
 
   using SeriesKeys = std::vector<check::SeriesKey>;  // By SeriesId.
 
@@ -40,7 +42,7 @@ class ResultsWatcher {
   // Something that each replica counts while it leads, added up from the first status on.
   struct LeadersCount {
     std::map<unsigned, std::uint64_t> by_replica;
-    std::uint64_t total = 0;
+    std::atomic<std::uint64_t> total = 0;
 
     void note(unsigned replica, std::uint64_t count);
   };
@@ -50,7 +52,7 @@ class ResultsWatcher {
   void follow_notices(ApiClient& client);
   void follow_rounds(ApiClient& client);
   void poll_status(ApiClient& client);
-  void sample_provisional(ApiClient& client, Round first);
+  void sample_provisional(ApiClient& client, RoundRange rounds);
   Micros time_of_finality(Round round);
   // Of at least `count` series. It asks the collector about those that an edit has added.
   std::shared_ptr<const SeriesKeys> series_keys(std::size_t count);
@@ -75,8 +77,8 @@ class ResultsWatcher {
 
   // Each of these belongs to one thread until stop().
   check::FinalsObserver live_;
-  std::map<Round, std::vector<check::SeriesResult>> provisional_;
-  std::size_t provisional_rows_ = 0;
+  SamplePicker picker_;
+  check::FinalsObserver samples_;
   LeadersCount epochs_;
   LeadersCount restarts_;
   check::CodedSizes coded_sizes_;

@@ -113,8 +113,9 @@ void Run::show_progress() {
                   (saved - std::exchange(shown_.saved, saved)) / seconds, board.refused.load());
   if (watcher_) {
     const Round final_below = watcher_->final_below();
-    line += fmt::format(", {:.1f} rounds/s final",
-                        (final_below - std::exchange(shown_.final_below, final_below)) / seconds);
+    line += fmt::format(", {:.1f} rounds/s final, {} epochs, {} resets",
+                        (final_below - std::exchange(shown_.final_below, final_below)) / seconds,
+                        watcher_->epochs(), watcher_->restarts());
   }
   fmt::print(stderr, "{}\n", line);
 }

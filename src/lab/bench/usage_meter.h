@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "lab/check/record.h"
+#include "lab/check/figures.h"
 #include "lab/cluster/lab.h"
 
 namespace grove::bench {
@@ -12,18 +12,19 @@ namespace grove::bench {
 class UsageMeter {
  public:
   // Keeps the reference.
-  UsageMeter(const lab::Lab& lab, std::vector<pid_t> load_pids)
-      : lab_(lab), load_pids_(std::move(load_pids)) {}
+  UsageMeter(const lab::Lab& lab, std::vector<pid_t> load_pids);
 
   // Call it often. It samples once a second, and as the measured time begins and ends.
   void poll(bool measuring);
   check::Usage usage() const;
-  // Resident memory in each second of the measured time.
-  const std::vector<double>& mean_relay_mb() const { return mean_relay_mb_; }
-  const std::vector<double>& largest_replica_mb() const { return largest_replica_mb_; }
+  // Adds the resident memory of each role in the measured time.
+  void add_memory(check::Figures& figures) const;
 
  private:
   void sample_processes(bool was_measuring);
+  void sample_node(std::size_t index, bool was_measuring);
+  void chart_memory();
+  bool is_level(const std::string& role) const;
   void add_cpu_time(const std::string& kind, pid_t pid, bool counts);
   void find_busiest_links(const std::vector<lab::Traffic>& traffic);
 
@@ -34,8 +35,9 @@ class UsageMeter {
   Micros measured_ = 0;
   std::map<pid_t, double> last_cpu_s_;
   std::map<std::string, double> cpu_s_;
-  std::vector<double> mean_relay_mb_;
-  std::vector<double> largest_replica_mb_;
+  std::vector<double> node_mb_;  // As last sampled.
+  std::size_t samples_ = 0;
+  std::map<std::string, std::vector<double>> mb_by_second_;  // By role.
   std::vector<lab::Traffic> first_traffic_;
   Micros first_traffic_at_ = 0;
   check::Usage usage_{.hosts = 1};

@@ -35,6 +35,9 @@ void describe_cluster(const Figures& figures, Text& text) {
   text.line("memory",
             "largest relay {relay_peak_rss_mb} MB, replica {replica_peak_rss_mb} MB; {memory_level}",
             figures);
+  const Figures memory = figures.value("memory", Figures::object());
+  for (const auto& [role, use] : memory.items())
+    text.line("", role + ": from {first_mb} to {last_mb} MB, at most {most_mb}; {level}", use);
   text.line("cores", "relays {relays}, replicas {replicas}, load {load}, checker {checker}",
             figures["cores"]);
   text.line("a reading", "{relays} ns in relays, {replicas} in replicas, {load} in the load",
@@ -60,6 +63,12 @@ void describe_cluster(const Figures& figures, Text& text) {
                                                "sensors, rate back after {rate_back_s} s"
                                              : "{at_s} s: {fault}",
               fault);
+  }
+  for (const Figures& outage : figures.value("outages", Figures::array())) {
+    text.line("outage",
+              "{at_s} s: {kind}: {sensors} sensors at {sites} of the sites were away for {away_s} s, and "
+              "drained in {drained_s} s",
+              outage);
   }
 }
 

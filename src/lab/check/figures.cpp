@@ -140,6 +140,8 @@ double rounded(double value, int decimals) {
   return std::round(value * scale) / scale;
 }
 
+Figures in_seconds(Micros time) { return rounded(static_cast<double>(time) / second); }
+
 Figures wait_ms(const WaitHistogram& waits, double quantile) { return in_ms(waits.quantile(quantile)); }
 
 std::optional<Micros> time_until_rate_is_back(const History& history, Micros fault_at) {

@@ -24,6 +24,7 @@ std::optional<Micros> time_until_rate_is_back(const History& history, Micros fau
 Figures wait_ms(const WaitHistogram& waits, double quantile);
 
 double rounded(double value, int decimals = 2);
+Figures in_seconds(Micros time);
 
 // Whether the last quarter of `values` is at most a fifth plus `slack` above the first quarter.
 bool is_level(std::span<const double> values, double slack);

@@ -7,17 +7,24 @@
 namespace grove::check {
 namespace {
 
-// Results mostly come in the same order each time, so the search tries `likely` first.
-template <class Items>
-auto find_series(Items& items, SeriesKey series, std::size_t likely) {
-  if (likely < items.size() && items[likely].series == series) return items.begin() + likely;
-  return std::ranges::find_if(items, [&](const auto& item) { return item.series == series; });
+// Null if the sorted counts lack it.
+template <class Count>
+Count* find_series(std::span<Count> counts, SeriesKey series) {
+  const auto found = std::ranges::lower_bound(counts, series, {}, &Count::series);
+  return found != counts.end() && found->series == series ? &*found : nullptr;
 }
 
 }  // namespace
 
 FinalsObserver::FinalsObserver(const RunTerms& terms, std::string reader)
     : record_{.terms = terms, .reader = std::move(reader), .end_round = terms.first_round} {}
+
+FinalsObserver FinalsObserver::copy_for(std::string reader) const {
+  FinalsObserver copy = *this;
+  copy.record_.reader = std::move(reader);
+  copy.record_.problems = {};
+  return copy;
+}
 
 void FinalsObserver::on_final(Round round, std::span<const SeriesResult> results, std::optional<Micros> now) {
   if (round < record_.end_round) {
@@ -46,17 +53,20 @@ void FinalsObserver::on_provisional(Round round, std::span<const SeriesResult> r
   ++record_.provisional_rounds;
   if (provisional_counts_ >= max_provisional_counts) return;
   std::vector<Count>& highest = provisional_[round];
-  const bool first_sight = highest.empty();
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    const SeriesResult& result = results[index];
-    const auto known = first_sight ? highest.end() : find_series(highest, result.series, index);
-    if (known == highest.end()) {
-      highest.push_back({result.series, result.sums.count});
-      ++provisional_counts_;
+  const std::size_t sorted = highest.size();
+  for (const SeriesResult& result : results) {
+    const Count count{result.series, result.sums.count, result.is_complete};
+    if (Count* known = find_series(std::span(highest).first(sorted), result.series)) {
+      // A follower may answer with less than the leader did before.
+      if (count.readings <= known->readings && !count.is_complete) continue;
+      check_count(round, *known, count.readings, false);
+      *known = count;
     } else {
-      known->readings = std::max(known->readings, result.sums.count);
+      highest.push_back(count);
+      ++provisional_counts_;
     }
   }
+  std::ranges::sort(highest, {}, &Count::series);
 }
 
 void FinalsObserver::on_final_below(Round end) {
@@ -70,19 +80,27 @@ void FinalsObserver::on_problem(const std::string& description) {
   record_.problems.add(fmt::format("{}: {}", record_.reader, description));
 }
 
+void FinalsObserver::check_count(Round round, const Count& earlier, std::uint64_t readings, bool is_final) {
+  const std::uint64_t before = earlier.readings;
+  if (earlier.is_complete ? before == readings : before <= readings) return;
+  on_problem(fmt::format("a series of round {} was {} with {} readings and {} {}", round,
+                         earlier.is_complete ? "complete" : "provisional", before,
+                         is_final ? "final with" : "then had", readings));
+}
+
 // The final counts stand for the truth here, since they are themselves held against the load.
 void FinalsObserver::check_provisional(Round round, std::span<const SeriesResult> finals) {
   const auto entry = provisional_.extract(round);
   if (!entry) return;
-  const std::vector<Count>& highest = entry.mapped();
+  const std::span<const Count> highest = entry.mapped();
   provisional_counts_ -= highest.size();
-  for (std::size_t index = 0; index < highest.size(); ++index) {
-    const auto result = find_series(finals, highest[index].series, index);
-    const std::uint64_t truth = result == finals.end() ? 0 : result->sums.count;
-    if (highest[index].readings <= truth) continue;
-    on_problem(fmt::format("a series of round {} was provisional with {} readings and final with {}", round,
-                           highest[index].readings, truth));
+  std::vector<std::uint64_t> truth(highest.size());
+  for (const SeriesResult& result : finals) {
+    if (const Count* known = find_series(highest, result.series))
+      truth[known - highest.data()] = result.sums.count;
   }
+  for (std::size_t index = 0; index < highest.size(); ++index)
+    check_count(round, highest[index], truth[index], true);
 }
 
 }  // namespace grove::check

@@ -122,8 +122,8 @@ struct LoadRecord {
   std::map<Verdict, std::uint64_t> refused;  // Readings, in the whole run.
   std::uint64_t contested = 0;               // Refusals that a crash or a twin of the source called for.
   WaitHistogram on_time_waits;               // To `saved`, of readings due in the measured time.
-  WaitHistogram late_waits;
-  WaitHistogram offer_delays;  // The part of those waits that the load itself caused.
+  WaitHistogram late_waits;                  // Of late sensors, and of the backlogs of sites that were away.
+  WaitHistogram offer_delays;                // The part of those waits that the load itself caused.
   std::map<std::uint32_t, WaitHistogram> fault_waits;
   std::map<std::uint32_t, CatchUp> catch_ups;  // By fault.
   WaitHistogram calm_waits;                    // Those of on_time_waits that ended before any fault.

@@ -34,34 +34,51 @@ bool heals(const Fault& heal, const Fault& fault) {
   return heal.a.empty() || std::minmax(heal.a, heal.b) == std::minmax(fault.a, fault.b);
 }
 
+void add_link_fault(const Layout& layout, const Fault& fault, std::vector<Fault>& in_force) {
+  if (fault.kind == Fault::Kind::heal) {
+    const std::size_t ended =
+        std::erase_if(in_force, [&](const Fault& earlier) { return heals(fault, earlier); });
+    if (ended == 0 && !fault.a.empty()) check_link_fault(layout, {Fault::Kind::cut, fault.a, fault.b});
+  } else {
+    check_link_fault(layout, fault);
+    std::erase_if(in_force, [&](const Fault& earlier) {
+      return earlier.kind == fault.kind && earlier.a == fault.a && earlier.b == fault.b;
+    });
+    if (in_force.size() == max_link_faults)
+      throw UserError("too many cuts and rates are in force: heal some");
+    in_force.push_back(fault);
+  }
+}
+
 }  // namespace
 
-void Lab::State::inject_on_links(const Fault& fault) const {
-  if (!kernel() && fault == Fault{Fault::Kind::heal}) return;
+void Lab::State::inject_on_links(const std::vector<Fault>& faults) const {
+  if (!kernel() && faults == std::vector{Fault{Fault::Kind::heal}}) return;
   if (!kernel())
-    throw UserError(fmt::format("`{}` needs a lab started with --links kernel", to_string(fault)));
+    throw UserError(fmt::format("`{}` needs a lab started with --links kernel", to_string(faults.front())));
   const Descriptor lock = lock_directory(deployment());
   if (!namespaces_exist(layout.names())) throw UserError("the lab is down");
   const std::vector<Fault> before = link_faults();
   std::vector<Fault> after = before;
-  if (fault.kind == Fault::Kind::heal) {
-    const std::size_t ended =
-        std::erase_if(after, [&](const Fault& earlier) { return heals(fault, earlier); });
-    if (ended == 0 && !fault.a.empty()) check_link_fault(layout, {Fault::Kind::cut, fault.a, fault.b});
-  } else {
-    check_link_fault(layout, fault);
-    std::erase_if(after, [&](const Fault& earlier) {
-      return earlier.kind == fault.kind && earlier.a == fault.a && earlier.b == fault.b;
-    });
-    if (after.size() == max_link_faults) throw UserError("too many cuts and rates are in force: heal some");
-    after.push_back(fault);
-  }
+  for (const Fault& fault : faults) add_link_fault(layout, fault, after);
   change_link_faults(layout, before, after);
   write_link_faults(after);
 }
 
+void Lab::inject_together(const std::vector<Fault>& faults) {
+  std::vector<Fault> on_links;
+  for (const Fault& fault : faults) {
+    if (fault.needs_kernel_links()) {
+      on_links.push_back(fault);
+    } else {
+      inject(fault);
+    }
+  }
+  if (!on_links.empty()) state_->inject_on_links(on_links);
+}
+
 void Lab::inject(const Fault& fault) {
-  if (fault.needs_kernel_links()) return state_->inject_on_links(fault);
+  if (fault.needs_kernel_links()) return state_->inject_on_links({fault});
   if (fault.kind == Fault::Kind::start) return start(fault.a);
   const NodeProcess& node = state_->find(fault.a);
   const NodeHandle process = state_->handle(node);

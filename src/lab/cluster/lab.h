@@ -75,6 +75,8 @@ class Lab {
   void confirm_start(const std::string& name) const;
   // Has taken effect when it returns.
   void inject(const Fault& fault);
+  // Those on links take effect at one stroke, after the others.
+  void inject_together(const std::vector<Fault>& faults);
 
   // Kernel links are counted by their queues. Paced ones are counted by the connections that are open now.
   std::vector<Traffic> traffic() const;

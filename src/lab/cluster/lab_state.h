@@ -33,7 +33,7 @@ struct Lab::State {
   // The cuts and rates in force, which DIR/faults.json keeps.
   std::vector<Fault> link_faults() const;
   void write_link_faults(const std::vector<Fault>& faults) const;
-  void inject_on_links(const Fault& fault) const;
+  void inject_on_links(const std::vector<Fault>& faults) const;
 
   Layout layout;
   std::vector<NodeProcess> nodes;

@@ -31,6 +31,15 @@ struct FaultNotice {
   std::bitset<max_segments> segments;  // Those whose path the fault crosses.
 };
 
+// A segment's last time without a way to the collector. Times count from the run's start.
+struct Absence {
+  // Written by the parent.
+  std::atomic<Micros> back_at = 0;  // `never` while it is away. Readings due before this are its backlog.
+  std::atomic<bool> is_unplugged = false;  // Its gateway is to reach none of its relays.
+  // Written by its worker: when it last heard that some of a backlog was saved, or `never` if some was not.
+  std::atomic<Micros> backlog_saved_at = 0;
+};
+
 // The memory that a load's worker processes share with their parent.
 struct Board {
   static constexpr std::size_t max_faults = 2048;
@@ -52,6 +61,8 @@ struct Board {
   std::atomic<bool> give_up = false;
   std::atomic<std::uint32_t> fault_count = 0;
   std::array<FaultNotice, max_faults> faults;
+
+  std::span<Absence> absences;  // By segment, and shared too.
 
   std::span<const FaultNotice> faults_so_far() const { return std::span(faults).first(fault_count); }
 };

@@ -14,6 +14,8 @@ std::string building_of(const Campus& campus, SegmentId id) {
 std::vector<Lane> lanes_of(const Campus& campus, const check::Census& census, SegmentId segment,
                            const LoadOptions& options) {
   const auto draw = [&](Draw what, SensorId id) { return fraction_at(key_of(options.seed, what), id); };
+  const auto own = options.own_loggers.find(segment);
+  const std::vector<Micros>& loggers = own == options.own_loggers.end() ? options.loggers : own->second;
   std::vector<Lane> lanes;
   for (const SensorId id : campus.segments[segment].sensors) {
     LoadSensor sensor{.id = id,
@@ -31,7 +33,7 @@ std::vector<Lane> lanes_of(const Campus& campus, const check::Census& census, Se
     }
     const auto lateness = least_lateness + static_cast<Micros>(draw(Draw::lateness, id) *
                                                                (options.most_lateness - least_lateness));
-    lanes.push_back({segment, building_of(campus, segment), {sensor}, late ? lateness : 0});
+    lanes.push_back({segment, building_of(campus, segment), {sensor}, late ? lateness : 0, loggers});
     if (!late && lanes.front().lateness > 0) std::swap(lanes.front(), lanes.back());
   }
   // At full speed late sensors trail the first lane, so it cannot be late itself.

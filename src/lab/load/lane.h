@@ -24,6 +24,7 @@ struct Lane {
   std::string building;
   std::vector<LoadSensor> sensors;
   Micros lateness = 0;
+  std::vector<Micros> loggers;  // Their periods.
 };
 
 // The segment's tag "building", or else its home relay.

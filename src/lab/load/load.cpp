@@ -23,10 +23,13 @@ constexpr std::size_t least_gateways_per_worker = 8;
 constexpr std::size_t most_sources_per_worker = 500;
 constexpr unsigned cores_per_worker = 4;
 
-std::shared_ptr<Board> make_shared_board() {
-  void* memory = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+std::shared_ptr<Board> make_shared_board(std::size_t segments) {
+  const std::size_t bytes = sizeof(Board) + segments * sizeof(Absence);
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) throw std::bad_alloc();
-  return {new (memory) Board, [](Board* board) { munmap(board, sizeof(Board)); }};
+  auto* board = new (memory) Board;
+  board->absences = {new (board + 1) Absence[segments], segments};
+  return {board, [bytes](Board* mapped) { munmap(mapped, bytes); }};
 }
 
 std::size_t worker_count(const LoadOptions& options, std::size_t sources) {
@@ -45,7 +48,7 @@ std::size_t worker_count(const LoadOptions& options, std::size_t sources) {
 
 Load::Load(const Deployment& deployment, const Campus& campus, std::span<const SegmentId> segments,
            const LoadOptions& options)
-    : options_(options), board_(make_shared_board()) {
+    : options_(options), board_(make_shared_board(campus.segments.size())) {
   board_->terms.campus_sensors = std::ranges::count(campus.sensors, false, &Sensor::retired);
   const check::Census census = check::take_census(deployment.campus_text());
   std::vector<std::vector<Lane>> by_segment;

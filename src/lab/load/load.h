@@ -36,6 +36,8 @@ class Load {
   std::uint32_t announce_fault(std::span<const SegmentId> segments, FaultNotice::SourceFault source_fault,
                                std::optional<Micros> lasts);
 
+  Absence& absence(SegmentId segment) { return board_->absences[segment]; }
+
   bool finished();
   // Only once every worker has finished.
   check::LoadRecord record() const;

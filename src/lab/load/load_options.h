@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -13,6 +14,10 @@ namespace grove::load {
 inline constexpr Micros for_ever = second * 3600 * 24 * 365 * 100;
 
 inline constexpr Micros least_lateness = 30 * millisecond;
+
+// Of a logger's period.
+inline constexpr double shortest_flush_s = 0.001;
+inline constexpr double longest_flush_s = 3600;
 
 class Recording;
 
@@ -32,7 +37,8 @@ struct LoadOptions {
   Micros most_lateness = 400 * millisecond;
   // Each segment is then a gateway's, and its sensors are dealt out to loggers that deliver at these periods.
   std::vector<Micros> loggers;
-  double highest_rate = 0;  // A guess in rounds/s, for loggers at full speed.
+  std::map<SegmentId, std::vector<Micros>> own_loggers;  // These segments have other periods.
+  double highest_rate = 0;                               // A guess in rounds/s, for loggers at full speed.
   bool source_per_sensor = false;
   bool kernel_links = false;  // If not, the sources of a segment split its rate.
   double buffer_s = 600;      // A source refuses readings once it holds this much of a fixed rate.
@@ -40,7 +46,11 @@ struct LoadOptions {
 
   // Coding gains about this much on the bound, and the loggers soon measure the true rate.
   void expect_bound(double bound) { highest_rate = 3 * bound; }
-  Micros longest_flush() const { return loggers.empty() ? 0 : std::ranges::max(loggers); }
+  Micros longest_flush() const {
+    Micros longest = loggers.empty() ? 0 : std::ranges::max(loggers);
+    for (const auto& [segment, periods] : own_loggers) longest = std::max(longest, std::ranges::max(periods));
+    return longest;
+  }
   // No round is final before every logger has delivered, and waits take another period to settle.
   Micros warm_up_time() const { return warm_up.value_or(10 * second + 2 * longest_flush()); }
 };

@@ -38,7 +38,7 @@ double in_seconds(Micros time) { return static_cast<double>(time) / second; }
 LoggedSegment::LoggedSegment(Workbench& bench, const Lane& lane, NetworkSettings network, LoadSpool& spool)
     : LoggedSegment(bench, lane, std::move(network), spool, nullptr) {
   senders_ = std::make_unique<Senders>();
-  for (std::size_t index = 0; index < std::min(bench.options.loggers.size(), lane.sensors.size()); ++index)
+  for (std::size_t index = 0; index < std::min(lane.loggers.size(), lane.sensors.size()); ++index)
     senders_->loggers.emplace_back(lane, bench.options, index);
 }
 
@@ -52,8 +52,7 @@ LoggedSegment::LoggedSegment(Workbench& bench, const Lane& lane, NetworkSettings
       is_first_life_(senders == nullptr),
       senders_(std::move(senders)),
       transport_(bench.loop, network_),
-      feed_(lease_, spool.spool(), bench.campus, bench.options.longest_flush() + spare_lateness, *this,
-            transport_),
+      feed_(lease_, spool.spool(), bench.campus, longest_flush() + spare_lateness, *this, cable_),
       scorer_(lane, bench.board, bench.record, bench.tallies[lane.segment]) {
   spool.set_offerer(lane.segment, *this);
   transport_.drive(*this);
@@ -65,7 +64,30 @@ std::unique_ptr<Offerer> LoggedSegment::make_successor(FaultNotice::SourceFault 
   return std::unique_ptr<Offerer>(new LoggedSegment(bench_, lane_, network_, spool_, std::move(senders_)));
 }
 
+void LoggedSegment::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  if (!cable_.is_unplugged()) source().on_connected(connection, peer, now);
+}
+
+void LoggedSegment::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  if (!cable_.is_unplugged()) source().on_bytes(connection, bytes, now);
+}
+
+void LoggedSegment::on_closed(ConnectionId connection, Micros now) {
+  if (cable_.is_unplugged()) return;
+  cable_.forget(connection);
+  source().on_closed(connection, now);
+}
+
+void LoggedSegment::follow_absence() {
+  const bool is_unplugged = bench_.board.absences[lane_.segment].is_unplugged;
+  if (is_unplugged == cable_.is_unplugged()) return;
+  if (is_unplugged) return cable_.unplug();
+  cable_.plug_in(source(), EventLoop::now());
+  wake();
+}
+
 void LoggedSegment::report() {
+  follow_absence();
   scorer_.note_resent(source().resent_rounds(), bench_.run_time());
   scorer_.report(bench_.board);
 }
@@ -132,12 +154,12 @@ void LoggedSegment::advance_clock(Micros now) {
                         in_seconds(now - std::exchange(senders.measured_at, now));
     senders.rows_per_s = std::max(rate, pace_memory * senders.rows_per_s);
   }
-  const double lead = senders.rows_per_s * in_seconds(bench_.options.longest_flush() + spare_lead);
+  const double lead = senders.rows_per_s * in_seconds(longest_flush() + spare_lead);
   senders.ended = std::max(senders.ended, answered + static_cast<Round>(lead) + 1);
 }
 
 Round LoggedSegment::sealable_below(Micros now) const {
-  const Micros overdue = now / second * second - bench_.options.longest_flush() - spare_lateness;
+  const Micros overdue = now / second * second - longest_flush() - spare_lateness;
   Round sealable = bench_.record.terms.first_round +
                    static_cast<Round>(in_seconds(std::max<Micros>(overdue, 0)) * rounds_per_s());
   // A load that is short of processors must not be late for its own seal.
@@ -216,7 +238,7 @@ void LoggedSegment::on_answered(const SpooledLease& /*lease*/, std::span<const g
 
 // A refused reading stays in the fingerprints: it was acknowledged, so the check must miss it.
 void LoggedSegment::score(std::uint32_t position, Round round, std::uint64_t readings, Verdict verdict) {
-  const Micros arrival = senders_->loggers[position % bench_.options.loggers.size()].arrival_of(round);
+  const Micros arrival = senders_->loggers[position % lane_.loggers.size()].arrival_of(round);
   if (verdict != Verdict::saved) return scorer_.count_refused(arrival, readings, verdict);
   if (arrival != saved_arrival_) score_saved();
   saved_arrival_ = arrival;

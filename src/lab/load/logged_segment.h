@@ -2,6 +2,7 @@
 
 #include "clients/gateway/leases/round_feed.h"
 #include "io/net/tls_transport.h"
+#include "lab/load/cable.h"
 #include "lab/load/load_spool.h"
 #include "lab/load/logger.h"
 
@@ -19,6 +20,9 @@ class LoggedSegment final : public Offerer, private gateway::FeedListener {
   void wake() override { transport_.wake(); }
   void report() override;
   void close() override;
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
+  void on_closed(ConnectionId connection, Micros now) override;
   Micros poll(Micros now) override;
 
  private:
@@ -45,6 +49,8 @@ class LoggedSegment final : public Offerer, private gateway::FeedListener {
   void score(std::uint32_t position, Round round, std::uint64_t readings, Verdict verdict);
   void score_saved();
 
+  void follow_absence();
+  Micros longest_flush() const { return std::ranges::max(lane_.loggers); }
   double rounds_per_s() const;
   void start();
   // These return when to call them again, from the run's start.
@@ -61,6 +67,7 @@ class LoggedSegment final : public Offerer, private gateway::FeedListener {
   const bool is_first_life_;
   std::unique_ptr<Senders> senders_;
   TlsTransport transport_;
+  Cable cable_{transport_};
   gateway::RoundFeed feed_;
   Scorer scorer_;
   // Saved readings that came together are scored together.

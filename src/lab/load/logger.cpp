@@ -21,10 +21,10 @@ std::vector<LoadSensor> sensors_at(std::span<const std::uint32_t> positions, con
 }  // namespace
 
 Logger::Logger(const Lane& lane, const LoadOptions& options, std::size_t index)
-    : positions_(dealt_to(index, options.loggers.size(), lane.sensors.size())),
+    : positions_(dealt_to(index, lane.loggers.size(), lane.sensors.size())),
       sensors_(sensors_at(positions_, lane)),
       readings_(sensors_, options, 0),
-      period_(options.loggers[index]),
+      period_(lane.loggers[index]),
       next_flush_(static_cast<Micros>(fraction_at(key_of(options.seed, Draw::flush), sensors_.front().id) *
                                       static_cast<double>(period_))) {}
 

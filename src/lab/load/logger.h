@@ -10,7 +10,7 @@ namespace grove::load {
 // One of a lane's loggers: some of its sensors, whose readings come in flushes.
 class Logger {
  public:
-  // The `index`-th of options.loggers.
+  // The `index`-th of lane.loggers.
   Logger(const Lane& lane, const LoadOptions& options, std::size_t index);
   Logger(const Logger&) = delete;
   Logger& operator=(const Logger&) = delete;

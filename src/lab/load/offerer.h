@@ -37,13 +37,13 @@ class Offerer : public Machine {
   bool was_attached() const { return was_attached_; }
   bool finished() { return source().stopped(); }
 
-  void on_connected(ConnectionId connection, const Peer& peer, Micros now) final {
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
     source().on_connected(connection, peer, now);
   }
-  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) final {
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override {
     source().on_bytes(connection, bytes, now);
   }
-  void on_closed(ConnectionId connection, Micros now) final { source().on_closed(connection, now); }
+  void on_closed(ConnectionId connection, Micros now) override { source().on_closed(connection, now); }
 
  protected:
   virtual Source& source() = 0;

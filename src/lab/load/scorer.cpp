@@ -25,6 +25,10 @@ void Scorer::note_resent(std::uint64_t rounds, Micros now) {
   if (now >= trouble_from()) tally_.exposure.resent += fresh * lane_.sensors.size();
 }
 
+bool Scorer::is_backlog(Micros due) const {
+  return !board_.absences.empty() && std::max<Micros>(due, 0) < board_.absences[lane_.segment].back_at;
+}
+
 // Without faults, bystanders are watched for all of the measured time.
 Micros Scorer::trouble_from() const {
   return board_.trouble_from == never ? record_.terms.warm_up : board_.trouble_from;
@@ -48,7 +52,7 @@ void Scorer::count_saved(Micros due, std::uint64_t readings, Micros now) {
   if (record_.terms.measures(now)) share_.saved += readings;
   count_wait(due, readings, now - due);
   note_catching_up(due, now);
-  if (lane_.lateness > 0 || due >= check::max_charted) return;
+  if (lane_.lateness > 0 || is_backlog(due) || due >= check::max_charted) return;
   const auto index = static_cast<std::size_t>(due / second);
   if (index >= record_.seconds.size()) record_.seconds.resize(index + 1);
   record_.seconds[index].saved += readings;
@@ -56,7 +60,12 @@ void Scorer::count_saved(Micros due, std::uint64_t readings, Micros now) {
 }
 
 void Scorer::count_wait(Micros due, std::uint64_t readings, Micros wait) {
-  const bool late = lane_.lateness > 0;
+  const bool was_away = is_backlog(due);
+  if (was_away) {
+    std::atomic<Micros>& saved_at = board_.absences[lane_.segment].backlog_saved_at;
+    saved_at = std::max<Micros>(saved_at, wait == never ? never : due + wait);
+  }
+  const bool late = lane_.lateness > 0 || (was_away && wait != never);
   if (record_.terms.measures(due)) (late ? record_.late_waits : record_.on_time_waits).add(wait, readings);
   if (late) return;
   // Readings that were on their way when a fault came count toward it too.

@@ -36,6 +36,8 @@ class Scorer {
   }
 
  private:
+  // Whether the segment has been away since then.
+  bool is_backlog(Micros due) const;
   Micros trouble_from() const;
   void note_catching_up(Micros due, Micros now);
 
