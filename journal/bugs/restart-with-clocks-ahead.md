@@ -10,4 +10,5 @@
   become final again by themselves. In the other the clocks are wrong, and they must not. Disks, messages and clocks are the same in both, so any rule acts alike
   in both. A wait of any fixed length fails for a clock that stays wrong for longer, and delays every true recovery. The kernel's boot time would tell only if no
   machine had rebooted, and it is reboots that leave clocks wrong. To require a synchronized clock would stop sites that have no time server.
+- **Since then** the replicas [use what evidence there is](../starts-under-a-wrong-clock.md).
 - **Test.** `test_a_restart_while_both_clocks_are_ahead_closes_no_future_round`. Both cases failed before.

@@ -1,4 +1,6 @@
 """Clocks that are far ahead for a moment leave no trace once they are right again."""
+import ctypes
+import uuid
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Callable
@@ -107,3 +109,49 @@ def test_a_restart_while_both_clocks_are_ahead_closes_no_future_round(
     assert final_below(site) <= present(site) + 1
     put(gateway, x=1)
     wait_until(lambda: count_of(site, "1.00") == 1, "a true reading")
+
+
+def stop_all(site: Cluster, gateway: Gateway, machines_too: bool) -> None:
+    gateway.crash()
+    site.down()
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    for file in site.dir.glob("data/*/clock") if machines_too else []:
+        file.write_text(file.read_text().replace(boot_id, str(uuid.uuid4())))
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_start_of_all_under_a_wrong_clock_closes_no_future_round(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, reboots: bool
+) -> None:
+    if reboots and ctypes.CDLL(None).adjtimex(ctypes.create_string_buffer(512)) in range(5):
+        pytest.skip("this machine's time server would vouch for the faked clock")
+    site = clusters.up(campus_of({"bus1": ["x"]}, 1000))
+    clock = tmp_path / "clock"
+    wrong = with_clock(clock, "+0")
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 1, prefix=wrong))
+    for _ in range(2):
+        stop_all(site, gateway, reboots)
+        clock.write_text("+600")
+        Cluster(site.dir, site.campus_file, wrong).up()
+        gateway.start()
+        assert serving(gateway).write(f"x value=9 {now_ms() + 600_000}") == 204
+        pause(4)
+        assert final_below(site) <= present(site) + 1
+    clock.write_text("+0")
+    put(gateway, x=1)
+    last = present(site)
+    wait_until(lambda: final_below(site) > last, "the true reading's round to be final")
+    assert count_of(site, "1.00") == 1
+
+
+def test_rounds_become_final_by_themselves_after_a_power_cut(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"bus1": ["x", "y"]}, 1000))
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 1))
+    stop_all(site, gateway, machines_too=True)
+    pause(3)
+    site.up()
+    gateway.start()
+    put(serving(gateway), x=1)
+    last = present(site)
+    wait_until(lambda: final_below(site) > last, "the reading's round to be final")
+    assert count_of(site, "1.00") == 1

@@ -106,6 +106,18 @@ TEST_F(SealerTest, ALastingLeapIsSentAtOnceAndSealedInTheEndDespiteASlowDevice) 
   EXPECT_EQ(seal_error(), hour);
 }
 
+TEST_F(SealerTest, AFarLeapWaitsForADayUnlessATimeServerVouches) {
+  constexpr Micros month = 720 * hour;
+  run(23 * hour, month);
+  EXPECT_EQ(seal_error(), 0);
+  run(2 * hour, month);
+  EXPECT_EQ(seal_error(), month);
+  run(max_settling_time + second, 2 * month);
+  clock.is_synchronized = true;
+  sealer.note_collector_time(clock.unix_time, clock);
+  EXPECT_EQ(seal_error(), 2 * month);
+}
+
 TEST_F(SealerTest, ASmallLeapSettlesSoonAndTakesNoLargerOneWithIt) {
   run(20 * second, 2 * second, 0);
   EXPECT_EQ(seal_error(), 0);

@@ -5,6 +5,7 @@
 #include "base/release.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
+#include "io/net/time_server.h"
 #include "nodes/api/bulletin.h"
 #include "nodes/replica/override.h"
 #include "planner/plan.h"
@@ -147,6 +148,7 @@ void Replica::keep_house() {
   enforce_retention(now);
   read_bulletins(now);
   compare_clocks();
+  watch_for_leaps();
   if (const auto& campus = collector_.ledger().campus())
     collector_.outlier_watch().advance(campus, collector_.samples(), now);
   post_bulletin();
@@ -163,6 +165,7 @@ void Replica::read_bulletins(Micros now) {
       ByteReader in(peer.bulletin);
       const auto bulletin = decoded<Bulletin>(in);
       clock_.note_peer(peer.id, bulletin.own_clock, bulletin.clock_is_confirmed, EventLoop::now());
+      sealing_clock_.note_peer(peer.id, bulletin.settled_time, EventLoop::now());
       if (peer.connected) rivals.push_back(bulletin.linked_relays);
       if (campus && bulletin.samples && peer.id == status.leader)
         collector_.samples().copy(*bulletin.samples, campus->sensors.size(), now);
@@ -182,12 +185,23 @@ void Replica::compare_reach(std::span<const std::vector<NodeId>> rivals, Micros 
 }
 
 Micros Replica::unsettled_leap() {
-  const Micros time = unix_time();
-  return time - sealing_clock_.read(time, EventLoop::now());
+  return std::max<Micros>(unix_time() - sealing_clock_.time(EventLoop::now()), 0);
+}
+
+void Replica::watch_for_leaps() {
+  const Micros now = EventLoop::now();
+  sealing_clock_.follow(unix_time(), is_clock_synchronized(), now);
+  clock_file_.keep(sealing_clock_.time(now), now);
+  const Micros leap = unsettled_leap();
+  const bool doubts = leap > AgreedClock::tolerance;
+  if (std::exchange(doubts_clocks_, doubts) || !doubts) return;
+  log_line(
+      fmt::format("the clocks are {} s past the time that the replicas can vouch for. If they are wrong, set "
+                  "them within {} s, after which gateways close rounds by them",
+                  leap / second, settling_time(leap, is_clock_synchronized()) / second));
 }
 
 void Replica::compare_clocks() {
-  sealing_clock_.read(unix_time(), EventLoop::now());
   const Micros error = EventLoop::unix_time() - unix_time();
   const bool is_outvoted = std::abs(error) > AgreedClock::tolerance;
   if (std::exchange(clock_is_outvoted_, is_outvoted) || !is_outvoted) return;
@@ -203,6 +217,7 @@ void Replica::post_bulletin() {
   encode(
       out,
       Bulletin{api_url_, release(), unix_time(), own_clock, clock_.is_confirmed(own_clock, EventLoop::now()),
+               sealing_clock_.own_time(EventLoop::now()),
                consensus_.could_lead() ? collector_.linked_relays(EventLoop::now()) : std::vector<NodeId>(),
                collector_.link_use(), leader.findings,
                leader.leading ? Trailing<SampleNews>(collector_.samples().next_part()) : std::nullopt});
@@ -218,10 +233,10 @@ void Replica::enforce_retention(Micros now) {
     if (oldest.empty()) return;
     // A start cannot tell a long stop from a wrong clock. After a restore this also leaves time to end the
     // backup's retention.
-    retention_clock_.emplace(retention_patience, oldest.front().written_unix, now);
+    retention_clock_.emplace(oldest.front().written_unix, now);
   }
   if (campus->retention == 0 && retention_in_force_ == 0) {
-    retention_clock_->read(unix_time(), now);
+    retention_clock_->follow(unix_time(), now, retention_patience);
     return;
   }
   // A campus from a checkpoint or a replay may have a retention that was ended long ago.
@@ -231,7 +246,8 @@ void Replica::enforce_retention(Micros now) {
     const std::optional<Micros> before = std::exchange(retention_in_force_, campus->retention);
     if (before && campus->retention != 0 && (*before == 0 || campus->retention < *before))
       retention_clock_->believe(asked_unix, asked_at);
-    const Micros time = retention_clock_->read(asked_unix, asked_at);
+    const Micros time = std::min(retention_clock_->follow(asked_unix, asked_at, retention_patience),
+                                 sealing_clock_.time(asked_at));
     results_.drop_final_before(campus->retention == 0 ? 0 : time - campus->retention);
   }
   if (!retention_check_) retention_check_ = {consensus_.begin_read(), unix_time(), now};

@@ -11,6 +11,7 @@
 #include "io/storage/scrubber.h"
 #include "nodes/api/api_host.h"
 #include "nodes/replica/agreed_clock.h"
+#include "nodes/replica/clock_file.h"
 #include "nodes/replica/reach_watch.h"
 #include "nodes/replica/replica_machine.h"
 #include "nodes/replica/settled_clock.h"
@@ -52,6 +53,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void keep_house();
   void read_bulletins(Micros now);
   void compare_clocks();
+  void watch_for_leaps();
   void compare_reach(std::span<const std::vector<NodeId>> rivals, Micros now);
   void post_bulletin();
   void enforce_retention(Micros now);
@@ -82,12 +84,14 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   };
   std::optional<RetentionCheck> retention_check_;
   std::optional<SettledClock> retention_clock_;
-  SettledClock sealing_clock_{max_settling_time, EventLoop::unix_time(), EventLoop::now()};
   std::optional<Micros> retention_in_force_;  // When it last proved that it was up to date.
   bool clock_is_outvoted_ = false;
+  bool doubts_clocks_ = false;
   ReachWatch reach_;
   bool is_outdone_ = false;
   DiskLog log_;
+  ClockFile clock_file_{data_dir_};
+  SealingClock sealing_clock_{clock_file_.load(), EventLoop::unix_time(), EventLoop::now()};
   Scrubber scrubber_{log_};
   ResultStore results_;
   TlsTransport transport_;

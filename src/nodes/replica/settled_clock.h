@@ -1,32 +1,43 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdlib>
+
 #include "base/units.h"
 
 namespace grove {
 
-// The time for what cannot be undone. It follows a step back at once, and a leap ahead only once that has
-// stood for `patience`.
+// The time for what cannot be undone. It runs with the steady clock, and follows a leap of the wall clock
+// only once that has lasted.
 class SettledClock {
  public:
-  SettledClock(Micros patience, Micros unix_time, Micros now)
-      : patience_(patience), offset_(unix_time - now), settled_at_(now) {}
+  SettledClock(Micros unix_time, Micros now) { believe(unix_time, now); }
 
-  Micros read(Micros unix_time, Micros now) {
-    if (unix_time - now <= offset_ + drift || now - settled_at_ >= patience_) believe(unix_time, now);
-    return now + offset_;
+  Micros time(Micros now) const { return now + offset_; }
+
+  // Returns the earlier of the two clocks.
+  Micros follow(Micros unix_time, Micros now, Micros patience) {
+    const Micros leap = unix_time - time(now);
+    if (leap_ == 0 || std::abs(leap - leap_) > same_leap) {
+      leap_ = leap;
+      leap_since_ = now;
+    }
+    if (std::abs(leap) <= drift || now - leap_since_ >= patience) believe(unix_time, now);
+    return std::min(unix_time, time(now));
   }
 
   void believe(Micros unix_time, Micros now) {
     offset_ = unix_time - now;
-    settled_at_ = now;
+    leap_ = 0;
   }
 
  private:
   static constexpr Micros drift = second;
+  static constexpr Micros same_leap = 10 * second;
 
-  Micros patience_;
-  Micros offset_;
-  Micros settled_at_;
+  Micros offset_ = 0;
+  Micros leap_ = 0;
+  Micros leap_since_ = 0;
 };
 
 }  // namespace grove

@@ -3,6 +3,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "model/moments/settling_time.h"
+
 namespace grove::gateway {
 namespace {
 
@@ -66,7 +68,7 @@ void Sealer::settle(Instant now) {
   } else if (std::abs(leap) < std::abs(leap_)) {
     leap_ = leap;
   }
-  if (now.steady - leap_since_ >= std::min(settling_ratio * std::abs(leap_), max_settling_time))
+  if (now.steady - leap_since_ >= settling_time(leap_, now.is_synchronized))
     settled_offset_ += std::exchange(leap_, 0);
 }
 

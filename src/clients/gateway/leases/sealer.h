@@ -14,6 +14,7 @@ namespace grove::gateway {
 struct Instant {
   Micros steady = 0;
   Micros unix_time = 0;
+  bool is_synchronized = false;  // A time server keeps the second.
 };
 
 // Turns the clocks into limits in Unix time: how far ahead readings are taken, and how far rounds are sent
@@ -26,8 +27,6 @@ class Sealer {
   static constexpr Micros backlog_pause = 2 * second;
   // Telegraf flushes every 10 s, and allows a write 5 s.
   static constexpr Micros flush_patience = 15 * second;
-  // A leap settles after this many times its length, so that drift and delays are soon made up for.
-  static constexpr Micros settling_ratio = 10;
 
   explicit Sealer(Micros lateness) : lateness_(lateness) {}
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "model/moments/settling_time.h"
+#include "nodes/replica/agreed_clock.h"
+#include "nodes/replica/settled_clock.h"
+
+namespace grove {
+
+// How far a replica can show that time has come, whatever the wall clocks say.
+class SealingClock {
+ public:
+  // What an earlier process left. A steady clock runs on through restarts, and from 0 after a boot.
+  struct Memory {
+    bool is_of_this_boot = false;
+    Micros steady = 0;
+    Micros unix_time = 0;
+  };
+
+  SealingClock(const std::optional<Memory>& memory, Micros unix_time, Micros now) : own_(unix_time, now) {
+    if (!memory) return;
+    was_off_ = !memory->is_of_this_boot || memory->steady > now;
+    own_.believe(memory->unix_time, was_off_ ? now : memory->steady);
+  }
+
+  void note_peer(std::uint32_t peer, Micros own_time, Micros now) {
+    peers_.note_peer(peer, own_time, false, now);
+  }
+
+  void follow(Micros unix_time, bool is_synchronized, Micros now) {
+    // Nothing has measured how long the machine was off, so nothing contradicts the time server.
+    if (was_off_ && is_synchronized) own_.believe(unix_time, now);
+    own_.follow(unix_time, now, settling_time(unix_time - own_.time(now), is_synchronized));
+    if (own_.time(now) == unix_time) was_off_ = false;
+  }
+
+  Micros own_time(Micros now) const { return own_.time(now); }
+  // By most replicas, since one may have been off or have lost its disk.
+  Micros time(Micros now) const { return peers_.unix_time(own_time(now), now); }
+
+ private:
+  SettledClock own_;
+  AgreedClock peers_;
+  bool was_off_ = false;
+};
+
+}  // namespace grove

@@ -1,0 +1,1 @@
+grove_test(replica grove_moments)
