@@ -1,0 +1,1 @@
+grove_module(link grove_base)
