@@ -115,7 +115,7 @@ void SeatModel::offer(State state, int journal, const Visit& visit) const {
     wanted.stage = Stage::offered;
     wanted.sealed_below = first;
   }
-  const Offer offer{true, state.wanted,
+  const Offer offer{true, to.is_unheard ? std::uint8_t{0} : state.wanted,
                     is_for_it && wanted.stage == Stage::offered ? wanted.sealed_below : no_end};
   const bool has_news = offer.closes_below != to.newest.closes_below || is_free;
   if (!has_news && (!to.is_unheard || to.was_asked)) return;

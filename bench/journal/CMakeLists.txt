@@ -1,0 +1,3 @@
+add_executable(journal_rate journal_rate.cpp)
+target_link_libraries(journal_rate PRIVATE grove_journal_files grove_net)
+set_target_properties(journal_rate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

@@ -1,0 +1,1 @@
+grove_module(journal grove_link grove_rosters)

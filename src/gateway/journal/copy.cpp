@@ -1,0 +1,67 @@
+#include "gateway/journal/copy.h"
+
+#include "base/assert.h"
+
+namespace grove::journal {
+namespace {
+
+bool is_given_up(const Position& position, const Roster& roster) {
+  return position.term.roster < roster.given_up_before;
+}
+
+}  // namespace
+
+Copy::Copy(JournalDisk& disk) : disk_(disk), contents_(disk.recover()), synced_index_(last().index) {
+  if (is_given_up(committed(), roster())) contents_.committed = {};
+  note_committed(roster().committed);
+}
+
+Record Copy::read(LogIndex index) const {
+  GROVE_ASSERT(index >= outline().first_index() && index <= last().index);
+  return disk_.read(index);
+}
+
+void Copy::set_roster(const Roster& later) {
+  GROVE_ASSERT(later.revision > roster().revision);
+  contents_.promises.roster = later;
+  disk_.save(contents_.promises);
+  if (is_given_up(committed(), later)) contents_.committed = {};
+}
+
+void Copy::promise(const Term& term) {
+  GROVE_ASSERT(term >= promised() && term.roster == roster().revision);
+  if (term == promised()) return;
+  contents_.promises.term = term;
+  disk_.save(contents_.promises);
+}
+
+void Copy::note_committed(const Position& position) {
+  if (position <= committed() || is_given_up(position, roster())) return;
+  contents_.committed = position;
+  disk_.mark_committed(position);
+}
+
+void Copy::append(LogIndex index, const Record& record) {
+  contents_.outline.add({record.term, index});
+  disk_.append(index, record);
+}
+
+void Copy::sync() {
+  if (is_synced()) return;
+  disk_.sync();
+  synced_index_ = last().index;
+}
+
+void Copy::drop_from(LogIndex index) {
+  if (index > last().index) return;
+  disk_.drop_from(index);
+  contents_.outline.drop_from(index);
+  synced_index_ = std::min(synced_index_, last().index);
+}
+
+void Copy::forget_before(LogIndex index) {
+  index = std::min(index, synced_index_);
+  if (index > outline().first_index()) contents_.outline.forget_before(disk_.forget_before(index));
+}
+
+}  // namespace grove::journal

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "gateway/journal/journal_disk.h"
+
+namespace grove::journal {
+
+// One host's copy of the journal: its disk, and what is known to be on it.
+class Copy {
+ public:
+  // Keeps the reference.
+  explicit Copy(JournalDisk& disk);
+
+  const Roster& roster() const { return contents_.promises.roster; }
+  const Term& promised() const { return contents_.promises.term; }
+  const Outline& outline() const { return contents_.outline; }
+  Position last() const { return outline().last(); }
+  LogIndex synced_index() const { return synced_index_; }
+  bool is_synced() const { return synced_index_ == last().index; }
+  // The furthest that any host is known to have committed. This copy may not reach it.
+  const Position& committed() const { return contents_.committed; }
+  // The records up to here are this copy's for good.
+  LogIndex committed_index() const { return outline().holds(committed()) ? committed().index : 0; }
+  bool is_committed(const Position& position) const {
+    return position.index <= committed_index() && outline().holds(position);
+  }
+  Record read(LogIndex index) const;
+
+  void set_roster(const Roster& later);
+  void promise(const Term& term);
+  void note_committed(const Position& position);
+
+  void append(LogIndex index, const Record& record);
+  void sync();
+  void drop_from(LogIndex index);
+  // The last record stays, and so may others.
+  void forget_before(LogIndex index);
+
+ private:
+  JournalDisk& disk_;
+  JournalDisk::Contents contents_;
+  LogIndex synced_index_;
+};
+
+}  // namespace grove::journal

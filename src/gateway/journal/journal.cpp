@@ -1,0 +1,236 @@
+#include "gateway/journal/journal.h"
+
+#include "base/assert.h"
+#include "gateway/journal/timing.h"
+
+namespace grove::journal {
+
+Journal::Journal(const JournalConfig& config, Transport& transport, JournalDisk& disk, AskKeeper ask_keeper)
+    : self_(config.self),
+      run_(config.run),
+      transport_(transport),
+      ask_keeper_(std::move(ask_keeper)),
+      copy_(disk),
+      standing_(self_.name, copy_, others_) {
+  set_others(config.others, 0);
+}
+
+bool Journal::is_serving() const {
+  return primary_ && primary_->is_established() && copy_.roster().allows_service();
+}
+
+Position Journal::append(Bytes content) {
+  GROVE_ASSERT(can_append() && !content.empty());
+  return primary_->append(std::move(content));
+}
+
+void Journal::forget_before(LogIndex index) {
+  GROVE_ASSERT(is_serving() && index <= copy_.committed_index());
+  copy_.forget_before(index);
+}
+
+void Journal::set_others(const std::vector<Peer>& others, Micros now) {
+  const auto is_removed = [&](const auto& entry) {
+    return std::ranges::count(others, entry.second.peer()) == 0;
+  };
+  for (auto& entry : others_) {
+    if (!is_removed(entry)) continue;
+    entry.second.close(now);
+    lose(entry.second);
+  }
+  std::erase_if(others_, is_removed);
+  for (const Peer& other : others) {
+    GROVE_ASSERT(other.name != self_.name);
+    others_.try_emplace(other.name, transport_, self_, other);
+  }
+}
+
+void Journal::hear(const RosterAnswer& answer) {
+  learn(answer.roster, answer.history);
+  if (answer.run == run_) standing_.on_keepers_answer(answer.roster.revision.history == answer.history);
+}
+
+void Journal::learn(const Roster& roster, HistoryId history) {
+  history_ = std::max(history_, history);
+  if (roster.revision > copy_.roster().revision) {
+    standing_.on_roster(roster);
+    copy_.set_roster(roster);
+    follower_.reset();
+    primary_.reset();
+  }
+  copy_.note_committed(roster.committed);
+}
+
+OtherHost* Journal::owner_of(ConnectionId connection) {
+  const auto found =
+      std::ranges::find_if(others_, [&](const auto& entry) { return entry.second.owns(connection); });
+  return found == others_.end() ? nullptr : &found->second;
+}
+
+void Journal::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  const auto found = others_.find(peer.name);
+  if (found == others_.end() || found->second.peer() != peer) return transport_.close(connection);
+  found->second.on_connected(connection, now);
+  lose(found->second);
+  standing_.on_connected();
+}
+
+void Journal::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  OtherHost* const sender = owner_of(connection);
+  if (sender == nullptr) return;
+  sender->receive(bytes, now, [&](const Message& message) { take(*sender, message, now); });
+  if (!sender->status()) lose(*sender);
+}
+
+void Journal::on_closed(ConnectionId connection, Micros now) {
+  OtherHost* const other = owner_of(connection);
+  if (other == nullptr) return;
+  other->on_closed(now);
+  lose(*other);
+}
+
+void Journal::lose(const OtherHost& other) {
+  if (primary_) primary_->lose(other.peer().name);
+  if (follower_ && !follower_->has_primary()) follower_.reset();
+}
+
+void Journal::take(OtherHost& sender, const Message& message, Micros now) {
+  if (const auto* status = std::get_if<Status>(&message)) {
+    learn(status->roster, status->stance.history);
+    copy_.note_committed(status->committed);
+    if (follower_ && !follower_->has_primary()) follower_.reset();
+  } else if (const auto* invite = std::get_if<Invite>(&message)) {
+    take_invite(sender, *invite, now);
+  } else if (const auto* append = std::get_if<Append>(&message)) {
+    if (follower_) follower_->hear(sender, *append);
+  } else if (const auto* follow = std::get_if<Follow>(&message)) {
+    if (primary_) primary_->hear(sender.peer().name, *follow, now);
+  } else if (primary_) {
+    primary_->hear(sender.peer().name, std::get<Synced>(message));
+  }
+}
+
+void Journal::take_invite(OtherHost& sender, const Invite& invite, Micros now) {
+  if (!standing_.knows_roster()) return;
+  if (invite.term.roster != copy_.roster().revision || invite.term < copy_.promised()) return;
+  step_down();
+  follower_.emplace(copy_, sender, invite, now);
+}
+
+Micros Journal::poll(Micros now) {
+  started_at_ = std::min(started_at_, now);
+  for (auto& [host, other] : others_) {
+    other.maintain(now);
+    if (!other.status()) lose(other);
+  }
+  if (is_sync_due_) copy_.sync();
+  if (follower_) follower_->advance(now);
+  if (is_standing_by()) standing_.on_caught_up();
+  standing_.review();
+  choose_role();
+  tell_others(now);
+  if (primary_) primary_->advance(now);
+  ask_keeper(now);
+  // What was sent leaves when the poll ends, so the next one syncs while the others do.
+  is_sync_due_ = !copy_.is_synced();
+  return is_sync_due_ ? now : now + tick;
+}
+
+void Journal::choose_role() {
+  if (!should_lead()) return step_down();
+  if (!choice_) choice_.emplace(self_.name);
+  if (!primary_ || primary_->is_spent() || is_outbid()) begin_term();
+}
+
+// Any current member could. This only keeps them from taking turns.
+bool Journal::should_lead() const {
+  const auto goes_first = [&](const auto& entry) {
+    const auto& [host, other] = entry;
+    if (!other.status() || !other.status()->stance.is_current || !copy_.roster().has(host)) return false;
+    const Stance& stance = other.status()->stance;
+    if (stance.is_leaving != is_leaving_) return is_leaving_;
+    // Of two primaries, the one with the later term invites the other.
+    return !choice_ && (stance.is_primary || host < self_.name);
+  };
+  return standing_.is_current() && !follower_ && std::ranges::none_of(others_, goes_first);
+}
+
+// A host has promised a later term, whose primary it has lost.
+bool Journal::is_outbid() const {
+  return std::ranges::any_of(others_, [&](const auto& entry) {
+    const std::optional<Status>& status = entry.second.status();
+    return status && status->stance.promised > primary_->term() && !status->stance.is_primary &&
+           !status->stance.is_following;
+  });
+}
+
+void Journal::begin_term() {
+  const Revision revision = copy_.roster().revision;
+  Term latest = copy_.promised();
+  for (const auto& [host, other] : others_) {
+    if (other.status() && other.status()->stance.promised.roster == revision)
+      latest = std::max(latest, other.status()->stance.promised);
+  }
+  copy_.promise({revision, latest.roster == revision ? latest.turn + 1 : 1, run_});
+  primary_.emplace(self_.name, copy_, others_);
+}
+
+void Journal::step_down() {
+  primary_.reset();
+  choice_.reset();
+}
+
+void Journal::tell_others(Micros now) {
+  const Status own{.stance = {.history = history_,
+                              .promised = copy_.promised(),
+                              .knows_roster = standing_.knows_roster(),
+                              .is_current = standing_.is_current(),
+                              .is_primary = primary_.has_value(),
+                              .is_following = follower_.has_value(),
+                              .is_leaving = is_leaving_},
+                   .roster = copy_.roster(),
+                   .last = copy_.last(),
+                   .committed = copy_.committed(),
+                   .question = standing_.question()};
+  for (auto& [host, other] : others_) other.tell(own, now);
+}
+
+std::vector<HostName> Journal::wanted_change(Micros now) {
+  const Roster& roster = copy_.roster();
+  if (roster.members.empty() && standing_.knows_roster()) return first_members(now);
+  if (!primary_) return {};
+  std::vector<HostName> wanted = choice_->wanted(roster, *primary_, others_, now);
+  const bool can_begin_service = !roster.allows_service() && primary_->is_established();
+  if (wanted == roster.names() && !can_begin_service) wanted.clear();
+  return wanted;
+}
+
+std::vector<HostName> Journal::first_members(Micros now) const {
+  for (const auto& [host, other] : others_) {
+    if (other.status()) return {std::min(host, self_.name), std::max(host, self_.name)};
+  }
+  if (others_.empty() || now - started_at_ >= max_absence) return {self_.name};
+  return {};
+}
+
+void Journal::ask_keeper(Micros now) {
+  std::vector<HostName> wanted = wanted_change(now);
+  const Revision revision = copy_.roster().revision;
+  const bool is_urgent = !wanted.empty() || !standing_.knows_roster() || history_ > revision.history;
+  const Micros interval = is_urgent ? urgent_request_interval : calm_request_interval;
+  if (asked_at_ && now - *asked_at_ < interval && !(is_urgent && revision != asked_about_)) return;
+  asked_at_ = now;
+  asked_about_ = revision;
+  std::vector<HostName> hosts{self_.name};
+  for (const auto& [host, other] : others_) hosts.push_back(host);
+  ask_keeper_({.host = self_.name,
+               .run = run_,
+               .history = history_,
+               .roster = copy_.roster(),
+               .knows_roster = standing_.knows_roster(),
+               .hosts = std::move(hosts),
+               .committed = copy_.committed(),
+               .wanted = std::move(wanted)});
+}
+
+}  // namespace grove::journal

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+
+#include "gateway/journal/follower.h"
+#include "gateway/journal/roster_choice.h"
+#include "gateway/journal/standing.h"
+
+namespace grove::journal {
+
+struct JournalConfig {
+  Peer self;
+  std::vector<Peer> others;  // Every other host that may hold a copy. Names are distinct.
+  Run run = 0;
+};
+
+// One host's part in a gateway's journal: docs/dev/journal.md. It chooses whether to lead or follow.
+// Poll it after any call that changes it. A poll waits for the disk, so give it a thread of its own.
+//
+//   if (journal.can_append()) position = journal.append(record);
+//   ...
+//   if (journal.copy().is_committed(position)) acknowledge();
+class Journal final : public Machine {
+ public:
+  // It must not call back. The answer, if one comes, goes to hear().
+  using AskKeeper = std::function<void(const RosterRequest&)>;
+
+  // Keeps the references.
+  Journal(const JournalConfig& config, Transport& transport, JournalDisk& disk, AskKeeper ask_keeper);
+  Journal(const Journal&) = delete;
+
+  const Copy& copy() const { return copy_; }
+  // It is the primary, and all records of earlier terms are committed.
+  bool is_serving() const;
+  // It follows a primary, and has caught up.
+  bool is_standing_by() const { return follower_ && follower_->has_caught_up(); }
+  bool is_member() const { return copy_.roster().has(self_.name); }
+  bool can_append() const { return is_serving() && primary_->has_room(); }
+
+  // From 1 to max_record_bytes. Until it is committed, another primary may replace it.
+  Position append(Bytes content);
+  // Lets all hosts free the records before this committed one. Requires is_serving().
+  void forget_before(LogIndex index);
+  // Gives way to another host, if there is one, until it is no member.
+  void leave() { is_leaving_ = true; }
+  void set_others(const std::vector<Peer>& others, Micros now);
+  void hear(const RosterAnswer& answer);
+
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
+  void on_closed(ConnectionId connection, Micros now) override;
+  Micros poll(Micros now) override;
+
+ private:
+  OtherHost* owner_of(ConnectionId connection);
+  void take(OtherHost& sender, const Message& message, Micros now);
+  void take_invite(OtherHost& sender, const Invite& invite, Micros now);
+  void learn(const Roster& roster, HistoryId history);
+  void lose(const OtherHost& other);
+  void choose_role();
+  bool should_lead() const;
+  bool is_outbid() const;
+  void begin_term();
+  void step_down();
+  void tell_others(Micros now);
+  std::vector<HostName> wanted_change(Micros now);
+  std::vector<HostName> first_members(Micros now) const;
+  void ask_keeper(Micros now);
+
+  const Peer self_;
+  const Run run_;
+  Transport& transport_;
+  const AskKeeper ask_keeper_;
+  Copy copy_;
+  OtherHosts others_;
+  Standing standing_;
+  HistoryId history_ = 0;
+  bool is_leaving_ = false;
+
+  std::optional<Follower> follower_;
+  std::optional<Primary> primary_;
+  std::optional<RosterChoice> choice_;  // While it leads, from one of its terms to the next.
+  bool is_sync_due_ = false;
+
+  Micros started_at_ = never;
+  std::optional<Micros> asked_at_;
+  Revision asked_about_;
+};
+
+}  // namespace grove::journal

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "gateway/journal/outline.h"
+
+namespace grove::journal {
+
+inline constexpr std::size_t max_record_bytes = std::size_t{8} << 20;
+
+struct Record {
+  Term term;
+  Bytes content;  // Empty in the record that opens a term.
+
+  GROVE_FIELDS(term, content)
+};
+
+// A host takes no record of an earlier roster or term than these.
+struct Promises {
+  Roster roster;
+  Term term;
+
+  GROVE_FIELDS(roster, term)
+};
+
+// Where one host keeps its copy. A failure throws, and the process must then end.
+class JournalDisk {
+ public:
+  struct Contents {
+    Promises promises;
+    Outline outline;
+    Position committed;
+  };
+
+  virtual ~JournalDisk() = default;
+
+  // Call it first. All that it finds is durable.
+  virtual Contents recover() = 0;
+  virtual Record read(LogIndex index) = 0;
+
+  // These are durable when they return.
+  virtual void save(const Promises& promises) = 0;
+  virtual void drop_from(LogIndex index) = 0;
+
+  // Durable after the next sync.
+  virtual void append(LogIndex index, const Record& record) = 0;
+  virtual void sync() = 0;
+
+  // A power cut may undo these two.
+  virtual void mark_committed(const Position& position) = 0;
+  // It may keep more, and returns the first index that it has kept.
+  virtual LogIndex forget_before(LogIndex index) = 0;
+};
+
+}  // namespace grove::journal

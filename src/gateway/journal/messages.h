@@ -1,0 +1,74 @@
+#pragma once
+
+#include <variant>
+
+#include "gateway/journal/journal_disk.h"
+
+// What a gateway's hosts say to each other.
+namespace grove::journal {
+
+// What others must hear at once when it changes.
+struct Stance {
+  HistoryId history = 0;  // The collector's newest, as far as it has heard.
+  Term promised;
+  bool knows_roster = false;
+  bool is_current = false;
+  bool is_primary = false;
+  bool is_following = false;
+  bool is_leaving = false;
+
+  bool operator==(const Stance&) const = default;
+  GROVE_FIELDS(history, promised, knows_roster, is_current, is_primary, is_following, is_leaving)
+};
+
+// The first message on a connection, and its sign of life.
+struct Status {
+  Stance stance;
+  Roster roster;
+  Position last;
+  Position committed;
+  std::uint64_t question = 0;  // It rises with each new connection of the sender's.
+  std::uint64_t answers = 0;   // The receiver's last question.
+
+  GROVE_FIELDS(stance, roster, last, committed, question, answers)
+};
+
+struct Invite {
+  Term term;
+  Outline outline;
+
+  GROVE_FIELDS(term, outline)
+};
+
+// The answer to an Invite, once its term is promised.
+struct Follow {
+  Term term;
+  LogIndex last_shared = 0;
+
+  GROVE_FIELDS(term, last_shared)
+};
+
+struct Append {
+  Term term;
+  LogIndex first_index = 0;
+  std::vector<Record> records;
+  Position committed;
+  LogIndex first_kept = 0;
+
+  GROVE_FIELDS(term, first_index, records, committed, first_kept)
+};
+
+struct Synced {
+  Term term;
+  LogIndex index = 0;
+
+  GROVE_FIELDS(term, index)
+};
+
+using Message = std::variant<Status, Invite, Follow, Append, Synced>;
+
+void write_message(const Message& message, Bytes& frame);
+// Throws MalformedInput.
+Message read_message(ByteView frame);
+
+}  // namespace grove::journal

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "gateway/journal/byte_window.h"
+#include "gateway/journal/copy.h"
+#include "gateway/journal/other_host.h"
+
+namespace grove::journal {
+
+// One term, as its primary sees it: it feeds every other host, and commits what all members have synced.
+class Primary {
+ public:
+  // The copy must be current, and have promised the term. Keeps the references.
+  Primary(HostName self, Copy& copy, OtherHosts& others);
+
+  const Term& term() const { return term_; }
+  // All members follow, and all records from before the term are committed.
+  bool is_established() const { return !is_spent_ && copy_.committed().term == term_; }
+  bool has_room() const { return uncommitted_.has_room(); }
+  // A member follows a term only once, since its disk may meanwhile have forgotten a later promise.
+  bool is_spent() const { return is_spent_; }
+  bool is_followed_by(const HostName& host) const;
+  // It follows, and lacks no more than is on its way.
+  bool is_close_behind(const HostName& host) const;
+
+  Position append(Bytes content);
+  void hear(const HostName& host, const Follow& follow, Micros now);
+  void hear(const HostName& host, const Synced& synced);
+  // Its connection has ended.
+  void lose(const HostName& host);
+  // Invites, commits and sends.
+  void advance(Micros now);
+
+ private:
+  struct Feed {
+    ByteWindow unanswered;
+    LogIndex next = 0;  // 0 while it is only invited.
+    std::optional<LogIndex> synced;
+  };
+
+  void invite(Micros now);
+  void commit();
+  void send_next(OtherHost& other, Feed& feed, Micros now);
+
+  HostName self_;
+  Copy& copy_;
+  OtherHosts& others_;
+  Term term_;
+  std::map<HostName, Feed> feeds_;
+  ByteWindow uncommitted_;
+  bool is_spent_ = false;
+};
+
+}  // namespace grove::journal

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "gateway/journal/copy.h"
+#include "gateway/journal/other_host.h"
+
+namespace grove::journal {
+
+// How far a host may trust its copy. A start trusts nothing, since any disk may be an old one.
+class Standing {
+ public:
+  // Keeps the references.
+  Standing(HostName self, const Copy& copy, const OtherHosts& others)
+      : self_(std::move(self)), copy_(copy), others_(others) {}
+
+  // Its roster is no older than any that it has acted on. Until then it takes part in nothing.
+  bool knows_roster() const { return knows_roster_; }
+  // Its copy has every committed record, and no record can be committed without it.
+  bool is_current() const { return is_current_; }
+  std::uint64_t question() const { return question_; }
+
+  void on_connected() { ++question_; }
+  // Before the copy takes it.
+  void on_roster(const Roster& later);
+  void on_keepers_answer(bool names_newest_roster) {
+    has_heard_keeper_ = true;
+    knows_roster_ |= names_newest_roster;
+  }
+  // It has synced all that its primary had when it began to follow.
+  void on_caught_up() { is_current_ = copy_.roster().has(self_); }
+  // Draws what follows from the others' statuses.
+  void review();
+
+ private:
+  bool is_furthest() const;
+
+  HostName self_;
+  const Copy& copy_;
+  const OtherHosts& others_;
+  bool has_heard_keeper_ = false;
+  bool knows_roster_ = false;
+  bool is_current_ = false;
+  std::uint64_t question_ = 0;
+};
+
+}  // namespace grove::journal

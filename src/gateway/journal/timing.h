@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/units.h"
+
+// These only start things: a wrong suspicion costs a failover, and never a record.
+namespace grove::journal {
+
+inline constexpr Micros tick = 250 * millisecond;
+inline constexpr Micros status_interval = 500 * millisecond;
+// A host is silent while it syncs, so this also bounds a hung disk.
+inline constexpr Micros max_silence = 3 * second;
+// For a member that does not follow. A restarted unit is back sooner, and then the roster stays.
+inline constexpr Micros max_absence = 2 * second;
+inline constexpr Micros urgent_request_interval = 500 * millisecond;
+inline constexpr Micros calm_request_interval = 10 * second;
+
+}  // namespace grove::journal

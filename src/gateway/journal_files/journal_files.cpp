@@ -1,0 +1,174 @@
+#include "gateway/journal_files/journal_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/deploy/files.h"
+#include "io/storage/format.h"
+
+namespace grove::journal {
+namespace {
+
+constexpr std::string_view state_name = "promises";
+constexpr std::string_view mark_name = "committed";
+
+void make_durably(const std::filesystem::path& folder) {
+  if (exists(folder)) return;
+  make_durably(folder.parent_path());
+  create_directory(folder);
+  storage::sync_folder(folder.parent_path());
+}
+
+storage::File locked_mark(const std::filesystem::path& folder) {
+  make_durably(absolute(folder));
+  storage::File mark(folder / mark_name, storage::File::Mode::create_or_update);
+  if (!mark.try_lock()) throw UserError(fmt::format("another gateway is using {}", folder.string()));
+  return mark;
+}
+
+template <class... Fields>
+Bytes sealed(const Fields&... fields) {
+  Bytes content;
+  ByteWriter out(content);
+  (encode(out, fields), ...);
+  return storage::seal(content);
+}
+
+}  // namespace
+
+JournalFiles::JournalFiles(const std::filesystem::path& folder, std::size_t file_bytes)
+    : files_{folder, ".records"}, file_bytes_(file_bytes), mark_(locked_mark(folder)) {}
+
+JournalDisk::Contents JournalFiles::recover() {
+  load_state();
+  Contents contents{.promises = state_.promises};
+  if (const Bytes mark = mark_.read_all(); const auto content = storage::unseal(mark)) {
+    ByteReader in(*content);
+    decode(in, contents.committed);
+  }
+  for (const LogIndex first : files_.list()) first_indexes_.insert(first);
+  delete_forgotten();
+
+  LogIndex next = state_.first_index;
+  for (const LogIndex first : first_indexes_) {
+    const bool follows = first == next;
+    const RecordFile run(files_.path(first), first, [&](const Position& position) {
+      if (!follows || !contents.outline.can_add(position)) return false;
+      contents.outline.add(position);
+      return true;
+    });
+    if (follows) next = run.end();
+    if (follows && !run.has_debris()) continue;
+    const bool may_be_torn = follows && first == *first_indexes_.rbegin() && next > contents.committed.index;
+    if (!may_be_torn) set_aside_from(first);
+    break;
+  }
+  drop_from(next);
+  // After a failed sync the kernel may show bytes that it will never write.
+  if (tail_) tail_->write_again();
+  storage::sync_folder(files_.folder);
+  return contents;
+}
+
+void JournalFiles::load_state() {
+  if (!exists(files_.folder / state_name)) return;
+  const std::string bytes = read_text_file(files_.folder / state_name);
+  const auto content = storage::unseal(as_bytes(bytes));
+  if (!content) return;
+  ByteReader in(*content);
+  if (const std::uint64_t format = in.number(); format != journal_format) {
+    throw UserError(
+        fmt::format("the journal in {} is in format {}, and this version of Grove reads format {}",
+                    files_.folder.string(), format, journal_format));
+  }
+  decode(in, state_);
+}
+
+void JournalFiles::save_state() {
+  replace_file(files_.folder / state_name, as_text(sealed(journal_format, state_)), Sync::yes);
+}
+
+void JournalFiles::set_aside_from(LogIndex file) {
+  std::filesystem::path aside;
+  for (unsigned number = 1; !create_directory(aside = files_.folder / fmt::format("damaged-{}", number));)
+    ++number;
+  for (auto first = first_indexes_.find(file); first != first_indexes_.end(); ++first) {
+    const std::filesystem::path path = files_.path(*first);
+    if (*first == file) {
+      copy_file(path, aside / path.filename());
+      storage::File(aside / path.filename(), storage::File::Mode::read).sync();
+    } else {
+      create_hard_link(path, aside / path.filename());
+    }
+  }
+  storage::sync_folder(aside);
+  spdlog::warn("the journal is damaged at or before {}; that file and all later ones are kept in {}",
+               files_.path(file).string(), aside.string());
+}
+
+Record JournalFiles::read(LogIndex index) {
+  if (tail_->holds(index)) return tail_->read(index);
+  if (!last_read_ || !last_read_->holds(index)) {
+    const LogIndex first = *std::prev(first_indexes_.upper_bound(index));
+    last_read_.emplace(files_.path(first), first);
+  }
+  return last_read_->read(index);
+}
+
+void JournalFiles::save(const Promises& promises) {
+  state_.promises = promises;
+  save_state();
+}
+
+// The newest go first, so that a power cut leaves no gap.
+void JournalFiles::drop_from(LogIndex index) {
+  tail_.reset();
+  last_read_.reset();
+  while (!first_indexes_.empty() && *first_indexes_.rbegin() >= index) {
+    remove(files_.path(*first_indexes_.rbegin()));
+    storage::sync_folder(files_.folder);
+    first_indexes_.erase(std::prev(first_indexes_.end()));
+  }
+  if (first_indexes_.empty()) return;
+  tail_.emplace(files_.path(*first_indexes_.rbegin()), *first_indexes_.rbegin());
+  tail_->drop_from(index);
+}
+
+void JournalFiles::append(LogIndex index, const Record& record) {
+  if (!tail_) {
+    state_.first_index = index;
+    save_state();
+  }
+  if (!tail_ || tail_->size_bytes() >= file_bytes_) {
+    // So only the last file can be torn.
+    sync();
+    tail_.emplace(files_.path(index), index);
+    storage::sync_folder(files_.folder);
+    first_indexes_.insert(index);
+  }
+  tail_->append(record);
+}
+
+void JournalFiles::sync() {
+  if (tail_) tail_->sync();
+}
+
+void JournalFiles::mark_committed(const Position& position) { mark_.write_at(0, sealed(position)); }
+
+LogIndex JournalFiles::forget_before(LogIndex index) {
+  const LogIndex first = *std::prev(first_indexes_.upper_bound(index));
+  if (std::exchange(state_.first_index, first) != first) {
+    save_state();
+    delete_forgotten();
+  }
+  return first;
+}
+
+void JournalFiles::delete_forgotten() {
+  last_read_.reset();
+  while (!first_indexes_.empty() && *first_indexes_.begin() < state_.first_index) {
+    remove(files_.path(*first_indexes_.begin()));
+    first_indexes_.erase(first_indexes_.begin());
+  }
+}
+
+}  // namespace grove::journal

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <set>
+
+#include "gateway/journal/journal_disk.h"
+#include "gateway/journal_files/record_file.h"
+
+namespace grove::journal {
+
+inline constexpr std::uint64_t journal_format = 1;
+
+// A copy of the journal in a folder, as docs/dev/journal.md describes it. Failures throw UserError.
+// What damage has made unusable is set aside, and the rest then counts as an old disk.
+class JournalFiles final : public JournalDisk {
+ public:
+  static constexpr std::size_t usual_file_bytes = std::size_t{4} << 20;
+
+  // Makes the folder if need be, and locks it.
+  explicit JournalFiles(const std::filesystem::path& folder, std::size_t file_bytes = usual_file_bytes);
+
+  Contents recover() override;
+  Record read(LogIndex index) override;
+  void save(const Promises& promises) override;
+  void drop_from(LogIndex index) override;
+  void append(LogIndex index, const Record& record) override;
+  void sync() override;
+  void mark_committed(const Position& position) override;
+  LogIndex forget_before(LogIndex index) override;
+
+ private:
+  struct State {
+    Promises promises;
+    LogIndex first_index = 0;  // Tells a first file that has gone missing from one that was forgotten.
+
+    GROVE_FIELDS(promises, first_index)
+  };
+
+  void load_state();
+  void save_state();
+  void delete_forgotten();
+  void set_aside_from(LogIndex file);
+
+  storage::NumberedFiles files_;
+  std::size_t file_bytes_;
+  storage::File mark_;
+  State state_;
+  std::set<LogIndex> first_indexes_;
+  std::optional<RecordFile> tail_;
+  std::optional<RecordFile> last_read_;
+};
+
+}  // namespace grove::journal

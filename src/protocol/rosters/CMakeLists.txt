@@ -1,0 +1,1 @@
+grove_module(rosters grove_base)

@@ -1,0 +1,1 @@
+grove_module(seats grove_rosters)

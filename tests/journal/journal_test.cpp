@@ -1,0 +1,198 @@
+#include <gmock/gmock.h>
+
+#include "fuzz/mutation.h"
+#include "sim_journal/site.h"
+
+// The simulator has the faults that need no person. These are the others, and the limits.
+namespace grove::sim {
+namespace {
+
+using testing::ElementsAre;
+
+struct Rig : Surroundings {
+  explicit Rig(std::size_t host_count, std::uint64_t seed = 1)
+      : Surroundings(seed), site(*this, 0, host_count) {
+    for (SiteHost& one : site.hosts) one.has_chores = false, one.start();
+    pass(5 * second);
+  }
+
+  void pass(Micros time) { network.run_until(network.now() + time); }
+  journal::Journal& primary() { return *site.serving()->journal(); }
+
+  journal::Position write(std::size_t bytes = 3) {
+    site.serving()->host.wake();
+    return primary().append(Bytes(bytes));
+  }
+
+  journal::Position commit() {
+    const journal::Position position = write();
+    pass(second);
+    EXPECT_TRUE(primary().copy().is_committed(position));
+    return position;
+  }
+
+  Site site;
+};
+
+TEST(Journal, TwoHostsNeverBeginWithOneCopy) {
+  Rig rig(2);
+  EXPECT_TRUE(rig.site.is_whole());
+  for (const auto& member : rig.primary().copy().roster().members) EXPECT_EQ(member.since.number, 1);
+}
+
+TEST(Journal, ASpareTakesALostMembersPlaceWithoutATimeOfOneCopy) {
+  Rig rig(3);
+  const journal::Position position = rig.commit();
+  rig.site.serving()->cut_power();
+  for (int step = 0; step < 1000; ++step) {
+    rig.pass(10 * millisecond);
+    ASSERT_TRUE(rig.site.asked_to_be_alone.empty());
+  }
+  ASSERT_NE(rig.site.serving(), nullptr);
+  EXPECT_EQ(rig.primary().copy().roster().members.size(), 2);
+  EXPECT_TRUE(rig.primary().copy().is_committed(position));
+}
+
+TEST(Journal, AMemberThatRestartsAloneWaitsForTheOtherOrAPerson) {
+  Rig rig(2);
+  const journal::Position position = rig.commit();
+  for (SiteHost& one : rig.site.hosts) one.cut_power();
+  rig.site.hosts[1].start();
+  rig.pass(600 * second);
+  ASSERT_EQ(rig.site.serving(), nullptr);
+
+  rig.collector.give_up_all_but(0, "0b");
+  rig.pass(15 * second);
+  ASSERT_EQ(rig.site.serving(), &rig.site.hosts[1]);
+  EXPECT_TRUE(rig.primary().copy().is_committed(position));
+}
+
+TEST(Journal, EmptyDisksOnAllHostsServeOnlyOnceAPersonGivesUp) {
+  for (const std::size_t host_count : {1, 2, 3}) {
+    Rig rig(host_count);
+    for (SiteHost& one : rig.site.hosts) one.cut_power();
+    for (SiteHost& one : rig.site.hosts) one.disk = {}, one.start();
+    rig.pass(600 * second);
+    ASSERT_EQ(rig.site.serving(), nullptr);
+
+    rig.collector.give_up_all_but(0, "0a");
+    rig.pass(15 * second);
+    EXPECT_TRUE(rig.site.is_whole());
+  }
+}
+
+TEST(Journal, TheOnlyCopyDoesNotServeFromADiskThatTheKeeperKnowsToBeOld) {
+  Rig rig(1);
+  SiteHost& only = rig.site.hosts[0];
+  const MemoryDisk old = only.disk;
+  rig.commit();
+  rig.pass(15 * second);
+  only.kill();
+  only.disk = old;
+  only.start();
+  for (int step = 0; step < 1000; ++step) {
+    rig.pass(10 * millisecond);
+    ASSERT_EQ(rig.site.serving(), nullptr);
+  }
+}
+
+TEST(Journal, ALeavingPrimaryHandsOverAndEndsAsNoMember) {
+  Rig rig(2);
+  ASSERT_EQ(rig.site.serving(), &rig.site.hosts[0]);
+  const journal::Position position = rig.commit();
+  rig.primary().leave();
+  rig.pass(second);
+  ASSERT_EQ(rig.site.serving(), &rig.site.hosts[1]);
+  EXPECT_TRUE(rig.primary().copy().is_committed(position));
+  rig.pass(4 * second);
+  EXPECT_THAT(rig.site.hosts[0].journal()->copy().roster().names(), ElementsAre("0b"));
+}
+
+TEST(Journal, AHostThatIsTakenOutOfTheSettingsIsReplaced) {
+  Rig rig(3);
+  auto& hosts = rig.site.hosts;
+  hosts[1].journal()->set_others({hosts[2].host.identity()}, rig.network.now());
+  hosts[2].journal()->set_others({hosts[1].host.identity()}, rig.network.now());
+  hosts[0].is_uplink_cut = true;
+  rig.pass(10 * second);
+  ASSERT_NE(rig.site.serving(), nullptr);
+  EXPECT_THAT(rig.primary().copy().roster().names(), ElementsAre("0b", "0c"));
+}
+
+TEST(Journal, AFrozenBackupBoundsWhatThePrimaryTakes) {
+  Rig rig(2);
+  journal::Journal& primary = rig.primary();
+  rig.site.hosts[1].host.set_paused(true);
+  const LogIndex committed = primary.copy().last().index;
+  std::size_t megabytes = 0;
+  for (; primary.can_append() && megabytes < 100; ++megabytes) {
+    rig.write(1 << 20);
+    rig.pass(10 * millisecond);
+  }
+  EXPECT_LE(megabytes, 5);
+  EXPECT_LE(primary.copy().committed_index(), committed);
+}
+
+TEST(Journal, IntakeGoesOnWhileAnEmptyDiskCatchesUpOverASlowLink) {
+  Rig rig(2);
+  auto& hosts = rig.site.hosts;
+  journal::Journal& primary = rig.primary();
+  rig.network.path(hosts[0].host.identity(), hosts[1].host.identity()).mbps = 10;
+  for (int record = 0; record < 400; ++record) rig.write(100'000), rig.pass(100 * millisecond);
+  hosts[1].kill();
+  hosts[1].disk = {};
+  hosts[1].start();
+  rig.pass(9 * second);
+  ASSERT_TRUE(primary.can_append());
+  rig.commit();
+  EXPECT_FALSE(hosts[1].journal()->is_standing_by());
+  rig.pass(40 * second);
+  EXPECT_TRUE(rig.site.is_whole());
+}
+
+class Garbler final : public Meddler {
+ public:
+  explicit Garbler(std::uint64_t seed) : random_(seed) {}
+
+  void on_send(const Peer& /*from*/, const Peer& /*to*/, ConnectionId /*receiver*/, Bytes& bytes) override {
+    if (random_.one_in(15)) fuzz::mutate(bytes, random_);
+  }
+  void on_rejected(ConnectionId /*closed*/, ConnectionId /*reading*/) override { ++rejections; }
+
+  std::uint64_t rejections = 0;
+
+ private:
+  Random random_;
+};
+
+TEST(Journal, GarbledMessagesEndNoProcess) {
+  std::uint64_t rejections = 0;
+  for (std::uint64_t seed = 1; seed <= fuzz::seed_count(300); ++seed) {
+    Garbler garbler(seed);
+    Surroundings around(seed);
+    around.network.set_meddler(&garbler);
+    std::deque<MemoryDisk> disks;
+    std::deque<journal::Journal> journals;
+    journal::RosterKeeper keeper;
+    const std::array<Peer, 2> peers{{{Peer::Role::source, "a"}, {Peer::Role::source, "b"}}};
+    for (const std::size_t own : {0, 1}) {
+      Host& host = around.network.add_host(peers[own]);
+      const auto ask = [&, own](const journal::RosterRequest& request) {
+        around.network.after(0, [&, own, answer = keeper.take(request, 0)] { journals[own].hear(answer); });
+      };
+      host.start(journals.emplace_back(journal::JournalConfig{peers[own], {peers[1 - own]}, own}, host,
+                                       disks.emplace_back(), ask));
+    }
+    for (Micros now = 0; now < 30 * second; now += 100 * millisecond) {
+      around.network.run_until(now);
+      for (journal::Journal& one : journals) {
+        if (one.can_append()) one.append(Bytes(2));
+      }
+    }
+    rejections += garbler.rejections;
+  }
+  EXPECT_GT(rejections, 0);
+}
+
+}  // namespace
+}  // namespace grove::sim

@@ -1,0 +1,47 @@
+grove_module(sim_journal grove_sim grove_journal grove_seats grove_contract)
+link_libraries(grove_sim_journal)
+
+add_executable(grove-sim-journal main.cpp)
+add_test(NAME sim_journal COMMAND grove-sim-journal 1 5000)
+
+set(stall "intake does not resume|a sensor gets no success|a site does not heal|rounds do not become final")
+# Hosts that notice a loss stop, so it may show as a stall.
+set(loss "an acknowledged reading is|a result is not made of|a complete row changes|${stall}")
+
+plant_bug(commit_without_backup gateway/journal/primary.cpp
+          "if (copy_.roster().has(host)) index" "if (false) index"
+          ${loss})
+plant_bug(commit_before_own_sync gateway/journal/primary.cpp
+          "index = copy_.synced_index();" "index = copy_.last().index;"
+          ${loss})
+plant_bug(follower_does_not_sync gateway/journal/follower.cpp
+          "copy_.sync();" ""
+          ${loss})
+plant_bug(restart_trusts_its_copy gateway/journal/standing.cpp
+          "has_never_served || is_furthest()" "true"
+          ${loss})
+plant_bug(restart_trusts_its_roster gateway/journal/standing.cpp
+          "return other.second.status().has_value();" "return true;"
+          ${loss})
+plant_bug(keeper_takes_stale_request protocol/rosters/roster_keeper.cpp
+          "else if (request.roster.revision == roster_.revision)" "else"
+          ${loss})
+plant_bug(absent_member_is_kept gateway/journal/roster_choice.cpp
+          "if (awaits_member)" "if (spare == nullptr)"
+          ${stall})
+
+plant_bug(taker_is_offered_at_once protocol/seats/seat_book.cpp
+          "earlier->journal != seat.journal && may_be_open(*earlier)" "false"
+          ${loss})
+plant_bug(restore_trusts_waiting_seats protocol/seats/seat_book.cpp
+          "? is_unheard(seat)" "? false"
+          ${loss})
+plant_bug(restore_reopens_the_past protocol/seats/seat_book.cpp
+          "restored_at_ = present;" ""
+          ${loss})
+plant_bug(old_answer_is_taken protocol/seats/seat_book.cpp
+          "table.revision != from.last_offer.revision || " ""
+          ${loss})
+plant_bug(old_offer_is_adopted protocol/seats/seat_table.cpp
+          "offer.revision <= revision" "offer.revision == revision"
+          ${loss})

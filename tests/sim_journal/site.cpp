@@ -1,0 +1,153 @@
+#include "sim_journal/site.h"
+
+#include <fmt/format.h>
+
+namespace grove::sim {
+namespace {
+
+constexpr Round lateness = 6;
+constexpr Micros chore_interval = 500 * millisecond;
+
+}  // namespace
+
+SiteHost::SiteHost(Surroundings& around, Site& site, const std::string& name)
+    : host(around.network.add_host({Peer::Role::source, name})), around_(around), site_(site) {}
+
+void SiteHost::start() {
+  if (host.up()) return host.set_paused(false);
+  journal::JournalConfig config{.self = host.identity(), .run = around_.random.bits()};
+  for (const SiteHost& other : site_.hosts) {
+    if (&other != this) config.others.push_back(other.host.identity());
+  }
+  journal_.emplace(config, host, disk,
+                   [this](const journal::RosterRequest& request) { ask_keeper(request); });
+  gateway_.emplace(*journal_, around_.contract);
+  is_leaving = false;
+  host.start(*this);
+}
+
+void SiteHost::stop(bool peers_notice) {
+  host.crash(peers_notice);
+  gateway_.reset();
+  journal_.reset();
+}
+
+void SiteHost::kill() { stop(true); }
+
+void SiteHost::cut_power() {
+  stop(false);
+  disk.lose_unsynced(around_.random);
+}
+
+void SiteHost::unless_power_fails(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const PowerCut&) {
+    cut_power();
+  }
+}
+
+void SiteHost::take(const contract::Reading& reading, std::function<void()> on_success) {
+  if (!host.running() || !journal_->can_append()) return;
+  unless_power_fails([&] { gateway_->take(reading, std::move(on_success)); });
+  host.wake();
+}
+
+void SiteHost::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  journal_->on_connected(connection, peer, now);
+}
+
+void SiteHost::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  unless_power_fails([&] { journal_->on_bytes(connection, bytes, now); });
+}
+
+void SiteHost::on_closed(ConnectionId connection, Micros now) { journal_->on_closed(connection, now); }
+
+Micros SiteHost::poll(Micros now) {
+  Micros due = never;
+  unless_power_fails([&] {
+    if (has_chores && now >= chores_at_) do_chores();
+    due = journal_->poll(now);
+    gateway_->follow_journal();
+  });
+  site_.note_recovery();
+  // A sync takes time, in which other hosts can get ahead.
+  return due == now ? now + around_.random.between(0, 5 * millisecond) : due;
+}
+
+void SiteHost::cross_uplink(std::function<void()> arrive) {
+  Random& random = around_.random;
+  if (is_uplink_cut || (around_.is_stormy && random.one_in(10))) return;
+  const Micros extra = around_.is_stormy && random.one_in(8) ? random.between(0, 20 * second) : 0;
+  around_.network.after(site_.uplink_delay + extra, std::move(arrive));
+}
+
+// It may reach a later run of the process than the one that asked.
+void SiteHost::answer_process(std::function<void()> arrive) {
+  cross_uplink([this, arrive = std::move(arrive)] {
+    if (!host.running()) return;
+    unless_power_fails(arrive);
+    host.wake();
+  });
+}
+
+void SiteHost::ask_keeper(const journal::RosterRequest& request) {
+  if (request.wanted.size() == 1) site_.asked_to_be_alone[name()] = request.roster.revision;
+  cross_uplink([this, request] {
+    answer_process([this, answer = around_.collector.take(site_.id, request)] { journal_->hear(answer); });
+  });
+}
+
+void SiteHost::do_chores() {
+  chores_at_ = around_.network.now() + chore_interval;
+  gateway_->seal(around_.present() - std::min(around_.present(), lateness));
+  if (around_.random.one_in(30)) gateway_->write_snapshot();
+  std::optional<Delivery> delivery = gateway_->delivery();
+  if (!delivery) return;
+  cross_uplink([this, delivery = std::move(*delivery)] {
+    answer_process([this, answer = around_.collector.take(site_.id, delivery)] {
+      gateway_->take(answer, around_.present() + around_.random.below(3));
+    });
+  });
+}
+
+Site::Site(Surroundings& around, JournalId journal, std::size_t host_count)
+    : id(journal), uplink_delay(around.random.pick({6, 50, 300}) * millisecond) {
+  for (std::size_t index = 0; index < host_count; ++index)
+    hosts.emplace_back(around, *this, fmt::format("{}{:c}", journal, static_cast<char>('a' + index)));
+  const Micros delay = around.random.pick({100, 2'000, 30'000});
+  for (const SiteHost& from : hosts) {
+    for (const SiteHost& to : hosts)
+      around.network.path(from.host.identity(), to.host.identity()).delay = delay;
+  }
+}
+
+SiteHost* Site::serving() {
+  const auto found = std::ranges::find_if(
+      hosts, [](SiteHost& one) { return one.host.running() && one.journal()->is_serving(); });
+  return found == hosts.end() ? nullptr : &*found;
+}
+
+bool Site::is_whole() {
+  SiteHost* const primary = serving();
+  if (primary == nullptr) return false;
+  const auto is_ready = [&](SiteHost& one) {
+    return &one == primary || (one.host.running() && one.journal()->is_standing_by());
+  };
+  return std::ranges::all_of(hosts, is_ready) &&
+         primary->journal()->copy().roster().members.size() == std::min<std::size_t>(hosts.size(), 2);
+}
+
+void Site::note_recovery() {
+  for (SiteHost& one : hosts) {
+    const journal::Journal* const journal = one.journal();
+    if (journal == nullptr || !(journal->is_standing_by() || journal->is_serving())) continue;
+    if (&one == recovering) recovering = nullptr;
+    std::erase_if(asked_to_be_alone, [&](const auto& asked) {
+      return asked.first != one.name() && journal->is_member() &&
+             journal->copy().roster().revision > asked.second;
+    });
+  }
+}
+
+}  // namespace grove::sim

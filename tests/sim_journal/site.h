@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+
+#include "sim_journal/memory_disk.h"
+#include "sim_journal/plain_gateway.h"
+
+namespace grove::sim {
+
+inline constexpr Micros round_period = second;
+
+// What all sites share.
+struct Surroundings {
+  explicit Surroundings(std::uint64_t seed) : random(seed) {}
+
+  Round present() const { return network.now() / round_period; }
+
+  Random random;
+  Network network{random};
+  contract::Contract contract;
+  PlainCollector collector{contract};
+  bool is_stormy = false;  // Messages to and from the collector are then lost, or late for many seconds.
+};
+
+struct Site;
+
+// One machine of a site, with the gateway's process on it.
+class SiteHost final : public Machine {
+ public:
+  SiteHost(Surroundings& around, Site& site, const std::string& name);
+
+  const std::string& name() const { return host.identity().name; }
+  // Null while the process is down.
+  journal::Journal* journal() { return journal_ ? &*journal_ : nullptr; }
+
+  void start();
+  void kill();
+  void cut_power();
+  void take(const contract::Reading& reading, std::function<void()> on_success);
+
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
+  void on_closed(ConnectionId connection, Micros now) override;
+  Micros poll(Micros now) override;
+
+  Host& host;
+  MemoryDisk disk;
+  std::vector<MemoryDisk> old_disks{1};
+  bool is_uplink_cut = false;
+  bool is_leaving = false;
+  bool has_chores = true;  // It seals, delivers, and forgets old records.
+
+ private:
+  void stop(bool peers_notice);
+  void unless_power_fails(const std::function<void()>& work);
+  void cross_uplink(std::function<void()> arrive);
+  void answer_process(std::function<void()> arrive);
+  void ask_keeper(const journal::RosterRequest& request);
+  void do_chores();
+
+  Surroundings& around_;
+  Site& site_;
+  std::optional<journal::Journal> journal_;
+  std::optional<PlainGateway> gateway_;
+  Micros chores_at_ = 0;
+};
+
+struct Site {
+  Site(Surroundings& around, JournalId journal, std::size_t host_count);
+
+  SiteHost* serving();
+  // One host serves, and all others stand by.
+  bool is_whole();
+  // The promises cover one lost disk at a time, and not the only copy's.
+  bool can_lose_disk_of(const SiteHost& host) const {
+    return hosts.size() > 1 && recovering == nullptr && !asked_to_be_alone.contains(host.name());
+  }
+  void note_recovery();
+
+  JournalId id;
+  Micros uplink_delay;
+  std::deque<SiteHost> hosts;
+  Micros last_success = 0;
+  SiteHost* recovering = nullptr;
+  std::map<std::string, Revision> asked_to_be_alone;  // Until a later roster has two copies.
+};
+
+}  // namespace grove::sim
