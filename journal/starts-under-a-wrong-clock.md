@@ -24,7 +24,7 @@ A stamp that agrees with the new time does not end this wait. Telegraf on the ga
 - **Never believe without a time server.** An isolated site would need a person after each power cut.
 - **A fixed 10 minutes.** A clock that is a year ahead would then close a year before anybody has looked. With the tenth, a cut of 8 hours costs 48 minutes of provisional results.
 - **The time of the log's last entry, instead of a file.** It is by the wall clock, so a second restart under the wrong clock would believe it.
-- **Stamp entries with the settled time.** Grants and horizons go by that stamp, so timely readings would be refused after a true power cut.
+- **Stamp entries with the settled time.** Gateways take the present from that stamp, so they would refuse timely readings after a true power cut.
 - **`systemd-time-wait-sync` for the units.** It waits for ever with no server. They are only ordered after `time-sync.target`.
 
 ## Wrong guesses

@@ -79,6 +79,15 @@ def test_masked_values_skip_and_bad_ones_are_refused_alone(cluster: Cluster) -> 
     assert final_totals(cluster, 3) == {0: (2, 8), 1: (5, 5), 2: (1, 7)}
 
 
+def test_an_arrays_elements_mean_the_same_in_a_list_or_a_mapping(cluster: Cluster) -> None:
+    row = numpy.ma.array([True, False] * 3, mask=[1, 0, 0, 0, 0, 0])  # type: ignore[no-untyped-call]
+    with Sender(cluster.dir, SENSORS) as sender:
+        forms: list[Any] = [row, list(row), dict(zip(SENSORS, row))]
+        receipts = [sender.send(number, form) for number, form in enumerate(forms)]
+    assert [receipt.verdicts for receipt in receipts] == [dict.fromkeys(SENSORS[1:], "saved")] * 3
+    assert final_totals(cluster, 3) == dict.fromkeys(range(3), (5, 2))
+
+
 def test_a_name_is_found_in_any_unicode_form(clusters: Clusters) -> None:
     composed, separate = (unicodedata.normalize(form, "Küche") for form in ("NFC", "NFD"))
     campus = small_campus(floors=1)

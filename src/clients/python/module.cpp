@@ -48,7 +48,8 @@ std::shared_ptr<Receipt> parse_values(const BackgroundSender& sender, const py::
           if (overflow == 0 && whole > -max_exact_double && whole < max_exact_double)
             return feed.parse(sensor, static_cast<double>(whole));
         }
-        return parse_text(feed, sensor, as_text(value));
+        const py::object text = as_text(value);
+        return text.is_none() ? std::nullopt : std::optional(parse_text(feed, sensor, text));
       });
 }
 

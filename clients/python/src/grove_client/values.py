@@ -1,7 +1,8 @@
 """Hands a round's values to the C++ client, which rounds them: docs/campus-file.md#numbers."""
 import numbers
+import sys
 from decimal import ROUND_05UP, Context, Decimal
-from typing import Any, Mapping, Protocol, Sequence, Union, cast
+from typing import Any, Mapping, Optional, Protocol, Sequence, Union, cast
 
 from . import _native
 from .errors import GroveError
@@ -64,9 +65,14 @@ def _parse_array(sender: _native.Sender, values: Any) -> _native.Receipt:
     return sender.parse_values(tuple(None if skip else value for value, skip in zip(array, skips)), _as_text)
 
 
-def _as_text(value: object) -> str:
+def _as_text(value: object) -> Optional[str]:
+    """None is no reading. NumPy's scalars mean what they do in an array."""
     if isinstance(value, Decimal):
         return str(value)
     if isinstance(value, numbers.Rational):
         return str(_FRACTIONS.divide(int(value.numerator), int(value.denominator)))
-    return str(value) if isinstance(value, numbers.Real) else ""
+    if isinstance(value, numbers.Real):
+        return str(value)
+    if (numpy := sys.modules.get("numpy")) and isinstance(value, numpy.bool_):
+        return str(int(value))
+    return None if numpy and value is numpy.ma.masked else ""
