@@ -54,7 +54,15 @@ void Run::add(Slot slot, const Cell& cell) {
 }
 
 void Run::append(const Run& other, std::size_t first, std::size_t end) {
-  for (std::size_t i = first; i < end; ++i) add(other.slots[i], other.cells[i]);
+  if (first == end) return;
+  GROVE_ASSERT(empty() || other.slots[first] > slots.back());
+  const std::size_t start = size();
+  slots.insert(slots.end(), other.slots.begin() + first, other.slots.begin() + end);
+  cells.sums.insert(cells.sums.end(), other.cells.sums.begin() + first, other.cells.sums.begin() + end);
+  cells.resize(size());
+  if (other.cells.extremes.empty() && other.cells.band_count == 0) return;
+  for (std::size_t i = first; i < end; ++i)
+    cells.add(start + i - first, {{}, other.cells[i].extremes, other.cells[i].bands});
 }
 
 }  // namespace grove::store

@@ -94,7 +94,7 @@ struct Run {
   void clear();
   // The slot is the last one or a later one.
   void add(Slot slot, const Cell& cell);
-  // Adds the cells `first` to `end` of `other`, each in its own slot.
+  // Takes the cells `first` to `end` of `other`, which come after the last one.
   void append(const Run& other, std::size_t first, std::size_t end);
 };
 

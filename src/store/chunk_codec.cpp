@@ -9,7 +9,8 @@ namespace grove::store {
 namespace {
 
 using Word = std::uint64_t;
-using Column = std::array<Word, max_column_size>;
+// A little longer, or one cell's fields would all fall in the same set of the cache.
+using Column = std::array<Word, max_column_size + 8>;
 
 // In stored order. A column of zeros is left out, as those from `odd_spread` on nearly always are.
 enum Field : std::uint8_t {
@@ -50,8 +51,10 @@ struct Mean {
 };
 
 void split(const Run& run, Columns& columns) {
+  static constexpr Extremes none;
   for (std::size_t i = 0; i < run.size(); ++i) {
-    const auto [sums, extremes, bands] = run.cells[i];
+    const Sums& sums = run.cells.sums[i];
+    const Extremes& extremes = run.cells.extremes.empty() ? none : run.cells.extremes[i];
     const Mean mean(static_cast<Word>(sums.sum), sums.count);
     const Word spread = static_cast<Word>(sums.sum_squares) - mean.least_squares;
     columns[gap][i] = i == 0 ? 0 : run.slots[i] - run.slots[i - 1] - 1;

@@ -21,23 +21,24 @@ constexpr Rule while_growing{4, 1};
 // After that it is tidied, but a large block is not rewritten for each small backlog.
 constexpr Rule once_quiet{2, 32};
 
-Blocks merge_of_newest(Blocks blocks, Rule rule) {
+Blocks merge_of_newest(Blocks blocks, Rule rule, std::uint64_t max_bytes) {
   Blocks merge;
   std::uint64_t newer_bytes = 0;
   for (std::size_t count = 1; count <= blocks.size(); ++count) {
     const Blocks newest = blocks.last(count);
+    if (newest.front().bytes > max_bytes - newer_bytes) break;
     if (count >= rule.min_blocks && newest.front().bytes <= rule.max_ratio * newer_bytes) merge = newest;
     newer_bytes += newest.front().bytes;
   }
   return merge;
 }
 
-Blocks first_merge(Blocks partition, LogIndex flushed) {
+Blocks first_merge(Blocks partition, LogIndex flushed, std::uint64_t max_bytes) {
   for (std::size_t count = 2; count <= partition.size(); ++count) {
     const LogIndex untouched_through = count < partition.size() ? partition[count].scope.after : flushed;
     const bool fell_quiet = partition[count - 1].scope.through < untouched_through;
-    Blocks merge = merge_of_newest(partition.first(count), while_growing);
-    if (merge.empty() && fell_quiet) merge = merge_of_newest(partition.first(count), once_quiet);
+    Blocks merge = merge_of_newest(partition.first(count), while_growing, max_bytes);
+    if (merge.empty() && fell_quiet) merge = merge_of_newest(partition.first(count), once_quiet, max_bytes);
     if (!merge.empty()) return merge;
   }
   return {};
@@ -86,14 +87,14 @@ void merge_chunks(std::list<BlockCursor>& cursors, BlockWriter& writer, Step ste
 
 }  // namespace
 
-std::vector<Blocks> due_merges(const Manifest& manifest) {
+std::vector<Blocks> due_merges(const Manifest& manifest, const Tuning& tuning, std::uint64_t free_bytes) {
   const auto partition_of = [](const BlockInfo& block) { return block.scope.partition_key(); };
   std::vector<Blocks> merges;
   for (Blocks rest = manifest.blocks; !rest.empty();) {
     const Blocks partition(rest.begin(),
                            std::ranges::upper_bound(rest, partition_of(rest[0]), {}, partition_of));
-    if (const Blocks merge = first_merge(partition, manifest.flushed); !merge.empty())
-      merges.push_back(merge);
+    const Blocks merge = first_merge(partition, manifest.flushed, tuning.max_merge_bytes);
+    if (!merge.empty() && bytes_of(merge) <= free_bytes) merges.push_back(merge);
     rest = rest.subspan(partition.size());
   }
   std::ranges::sort(merges, {}, bytes_of);

@@ -14,9 +14,10 @@ constexpr Micros partitions_per_retention = 8;
 Slot partition_slots(const Manifest& manifest, std::size_t level, const Retention& retention,
                      const Tuning& tuning) {
   const Levels levels(manifest.clock);
-  const Slot by_size = tuning.partition_cells / std::max<SeriesId>(manifest.series_end, 1);
-  const Slot by_time = levels.kept_for(level, retention) / partitions_per_retention / levels.length(level);
-  return std::bit_floor(std::max(std::min(by_size, by_time), tuning.min_partition_slots));
+  const Slot usual = std::max<Slot>(tuning.partition_cells / std::max<SeriesId>(manifest.series_end, 1),
+                                    tuning.min_partition_time / levels.length(level));
+  const Slot most = levels.kept_for(level, retention) / partitions_per_retention / levels.length(level);
+  return std::bit_floor(std::max(std::min(usual, most), tuning.min_partition_slots));
 }
 
 void roll_up(const Levels& levels, std::size_t level, const Run& finer, Run& out) {

@@ -50,6 +50,12 @@ class DiskFolder : public Folder {
     require(error, "list", path_);
     return names;
   }
+  std::uint64_t free_bytes() const override {
+    std::error_code error;
+    const fs::space_info space = fs::space(path_, error);
+    require(error, "measure", path_);
+    return space.available;
+  }
   std::unique_ptr<InputFile> open(const std::string& name) const override {
     try {
       return std::make_unique<DiskFile>(path_ / name, File::Mode::read);

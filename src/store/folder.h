@@ -31,6 +31,7 @@ class Folder {
  public:
   virtual ~Folder() = default;
   virtual std::vector<std::string> list() const = 0;
+  virtual std::uint64_t free_bytes() const = 0;
   // Null if there is no such file.
   virtual std::unique_ptr<InputFile> open(const std::string& name) const = 0;
   // These two replace any file of the name.

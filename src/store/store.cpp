@@ -165,7 +165,9 @@ bool Store::flush() {
 bool Store::compact(Step step) {
   const std::lock_guard lock(compaction_mutex_);
   const auto set = blocks();
-  for (const std::span<const BlockInfo> merge : due_merges(set->manifest)) {
+  // The log shares the disk, and must not find it full because of a merge.
+  for (const std::span<const BlockInfo> merge :
+       due_merges(set->manifest, tuning_, folder_.free_bytes() / 2)) {
     const auto inputs =
         std::span(set->blocks).subspan(merge.data() - set->manifest.blocks.data(), merge.size());
     if (std::ranges::any_of(inputs, &Block::is_damaged)) continue;
@@ -208,6 +210,9 @@ void Store::scrub(Step step) const {
 
 std::vector<BlockInfo> Store::lacking(const Manifest& manifest) const {
   const auto set = blocks();
+  if (set->manifest.series_end > 0 && manifest.series_end > 0 &&
+      set->manifest.clock.fields() != manifest.clock.fields())
+    throw UserError("the results to be copied are of another deployment, whose rounds start at other times");
   std::vector<BlockInfo> found;
   for (const BlockInfo& info : manifest.blocks) {
     const auto own = set->find(info);

@@ -68,7 +68,7 @@ class Store {
   // Reads every block, so that damaged() is complete.
   void scrub(Step step = uninterrupted) const;
 
-  // Copying from another store.
+  // Copying from another store. The caller makes sure that both follow the same log.
 
   // The manifest's blocks of which there is no sound file here.
   std::vector<BlockInfo> lacking(const Manifest& manifest) const;

@@ -14,9 +14,13 @@ struct Tuning {
   // A tail is sealed at this size, and when the log's time passes a multiple of this period.
   std::size_t tail_bytes = 128 << 20;
   Micros tail_period = 300 * second;
-  // A partition spans so many cells of all series together, but at least so many slots.
+  // A partition has room for about so many cells. It spans a least time, or sparse readings would leave many
+  // small files. A short retention cuts it down, to no fewer than so many slots.
   std::uint64_t partition_cells = 1 << 28;
+  Micros min_partition_time = 86'400 * second;
   std::uint64_t min_partition_slots = 64;
+  // This bounds a merge's time and spare disk space, and what a backup copies again.
+  std::uint64_t max_merge_bytes = 1 << 30;
 };
 
 }  // namespace grove::store

@@ -8,7 +8,8 @@
 namespace grove::store {
 namespace {
 
-constexpr Tuning small_partitions{.tail_bytes = 5000, .tail_period = never, .partition_cells = 1};
+constexpr Tuning small_partitions{
+    .tail_bytes = 5000, .tail_period = never, .partition_cells = 1, .min_partition_time = 0};
 
 TEST(Install, KeepsEachEntryOnceWhereverBothReplicasAre) {
   std::array<std::uint64_t, 2> outcomes{};
@@ -81,12 +82,15 @@ TEST(Backup, OutrunsAMergeThatRemovesABlockBeforeItIsOpened) {
   EXPECT_EQ(backup.list(), replica.folder.list());
 }
 
-TEST(Backup, NeverReplacesANewerOne) {
+TEST(Backup, NeverReplacesANewerOneOrThatOfAnotherClock) {
   const Model model(4, 40);
   const Replica older(model, 20, small_partitions);
   Replica newer(model, model.last_index(), small_partitions);
   const auto names = newer.folder.list();
   EXPECT_THROW(copy_store(older.folder, newer.folder), UserError);
+  const Model stranger(5, 80);
+  EXPECT_THROW(copy_store(Replica(stranger, stranger.last_index(), small_partitions).folder, newer.folder),
+               UserError);
   EXPECT_EQ(newer.folder.list(), names);
 }
 

@@ -42,7 +42,7 @@ struct Floors {
 TEST(Disk, RoomValuesTakeUnder3BytesFromLateLoggersAsInLockstep) {
   constexpr Round rounds = 12'288;
   for (const std::size_t loggers : {1, 4}) {
-    Floors floors(16, {.tail_bytes = 1, .partition_cells = 16 * 4096});
+    Floors floors(16, {.tail_bytes = 1, .partition_cells = 16 * 4096, .min_partition_time = 0});
     // The last logger's whole backlog comes when all else has long been compacted.
     for (std::size_t logger = 0; logger < loggers; ++logger) {
       for (Round first = 0; first < rounds; first += 256)
@@ -76,7 +76,7 @@ TEST(Disk, RetentionOnlyFreesSpaceAndLevelsItOff) {
 }
 
 TEST(Retention, ASiteThatReturnsAfterItStillCountsInTheMinutes) {
-  Floors floors(2, {.tail_bytes = 1, .partition_cells = 1});
+  Floors floors(2, {.tail_bytes = 1, .partition_cells = 1, .min_partition_time = 0});
   floors.deliver({0, 1000}, 0, 2);
   floors.store.expire({.rounds = 630});
   floors.deliver({0, 1000}, 1, 2);
@@ -142,6 +142,32 @@ TEST(Compaction, KeepsBlocksFewWithoutRewritingThemOften) {
   }
   EXPECT_LE(most_blocks, 14);
   EXPECT_LT(floors.folder.bytes_written, 9 * floors.folder.size());
+}
+
+TEST(Compaction, StopsAtTheLargestSizeAndWaitsForRoom) {
+  Floors floors(4, {.tail_bytes = 1, .max_merge_bytes = 20'000}, hour);
+  floors.folder.room = 10'000;
+  for (Round first = 0; first < 8000; first += 200) floors.deliver({first, first + 200});
+  EXPECT_EQ(floors.store.snapshot().blocks_in(0, {0, no_round}).size(), 40);
+  floors.folder.room = 1'000'000;
+  settle(floors.store);
+  const Snapshot snapshot = floors.store.snapshot();
+  EXPECT_LE(snapshot.blocks_in(0, {0, no_round}).size(), 10);
+  for (const BlockInfo& block : snapshot.manifest().blocks) EXPECT_LE(block.bytes, 20'000);
+}
+
+TEST(Disk, SparseReadingsOfManySeriesInShortRoundsLeaveFewFiles) {
+  MemoryFolder folder;
+  Store store(folder, {.tail_bytes = 1});
+  const RoundClock clock{0, 25 * millisecond};
+  for (LogIndex days = 1; days <= 10; ++days) {
+    ASSERT_TRUE(store.append({days, 0, clock}, [&](Batch& batch) {
+      for (Micros time = 0; time < day; time += 15 * minute)
+        batch.add(50'000, clock.round_at(days * day + time), {.sums = {.count = 1}});
+    }));
+    settle(store);
+  }
+  EXPECT_LT(folder.list().size(), 50);
 }
 
 TEST(Memory, EntriesAreRefusedWhileFlushesAreBehindAndNoneCanBeSkipped) {

@@ -133,7 +133,8 @@ TEST_F(Damage, CompactionNeitherHidesItNorStopsForIt) {
   for (Replica* replica : {&lazy, &twin}) {
     while (model.append_next(*replica->store)) replica->store->flush();
   }
-  const BlockInfo input = due_merges(lazy.store->snapshot().manifest()).front().front();
+  const BlockInfo input =
+      due_merges(lazy.store->snapshot().manifest(), lazy.tuning, lazy.folder.room).front().front();
   lazy.folder.content(input.name()).back() ^= 1;
   EXPECT_THROW(lazy.store->compact(), DamagedBlock);
   EXPECT_TRUE(lazy.store->compact());

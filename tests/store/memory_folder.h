@@ -19,6 +19,7 @@ class MemoryFolder : public Folder {
   };
 
   std::vector<std::string> list() const override;
+  std::uint64_t free_bytes() const override { return room; }
   std::unique_ptr<InputFile> open(const std::string& name) const override;
   std::unique_ptr<OutputFile> create(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;
@@ -37,6 +38,7 @@ class MemoryFolder : public Folder {
   Bytes& content(const std::string& name) { return names_.at(name)->bytes; }
   std::uint64_t size() const;
 
+  std::uint64_t room = 1 << 30;
   std::uint64_t bytes_written = 0;
   mutable std::uint64_t bytes_read = 0;
   // These run before a file is opened and before a step, as another process or thread might.

@@ -85,7 +85,9 @@ Model::Model(std::uint64_t seed, std::size_t entry_count) {
              .tail_bytes = random.pick<std::size_t>({1, 3000, 10'000}),
              .tail_period = clock_.period * random.pick({100, 10'000}),
              .partition_cells = random.pick<std::uint64_t>({1, 1 << 14, 1 << 28}),
-             .min_partition_slots = random.pick<std::uint64_t>({4, 64})};
+             .min_partition_time = 0,
+             .min_partition_slots = random.pick<std::uint64_t>({4, 64}),
+             .max_merge_bytes = seed % 5 == 4 ? 3000U : 1U << 30};
   const Retention retention{.rounds = random.pick({never, clock_.period * 1000})};
   Round present = random.pick({0, 5000});
   for (LogIndex index = 1; log_.size() < entry_count; index += random.pick({1, 1, 1, 3})) {

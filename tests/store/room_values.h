@@ -27,8 +27,10 @@ class RoomSeries {
     const auto swing = std::llround(
         swing_ * std::sin(2 * std::numbers::pi * ((round + phase_) % swing_rounds) / swing_rounds));
     Cell cell;
+    std::uint64_t noise = random();  // Knuth's congruential steps are much quicker than `random`.
     for (std::size_t i = logger; i < levels_.size(); i += loggers) {
-      const std::uint64_t value = levels_[i] + swing + random() % 15 - 7;
+      noise = noise * 6364136223846793005 + 1442695040888963407;
+      const std::uint64_t value = levels_[i] + swing + ((noise >> 32) * 15 >> 32) - 7;
       cell.sums += {.sum = value, .sum_squares = value * value, .count = 1};
       if (has_extremes_) cell.extremes.merge(Extremes::of(value, first_sensor_ + i));
     }

@@ -66,7 +66,10 @@ TEST(StoredSample, Format1OpensWhole) {
 // For a new format: run it with --gtest_also_run_disabled_tests in an empty folder.
 TEST(StoredSample, DISABLED_Write) {
   const auto folder = disk_folder(".");
-  Store store(*folder, {.chunk_cells = 100, .page_bytes = 300, .partition_cells = 512 * sample_series});
+  Store store(*folder, {.chunk_cells = 100,
+                        .page_bytes = 300,
+                        .partition_cells = 512 * sample_series,
+                        .min_partition_time = 0});
   for (SeriesId series = 0; series < sample_series; ++series) {
     const Cells cells = sample_cells(series);
     ASSERT_TRUE(store.append({series + 1, 0, sample_clock}, [&](Batch& batch) {
