@@ -29,9 +29,9 @@ struct Case {
   Campus campus;
   LinkRates rates;
   Assessment found;
+  DiskEstimate disk = estimate_disk(campus, found.plan);
 
   const std::string& name(NodeId node) const { return campus.nodes[node].name; }
-  double disk_bytes_per_day() const { return estimate_bytes_per_day(campus, found.plan); }
   bool is_idle() const { return found.bound.links.empty() && found.bound.segments.empty(); }
 };
 
@@ -48,7 +48,9 @@ Json to_json(const Case& studied) {
             {"bound_at_least", rate(found.bound.proven_rounds_per_s)},
             {"planned", rate(found.plan.rounds_per_s)},
             {"single_tree", rate(found.single_tree_rounds_per_s)},
-            {"disk_bytes_per_day", std::llround(studied.disk_bytes_per_day())},
+            {"disk_bytes_per_day", std::llround(studied.disk.tidy)},
+            {"untidy_disk_bytes_per_day", std::llround(studied.disk.untidy)},
+            {"archive_bytes_per_day", std::llround(studied.disk.archived)},
             {"most_hops", found.most_hops},
             {"sensors_cut_off", found.sensors_cut_off},
             {"limiting_links", Json::array()},
@@ -89,6 +91,18 @@ std::string rate_text(double rounds_per_s) {
   return fmt::format(fmt::runtime(rounds_per_s < 10 ? "{:.3g} rounds/s" : "{:.1f} rounds/s"), rounds_per_s);
 }
 
+void print_disk(const DiskEstimate& disk, const Campus& campus) {
+  fmt::print(
+      "Disk:     about {} a day on each replica at {}, with every reading on time; less if they are calm\n",
+      size_text(disk.tidy),
+      rate_text(static_cast<double>(second) / static_cast<double>(campus.round_period)));
+  fmt::print("          up to about {} through gateways, with gaps and with readings up to {} late\n",
+             size_text(disk.untidy), length_text(DiskEstimate::lateness));
+  if (campus.retention == 0) return;
+  fmt::print("          after {}, retention replaces that with {} a day, which it keeps for ever\n",
+             length_text(campus.retention), size_text(disk.archived));
+}
+
 void print(const Case& studied) {
   const auto& [plan, bound, single_tree, most_hops, sensors_cut_off] = studied.found;
   if (sensors_cut_off > 0) fmt::print("Cut off:  {} sensors, which the rates leave out\n", sensors_cut_off);
@@ -101,9 +115,7 @@ void print(const Case& studied) {
              plan.rounds_per_s * percent, plan.trees.size(), plan.trees.size() == 1 ? "tree" : "trees",
              most_hops);
   fmt::print("One tree: {} ({:.1f}%)\n", rate_text(single_tree), single_tree * percent);
-  fmt::print("Disk:     up to about {} a day on each replica at {}; less if readings are calm\n",
-             size_text(studied.disk_bytes_per_day()),
-             rate_text(static_cast<double>(second) / static_cast<double>(studied.campus.round_period)));
+  print_disk(studied.disk, studied.campus);
   fmt::print("The bound is set by:\n");
   print_list(bound.links, [&](const LimitingLink& link) {
     return fmt::format("link {} -> {}, {} Mbit/s", studied.name(link.from), studied.name(link.to),

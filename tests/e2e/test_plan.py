@@ -1,9 +1,10 @@
-"""`grove plan`, which needs no running cluster."""
+"""`grove plan`, and its estimates against what a cluster writes."""
 import json
 from pathlib import Path
 
 import pytest
 
+from conftest import Clusters
 from harness import Json, grove, small_campus
 
 
@@ -55,3 +56,35 @@ def test_what_if_every_path_is_lost(ring: Path) -> None:
 def test_an_unknown_relay_is_named(ring: Path) -> None:
     done = grove("plan", ring, "--without", "f9", check=False)
     assert done.returncode != 0 and '"f9"' in done.stderr
+
+
+@pytest.mark.parametrize("rooms, sensors, load, figure, least_share", [
+    (30_000, 1, ["--rate", 4], "disk_bytes_per_day", 0.7),
+    (1, 1000, ["--rate", 40, "--skip", 0.5], "untidy_disk_bytes_per_day", 0.04),
+    (20, 20, ["--rate", 40, "--loggers", "0.05,0.1,0.25"], "untidy_disk_bytes_per_day", 0.04),
+], ids=["many series", "gaps", "late"])
+def test_the_log_takes_no_more_than_was_planned(clusters: Clusters, rooms: int, sensors: int,
+                                                load: list[object], figure: str, least_share: float) -> None:
+    campus = {**small_campus(), "group_by": ["floor", "room"], "round_ms": 1000,
+              "origin": "2020-01-01T00:00:00Z"}
+    for part in campus["links"] + campus["segments"]:
+        part["mbps"] = 1000
+    for segment in campus["segments"]:
+        segment["sensors"] = [{"name": f"{segment['name']}-{room}", "metric": "temperature", "count": sensors,
+                               "tags": {"room": str(room)}} for room in range(rooms)]
+    cluster = clusters.up(campus, "--replicas", 1)
+
+    def log_bytes() -> int:
+        return sum(file.stat().st_size for file in (cluster.dir / "data").rglob("*.log"))
+    before = log_bytes()
+    cluster.run("load", *load, "--warm-up", 0, "--seconds", 5)
+    rounds = cluster.status()["rounds"]["final_below"]
+    planned = plan(cluster.campus_file)[figure] / 86400 * rounds
+    assert least_share * planned < log_bytes() - before < planned
+
+
+def test_what_retention_keeps_is_planned_too(ring: Path) -> None:
+    assert plan(ring)["archive_bytes_per_day"] == 0
+    ring.write_text(json.dumps({**small_campus(), "retention_s": 3 * 86400}))
+    assert plan(ring)["archive_bytes_per_day"] > 1440 * 3 * 10  # Three series' sums for each minute.
+    assert "after 3 days, retention replaces that with" in grove("plan", ring).stdout
