@@ -498,7 +498,7 @@ components:
               number: {type: integer, description: "0 after a restore, until its gateway is back."}
         gateway_troubles:
           type: array
-          description: What gateways report, such as their refusals of the last 10 minutes. At most 100.
+          description: What gateways and senders report, such as refusals of the last 10 minutes. At most 100 of a kind.
           items:
             type: object
             required: [segment, kind, amount, problem, text]
@@ -527,6 +527,7 @@ components:
                 used_bytes: {type: integer}
                 free_bytes: {type: integer}
                 growth_bytes_per_day: {type: integer, nullable: true, description: Measured over the last hour.}
+                levels_off: {type: boolean, description: Retention will end that growth before the disk is full.}
                 full_in_s: {type: integer, nullable: true, description: Null if no end is in sight.}
                 full_at: {type: string, format: date-time, nullable: true}
             replicas:
@@ -578,6 +579,18 @@ components:
                   since: {type: string}
                   first_open_round: {type: integer}
                   retiring: {type: string, description: What `grove retire` would give up.}
+            away:
+              type: array
+              description: The same by site, which is the tag `site` or `building`, or else the segment.
+              items:
+                type: object
+                properties:
+                  site: {type: string}
+                  since: {type: string}
+                  segments: {type: integer, description: Those that are absent.}
+                  all_segments: {type: integer}
+                  sensors: {type: integer}
+                  cut_off: {type: boolean, description: No path leads from some of it to the collector.}
         plan:
           type: object
           properties:

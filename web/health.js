@@ -5,7 +5,8 @@ import { element, find, percent, rounded, setText, whole } from "./display.js";
 import { showProblems } from "./problems.js";
 import { ageText, clock, lengthText, startOf, timeFormat } from "./time.js";
 
-const MAX_NAMED_SEGMENTS = 12;
+const MAX_NAMED = 12;
+const MAX_NAMED_SITES = 3;
 
 let answeredAt = null;
 let peers = [];
@@ -32,6 +33,10 @@ function showPeers(wanted) {
 }
 
 const outOf = (missing, total) => `${whole(total - missing)} / ${whole(total)}`;
+
+function someOf(names, count = names.length, most = MAX_NAMED) {
+  return names.slice(0, most).join(", ") + (count > most ? ` and ${whole(count - most)} more` : "");
+}
 
 // Relays do not report a load of next to nothing.
 function busiestText({ busiest: [link], busiest_segment: segment, highest_load: load }) {
@@ -60,24 +65,23 @@ function showUnwatched({ relays, links }) {
   showFigure("#links", `? / ${whole(links.total)}`, note, "warn");
 }
 
-function showRounds({ final_below: finalBelow, highest, absent, why_not_final: why }) {
+function showRounds({ final_below: finalBelow, highest, away, why_not_final: why }) {
   const until = startOf(finalBelow);
   const age = lengthText((clock.now - until) / 1000);
-  const waits = absent.length ? `, waiting for ${absent.map(({ segment }) => segment).join(", ")}` : "";
+  const waits = away.length ? `, waiting for ${someOf(away.map(({ site }) => site), away.length, MAX_NAMED_SITES)}` : "";
   const note = `${finalBelow ? `${age} old, ` : ""}${whole(highest - finalBelow)} rounds open${waits}`;
-  showFigure("#rounds", finalBelow ? timeFormat(until, until)(until) : "none yet", note, absent.length ? "warn" : "");
+  showFigure("#rounds", finalBelow ? timeFormat(until, until)(until) : "none yet", note, away.length ? "warn" : "");
   find("#rounds").title = why;
+  find("#list-away").hidden = away.length === 0;
+  setText(find("#list-away"), `${whole(away.length)} away`);
 }
 
 export const failoverText = ({ segment, to }) => (to ? `${segment} moved to ${to}` : `${segment} is cut off`);
 
-export function detourText({ around, segments: { count, names } }) {
-  const more = count > MAX_NAMED_SEGMENTS ? ` and ${whole(count - MAX_NAMED_SEGMENTS)} more` : "";
-  return `rerouted around ${around}: ${names.slice(0, MAX_NAMED_SEGMENTS).join(", ")}${more}`;
-}
+export const detourText = ({ around, segments: { count, names } }) => `rerouted around ${around}: ${someOf(names, count)}`;
 
 function showRelays({ total, failed, failovers, detours }) {
-  const notes = [`${whole(failed.count)} failed: ${failed.names.join(", ")}`, ...failovers.map(failoverText),
+  const notes = [`${whole(failed.count)} failed: ${someOf(failed.names, failed.count)}`, ...failovers.map(failoverText),
     ...detours.map(detourText)];
   showFigure("#relays", outOf(failed.count, total), failed.count ? notes.join("; ") : "none failed",
     failed.count ? "bad" : "");

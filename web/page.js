@@ -3,10 +3,10 @@
 import { get, setToken } from "./api.js";
 import { find } from "./display.js";
 import { showHealth, showUnreachable } from "./health.js";
+import { watchLists } from "./lists.js";
 import { CampusMap } from "./map.js";
 import { poll } from "./poll.js";
 import { watchResults } from "./results.js";
-import { watchSensorLists } from "./sensor_lists.js";
 
 const STATUS_OVERDUE_MS = 2500;
 const AGE_TICK_MS = 1000;
@@ -16,7 +16,7 @@ let overdue;
 
 function startPanels() {
   watchResults(() => latestStatus);
-  watchSensorLists();
+  watchLists(() => latestStatus);
   const map = new CampusMap();
   poll({
     periodMs: 3000,

@@ -41,6 +41,10 @@ class Client {
   // Has `work` run inside poll(), and wakes it.
   void post(std::function<void()> work);
 
+  // Has the collector's status show readings that the program has refused itself, as it shows those that a
+  // feed refuses. It needs a feed on the sensor's segment. An unknown sensor is ignored.
+  void note_refusals(std::string_view sensor, Verdict verdict, std::uint64_t count = 1);
+
  private:
   friend class Feed;
   friend class LeaseSearch;

@@ -23,12 +23,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanizeDuration }}."}
       - alert: GroveRoundsStuck
-        expr: grove_absent_seconds > 120 and on (instance) grove_leader == 1
+        expr: grove_absent_seconds > 60 and on (instance) grove_leader == 1
+        # Sources need a moment to deliver after the replicas' disks were full.
+        for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Rounds have waited {{ $value | humanizeDuration }} for the source of {{ $labels.segment }}."
           description: >-
-            Bring it back, or run `grove retire --segment {{ $labels.segment }}`, which gives up
+            Bring it back, which loses nothing. Only if it is gone for good, run
+            `grove retire --segment {{ $labels.segment }}`, which gives up
             {{ if eq $labels.source "gateway" }}the readings that its gateway has acknowledged and not
             delivered{{ else }}its unsent readings, none of which was acknowledged{{ end }}.
       - alert: GroveFinalityStalled
@@ -80,7 +83,7 @@ groups:
         expr: grove_source_trouble{level="problem", kind=~"refused:.*"} > 0 and on (instance) grove_leader == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The gateway of {{ $labels.segment }} gave {{ $value }} {{ $labels.kind }} in 10 minutes."}
+        annotations: {summary: "The source of {{ $labels.segment }} had {{ $value }} {{ $labels.kind }} in 10 minutes."}
       - alert: GroveGatewayTrouble
         expr: grove_source_trouble{level="problem", kind!~"refused:.*"} and on (instance) grove_leader == 1
         for: 1m

@@ -15,6 +15,7 @@ struct Options {
   ClusterOption cluster;
   bool json = false;
   bool map = false;
+  bool away = false;
 };
 
 void print_status(const Options& options) {
@@ -26,7 +27,7 @@ void print_status(const Options& options) {
   if (options.json) {
     fmt::print("{}\n", best_status(reports).dump());
   } else {
-    fmt::print("{}", status_text(reports));
+    fmt::print("{}", options.away ? away_text(reports) : status_text(reports));
   }
 }
 
@@ -37,6 +38,7 @@ const Command status([](CLI::App& grove) {
   options->cluster.add_to(*command);
   CLI::Option* json = command->add_flag("--json", options->json, "Print the leader's /v1/status");
   command->add_flag("--map", options->map, "With --json: add every relay, link and tree")->needs(json);
+  command->add_flag("--away", options->away, "List every site that is away, and since when")->excludes(json);
   command->footer("Example:\n  grove status --dir run");
   command->callback([options] { print_status(*options); });
 });

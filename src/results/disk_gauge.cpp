@@ -11,7 +11,17 @@ constexpr Micros samples_per_span = 60;
 // The log is cut at checkpoints and in whole files, so it holds somewhat more than the retention.
 constexpr double retention_excess = 1.25;
 
+std::optional<Micros> time_to_fill(double bytes, double bytes_per_s) {
+  if (bytes >= bytes_per_s * max_duration / second) return std::nullopt;
+  return static_cast<Micros>(bytes / bytes_per_s * second);
+}
+
 }  // namespace
+
+void DiskOutlook::expect_no_retention() {
+  levels_off = false;
+  full_in = time_to_fill(static_cast<double>(free_bytes), growth_bytes_per_s.value_or(0));
+}
 
 DiskUse measure_disk(const std::filesystem::path& data_dir) {
   DiskUse use{.free_bytes = storage::room_left(data_dir)};
@@ -43,13 +53,21 @@ DiskOutlook DiskGauge::add(Micros now, const DiskUse& use, Micros retention) {
     const auto gain = static_cast<double>(use.*bytes - std::min(use.*bytes, oldest.use.*bytes));
     return gain * second / static_cast<double>(outlook.measured_for);
   };
-  double per_s = outlook.growth_bytes_per_s.emplace(growth_of(&DiskUse::used_bytes));
-  const double kept_bytes = per_s * retention_excess * static_cast<double>(retention) / second;
-  if (retention != 0 && kept_bytes < static_cast<double>(use.used_bytes - use.lasting_bytes + use.free_bytes))
-    per_s = growth_of(&DiskUse::lasting_bytes);
-  const auto free_bytes = static_cast<double>(use.free_bytes);
-  if (free_bytes < per_s * max_duration / second)
-    outlook.full_in = static_cast<Micros>(free_bytes / per_s * second);
+  const double lasting_per_s = growth_of(&DiskUse::lasting_bytes);
+  const double log_per_s =
+      outlook.growth_bytes_per_s.emplace(growth_of(&DiskUse::used_bytes)) - lasting_per_s;
+  outlook.expect_no_retention();
+  if (retention == 0) return outlook;
+  const double kept_bytes =
+      std::max(0.0, log_per_s) * retention_excess * static_cast<double>(retention) / second;
+  const auto log_bytes = static_cast<double>(use.used_bytes - use.lasting_bytes);
+  // A log that has outgrown its retention holds rounds that became final late, and keeps those for as long
+  // again.
+  const double room =
+      static_cast<double>(use.free_bytes) - (log_bytes < kept_bytes ? kept_bytes - log_bytes : kept_bytes);
+  if (room <= 0) return outlook;
+  outlook.levels_off = log_per_s > 0;
+  outlook.full_in = time_to_fill(room, lasting_per_s);
   return outlook;
 }
 

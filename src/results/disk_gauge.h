@@ -21,6 +21,10 @@ struct DiskOutlook : DiskUse {
   Micros measured_for = 0;
   std::optional<double> growth_bytes_per_s;  // Nothing until it has been measured.
   std::optional<Micros> full_in;             // Nothing unless that is within a century.
+  bool levels_off = false;  // Retention will end the log's growth in time, so full_in is the archive's doing.
+
+  // While no round becomes final, nothing that is written now will be freed.
+  void expect_no_retention();
 };
 
 // Tells from the growth of the last hour when the disk will be full.

@@ -48,8 +48,8 @@ tests:
             exp_annotations:
               summary: Rounds have waited 10m 0s for the source of bus1.
               description: >-
-                Bring it back, or run `grove retire --segment bus1`, which gives up the readings that its gateway
-                has acknowledged and not delivered.
+                Bring it back, which loses nothing. Only if it is gone for good, run `grove retire --segment bus1`,
+                which gives up the readings that its gateway has acknowledged and not delivered.
       - alertname: GroveNearCapacity
         eval_time: 19m
         exp_alerts:

@@ -1,5 +1,6 @@
 """The page shows nothing old as live, and nothing under another's label."""
 import csv
+import re
 import shutil
 from contextlib import ExitStack
 from datetime import datetime, timedelta, timezone
@@ -233,3 +234,29 @@ def test_a_link_that_fills_is_named_and_no_processor_is_blamed(browser: Browser,
         assert "processors" not in said
         return "1 link full" in said
     wait_until(names_the_link, "word of the full link")
+
+
+def test_a_past_period_lists_no_present_values(browser: Browser, clusters: Clusters,
+                                               cleanup: ExitStack) -> None:
+    campus = begun(timedelta(minutes=10))
+    cluster = clusters.up(campus, "--replicas", 1)
+    spawn(cleanup, [GROVE, "load", "--dir", cluster.dir, "--quiet"])
+    visit(browser, cluster, list="sensors")
+    expect(browser, "#samples tbody", "degC")
+    visit(browser, cluster, list="sensors", since=stamp(campus, 0), until=stamp(campus, 60))
+    expect(browser, "#samples", "past values are not kept")
+    assert "degC" not in find(browser, "#samples").get_attribute("textContent")
+    assert not find(browser, "#samples a").is_displayed()
+
+
+def test_no_csv_of_the_page_holds_a_formula(browser: Browser, clusters: Clusters) -> None:
+    campus = small_campus(floors=1)
+    campus["metrics"][0]["unit"] = "x;=3+3"
+    campus["segments"][0]["tags"]["floor"] = " =2+2"
+    campus["segments"][0]["sensors"].append({"name": "x;=3+3", "metric": "temperature"})
+    cluster = clusters.up(campus, "--replicas", 1)
+    cluster.send([(0, "f1-t.0", 20)])
+    for link, listed in (("#csv", ""), ("#samples a", "sensors"), ("#silent a", "silent")):
+        visit(browser, cluster, tag="floor= =2+2", list=listed)
+        text = get_text(wait_until(lambda: find(browser, link).get_attribute("href"), "the link"))
+        assert "x;'=3+3" in text and not re.search(r'(^|[,;])[ "]*=', text, re.M)

@@ -27,8 +27,24 @@ TEST(DiskGauge, ForecastsFromTheLastHour) {
 }
 
 TEST(DiskGauge, CountsOnlyTheArchiveIfTheRetainedLogFits) {
-  EXPECT_EQ(outlook_with(12 * hour).full_in, 20'000 * hour);
+  // The log will take 432 MB and some more, and the archive 36 kB an hour of the rest.
+  EXPECT_GT(outlook_with(12 * hour).full_in, 12'000 * hour);
+  EXPECT_LT(outlook_with(12 * hour).full_in, 15'778 * hour);
+  EXPECT_TRUE(outlook_with(12 * hour).levels_off);
   EXPECT_EQ(outlook_with(24 * hour).full_in, 20 * hour);
+}
+
+TEST(DiskGauge, RetentionIsNoHelpWhileNoRoundBecomesFinal) {
+  DiskOutlook outlook = outlook_with(12 * hour);
+  outlook.expect_no_retention();
+  EXPECT_EQ(outlook.full_in, 20 * hour);
+  EXPECT_FALSE(outlook.levels_off);
+}
+
+TEST(DiskGauge, RoundsThatBecameFinalLateAreKeptForAWholeRetention) {
+  DiskGauge gauge;
+  gauge.add(0, {800, 200}, 3 * hour);
+  EXPECT_EQ(gauge.add(hour, {900, 100}, 3 * hour).full_in, hour);
 }
 
 TEST(DiskGauge, ADiskThatEmptiesIsNeverFull) {

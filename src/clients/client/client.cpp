@@ -77,4 +77,9 @@ bool Client::run_until(const std::function<bool()>& done, std::chrono::microseco
 
 void Client::post(std::function<void()> work) { state_->loop.post(std::move(work)); }
 
+void Client::note_refusals(std::string_view sensor, Verdict verdict, std::uint64_t count) {
+  if (const std::optional<SensorId> found = state_->sensors.find(sensor))
+    state_->refusals.note(state_->campus.sensors[*found], verdict, count);
+}
+
 }  // namespace grove

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "clients/client/float_parser.h"
+#include "clients/client/refusal_reporter.h"
 #include "clients/client/route_finder.h"
 #include "clients/client/sent_rows.h"
 #include "clients/client/turn.h"
@@ -45,6 +46,7 @@ struct Client::State {
   std::deque<FloatParser> all_parsers;
   std::deque<std::atomic<const FloatParser*>> parsers;  // By metric.
   EventLoop loop;
+  RefusalReporter refusals{loop};
   std::size_t connections = 0;
   std::set<SensorId> fed_sensors;  // Of all its feeds so far.
   // By token. A program may give one token to a feed for each segment.

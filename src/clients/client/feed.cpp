@@ -59,7 +59,7 @@ class Feed::State {
       options.token = fresh_token();
       options.token_was_granted = false;
     }
-    report = [this](Round round, std::span<const std::size_t> sensors, Verdict verdict) {
+    on_verdicts = [this](Round round, std::span<const std::size_t> sensors, Verdict verdict) {
       if (!options.on_verdict) return;
       for (const std::size_t sensor : sensors) options.on_verdict(round, sensor, verdict);
     };
@@ -72,12 +72,15 @@ class Feed::State {
       open_segment(client.campus.sensors[sensors.front()].segment, sensors);
     if (knows_token) keep_sent_rows();
     client.sent_rows.on_feed(options.token);
+    for (SegmentFeed& segment : segments)
+      client.refusals.add_feed(sensor_at(segment.places().front()).segment, segment);
   }
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
     std::vector<std::filesystem::path> files;
     for (SegmentFeed& segment : segments) {
+      client.refusals.remove_feed(segment);
       // A token that was refused may be that of another segment's lease, whose file has the same name.
       const std::filesystem::path* const file = segment.sent_rows().file();
       if (file != nullptr && segment.stop_reason() != Verdict::not_allowed) files.push_back(*file);
@@ -92,6 +95,8 @@ class Feed::State {
     client.sent_rows.remove_old();
     for (SegmentFeed& segment : segments) segment.sent_rows().keep();
   }
+
+  const Sensor& sensor_at(std::size_t place) const { return client.campus.sensors[sensor_ids[place]]; }
 
   void say_goodbye() {
     is_leaving = true;
@@ -265,7 +270,13 @@ class Feed::State {
   FeedOptions options;
   LeaseKind lease;
   RunId run = fresh_token();
-  OnVerdicts report;
+  OnVerdicts on_verdicts;  // The program's.
+  const OnVerdicts report = [this](Round round, std::span<const std::size_t> sensors, Verdict verdict) {
+    if (verdict != Verdict::saved && verdict != Verdict::unknown_sensor && !sensors.empty())
+      client.refusals.note(sensor_at(sensors.front()), verdict, sensors.size());
+    on_verdicts(round, sensors, verdict);
+  };
+  std::vector<SensorId> sensor_ids;  // By place.
   std::map<SensorId, std::size_t> places;
   std::map<std::string, std::size_t> retired_places;            // By normalized name.
   std::vector<const std::atomic<const FloatParser*>*> parsers;  // By place.
@@ -287,6 +298,7 @@ class Feed::State {
       throw UserError(fmt::format("the sensor \"{}\" is listed twice", name));
     }
     if (campus.sensors[*sensor].retired()) retired_places[normalized(name)] = places.size() - 1;
+    sensor_ids.push_back(*sensor);
     client.fed_sensors.insert(*sensor);
     parsers.push_back(&client.parsers[campus.series[campus.sensors[*sensor].series].metric]);
   }
@@ -330,7 +342,7 @@ Feed::~Feed() = default;
 
 void Feed::on_verdicts(OnVerdicts callback) {
   if (!callback) throw UserError("on_verdicts() needs a callback");
-  state_->report = std::move(callback);
+  state_->on_verdicts = std::move(callback);
 }
 
 std::size_t Feed::size() const { return state_->places.size(); }

@@ -201,6 +201,11 @@ void SegmentFeed::say_goodbye() {
   transport_.wake();
 }
 
+bool SegmentFeed::tell_troubles(const std::vector<Trouble>& troubles) {
+  transport_.wake();
+  return source_.tell_troubles(troubles);
+}
+
 void SegmentFeed::report(const VerdictRun& run) {
   awaited_.answer(run.rounds, run.first_sensor, run.end_sensor,
                   [&](Round round, std::span<const std::size_t> answered) {

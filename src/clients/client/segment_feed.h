@@ -43,6 +43,8 @@ class SegmentFeed final : private Machine {
   void vouch();
   void ask_for_history(Micros first, Micros last) { source_.ask_for_history(first, last); }
   void say_goodbye();
+  // False if it has no way to the collector now.
+  bool tell_troubles(const std::vector<Trouble>& troubles);
 
   std::span<const std::size_t> places() const { return awaited_.places(); }
   const Source& source() const { return source_; }

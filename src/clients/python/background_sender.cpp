@@ -46,6 +46,7 @@ BackgroundSender::BackgroundSender(const std::filesystem::path& directory,
     std::vector<std::string> names;
     for (const std::size_t column : columns) names.push_back(sensors[column]);
     open_segment(name, names, options);
+    names_.insert(names_.end(), names.begin(), names.end());
     columns_.insert(columns_.end(), columns.begin(), columns.end());
   }
   const std::size_t round_bytes =
@@ -128,9 +129,25 @@ void BackgroundSender::refuse_segment(Receipt& receipt, std::size_t segment, Ver
   receipt.readings[segment] = 0;
 }
 
+void BackgroundSender::note_refusals(std::vector<Refusal> refusals) const {
+  if (refusals.empty()) return;
+  const Lock lock(mutex_);
+  if (end_) return;
+  network_->client.post([this, refusals = std::move(refusals), &client = network_->client] {
+    for (const auto& [cell, verdict, count] : refusals) client.note_refusals(names_[cell], verdict, count);
+  });
+}
+
 void BackgroundSender::refuse(Receipt& receipt, Verdict verdict) const {
-  for (std::size_t segment = 0; segment < segments_.size(); ++segment)
+  std::vector<Refusal> refusals;
+  for (std::size_t segment = 0; segment < segments_.size(); ++segment) {
+    if (receipt.readings[segment] == 0) continue;
+    std::size_t cell = segments_[segment].first_cell;
+    while (receipt.cells[cell] != Receipt::awaited) ++cell;
+    refusals.push_back({cell, verdict, receipt.readings[segment]});
     refuse_segment(receipt, segment, verdict);
+  }
+  note_refusals(std::move(refusals));
   receipt.steps = std::vector<std::uint64_t>();
 }
 
@@ -141,7 +158,10 @@ void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt
   Lock lock(mutex_);
   changed_.wait(lock, [&] { return queued_cells_ < max_queued_cells || end_; });
   require_running();
-  if (round < next_round_) return refuse(*receipt, Verdict::late);
+  if (round < next_round_) {
+    lock.unlock();
+    return refuse(*receipt, Verdict::late);
+  }
   next_round_ = round + 1;
   receipt->round = round;
   std::size_t awaited = 0;

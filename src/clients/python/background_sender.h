@@ -98,10 +98,17 @@ class BackgroundSender {
     std::deque<Part> unanswered;
     bool is_shedding = false;
   };
+  // Of readings that no feed sees.
+  struct Refusal {
+    std::size_t cell = 0;
+    Verdict verdict = Verdict::late;
+    std::size_t count = 1;
+  };
   using Lock = std::unique_lock<std::mutex>;
 
   void open_segment(const std::string& name, const std::vector<std::string>& sensors,
                     const SenderOptions& options);
+  void note_refusals(std::vector<Refusal> refusals) const;
   void require_own() const;
   std::shared_ptr<const Network> network() const;
   template <class Ask>
@@ -129,6 +136,7 @@ class BackgroundSender {
   std::uint64_t token_ = 0;
   std::atomic<Round> allowed_leap_;   // No feed refuses a round that is only this far past the last.
   std::vector<std::size_t> columns_;  // By cell.
+  std::vector<std::string> names_;    // Likewise.
   std::size_t max_unanswered_rounds_ = 0;
 
   mutable std::mutex mutex_;  // Guards what follows, and the cells of receipts that were sent.
@@ -155,6 +163,7 @@ std::shared_ptr<Receipt> BackgroundSender::parse(Read read) const {
   std::uint64_t* steps = receipt->steps.data();
   std::uint8_t* cell = receipt->cells.data();
   const std::size_t* column = columns_.data();
+  std::vector<Refusal> refusals;
   for (const Feed& feed : parsers->feeds) {
     std::uint32_t readings = 0;
     for (std::size_t sensor = 0, end = feed.size(); sensor < end; ++sensor, ++steps, ++cell, ++column) {
@@ -162,6 +171,7 @@ std::shared_ptr<Receipt> BackgroundSender::parse(Read read) const {
       if (!reading) continue;
       if (reading->refusal) [[unlikely]] {
         *cell = static_cast<std::uint8_t>(*reading->refusal);
+        refusals.push_back({static_cast<std::size_t>(cell - receipt->cells.data()), *reading->refusal});
       } else {
         *cell = Receipt::awaited;
         *steps = reading->steps;
@@ -170,6 +180,7 @@ std::shared_ptr<Receipt> BackgroundSender::parse(Read read) const {
     }
     receipt->readings.push_back(readings);
   }
+  note_refusals(std::move(refusals));
   return receipt;
 }
 

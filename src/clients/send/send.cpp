@@ -310,6 +310,7 @@ class Sender {
     const std::string& name =
         entry.known() ? campus_.sensors[entry.sensor].name : batch_.unknown_names[entry.sensor];
     report_.print(round, Report::label(name), verdict);
+    if (entry.known()) client_.note_refusals(name, verdict);
   }
 
   void show_notes() {

@@ -5,10 +5,25 @@
 #include <map>
 
 #include "model/campus/json_value.h"
+#include "nodes/api/phrases.h"
 
 namespace grove {
+namespace {
+
+SegmentTrouble at_segment(const Trouble& trouble, const std::string& segment) {
+  SegmentTrouble found{trouble, segment, !trouble.is_of_sender()};
+  if (!found.is_of_gateway) found.kind.erase(0, Trouble::sender_prefix.size());
+  return found;
+}
+
+}  // namespace
 
 std::string SegmentTrouble::sentence() const {
+  if (!is_of_gateway) {
+    return fmt::format("The sender of {} had {} {} in the last {} min{}.", segment, amount, kind,
+                       refusal_window / second / 60,
+                       text.empty() ? "" : fmt::format(R"(, as for "{}")", text));
+  }
   return fmt::format("The gateway of {} {}.", segment,
                      text.empty() ? fmt::format("reports {}: {}", kind, amount) : text);
 }
@@ -17,19 +32,54 @@ std::vector<SegmentTrouble> gateway_troubles(const Health& health) {
   if (!health.leader.findings.gateways) return {};
   const std::vector<Segment>& segments = health.view.campus().segments;
   std::vector<SegmentTrouble> all;
-  std::map<std::pair<SegmentId, std::string_view>, std::size_t> places;
+  std::map<std::pair<SegmentId, std::string>, std::size_t> places;
   for (const TroubleNews& news : *health.leader.findings.gateways) {
     if (news.segment >= segments.size()) continue;  // This replica has yet to apply an edit.
-    for (const Trouble& trouble : news.troubles) {
-      if (!is_utf8(trouble.kind)) continue;  // It would spoil a whole scrape.
+    for (const Trouble& told : news.troubles) {
+      if (!is_utf8(told.kind)) continue;  // It would spoil a whole scrape.
+      const SegmentTrouble trouble = at_segment(told, segments[news.segment].name);
       const auto [place, is_new] = places.try_emplace({news.segment, trouble.kind}, all.size());
-      if (is_new) all.push_back({trouble, segments[news.segment].name});
+      if (is_new) all.push_back(trouble);
       // Gateways may share a segment.
-      if (trouble.amount > all[place->second].amount)
-        all[place->second] = {trouble, segments[news.segment].name};
+      if (trouble.amount > all[place->second].amount) all[place->second] = trouble;
     }
   }
   return all;
+}
+
+std::vector<std::string> trouble_problems(const Health& health) {
+  std::vector<std::string> problems;
+  std::vector<std::vector<std::string>> other_segments;  // By problem.
+  std::map<std::string, std::size_t> places;
+  for (const SegmentTrouble& trouble : gateway_troubles(health)) {
+    if (!trouble.is_problem) continue;
+    const auto [place, is_new] = places.try_emplace(trouble.kind, problems.size());
+    if (is_new) {
+      problems.push_back(trouble.sentence());
+      other_segments.emplace_back();
+    } else {
+      other_segments[place->second].push_back(trouble.segment);
+    }
+  }
+  for (const auto& [kind, place] : places) {
+    if (!other_segments[place].empty())
+      problems[place] += fmt::format(" There is {} also at {}.", kind, some_of(other_segments[place]));
+  }
+  return problems;
+}
+
+std::set<SegmentId> segments_heard_from(const Health& health) {
+  if (!health.leader.findings.gateways) return {};
+  std::map<SegmentId, std::size_t> reports;
+  for (const TroubleNews& news : *health.leader.findings.gateways)
+    reports[news.segment] += std::ranges::none_of(news.troubles, &Trouble::is_of_sender) ? 1 : 0;
+  std::map<SegmentId, std::size_t> leases;
+  for (const auto& [number, segment] : health.binding_leases()) ++leases[segment];
+  std::set<SegmentId> heard;
+  for (const auto& [segment, count] : leases) {
+    if (reports[segment] >= count) heard.insert(segment);
+  }
+  return heard;
 }
 
 }  // namespace grove

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
 #include "nodes/api/phrases.h"
 #include "results/catalog.h"
@@ -14,7 +15,6 @@
 namespace grove {
 namespace {
 
-constexpr std::size_t max_problems_of_a_kind = 3;
 // As in GroveDiskFilling. A shorter measurement would take a backlog for the usual rate.
 constexpr Micros disk_notice = second * 7 * 86400;
 constexpr Micros min_disk_measurement = 1800 * second;
@@ -41,8 +41,27 @@ double most_arriving_per_s(const Health& health) {
                   keeps_pace ? static_cast<double>(second) / static_cast<double>(period) : 0);
 }
 
-bool is_cut_off(const Health& health, SegmentId segment) {
-  return !health.plan.home.empty() && health.plan.home[segment] == no_node;
+// Whether this replica knows that readings which reach the collector get into the log, and into its own view.
+bool sees_saving(const ReplicaStatus& replica) {
+  const auto storing =
+      std::ranges::count_if(replica.peers, [](const auto& peer) { return peer.connected && peer.has_room; });
+  return replica.leader != 0 && replica.trouble.empty() && 2 * storing >= std::ssize(replica.peers);
+}
+
+Outage last_outage(const Health& health) {
+  const LastOutage& logged = health.activity.last_outage();
+  if (health.roll_call.holds_rounds()) return {logged.from(), health.now};
+  if (sees_saving(health.replica)) return {logged.from(), logged.until()};
+  return {logged.start_of_next(), health.now};
+}
+
+// A gateway that is heard from may be slow to deliver, but must not pass for gone.
+void set_apart_heard_gateways(Health& health) {
+  if (health.sensors.absences.empty()) return;
+  const std::set<SegmentId> heard = segments_heard_from(health);
+  const auto is_heard = [&](const Absence& one) { return one.bound && heard.contains(one.segment); };
+  std::ranges::copy_if(health.sensors.absences, std::back_inserter(health.behind), is_heard);
+  std::erase_if(health.sensors.absences, is_heard);
 }
 
 std::string explain_wait(const Health& health) {
@@ -51,6 +70,8 @@ std::string explain_wait(const Health& health) {
   const std::vector<SensorId>& awaited = health.sensors.awaited;
   if (health.replica.leader == 0)
     return fmt::format("Round {} waits for the replicas to elect a leader.", round);
+  if (!sees_saving(health.replica))
+    return fmt::format("Round {} waits for the replicas: this one is behind, or too few can store.", round);
   if (health.roll_call.awaits_edit()) {
     return fmt::format(
         "Round {} waits for `grove apply`: sensors or relays were added after the restored backup.", round);
@@ -79,7 +100,7 @@ std::string explain_wait(const Health& health) {
         "Round {} stays open for late readings of {}, for as long as the gateway's --lateness.", round,
         names);
   }
-  const auto cut_off = count_if([&](SensorId id) { return is_cut_off(health, campus.sensors[id].segment); });
+  const auto cut_off = count_if([&](SensorId id) { return health.is_cut_off(campus.sensors[id].segment); });
   const auto sourceless = count_if([&](SensorId id) { return !health.states[id].leased; });
   std::string why =
       fmt::format("Round {} waits for {} of {}.", round, counted(awaited.size(), "sensor"), names);
@@ -88,49 +109,24 @@ std::string explain_wait(const Health& health) {
   return why;
 }
 
-std::string describe(const Absence& absence, const Health& health) {
-  const Campus& campus = health.view.campus();
-  const std::string& name = campus.segments[absence.segment].name;
-  const std::string since =
-      fmt::format("since {} ({})", time_text(absence.since), length_text(health.now - absence.since));
-  const bool cut_off = is_cut_off(health, absence.segment);
-  const std::string cost =
-      cost_of_retiring(*health.view.timeline, absence.segment, absence.bound, absence.closed_below);
-  if (absence.bound) {
-    return fmt::format(
-        "Rounds wait for the gateway of {}, {} {}. Only its return or `grove retire --segment {}` "
-        "ends the wait. {}",
-        name, cut_off ? "cut off" : "absent", since, name, cost);
-  }
-  if (health.leader.findings.grace_is_paused) {
-    return fmt::format(
-        "Rounds wait for {} of {}, {} {}. While most sensors are cut off, only their return or `grove "
-        "retire` "
-        "ends the wait. {}",
-        counted(absence.sensors, "sensor"), name, cut_off ? "cut off" : "absent", since, cost);
-  }
-  return fmt::format(
-      "Rounds wait for {} of {}, {} {}. They get {}, which `grove retire` cuts short. {}",
-      counted(absence.sensors, "sensor"), name, cut_off ? "cut off" : "absent", since,
-      cut_off ? "an outage_s of " + length_text(campus.outage) : "a grace_s of " + length_text(campus.grace),
-      cost);
+bool rounds_stand_still(const Health& health) {
+  return health.sensors.stalled_for > 0 || !health.sensors.absences.empty() || !health.behind.empty();
 }
 
-void list_absences(Health& health) {
-  std::vector<std::string> others;
-  for (std::size_t i = 0; i < health.sensors.absences.size(); ++i) {
-    const Absence& absence = health.sensors.absences[i];
-    if (i < max_problems_of_a_kind) {
-      health.problems.push_back(describe(absence, health));
-    } else {
-      others.push_back(health.view.campus().segments[absence.segment].name);
-    }
-  }
-  if (!others.empty()) health.problems.push_back(fmt::format("Rounds also wait for {}.", some_of(others)));
+void list_gateways_behind(Health& health) {
+  if (health.behind.empty()) return;
+  std::vector<std::string> names;
+  names.reserve(health.behind.size());
+  for (const Absence& one : health.behind) names.push_back(health.view.campus().segments[one.segment].name);
+  health.problems.push_back(fmt::format(
+      "Rounds wait for {} whose gateway is running and in reach, but has delivered nothing for up to {}: {}. "
+      "Check its link, its clock and its log.",
+      counted(names.size(), "segment"), length_text(health.now - health.behind.front().since),
+      some_of(names)));
 }
 
 void list_stall(Health& health) {
-  if (health.sensors.stalled_for == 0 || !health.sensors.absences.empty()) return;
+  if (health.sensors.stalled_for == 0 || !health.sensors.absences.empty() || !health.behind.empty()) return;
   health.problems.push_back(fmt::format("No round has become final for {}. {}",
                                         length_text(health.now - health.view.waiting_since),
                                         health.why_not_final));
@@ -141,8 +137,10 @@ void list_disk_outlook(Health& health) {
   if (!health.replica.has_room || disk.measured_for < min_disk_measurement ||
       disk.full_in.value_or(never) > disk_notice)
     return;
-  health.problems.push_back(fmt::format("The disk of replica {} will be full in about {}.", health.replica.id,
-                                        length_text(*disk.full_in)));
+  const bool is_held_up = health.view.campus().retention != 0 && rounds_stand_still(health);
+  health.problems.push_back(fmt::format("The disk of replica {} will be full in about {}{}.",
+                                        health.replica.id, length_text(*disk.full_in),
+                                        is_held_up ? ": retention frees only final rounds" : ""));
 }
 
 void list_replica_problems(const ReplicaStatus& replica, std::vector<std::string>& problems) {
@@ -187,14 +185,14 @@ void list_displaced_segments(Health& health) {
   std::set<SegmentId> rerouted;
   for (const NodeId relay : health.network.failed_relays) {
     for (const SegmentId segment : health.rerouted_around(relay)) rerouted.insert(segment);
-    for (const SegmentId segment : health.segments_at(relay)) {
-      const std::string& name = campus.segments[segment].name;
-      if (is_cut_off(health, segment)) {
-        stranded.push_back(name);
-      } else {
-        moved.push_back(fmt::format("{} from {} to {}", name, campus.nodes[relay].name,
-                                    campus.nodes[health.plan.home[segment]].name));
-      }
+  }
+  for (const SegmentId id : health.displaced_segments()) {
+    const Segment& segment = campus.segments[id];
+    if (health.is_cut_off(id)) {
+      stranded.push_back(segment.name);
+    } else {
+      moved.push_back(fmt::format("{} from {} to {}", segment.name, campus.nodes[segment.relays.front()].name,
+                                  campus.nodes[health.plan.home[id]].name));
     }
   }
   report(health, stranded, "segment", "with no relay left");
@@ -263,20 +261,6 @@ void list_refusals(Health& health) {
   report(health, names_of(refusing, segments), "segment", "with readings refused as overloaded");
 }
 
-void list_gateway_troubles(Health& health) {
-  std::vector<std::string> others;
-  std::size_t listed = 0;
-  for (const SegmentTrouble& trouble : gateway_troubles(health)) {
-    if (!trouble.is_problem) continue;
-    if (listed++ < max_problems_of_a_kind) {
-      health.problems.push_back(trouble.sentence());
-    } else {
-      others.push_back(fmt::format("{} at {}", trouble.kind, trouble.segment));
-    }
-  }
-  if (!others.empty()) health.problems.push_back(fmt::format("Gateways also report {}.", some_of(others)));
-}
-
 void list_silence(Health& health) {
   const Freshness& all = health.sensors.campus;
   if (all.sensors == 0 || all.silent < all.sensors) {
@@ -292,14 +276,16 @@ void list_silence(Health& health) {
 Health::Health(LoopState state, const ResultStore& store, const std::optional<Bound>& bound)
     : LoopState(std::move(state)), final_per_s(store.rounds_per_s()), disk(store.disk_outlook()) {
   list_replica_problems(replica, problems);
-  list_disk_outlook(*this);
   if (const std::string trouble = store.trouble(); !trouble.empty()) {
     problems.push_back(fmt::format("Replica {}: {}", replica.id, trouble));
   }
   if (!view.timeline) return;
   if (bound) bound_rounds_per_s = bound->rounds_per_s;
   network = NetworkHealth(view.campus(), plan, link_rates, link_use, bound);
-  sensors = SensorHealth(view, states, activity, now);
+  sensors = SensorHealth(view, states, activity, now, last_outage(*this));
+  set_apart_heard_gateways(*this);
+  if (rounds_stand_still(*this)) disk.expect_no_retention();
+  list_disk_outlook(*this);
   try {
     arriving_per_s = std::max(
         {final_per_s, store.begun_rounds_per_s(), open_rounds_per_s(*this, store.reader().catalog())});
@@ -317,10 +303,21 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   list_leader_findings(*this);
   list_full_links(*this);
   list_refusals(*this);
-  list_gateway_troubles(*this);
-  list_absences(*this);
+  std::ranges::move(trouble_problems(*this), std::back_inserter(problems));
+  list_gateways_behind(*this);
+  std::ranges::move(absence_problems(*this), std::back_inserter(problems));
   list_stall(*this);
   list_silence(*this);
+}
+
+std::set<std::pair<std::uint64_t, SegmentId>> Health::binding_leases() const {
+  std::set<std::pair<std::uint64_t, SegmentId>> leases;
+  auto last = leases.end();
+  for (SensorId id = 0; id < states.size(); ++id) {
+    if (states[id].bound)
+      last = leases.insert(last, {states[id].incarnation, view.campus().sensors[id].segment});
+  }
+  return leases;
 }
 
 std::vector<SegmentId> Health::rerouted_around(NodeId relay) const {
@@ -332,11 +329,11 @@ std::vector<SegmentId> Health::rerouted_around(NodeId relay) const {
   return found;
 }
 
-std::vector<SegmentId> Health::segments_at(NodeId relay) const {
+std::vector<SegmentId> Health::displaced_segments() const {
   std::vector<SegmentId> found;
   const std::vector<Segment>& segments = view.campus().segments;
   for (SegmentId id = 0; id < segments.size(); ++id) {
-    if (!segments[id].relays.empty() && segments[id].relays.front() == relay) found.push_back(id);
+    if (!segments[id].relays.empty() && has_failed(*this, segments[id].relays.front())) found.push_back(id);
   }
   return found;
 }

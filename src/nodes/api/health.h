@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,7 @@ struct LoopState {
   RollCall roll_call;
   Activity activity;
   std::vector<Outlier> outliers;
+  std::shared_ptr<const std::vector<std::string>> site_names;  // By segment.
 };
 
 // One replica's account of the whole system.
@@ -42,8 +44,13 @@ struct Health : LoopState {
     return leader.leading && !leader.surveying && !plan.trees.empty() && network.failed_relays.empty();
   }
   std::optional<double> filling_rounds_per_s() const { return network.filling_rounds_per_s(arriving_per_s); }
-  // The segments whose home is this relay.
-  std::vector<SegmentId> segments_at(NodeId relay) const;
+  bool is_cut_off(SegmentId segment) const {
+    return segment < plan.home.size() && plan.home[segment] == no_node;
+  }
+  // Their numbers and segments.
+  std::set<std::pair<std::uint64_t, SegmentId>> binding_leases() const;
+  // The segments whose home has failed.
+  std::vector<SegmentId> displaced_segments() const;
   // Those whose readings passed this failed relay, and now go around it.
   std::vector<SegmentId> rerouted_around(NodeId relay) const;
 
@@ -53,6 +60,7 @@ struct Health : LoopState {
   std::optional<double> bound_rounds_per_s;
   NetworkHealth network;
   SensorHealth sensors;
+  std::vector<Absence> behind;  // Taken from the absences, since their gateways are heard from.
   std::string why_not_final;
   std::vector<std::string> problems;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/net/event_loop.h"
+#include "nodes/api/absences.h"
 #include "nodes/api/bulletin.h"
 #include "protocol/collector/collector.h"
 
@@ -63,9 +64,18 @@ std::shared_ptr<const Health> HealthMonitor::current(const Backend& backend, Log
   const std::optional<Bound> bound = bound_of(state);
   Pace pace(backend.store.turns(), {});  // No reader that has a turn waits for this mutex.
   pace.step();
+  name_sites(state);
   health_ = std::make_shared<Health>(std::move(state), backend.store, bound);
   gathered_ = std::chrono::steady_clock::now();
   return health_;
+}
+
+void HealthMonitor::name_sites(LoopState& state) const {
+  if (!state.view.timeline) return;
+  const bool is_same = health_ && health_->view.timeline && &health_->view.campus() == &state.view.campus();
+  state.site_names = is_same
+                         ? health_->site_names
+                         : std::make_shared<const std::vector<std::string>>(site_names(state.view.campus()));
 }
 
 std::optional<Bound> HealthMonitor::bound_of(const LoopState& state) {

@@ -1,6 +1,7 @@
 #include "nodes/api/metrics.h"
 
 #include "model/campus/lookup.h"
+#include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
 
 namespace grove {
@@ -74,7 +75,7 @@ void add_network_metrics(const Health& health, PrometheusText& out) {
   out.single("grove_sensors", "Sensors in service.", health.sensors.campus.sensors);
   out.single("grove_sensors_expected", "Sensors that rounds wait for.", health.sensors.expected_count);
   out.single("grove_sensors_silent", "Sensors with no recent reading.", health.sensors.silent.size());
-  out.metric("grove_source_trouble", "What a gateway reports, such as the readings that it lately refused.");
+  out.metric("grove_source_trouble", "What a source reports, such as the readings that it lately refused.");
   for (const SegmentTrouble& trouble : gateway_troubles(health)) {
     out.sample(static_cast<double>(trouble.amount), {{"segment", trouble.segment},
                                                      {"kind", trouble.kind},
@@ -82,9 +83,8 @@ void add_network_metrics(const Health& health, PrometheusText& out) {
   }
 }
 
-// Of all tags, so that a building counts even where series are not by building.
-void add_silence_by_tag(const Health& health, PrometheusText& out) {
-  constexpr std::size_t max_values = 1000;  // A tag with more names rooms or devices.
+// By tag and value.
+std::map<std::string, std::map<std::string, Freshness>> silence_by_tag(const Health& health) {
   const Campus& campus = health.view.campus();
   struct Alike {
     SensorId example = 0;
@@ -102,13 +102,31 @@ void add_silence_by_tag(const Health& health, PrometheusText& out) {
   for (const auto& [key, same] : alike) {
     for (const auto& [tag, value] : sensor_tags(campus, same.example)) by_tag[tag][value] += same.counts;
   }
+  return by_tag;
+}
+
+// Of all tags, so that a building counts even where series are not by building.
+void add_silence_by_tag(const Health& health, PrometheusText& out) {
+  // A tag that only sensors have, such as a serial number, could have a million values.
+  constexpr std::size_t max_values = 10'000;
+  const Campus& campus = health.view.campus();
+  std::set<std::string_view> places(campus.group_by.begin(), campus.group_by.end());
+  for (const Segment& segment : campus.segments) {
+    for (const auto& [tag, value] : segment.tags) places.insert(tag);
+  }
+  std::map<std::string, std::size_t> omitted;
   out.metric("grove_tag_silent_ratio", "The share that is silent of the sensors with one value of a tag.");
-  for (const auto& [tag, values] : by_tag) {
-    if (values.size() > max_values) continue;
+  for (const auto& [tag, values] : silence_by_tag(health)) {
+    if (values.size() > max_values && !places.contains(tag) && !is_site_tag(tag)) {
+      omitted[tag] = values.size();
+      continue;
+    }
     for (const auto& [value, counts] : values)
       out.sample(static_cast<double>(counts.silent) / static_cast<double>(counts.sensors),
                  {{"tag", tag}, {"value", value}});
   }
+  out.metric("grove_tag_values_omitted", "The values of a tag that has too many for grove_tag_silent_ratio.");
+  for (const auto& [tag, count] : omitted) out.sample(static_cast<double>(count), {{"tag", tag}});
 }
 
 }  // namespace

@@ -20,6 +20,12 @@ constexpr Micros uneven_ratio = 4;
 // A round is sent when it ends, and a failover or an election may delay it.
 Micros least_patience(Micros round_period) { return 10 * second + 2 * round_period; }
 
+// It had stopped before the outage, or has not come back since.
+bool is_overdue(Micros moved_at, Micros patience, Micros now, Outage outage) {
+  return now - moved_at > patience &&
+         (outage.from - moved_at > patience || std::abs(now - outage.until) > patience);
+}
+
 Freshness freshness_of(const Activity::Record& record, bool silent, Micros now) {
   Freshness one{.sensors = 1, .silent = silent ? 1U : 0U};
   if (record.heard_at) one.age = std::max<Micros>(0, now - *record.heard_at);
@@ -81,7 +87,7 @@ bool is_silent(const Activity::Record& record, bool leased, Micros round_period,
 }
 
 SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& states, const Activity& activity,
-                           Micros now)
+                           Micros now, Outage outage)
     : records(states.size()), series(view.campus().series.size()) {
   const Micros period = view.timeline->period;
   const Round present_round = view.timeline->first_round_at(now);
@@ -97,8 +103,8 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
     // hold nothing up until someone has gone past them.
     const bool owes_rounds =
         state.bound ? state.frontier <= present_round : state.expected && state.frontier < view.present_end;
-    if (owes_rounds &&
-        now - record.moved_at > least_patience(period) + (state.bound ? gateway_allowance : 0)) {
+    const Micros patience = least_patience(period) + (state.bound ? gateway_allowance : 0);
+    if (owes_rounds && is_overdue(record.moved_at, patience, now, outage)) {
       Absence& absence = absent[sensor.segment];
       absence = {sensor.segment, absence.sensors + 1, absence.bound || state.bound,
                  std::max(absence.since, record.moved_at),

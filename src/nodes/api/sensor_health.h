@@ -49,11 +49,17 @@ struct UnevenSeries {
   Micros longest_gap = 0;  // Of a sensor whose values are not held.
 };
 
+// A time in which the collector could save nothing, so that no source could move on.
+struct Outage {
+  Micros from = 0;
+  Micros until = 0;
+};
+
 // Which sensors are silent and whom rounds wait for, by the clock.
 struct SensorHealth {
   SensorHealth() = default;
-  SensorHealth(const View& view, const std::vector<SensorState>& states, const Activity& activity,
-               Micros now);
+  SensorHealth(const View& view, const std::vector<SensorState>& states, const Activity& activity, Micros now,
+               Outage outage);
 
   std::vector<Activity::Record> records;  // By sensor.
   std::vector<Freshness> series;

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/release.h"
+#include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
 #include "nodes/api/sensor_list.h"
 #include "results/row_writer.h"
@@ -41,6 +42,7 @@ Json disk_json(const Health& health) {
           {"free_bytes", disk.free_bytes},
           {"growth_bytes_per_day",
            disk.growth_bytes_per_s ? Json(std::llround(*disk.growth_bytes_per_s * 86400)) : Json()},
+          {"levels_off", disk.levels_off},
           {"full_in_s", age_json(disk.full_in)},
           {"full_at", disk.full_in ? Json(time_text(health.now + *disk.full_in)) : Json()}};
 }
@@ -101,6 +103,19 @@ Json absences_json(const Health& health) {
   return list;
 }
 
+Json away_json(const Health& health) {
+  Json list = Json::array();
+  for (const AwaySite& site : away_sites(health)) {
+    list.push_back({{"site", site.name},
+                    {"since", time_text(site.since)},
+                    {"segments", site.segments},
+                    {"all_segments", site.all_segments},
+                    {"sensors", site.sensors},
+                    {"cut_off", site.cut_off}});
+  }
+  return list;
+}
+
 Json rounds_json(const Health& health) {
   return {{"first_kept", health.view.first_round},
           {"final_below", health.view.final_below},
@@ -113,20 +128,19 @@ Json rounds_json(const Health& health) {
           {"stalled_s", health.sensors.stalled_for / second},
           {"why_not_final", health.why_not_final},
           {"waiting_for", names_json(health.sensors.awaited, health.view.campus().sensors)},
-          {"absent", absences_json(health)}};
+          {"absent", absences_json(health)},
+          {"away", away_json(health)}};
 }
 
 // For each segment of a failed relay, the relay that has taken it over.
 Json failovers_json(const Health& health) {
   const Campus& campus = health.view.campus();
   Json list = Json::array();
-  for (const NodeId relay : health.network.failed_relays | std::views::take(max_listed)) {
-    for (const SegmentId segment : health.segments_at(relay)) {
-      const NodeId heir = health.plan.home[segment];
-      list.push_back({{"segment", campus.segments[segment].name},
-                      {"from", campus.nodes[relay].name},
-                      {"to", heir == no_node ? Json() : Json(campus.nodes[heir].name)}});
-    }
+  for (const SegmentId id : health.displaced_segments()) {
+    const Segment& segment = campus.segments[id];
+    list.push_back({{"segment", segment.name},
+                    {"from", campus.nodes[segment.relays.front()].name},
+                    {"to", health.is_cut_off(id) ? Json() : Json(campus.nodes[health.plan.home[id]].name)}});
   }
   return list;
 }
@@ -134,7 +148,7 @@ Json failovers_json(const Health& health) {
 Json detours_json(const Health& health) {
   const Campus& campus = health.view.campus();
   Json list = Json::array();
-  for (const NodeId relay : health.network.failed_relays | std::views::take(max_listed)) {
+  for (const NodeId relay : health.network.failed_relays) {
     const std::vector<SegmentId> rerouted = health.rerouted_around(relay);
     if (rerouted.empty()) continue;
     list.push_back(
@@ -239,10 +253,12 @@ Json uneven_json(const Health& health) {
   return {{"count", health.sensors.uneven.size()}, {"series", std::move(list)}};
 }
 
+// What many segments report must not crowd out what one does.
 Json gateway_troubles_json(const Health& health) {
   Json list = Json::array();
+  std::map<std::string, std::size_t> counts;
   for (const SegmentTrouble& trouble : gateway_troubles(health)) {
-    if (list.size() == max_listed) break;
+    if (++counts[trouble.kind] > max_listed) continue;
     list.push_back({{"segment", trouble.segment},
                     {"kind", trouble.kind},
                     {"amount", trouble.amount},
@@ -297,12 +313,8 @@ Json map_json(const Health& health) {
 
 Json binding_leases_json(const Health& health) {
   const Campus& campus = health.view.campus();
-  std::set<std::pair<std::uint64_t, SegmentId>> segments;
-  for (SensorId id = 0; id < health.states.size(); ++id) {
-    if (health.states[id].bound) segments.emplace(health.states[id].incarnation, campus.sensors[id].segment);
-  }
   Json list = Json::array();
-  for (const auto& [number, segment] : segments)
+  for (const auto& [number, segment] : health.binding_leases())
     list.push_back({{"segment", campus.segments[segment].name}, {"number", number}});
   return list;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <map>
 
 #include "nodes/api/phrases.h"
 #include "results/row_writer.h"
@@ -14,7 +15,6 @@ using nlohmann::json;
 
 constexpr std::size_t max_links_shown = 5;
 constexpr std::size_t max_relays_shown = 8;
-constexpr std::size_t max_notices_shown = 5;
 constexpr std::size_t max_series_shown = 5;
 constexpr std::size_t max_outliers_shown = 5;
 
@@ -41,9 +41,11 @@ std::string disk_line(const json& replica) {
                                  size_text(disk["used_bytes"]), size_text(disk["free_bytes"]));
   if (const json& growth = disk["growth_bytes_per_day"]; !growth.is_null())
     line += fmt::format(", growing by {} a day", size_text(growth));
+  if (disk.value("levels_off", false)) line += " until retention frees as much";
   if (const json& full_in_s = disk["full_in_s"]; !full_in_s.is_null()) {
-    line += fmt::format("; full in about {}, on {:.10}", length_text(full_in_s.get<Micros>() * second),
-                        text_of(disk["full_at"]));
+    line += fmt::format("; {} in about {}, on {:.10}",
+                        disk.value("levels_off", false) ? "the archive fills it" : "full",
+                        length_text(full_in_s.get<Micros>() * second), text_of(disk["full_at"]));
   }
   return line;
 }
@@ -92,12 +94,16 @@ std::vector<std::string> uneven_lines(const json& sensors) {
   return lines;
 }
 
-// The others are among the problems.
+// A line for each kind. The others are among the problems.
 std::vector<std::string> notice_lines(const json& troubles) {
-  std::vector<std::string> lines;
+  std::map<std::string, std::vector<std::string>> by_kind;
   for (const json& trouble : troubles) {
-    if (trouble["problem"] == false && lines.size() < max_notices_shown) lines.push_back(trouble["text"]);
+    if (trouble["problem"] == false) by_kind[trouble["kind"]].push_back(trouble["text"]);
   }
+  std::vector<std::string> lines;
+  lines.reserve(by_kind.size());
+  for (const auto& [kind, texts] : by_kind)
+    lines.push_back(texts.front() + (texts.size() > 1 ? " Other segments have that too." : ""));
   return lines;
 }
 
@@ -230,6 +236,19 @@ std::string status_text(const std::vector<ReplicaReport>& reports) {
   add_section(out, "Disks", disks);
   add_section(out, "Problems", status["problems"].empty() ? json::array({"None."}) : status["problems"]);
   return out;
+}
+
+std::string away_text(const std::vector<ReplicaReport>& reports) {
+  const json& status = best_status(reports);
+  if (!status.contains("/rounds/away"_json_pointer))
+    throw UserError("the replicas do not list the sites that are away; `grove status` shows their state");
+  std::string out;
+  for (const json& site : status["rounds"]["away"]) {
+    out += fmt::format("{}  {}: {} of {}, {}{}\n", text_of(site["since"]), printable(text_of(site["site"])),
+                       text_of(site["segments"]), counted(site["all_segments"], "segment"),
+                       counted(site["sensors"], "sensor"), site["cut_off"] == true ? ", cut off" : "");
+  }
+  return out.empty() ? "No site is known to be away.\n" : out;
 }
 
 }  // namespace grove

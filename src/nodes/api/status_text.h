@@ -22,4 +22,7 @@ const nlohmann::json& best_status(const std::vector<ReplicaReport>& reports);
 // For a terminal.
 std::string status_text(const std::vector<ReplicaReport>& reports);
 
+// A line for each site that is away.
+std::string away_text(const std::vector<ReplicaReport>& reports);
+
 }  // namespace grove

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "protocol/collector/last_outage.h"
 #include "protocol/ledger/ledger.h"
 
 namespace grove {
@@ -29,6 +30,10 @@ class Activity {
   // `frontier` is the sensor's in the ledger.
   Record of(SensorId sensor, Round frontier) const;
 
+  // With each entry. A restart forgets what came before its checkpoint.
+  void note_term(std::uint64_t term, Micros unix_time) { outage_.on_entry(term, unix_time); }
+  const LastOutage& last_outage() const { return outage_; }
+
   // How many rounds a second have lately got a reading, at most. A restart forgets this.
   double rounds_heard_per_s(Micros now) const;
 
@@ -51,6 +56,7 @@ class Activity {
   History history_of(SensorId sensor, Round frontier) const;
 
   std::vector<History> histories_;  // By sensor, up to the present second.
+  LastOutage outage_;
   std::uint32_t present_s_ = 0;
   boost::dynamic_bitset<> heard_;                   // In the present second.
   std::vector<SensorId> unheard_;                   // Kept only for its memory.

@@ -71,6 +71,7 @@ void Collector::apply(LogIndex index, ByteView bytes) {
   AppliedEntry applied{index, entry.opens_chapter};
   std::vector<Ledger::Outcome> outcomes;
   activity_.begin_entry(entry.unix_time, ledger_);
+  activity_.note_term(entry.term, entry.unix_time);
   ledger_.begin_entry(entry.format_version);
   ledger_.enter_term(entry.term, entry.unix_time);
   for (const Command& command : entry.commands) {

@@ -11,7 +11,7 @@ namespace grove::gateway {
 // Tells the status what a gateway has lately refused.
 class RecentRefusals {
  public:
-  static constexpr Micros window = 600 * second;
+  static constexpr Micros window = Trouble::refusal_window;
 
   // Call it every few seconds.
   std::vector<Trouble> troubles(VerdictReport& report, Micros now);
