@@ -19,6 +19,12 @@ a needless wait delays finality, and a wrong belief loses readings until the tru
 
 A stamp that agrees with the new time does not end this wait. Telegraf on the gateway's machine has the same wrong clock.
 
+## Who goes by it
+
+Telling gateways the leap in their grants took the test from 604 final rounds to none ahead of the true time. By itself it left `grove send` under the same wrong clock
+closing 601, since the ledger judged leaps by each entry's wall clock. So an entry now also says how much of its time is in doubt, which makes format 7.
+Such a sender's readings are saved as provisional, like any that are ahead of the collector.
+
 ## Options not taken
 
 - **Never believe without a time server.** An isolated site would need a person after each power cut.
@@ -36,4 +42,4 @@ Sending it as a trailing field of the bulletin failed, since the fields before i
 
 - After a boot of most replicas, a clock that stays wrong for the whole wait is believed, unless a device stamps the true time. So is a wrong time server, at once.
   Replicas that are all new or restored have no stored time.
-- The ledger judges direct senders by the wall clock in each entry. If they and the replicas are all ahead, their rounds become final. Mending that needs the settled time in the log's entries.
+- While a true outage is in doubt, a direct sender is refused as `beyond_horizon` if that outage had over 2^24 rounds, which is 4.8 days at 40 a second.

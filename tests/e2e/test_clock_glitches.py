@@ -1,5 +1,6 @@
 """Clocks that are far ahead for a moment leave no trace once they are right again."""
 import ctypes
+import signal
 import uuid
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -155,3 +156,54 @@ def test_rounds_become_final_by_themselves_after_a_power_cut(cleanup: ExitStack,
     last = present(site)
     wait_until(lambda: final_below(site) > last, "the reading's round to be final")
     assert count_of(site, "1.00") == 1
+
+
+@pytest.mark.parametrize("round_ms", [1000, 60_000])
+def test_a_sender_that_shares_the_replicas_wrong_clock_closes_no_future_round(
+    clusters: Clusters, tmp_path: Path, round_ms: int
+) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}, round_ms), "--replicas", 1)
+    site.down()
+    wrong = Cluster(site.dir, site.campus_file, with_clock(tmp_path / "clock", "+3600"))
+    wrong.up()
+    for ahead_s in 3600, 3660:
+        row = f"{now_ms() // 1000 + ahead_s},x,9"
+        assert "saved" in wrong.run("send", "-", stdin=f"time,sensor,value\n{row}\n").stdout
+    pause(1.5)
+    assert final_below(site) <= present(site) + 1
+    (tmp_path / "clock").write_text("+0")
+    assert "saved" in site.run("send", "-", stdin=f"time,sensor,value\n{now_ms() // 1000},x,1\n").stdout
+    assert (count_of(site, "1.00"), count_of(site, "9.00")) == (1, 2)
+
+
+def test_gateways_hand_over_and_follow_an_edit_while_the_clocks_are_in_doubt(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    """The hour has truly passed, and the replicas learn that only at the end."""
+    site = clusters.up(campus_of({"bus1": ["x"]}), "--replicas", 1)
+    site.down()
+    later = with_clock(tmp_path / "clock", "+3600")
+    site.prefix = later
+    site.up()
+    first = serving(Gateway(cleanup, site, *HTTP, "--lateness", 1, prefix=later))
+    assert first.write("x value=1") == 204
+    second = Gateway(cleanup, site, *HTTP, "--lateness", 1, "--spool", tmp_path / "spool", name="second",
+                     prefix=later)
+    second.logged("standing by")
+    first.process.send_signal(signal.SIGUSR1)
+    first.process.wait(30)
+    serving(second)
+    pause(0.5)
+    assert second.write("x value=2") == 204
+    apply(site, campus_of({"bus1": ["x", "new"]}))
+    second.logged("granted 2 sensors")
+    pause(0.5)
+    assert serving(second).write("x value=3", "new value=4") == 204
+    wait_until(lambda: count_of(site, "4.00") == 1, "the last reading")
+
+    stop_all(site, second, machines_too=False)
+    (site.dir / "data/collector-1/clock").unlink()
+    site.up()
+    second.start()
+    wait_until(lambda: sorted(row["mean"] for row in site.results("--final") if row["count"]) == [1, 2, 3, 4],
+               "all four to be final")

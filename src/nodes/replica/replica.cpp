@@ -185,7 +185,8 @@ void Replica::compare_reach(std::span<const std::vector<NodeId>> rivals, Micros 
 }
 
 Micros Replica::unsettled_leap() {
-  return std::max<Micros>(unix_time() - sealing_clock_.time(EventLoop::now()), 0);
+  const Micros leap = unix_time() - sealing_clock_.time(EventLoop::now());
+  return leap > SettledClock::drift ? leap : 0;
 }
 
 void Replica::watch_for_leaps() {

@@ -11,6 +11,8 @@ namespace grove {
 // only once that has lasted.
 class SettledClock {
  public:
+  static constexpr Micros drift = second;
+
   SettledClock(Micros unix_time, Micros now) { believe(unix_time, now); }
 
   Micros time(Micros now) const { return now + offset_; }
@@ -32,7 +34,6 @@ class SettledClock {
   }
 
  private:
-  static constexpr Micros drift = second;
   static constexpr Micros same_leap = 10 * second;
 
   Micros offset_ = 0;

@@ -139,7 +139,9 @@ void Leader::check_grace(Micros now) {
   const bool is_done = overdue.empty() || questions_.expire(overdue, now);
   next_grace_check_ =
       now + (is_done ? std::clamp(grace / 16, shortest_grace_check_gap, second) : shortest_grace_check_gap);
-  if (feed_.is_idle() && ahead().has_overdue_finality(around_.host.unix_time())) feed_.after_commit([] {});
+  if (feed_.is_idle() &&
+      ahead().has_overdue_finality(around_.host.unix_time(), around_.host.unsettled_leap()))
+    feed_.after_commit([] {});
 }
 
 Micros Leader::follow_sources(Micros now) {

@@ -5,7 +5,12 @@
 namespace grove {
 
 Micros LogFeed::entry_time() {
-  if (!unix_time_) ahead_.enter_term(term_, unix_time_.emplace(host_.unix_time()));
+  if (unix_time_) return *unix_time_;
+  ahead_.enter_term(term_, unix_time_.emplace(host_.unix_time()));
+  if (const Micros leap = host_.unsettled_leap(); leap > 0) {
+    ahead_.apply(commands_.emplace_back(DoubtClock{leap}), *unix_time_);
+    waiters_.by_command.emplace_back();
+  }
   return *unix_time_;
 }
 

@@ -42,6 +42,7 @@ void Ledger::begin_entry(std::uint64_t format_version) {
 }
 
 void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
+  doubted_leap_ = 0;
   const HistoryId history = history_of(term);
   if (history <= roll_call_.history()) return;
   if (!campus()) {
@@ -71,17 +72,19 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (format_version_ == 1) present_.trust(std::max(highest(), spoken_below()));
   std::erase_if(moves_, [&](const FormerId& ids) { return leases_.was_ever_leased(ids.sensor); });
   moves_open_from_ = first_round_of_moves(unix_time);
-  frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)));
+  frontiers_.finalize(
+      present_.limit(closed_below_all(), frontiers_, strays_, outlook(unix_time - doubted_leap_)));
   if (!opened_chapter) return;
   leases_.forget_old(context(unix_time));
   strays_.forget_below(final_below());
   std::erase_if(closed_before_lease_, [&](const auto& each) { return each.second <= final_below(); });
 }
 
-bool Ledger::has_overdue_finality(Micros unix_time) const {
+bool Ledger::has_overdue_finality(Micros unix_time, Micros doubted_leap) const {
   return roll_call_.is_due(unix_time) ||
          (moves_open_from_ != no_round && first_round_of_moves(unix_time) > moves_open_from_) ||
-         Present(present_).limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)) > final_below();
+         Present(present_).limit(closed_below_all(), frontiers_, strays_, outlook(unix_time - doubted_leap)) >
+             final_below();
 }
 
 Round Ledger::closed_below_all() const {
@@ -148,7 +151,7 @@ bool Ledger::offer(const Partial& partial, Micros unix_time) {
 }
 
 void Ledger::note_taken(const Partial& partial, Micros unix_time) {
-  present_.on_taken(partial.rounds, outlook(unix_time));
+  present_.on_taken(partial.rounds, outlook(unix_time - doubted_leap_));
   if (partial.rounds.end > readings_end_ && has_reading(partial)) readings_end_ = partial.rounds.end;
   if (notes_strays_ && partial.rounds.end > present() && has_reading(partial))
     strays_.note(partial.rounds, present());
@@ -298,7 +301,8 @@ Leases::Context Ledger::context(Micros unix_time) {
           unix_time,
           clock_.round_at(unix_time),
           format_version_,
-          notes_strays_ ? std::max(present_.credible_until(outlook(unix_time)), present()) : no_round,
+          notes_strays_ ? std::max(present_.credible_until(outlook(unix_time - doubted_leap_)), present())
+                        : no_round,
           present()};
 }
 
@@ -440,7 +444,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
     if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);
     if (request.dating.doubts_leap && skips &&
-        attach.offered.first > present_.credible_until(outlook(unix_time)))
+        attach.offered.first > present_.credible_until(outlook(unix_time - doubted_leap_)))
       strays_.doubt_leap(attach.sensors, attach.offered.first);
   }
   if (grant.claim_answer) {
@@ -457,7 +461,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
     grant.claim_answer->remarks->unnamed_repeats_end = unnamed_repeats_end_;
   }
   grant.clock = clock_;
-  grant.present_round = std::max(clock_.round_at(unix_time), present());
+  grant.present_round = std::max(clock_.round_at(unix_time - doubted_leap_), present());
   if (request.segment < plan().home.size()) {
     const std::vector<NodeId>& relays = campus()->segments[request.segment].relays;
     const auto home = std::ranges::find(relays, plan().home[request.segment]);
@@ -532,6 +536,11 @@ void Ledger::adopt(const SetCampus& command) {
 bool Ledger::run(const SetPlan& command, Micros /*unix_time*/) {
   if (!fits(command, *campus())) return false;
   plan_ = command;
+  return true;
+}
+
+bool Ledger::run(const DoubtClock& command, Micros /*unix_time*/) {
+  doubted_leap_ = command.leap;
   return true;
 }
 

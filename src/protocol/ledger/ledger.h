@@ -32,7 +32,7 @@ class Ledger {
   void finish_entry(bool opened_chapter, Micros unix_time);
 
   // Whether the clock has reached a stray round or the end of a roll call, so that an empty entry is needed.
-  bool has_overdue_finality(Micros unix_time) const;
+  bool has_overdue_finality(Micros unix_time, Micros doubted_leap = 0) const;
 
   // Takes the partial unless it conflicts.
   bool offer(const Partial& partial, Micros unix_time = 0);
@@ -127,12 +127,14 @@ class Ledger {
   bool run(const SetCampus& command, Micros unix_time);
   bool run(const SetPlan& command, Micros unix_time);
   bool run(const FoundStrays& command, Micros unix_time);
+  bool run(const DoubtClock& command, Micros unix_time);
   bool run(const AwaitEdit& command, Micros unix_time);
 
   SetCampus campus_;
   std::vector<Round> effective_rounds_;
   RoundClock clock_;
   Micros founded_unix_ = 0;
+  Micros doubted_leap_ = 0;  // Each entry says it anew, so no checkpoint has it.
   Frontiers frontiers_;
   Leases leases_;
   SetPlan plan_;

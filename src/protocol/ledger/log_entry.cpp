@@ -108,8 +108,11 @@ LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
       case 6:
         entry.commands.emplace_back(decoded<FoundStrays>(in));
         break;
-      default:
+      case 7:
         entry.commands.emplace_back(decoded<AwaitEdit>(in));
+        break;
+      default:
+        entry.commands.emplace_back(decoded<DoubtClock>(in));
     }
   }
   require_format(in.done(), "a log entry has bytes left over");

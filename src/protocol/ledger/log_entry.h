@@ -13,7 +13,7 @@
 
 namespace grove {
 
-inline constexpr std::uint64_t entry_format_version = 6;
+inline constexpr std::uint64_t entry_format_version = 7;
 
 struct SetCampus {
   std::shared_ptr<const Campus> campus;
@@ -59,9 +59,16 @@ struct AwaitEdit {
   GROVE_FIELDS(known_version)
 };
 
+// This much of the entry's time is a leap of the clocks that the replicas cannot vouch for.
+struct DoubtClock {
+  Micros leap = 0;
+
+  GROVE_FIELDS(leap)
+};
+
 // The order is part of the stored format.
-using Command =
-    std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, FoundStrays, AwaitEdit>;
+using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, FoundStrays,
+                             AwaitEdit, DoubtClock>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>
