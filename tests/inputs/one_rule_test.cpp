@@ -59,6 +59,8 @@ TEST(OneRule, AUnitInANameIsUsedOrRefusesTheValue) {
       {"pressure_mb", "hPa", "1013", "1013"}, {"baromrelin", "hPa", "30", "1015.92"}, {"dailyrainin", "mm", "1", "25.4"},
       {"dewptf", "degC", "68", "20"}, {"soiltemp1f", "degC", "68", "20"}, {"tempinf", "degC", "68", "20"},
       {"temp_degrees_fahrenheit", "degC", "68", "20"}, {"temp_millicelsius", "degC", "20000", "20"},
+      {"meter1kWh", "kWh", "2", "2"}, {"meter1kWh", "Wh", "2", ""}, {"flow_l_h", "L/min", "120", "2"},
+      {"flow_gpm", "USgpm", "10", "10"},
       // These have none.
       {"rain", "mm", "3", "3"}, {"temproof", "degC", "20", "20"}, {"power_hp", "W", "3", "3"},
       {"energy_cal", "kWh", "3", "3"}, {"energy_last_hour", "kWh", "3", "3"}, {"water_meter", "L", "3", "3"},
@@ -98,6 +100,7 @@ TEST(OneRule, ABadQualityRefusesTheValue) {
       {"meta_status", "stale"}, {"q", "24"}, {"q", "0"}, {"q", "false"}, {"Qualität", "schlecht"},
       {"StatusCode", "2156658688"}, {"error_flag", "true"}, {"fault_state", "1"}, {"status_message", "sensor failure"},
       {"temperature_status", "fault"}, {"plc_quality", "Bad_NotConnected"}, {"estado", "error"},
+      {"status", "?"}, {"status", "###"}, {"quality", "!ok"}, {"flag", "*"},
       {"Quality", "The value is uncertain but no specific reason is known. StatusUncertain (0x40000000)"},
       // clang-format on
   };

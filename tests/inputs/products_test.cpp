@@ -122,6 +122,18 @@ TEST(Products, WhatLiesBesideAValueDescribesIt) {
     {"d.t.0,d.t.1", R"({"t":[68,21],"channels":[{"unit":"F"},{"unit":"C"}]})", "20 21"},
     {"d.a.0,d.b.0", R"({"a":[68,"F"],"b":[0,"C","bad"]})", "20 bad_quality", "b.2"},
     {"d.0", R"([68,"F"])", "20"},
+    {"d.a", R"([{"a":68,"ts":1700000000},{"a":{"units":"F"},"ts":1700000000}])", "20"},
+    {"d.message.0.a", R"({"message":[{"a":68},{"a":{"units":"F"}}]})", "20"},
+    {"d.t.0", R"({"t":[68,1],"names":["temp_degF","fan"]})", "wrong_unit", "names.0"},
+    {"d", R"({"value":68,"tags":["zone","°F"]})", "wrong_unit", "tags.1"},
+    {"d", R"({"value":0,"tags":["zone","bad"]})", "bad_quality", "tags.1"},
+    {"d", R"({"value":0,"validation":{"status":"invalid"}})", "bad_quality", "validation.status"},
+    {"d", R"({"value":0,"object":{"outOfService":true}})", "bad_quality"},
+    {"d", R"({"value":68,"object":{"units":64}})", "wrong_unit", "object.units"},
+    {"d", R"({"value":2,"point":"AHU01_kW"})", "wrong_unit", "point", "W"},
+    {"d.main.temp", R"({"main":{"temp":68},"request":{"unit":"F"}})", "wrong_unit", "request.unit"},
+    {"d.imperial.temp", R"({"imperial":{"temp":68}})", "wrong_unit", "imperial.temp"},
+    {"d.result", R"({"result":68,"unitOfMeasurement":{"name":"Air","symbol":"°F","definition":"urn:x"}})", "20"},
     {"d", R"({"value":68,"config":{"interval":60,"unit":"F"}})", "wrong_unit", "config.unit"},
     {"d", R"({"value":0,"plc":{"io":{"quality":"bad"}}})", "bad_quality", "plc.io.quality"},
     {"d", R"({"value":0,"diagnostics":{"sensor":{"fault":true}}})", "bad_quality"},
@@ -141,8 +153,9 @@ TEST(Products, WhatIsAboutSomethingElseRefusesNothing) {
     {"d.a", R"({"a":{"value":20},"b":{"quality":"bad","unit":"F"}})", "20"},
     {"d.a", R"({"values":[{"id":"a","value":20},{"id":"b","quality":"bad"}]})", "20"},
     {"d.a", R"([{"id":"a","value":20},{"id":"b","quality":"bad"}])", "20"},
-    {"d.readings.0", R"({"readings":[{"value":20},{"quality":"bad"}]})", "20"},
+    {"d.readings.0", R"({"readings":[{"value":20,"quality":"good"},{"quality":"bad"}]})", "20"},
     {"d", R"([{"ts":1700000000,"value":20},{"ts":1700000001,"quality":"bad"}])", "20 malformed"},
+    {"d", R"({"value":2,"site":"WH","name":"Battery 5kWh","phases":["A","B"]})", "2", "", "kWh"},
     {"d.x.t", R"({"x":{"t":20},"y":{"t":0,"t_status":"fault"}})", "20"},
   });
 }
@@ -236,6 +249,29 @@ TEST(Exports, RemarksCodesAndWordsThatMayMatterStopTheFile) {
     {"a", "round,a,SC\n0,99,2156658688", "stop", "SC"},
     {"a", "round,a,state\n0,99,chyba", "stop", "--good-status"},
     {"a", "round,a,state\n0,20,fan_only\n1,21,OFF", "20 21"},
+  });
+}
+
+TEST(Exports, AnIntervalIsNoOffset) {
+  expect_files({
+    {"a", "date;time;a\n01.07.2024;08:00-09:00;1\n01.07.2024;09:00-10:00;2", "stop", "interval"},
+    {"a", "time,a\n2024-07-01 23:45-00:00,1", "stop", "interval"},
+    {"a", "time,a\n2024-07-01 06:00-14:00,1", "stop", "interval"},
+    {"a", "time,a\n2024-07-01 1:00-2:00 PM,1", "stop", "not a time"},
+    {"a", "time,a\n2024-07-01 02:00:00 +0000 PM,1", "stop", "not a time"},
+    {"a", "time,a\n2024-01-01 04:00-05:00,1\n2024-01-01 05:00-05:00,2", "1 2"},
+    {"a", "time,a\n2024-01-01T04:00-05:00,1\n2024-01-02 04:00:00-05:00,2", "1 2"},
+  });
+}
+
+TEST(Exports, ARowThatIsCutOrSwallowedStopsTheFile) {
+  std::string many = "round,a,b\n0,2";
+  for (int round = 1; round <= 20; ++round) many += fmt::format("\n{},22.5,1", round);
+  expect_files({
+    {"a", "round,a,comment\n0,1,\"A wing\n1,2,\n2,3,a 5\" pipe", "stop", "line 2: a quote opens"},
+    {"a", "round,a,status\n0,21,ok\n1,2\n2,22,ok\n3,23,ok", "stop", "line 3: the row has fewer cells"},
+    {"a,b", many.c_str(), "stop", "line 2: the row has fewer cells"},
+    {"a", "round,a,status\n0,21\n1,2,fault\n2,22", "21 22 bad_quality"},
   });
 }
 // clang-format on

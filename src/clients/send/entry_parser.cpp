@@ -107,11 +107,13 @@ void EntryParser::rewind() {
   doubt_.clear();
   vague_doubt_.clear();
   noted_.reset();
+  short_rows_ = {};
   units_in_rows_.clear();
 }
 
-const std::string& EntryParser::doubt() const {
+std::string EntryParser::doubt() const {
   if (!doubt_.empty()) return doubt_;
+  if (std::string cut = short_rows_.doubt(); !cut.empty()) return cut;
   return latest_moment_ || first_bad_time_.empty() ? vague_doubt_ : first_bad_time_;
 }
 
@@ -210,6 +212,7 @@ inline void EntryParser::take_row(Batch& to) {
                              ", and a first column with no title needs --row-names");
   }
   if (!read_moment()) return;
+  short_rows_.add(*reader_, columns_);
   if (reader_->cells().size() != fewest_cells_) [[unlikely]]
     check_width();
   if (!columns_.conditions.empty() && !meets_conditions()) return;
@@ -599,6 +602,11 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
         fmt::format("the file says {}, which leaves the zone of its times unclear; say which they are in "
                     "with --time-zone",
                     shown(columns_.may_name_zone)));
+  }
+  if (time->may_be_interval) {
+    raise_doubt(
+        fmt::format("{} could be an interval or have an offset; keep only one end, or write the seconds too",
+                    shown(text)));
   }
   if (time->in_doubt) {
     const bool is_about_year = times_.short_dates().year() == ShortDates::Year::unknown;

@@ -14,6 +14,7 @@
 #include "clients/send/other_sensors.h"
 #include "clients/send/pace.h"
 #include "clients/send/repeated_hours.h"
+#include "clients/send/short_rows.h"
 #include "clients/send/statuses.h"
 #include "clients/send/unknown_columns.h"
 #include "io/deploy/campus_watch.h"
@@ -41,7 +42,7 @@ class alignas(128) EntryParser {
 
   bool within_row() const { return reader_->within_row(); }
   // The first doubt of this pass, or "".
-  const std::string& doubt() const;
+  std::string doubt() const;
   // Whether what stopped it bears on the rows before, as when they are of two quantities.
   bool doubts_earlier_rows() const { return doubts_earlier_rows_; }
   // Whether later rows have shown something that bears on earlier ones.
@@ -120,6 +121,7 @@ class alignas(128) EntryParser {
   Columns columns_;
   std::optional<MixedQuantities> quantities_;
   std::optional<OtherSensors> other_sensors_;
+  ShortRows short_rows_;
   // These two keep what they have seen through a rewind.
   std::optional<UnknownColumns> unknown_columns_;
   std::optional<LeftOutTimes> left_out_times_;

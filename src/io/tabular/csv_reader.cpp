@@ -113,6 +113,7 @@ bool CsvReader::next_row() {
     }
     const Split row = split(&buffer_[start_], &buffer_[end_], separator_);
     if (row.end == nullptr) return false;
+    if (row.has_stray_quote) fail("a quote opens here, and the next one is within a cell of a later line");
     const bool quoted = buffer_[start_] == '"';
     start_ = row.end - buffer_.data();
     next_line_ += row.inner_lines;
@@ -191,7 +192,12 @@ CsvReader::Split CsvReader::split(const char* at, const char* end, char separato
     at = find_cell_end(at, separator);
     if (at == end) return {};
     // Text after a closing quote means that the quotes were no CSV quotes, as in: "A" wing.
-    if (rest == first || !trimmed({rest, at}).empty()) cell = {first, at};
+    if (rest == first) {
+      cell = {first, at};
+    } else if (!trimmed({rest, at}).empty()) {
+      cell = {first, at};
+      row.has_stray_quote |= std::ranges::any_of(cell, is_line_end);
+    }
     cell = trimmed(cell);
     cells_.emplace_back(cell.data(), cell.size());
     if (*at != separator) break;

@@ -44,6 +44,8 @@ class CsvReader {
   const std::vector<std::string>& preamble() const { return preamble_; }
   // Whether the input so far stops in the middle of a row.
   bool within_row() const { return start_ < end_; }
+  // Whether the present row is the last, and has no line end.
+  bool is_open_ended() const { return ended_ && !within_row(); }
 
   [[noreturn]] void fail(std::string_view cause) const;
 
@@ -51,6 +53,7 @@ class CsvReader {
   struct Split {
     const char* end = nullptr;  // The row's line end, or null if the input so far does not hold it.
     std::uint64_t inner_lines = 0;
+    bool has_stray_quote = false;  // Which has joined lines that were rows of their own.
   };
 
   bool find_header();

@@ -12,6 +12,7 @@
 #include "io/tabular/time_zone.h"
 #include "model/campus/decimal.h"
 #include "model/campus/names.h"
+#include "model/readings/vocabulary.h"
 
 namespace grove {
 namespace {
@@ -82,9 +83,25 @@ ClockAndZone split_off_zone(std::string_view text) {
       (word + 2 == text.size() || !absl::ascii_isalpha(text[word + 2])))
     end = word + 2;
   const std::string_view zone = trimmed(text.substr(end));
+  if (is_among({"AM", "PM"}, zone.substr(zone.rfind(' ') + 1))) return {text, {}};
   // After an offset, its name adds nothing: +01:00[Europe/Paris], +0100 CET.
   return {text.substr(0, end),
           zone.find_first_of("+-") == 0 ? zone.substr(0, zone.find_first_of(" [(")) : zone};
+}
+
+// The 08:00 of "1.7.2024 08:00-09:00", whose end reads like an offset. Empty for any other form.
+std::string_view start_of_interval(ClockAndZone parts) {
+  if (!parts.zone.starts_with('-') || parts.zone.data() != parts.clock.end()) return {};
+  const std::string_view start = parts.clock.substr(parts.clock.rfind(' ') + 1);
+  return start.size() <= 5 && parts.zone.find(':') != npos ? start : "";
+}
+
+// Of H:MM or HH:MM.
+int minutes_of(std::string_view time) {
+  int number = 0;
+  for (const char digit : time.substr(0, 5))
+    number = absl::ascii_isdigit(digit) ? 10 * number + digit - '0' : number;
+  return number / 100 * 60 + number % 100;
 }
 
 absl::CivilSecond civil(Micros clock) {
@@ -176,10 +193,25 @@ std::optional<TimeParser::Time> TimeParser::parse(std::string_view text) {
   auto clock = parse_clock(marked);
   if (clock && ends_day) clock->time += day;
   if (!clock) return std::nullopt;
+  const std::string_view start = start_of_interval({clock_text, zone_name});
+  if (!start.empty() && (zone_name.size() < 6 || minutes_of(zone_name.substr(1)) > 12 * 60)) {
+    problem_ = "is an interval; keep only its start or its end";
+    return std::nullopt;
+  }
   const auto zone = zone_name.empty() ? zone_ : zone_named(zone_name, clock->time);
   auto time = zone ? in_zone(*clock, *zone) : std::nullopt;
   if (time) time->zone_is_assumed = zone_name.empty();
+  if (time && !start.empty()) time->may_be_interval = may_be_interval(start, zone_name.substr(1));
   return time;
+}
+
+// A day of longer intervals has one that ends after noon, which no offset does.
+bool TimeParser::may_be_interval(std::string_view start, std::string_view end) {
+  constexpr int minutes_per_day = 24 * 60;
+  constexpr int longest = 120;
+  has_offsets_ = has_offsets_ || starts_by_end_.emplace(end, start).first->second != start;
+  const int length = (minutes_of(end) - minutes_of(start) + minutes_per_day) % minutes_per_day;
+  return !has_offsets_ && length > 0 && length <= longest;
 }
 
 std::optional<TimeParser::Time> TimeParser::parse_number(std::string_view text) {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -35,6 +36,7 @@ class TimeParser {
     Micros repeats_after = 0;  // In the hour that clocks show twice, unix_time is the first time.
     bool zone_is_assumed = false;
     bool is_date_alone = false;
+    bool may_be_interval = false;       // As 04:00-05:00 may, until -05:00 has followed another time of day.
     std::optional<Micros> time_of_day;  // As the clock showed it. A Unix time has none.
 
     // For a live source: of the two times in a repeated hour, the one nearer to `now`.
@@ -88,6 +90,7 @@ class TimeParser {
     std::vector<Format> formats_;
   };
 
+  bool may_be_interval(std::string_view start, std::string_view end);
   std::optional<Time> parse_number(std::string_view text);
   std::optional<ClockReading> parse_clock(const std::string& text);
   std::optional<ClockReading> parse_with_full_year(const std::string& text);
@@ -103,6 +106,8 @@ class TimeParser {
   Formats day_first_;
   Formats month_first_;
   std::string_view problem_;
+  std::map<std::string, std::string, std::less<>> starts_by_end_;  // Of what may be intervals.
+  bool has_offsets_ = false;
   std::string last_zone_name_;
   std::optional<absl::TimeZone> last_zone_;
 };

@@ -90,7 +90,7 @@ ParsedValue MeasurementParser::parse_with_unit(const Measurement& measurement) {
   const ParsedValue unconvertible{0, is_no_unit ? Verdict::not_a_number : Verdict::wrong_unit};
   const Calibration& calibration =
       measurement.calibration != nullptr ? *measurement.calibration : no_calibration;
-  if (calibration.unit.empty() && may_multiply(own_unit)) return unconvertible;
+  if (calibration.unit.empty() && may_multiply(measurement)) return unconvertible;
   // A declaration is the remedy for a code or a word that Grove does not know.
   if (own_unit.empty() && !calibration.unit.empty() && recall<find_unit>(unit) == nullptr) unit = {};
   if (contradicts(unit, calibration)) return unconvertible;
@@ -106,8 +106,9 @@ ParsedValue MeasurementParser::parse_with_unit(const Measurement& measurement) {
 }
 
 // Dashboards shorten a count of 1,200 to 1.20 K.
-bool MeasurementParser::may_multiply(std::string_view suffix) const {
-  return has_no_unit_ && is_among({"k", "m", "g", "mi"}, suffix);
+bool MeasurementParser::may_multiply(const Measurement& measurement) const {
+  return has_no_unit_ && (is_among({"k", "m", "g", "mi"}, split_off_unit(measurement.text).unit) ||
+                          is_among({"thousands", "millions", "x1000", "000s"}, measurement.unit));
 }
 
 // An offset with no unit of its own is in the metric's, and would mean something else in any other.
@@ -152,10 +153,10 @@ std::string MeasurementParser::describe_wrong_unit(const Measurement& measuremen
   const std::string_view own_unit = split_off_unit(measurement.text).unit;
   const std::string_view stated = own_unit.empty() ? measurement.unit : own_unit;
   const Calibration* const calibration = measurement.calibration;
-  if (may_multiply(own_unit)) {
+  if (may_multiply(measurement)) {
     return fmt::format(
         R"({} may be a unit or a factor; write the number in full, or give the sensor its "unit")",
-        shown(own_unit));
+        shown(stated));
   }
   if (calibration == nullptr || !contradicts(stated, *calibration))
     return fmt::format("the unit {} cannot be converted to {}", shown(stated), shown(unit_));

@@ -48,7 +48,7 @@ class MeasurementParser {
   };
 
   ParsedValue parse_with_unit(const Measurement& measurement);
-  bool may_multiply(std::string_view suffix) const;
+  bool may_multiply(const Measurement& measurement) const;
   bool contradicts(std::string_view stated_unit, const Calibration& calibration) const;
   bool is_sent_as_error_code(std::string_view text, const Measurement& measurement, bool keeps_unit) const;
   const Conversion& conversion_from(std::string_view unit);

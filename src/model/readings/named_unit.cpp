@@ -18,7 +18,9 @@ constexpr std::size_t max_unit_words = 5;
 
 // Words that are a unit only perhaps, or that may be either of two.
 constexpr std::pair<std::string_view, std::string_view> doubtful_words[] = {
-    {"in", "in"}, {"mw", "mW"}, {"mwh", "mWh"}, {"mpa", "MPa"}, {"mb", "mbar"}, {"ms", "m/s"}, {"ls", "L/s"}};
+    {"in", "in"},        {"mw", "mW"},         {"mwh", "mWh"},    {"mpa", "MPa"},
+    {"mb", "mbar"},      {"ms", "m/s"},        {"ls", "L/s"},     {"imperial", "F"},
+    {"imperial", "mph"}, {"imperial", "inHg"}, {"imperial", "in"}};
 
 bool is_number(std::string_view word) { return std::ranges::all_of(word, absl::ascii_isdigit); }
 
@@ -84,6 +86,11 @@ NamedUnit unit_run_together(std::string_view key) {
 
 NamedUnit unit_at_end(std::string_view key) {
   for (std::size_t at = key.size() - std::min(key.size(), max_unit_bytes); at < key.size(); ++at) {
+    // Not the Wh of meter1kWh. The number may be a rating, though.
+    if (at > 0 && absl::ascii_isdigit(key[at - 1]) && (key[at] == 'k' || key[at] == 'm') &&
+        at + 1 < key.size() && absl::ascii_isupper(key[at + 1])) {
+      if (const Unit* const unit = recall<find_unit>(key.substr(at))) return {unit, Certainty::doubtful};
+    }
     if (!may_start_ending(key, at)) continue;
     if (const NamedUnit found = unit_after(key.substr(0, at), key.substr(at)); found.unit != nullptr)
       return found;
@@ -98,7 +105,7 @@ bool starts_word(std::string_view text, std::size_t at) {
   if (at == 0 || is_gap(text[at - 1]) || text.substr(at).starts_with("°")) return true;
   // The W of kW starts none.
   return absl::ascii_isupper(text[at]) && absl::ascii_islower(text[at - 1]) && at > 1 &&
-         !is_gap(text[at - 2]);
+         !is_gap(text[at - 2]) && !absl::ascii_isdigit(text[at - 2]);
 }
 
 std::vector<std::string_view> words_of(std::string_view text) {
@@ -256,14 +263,19 @@ std::string_view unit_within(std::string_view text) {
   if (may_end_a_name(find_unit(text))) return text;
   const std::vector<UnitWord> words = unit_words_of(text);
   const auto sure = std::ranges::find_if(words, &UnitWord::is_sure);
-  return sure == words.end() ? "" : sure->text;
+  if (sure == words.end()) return "";
+  return find_unit(sure->text) == sure->unit ? sure->text : NamedUnit{sure->unit}.spelling();
 }
 
 const Unit* sure_unit_in(std::string_view text) {
   const Unit* last = nullptr;
   for (const UnitWord& word : unit_words_of(text.substr(0, max_name_bytes))) {
-    if (word.is_sure && (word.word_before.empty() || !is_number(word.word_before) || text.ends_with(')')))
-      last = word.unit;
+    const bool is_rating = !word.word_before.empty() && is_number(word.word_before) && !text.ends_with(')');
+    // WH may be a warehouse.
+    const bool may_be_initials = word.text.size() == 2 && !names_any_quantity(word.word_before) &&
+                                 (std::ranges::all_of(word.text, absl::ascii_isupper) ||
+                                  std::ranges::all_of(word.text, absl::ascii_islower));
+    if (word.is_sure && !is_rating && (!may_be_initials || text.ends_with(')'))) last = word.unit;
   }
   return last;
 }

@@ -173,6 +173,7 @@ std::optional<bool> truth_of(std::string_view text) {
 Quality quality_of(std::string_view status, Role role) {
   if (status.empty()) return Quality::good;
   status = status.substr(0, max_key_bytes);
+  if (status.starts_with('{')) status = status.substr(0, status.find('@'));
   if (const std::optional<std::int64_t> code = code_of(status)) return quality_of_code(*code, role);
   if (const std::optional<bool> truth = truth_of(status)) {
     const bool says_good = role == Role::quality || role == Role::health;
@@ -183,16 +184,17 @@ Quality quality_of(std::string_view status, Role role) {
     return role >= Role::state && role != Role::stale ? Quality::good : Quality::unclear;
   const Quality words =
       role == Role::flags ? recall<quality_of_words<true>>(status) : recall<quality_of_words<false>>(status);
-  if (words != Quality::unclear) return words;
-  if (role == Role::state && recall<is_mode>(status)) return Quality::good;
+  if (refusal_for(words)) return words;
+  const bool is_marked = status.find_first_of("?!*#<>~^$+") != status.npos;
+  if (!is_marked && (words == Quality::good || (role == Role::state && recall<is_mode>(status))))
+    return Quality::good;
   return role == Role::fault ? Quality::bad : Quality::unclear;
 }
 
 ValueAndStatus split_off_status(std::string_view text) {
   const std::size_t open = text.find('{');
   const std::size_t close = text.find('}', open);
-  if (close == text.npos || (close + 1 < text.size() && !text.substr(close + 1).starts_with(" @")))
-    return {text};
+  if (close == text.npos || text.find_first_not_of(' ', close + 1) != text.find('@', close)) return {text};
   const std::string_view value = text.substr(0, open);
   return {value.substr(0, value.find_last_not_of(' ') + 1), text.substr(open, close + 1 - open)};
 }

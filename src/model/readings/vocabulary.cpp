@@ -1,8 +1,11 @@
 #include "model/readings/vocabulary.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <array>
 #include <bit>
 #include <string>
+#include <utility>
 
 #include "model/readings/recall.h"
 
@@ -43,6 +46,7 @@ constexpr auto words = std::to_array<Word>({
     {"tempscale", unit}, {"temperaturescale", unit}, {"unitcode", unit}, {"unitname", unit}, {"unitsymbol", unit},
     {"unittext", unit}, {"unitlabel", unit}, {"unitstring", unit}, {"unitsofmeasure", unit}, {"egu", unit},
     {"unitsofmeasurement", unit}, {"uomcode", unit}, {"unitsystem", unit}, {"usunits", unit},
+    {"unitsabbreviation", unit}, {"unitabbreviation", unit},
 
     {"metric", quantity}, {"metricname", quantity}, {"quantity", quantity}, {"measurement", quantity},
     {"measurand", quantity}, {"variable", quantity}, {"parameter", quantity}, {"property", quantity},
@@ -50,10 +54,10 @@ constexpr auto words = std::to_array<Word>({
 
     {"quality", quality}, {"qual", quality}, {"dataquality", quality}, {"reliability", quality},
     {"qualitycode", quality}, {"qualitystring", quality}, {"qualitytext", quality}, {"qualityname", quality},
-    {"qualityvalue", quality},
+    {"qualityvalue", quality}, {"qualities", quality},
     {"status", status}, {"statuscode", code}, {"statustext", status}, {"statusstring", status},
     {"sensorstatus", status}, {"pointstatus", status}, {"qualityflag", status}, {"qc", status},
-    {"availability", status}, {"statusname", status},
+    {"availability", status}, {"statusname", status}, {"statuses", status},
     {"flag", flags}, {"flags", flags}, {"statusflags", flags},
     {"state", state}, {"q", state}, {"statusmessage", state}, {"statusmsg", state}, {"health", health},
 
@@ -81,6 +85,20 @@ constexpr auto translations = std::to_array<Word>({
     {"stan", status},
     // clang-format on
 });
+
+// Besides those of as_subject(), which also hold for times.
+constexpr std::string_view general_words =
+    " meta metadata header headers attributes attribute attrs attr tags labels label properties props facets"
+    " annotations info details detail context extra diagnostics diagnostic diag description descriptor schema"
+    " definition displayname fields values val readings measurements metrics points payload message body"
+    " result item cur present pv out ua opcua ";
+
+constexpr std::string_view other_things =
+    " air iaq aqi voc water soil power sleep link signal radio rssi wifi wlan lan eth ethernet ble bluetooth"
+    " zigbee lora lte gsm modem cellular sim network net vpn cloud mqtt ws http server ntp clock time sync"
+    " update ota firmware fw backup sd sdcard storage disk log gps gnss fix location image video audio camera"
+    " display led battery charger schedule timer fan pump valve damper door window lock motor compressor"
+    " burner heater filter relay switch light ";
 
 struct Letter {
   std::string_view key;
@@ -153,19 +171,35 @@ std::string_view last_telling_word(std::string_view name) {
   return name;
 }
 
+const WordSet& candidates_for(std::string_view key) {
+  return words_by_ending[ending_of(key.size() > 1 ? key[key.size() - 2] : '_', key.back())];
+}
+
+// With the size of the subject in place of a view, so that it can be remembered.
+std::pair<Meaning, std::size_t> search_words(std::string_view key) {
+  const WordSet& candidates = candidates_for(key);
+  Meaning best;
+  for (std::size_t part = 0; part < candidates.size(); ++part) {
+    for (std::uint64_t set = candidates[part]; set != 0; set &= set - 1) {
+      const std::size_t number = part * 64 + std::countr_zero(set);
+      const std::optional<std::string_view> subject = before_last_words(words[number].letters, key);
+      if (!subject || (best.role != none && subject->size() >= best.subject.size())) continue;
+      best = {words[number].role, static_cast<std::uint8_t>(number), *subject, words[number].age_unit_ms};
+    }
+  }
+  const std::size_t subject_size = as_subject(std::exchange(best.subject, {})).size();
+  return {best, subject_size};
+}
+
+bool is_listed(std::string_view word, std::string_view list) {
+  return list.find(absl::StrCat(" ", absl::AsciiStrToLower(std::string(word)), " ")) != list.npos;
+}
+
 bool is_general_word(std::string_view word) {
   const Meaning meaning = read_key(word);
   return as_subject(word).empty() ||
          (meaning.role >= unit && meaning.subject.empty() && !same_but_for_case(word, "type")) ||
-         is_among({"meta",       "metadata", "header",       "headers",     "attributes", "attribute",
-                   "attrs",      "attr",     "tags",         "labels",      "label",      "properties",
-                   "props",      "facets",   "annotations",  "info",        "details",    "detail",
-                   "context",    "extra",    "diagnostics",  "diagnostic",  "diag",       "description",
-                   "descriptor", "schema",   "definition",   "displayname", "fields",     "values",
-                   "val",        "readings", "measurements", "metrics",     "points",     "payload",
-                   "body",       "result",   "item",         "cur",         "present",    "pv",
-                   "out",        "ua",       "opcua"},
-                  word);
+         is_listed(word, general_words);
 }
 
 // Where it starts, and its size.
@@ -210,6 +244,13 @@ Role role_of_letter(std::string_view key, const std::function<bool(std::string_v
 }
 
 Role role_in_other_language(std::string_view key) {
+  // Every key of every message comes here, and most start otherwise.
+  constexpr std::uint32_t initials = [] {
+    std::uint32_t set = 0;
+    for (const Word& word : translations) set |= 1U << (word.letters[0] & 31);
+    return set;
+  }();
+  if (key.empty() || (initials >> (key[0] & 31) & 1) == 0) return none;
   const auto* const found = std::ranges::find_if(
       translations, [&](const Word& word) { return same_but_for_case(word.letters, key); });
   return found == translations.end() ? none : found->role;
@@ -219,13 +260,9 @@ bool is_value_key(std::string_view key) {
   return is_among({"value", "val", "curval", "presentvalue", "present_value", "present-value"}, key);
 }
 
-bool has_own_quality(std::string_view subject) {
+bool has_own_status(std::string_view subject) {
   return std::ranges::any_of(words_of_key(subject.substr(0, max_key_bytes)), [](std::string_view word) {
-    return is_among(
-        {"air",    "iaq",   "aqi",  "co",   "voc",   "water", "soil",  "power",  "sleep",    "link",
-         "signal", "radio", "rssi", "wifi", "wlan",  "lte",   "gsm",   "modem",  "cellular", "network",
-         "net",    "gps",   "gnss", "fix",  "image", "video", "audio", "battery"},
-        word);
+    return absl::ascii_isdigit(word[0]) || is_listed(word, other_things);
   });
 }
 
@@ -276,20 +313,10 @@ std::string_view as_subject(std::string_view text) {
 
 Meaning read_key(std::string_view key) {
   if (key.ends_with("_str")) key.remove_suffix(4);  // Home Assistant marks text so.
-  Meaning best;
-  if (key.empty() || key.size() > max_key_bytes) return best;
-  const WordSet& candidates =
-      words_by_ending[ending_of(key.size() > 1 ? key[key.size() - 2] : '_', key.back())];
-  for (std::size_t part = 0; part < candidates.size(); ++part) {
-    for (std::uint64_t set = candidates[part]; set != 0; set &= set - 1) {
-      const std::size_t number = part * 64 + std::countr_zero(set);
-      const std::optional<std::string_view> subject = before_last_words(words[number].letters, key);
-      if (!subject || (best.role != none && subject->size() >= best.subject.size())) continue;
-      best = {words[number].role, static_cast<std::uint8_t>(number), *subject, words[number].age_unit_ms};
-    }
-  }
-  if (!best.subject.empty()) best.subject = as_subject(best.subject);
-  return best;
+  if (key.empty() || key.size() > max_key_bytes || candidates_for(key) == WordSet{}) return {};
+  auto [meaning, subject_size] = recall<search_words>(key);
+  meaning.subject = key.substr(0, subject_size);
+  return meaning;
 }
 
 bool names_a_quantity(std::string_view name) {

@@ -68,8 +68,8 @@ std::string_view without_general_words(std::string_view subject);
 // Such as `value` and `presentValue`: the key of what its object is about.
 bool is_value_key(std::string_view key);
 
-// Air and radio links have a quality that says nothing against a reading.
-bool has_own_quality(std::string_view subject);
+// Such as the air, a radio link or a pump, whose status says nothing against a reading beside it.
+bool has_own_status(std::string_view subject);
 
 // As in "unit": "AHU-1". No unit is a word with a number after it.
 bool names_equipment(std::string_view text);

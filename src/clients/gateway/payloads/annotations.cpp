@@ -56,26 +56,49 @@ Annotation read_temperature_scale(std::string_view key, std::string_view text) {
   return unit != nullptr && unit->quantity == "temperature" ? scale : Annotation{};
 }
 
+// Ids differ from one message to the next, so each would be searched anew. Of AHU01_kW, this is _kW.
+std::string_view without_id(std::string_view text) {
+  const std::size_t last_digit = text.find_last_of("0123456789");
+  if (std::ranges::count_if(text, absl::ascii_isdigit) < 2 || text.find_first_of(" (") != text.npos)
+    return text;
+  const std::string_view rest = text.substr(last_digit + 1);
+  const bool is_rating = is_key_separator(text[text.find_last_not_of("0123456789", last_digit)]);
+  return !rest.empty() && is_key_separator(rest[0]) && !is_rating ? rest : "";
+}
+
 // Text under any key: "kW", "Zone temperature (°F)", or the last of [68, "F"] and [0, "bad"].
 Annotation read_text(const Message::Field& field) {
-  const std::string_view text = field.text;
+  const std::string_view text = without_id(field.text);
+  if (text.empty()) return {};
   if (field.position.count > 0) {
-    if (recall<find_unit>(text) != nullptr) return {.role = Role::unit, .basis = Basis::text};
-    return refusal_for(quality_of(text, Role::state)) ? Annotation{.role = Role::state, .basis = Basis::text}
-                                                      : Annotation{};
+    if (recall<find_unit>(field.text) != nullptr) return {.role = Role::unit, .basis = Basis::text};
+    if (refusal_for(quality_of(text, Role::state))) return {.role = Role::state, .basis = Basis::text};
   }
   const Unit* const unit = recall<sure_unit_in>(text);
   if (unit == nullptr) return {};
-  if (unit == recall<find_unit>(text)) return {.role = Role::unit, .basis = Basis::text};
+  // A short word in one case, such as GAL, may be a name.
+  const bool is_plain = text.size() > 4 || !(std::ranges::all_of(text, absl::ascii_isupper) ||
+                                             std::ranges::all_of(text, absl::ascii_islower));
+  if (is_plain && text == field.text && unit == recall<find_unit>(text))
+    return {.role = Role::unit, .basis = Basis::text};
   return {.role = Role::unit, .unit = NamedUnit{unit}.spelling(), .basis = Basis::phrase};
 }
 
-// Ids differ from one message to the next, so each would have to be searched anew.
-bool may_have_unit(const Message::Field& field, const Message& message) {
+// What names a sensor is read as its name.
+bool is_other_text(const Message::Field& field, const Message& message) {
   const std::string_view text = field.text;
-  if (text.empty() || text.size() > max_key_bytes || text.find_first_of("+-0123456789") == 0) return false;
-  if (text == message.device || text.data() == message.objects[field.object].name.data()) return false;
-  return std::ranges::count_if(text, absl::ascii_isdigit) < 2 || text.find_first_of(" (") != text.npos;
+  return !text.empty() && !absl::ascii_isdigit(text[0]) && text[0] != '-' && text.size() <= max_key_bytes &&
+         text != message.device && text.data() != message.objects[field.object].name.data();
+}
+
+// A word in a list is about the numbers in it. In a list such as "tags", it is about the values beside it.
+Bearing bearing_of_element(const Annotation& word, const Message::Field& field) {
+  const auto list_of = [](const Message::Field& one) { return one.path.substr(0, one.path.rfind('.') + 1); };
+  if (field.position.count > 0)
+    return list_of(field) == list_of(*word.field) ? Bearing::shared : Bearing::none;
+  if (word.role == Role::unit)
+    return recall<sure_unit_in>(word.text()) != nullptr ? Bearing::possible : Bearing::none;
+  return without_general_words(word.field->key).empty() ? Bearing::shared : Bearing::none;
 }
 
 // Keys that are too common to go by without their values: t is mostly a temperature, and unit_power a power.
@@ -207,20 +230,38 @@ void Annotations::find_contents(const Mapping& mapping, const SensorTable& table
         is_value_key(field.key) || field.key == "v" || field.key == objects[field.object].name;
     if ((is_value && !has(field)) || is_reading(field)) {
       contents = Contents::values;
-    } else if (!has(field) && NumberText::scan(field.text) && recall<names_any_quantity>(field.key)) {
-      contents = Contents::quantities;
+    } else if (!has(field) && NumberText::scan(field.text)) {
+      contents = std::max(contents,
+                          recall<names_any_quantity>(field.key) ? Contents::quantities : Contents::numbers);
     }
   }
-  // An element that lacks its value says nothing of the others in its list.
-  absl::flat_hash_set<const void*> lists;
   for (std::size_t object = objects.size(); --object > 0;) {
-    if (contents_[object] != Contents::values) continue;
-    contents_[objects[object].parent] = Contents::values;
-    if (objects[object].position.count > 0) lists.insert(objects[object].key.data());
+    if (contents_[object] == Contents::values) contents_[objects[object].parent] = Contents::values;
   }
-  for (std::size_t object = 1; object < objects.size() && !lists.empty(); ++object) {
-    if (lists.contains(objects[object].key.data()) && read_key(objects[object].name).role == Role::none)
-      contents_[object] = Contents::values;
+  find_elements_without_value();
+}
+
+// One that has a key in common with the elements that have values is one of them, and says nothing of them.
+void Annotations::find_elements_without_value() {
+  const std::vector<Message::Object>& objects = message_->objects;
+  const auto is_in_element = [&](const Message::Field& field, bool with_values) {
+    return objects[field.object].position.count > 0 &&
+           (contents_[field.object] == Contents::values) == with_values;
+  };
+  if (std::ranges::none_of(message_->fields, [&](const auto& field) { return is_in_element(field, false); }))
+    return;
+  using ListAndKey = std::pair<const void*, std::string_view>;
+  const auto place_of = [&](const Message::Field& field) {
+    return ListAndKey(objects[field.object].key.data(), field.key);
+  };
+  absl::flat_hash_set<ListAndKey> usual;
+  for (const Message::Field& field : message_->fields) {
+    if (is_in_element(field, true)) usual.insert(place_of(field));
+  }
+  for (const Message::Field& field : message_->fields) {
+    if (is_in_element(field, false) && usual.contains(place_of(field)) &&
+        read_key(objects[field.object].name).role == Role::none)
+      contents_[field.object] = Contents::values;
   }
 }
 
@@ -242,7 +283,11 @@ void Annotations::lift(Annotation& annotation) const {
     if (has_quantities && !is_general && annotation.subject.empty()) return;
     annotation.is_vague |=
         (has_quantities && annotation.role == Role::unit) || (!is_general && !annotation.subject.empty());
-    if (!is_general && annotation.subject.empty()) annotation.subject = key;
+    if (!is_general && annotation.subject.empty()) {
+      annotation.subject = key;
+      annotation.is_alone = contents_[annotation.scope] == Contents::words && object.position.count == 0;
+    }
+    annotation.is_alone &= !recall<has_own_status>(key);
     if (annotation.position.count == 0) annotation.position = object.position;
     annotation.may_be_mode = true;
     annotation.scope = object.parent;
@@ -268,7 +313,7 @@ bool Annotations::read(const Message& message, const Mapping& mapping, const Sen
   for (const Message::Field& field : message.fields) {
     if (field.key == sole_field && field.object == 0 && !is_mapped) continue;
     Annotation annotation = by_convention(field);
-    if (annotation.role == Role::none && (!mapping.unit || has_usual_unit) && may_have_unit(field, message)) {
+    if (annotation.role == Role::none && (!mapping.unit || has_usual_unit) && is_other_text(field, message)) {
       annotation = read_text(field);
       annotation.scope = field.object;
     }
@@ -377,18 +422,17 @@ Bearing Annotations::bearing_by_subject(const Annotation& annotation, const Mess
   if (is_its_quantity && (annotation.role == Role::unit || is_quantity(core))) return Bearing::quantity;
   // In {"a": {"value": 1}, "b": {"quality": "bad"}}, b is another point.
   const Message::Object& home = message_->objects[field.object];
-  const bool is_apart =
-      field.object != annotation.scope && (!home.name.empty() || !without_general_words(home.key).empty());
+  const bool may_be_point = annotation.role != Role::unit || is_value_key(field.key) || !home.name.empty();
+  const bool is_apart = may_be_point && field.object != annotation.scope &&
+                        (!home.name.empty() || !without_general_words(home.key).empty());
   return is_apart || (!is_its_quantity && is_quantity(core)) ? Bearing::none : Bearing::possible;
 }
 
 Bearing Annotations::bearing(const Annotation& annotation, const Message::Field& field,
                              const MetricReader& metric) const {
   if (annotation.field == &field) return Bearing::none;
-  const auto list_of = [](const Message::Field& one) { return one.path.substr(0, one.path.rfind('.') + 1); };
   if (annotation.basis == Basis::text && annotation.field->position.count > 0)
-    return field.position.count > 0 && list_of(field) == list_of(*annotation.field) ? Bearing::shared
-                                                                                    : Bearing::none;
+    return bearing_of_element(annotation, field);
   // Lists of one length go together element by element.
   const bool is_parallel = field.position.count > 1 && field.position.count == annotation.position.count;
   if (is_parallel && field.position.index != annotation.position.index) return Bearing::none;

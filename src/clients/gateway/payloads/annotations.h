@@ -29,6 +29,7 @@ struct Annotation {
   Basis basis = Basis::key;
   bool may_be_mode = false;  // So an unknown word in it is no flaw.
   bool is_vague = false;     // It lies beside other numbers, or within something else, and may be about that.
+  bool is_alone = false;     // Its subject is an object with no number, which has nothing else to describe.
   Message::Position position;  // Its own, or that of an object that it has been lifted out of.
 
   // What the readings of the message have found out.
@@ -86,11 +87,12 @@ class Annotations {
                   const MetricReader& metric) const;
 
  private:
-  enum class Contents : std::uint8_t { words, quantities, values };
+  enum class Contents : std::uint8_t { words, numbers, quantities, values };
 
   std::span<const Annotation> of(std::uint32_t object) const;
   Annotation by_convention(const Message::Field& field) const;
   void find_contents(const Mapping& mapping, const SensorTable& table);
+  void find_elements_without_value();
   void lift(Annotation& annotation) const;
   Bearing bearing_by_subject(const Annotation& annotation, const Message::Field& field,
                              const MetricReader& metric) const;

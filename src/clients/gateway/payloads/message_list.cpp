@@ -85,8 +85,10 @@ std::vector<const Message*> MessageList::find_descriptions() const {
     for (const Message::Field& field : message.fields) paths.insert(field.path);
   }
   std::erase_if(found, [&](const Message* message) {
-    return std::ranges::any_of(message->fields,
-                               [&](const auto& field) { return paths.contains(field.path); });
+    return std::ranges::any_of(message->fields, [&](const auto& field) {
+      return paths.contains(field.path) &&
+             (message->objects.size() == 1 || read_key(field.key).role != Role::time);
+    });
   });
   return found;
 }

@@ -134,9 +134,9 @@ bool speaks_against(const Annotation& status, Quality quality, Bearing bearing) 
   if (quality == Quality::good || bearing == Bearing::none) return false;
   const bool is_only_for_values = status.role == Role::quality || status.role == Role::code ||
                                   (status.role == Role::flags && starts_like(status.field->key, "status"));
-  if (bearing < Bearing::shared) {
+  if (bearing < Bearing::shared && !(status.is_alone && status.role != Role::state)) {
     return quality != Quality::unclear && (bearing == Bearing::quantity || status.role == Role::quality) &&
-           !recall<has_own_quality>(status.subject);
+           !recall<has_own_status>(status.subject);
   }
   const bool may_be_mode = status.may_be_mode || status.role == Role::state ||
                            (bearing == Bearing::shared && !status.subject.empty());
@@ -215,7 +215,10 @@ class UnitSearch {
     const bool fits = measure_the_same(unit, metric_.unit());
     if (bearing == Bearing::possible || annotation.basis == Annotation::Basis::phrase ||
         may_be_for_display(annotation, reading_)) {
-      if (fits) evidence_.mention(claim);
+      // A lone "unit" may be a flat or a Modbus address.
+      const bool is_unknown = unit == nullptr && annotation.is_alone && annotation.field->key != "unit" &&
+                              !is_no_unit(annotation);
+      if (fits || is_unknown) evidence_.mention(claim);
       if (fits && reading_.mapping.is_guess) evidence_.assume("");  // A guess settles no doubt.
       return;
     }
@@ -229,7 +232,11 @@ class UnitSearch {
     const bool is_exact = annotation.subject.empty() ||
                           annotation.subject.size() >= reading_.field.key.size() ||
                           reading_.annotations.unit_count() == 1 || is_only_reading(reading_);
-    if (is_keyed) claim.distance = distance + (!is_own ? shared : is_exact ? 0 : abbreviated);
+    // An object for a unit may have a title and a link beside its symbol.
+    const bool is_beside_symbol =
+        unit == nullptr && annotation.field->object != annotation.scope && bearing != Bearing::own;
+    if (is_keyed && !is_beside_symbol)
+      claim.distance = distance + (!is_own ? shared : is_exact ? 0 : abbreviated);
     evidence_.state(claim);
   }
 

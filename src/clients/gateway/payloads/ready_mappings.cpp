@@ -50,7 +50,8 @@ constexpr const char* tasmota = R"({
     "ENERGY.TotalReactive*": {"unit": "kvarh"}, "ENERGY.ImportTariff*": {"unit": "kWh"},
     "ENERGY.ActivePower*": {"unit": "W"}, "ENERGY.ApparentPower*": {"unit": "VA"},
     "ENERGY.ReactivePower*": {"unit": "var"}, "ENERGY.Frequency*": {"unit": "Hz"},
-    "*.CarbonDioxide": {"unit": "ppm"}, "*.eCO2": {"unit": "ppm"}, "ZbReceived.*.Temperature": {"unit": "degC"}
+    "*.CarbonDioxide": {"unit": "ppm"}, "*.eCO2": {"unit": "ppm"}, "ZbReceived.*.Temperature": {"unit": "degC"},
+    "SR04.Distance": {"unit": "cm"}
   }
 })";
 
@@ -89,7 +90,8 @@ constexpr const char* the_things_network = R"({
   "topics": "v3/+/devices/+/up",
   "device": "{end_device_ids.device_id}",
   "values": "uplink_message.decoded_payload",
-  "time": "received_at"
+  "time": "received_at",
+  "modes": "*"
 })";
 
 // Its MQTT event stream, and then its InfluxDB integration. Attributes are whatever an integration likes, so
@@ -107,6 +109,7 @@ constexpr const char* home_assistant = R"([{
   "measurements": "*",
   "device": "{domain}.{entity_id}",
   "values": "value",
+  "ignore": "type_str",
   "time": "last_seen_str",
   "unit": ["unit_of_measurement_str", "unit_of_measurement"],
   "modes": "*"
