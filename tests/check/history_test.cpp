@@ -170,5 +170,19 @@ TEST(FinalsObserver, NoticesProvisionalCountsAboveTheFinalOnes) {
                           HasSubstr("round 1002 was provisional with 1 readings and final with 0")));
 }
 
+TEST(FinalsObserver, NoticesACompleteCountThatChanges) {
+  using Rows = std::vector<SeriesResult>;
+  FinalsObserver samples(terms, "samples");
+  samples.on_provisional(1000, Rows{{9, {2}, true}, {8, {2}, true}, {7, {2}, true}, {6, {2}}});
+  samples.on_provisional(1000, Rows{{5, {1}}, {7, {1}}, {8, {3}}});
+  EXPECT_THAT(samples.record().problems.described,
+              ElementsAre(HasSubstr("complete with 2 readings and then had 3")));
+
+  FinalsObserver replica = samples.copy_for("replica 1");
+  replica.on_final(1000, Rows{{5, {1}}, {6, {4}}, {7, {2}}, {8, {3}}, {9, {4}}}, std::nullopt);
+  EXPECT_THAT(replica.record().problems.described,
+              ElementsAre("replica 1: a series of round 1000 was complete with 2 readings and final with 4"));
+}
+
 }  // namespace
 }  // namespace grove::check

@@ -64,10 +64,10 @@ void OutageRunner::come_back(Course& course) {
     if (!away_.contains(site)) returning.push_back(site);
   }
   const std::vector<bool> is_cut_off = cut_off_now();
-  course.back_at = course.drained_at = load_.run_time();
+  course.back_at = load_.run_time();
   for (SegmentId segment = 0; segment < is_cut_off.size(); ++segment) {
     if (is_cut_off[segment] || load_.absence(segment).back_at != never) continue;
-    load_.absence(segment).back_at = course.back_at;
+    load_.absence(segment).back_at = course.drained_at = course.back_at;
     returned_[segment] = &course;
   }
   set_away(returning, false);

@@ -29,7 +29,7 @@ class OutageRunner {
     Outage outage;
     Micros left_at = 0;
     Micros back_at = 0;
-    Micros drained_at = 0;
+    Micros drained_at = never;  // It stays so if another outage keeps all its segments cut off.
   };
 
   void leave(Course& course);

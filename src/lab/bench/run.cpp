@@ -22,6 +22,7 @@ Run::Run(const lab::Lab& lab, std::span<const SegmentId> segments, const RunOpti
 // A source that started early would find the others not yet expected, and make their rounds final.
 void Run::attach() {
   const load::Board& board = load_.board();
+  if (options_.shows_progress) fmt::print(stderr, "attaching {} sources\n", load_.source_count());
   const auto all_attached = [&] { return board.attached == load_.source_count(); };
   if (const std::optional<Micros> start_unix = options_.load.start_unix) {
     while (!all_attached() && EventLoop::unix_time() < *start_unix) turn();

@@ -40,6 +40,21 @@ Memory memory_of(pid_t pid) {
   return memory;
 }
 
+check::Usage use_of_links(Micros since, std::future<std::vector<lab::Traffic>> first,
+                          std::future<std::vector<lab::Traffic>> last) {
+  const std::vector<lab::Traffic> traffic = last.get();
+  const double seconds = static_cast<double>(EventLoop::now() - since) / second;
+  std::map<std::pair<std::string, std::string>, std::uint64_t> bytes_before;
+  for (const lab::Traffic& link : first.get()) bytes_before[{link.from, link.to}] = link.bytes;
+  check::Usage links;
+  for (const lab::Traffic& link : traffic) {
+    const std::uint64_t bytes = link.bytes - std::min(link.bytes, bytes_before[{link.from, link.to}]);
+    const double allowed_bytes = link.mbps * 1e6 / 8 * seconds + lab::burst_bytes(link.mbps);
+    links.busiest_links.push_back({link.from, link.to, link.mbps, bytes, bytes / allowed_bytes});
+  }
+  return links;
+}
+
 }  // namespace
 
 UsageMeter::UsageMeter(const lab::Lab& lab, std::vector<pid_t> load_pids)
@@ -55,7 +70,9 @@ void UsageMeter::poll(bool measuring) {
     first_traffic_at_ = EventLoop::now();
     first_traffic_ = lab_.traffic();
   }
-  if (was_measuring && !measuring) find_busiest_links(lab_.traffic());
+  if (was_measuring && !measuring)
+    links_ = std::async(std::launch::async, use_of_links, first_traffic_at_, std::move(first_traffic_),
+                        lab_.traffic());
   sample_processes(was_measuring);
 }
 
@@ -99,7 +116,9 @@ void UsageMeter::chart_memory() {
   }
   mb["mean_relay"] = relays_mb / std::max(relay_count, 1.0);
   for (const pid_t pid : load_pids_) raise("largest_worker", memory_of(pid).resident_mb);
-  for (auto& [role, series] : mb_by_second_) series.push_back(check::rounded(mb[role]));
+  // A role whose processes have all ended has not shrunk.
+  for (auto& [role, series] : mb_by_second_)
+    series.push_back(mb[role] > 0 || series.empty() ? check::rounded(mb[role]) : series.back());
 }
 
 bool UsageMeter::is_level(const std::string& role) const {
@@ -126,21 +145,9 @@ void UsageMeter::add_cpu_time(const std::string& kind, pid_t pid, bool counts) {
   if (counts && measured_ < check::max_charted) cpu_s_[kind] += std::max(total_s - before_s, 0.0);
 }
 
-void UsageMeter::find_busiest_links(const std::vector<lab::Traffic>& traffic) {
-  const double seconds = static_cast<double>(EventLoop::now() - first_traffic_at_) / second;
-  std::map<std::pair<std::string, std::string>, std::uint64_t> bytes_before;
-  for (const lab::Traffic& link : first_traffic_) bytes_before[{link.from, link.to}] = link.bytes;
-  check::Usage links;
-  for (const lab::Traffic& link : traffic) {
-    const std::uint64_t bytes = link.bytes - std::min(link.bytes, bytes_before[{link.from, link.to}]);
-    const double allowed_bytes = link.mbps * 1e6 / 8 * seconds + lab::burst_bytes(link.mbps);
-    links.busiest_links.push_back({link.from, link.to, link.mbps, bytes, bytes / allowed_bytes});
-  }
-  usage_ += links;
-}
-
 check::Usage UsageMeter::usage() const {
   check::Usage usage = usage_;
+  if (links_.valid()) usage += links_.get();
   usage.memory_level = is_level("mean_relay") && is_level("largest_replica");
   for (const auto& [kind, cpu_s] : cpu_s_) {
     usage.cores[kind] = cpu_s * second / measured_;

@@ -26,7 +26,6 @@ class UsageMeter {
   void chart_memory();
   bool is_level(const std::string& role) const;
   void add_cpu_time(const std::string& kind, pid_t pid, bool counts);
-  void find_busiest_links(const std::vector<lab::Traffic>& traffic);
 
   const lab::Lab& lab_;
   const std::vector<pid_t> load_pids_;
@@ -38,8 +37,9 @@ class UsageMeter {
   std::vector<double> node_mb_;  // As last sampled.
   std::size_t samples_ = 0;
   std::map<std::string, std::vector<double>> mb_by_second_;  // By role.
-  std::vector<lab::Traffic> first_traffic_;
+  std::future<std::vector<lab::Traffic>> first_traffic_;
   Micros first_traffic_at_ = 0;
+  std::shared_future<check::Usage> links_;
   check::Usage usage_{.hosts = 1};
 };
 

@@ -213,7 +213,9 @@ Figures figures_of(const History& history, double bound) {
                   {"warm_up_s", static_cast<double>(terms.warm_up) / second},
                   {"seconds", seconds},
                   {"seed", terms.seed}});
-  add_usage(load.usage, ratio(finals.readings, seconds), figures);
+  std::uint64_t saved = 0;
+  for (const auto& [name, share] : load.buildings) saved += share.saved;
+  add_usage(load.usage, ratio(saved, seconds), figures);
   add_series(history, end, figures);
   return figures;
 }

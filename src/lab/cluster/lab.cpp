@@ -43,8 +43,11 @@ std::vector<SegmentId> Lab::local_segments() const {
   return local;
 }
 
-std::vector<Traffic> Lab::traffic() const {
-  return state_->kernel() ? kernel_traffic(state_->layout) : socket_traffic(state_->layout, state_->nodes);
+std::future<std::vector<Traffic>> Lab::traffic() const {
+  return std::async(std::launch::async,
+                    [&layout = state_->layout, kernel = state_->kernel(), nodes = state_->nodes] {
+                      return kernel ? kernel_traffic(layout) : socket_traffic(layout, nodes);
+                    });
 }
 
 void Lab::start(const std::string& name) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -79,7 +80,8 @@ class Lab {
   void inject_together(const std::vector<Fault>& faults);
 
   // Kernel links are counted by their queues. Paced ones are counted by the connections that are open now.
-  std::vector<Traffic> traffic() const;
+  // That takes seconds in a large lab, so another thread does it. The future must not outlive the lab.
+  std::future<std::vector<Traffic>> traffic() const;
 
  private:
   friend class LabSite;
