@@ -135,6 +135,8 @@ class Feed {
   // Passes a round whose readings the program has refused itself, which the status shows as overload.
   // Offered after a restart, they are `late`.
   void decline(Round round);
+  // The same for several feeds, with one wait for the disk if they have one token.
+  static void decline(std::span<Feed* const> feeds, Round round);
   // Says that its rounds follow a clock, so that no leap passes for a replay's. round_at() says so too.
   void set_live();
   // Before the first poll: the times of its first and last reading. If the campus has no origin, and the

@@ -11,6 +11,6 @@ were `saved`. The manual said that they would be `late`.
 
 **Cost.** A write for each refused round and segment, which a Python sender waits for. A reading that could still count is thrown away.
 
-**Left.** The record is not synced, since an overloaded live sender must not wait for a disk in each round. So it can lack the last seconds before a power cut.
+**Since then** the record [outlasts a power cut](../refusals-and-power-cuts.md).
 
 **Test.** `test_a_refusal_stands_though_the_collector_never_heard_of_it`

@@ -48,6 +48,7 @@ def make_sample(archive: Path, folder: Path) -> None:
                                for index, value in enumerate(SPOOLED))) == 204
         gateway.crash()
     shutil.move(site.dir / "data/collector-1", folder / "replica")
+    (folder / "replica/clock").unlink(missing_ok=True)  # Or its age would pass for a leap of the clock.
     shutil.move(site.dir / "campus.numbered", folder)
     with tarfile.open(archive, "w:xz") as sample:
         for name in ("campus.json", "campus.numbered", "results.json", "replica", "backup", "spool"):

@@ -90,10 +90,15 @@ class Feed::State {
 
   // A program that does not know its token cannot restart under it.
   void keep_sent_rows() {
-    if (segments.front().sent_rows().file() != nullptr) return;
+    if (refusals != nullptr) return;
     client.allow_connections(segments.size());
     client.sent_rows.remove_old();
-    for (SegmentFeed& segment : segments) segment.sent_rows().keep();
+    refusals = &client.sent_rows.refusals_of(options.token);
+    for (SegmentFeed& segment : segments) segment.sent_rows().keep(*refusals);
+  }
+
+  void sync_refusals() const {
+    if (refusals != nullptr) refusals->sync();
   }
 
   const Sensor& sensor_at(std::size_t place) const { return client.campus.sensors[sensor_ids[place]]; }
@@ -112,13 +117,19 @@ class Feed::State {
   void submit(Round round, std::span<const std::uint64_t> row) {
     const bool is_refused = is_beyond_own_horizon(round) || is_stray(round);
     if (!is_refused) come_to(round);
+    bool is_overloaded = false;
     for (SegmentFeed& segment : segments) {
       if (is_refused) {
         segment.refuse_part(round, row, Verdict::beyond_horizon);
       } else if (segment.submit(round, row)) {
         passed = round + 1;
+      } else {
+        is_overloaded |= segment.owes_refusal();
       }
     }
+    if (!is_overloaded) return;
+    sync_refusals();
+    for (SegmentFeed& segment : segments) segment.tell_refusal(round);
   }
 
   // Judges the gap before `round`, and with it the leaps that are still in doubt.
@@ -281,8 +292,9 @@ class Feed::State {
   std::map<std::string, std::size_t> retired_places;            // By normalized name.
   std::vector<const std::atomic<const FloatParser*>*> parsers;  // By place.
   std::deque<SegmentFeed> segments;
-  Round passed;          // Every earlier round has been submitted or skipped.
-  Round skipped_to = 0;  // By skip_to() or pass_to().
+  RefusalLog* refusals = nullptr;  // Once its sent rows are kept.
+  Round passed;                    // Every earlier round has been submitted or skipped.
+  Round skipped_to = 0;            // By skip_to() or pass_to().
   LeapJudge leaps;
   bool doubts_earlier_runs = options.token_was_granted;
   bool is_live = false;
@@ -423,11 +435,16 @@ void Feed::pass_to(Round round) {
   state_->skip_to(round);
 }
 
-void Feed::decline(Round round) {
-  const bool is_open = round >= std::max(state_->passed, state_->skipped_to);
-  pass_to(round + 1);
-  if (!is_open) return;
-  for (SegmentFeed& segment : state_->segments) segment.decline(round);
+void Feed::decline(Round round) { decline(std::array{this}, round); }
+
+void Feed::decline(std::span<Feed* const> feeds, Round round) {
+  for (Feed* const feed : feeds) {
+    const bool is_open = round >= std::max(feed->state_->passed, feed->state_->skipped_to);
+    feed->pass_to(round + 1);
+    if (!is_open) continue;
+    for (SegmentFeed& segment : feed->state_->segments) segment.decline(round);
+  }
+  for (const Feed* const feed : feeds) feed->state_->sync_refusals();
 }
 
 void Feed::set_live() { state_->is_live = true; }

@@ -112,15 +112,23 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
   }
   if (const std::optional<Verdict> refusal =
           leaves_for_edit_ ? Verdict::retired : source_.submit(round, row)) {
-    if (refusal == Verdict::overloaded) note_refusal(round);
-    refuse(round, row, *refusal);
-    if (refusal == Verdict::overloaded) transport_.wake();
+    if (refusal == Verdict::overloaded) {
+      note_refusal(round);
+      overloaded_.assign(row.begin(), row.end());
+      transport_.wake();
+    } else {
+      refuse(round, row, *refusal);
+    }
     return false;
   }
   sent_rows_.offer(round, row);
   full ? awaited_.add_full(round) : awaited_.add(round, row);
   transport_.wake();
   return true;
+}
+
+void SegmentFeed::tell_refusal(Round round) {
+  refuse(round, std::exchange(overloaded_, {}), Verdict::overloaded);
 }
 
 void SegmentFeed::refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict) {

@@ -35,6 +35,10 @@ class SegmentFeed final : private Machine {
   // Takes this segment's part of the feed's row. Returns false if it refused all of it, unless an earlier run
   // did.
   bool submit(Round round, std::span<const std::uint64_t> feed_row);
+  // submit() leaves the verdict `overloaded` to the second, for after the sync that its feed's segments
+  // share.
+  bool owes_refusal() const { return !overloaded_.empty(); }
+  void tell_refusal(Round round);
   // Refuses all of it.
   void refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict);
   void skip_to(Round round);
@@ -87,6 +91,7 @@ class SegmentFeed final : private Machine {
   std::vector<std::uint64_t> row_;
   AwaitedReadings awaited_;
   SentRows sent_rows_;
+  std::vector<std::uint64_t> overloaded_;  // Its part of that row.
   bool is_restart_;
   std::string last_problem_;
   std::string name_;

@@ -38,12 +38,24 @@ std::uint64_t digest_of(Round round, std::span<const std::uint64_t> row) {
 }  // namespace
 
 SentRows::SentRows(const fs::path& folder, std::uint64_t token, RunId run)
-    : run_(run), file_(folder / fmt::format("{:016x}.1", token)) {}
+    : token_(token), run_(run), file_(file_of(folder, token)) {}
 
-void SentRows::keep() {
-  if (std::exchange(is_kept_, true)) return;
+fs::path SentRows::file_of(const fs::path& folder, std::uint64_t token) {
+  return folder / fmt::format("{:016x}.1", token);
+}
+
+void SentRows::keep(RefusalLog& refusals) {
+  if (std::exchange(refusals_, &refusals) != nullptr) return;
   earlier_ = read();
   count_ = earlier_.size();
+  std::vector<Entry> lost;
+  for (const Round round : refusals.take_rounds_of(token_)) {
+    if (!was_refused_earlier(round)) lost.push_back(refusal_of(round));
+  }
+  std::ranges::sort(lost);
+  unwritten_.insert(unwritten_.end(), lost.begin(), lost.end());
+  const auto first_lost = earlier_.insert(earlier_.end(), lost.begin(), lost.end());
+  std::ranges::inplace_merge(earlier_, first_lost);
   write(0);
 }
 
@@ -71,6 +83,7 @@ SentRows::Entry SentRows::refusal_of(Round round) { return {round, mixed(mixed(r
 void SentRows::note_refusal(Round round) {
   unwritten_.push_back(refusal_of(round));
   append();
+  if (refusals_ != nullptr) refusals_->note(token_, round);
 }
 
 bool SentRows::was_refused_earlier(Round round) const {
@@ -79,7 +92,7 @@ bool SentRows::was_refused_earlier(Round round) const {
 }
 
 void SentRows::append() {
-  if (!is_kept_) {
+  if (refusals_ == nullptr) {
     if (unwritten_.size() >= 2 * rows_in_memory)
       unwritten_.erase(unwritten_.begin(), unwritten_.end() - rows_in_memory);
     return;
@@ -141,6 +154,11 @@ void SentRowsFolder::remove_old() {
   }
 }
 
+RefusalLog& SentRowsFolder::refusals_of(std::uint64_t token) {
+  std::optional<RefusalLog>& refusals = tokens_[token].refusals;
+  return refusals ? *refusals : refusals.emplace(path_, token);
+}
+
 void SentRowsFolder::on_feed_gone(std::uint64_t token, std::span<const fs::path> files, bool has_left) {
   Use& use = tokens_[token];
   use.may_restart |= !has_left;
@@ -148,6 +166,7 @@ void SentRowsFolder::on_feed_gone(std::uint64_t token, std::span<const fs::path>
   if (--use.feeds > 0) return;
   if (!use.may_restart) {
     for (const fs::path& file : use.files) ::unlink(file.c_str());
+    if (use.refusals && !use.files.empty()) ::unlink(use.refusals->file().c_str());
   }
   tokens_.erase(token);
 }

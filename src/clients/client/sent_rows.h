@@ -3,9 +3,11 @@
 #include <deque>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "clients/client/refusal_log.h"
 #include "io/net/descriptor.h"
 #include "model/moments/stint.h"
 
@@ -21,15 +23,17 @@ class SentRows {
  public:
   // Until keep() it has the last rows in memory, and no file.
   SentRows(const std::filesystem::path& folder, std::uint64_t token, RunId run);
-  void keep();
-  const std::filesystem::path* file() const { return is_kept_ ? &file_ : nullptr; }
+  // Keeps the reference.
+  void keep(RefusalLog& refusals);
+  static std::filesystem::path file_of(const std::filesystem::path& folder, std::uint64_t token);
+  const std::filesystem::path* file() const { return refusals_ != nullptr ? &file_ : nullptr; }
 
   // Rounds increase. The second is for a row that will not go out, since the lease has passed its round.
   void offer(Round round, std::span<const std::uint64_t> row);
   void offer_again(Round round, std::span<const std::uint64_t> row);
   // Whether that run had the same row as this one has offered for the round.
   bool was_offered_by(RunId run, Round round) const;
-  // Before its program hears that the round is refused for lack of room, which the collector may never learn.
+  // The round is refused for lack of room, which the collector may never learn. Sync the RefusalLog next.
   void note_refusal(Round round);
   bool was_refused_earlier(Round round) const;
   // Before any row goes out. Those before `settled_below` have their verdicts.
@@ -49,12 +53,13 @@ class SentRows {
   std::vector<Entry> read() const;
   void replace(std::span<const Entry> entries);
 
+  std::uint64_t token_;
   RunId run_;
   std::deque<Entry> unsettled_;  // These alone are not signed.
   std::vector<Entry> unwritten_;
-  bool is_kept_ = false;
-  std::vector<Entry> earlier_;  // Of earlier runs, sorted.
-  std::size_t count_ = 0;       // In the file.
+  RefusalLog* refusals_ = nullptr;  // Once it is kept.
+  std::vector<Entry> earlier_;      // Of earlier runs, sorted.
+  std::size_t count_ = 0;           // In the file.
   std::size_t count_after_trim_ = 0;
   std::filesystem::path file_;
   Descriptor out_;
@@ -69,6 +74,8 @@ class SentRowsFolder {
   // Once: removes the files that no feed has written for a month.
   void remove_old();
   void on_feed(std::uint64_t token) { ++tokens_[token].feeds; }
+  // It lives as long as the token has a feed.
+  RefusalLog& refusals_of(std::uint64_t token);
   void on_feed_gone(std::uint64_t token, std::span<const std::filesystem::path> files, bool has_left);
 
  private:
@@ -76,6 +83,7 @@ class SentRowsFolder {
     std::size_t feeds = 0;
     bool may_restart = false;
     std::vector<std::filesystem::path> files;
+    std::optional<RefusalLog> refusals;
   };
 
   std::filesystem::path path_;

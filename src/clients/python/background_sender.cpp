@@ -190,10 +190,11 @@ void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt
 void BackgroundSender::submit(Network& network, Receipt& receipt, const std::vector<std::size_t>& declined) {
   const std::vector<std::uint64_t> steps = std::move(receipt.steps);
   const std::vector<std::uint32_t> readings = std::move(receipt.readings);
+  std::vector<Feed*> declining;
   for (std::size_t index = 0; index < segments_.size(); ++index) {
     Feed& feed = network.feeds[index];
     if (std::ranges::binary_search(declined, index)) {
-      feed.decline(receipt.round);
+      declining.push_back(&feed);
     } else if (readings[index] == 0) {
       feed.pass_to(receipt.round + 1);
     } else {
@@ -201,6 +202,7 @@ void BackgroundSender::submit(Network& network, Receipt& receipt, const std::vec
                   std::span(steps).subspan(segments_[index].first_cell, segments_[index].size));
     }
   }
+  Feed::decline(declining, receipt.round);
   const Lock lock(mutex_);
   if (std::exchange(queued_cells_, queued_cells_ - size()) >= max_queued_cells) changed_.notify_all();
 }
