@@ -108,6 +108,23 @@ TEST(Journal, ALeavingPrimaryHandsOverAndEndsAsNoMember) {
   EXPECT_THAT(rig.site.hosts[0].journal()->copy().roster().names(), ElementsAre("0b"));
 }
 
+TEST(Journal, APrimaryGivesWayIfOnlyItsOwnUplinkIsOut) {
+  Rig rig(2);
+  auto& hosts = rig.site.hosts;
+  const journal::Term term = rig.commit().term;
+  for (const bool is_cut : {false, true, false}) {
+    for (SiteHost& one : hosts) one.is_uplink_cut = is_cut;
+    rig.pass(60 * second);
+  }
+  ASSERT_EQ(rig.commit().term, term);
+
+  ASSERT_EQ(rig.site.serving(), &hosts[0]);
+  hosts[0].is_uplink_cut = true;
+  rig.pass(35 * second);
+  EXPECT_EQ(rig.site.serving(), &hosts[1]);
+  EXPECT_TRUE(rig.site.is_whole());
+}
+
 TEST(Journal, AHostThatIsTakenOutOfTheSettingsIsReplaced) {
   Rig rig(3);
   auto& hosts = rig.site.hosts;

@@ -10,13 +10,13 @@ set(loss "an acknowledged reading is|a result is not made of|a complete row chan
 
 plant_bug(commit_without_backup gateway/journal/primary.cpp
           "if (copy_.roster().has(host)) index" "if (false) index"
-          ${loss})
+          "a record is committed before")
 plant_bug(commit_before_own_sync gateway/journal/primary.cpp
           "index = copy_.synced_index();" "index = copy_.last().index;"
-          ${loss})
+          "a record is committed before")
 plant_bug(follower_does_not_sync gateway/journal/follower.cpp
           "copy_.sync();" ""
-          ${loss})
+          "a record is committed before")
 plant_bug(restart_trusts_its_copy gateway/journal/standing.cpp
           "has_never_served || is_furthest()" "true"
           ${loss})

@@ -12,6 +12,7 @@ struct PowerCut {};
 // A journal's disk that keeps no more than it must. Copy it to have an old disk later.
 class MemoryDisk final : public journal::JournalDisk {
  public:
+  LogIndex synced_index() const { return synced_index_; }
   // So many changes from now, it throws PowerCut.
   void fail_after(unsigned changes) { changes_left_ = changes; }
   void lose_unsynced(Random& random) {

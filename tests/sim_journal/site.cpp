@@ -27,6 +27,7 @@ void SiteHost::start() {
 }
 
 void SiteHost::stop(bool peers_notice) {
+  most_synced_ = std::max(most_synced_, disk.synced_index());
   host.crash(peers_notice);
   gateway_.reset();
   journal_.reset();
@@ -68,11 +69,23 @@ Micros SiteHost::poll(Micros now) {
   unless_power_fails([&] {
     if (has_chores && now >= chores_at_) do_chores();
     due = journal_->poll(now);
+    check_commit();
     gateway_->follow_journal();
   });
   site_.note_recovery();
   // A sync takes time, in which other hosts can get ahead.
   return due == now ? now + around_.random.between(0, 5 * millisecond) : due;
+}
+
+// A loss for lack of a sync needs two more faults at just that moment, so this looks at the disks.
+void SiteHost::check_commit() {
+  most_synced_ = std::max(most_synced_, disk.synced_index());
+  const journal::Copy& copy = journal_->copy();
+  for (const SiteHost& other : site_.hosts) {
+    if (journal_->is_serving() && copy.roster().has(other.name()) &&
+        other.most_synced_ < copy.committed_index())
+      throw Violation("a record is committed before a member has synced it");
+  }
 }
 
 void SiteHost::cross_uplink(std::function<void()> arrive) {

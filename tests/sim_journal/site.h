@@ -57,12 +57,14 @@ class SiteHost final : public Machine {
   void answer_process(std::function<void()> arrive);
   void ask_keeper(const journal::RosterRequest& request);
   void do_chores();
+  void check_commit();
 
   Surroundings& around_;
   Site& site_;
   std::optional<journal::Journal> journal_;
   std::optional<PlainGateway> gateway_;
   Micros chores_at_ = 0;
+  LogIndex most_synced_ = 0;  // On any of its disks.
 };
 
 struct Site {

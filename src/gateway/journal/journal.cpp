@@ -46,6 +46,7 @@ void Journal::set_others(const std::vector<Peer>& others, Micros now) {
 }
 
 void Journal::hear(const RosterAnswer& answer) {
+  keeper_.on_answer();
   learn(answer.roster, answer.history);
   if (answer.run == run_) standing_.on_keepers_answer(answer.roster.revision.history == answer.history);
 }
@@ -149,8 +150,11 @@ bool Journal::should_lead() const {
     if (!other.status() || !other.status()->stance.is_current || !copy_.roster().has(host)) return false;
     const Stance& stance = other.status()->stance;
     if (stance.is_leaving != is_leaving_) return is_leaving_;
+    const bool is_cut_off = keeper_.uplink() == Uplink::out;
+    if (is_cut_off && stance.uplink == Uplink::works) return true;
     // Of two primaries, the one with the later term invites the other.
-    return !choice_ && (stance.is_primary || host < self_.name);
+    return !choice_ && (stance.is_primary ||
+                        std::pair(stance.uplink == Uplink::out, host) < std::pair(is_cut_off, self_.name));
   };
   return standing_.is_current() && !follower_ && std::ranges::none_of(others_, goes_first);
 }
@@ -187,7 +191,8 @@ void Journal::tell_others(Micros now) {
                               .is_current = standing_.is_current(),
                               .is_primary = primary_.has_value(),
                               .is_following = follower_.has_value(),
-                              .is_leaving = is_leaving_},
+                              .is_leaving = is_leaving_,
+                              .uplink = keeper_.uplink()},
                    .roster = copy_.roster(),
                    .last = copy_.last(),
                    .committed = copy_.committed(),
@@ -217,10 +222,7 @@ void Journal::ask_keeper(Micros now) {
   std::vector<HostName> wanted = wanted_change(now);
   const Revision revision = copy_.roster().revision;
   const bool is_urgent = !wanted.empty() || !standing_.knows_roster() || history_ > revision.history;
-  const Micros interval = is_urgent ? urgent_request_interval : calm_request_interval;
-  if (asked_at_ && now - *asked_at_ < interval && !(is_urgent && revision != asked_about_)) return;
-  asked_at_ = now;
-  asked_about_ = revision;
+  if (!keeper_.take_turn(revision, is_urgent, now)) return;
   std::vector<HostName> hosts{self_.name};
   for (const auto& [host, other] : others_) hosts.push_back(host);
   ask_keeper_({.host = self_.name,

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "gateway/journal/follower.h"
+#include "gateway/journal/keeper_contact.h"
 #include "gateway/journal/roster_choice.h"
 #include "gateway/journal/standing.h"
 
@@ -83,8 +84,7 @@ class Journal final : public Machine {
   bool is_sync_due_ = false;
 
   Micros started_at_ = never;
-  std::optional<Micros> asked_at_;
-  Revision asked_about_;
+  KeeperContact keeper_;
 };
 
 }  // namespace grove::journal

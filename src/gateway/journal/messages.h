@@ -7,6 +7,8 @@
 // What a gateway's hosts say to each other.
 namespace grove::journal {
 
+enum class Uplink : std::uint8_t { unsure, works, out, last = out };
+
 // What others must hear at once when it changes.
 struct Stance {
   HistoryId history = 0;  // The collector's newest, as far as it has heard.
@@ -16,9 +18,10 @@ struct Stance {
   bool is_primary = false;
   bool is_following = false;
   bool is_leaving = false;
+  Uplink uplink = Uplink::unsure;
 
   bool operator==(const Stance&) const = default;
-  GROVE_FIELDS(history, promised, knows_roster, is_current, is_primary, is_following, is_leaving)
+  GROVE_FIELDS(history, promised, knows_roster, is_current, is_primary, is_following, is_leaving, uplink)
 };
 
 // The first message on a connection, and its sign of life.
