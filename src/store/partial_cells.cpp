@@ -1,0 +1,18 @@
+#include "store/partial_cells.h"
+
+#include "base/assert.h"
+
+namespace grove::store {
+
+void add_partial(Batch& batch, const Partial& partial) {
+  GROVE_ASSERT(!partial.is_withdrawn);
+  auto extremes = partial.extremes.begin();
+  for_each_record(partial, [&](std::size_t index, std::uint32_t offset, const Record& record) {
+    const CoverSeries& part = partial.cover->series[index];
+    const Sums sums{.sum = record.sum, .sum_squares = record.sum_squares, .count = record.count};
+    batch.add(part.series, partial.rounds.first + offset,
+              {sums, part.has_extremes ? *extremes++ : Extremes{}});
+  });
+}
+
+}  // namespace grove::store
