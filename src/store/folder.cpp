@@ -57,10 +57,16 @@ class DiskFolder : public Folder {
     return space.available;
   }
   std::unique_ptr<InputFile> open(const std::string& name) const override {
+    // Asked twice, since the writer may make or remove the file at any moment.
+    const auto is_missing = [&] {
+      std::error_code error;
+      return !fs::exists(path_ / name, error) && !error;
+    };
+    if (is_missing()) return nullptr;
     try {
       return std::make_unique<DiskFile>(path_ / name, File::Mode::read);
     } catch (const UserError&) {
-      if (std::error_code error; fs::exists(path_ / name, error) || error) throw;
+      if (!is_missing()) throw;
       return nullptr;
     }
   }

@@ -83,6 +83,7 @@ void Store::seal() {
 
 Snapshot Store::snapshot() const {
   std::vector<Tail> tails;
+  tails.reserve(max_sealed_tails + 1);
   const std::lock_guard lock(state_mutex_);
   for (const SealedTail& sealed : sealed_) tails.push_back(sealed.tail);
   tails.push_back(tail_);

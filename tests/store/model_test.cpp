@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "fuzz/mutation.h"
+#include "store/copy.h"
 #include "store/memory_folder.h"
 #include "support/temporary_folder.h"
 
@@ -76,10 +77,11 @@ TEST(Store, WritesTheSameFilesHoweverItsUpkeepIsTimed) {
   }
 }
 
-TEST(Store, ServesReadersWhileThreadsAppendFlushAndCompactOnADisk) {
+TEST(Store, ServesReadersAndBackupsWhileThreadsAppendFlushAndCompactOnADisk) {
   for (std::uint64_t seed = 0; seed < fuzz::seed_count(3); ++seed) {
     const Model model(seed, 150);
     const TemporaryFolder path;
+    MemoryFolder backup;
     const auto folder = disk_folder(path.path());
     Store store(*folder, {.chunk_cells = 16, .tail_bytes = 30'000, .tail_period = never});
     {
@@ -89,8 +91,13 @@ TEST(Store, ServesReadersWhileThreadsAppendFlushAndCompactOnADisk) {
         });
       };
       const auto read = [&, random = sim::Random(seed)]() mutable { model.check(store.snapshot(), random); };
-      const std::array threads{repeat(read), repeat(read), repeat([&] { store.flush(); }),
-                               repeat([&] { store.compact(); })};
+      const auto back_up = [&] {
+        copy_store(*folder, backup);
+        model.check_all(Snapshot::of_folder(backup));
+      };
+      const std::array threads{
+          repeat(back_up), repeat([&] { store.scrub(); }), repeat(read),
+          repeat(read),    repeat([&] { store.flush(); }), repeat([&] { store.compact(); })};
       for (; store.snapshot().applied() < model.last_index();
            std::this_thread::sleep_for(std::chrono::microseconds(300)))
         model.append_next(store);
