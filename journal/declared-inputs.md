@@ -1,5 +1,7 @@
 # Declared inputs, and one frozen vocabulary
 
+The rule for units and the reach of a status have since changed: see [one rule](one-rule-for-units.md).
+
 ## The problem
 
 0.3.0 had two lists of words, one in `grove send` and one in the gateway, and each audit had added to one of them. They disagreed:

@@ -92,12 +92,14 @@ Outcome file(std::string_view sensors, std::string_view unit, std::string_view t
              const send::Dialect& dialect) {
   const Campus campus = campus_of(sensors, unit);
   try {
-    send::Batch batch = read_file(campus, text, dialect);
-    std::ranges::stable_partition(batch.entries, [](const send::Entry& entry) { return !entry.refusal; });
-    std::vector<std::string> parts(batch.entries.size());
-    std::ranges::transform(batch.entries, parts.begin(), [&](const send::Entry& entry) {
-      return entry.refusal ? reason_of(to_string(*entry.refusal)) : number_of(campus, entry.steps);
-    });
+    const send::Batch batch = read_file(campus, text, dialect);
+    std::vector<std::string> parts;
+    for (const send::Entry& entry : batch.entries) {
+      if (!entry.refusal) parts.push_back(number_of(campus, entry.steps));
+    }
+    for (const send::Entry& entry : batch.entries) {
+      if (entry.refusal) parts.push_back(reason_of(to_string(*entry.refusal)));
+    }
     return {fmt::format("{}", fmt::join(parts, " ")), fmt::format("{}", fmt::join(batch.notes, "\n"))};
   } catch (const UserError& error) {
     return {"stop", error.what()};

@@ -219,6 +219,7 @@ TEST(Exports, TheOptionForOneSensorTakesNoOthersRows) {
     {"a,b", "history:Plant/b\nround,value\n0,30", "stop", "--value-column"},
     {"a,b", "round,b,a\n0,30.5,20", "20"},
     {"a,b", "round,entity_id,state\n0,sensor.old_name,20\n1,sensor.old_name,21", "20 21"},
+    {"a,b", "round,Temp（°F）\n0,68", "20"},
     {"a,b", "round,id,value\n0,1,20\n1,2,21", "20 21"},
   }, {.sensor = "a"});
   expect_files({{"a,b", "round,sensor,value\n0,a,20\n1,b,30", "20"}}, {.sensor = "a", .conditions = {"sensor=a"}});

@@ -650,18 +650,20 @@ void EntryParser::check_date_of_stream(std::string_view text) {
   const NamedUnit& named = unit_in_name(sensor);
   // Only a number with a unit or with thousands is copied.
   if (values.unit_column || number.text.data() != text.data()) note_unit_in_row(sensor, number.text, values);
-  const bool has_mentions = !stray_units_.empty() || !units_in_rows_.empty() ||
-                            !columns_.units_mentioned.empty() || !values.units_mentioned.empty();
+  const bool has_unit_cell = values.unit_column && !cell(*values.unit_column).empty();
+  const bool has_mentions =
+      !stray_units_.empty() ||
+      (!has_unit_cell &&
+       (!units_in_rows_.empty() || !columns_.units_mentioned.empty() || !values.units_mentioned.empty()));
   if (pass_ == Pass::survey && named.unit == nullptr && !has_mentions) return;
   // Copying the view whole would stall on the two stores that have just made it.
   Measurement measurement{{number.text.data(), number.text.size()}, values.unit, number.decimal_mark};
-  if (values.unit_column && !cell(*values.unit_column).empty()) measurement.unit = cell(*values.unit_column);
+  if (has_unit_cell) measurement.unit = cell(*values.unit_column);
   const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
   if (!columns_.are_calibrated) {
     measurement.calibration =
         edited_ ? calibration_after_edit(sensor) : campus_.sensors[sensor].calibration.get();
-    const bool has_rivals = has_mentions || named.unit != nullptr || !columns_.may_hold_units.empty() ||
-                            (values.unit_column && !values.unit.empty());
+    const bool has_rivals = has_mentions || named.unit != nullptr || (has_unit_cell && !values.unit.empty());
     if (has_rivals && !settle_unit(batch, measurement, sensor, values)) return;
   } else {
     measurement.unit = without_formula_guard(measurement.unit);

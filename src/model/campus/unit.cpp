@@ -149,6 +149,8 @@ std::string plain_spelling(std::string_view spelling) {
       {"-", ""},
       {"^", ""},
       {"·", ""},
+      {"（", ""},
+      {"）", ""},
       {"°", ""},
       {"º", ""},
       {"˚", ""},
@@ -218,7 +220,7 @@ const Unit* find_unit(std::string_view spelling) {
   if (plain.starts_with('M') && plain.size() == 2) return nullptr;
   const auto found = known.lower_case.find(absl::AsciiStrToLower(plain));
   if (found != known.lower_case.end()) return found->second;
-  if (plain.size() < 4 || !absl::ascii_isalpha(plain.back())) return nullptr;
+  if (plain.size() < 4 || plain.find_first_of("01456789") != plain.npos) return nullptr;
   const auto spelt_out = known.exact.find(in_symbols(absl::AsciiStrToLower(plain)));
   // "Milli" is no metre, and a column "Hour" or "Minute" has no durations.
   const bool is_unit =

@@ -14,7 +14,6 @@ using Certainty = NamedUnit::Certainty;
 constexpr std::size_t npos = std::string_view::npos;
 constexpr std::size_t max_name_bytes = 1024;
 constexpr std::size_t max_unit_bytes = 32;
-constexpr std::size_t max_unit_words = 5;
 
 // Words that are a unit only perhaps, or that may be either of two.
 constexpr std::pair<std::string_view, std::string_view> doubtful_words[] = {
@@ -135,6 +134,13 @@ struct UnitWord {
   std::string_view word_after;
 };
 
+// Each phrase costs a search, and a gateway reads the names of all its sensors at each edit.
+std::size_t most_unit_words(const std::vector<std::string_view>& words, std::size_t first) {
+  const auto joins = [&](std::size_t at) { return at < words.size() && is_among({"per", "of"}, words[at]); };
+  const bool is_prefix = is_among({"micro", "milli", "centi", "deci", "kilo", "mega"}, words[first]);
+  return is_prefix || joins(first + 1) || joins(first + 2) ? 5 : 2;
+}
+
 std::vector<UnitWord> unit_words_of(std::string_view text) {
   std::vector<UnitWord> found;
   const std::vector<std::string_view> words = words_of(text);
@@ -149,9 +155,7 @@ std::vector<UnitWord> unit_words_of(std::string_view text) {
       continue;
     }
     // The longest first, as in "DEG F", "m_s" and "meters_per_second".
-    for (std::size_t last = std::min(first + max_unit_words, words.size()); last-- > first;) {
-      // Longer units are spelt out, so names such as b4-f7-s0-t.12 need not pay for them.
-      if (last > first + 1 && words[first + 1].size() < 3 && words[first + 1] != "of") continue;
+    for (std::size_t last = std::min(first + most_unit_words(words, first), words.size()); last-- > first;) {
       const std::string_view phrase(words[first].begin(), words[last].end());
       const Unit* unit = unit_after("", phrase).unit;
       if (unit == nullptr) unit = recall<find_unit>(phrase);
