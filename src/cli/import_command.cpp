@@ -20,8 +20,11 @@ std::optional<std::string> earlier_text(const std::filesystem::path& path) {
   return read_campus_text(path);
 }
 
+// Without its segments, which take much memory.
 CampusFile read_earlier(const std::string& earlier, const std::string& path) try {
-  return read_campus_file(earlier);
+  CampusFile file = read_campus_file(earlier);
+  file.segments.clear();
+  return file;
 } catch (const UserError& error) {
   throw UserError(fmt::format("{}: {}. An import keeps the rest of that file, so mend it or remove it", path,
                               error.what()));
@@ -40,6 +43,15 @@ Micros parse_period_option(const std::string& text) {
     if (const std::optional<Decimal> number = parse_decimal(part)) return *number;
     throw UserError("--period must be a length of time such as 90, 15min or 0:15:00");
   });
+}
+
+void note_likely_typos(const CampusFile& file, std::vector<std::string>& notes) {
+  for (const std::string& relay : dead_end_relays(file))
+    notes.push_back(
+        fmt::format("the relay {} has one link and no sensors: is its name misspelt?", shown(relay)));
+  for (const auto& [rarer, commoner] : lookalike_metrics(file))
+    notes.push_back(
+        fmt::format("{} became a metric of its own: is it {} misspelt?", shown(rarer), shown(commoner)));
 }
 
 void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& output) {
@@ -68,7 +80,8 @@ void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& 
   if (before.grace) file.grace = before.grace;
   file.origin = before.origin;
   if (app.count("--origin") > 0) file.origin = parse_origin(app["--origin"]->as<std::string>());
-  const std::string imported = output.text_of(file);
+  note_likely_typos(file, listed.notes);
+  const std::string imported = output.text_of(std::move(file));
   if (earlier && !nlohmann::json::accept(*earlier)) {
     replace_file(output.path() + '~', *earlier);
     fmt::print(stderr, "grove: an import cannot keep comments, so the earlier file is now {}~\n",
@@ -76,14 +89,6 @@ void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& 
   }
   output.write(merge_campus_files(earlier, imported, listed));
   for (const std::string& note : listed.notes) fmt::print(stderr, "grove: {}\n", note);
-  for (const std::string& relay : dead_end_relays(file)) {
-    fmt::print(stderr, "grove: the relay {} has one link and no sensors: is its name misspelt?\n",
-               shown(relay));
-  }
-  for (const auto& [rarer, commoner] : lookalike_metrics(file)) {
-    fmt::print(stderr, "grove: {} became a metric of its own: is it {} misspelt?\n", shown(rarer),
-               shown(commoner));
-  }
 }
 
 const Command command([](CLI::App& grove) {

@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "admin/import/merge.h"
 #include "campus/two_floors.h"
 #include "campus/user_error.h"
 #include "model/campus/lookup.h"
@@ -33,6 +34,36 @@ Campus imported(const std::string& point_list, const std::string& link_list) {
   const ScratchFile links_file(link_list);
   return build_campus(
       file_from({.points_file = points_file.path(), .links_file = links_file.path(), .group_by = {"Floor"}}));
+}
+
+TEST(Import, RefusesErrorCodesThatCanBeReadInTwoWays) {
+  for (const char* codes : {R"("9999,65535")", R"("85,99")", R"("65,535")", "10 000"})
+    EXPECT_THAT(user_error_of([&] { imported(replaced(points, "85 -127", codes), links); }),
+                HasSubstr("two ways"));
+  EXPECT_THAT(imported(replaced(points, "85 -127", R"("85, 99")"), links).metrics[0].error_codes,
+              ElementsAre(Decimal{85}, Decimal{99}));
+  const Campus campus =
+      imported("sensor;metric;relay;floor;min;max;resolution;error_codes\nx;t;f1;1;0;9;0,1;-99,9\n", links);
+  EXPECT_THAT(campus.metrics[0].error_codes, ElementsAre(Decimal{-999, 1}));
+}
+
+TEST(Import, RefusesAnOffsetInAnotherUnit) {
+  const std::string list =
+      "sensor,metric,relay,floor,min,max,resolution,unit,offset (°F)\nx,t,f1,1,0,9,0.1,°C,1.8\n";
+  EXPECT_THAT(user_error_of([&] { imported(list, links); }), HasSubstr("another unit"));
+  EXPECT_EQ(imported(replaced(list, "°F", "°C"), links).sensors[0].calibration->offset, (Decimal{18, 1}));
+}
+
+TEST(Import, LetsNoMovedSensorTakeItsNeighboursTags) {
+  CampusFile file = read_campus_file(two_floors);
+  std::swap(file.segments[0].sensors[0], file.segments[1].sensors[0]);
+  const Campus with_column = parse_campus(
+      merge_campus_files(two_floors, to_json(file), {.fields = {"segments.relays"}, .tags = {"floor"}}));
+  EXPECT_THAT(sensor_tags(with_column, *SensorIndex(with_column).find("roof")),
+              ElementsAre(Pair("floor", "1")));
+  for (auto& segment : file.segments) segment.tags.clear();
+  EXPECT_THAT(user_error_of([&] { merge_campus_files(two_floors, to_json(file), {}); }),
+              HasSubstr(R"(the tag "floor")"));
 }
 
 TEST(Import, MakesSegmentsMetricsAndTags) {

@@ -1,17 +1,23 @@
 #include "admin/import/merge.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "admin/import/respelling.h"
+#include "base/errors.h"
 #include "io/tabular/cell_text.h"
 
 namespace grove {
 namespace {
 
 using Kind = JsonValue::Kind;
+using Part = Respelling::Part;
+
+constexpr unsigned sensor_depth = 4;
 
 // The required columns always give these.
 constexpr std::array always_listed{"metrics",       "metrics.min",   "metrics.max",      "metrics.resolution",
@@ -34,20 +40,46 @@ std::string identity_of(const JsonValue& entry) {
   return low + '\n' + high;
 }
 
+const JsonValue* tag_of(const JsonValue& entry, std::string_view name) {
+  const JsonValue* const tags = entry.find("tags");
+  return tags == nullptr ? nullptr : tags->find(name);
+}
+
 bool holds_objects(const JsonValue& value) {
   return value.kind == Kind::array && !value.items.empty() && value.items.front().kind == Kind::object;
 }
 
-void for_each_sensor(JsonValue& campus, const auto& visit) {
-  for (JsonValue& segment : member(campus, "segments")->items)
-    std::ranges::for_each(member(segment, "sensors")->items, visit);
+// In the layout of to_json(), so that a new import makes a small diff.
+void write_json(const JsonValue& value, unsigned depth, std::string& out) {
+  if (value.kind != Kind::array && value.kind != Kind::object) {
+    out += value.kind == Kind::string ? json_string(value.text)
+           : value.kind == Kind::null ? "null"
+                                      : value.text;
+    return;
+  }
+  const bool is_object = value.kind == Kind::object;
+  const bool has_lines = depth == 0 || holds_objects(value) || (depth == 1 && value.key == "relays");
+  const std::string indent = depth == 0 ? "\n  " : depth == 1 ? "\n    " : "\n      ";
+  out += is_object ? '{' : '[';
+  for (const JsonValue& item : value.items) {
+    const bool is_first = &item == value.items.data();
+    out.append(is_first ? "" : ",").append(has_lines ? indent : is_first ? "" : " ");
+    if (is_object) out.append(json_string(item.key)).append(": ");
+    write_json(item, depth + 1, out);
+  }
+  if (has_lines && depth < 2) out += depth == 0 ? "\n" : "\n  ";
+  out += is_object ? '}' : ']';
 }
 
-void note_unit_cells(JsonValue& campus, const Listed& listed) {
-  for_each_sensor(campus, [&](JsonValue& sensor) {
-    if (const auto cell = listed.unit_cells.find(identity_of(sensor)); cell != listed.unit_cells.end())
-      sensor.items.push_back({Kind::string, std::string(listed_unit), cell->second});
-  });
+void for_each_sensor(JsonValue& campus, const auto& visit) {
+  for (JsonValue& segment : member(campus, "segments")->items) {
+    for (JsonValue& sensor : member(segment, "sensors")->items) visit(sensor, segment);
+  }
+}
+
+void note_unit_cell(JsonValue& sensor, const Listed& listed) {
+  if (const auto cell = listed.unit_cells.find(identity_of(sensor)); cell != listed.unit_cells.end())
+    sensor.items.push_back({Kind::string, std::string(listed_unit), cell->second});
 }
 
 bool has_listed_unit(const JsonValue& sensor) {
@@ -56,11 +88,9 @@ bool has_listed_unit(const JsonValue& sensor) {
   return unit != nullptr && cell != nullptr && unit->text == cell->text;
 }
 
-void drop_idle_unit_cells(JsonValue& campus) {
-  for_each_sensor(campus, [](JsonValue& sensor) {
-    if (!has_listed_unit(sensor))
-      std::erase_if(sensor.items, [](const JsonValue& field) { return field.key == listed_unit; });
-  });
+void drop_idle_unit_cell(JsonValue& sensor) {
+  if (!has_listed_unit(sensor))
+    std::erase_if(sensor.items, [](const JsonValue& field) { return field.key == listed_unit; });
 }
 
 bool cell_replaces_unit(const JsonValue& earlier, const JsonValue& sensor) {
@@ -70,24 +100,27 @@ bool cell_replaces_unit(const JsonValue& earlier, const JsonValue& sensor) {
 
 class Merger {
  public:
-  Merger(const JsonValue& earlier, const JsonValue& imported, Listed listed) : listed_(std::move(listed)) {
-    listed_.fields.insert(always_listed.begin(), always_listed.end());
+  Merger(const JsonValue& earlier, const JsonValue& imported, const Listed& listed)
+      : listed_(listed), fields_(listed.fields) {
+    fields_.insert(always_listed.begin(), always_listed.end());
     for (const JsonValue& relay : imported.find("relays")->items) relays_.insert(relay.text);
     for (const JsonValue& relay : earlier.find("relays")->items) earlier_relays_.insert(relay.text);
     for (const char* list : {"metrics", "links", "segments", "gateways"}) index(earlier.find(list));
     // A sensor keeps its own fields when it moves to another segment.
-    for (const JsonValue& segment : earlier.find("segments")->items) index(segment.find("sensors"));
+    for (const JsonValue& segment : earlier.find("segments")->items) {
+      for (const JsonValue& line : segment.find("sensors")->items) sensors_[line.key] = {&line, &segment};
+    }
   }
 
   void merge(const JsonValue& earlier, JsonValue& entry, const std::string& prefix = "") const {
     for (const JsonValue& old : earlier.items) {
       const std::string field = prefix + old.key;
-      if (listed_.fields.contains(field) || old.kind == Kind::null) continue;
+      if (fields_.contains(field) || old.kind == Kind::null) continue;
       if (prefix == "sensors." && listed_.sensor_fields.contains({folded(identity_of(entry)), old.key}))
         continue;
       JsonValue* fresh = member(entry, old.key);
       if (field == "sensors.unit" && cell_replaces_unit(earlier, entry)) continue;
-      if (old.key == listed_unit && (fresh != nullptr || listed_.fields.contains("sensors.unit"))) continue;
+      if (old.key == listed_unit && (fresh != nullptr || fields_.contains("sensors.unit"))) continue;
       if (old.key == "tags" || field == "addresses") {
         keep_pairs(old, entry);
       } else if (fresh == nullptr) {
@@ -100,11 +133,18 @@ class Merger {
     }
   }
 
+  // Its segment must have been merged.
+  void merge_sensor(JsonValue& sensor, const JsonValue& segment) const {
+    const auto old = sensors_.find(identity_of(sensor));
+    if (old == sensors_.end()) return;
+    merge(parse_json(old->second.line->text), sensor, "sensors.");
+    require_same_tags(sensor, *old->second.segment, segment);
+  }
+
   void merge_lists(JsonValue& object) const {
     for (JsonValue& list : object.items) {
       if (!holds_objects(list)) continue;
       for (JsonValue& entry : list.items) {
-        merge_lists(entry);
         if (const auto old = entries_.find(list.key + '\n' + identity_of(entry)); old != entries_.end())
           merge(*old->second, entry, list.key + '.');
       }
@@ -112,6 +152,28 @@ class Merger {
   }
 
  private:
+  struct EarlierSensor {
+    const JsonValue* line;
+    const JsonValue* segment;
+  };
+
+  // An import moves the tags that a segment's sensors share up to it. So nothing tells whether such a tag is
+  // the place's, or the sensor's own, as the address of its Modbus device is.
+  void require_same_tags(const JsonValue& sensor, const JsonValue& from, const JsonValue& to) const {
+    const JsonValue* const tags = from.find("tags");
+    if (tags == nullptr) return;
+    for (const JsonValue& tag : tags->items) {
+      const JsonValue* const next = tag_of(to, tag.key);
+      if ((next != nullptr && next->text == tag.text) || tag.kind == Kind::null ||
+          tag_of(sensor, tag.key) != nullptr || listed_.tags.contains(folded(tag.key)))
+        continue;
+      throw UserError(
+          fmt::format("the sensor {} leaves the segment {}, which gave it the tag {}. Say what that is now, "
+                      "in a column of the point list or among the sensor's own tags in the campus file",
+                      shown(identity_of(sensor)), shown(identity_of(from)), shown(tag.key)));
+    }
+  }
+
   void index(const JsonValue* list) {
     if (list == nullptr) return;
     for (const JsonValue& entry : list->items) entries_[list->key + '\n' + identity_of(entry)] = &entry;
@@ -138,51 +200,76 @@ class Merger {
     }
   }
 
-  Listed listed_;
+  const Listed& listed_;
+  decltype(Listed::fields) fields_;
+  std::unordered_map<std::string_view, EarlierSensor> sensors_;
   std::unordered_set<std::string> relays_;
   std::unordered_set<std::string> earlier_relays_;
   std::unordered_map<std::string, const JsonValue*> entries_;  // By list and identity.
 };
 
-// In the layout of to_json(), so that a new import makes a small diff.
-void write_json(const JsonValue& value, unsigned depth, std::string& out) {
-  if (value.kind != Kind::array && value.kind != Kind::object) {
-    out += value.kind == Kind::string ? json_string(value.text)
-           : value.kind == Kind::null ? "null"
-                                      : value.text;
-    return;
-  }
-  const bool is_object = value.kind == Kind::object;
-  const bool has_lines = depth == 0 || holds_objects(value) || (depth == 1 && value.key == "relays");
-  const std::string indent = depth == 0 ? "\n  " : depth == 1 ? "\n    " : "\n      ";
-  out += is_object ? '{' : '[';
-  for (const JsonValue& item : value.items) {
-    const bool is_first = &item == value.items.data();
-    out.append(is_first ? "" : ",").append(has_lines ? indent : is_first ? "" : " ");
-    if (is_object) out.append(json_string(item.key)).append(": ");
-    write_json(item, depth + 1, out);
-  }
-  if (has_lines && depth < 2) out += depth == 0 ? "\n" : "\n  ";
-  out += is_object ? '}' : ']';
+// A million sensors fit in memory only as text. So each stands in the tree as a number does, which is written
+// as it is, with its name as its key.
+JsonValue as_line(const JsonValue& sensor) {
+  JsonValue line{Kind::number, identity_of(sensor)};
+  write_json(sensor, sensor_depth, line.text);
+  line.text.shrink_to_fit();
+  return line;
+}
+
+JsonValue read_earlier(std::string_view text, Respelling& respelling) {
+  JsonValue campus = parse_campus_json(text, [&](JsonValue& sensor) {
+    respelling.note_earlier(sensor, Part::sensor);
+    sensor = as_line(sensor);
+  });
+  respelling.note_earlier(campus, Part::all_but_sensors);
+  return campus;
+}
+
+JsonValue read_imported(std::string_view text, const Listed& listed, Respelling& respelling) {
+  JsonValue campus = parse_campus_json(text, [&](JsonValue& sensor) {
+    note_unit_cell(sensor, listed);
+    respelling.note_imported(sensor, Part::sensor);
+    sensor = as_line(sensor);
+  });
+  respelling.note_imported(campus, Part::all_but_sensors);
+  return campus;
+}
+
+JsonValue merged(std::string_view earlier, std::string_view imported, const Listed& listed) {
+  Respelling respelling;
+  const JsonValue old = read_earlier(earlier, respelling);
+  JsonValue campus = read_imported(imported, listed, respelling);
+  respelling.decide();
+  respelling.respell(campus, Part::all_but_sensors);
+  const Merger merger(old, campus, listed);
+  merger.merge_lists(campus);
+  for_each_sensor(campus, [&](JsonValue& line, const JsonValue& segment) {
+    JsonValue sensor = parse_json(line.text);
+    respelling.respell(sensor, Part::sensor);
+    merger.merge_sensor(sensor, segment);
+    drop_idle_unit_cell(sensor);
+    line = as_line(sensor);
+  });
+  merger.merge(old, campus);
+  return campus;
+}
+
+JsonValue first_import(std::string_view imported, const Listed& listed) {
+  return parse_campus_json(imported, [&](JsonValue& sensor) {
+    note_unit_cell(sensor, listed);
+    drop_idle_unit_cell(sensor);
+    sensor = as_line(sensor);
+  });
 }
 
 }  // namespace
 
 std::string merge_campus_files(const std::optional<std::string>& earlier, std::string_view imported,
                                const Listed& listed) {
-  JsonValue campus = parse_json(imported);
-  note_unit_cells(campus, listed);
-  if (earlier) {
-    const JsonValue old = parse_json(*earlier);
-    respell_as(old, campus);
-    const Merger merger(old, campus, listed);
-    merger.merge_lists(campus);
-    merger.merge(old, campus);
-  }
-  drop_idle_unit_cells(campus);
   std::string text;
-  write_json(campus, 0, text);
-  return text + '\n';
+  write_json(earlier ? merged(*earlier, imported, listed) : first_import(imported, listed), 0, text);
+  return std::move(text) + '\n';
 }
 
 }  // namespace grove

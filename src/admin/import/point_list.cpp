@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -215,6 +216,16 @@ class PointList {
     if (!cell(columns_.scale).empty()) calibration.scale = number_in(*columns_.scale);
     if (!cell(columns_.offset).empty()) calibration.offset = number_in(*columns_.offset);
     if (calibration.scale.units == 0) table_.fail(row_, "a scale of 0 would make every reading the same");
+    const std::string& unit = calibration.unit.empty() ? metric.unit : calibration.unit;
+    if (calibration.offset.units != 0) require_title_in(unit, *columns_.offset);
+    if (calibration.scale != Calibration().scale) require_title_in(unit, *columns_.scale);
+  }
+
+  void require_title_in(std::string_view unit, std::size_t column) const {
+    const std::string_view stated = split_title(table_.cell(0, column)).unit;
+    if (find_unit(stated) == nullptr || same_unit(stated, unit)) return;
+    table_.fail(row_, fmt::format("this sensor's values are in {}, but the column {} has another unit",
+                                  shown(unit), shown(table_.cell(0, column))));
   }
 
   Reporting read_reporting(CampusFile::SensorEntry& sensor) {
@@ -242,15 +253,36 @@ class PointList {
     state(metric.min, columns_.min, metric.name, number);
     state(metric.max, columns_.max, metric.name, number);
     state(metric.resolution, columns_.resolution, metric.name, number);
-    state(metric.error_codes, columns_.error_codes, metric.name, [&](std::size_t column) {
-      std::vector<Decimal> codes;
-      for (std::string_view code : split_list(cell(column), " ;|")) {
-        if (code.ends_with(',')) code.remove_suffix(1);
-        codes.push_back(table_.number(row_, column, code));
-      }
-      return codes;
-    });
+    state(metric.error_codes, columns_.error_codes, metric.name,
+          std::bind_front(&PointList::read_error_codes, this));
     return metric.name;
+  }
+
+  std::vector<Decimal> read_error_codes(std::size_t column) {
+    std::vector<Decimal> codes;
+    for (std::string_view code : split_list(cell(column), " ;|")) {
+      if (code.ends_with(',')) code.remove_suffix(1);
+      const std::size_t comma = code.find(',');
+      const bool may_be_two =
+          comma != std::string_view::npos && (code.size() - comma > 3 || !has_decimal_comma());
+      const bool may_be_thousands =
+          !codes.empty() && code.size() == 3 && code[0] == '0' && absl::ascii_isdigit(code[1]);
+      if (may_be_two || may_be_thousands) {
+        table_.fail(row_, fmt::format("the error codes {} can be read in two ways: put spaces between codes "
+                                      "and none within one, or give --decimal-mark",
+                                      shown(cell(column))));
+      }
+      codes.push_back(table_.number(row_, column, code));
+    }
+    return codes;
+  }
+
+  bool has_decimal_comma() const {
+    if (options_.decimal_mark) return options_.decimal_mark == ',';
+    for (std::size_t row = 1; row < table_.rows(); ++row) {
+      if (table_.cell(row, columns_.resolution).find(',') != std::string_view::npos) return true;
+    }
+    return false;
   }
 
   std::optional<std::uint32_t> read_count() {

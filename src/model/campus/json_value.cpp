@@ -18,6 +18,8 @@ constexpr std::size_t max_values = 24'000'000;
 
 class TreeBuilder final : public Json::json_sax_t {
  public:
+  explicit TreeBuilder(const std::function<void(JsonValue&)>& on_sensor) : on_sensor_(on_sensor) {}
+
   JsonValue take_root() { return std::move(holder_.items.front()); }
 
   bool null() override { return add(Kind::null, {}); }
@@ -29,7 +31,10 @@ class TreeBuilder final : public Json::json_sax_t {
   bool binary(Json::binary_t&) override { return false; }
   bool start_object(std::size_t) override { return open(Kind::object); }
   bool start_array(std::size_t) override { return open(Kind::array); }
-  bool end_object() override { return close(); }
+  bool end_object() override {
+    if (on_sensor_ && is_in_sensor()) on_sensor_(*open_.back());
+    return close();
+  }
   bool end_array() override { return close(); }
   bool key(std::string& name) override {
     key_ = name;
@@ -58,6 +63,12 @@ class TreeBuilder final : public Json::json_sax_t {
     return true;
   }
 
+  // What is open then: the holder, the campus, its segments, a segment, its sensors and the sensor.
+  bool is_in_sensor() const {
+    return open_.size() == 6 && open_[2]->key == "segments" && open_[4]->key == "sensors";
+  }
+
+  const std::function<void(JsonValue&)>& on_sensor_;
   JsonValue holder_;
   std::vector<JsonValue*> open_{&holder_};
   std::string key_;
@@ -71,13 +82,19 @@ const JsonValue* JsonValue::find(std::string_view name) const {
   return member == items.end() || member->kind == Kind::null ? nullptr : &*member;
 }
 
-JsonValue parse_json(std::string_view text) {
-  TreeBuilder builder;
+JsonValue parse_json(std::string_view text) { return parse_campus_json(text, nullptr); }
+
+JsonValue parse_campus_json(std::string_view text, const std::function<void(JsonValue&)>& on_sensor) {
+  TreeBuilder builder(on_sensor);
   Json::sax_parse(text, &builder, Json::input_format_t::json, /*strict=*/true, /*ignore_comments=*/true);
   return builder.take_root();
 }
 
 std::string json_string(std::string_view text) {
+  const auto is_plain = [](unsigned char byte) {
+    return byte >= ' ' && byte < 0x7f && byte != '"' && byte != '\\';
+  };
+  if (std::ranges::all_of(text, is_plain)) return fmt::format("\"{}\"", text);
   return Json(text).dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 

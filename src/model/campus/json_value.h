@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,9 @@ struct JsonValue {
 
 // Allows comments. Throws UserError with the line and the column.
 JsonValue parse_json(std::string_view text);
+// The same, but each object in a segment's "sensors" goes to `on_sensor` as soon as it is read, which may put
+// something smaller in its place.
+JsonValue parse_campus_json(std::string_view text, const std::function<void(JsonValue&)>& on_sensor);
 
 // `text` as a JSON string, quotes included.
 std::string json_string(std::string_view text);
