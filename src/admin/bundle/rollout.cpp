@@ -2,12 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <deque>
-#include <future>
-#include <set>
+#include <mutex>
 
 #include "admin/bundle/bundle.h"
 #include "base/errors.h"
+#include "base/parallel.h"
 #include "io/deploy/files.h"
 #include "io/process/tool.h"
 
@@ -16,51 +15,61 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t machines_at_once = 32;
-
 fs::path receipt_of(fs::path bundle_file) { return bundle_file.replace_extension(".installed"); }
 
-std::string install_over_ssh(const fs::path& file, const std::string& host) {
-  // Debian has no sudo where root has a password.
-  const std::string command = "$([ $(id -u) = 0 ] || echo sudo -n) grove install -";
-  std::string lines = run_tools({{{"ssh", "-oBatchMode=yes", "-oConnectTimeout=15", "--", host, command},
-                                  read_text_file(file)}})
-                          .front();
-  replace_file(receipt_of(file), "");
-  return lines;
+std::vector<fs::path> due_bundles(const fs::path& folder) {
+  std::vector<fs::path> files;
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if (file.extension() == bundle_extension && !fs::exists(receipt_of(file))) files.push_back(file);
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+Installation install_over_ssh(const fs::path& file) {
+  Installation outcome{file.stem()};
+  try {
+    outcome.host = read_bundle(file).host;
+    // Debian has no sudo where root has a password.
+    const std::string command = "$([ $(id -u) = 0 ] || echo sudo -n) grove install -";
+    // Without probes, ssh waits for hours on a machine that goes away in the middle.
+    const ToolCall ssh{{"ssh", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15", "--",
+                        outcome.host, command},
+                       read_text_file(file)};
+    outcome.lines = run_tools({ssh}).front();
+    replace_file(receipt_of(file), "");
+  } catch (const UserError& error) {
+    outcome.lines = error.what();
+    outcome.has_failed = true;
+  }
+  return outcome;
 }
 
 }  // namespace
 
 void mark_as_due(const fs::path& bundle_file) { fs::remove(receipt_of(bundle_file)); }
 
-bool is_due(const fs::path& bundle_file) { return !fs::exists(receipt_of(bundle_file)); }
-
-std::size_t roll_out(const fs::path& bundles_folder,
-                     const std::function<void(const std::string& host, const std::string& lines)>& report) {
+RolloutProgress roll_out(const fs::path& bundles_folder, std::size_t machines_at_once,
+                         const std::function<void(const Installation&, const RolloutProgress&)>& report) {
   if (!fs::exists(bundles_folder))
     throw UserError(fmt::format(R"({} is missing: `grove init` writes it for a campus with "addresses")",
                                 bundles_folder.string()));
-  std::deque<std::pair<std::string, std::future<std::string>>> running;
-  std::size_t failures = 0;
-  const auto finish_oldest = [&] {
-    auto& [host, lines] = running.front();
-    try {
-      report(host, lines.get());
-    } catch (const UserError& error) {
-      report(host, error.what());
-      ++failures;
+  const std::vector<fs::path> files = due_bundles(bundles_folder);
+  RolloutProgress progress{files.size()};
+  std::mutex mutex;
+  const auto install = [&](const fs::path& file) {
+    const Installation outcome = install_over_ssh(file);
+    const std::scoped_lock lock(mutex);
+    if (outcome.has_failed) {
+      progress.failed_hosts.push_back(outcome.host);
+    } else {
+      ++progress.installed;
     }
-    running.pop_front();
+    report(outcome, progress);
   };
-  for (const fs::path& file : std::set<fs::path>(fs::directory_iterator(bundles_folder), {})) {
-    if (file.extension() != bundle_extension || fs::exists(receipt_of(file))) continue;
-    if (running.size() == machines_at_once) finish_oldest();
-    const std::string host = read_bundle(file).host;
-    running.emplace_back(host, std::async(std::launch::async, install_over_ssh, file, host));
-  }
-  while (!running.empty()) finish_oldest();
-  return failures;
+  for_each_in_parallel(files, install, machines_at_once);
+  std::ranges::sort(progress.failed_hosts);
+  return progress;
 }
 
 }  // namespace grove::admin
