@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -71,13 +72,25 @@ Campus one_version_later(Campus edit) {
   return edit;
 }
 
-// Returns the campus that the collector then has.
-Campus commit(ApiClient& api, const Campus& current, const Campus& next) {
+// A fault in the file that is being read is the better message.
+Campus running_campus(ApiClient& api, std::future<CampusInput>& reading) try {
+  return api.campus();
+} catch (const UserError&) {
+  reading.get();
+  throw;
+}
+
+// Returns the campus that the collector then has, unless that is `next`.
+std::optional<Campus> commit(ApiClient& api, const Campus& current, const Campus& next) {
   try {
     // The collector takes one version at a time.
-    Campus step = next;
-    for (step.version = current.version + 1; step.version <= next.version; ++step.version) api.apply(step);
-    return next;
+    for (std::uint32_t version = current.version + 1; version < next.version; ++version) {
+      Campus step = next;
+      step.version = version;
+      api.apply(step);
+    }
+    if (next.version > current.version) api.apply(next);
+    return std::nullopt;
   } catch (const ApiUnavailable&) {
     if (!apply_faster_links(api, current, next)) throw;
   }
@@ -89,24 +102,25 @@ Campus commit(ApiClient& api, const Campus& current, const Campus& next) {
 }  // namespace
 
 Applied apply_campus(const Deployment& deployment, const Site& site, const ApplyOptions& options) {
-  const CampusInput input = read_campus_input(options.campus_file);
+  std::future<CampusInput> reading = std::async(std::launch::async, read_campus_input, options.campus_file);
   ApiClient api(api_addresses(deployment));
   const Descriptor lock = lock_directory(deployment);
+  const Campus known = deployment.campus();
 
   // The collector's version is the true one: this directory may have missed an edit.
-  const Campus current = api.campus();
-  const bool in_step = encode_numbered(deployment.campus()) == encode_numbered(current);
-  Campus wanted = apply_edit_knowing(current, deployment.campus(), input.campus);
-  keep_keys_shut_out(wanted, deployment.campus());
+  const Campus current = running_campus(api, reading);
+  const bool in_step = encode_numbered(known) == encode_numbered(current);
+  const CampusInput input = reading.get();
+  Campus wanted = apply_edit_knowing(current, known, input.campus);
+  keep_keys_shut_out(wanted, known);
   // The machine that a replica has left may still hold its key.
   const std::vector<Peer> moved = moved_replicas(deployment, current, wanted);
   for (const Peer& replica : moved) supersede_key(deployment, wanted, replica);
   // A restore has taken the collector's version back, and gateways follow only one that is above their own.
-  const std::uint32_t known_version = deployment.campus().version;
-  const bool was_taken_back = !in_step && known_version >= current.version;
-  if (was_taken_back) wanted.version = known_version + 1;
+  const bool was_taken_back = !in_step && known.version >= current.version;
+  if (was_taken_back) wanted.version = known.version + 1;
   const bool edited = was_taken_back || differs_but_for_version(current, wanted);
-  const Topology next(edited ? wanted : current, deployment.replica_count());
+  Topology next(edited ? std::move(wanted) : Campus(current), deployment.replica_count());
   Applied applied{next.campus().version, edited || !in_step};
 
   // All that can be refused is tried before the edit is committed.
@@ -126,12 +140,13 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   issue_keys(deployment, next);
   if (!deployment.is_lab()) note_moved_segments(deployment, api, current, next.campus());
 
-  const Topology made(commit(api, current, next.campus()), deployment.replica_count());
-  applied.version = made.campus().version;
+  if (std::optional<Campus> other = commit(api, current, next.campus()))
+    next = Topology(std::move(*other), next.replica_count());
+  applied.version = next.campus().version;
   applied.to_install =
-      site.adopt(deployment, made, in_step ? NodeState::as_in_directory : NodeState::unknown);
+      site.adopt(deployment, next, in_step ? NodeState::as_in_directory : NodeState::unknown);
   // Last, so that a repeat can tell that this run did not finish.
-  deployment.write_campus(made.campus(), input.text);
+  deployment.write_campus(next.campus(), input.text);
   return applied;
 }
 

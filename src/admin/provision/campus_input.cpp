@@ -56,9 +56,11 @@ CampusInput campus_to_run(const Deployment& deployment, const std::filesystem::p
                   deployment.dir().string(), deployment.campus_text_file().string()));
 }
 
-bool differs_but_for_version(const Campus& current, Campus next) {
-  next.version = current.version;
-  return encode_numbered(next) != encode_numbered(current);
+bool differs_but_for_version(const Campus& current, const Campus& next) {
+  if (next.sensors.size() != current.sensors.size()) return true;
+  Campus same_version = next;
+  same_version.version = current.version;
+  return encode_numbered(same_version) != encode_numbered(current);
 }
 
 }  // namespace grove::admin

@@ -20,6 +20,6 @@ CampusInput read_campus_input(const std::filesystem::path& file);
 // with its ids, and a file that says something else is a UserError.
 CampusInput campus_to_run(const Deployment& deployment, const std::filesystem::path& file);
 
-bool differs_but_for_version(const Campus& current, Campus next);
+bool differs_but_for_version(const Campus& current, const Campus& next);
 
 }  // namespace grove::admin

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
-#include "clients/gateway/sensor_choice.h"
 #include "io/deploy/json_file.h"
+#include "model/campus/patterns.h"
 
 namespace grove::admin {
 namespace {
@@ -41,9 +41,11 @@ void write_moves(const Deployment& deployment, const std::vector<Move>& moves) {
 // Each with a machine whose gateways serve it.
 std::set<std::pair<SegmentId, std::string>> served_segments(const Campus& campus) {
   std::set<std::pair<SegmentId, std::string>> served;
+  const SegmentIndex index(campus);
   for (const GatewayEntry& gateway : campus.gateways) {
-    for (const SensorId sensor : gateway::SensorChoice{gateway.segments}.in(campus))
-      served.emplace(campus.sensors[sensor].segment, gateway.host);
+    for (const SegmentId id : index.matching(gateway.segments)) {
+      if (!campus.segments[id].sensors.empty()) served.emplace(id, gateway.host);
+    }
   }
   return served;
 }
@@ -128,6 +130,12 @@ void require_moves_finished(const Deployment& deployment, ApiClient& api, const 
         "has done so, or is to be shut out, give --force",
         move.segment, move.host));
   }
+}
+
+std::map<std::string, std::vector<std::string>> moved_segments_by_host(const Deployment& deployment) {
+  std::map<std::string, std::vector<std::string>> names;
+  for (const Move& move : read_moves(deployment)) names[move.host].push_back(move.segment);
+  return names;
 }
 
 void forget_moved_segments(const Deployment& deployment, const std::set<Peer>& peers) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "io/deploy/deployment.h"
@@ -16,6 +17,9 @@ void note_moved_segments(const Deployment& deployment, ApiClient& api, const Cam
 // Throws UserError if new keys for these peers may shut out a gateway that has yet to hand over.
 void require_moves_finished(const Deployment& deployment, ApiClient& api, const Campus& campus,
                             const std::set<Peer>& peers);
+
+// The names of those whose moves may be unfinished, by the machine that each has left.
+std::map<std::string, std::vector<std::string>> moved_segments_by_host(const Deployment& deployment);
 
 // Their former machines are shut out.
 void forget_moved_segments(const Deployment& deployment, const std::set<Peer>& peers);

@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <mutex>
 #include <random>
 
+#include "base/parallel.h"
 #include "io/deploy/files.h"
 #include "io/deploy/settings.h"
 #include "io/keys/authority.h"
@@ -40,13 +42,11 @@ bool write_replica(const Deployment& deployment, const Topology& topology, const
       .count = topology.replica_count(),
       .network = std::move(network),
       .data_dir = addressing.data_dir(replica),
-      .first_campus = folder / "campus.numbered",
+      .first_campus = folder / numbered_campus_name,
       .api = {api.tls ? addressing.listen(replica).front().host : api.host, api.port},
       .api_tls = api.tls,
       .api_token = folder / "api.token",
       .api_read_token = folder / "read.token"};
-  // Kept current, so that a new history begins with the campus that the relays and sources have.
-  replace_file(settings.first_campus, encode_numbered(topology.campus()), Sync::yes);
   bool changed = write_tokens(settings.api_token, deployment.api_token_file());
   changed |= write_tokens(settings.api_read_token, deployment.read_token_file());
   return write_settings(deployment.settings_file(replica.peer), settings) || changed;
@@ -83,15 +83,51 @@ bool is_met(const KeyRequest& request, const fs::path& authority) {
          read_key_generation(*read_certificate(files.certificate)) >= request.generation;
 }
 
+// Without credentials.
+std::map<Peer, NetworkSettings> networks_of(const Topology& topology, const Addressing& addressing) {
+  std::map<Peer, NetworkSettings> networks;
+  const auto introduce = [&](const Peer& peer, const Peer& to) {
+    if (const std::uint32_t generation = topology.key_generation(peer))
+      networks[to].key_generations[peer] = generation;
+  };
+  for (const Wire& wire : topology.wires()) {
+    for (const Peer& listener : wire.listeners) {
+      networks[wire.dialler].peers[listener] = addressing.route(wire, topology.member(listener));
+      introduce(listener, wire.dialler);
+      introduce(wire.dialler, listener);
+    }
+  }
+  // So that a new key counts as new settings.
+  for (const Peer& peer : topology.key_holders()) {
+    networks.try_emplace(peer);
+    introduce(peer, peer);
+  }
+  for (const Member& member : topology.members()) {
+    if (addressing.has(member)) networks[member.peer].listen = addressing.listen(member);
+  }
+  return networks;
+}
+
+bool write_relay(const Deployment& deployment, const Topology& topology, const Member& relay,
+                 NetworkSettings network) {
+  const fs::path file = deployment.settings_file(relay.peer);
+  const RelayConfig config = relay_config(topology.campus(), relay.node, topology.replica_count());
+  return write_settings(file,
+                        RelaySettings{relay.name, std::move(network), with_earlier_counts(config, file)});
+}
+
 }  // namespace
 
 void issue_keys(const Deployment& deployment, const Topology& topology) {
   std::vector<KeyRequest> requests;
   std::vector<KeyRequest> holders;
-  for (const Peer& peer : topology.key_holders()) {
-    const KeyRequest request{peer, deployment.credentials(peer), topology.key_generation(peer)};
-    (is_met(request, deployment.authority_certificate()) ? holders : requests).push_back(request);
-  }
+  std::mutex mutex;
+  for_each_in_parallel(topology.key_holders(), [&](const Peer& peer) {
+    KeyRequest request{peer, deployment.credentials(peer), topology.key_generation(peer)};
+    std::vector<KeyRequest>& list = is_met(request, deployment.authority_certificate()) ? holders : requests;
+    const std::scoped_lock lock(mutex);
+    list.push_back(std::move(request));
+  });
   // The authority's key may be kept elsewhere while no node is added.
   const bool renews = fs::exists(deployment.authority_key()) &&
                       fs::exists(deployment.authority_certificate()) &&
@@ -116,44 +152,33 @@ void write_new_token(const fs::path& file) {
 
 std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& topology,
                                   const Addressing& addressing) {
-  std::map<Peer, NetworkSettings> networks;
-  const auto introduce = [&](const Peer& peer, const Peer& to) {
-    if (const std::uint32_t generation = topology.key_generation(peer))
-      networks[to].key_generations[peer] = generation;
-  };
-  for (const Wire& wire : topology.wires()) {
-    for (const Peer& listener : wire.listeners) {
-      networks[wire.dialler].peers[listener] = addressing.route(wire, topology.member(listener));
-      introduce(listener, wire.dialler);
-      introduce(wire.dialler, listener);
-    }
-  }
+  const std::map<Peer, NetworkSettings> networks = networks_of(topology, addressing);
   const auto network_of = [&](const Peer& peer) {
-    introduce(peer, peer);  // So that a new key counts as new settings.
-    NetworkSettings network = std::move(networks[peer]);
+    NetworkSettings network = networks.at(peer);
     network.credentials = deployment.credentials(peer);
     return network;
   };
-  for (const Segment& segment : topology.campus().segments) {
+  for_each_in_parallel(topology.campus().segments, [&](const Segment& segment) {
     const Peer source = source_peer(segment);
     if (!segment.relays.empty()) write_settings(deployment.settings_file(source), network_of(source));
-  }
+  });
   std::set<Peer> changed;
+  std::mutex mutex;
+  const std::span members(topology.members());
+  for_each_in_parallel(members.subspan(topology.replica_count()), [&](const Member& relay) {
+    if (!addressing.has(relay) || !write_relay(deployment, topology, relay, network_of(relay.peer))) return;
+    const std::scoped_lock lock(mutex);
+    changed.insert(relay.peer);
+  });
   std::vector<ApiAddress> apis;
-  for (const Member& member : topology.members()) {
-    if (member.replica != 0) apis.push_back(addressing.api(member));
-    if (!addressing.has(member)) continue;
-    NetworkSettings network = network_of(member.peer);
-    network.listen = addressing.listen(member);
-    if (member.replica != 0) {
-      if (write_replica(deployment, topology, addressing, member, network)) changed.insert(member.peer);
-      continue;
-    }
-    const RelaySettings settings{
-        member.name, std::move(network),
-        with_earlier_counts(relay_config(topology.campus(), member.node, topology.replica_count()),
-                            deployment.settings_file(member.peer))};
-    if (write_settings(deployment.settings_file(member.peer), settings)) changed.insert(member.peer);
+  const std::string campus = encode_numbered(topology.campus());
+  for (const Member& replica : members.first(topology.replica_count())) {
+    apis.push_back(addressing.api(replica));
+    if (!addressing.has(replica)) continue;
+    // Kept current, so that a new history begins with the campus that the relays and sources have.
+    replace_file(deployment.folder(replica.peer) / numbered_campus_name, campus, Sync::yes);
+    if (write_replica(deployment, topology, addressing, replica, network_of(replica.peer)))
+      changed.insert(replica.peer);
   }
   deployment.write_api_addresses(apis);
   return changed;

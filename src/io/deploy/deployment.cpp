@@ -21,6 +21,14 @@ std::string oldest_token(const fs::path& token_file) {
   return read_first_line(fs::exists(earlier) ? earlier : token_file);
 }
 
+fs::path strongest_token_file(const Deployment& deployment) {
+  for (const fs::path& file :
+       {deployment.api_token_file(), deployment.read_token_file(), deployment.dir() / site_token_path}) {
+    if (fs::exists(file)) return file;
+  }
+  return deployment.api_token_file();
+}
+
 }  // namespace
 
 std::string ApiAddress::url() const {
@@ -56,9 +64,7 @@ unsigned Deployment::replica_count() const {
 
 std::vector<ApiAddress> Deployment::api_addresses() const {
   require_deployment(*this);
-  // A gateway's machine has only the token that reads.
-  const bool only_reads = !fs::exists(api_token_file()) && fs::exists(read_token_file());
-  const std::string token = oldest_token(only_reads ? read_token_file() : api_token_file());
+  const std::string token = oldest_token(strongest_token_file(*this));
   return read_json_file(summary_file(), [&](const json& stored) {
     std::vector<ApiAddress> addresses;
     for (const json& api : stored.at("api")) {

@@ -10,6 +10,10 @@
 
 namespace grove {
 
+inline constexpr const char* numbered_campus_name = "campus.numbered";
+// On a gateway's machine, which has no other token.
+inline constexpr const char* site_token_path = "keys/gateway.token";
+
 // How a client reaches one replica's HTTP API.
 struct ApiAddress {
   std::string host;
@@ -30,7 +34,7 @@ class Deployment {
 
   bool exists() const;
   bool is_lab() const { return std::filesystem::exists(lab_file()); }
-  Campus campus() const;            // The newest version, with its lasting ids.
+  Campus campus() const;            // The newest version. A gateway's machine has only a slice.
   std::string campus_text() const;  // The file that it came from, as the user wrote it.
   unsigned replica_count() const;
   std::vector<ApiAddress> api_addresses() const;  // Replica 1 first.
@@ -43,7 +47,7 @@ class Deployment {
   Credentials credentials(const Peer& peer) const;
   // Where a lab's node keeps its data unless it is given another place.
   std::filesystem::path data_dir(std::string_view node) const;
-  std::filesystem::path numbered_campus_file() const { return dir_ / "campus.numbered"; }
+  std::filesystem::path numbered_campus_file() const { return dir_ / numbered_campus_name; }
   std::filesystem::path campus_text_file() const { return dir_ / "campus.as-written.json"; }
   std::filesystem::path summary_file() const { return dir_ / "deployment.json"; }
   std::filesystem::path bundles_folder() const { return dir_ / "bundles"; }

@@ -5,6 +5,7 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include "base/parallel.h"
 #include "io/keys/identity.h"
 #include "io/keys/pem_files.h"
 
@@ -126,7 +127,8 @@ void Authority::issue(const Peer& peer, const Credentials& files, std::uint32_t 
 }
 
 void Authority::issue(std::span<const KeyRequest> requests) const {
-  for (const KeyRequest& request : requests) issue(request.peer, request.files, request.generation);
+  for_each_in_parallel(
+      requests, [&](const KeyRequest& request) { issue(request.peer, request.files, request.generation); });
 }
 
 bool Authority::names_host(const fs::path& certificate, const std::string& host) {

@@ -69,20 +69,33 @@ auto definition_of(const Metric& metric) {
                     metric.steps, metric.has_extremes);
 }
 
+// The lasting names of the other sensors in service, if a newcomer or a retired id has them too.
+std::unordered_set<std::string_view> contested_names_in_service(const Campus& campus,
+                                                                const std::vector<SensorId>& newcomers) {
+  std::unordered_set<std::string_view> contested;
+  for (const SensorId id : newcomers) contested.insert(campus.sensors[id].name);
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    if (sensor.retired()) contested.insert(campus.lasting_name(id));
+  });
+  std::unordered_set<std::string_view> names;
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    if (!sensor.retired() && contested.contains(campus.lasting_name(id)) &&
+        !std::ranges::binary_search(newcomers, id))
+      names.insert(campus.lasting_name(id));
+  });
+  return names;
+}
+
 // Makes each of these new ids, whose names were not in service, that of a sensor that has left, if one was
 // spelt alike. Inputs take such names for the same, so their readings must not count side by side.
 void tie_to_departed(Campus& next, const Campus& current, std::vector<SensorId> newcomers) {
   if (newcomers.empty()) return;
-  std::unordered_set<std::string_view> in_service;
-  for (SensorId id = 0; id < next.sensors.size(); ++id) {
-    if (!next.sensors[id].retired() && !std::ranges::binary_search(newcomers, id))
-      in_service.insert(next.lasting_name(id));
-  }
+  std::unordered_set<std::string_view> in_service = contested_names_in_service(next, newcomers);
   // The closest spelling goes first, since two sensors may differ only in letter case.
   for (const auto key_of : {normalized, folded}) {
     std::unordered_map<std::string, std::vector<SensorId>> departed;
     for (SensorId id = 0; id < current.sensors.size(); ++id) {
-      if (!in_service.contains(current.lasting_name(id)))
+      if (next.sensors[id].retired() && !in_service.contains(current.lasting_name(id)))
         departed[key_of(current.sensors[id].name)].push_back(id);
     }
     std::erase_if(newcomers, [&](SensorId id) {
@@ -105,7 +118,8 @@ void tie_to_departed(Campus& next, const Campus& current, std::vector<SensorId> 
   }
 }
 
-void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
+// Takes the sensors out of `edited`.
+void merge_sensors(Campus& next, const Campus& current, Campus& edited,
                    const std::vector<MetricId>& metric_ids, const std::vector<SegmentId>& segment_ids,
                    UnicodeForms& forms) {
   Numbering numbering(next);
@@ -124,11 +138,15 @@ void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
   };
   const SensorIndex index(current);
   std::vector<SensorId> newcomers;
-  for (Sensor sensor : edited.sensors) {
+  SensorId likely = 0;  // Most follow the same sensor as before, which is quicker to try than the index.
+  for (Sensor& sensor : edited.sensors) {
     sensor.series = series_ids[sensor.series];
     sensor.segment = segment_ids[sensor.segment];
     sensor.own_tags = numbering.tag_set(edited.tag_sets[sensor.own_tags]);
-    const auto id = index.find(sensor.name);
+    const bool follows = likely < current.sensors.size() && !current.sensors[likely].retired() &&
+                         current.sensors[likely].name == sensor.name;
+    const std::optional<SensorId> id = follows ? likely : index.find(sensor.name);
+    if (id) likely = *id + 1;
     // In the Unicode form that its source's digest covers, and that ties its ids together.
     if (id) sensor.name = current.sensors[*id].name;
     if (id && is_same_series(current.sensors[*id].series, sensor.series) &&
@@ -162,7 +180,7 @@ void keep_keys_shut_out(Campus& next, const Campus& known) {
 
 Campus apply_edit(const Campus& current, const Campus& as_written) {
   UnicodeForms forms = forms_of(current);
-  const Campus edited = respelt(as_written, forms);
+  Campus edited = respelt(as_written, forms);
   const std::string& collector = current.nodes[collector_node].name;
   if (edited.nodes[collector_node].name != collector) {
     throw UserError(
