@@ -273,9 +273,31 @@ paths:
                         from_unix_s: {type: integer}
                         offset_s: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+  /v1/leases:
+    get:
+      summary: The gateways' leases on some segments. Only the leader answers, and a gateway's token only for its own.
+      parameters:
+        - {name: segments, in: query, description: "Ids, with commas between them.", schema: {type: string}}
+      responses:
+        "200":
+          description: The leases that stand, and the leader's time.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [unix_us, leases]
+                properties:
+                  unix_us: {type: integer}
+                  leases:
+                    type: array
+                    items:
+                      type: object
+                      required: [segment, number]
+                      properties: {segment: {type: integer}, number: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/campus:
     get:
-      summary: The numbered campus, in its stored form
+      summary: The numbered campus, in its stored form. A gateway's token gets only its machine's slice.
       responses:
         "200": {description: The campus., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}

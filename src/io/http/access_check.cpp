@@ -9,6 +9,7 @@
 #include "io/deploy/files.h"
 #include "io/http/header_values.h"
 #include "io/http/url.h"
+#include "io/keys/site_token.h"
 
 namespace grove {
 namespace {
@@ -36,12 +37,6 @@ std::vector<std::string> read_tokens(const std::filesystem::path& file) {
   return tokens;
 }
 
-std::string_view token_in(std::string_view authorization) {
-  const std::string_view bearer = credentials_in(authorization, "Bearer");
-  // Clients of InfluxDB say "Token".
-  return bearer.empty() ? credentials_in(authorization, "Token") : bearer;
-}
-
 bool is_token(std::string_view given, std::string_view token) {
   return given.size() == token.size() && CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
 }
@@ -57,6 +52,13 @@ bool is_from_another_site(const HttpRequest& request) {
 }
 
 }  // namespace
+
+std::string_view token_of(const HttpRequest& request) {
+  const std::string_view authorization = request.header("Authorization");
+  const std::string_view bearer = credentials_in(authorization, "Bearer");
+  // Clients of InfluxDB say "Token".
+  return bearer.empty() ? credentials_in(authorization, "Token") : bearer;
+}
 
 AccessCheck::AccessCheck(const ApiSettings& settings)
     : read_tokens_(read_tokens(settings.read_token_file)),
@@ -76,10 +78,14 @@ void AccessCheck::admit(const HttpRequest& request, Access access,
 
   const auto presents = [&](const std::vector<std::string>& tokens) {
     return std::ranges::any_of(tokens, [&](const std::string& token) {
-      return is_token(token_in(request.header("Authorization")), token) || (login && is_token(*login, token));
+      return is_token(token_of(request), token) || (login && is_token(*login, token));
     });
   };
   if (presents(admin_tokens_)) return;
+  if (std::ranges::any_of(admin_tokens_, std::bind_front(is_signed_site_token, token_of(request)))) {
+    if (access == Access::site) return;
+    throw HttpError(403, "a gateway's token reads only its own part of the campus: use the read token");
+  }
   if (access == Access::admin) throw HttpError(401, "this request needs the admin token");
   if (!read_tokens_.empty() && !presents(read_tokens_)) throw HttpError(401, "the token is missing or wrong");
 }

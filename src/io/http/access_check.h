@@ -7,6 +7,9 @@
 
 namespace grove {
 
+// From its header `Authorization`, or empty.
+std::string_view token_of(const HttpRequest& request);
+
 // Decides from a request's head whether it may use a route.
 class AccessCheck {
  public:

@@ -14,6 +14,7 @@ namespace grove {
 enum class Access : std::uint8_t {
   open,   // Needs no token, and other sites may link to it.
   token,  // Needs the read token or the admin token, if the server has a read token.
+  site,   // The same, or a site's token, to whose scope the handler must keep.
   admin,
 };
 

@@ -75,7 +75,9 @@ bool keeps_ids(const Campus& current, const Campus& next) {
 }
 
 std::shared_ptr<const Campus> campus_in(const std::string& body) try {
-  return std::make_shared<Campus>(decode_numbered(body));
+  auto campus = std::make_shared<Campus>(decode_numbered(body));
+  require_format(!campus->is_slice(), "it is only one site's slice");
+  return campus;
 } catch (const MalformedInput& error) {
   throw UserError(fmt::format("the body is not a numbered campus: {}", error.what()));
 }

@@ -1,5 +1,7 @@
 #include "nodes/api/api_client.h"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 #include "io/deploy/deployment.h"
@@ -90,6 +92,11 @@ std::string ApiClient::sensors(const QueryParameters& query) {
 Campus ApiClient::campus() { return decode_numbered(caller_->fetch({"/v1/campus"})); }
 
 void ApiClient::found_log() { caller_->fetch({"/v1/found", {}, ""}); }
+
+json ApiClient::leases(const std::vector<SegmentId>& segments) {
+  return json::parse(
+      caller_->fetch({"/v1/leases", {{"segments", fmt::to_string(fmt::join(segments, ","))}}}));
+}
 
 void ApiClient::apply(const Campus& next_version) {
   caller_->fetch({"/v1/campus", {}, encode_numbered(next_version), long_silence});

@@ -45,8 +45,10 @@ class ApiClient {
   nlohmann::json status(bool with_map = false);
   // GET /v1/sensors, in the format that the query names.
   std::string sensors(const QueryParameters& query);
-  // The numbered campus, which gives series ids their meaning.
+  // The numbered campus, which gives series ids their meaning. A site's token gets its slice.
   Campus campus();
+  // GET /v1/leases, which only the leader answers.
+  nlohmann::json leases(const std::vector<SegmentId>& segments);
   // Lets empty replicas begin a log. It does nothing to one that they have.
   void found_log();
   // Returns once `next_version`, from apply_edit, is committed.

@@ -3,6 +3,7 @@
 #include "io/http/http_server.h"
 #include "nodes/api/health_routes.h"
 #include "nodes/api/routes.h"
+#include "nodes/api/site_routes.h"
 #include "nodes/api/streams.h"
 #include "nodes/web/embedded_files.h"
 #include "protocol/consensus/replicated_log.h"
@@ -37,7 +38,8 @@ class ApiServer::Routes {
         {"GET", "/v1/ages", handler(std::bind_front(&HealthRoutes::ages, &health_))},
         {"GET", "/v1/zone", handler(routes::zone)},
         {"GET", "/metrics", handler(std::bind_front(&HealthRoutes::metrics, &health_))},
-        {"GET", "/v1/campus", handler(campus)},
+        {"GET", "/v1/campus", handler(std::bind_front(&SiteRoutes::campus, &sites_)), Access::site},
+        {"GET", "/v1/leases", handler(std::bind_front(&SiteRoutes::leases, &sites_)), Access::site},
         {"POST", "/v1/campus", handler(routes::apply), Access::admin, max_entry_bytes},
         {"POST", "/v1/found", handler(routes::found), Access::admin},
         {"POST", "/v1/retire", handler(routes::retire), Access::admin, max_names_bytes},
@@ -66,13 +68,6 @@ class ApiServer::Routes {
     };
   }
 
-  static void campus(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
-    backend.require_current();
-    Pace pace(backend.store.turns(), request.cancellation);
-    pace.step();
-    response.set_content(encode_numbered_for_sources(backend.catalog().view().campus()), routes::binary_type);
-  }
-
   static void page(const HttpRequest& request, HttpResponse& response) {
     const std::optional<web::EmbeddedFile> file = web::find_file(request.path);
     if (!file) throw HttpError(404, "no such path");
@@ -82,6 +77,7 @@ class ApiServer::Routes {
 
   Backend backend_;
   HealthRoutes health_;
+  SiteRoutes sites_;
   Streams streams_;
   HttpServer server_;  // Last, so that its threads end first.
 };
