@@ -52,10 +52,9 @@ void SentRows::keep(RefusalLog& refusals) {
   for (const Round round : refusals.take_rounds_of(token_)) {
     if (!was_refused_earlier(round)) lost.push_back(refusal_of(round));
   }
-  std::ranges::sort(lost);
   unwritten_.insert(unwritten_.end(), lost.begin(), lost.end());
-  const auto first_lost = earlier_.insert(earlier_.end(), lost.begin(), lost.end());
-  std::ranges::inplace_merge(earlier_, first_lost);
+  earlier_.insert(earlier_.end(), lost.begin(), lost.end());
+  std::ranges::sort(earlier_);
   write(0);
 }
 
