@@ -14,6 +14,8 @@
 
 namespace grove {
 
+class AnswerWatch;
+
 // A handler throws this to answer with a status and a message. Any other UserError is a 400.
 class HttpError : public UserError {
  public:
@@ -64,6 +66,7 @@ struct HttpResponse {
   std::shared_ptr<const std::string> shared_body;  // In place of a body.
   // In place of a body: runs after the headers have gone out. If it throws, the client sees a broken answer.
   std::function<void(const Sink&)> stream;
+  std::shared_ptr<AnswerWatch> watch;  // It holds for an error's answer too.
 };
 
 }  // namespace grove

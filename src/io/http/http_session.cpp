@@ -13,6 +13,7 @@ namespace grove {
 namespace {
 
 constexpr Micros evicted = never - 1;
+constexpr Micros acknowledgment_time = second;
 
 // Otherwise `wildcards` holds nothing of use.
 bool path_fits(std::string_view pattern, std::string_view path, std::vector<std::string>& wildcards) {
@@ -52,19 +53,36 @@ HttpSession::HttpSession(Descriptor socket, Shared& shared)
   socket_.run_large_writes_with(shared.service.run_large_write);
 }
 
-void HttpSession::run() try {
+void HttpSession::run() { watched_.end(serve_all()); }
+
+bool HttpSession::serve_all() try {
   if (secrets_->tls) SSL_set_accept_state(&socket_.start_tls(*secrets_->tls));
-  for (Micros patience = limits_.stall; reader_.await_message(EventLoop::now() + patience);
-       patience = limits_.idle) {
-    const bool goes_on = serve_next();
+  bool goes_on = true;
+  for (Micros patience = limits_.stall; goes_on && await_request(patience); patience = limits_.idle) {
+    goes_on = serve_next();
     idle_since_ = EventLoop::now();
-    if (!goes_on) return socket_.linger(EventLoop::now() + limits_.stall);
   }
+  if (watched_.empty() && goes_on) return true;
+  if (watched_.empty()) socket_.end_tls();
+  return socket_.linger(EventLoop::now() + limits_.stall) &&
+         (watched_.empty() || watched_.await_arrival(EventLoop::now() + acknowledgment_time));
 } catch (const ConnectionLost& error) {
   // Anyone who reaches the port can cause this, at any rate.
   spdlog::debug("an HTTP connection ended: {}", error.what());
+  return false;
 } catch (const std::exception& error) {
   spdlog::error("an HTTP connection failed: {}", error.what());
+  return false;
+}
+
+// A client has read an answer if it asks again, or keeps the connection for long.
+bool HttpSession::await_request(Micros patience) {
+  const Micros now = EventLoop::now();
+  if (!watched_.empty() && !reader_.has_unread_bytes() && !socket_.has_input(now + limits_.stall))
+    watched_.end(watched_.await_arrival(now));
+  if (!reader_.await_message(now + patience)) return false;
+  watched_.end(true, has_asked_ahead_ ? now - limits_.stall : never);
+  return true;
 }
 
 void HttpSession::evict() {
@@ -104,7 +122,11 @@ bool HttpSession::answer(HttpHead head) {
     // The rest of a refused request must not pass for the next one.
     head.keeps_alive = head.keeps_alive && reader_.is_message_whole() && !reader_.has_unread_bytes();
   }
-  return send(head, response);
+  if (response.watch) watched_.add(response.watch);
+  has_asked_ahead_ = !watched_.empty() && (reader_.has_unread_bytes() || socket_.has_input(0));
+  const bool goes_on = send(head, response);
+  if (response.watch) watched_.note_sent(EventLoop::now());
+  return goes_on;
 }
 
 void HttpSession::handle(const HttpHead& head, HttpRequest& request, Quota::Share& query,

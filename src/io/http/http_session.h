@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "io/http/access_check.h"
+#include "io/http/answer_watch.h"
 #include "io/http/http_reader.h"
 #include "io/http/http_route.h"
 #include "io/http/quota.h"
@@ -47,6 +48,9 @@ class HttpSession {
   void stop();
 
  private:
+  // Returns whether the client seems to have read its last answers.
+  bool serve_all();
+  bool await_request(Micros patience);
   // Returns whether the connection can take another request.
   bool serve_next();
   bool answer(HttpHead head);
@@ -61,6 +65,8 @@ class HttpSession {
   std::stop_source cancellation_;
   HttpSocket socket_;
   RequestReader reader_;
+  WatchedAnswers watched_{socket_.descriptor()};
+  bool has_asked_ahead_ = false;  // The next request was there before the last watched answer went out.
   std::atomic<Micros> idle_since_;
   std::atomic<bool> is_stopped_ = false;
 };

@@ -171,12 +171,26 @@ void HttpSocket::write_tls(std::string_view bytes, Micros patience) {
   }
 }
 
-void HttpSocket::linger(Micros deadline) {
+bool HttpSocket::has_input(Micros deadline) const {
+  pollfd at_once{.fd = socket_.get(), .events = POLLIN};
+  return (tls_ && SSL_has_pending(tls_.get()) == 1) || is_ready(POLLIN, deadline) || poll(&at_once, 1, 0) > 0;
+}
+
+void HttpSocket::end_tls() {
   if (tls_) SSL_shutdown(tls_.get());
+}
+
+bool HttpSocket::linger(Micros deadline) {
   shutdown(socket_.get(), SHUT_WR);
   std::array<char, tls_record_bytes> dropped;
-  while (is_ready(POLLIN, deadline) && recv(socket_.get(), dropped.data(), dropped.size(), 0) > 0) {
+  ssize_t size = 0;
+  while (is_ready(POLLIN, deadline) && (size = recv(socket_.get(), dropped.data(), dropped.size(), 0)) > 0) {
   }
+  // A read passes over a reset that comes behind the end of the stream.
+  int error = 0;
+  socklen_t error_size = sizeof error;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &error_size);
+  return size >= 0 && error == 0;
 }
 
 }  // namespace grove

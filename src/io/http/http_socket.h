@@ -45,8 +45,12 @@ class HttpSocket {
   // Gives up if the peer takes nothing for `patience`.
   void write(std::initializer_list<std::string_view> parts, Micros patience);
   // Ends the output and drops the input. To close with input unread would reset the connection, and the peer
-  // could lose the last answer.
-  void linger(Micros deadline);
+  // could lose the last answer. Returns false if the peer has reset it.
+  bool linger(Micros deadline);
+  // Tells the peer that TLS ends. If it closes without reading that, it resets the connection.
+  void end_tls();
+  // Whether a read would find bytes, or the end, by then.
+  bool has_input(Micros deadline) const;
 
   int descriptor() const { return socket_.get(); }
 

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "clients/gateway/inputs/retry_guard.h"
 #include "clients/gateway/payloads/text.h"
+#include "io/http/header_values.h"
 #include "io/http/http_server.h"
 #include "io/http/prometheus_text.h"
 #include "io/http/quota.h"
@@ -45,9 +47,9 @@ class LineMemory {
 };
 
 void write_lines(const std::optional<DevicePattern>& pattern, const std::shared_ptr<LineMemory>& memory,
-                 const std::shared_ptr<Quota>& batch_bytes, const InputContext& context,
+                 const std::shared_ptr<Quota>& batch_bytes, RetryGuard& retries, const InputContext& context,
                  const HttpRequest& request, HttpResponse& response) {
-  if (request.header("Content-Type").starts_with("multipart/")) {
+  if (starts_in_any_case(request.header("Content-Type"), "multipart/")) {
     throw HttpError(415, "send the lines as the body itself, plain or in gzip");
   }
   const std::string_view precision = request.param("precision");
@@ -73,19 +75,24 @@ void write_lines(const std::optional<DevicePattern>& pattern, const std::shared_
     throw HttpError(400, fmt::format("nothing was written: {}",
                                      batch.loss_count > 0 ? batch.first_loss : "a value is not a number"));
   }
-  Refusals refusals;
+  std::optional<Refusals> refusals;
   try {
-    refusals = context.intake.take(batch, now);
+    refusals = retries.take(batch, response);
   } catch (const std::exception& error) {
     context.fail(std::current_exception());
     throw HttpError(503, error.what());
   }
+  if (!refusals) {
+    response.set_header("Retry-After", "1");
+    throw HttpError(503,
+                    "a line has no timestamp, and may be the retry of a write that still awaits its answer");
+  }
   response.status = 204;
-  if (batch.loss_count + refusals.count == 0) return;
+  if (batch.loss_count + refusals->count == 0) return;
   // These words tell Telegraf that the rest was taken and that a retry would not help.
   throw HttpError(400, fmt::format("partial write: {} dropped={}",
-                                   batch.loss_count > 0 ? batch.first_loss : refusals.first,
-                                   batch.loss_count + refusals.count - refusals.parked_count));
+                                   batch.loss_count > 0 ? batch.first_loss : refusals->first,
+                                   batch.loss_count + refusals->count - refusals->parked_count));
 }
 
 // Clients create or list their database before they write.
@@ -120,10 +127,9 @@ void answer_ready(const InputContext& context, const HttpRequest&, HttpResponse&
 // InfluxDB 1 takes a password in three places. The user's name does not matter here.
 std::optional<std::string> find_password(const HttpRequest& request) {
   if (!request.param("p").empty()) return std::string(request.param("p"));
-  const std::string_view login = request.header("Authorization");
+  const std::string_view login = credentials_in(request.header("Authorization"), "Token");
   const std::size_t colon = login.find(':');
-  if (login.starts_with("Token ") && colon != std::string_view::npos)
-    return std::string(login.substr(colon + 1));
+  if (colon != std::string_view::npos) return std::string(login.substr(colon + 1));
   return request.basic_password();
 }
 
@@ -139,7 +145,7 @@ void write_error(const HttpRequest& request, std::string_view message, HttpRespo
                        json_type);
 }
 
-HttpService make_service(const HttpSettings& settings, const InputContext& context,
+HttpService make_service(const HttpSettings& settings, RetryGuard& retries, const InputContext& context,
                          std::function<std::string()> metrics) {
   HttpService service;
   const auto scrape = [metrics = std::move(metrics)](const HttpRequest&, HttpResponse& response) {
@@ -150,9 +156,10 @@ HttpService make_service(const HttpSettings& settings, const InputContext& conte
   const auto memory = std::make_shared<LineMemory>();
   const auto batch_bytes = std::make_shared<Quota>(max_bytes_in_batches);
   for (const char* path : {"/write", "/api/v2/write", "/api/v3/write_lp"}) {
-    service.routes.push_back(
-        {"POST", path, std::bind_front(write_lines, settings.device_pattern, memory, batch_bytes, context),
-         Access::token, max_body_bytes});
+    service.routes.push_back({"POST", path,
+                              std::bind_front(write_lines, settings.device_pattern, memory, batch_bytes,
+                                              std::ref(retries), context),
+                              Access::token, max_body_bytes});
   }
   service.routes.push_back({"GET", "/query", answer_query});
   service.routes.push_back({"POST", "/query", answer_query, Access::token, max_body_bytes});
@@ -169,8 +176,9 @@ HttpService make_service(const HttpSettings& settings, const InputContext& conte
 
 HttpInput::HttpInput(const HttpSettings& settings, const InputContext& context,
                      std::function<std::string()> metrics)
-    : server_(
-          std::make_unique<HttpServer>(settings.server, make_service(settings, context, std::move(metrics)))),
+    : retries_(std::make_unique<RetryGuard>(context.intake)),
+      server_(std::make_unique<HttpServer>(settings.server,
+                                           make_service(settings, *retries_, context, std::move(metrics)))),
       url_(fmt::format("{}://{}:{}", settings.server.certificate.empty() ? "http" : "https",
                        settings.server.host, server_->port())) {}
 

@@ -14,6 +14,8 @@ class HttpServer;
 
 namespace grove::gateway {
 
+class RetryGuard;
+
 struct HttpSettings {
   ApiSettings server;         // Its read token guards writes too.
   bool takes_writes = false;  // Otherwise it serves only /metrics.
@@ -30,6 +32,7 @@ class HttpInput {
   const std::string& url() const { return url_; }
 
  private:
+  std::unique_ptr<RetryGuard> retries_;
   std::unique_ptr<HttpServer> server_;
   std::string url_;
 };

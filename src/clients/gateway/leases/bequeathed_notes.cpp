@@ -78,7 +78,7 @@ BequeathedNotes BequeathedNotes::of(const Spool& spool, std::vector<std::string>
   for (Input& input : all) {
     const bool is_of_session = std::ranges::any_of(
         bequeathed.sessions, [&](const std::string& session) { return input.key.ends_with(session); });
-    if (is_of_session) bequeathed.inputs.push_back(std::move(input));
+    if (is_of_session || input.key == unanswered_writes_key) bequeathed.inputs.push_back(std::move(input));
   }
   return bequeathed;
 }

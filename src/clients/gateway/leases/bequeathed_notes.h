@@ -26,6 +26,8 @@ inline constexpr auto orphans_key_prefix = "orphans ";
 inline constexpr auto detours_key_prefix = "detours ";
 // Of those that give the client id that a session has kept.
 inline constexpr auto client_id_key_prefix = "client id ";
+// Of the readings whose writers may not have had their answers. It belongs to no session.
+inline constexpr auto unanswered_writes_key = "unanswered writes";
 
 // One entry of a note of wills.
 void write_source(Bytes& note, std::string_view sensor, std::string_view topic);

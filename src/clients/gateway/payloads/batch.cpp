@@ -192,8 +192,47 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
     return refuse(name(), {Verdict::duplicate, "another broker may have brought it before"});
   }
   if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
+  if (offer.unix_time != arrival_ && !reading.has_own_time(arrival_))
+    offers_with_ages_.push_back(offers.size());
   offers.push_back(offer);
   derivations_.push_back({&reading.field, offer.sensor, reading.match.metric, measurement});
+}
+
+std::vector<std::size_t> Batch::untimed_offers() const {
+  std::vector<std::size_t> places;
+  for (std::size_t place = 0; place < offers.size(); ++place) {
+    if (offers[place].unix_time == arrival_ || std::ranges::binary_search(offers_with_ages_, place))
+      places.push_back(place);
+  }
+  return places;
+}
+
+void Batch::withdraw(std::span<const Copy> copies, std::string_view doubt) {
+  if (copies.empty()) return;
+  for (const Copy& copy : copies) {
+    const Slot sensor = offers[copy.offer].sensor;
+    const std::string& name = table_.sensors()[sensor].name;
+    add_doubtful(name, doubt);
+    if (copy.ends_hold)
+      hold_ends.push_back({sensor, arrival_, copy.offer, HoldEnd::Kind::unstamped, arrival_});
+    if (!copy.is_harmless && loss_count++ == 0)
+      first_loss = fmt::format("{}: {}: {}", name, to_string(Verdict::duplicate), doubt);
+  }
+  const auto is_copy = [&](std::size_t place) {
+    return std::ranges::binary_search(copies, place, {}, &Copy::offer);
+  };
+  const auto move_up = [&](std::size_t& place) {
+    place -= std::ranges::lower_bound(copies, place, {}, &Copy::offer) - copies.begin();
+  };
+  std::erase_if(offers, [&](const Offer& offer) { return is_copy(&offer - offers.data()); });
+  std::ranges::stable_sort(hold_ends, {}, &HoldEnd::earlier_offers);
+  for (HoldEnd& end : hold_ends) move_up(end.earlier_offers);
+  for (std::vector<std::size_t>* const places : {&offers_in_assumed_zones_, &offers_with_ages_}) {
+    std::erase_if(*places, is_copy);
+    std::ranges::for_each(*places, move_up);
+  }
+  last_offers_.clear();
+  indexed_offers_ = 0;
 }
 
 bool Batch::can_reuse_derivations() const {

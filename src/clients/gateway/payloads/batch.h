@@ -64,6 +64,13 @@ class Batch {
     std::optional<Micros> unix_time;  // If the sensor and the time are known.
   };
 
+  // One of `offers` that may have been taken before.
+  struct Copy {
+    std::size_t offer = 0;
+    bool is_harmless = false;  // Its sender may hear success.
+    bool ends_hold = false;
+  };
+
   // How an offer came from its field.
   struct Derivation {
     const Message::Field* field = nullptr;
@@ -112,6 +119,11 @@ class Batch {
     refuse(where, {Verdict::duplicate, std::string(doubt)});
   }
 
+  // The places of the offers whose times follow from their arrival.
+  std::vector<std::size_t> untimed_offers() const;
+  // Refuses these offers, which are in order, as duplicates. The later ones move up.
+  void withdraw(std::span<const Copy> copies, std::string_view doubt);
+
   // Those of the message that was added last, while it lives. Empty if any of it was refused.
   std::span<const Derivation> derivations() const {
     return has_refused_in_message_ ? std::span<const Derivation>() : derivations_;
@@ -158,6 +170,7 @@ class Batch {
   const SensorTable& table_;
   Micros arrival_;
   std::vector<std::size_t> offers_in_assumed_zones_;
+  std::vector<std::size_t> offers_with_ages_;
   mutable std::map<Slot, std::size_t> last_offers_;  // Of held sensors, among the first `indexed_offers_`.
   mutable std::size_t indexed_offers_ = 0;
   Annotations annotations_;

@@ -1,0 +1,109 @@
+#include "clients/gateway/inputs/retry_guard.h"
+
+#include "clients/gateway/leases/bequeathed_notes.h"
+#include "io/http/answer_watch.h"
+
+namespace grove::gateway {
+namespace {
+
+using Fate = UnansweredWrites::Fate;
+using Novelty = UnansweredWrites::Novelty;
+
+// For the answer to an equal reading.
+constexpr Micros patience = 3 * second;
+
+std::vector<UnansweredWrites::Key> keys_of(const Batch& batch, std::span<const std::size_t> places) {
+  std::vector<UnansweredWrites::Key> keys;
+  keys.reserve(places.size());
+  for (const std::size_t place : places) {
+    const Batch::Offer& offer = batch.offers[place];
+    keys.push_back(UnansweredWrites::key_of(batch.table().sensors()[offer.sensor].name, offer.value.steps));
+  }
+  return keys;
+}
+
+std::vector<std::size_t> stored_untimed_offers(const Batch& batch, const Refusals& refusals) {
+  std::vector<bool> is_refused(batch.offers.size());
+  for (const std::size_t place : refusals.offers) is_refused[place] = true;
+  for (const std::size_t place : refusals.undecided) is_refused[place] = false;
+  std::vector<std::size_t> places = batch.untimed_offers();
+  std::erase_if(places, [&](std::size_t place) { return is_refused[place]; });
+  return places;
+}
+
+void withdraw_retries(const Admission& admission, Batch& batch, std::span<const std::size_t> places,
+                      std::span<const Novelty> novelties) {
+  std::vector<Batch::Copy> copies;
+  for (std::size_t index = 0; index < places.size(); ++index) {
+    if (novelties[index] == Novelty::fresh) continue;
+    const Batch::Offer& offer = batch.offers[places[index]];
+    const std::optional<Batch::Offer> present = admission.present_value(batch.table().id_of(offer.sensor));
+    const bool may_be_news =
+        batch.table().is_held(offer.sensor) && (!present || present->value.steps != offer.value.steps);
+    copies.push_back({places[index], novelties[index] == Novelty::retry && !may_be_news, may_be_news});
+  }
+  batch.withdraw(copies, "it has no timestamp, and may be the retry of a write whose answer was not read");
+}
+
+}  // namespace
+
+std::optional<Refusals> RetryGuard::take(Batch& batch, HttpResponse& response) {
+  if (batch.untimed_offers().empty()) return intake_.take(batch, batch.arrival());
+  const auto watch = std::make_shared<AnswerWatch>();
+  const Micros deadline = Intake::now().steady + patience;
+  std::optional<Write> write;
+  while (!(
+      write = intake_.with_admission([&](Admission& admission) { return begin(admission, batch, watch); }))) {
+    if (Intake::now().steady > deadline) return std::nullopt;
+    // Each try takes the intake's lock for a time that grows with the batch.
+    std::this_thread::sleep_for(std::chrono::microseconds(500 + batch.offers.size()));
+  }
+  const auto make_notes = [&](const Refusals& refusals) {
+    write->writes->note_stored(write->ticket, keys_of(batch, stored_untimed_offers(batch, refusals)));
+    return take_notes(*write);
+  };
+  try {
+    Refusals refusals = intake_.take(batch, batch.arrival(), make_notes);
+    const Fate if_unread = refusals.undecided.empty() ? Fate::success_lost : Fate::unknown;
+    watch->on_end = [this, begun = *write, if_unread](bool was_read) {
+      end(begun, was_read ? Fate::answered : if_unread);
+    };
+    response.watch = watch;
+    return refusals;
+  } catch (...) {
+    end(*write, Fate::unknown);
+    throw;
+  }
+}
+
+std::optional<RetryGuard::Write> RetryGuard::begin(Admission& admission, Batch& batch,
+                                                   const std::shared_ptr<AnswerWatch>& watch) {
+  if (admission.ownership.phase() != Phase::serving) return std::nullopt;
+  const Micros now = Intake::now().steady;
+  if (std::exchange(term_, admission.ownership.term()) != admission.ownership.term() || !writes_) {
+    writes_ = std::make_shared<UnansweredWrites>();
+    writes_->restore(admission.spool.notes(unanswered_writes_key), now);
+  }
+  const std::vector<std::size_t> places = batch.untimed_offers();
+  const auto begun = writes_->begin(keys_of(batch, places), [watch] { return watch->has_arrived(); }, now);
+  if (!begun) return std::nullopt;
+  withdraw_retries(admission, batch, places, begun->novelties);
+  return Write{writes_, begun->ticket};
+}
+
+void RetryGuard::end(const Write& write, Fate fate) {
+  intake_.with_admission([&](Admission& admission) {
+    write.writes->end(write.ticket, fate, Intake::now().steady);
+    if (term_ != admission.ownership.term()) return;
+    for (const InputNote& note : take_notes(write)) admission.spool.add_note(note);
+    intake_.request_write();
+  });
+}
+
+std::vector<InputNote> RetryGuard::take_notes(const Write& write) const {
+  std::optional<UnansweredWrites::Note> note = write.writes->take_note();
+  if (!note || write.writes != writes_) return {};
+  return {{unanswered_writes_key, note->replaces, std::move(note->bytes)}};
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "clients/gateway/inputs/intake.h"
+#include "clients/gateway/inputs/unanswered_writes.h"
+#include "io/http/http_message.h"
+
+namespace grove::gateway {
+
+// Takes the batches of HTTP requests to the intake, less the readings without timestamps that may be retries.
+// Thread-safe. It must outlive the connections.
+class RetryGuard {
+ public:
+  explicit RetryGuard(Intake& intake) : intake_(intake) {}
+
+  // As Intake::take(). A possible retry that must get no success becomes one of the batch's losses. Returns
+  // nothing, and takes nothing, if the request must come again later.
+  std::optional<Refusals> take(Batch& batch, HttpResponse& response);
+
+ private:
+  using Key = UnansweredWrites::Key;
+
+  struct Write {
+    std::shared_ptr<UnansweredWrites> writes;
+    UnansweredWrites::Ticket ticket = 0;
+  };
+
+  std::optional<Write> begin(Admission& admission, Batch& batch, const std::shared_ptr<AnswerWatch>& watch);
+  void end(const Write& write, UnansweredWrites::Fate fate);
+  std::vector<InputNote> take_notes(const Write& write) const;
+
+  Intake& intake_;
+  // The intake's lock guards these. The notes can be another gateway's in each term of the ownership.
+  std::shared_ptr<UnansweredWrites> writes_;
+  std::uint64_t term_ = 0;
+};
+
+}  // namespace grove::gateway

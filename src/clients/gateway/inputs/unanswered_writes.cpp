@@ -1,0 +1,119 @@
+#include "clients/gateway/inputs/unanswered_writes.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <isa-l/crc64.h>
+
+#include "base/codec.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr Micros sweep_period = 10 * second;
+// Notes are merged into one when they have this many keys more than twice those that count.
+constexpr std::size_t note_slack = 16'384;
+
+}  // namespace
+
+UnansweredWrites::Key UnansweredWrites::key_of(std::string_view sensor, std::uint64_t steps) {
+  const Key of_name = crc64_ecma_refl(0, as_bytes(sensor).data(), sensor.size());
+  // 56 bits take 8 bytes in a note.
+  return crc64_ecma_refl(of_name, reinterpret_cast<const std::uint8_t*>(&steps), sizeof steps) >> 8;
+}
+
+void UnansweredWrites::restore(std::span<const Bytes> notes, Micros now) {
+  for (const Bytes& note : notes) {
+    ByteReader in(note);
+    const auto added = decoded<std::vector<Key>>(in);
+    const auto removed = decoded<std::vector<Key>>(in);
+    for (const Key key : added) lost_.emplace(key, Lost{now + retry_time});
+    for (const Key key : removed) lost_.extract(key);
+    noted_count_ += added.size() + removed.size();
+  }
+  key_count_ = lost_.size();
+}
+
+bool UnansweredWrites::awaits_answer(std::span<const Key> keys) const {
+  absl::flat_hash_set<Ticket> asked;
+  return std::ranges::any_of(keys, [&](Key key) {
+    const auto latest = latest_.find(key);
+    return latest != latest_.end() && asked.insert(latest->second).second &&
+           !open_.at(latest->second).has_answer_arrived();
+  });
+}
+
+void UnansweredWrites::forget_old(Micros now) {
+  if (now < next_sweep_) return;
+  next_sweep_ = now + sweep_period;
+  std::erase_if(lost_, [&](const auto& lost) {
+    if (lost.second.until <= now) removed_.push_back(lost.first);
+    return lost.second.until <= now;
+  });
+}
+
+std::optional<UnansweredWrites::Begun> UnansweredWrites::begin(std::span<const Key> keys,
+                                                               std::function<bool()> has_answer_arrived,
+                                                               Micros now) {
+  forget_old(now);
+  // Retries make room.
+  const auto is_lost = [&](Key key) { return lost_.contains(key); };
+  if ((lost_.size() >= max_readings && !std::ranges::all_of(keys, is_lost)) || awaits_answer(keys))
+    return std::nullopt;
+  Begun begun{next_ticket_++};
+  Write& write = open_[begun.ticket] = {std::move(has_answer_arrived), {keys.begin(), keys.end()}};
+  absl::flat_hash_set<Key> retried;
+  for (const Key key : keys) {
+    latest_[key] = begun.ticket;
+    if (const auto lost = lost_.extract(key)) {
+      write.retried.emplace_back(key, lost.mapped().until);
+      retried.insert(key);
+      begun.novelties.push_back(lost.mapped().next);
+    } else {
+      begun.novelties.push_back(retried.contains(key) ? Novelty::doubtful : Novelty::fresh);
+    }
+  }
+  return begun;
+}
+
+void UnansweredWrites::note_stored(Ticket ticket, std::vector<Key> keys) {
+  added_.insert(added_.end(), keys.begin(), keys.end());
+  open_.at(ticket).stored = std::move(keys);
+}
+
+void UnansweredWrites::end(Ticket ticket, Fate fate, Micros now) {
+  const Write write = std::move(open_.extract(ticket).mapped());
+  for (const Key key : write.keys) {
+    if (const auto latest = latest_.find(key); latest != latest_.end() && latest->second == ticket)
+      latest_.erase(latest);
+  }
+  const auto settle = [&](Key key, Lost lost) {
+    if (fate == Fate::answered) return removed_.push_back(key);
+    lost_.emplace(key, lost);
+  };
+  for (const Key key : write.stored)
+    settle(key, {now + retry_time, fate == Fate::success_lost ? Novelty::retry : Novelty::doubtful});
+  // A writer that seems to lose every answer may reset its connections by habit, and have a steady value.
+  for (const auto& [key, until] : write.retried) settle(key, {until});
+}
+
+std::optional<UnansweredWrites::Note> UnansweredWrites::take_note() {
+  if (added_.empty() && removed_.empty()) return std::nullopt;
+  key_count_ = key_count_ + added_.size() - removed_.size();
+  noted_count_ += added_.size() + removed_.size();
+  Note note{.replaces = noted_count_ > 2 * key_count_ + note_slack || key_count_ == 0};
+  if (note.replaces) {
+    added_.clear();
+    removed_.clear();
+    for (const auto& [key, lost] : lost_) added_.push_back(key);
+    for (const auto& [ticket, write] : open_) {
+      added_.insert(added_.end(), write.stored.begin(), write.stored.end());
+      for (const auto& [key, until] : write.retried) added_.push_back(key);
+    }
+    noted_count_ = key_count_;
+  }
+  ByteWriter out(note.bytes);
+  encode(out, std::exchange(added_, {}));
+  encode(out, std::exchange(removed_, {}));
+  return note;
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace grove::gateway {
+
+// The readings without timestamps that are stored, and whose writers may not know it. An equal reading may be
+// a retry, which would count in another round. It does no I/O. Times are those of a steady clock.
+class UnansweredWrites {
+ public:
+  // From the loss of an answer, or from restore(). InfluxDB's clients retry for 3 minutes.
+  static constexpr Micros retry_time = 300 * second;
+  static constexpr std::size_t max_readings = std::size_t{1} << 20;
+
+  using Key = std::uint64_t;
+  using Ticket = std::uint64_t;
+
+  enum class Novelty : std::uint8_t {
+    fresh,
+    retry,     // It equals a reading that counts, and whose success nobody has read.
+    doubtful,  // It may be a retry, but a success could be false.
+  };
+
+  enum class Fate : std::uint8_t {
+    answered,
+    success_lost,
+    unknown,  // The writer may try again, and its readings may or may not count.
+  };
+
+  struct Begun {
+    Ticket ticket = 0;
+    std::vector<Novelty> novelties;  // One for each key.
+  };
+
+  struct Note {
+    bool replaces = false;  // Earlier notes are no longer needed.
+    Bytes bytes;
+  };
+
+  // Keys are stored, so the function is part of the format.
+  static Key key_of(std::string_view sensor, std::uint64_t steps);
+
+  // Throws MalformedInput.
+  void restore(std::span<const Bytes> notes, Micros now);
+
+  // Nothing while the answer to an equal reading is still on its way, or too many are unanswered. It keeps
+  // `has_answer_arrived` until end().
+  std::optional<Begun> begin(std::span<const Key> keys, std::function<bool()> has_answer_arrived, Micros now);
+  // Of the write's fresh readings. Store take_note() together with them.
+  void note_stored(Ticket ticket, std::vector<Key> keys);
+  void end(Ticket ticket, Fate fate, Micros now);
+
+  std::optional<Note> take_note();
+
+ private:
+  struct Lost {
+    Micros until = 0;
+    Novelty next = Novelty::doubtful;  // What an equal reading is.
+  };
+
+  struct Write {
+    std::function<bool()> has_answer_arrived;
+    std::vector<Key> keys;
+    std::vector<Key> stored;
+    std::vector<std::pair<Key, Micros>> retried;  // Taken out of `lost_`, each with its end.
+  };
+
+  bool awaits_answer(std::span<const Key> keys) const;
+  void forget_old(Micros now);
+
+  absl::flat_hash_map<Ticket, Write> open_;
+  absl::flat_hash_map<Key, Ticket> latest_;  // Among the open writes.
+  std::unordered_multimap<Key, Lost> lost_;
+  Ticket next_ticket_ = 0;
+  Micros next_sweep_ = 0;
+
+  // The notes hold the keys that are lost, and the stored and retried ones of open writes.
+  std::vector<Key> added_;
+  std::vector<Key> removed_;
+  std::size_t key_count_ = 0;
+  std::size_t noted_count_ = 0;
+};
+
+}  // namespace grove::gateway

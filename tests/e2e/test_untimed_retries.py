@@ -1,0 +1,133 @@
+"""A line without a timestamp counts once if the gateway can see that its answer was lost."""
+import http.client
+import select
+import socket
+import ssl
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, make_certificate, now_ms
+from harness import Cluster, wait_until
+from site_steps import await_round, campus_of, end, put
+from test_mqtt_hold_ways import is_held
+from test_mqtt_moves import held, paused
+from test_mqtt_sessions import values
+
+LINE = "x value=21"
+SENSORS = {"s": ["x", "y", "z", "witness"]}
+
+
+@pytest.fixture
+def site(clusters: Clusters) -> Cluster:
+    return clusters.up(campus_of(SENSORS), "--replicas", 1)
+
+
+def serve(cleanup: ExitStack, site: Cluster) -> Gateway:
+    gateway = Gateway(cleanup, site, *HTTP, segment="s").ready()
+    put(gateway, witness=1)
+    return gateway
+
+
+def port_of(gateway: Gateway) -> int:
+    return int(gateway.url().rsplit(":", 1)[1])
+
+
+def ask(gateway: Gateway, *bodies: str) -> socket.socket:
+    connection = socket.create_connection(("127.0.0.1", port_of(gateway)))
+    connection.sendall("".join(f"POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {len(body)}\r\n\r\n"
+                               + body for body in bodies).encode())
+    return connection
+
+
+def await_answer(connection: socket.socket) -> socket.socket:
+    assert select.select([connection], [], [], 30)[0]
+    return connection
+
+
+def counted(site: Cluster, gateway: Gateway) -> dict[str, list[float]]:
+    gateway.hand_over()
+    return {sensor: found for sensor in "xyz" if (found := values(site, sensor))}
+
+
+@pytest.mark.parametrize("loss", ["unread", "gone before it", "pipelined"])
+def test_a_retry_counts_once_and_the_next_equal_reading_counts(cleanup: ExitStack, site: Cluster,
+                                                               loss: str) -> None:
+    gateway = serve(cleanup, site)
+    if loss == "gone before it":
+        with paused(gateway):
+            ask(gateway, LINE).close()
+    else:
+        await_answer(ask(gateway, LINE, *["witness value=2"] * (loss == "pipelined"))).close()
+    wait_until(lambda: values(site, "x"), "the first attempt to count")
+    for _ in "retry", "new":
+        await_round(site, 2)
+        assert gateway.write(LINE) == 204
+    assert counted(site, gateway) == {"x": [21, 21]}
+
+
+@pytest.mark.parametrize("line", [LINE, LINE + ",age_s=0.01"])
+def test_new_lines_beside_a_retry_count(cleanup: ExitStack, site: Cluster, line: str) -> None:
+    gateway = serve(cleanup, site)
+    await_round(site, 2)
+    await_answer(ask(gateway, line)).close()
+    await_round(site, 2)
+    assert gateway.write("y value=21", line, f"z value=3 {now_ms()}") == 204
+    assert counted(site, gateway) == {"x": [21], "y": [21], "z": [3]}
+
+
+@pytest.mark.parametrize("fault", ["crash", "handover"])
+def test_a_retry_after_a_fault_gets_no_success(cleanup: ExitStack, site: Cluster, tmp_path: Path,
+                                               fault: str) -> None:
+    gateway = serve(cleanup, site)
+    connection = cleanup.enter_context(await_answer(ask(gateway, LINE)))
+    if fault == "crash":
+        gateway.crash()
+        gateway.start()
+    else:
+        connection.close()
+        gateway.hand_over()
+        gateway = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "next", name="next", segment="s")
+    put(gateway.ready(), witness=2)
+    await_round(site, 2)
+    status, answer = gateway.request("/write", LINE)
+    assert status == 400 and "may be the retry" in answer
+    assert counted(site, gateway) == {"x": [21]}
+
+
+@pytest.mark.parametrize("has_tls", [False, True], ids=["plain", "TLS"])
+def test_a_steady_value_whose_answers_are_read_always_counts(cleanup: ExitStack, site: Cluster,
+                                                             tmp_path: Path, has_tls: bool) -> None:
+    def connect() -> http.client.HTTPConnection:
+        if not has_tls:
+            return http.client.HTTPConnection("127.0.0.1", port_of(gateway))
+        return http.client.HTTPSConnection("127.0.0.1", port_of(gateway), context=gateway.tls)
+
+    certificate, key = make_certificate(tmp_path)
+    gateway = Gateway(cleanup, site, *HTTP, *["--certificate", certificate, "--key", key] * has_tls,
+                      segment="s")
+    gateway.tls = ssl.create_default_context(cafile=certificate)
+    for _ in range(2):
+        put(gateway.ready(), witness=1)
+        first, second = connect(), connect()
+        for connection, wish in (first, "close"), (first, "keep-alive"), *[(second, "keep-alive")] * 2:
+            await_round(site, 2)
+            connection.request("POST", "/write", LINE, {"Connection": wish})
+            cleanup.callback(connection.close)
+            with connection.getresponse() as answer:
+                assert answer.status == 204
+        end(gateway)
+        gateway.start()
+    assert counted(site, gateway.ready()) == {"x": [21] * 8}
+
+
+def test_a_retry_keeps_a_hold_unless_it_may_be_a_change(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(held(SENSORS), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 1, segment="s").ready()
+    put(gateway, witness=1)
+    await_answer(ask(gateway, "x value=1\ny value=1")).close()
+    for line, status in ("y value=2", 204), ("x value=1", 204), ("y value=1", 400):
+        await_round(site, 2)
+        assert gateway.write(line) == status
+    assert is_held(site, "x") and not is_held(site, "y")

@@ -1,0 +1,111 @@
+#include "clients/gateway/inputs/unanswered_writes.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace grove::gateway {
+namespace {
+
+using testing::ElementsAre;
+using Key = UnansweredWrites::Key;
+using Novelty = UnansweredWrites::Novelty;
+using enum UnansweredWrites::Fate;
+using enum UnansweredWrites::Novelty;
+
+class UnansweredWritesTest : public testing::Test {
+ protected:
+  // Without a fate, the gateway crashes after the sync.
+  std::vector<Novelty> write(const std::vector<Key>& keys, std::optional<UnansweredWrites::Fate> fate) {
+    const UnansweredWrites::Begun begun = writes.begin(keys, [] { return false; }, now).value();
+    std::vector<Key> stored;
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      if (begun.novelties[index] == fresh) stored.push_back(keys[index]);
+    }
+    writes.note_stored(begun.ticket, stored);
+    store();
+    if (fate) {
+      writes.end(begun.ticket, *fate, now);
+      store();
+    } else {
+      restart();
+    }
+    return begun.novelties;
+  }
+  void store() {
+    std::optional<UnansweredWrites::Note> note = writes.take_note();
+    if (note && note->replaces) notes.clear();
+    if (note) notes.push_back(std::move(note->bytes));
+  }
+  void restart() {
+    writes = {};
+    writes.restore(notes, now);
+  }
+
+  UnansweredWrites writes;
+  std::vector<Bytes> notes;
+  Micros now = 0;
+};
+
+TEST_F(UnansweredWritesTest, WritersThatRetryHaveEachSteadyReadingCountedOnce) {
+  std::mt19937 random(1);
+  std::array<int, 20> answers{};
+  std::array<int, 20> counts{};
+  for (int step = 0; step < 30'000; ++step) {
+    const Key writer = random() % answers.size();
+    const auto draw = random() % 1000;
+    const auto fate = static_cast<UnansweredWrites::Fate>(draw % 3);
+    counts[writer] +=
+        write({writer}, draw == 1 ? std::nullopt : std::optional(fate)).front() == fresh ? 1 : 0;
+    ASSERT_EQ(counts[writer], answers[writer] + 1) << step;
+    answers[writer] += fate == answered ? 1 : 0;
+  }
+  EXPECT_LT(notes.size(), 17'000U);
+}
+
+TEST_F(UnansweredWritesTest, OnlyTheFirstRetryOfALostSuccessGetsOne) {
+  write({1, 2}, success_lost);
+  write({3}, unknown);
+  EXPECT_THAT(write({1, 1, 3, 4}, success_lost), ElementsAre(retry, doubtful, doubtful, fresh));
+  EXPECT_THAT(write({1, 4}, answered), ElementsAre(doubtful, retry));
+  restart();
+  EXPECT_THAT(write({1, 2, 3, 4}, answered), ElementsAre(fresh, doubtful, doubtful, fresh));
+}
+
+TEST_F(UnansweredWritesTest, AWriterThatNeverReadsIsNotSilencedForGood) {
+  write({1}, success_lost);
+  now += UnansweredWrites::retry_time - 20 * second;
+  EXPECT_THAT(write({1}, success_lost), ElementsAre(retry));
+  now += 20 * second;
+  EXPECT_THAT(write({1}, success_lost), ElementsAre(fresh));
+}
+
+TEST_F(UnansweredWritesTest, AnEqualReadingWaitsUntilTheAnswerHasArrived) {
+  bool has_arrived = false;
+  const auto begin = [&](Key key) { return writes.begin({&key, 1}, [&] { return has_arrived; }, now); };
+  ASSERT_TRUE(begin(1));
+  EXPECT_FALSE(begin(1));
+  EXPECT_TRUE(begin(2));
+  has_arrived = true;
+  EXPECT_THAT(begin(1).value().novelties, ElementsAre(fresh));
+}
+
+TEST_F(UnansweredWritesTest, AStoredNoteKeepsItsMeaning) {
+  notes = {{1, 152, 200, 154, 167, 215, 229, 137, 12, 0}};
+  restart();
+  EXPECT_THAT(
+      write({UnansweredWrites::key_of("hall", 2150), UnansweredWrites::key_of("hall", 2151)}, answered),
+      ElementsAre(doubtful, fresh));
+}
+
+TEST_F(UnansweredWritesTest, AtItsLimitItTakesOnlyRetries) {
+  std::vector<Key> keys(UnansweredWrites::max_readings);
+  std::iota(keys.begin(), keys.end(), 1);
+  write(keys, success_lost);
+  EXPECT_FALSE(writes.begin(std::vector<Key>{0}, {}, now));
+  EXPECT_THAT(write({1}, answered), ElementsAre(retry));
+  EXPECT_THAT(write({0}, answered), ElementsAre(fresh));
+}
+
+}  // namespace
+}  // namespace grove::gateway
