@@ -369,7 +369,7 @@ TEST_F(SparkplugHost, AUnitThatDataStatesOutlastsARestart) {
   EXPECT_THAT(heard(), ElementsAre("t=20C", "t=68F", "t=69F", "t=70F"));
 }
 
-TEST_F(SparkplugHost, TheWillOfAnEarlierSessionIsNoDeath) {
+TEST_F(SparkplugHost, TheWillOfAnEarlierSessionEndsNoBirth) {
   is_at_qos_0 = false;
   send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 8}});
   restart();
@@ -377,7 +377,7 @@ TEST_F(SparkplugHost, TheWillOfAnEarlierSessionIsNoDeath) {
   send("NDATA", 1, {{"", 1, 6}});
   send("NDEATH", 0, {{"bdSeq", 2, 8}});
   send("NDATA", 2, {{"", 1, 7}});
-  EXPECT_THAT(heard(), ElementsAre("t=5", "t=6", "t dead", "refused"));
+  EXPECT_THAT(heard(), ElementsAre("t=5", "t dead", "t=6", "t dead", "refused"));
 }
 
 TEST_F(SparkplugHost, AWillNumberedBelowItsBirthIsADeathUnlessTheNodeAnswers) {
@@ -385,24 +385,22 @@ TEST_F(SparkplugHost, AWillNumberedBelowItsBirthIsADeathUnlessTheNodeAnswers) {
     send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 1}});
     tend_after(60 * second);
     heard();
-    const Micros will_at = now.unix_time;
     send("NDEATH", 0, {{"bdSeq", 2, 0}});
+    EXPECT_THAT(heard(), ElementsAre("t dead"));
     EXPECT_THAT(tend_after(0), ElementsAre("g/n"));
     if (answers) send("NDATA", 1, {{"", 1, 6}});
-    now.unix_time += Host::birth_patience;
     tend_after(Host::birth_patience);
-    EXPECT_THAT(heard(), ElementsAre(answers ? "t=6" : "t dead"));
-    EXPECT_TRUE(answers || died_at == will_at);
+    EXPECT_EQ(heard(), std::vector<std::string>(answers ? 1 : 0, "t=6"));
+    EXPECT_EQ(host.doubted(now.steady), std::vector<std::string>(answers ? 0 : 1, "g/n"));
   }
 }
 
-TEST_F(SparkplugHost, ANewSessionDatesTheDeathBackToSuchAWill) {
-  send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 1}});
-  const Micros will_at = now.unix_time;
-  send("NDEATH", 0, {{"bdSeq", 2, 0}});
-  now.unix_time += 5 * second;
-  send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 2}});
-  EXPECT_EQ(died_at, will_at);
+TEST_F(SparkplugHost, AnAliasWithAnotherDataTypeIsOfALostBirth) {
+  send("NBIRTH", 0, {{"t", 1, 5, int16}, {"u", 2, 6, uint64}});
+  heard();
+  send("NDATA", 1, {{"", 1, 7, uint64}});
+  EXPECT_THAT(heard(), testing::UnorderedElementsAre("t dead", "u dead", "refused"));
+  EXPECT_THAT(tend_after(0), ElementsAre("g/n"));
 }
 
 TEST_F(SparkplugHost, TheWillOfALaterSessionIsADeath) {

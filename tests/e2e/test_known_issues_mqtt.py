@@ -1,5 +1,4 @@
 """Open faults of the gateway's MQTT and Sparkplug inputs."""
-import json
 import socket
 from contextlib import ExitStack
 from pathlib import Path
@@ -10,9 +9,8 @@ from gateway_harness import Broker, Gateway, now_ms
 from harness import wait_until
 from mqtt_peers import NO_SUBSCRIPTION_IDS, PINGREQ, ScriptedBroker, sized
 from payload_harness import Site
-from site_steps import await_round, end, final_rows
-from test_mqtt_inputs import held_site, is_held, stop
-from test_mqtt_moves import held, serve
+from site_steps import end
+from test_mqtt_inputs import held_site, is_held
 from test_mqtt_sessions import await_count, count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
 
@@ -75,23 +73,6 @@ def test_an_untimed_reading_that_its_publisher_resends_counts_once(
     assert len(site.rounds("hall")) == 1
 
 
-@pytest.mark.xfail(reason="at QoS 0 an old will and a second death are the same bytes", strict=False)
-def test_an_old_will_at_qos_0_spares_a_newer_hold(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
-) -> None:
-    site = held_site(cleanup, clusters, "ahu")
-    mapping = tmp_path / "site.json"
-    mapping.write_text(json.dumps({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}}))
-    site.start("--mqtt", broker.url, "--mapping", mapping)
-    broker.publish("gone/ahu", "lost", options=["--retain", "-q", 0])
-    broker.publish("site/ahu", 21)
-    wait_until(lambda: site.rounds("ahu"), "the value")
-    stop(site.gateway)
-    site.gateway.start()
-    site.gateway.ready()
-    assert is_held(site, broker, "ahu")
-
-
 @pytest.mark.xfail(reason="a retirement passes on no client id", strict=False)
 @pytest.mark.parametrize("has_grown", [False, True], ids=["another order", "a kept id"])
 def test_a_retired_gateways_queue_is_read_under_another_spelling(
@@ -138,19 +119,3 @@ def test_an_old_queue_behind_the_answer_to_a_ping_counts_once(cleanup: ExitStack
             gateway.crash()
             site.run("retire", "--force", "--segment", "s1")
     assert values(site, "a") == [1]
-
-
-@pytest.mark.xfail(reason="only 10 s of silence tell it from an earlier session's will", strict=False)
-def test_a_will_numbered_below_its_birth_ends_a_hold_within_a_short_lateness(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
-) -> None:
-    site = clusters.up(held({"s": [TAG]}), "--replicas", 1)
-    serve(cleanup, site, broker, "only", "s", "--sparkplug").ready()
-    node = EdgeNode(cleanup, broker, tmp_path)
-    session = {"name": "bdSeq", "datatype": 8}
-    node.call("publishBare", "spBv1.0/plant/NBIRTH/edge",
-              payload({"name": "t", "datatype": 10, "doubleValue": 20}, session | {"longValue": 1}))
-    wait_until(lambda: len(values(site, TAG)) > 2, "the value to be held")
-    node.call("publishBare", "spBv1.0/plant/NDEATH/edge", payload(session | {"longValue": 0}))
-    last = await_round(site, 10)
-    assert not final_rows(site, last - 1, last)

@@ -76,23 +76,3 @@ def test_a_merger_counts_an_untimed_reading_in_the_other_queue(cleanup: ExitStac
     gateway = merge(cleanup, site, broker, {"a": [1]})
     wait_until(gateway.verdicts, "its verdict")
     assert gateway.verdicts()[0]["verdict"] == "saved"
-
-
-@pytest.mark.xfail(reason="a handover passes on nothing of a broker that neither gateway reads", strict=False)
-def test_a_broker_that_is_left_out_on_both_sides_of_a_handover_counts_nothing_twice(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
-) -> None:
-    site, other = two_segments(clusters), other_broker(cleanup, tmp_path / "other")
-    both = f"s1 --mqtt {other.url}"
-    gateway = start(cleanup, site, broker, "first", both)
-    gateway.logged("(?s)subscribed.*subscribed")
-    count(site, other, "moved", 1)
-    gateway.hand_over()
-    gateway = start(cleanup, site, broker, "second", "s1")
-    count(site, broker, "a", 2)
-    other.publish("site/a", 2)  # As a bridge would.
-    gateway.hand_over()
-    end(start(cleanup, site, broker, "first", "s1"))
-    start(cleanup, site, broker, "first", both).logged("(?s)subscribed.*subscribed")
-    count(site, other, "moved", 3)
-    assert values(site, "a") == [2]

@@ -27,7 +27,7 @@ def test_a_broker_that_is_gone_ends_only_the_holds_that_came_from_it(
     gateway.logged("(?s)subscribed.*subscribed")
     for source, sensor, value in (old, "a", 1), (broker, "a", 2), (broker, "b", 1), (old, "b", 2):
         count(site, source, sensor, value)
-    count(site, broker, "bridged", 1)
+    broker.publish("site/bridged", 1)
     old.publish("site/bridged", 1)
     count(site, old, "b", 3)
     end(gateway)
@@ -69,3 +69,19 @@ def test_a_restart_between_the_copies_under_two_topics_keeps_a_moved_hold(
     apply(site, held({"s1": ["a"], "s2": ["b", "moved"]}))
     gateway.logged("version 2")
     assert is_held(site, "moved")
+
+
+def test_a_steady_value_stays_held_at_the_broker_that_it_has_failed_over_to(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = clusters.up(held({"s": ["a", "witness"]}), "--replicas", 1)
+    old, new = (other_broker(cleanup, tmp_path / name) for name in ("old", "new"))
+    gateway = serve(cleanup, site, broker, "only", "s", "--mqtt", old.url, "--topic", "site/+").ready()
+    gateway.logged("(?s)subscribed.*subscribed")
+    count(site, old, "a", 7)
+    await_round(site, 15)
+    broker.publish("site/a", 7)
+    count(site, broker, "witness", 1)
+    end(gateway)
+    serve(cleanup, site, broker, "only", "s", "--mqtt", new.url, "--topic", "site/+").ready()
+    assert is_held(site, "a")

@@ -36,8 +36,8 @@ def port_of(gateway: Gateway) -> int:
 
 def ask(gateway: Gateway, *bodies: str) -> socket.socket:
     connection = socket.create_connection(("127.0.0.1", port_of(gateway)))
-    connection.sendall("".join(f"POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {len(body)}\r\n\r\n"
-                               + body for body in bodies).encode())
+    head = "POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {}\r\n\r\n"
+    connection.sendall("".join(head.format(len(body)) + body for body in bodies).encode())
     return connection
 
 

@@ -422,9 +422,7 @@ void Gateway::report_troubles() {
       found.push_back({"full_segments", full, "has a full spool, so its senders must wait"});
     return found;
   });
-  for (const MqttInput& broker : brokers_) {
-    if (std::optional<Trouble> trouble = broker.trouble()) troubles.push_back(std::move(*trouble));
-  }
+  for (const MqttInput& broker : brokers_) std::ranges::move(broker.troubles(), std::back_inserter(troubles));
   links_.tell_troubles(troubles);
   trouble_tick_.set(EventLoop::now() + Trouble::repeat_period);
 }

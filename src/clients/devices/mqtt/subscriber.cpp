@@ -345,7 +345,9 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   }
   if (publish_.topic == probe_topic) return on_version(doubt.has_value(), listener);
   if (publish_.topic.starts_with(bridge_notices)) {
-    if (publish_.payload == "1") retained_.note_bridge_connected(now);
+    if (publish_.payload != "1") return;
+    retained_.note_bridge_connected(now);
+    if (doubt) listener.on_possible_loss();  // Of what was published while it was down.
   } else if (!doubt) {
     ++repeat_count_;
   } else if (const std::optional<std::string_view> filter = subscriptions_.filter_of(publish_.topic)) {
@@ -389,7 +391,10 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
                                (has_others_backlog_ && !link_.has_surveyed && publish_.topic != probe_topic &&
                                 std::ranges::none_of(publish_.subscription_ids, is_ours));
   if (novelty != fresh || is_of_old_queue) return doubt_of(novelty, topic, content);
-  if (is_state_fetched_again(topic, content, now)) return std::nullopt;
+  if (is_state_fetched_again(topic, content, now)) {
+    if (publish_.packet_id == 0) listener.on_old_state(publish_.topic, publish_.payload);
+    return std::nullopt;
+  }
   if (may_be_copy) return Doubt{"it may be a copy for a former filter"};
   using Match = LastMessages::Match;
   if (copy == Copy::perhaps) {
@@ -401,14 +406,21 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
   // It may be of any age, since what was retained before our first subscription has never come.
   const bool may_be_old = !last_messages_.knows(topic) && retained_.may_be_old(topic, now);
   last_messages_.note(topic, content, publish_.retain || !receipts_.is_mosquitto());
-  if (!publish_.retain || retained_.take(topic, content, match != Match::differs || may_be_old, now))
+  if (!publish_.retain ||
+      retained_.take(topic, as_retained(content), match != Match::differs || may_be_old, now))
     return Doubt{};
   return Doubt{"it may be its topic's retained message, which a bridge publishes again",
                match == Match::forgotten || may_be_old};
 }
 
-// A subscription brings its retained messages before any other. One at QoS 1 that was published since the
-// last connection has also been queued, so this is no news. At QoS 0 it may be.
+// A state with another QoS has been published anew.
+Digest Subscriber::as_retained(Digest content) const {
+  const auto covers_it = [&](const std::string& filter) { return matches(filter, publish_.topic); };
+  return publish_.packet_id == 0 && std::ranges::any_of(state_filters_, covers_it) ? ~content : content;
+}
+
+// A subscription brings its retained messages before any other, and one that we have had is no news. If it
+// was published again since the last connection, the queue has it, as far as the broker queues its QoS.
 bool Subscriber::is_state_fetched_again(Digest topic, Digest content, Micros now) {
   if (now >= link_.fetching_until || !subscriptions_.is_of_connection(publish_)) return false;
   const bool is_fetched = std::ranges::any_of(state_filters_, [&](const std::string& filter) {
@@ -423,7 +435,7 @@ bool Subscriber::is_state_fetched_again(Digest topic, Digest content, Micros now
            (!link_.has_lost_messages && std::ranges::any_of(link_.unbroken_filters, covers_it));
   };
   return is_fetched && link_.fetched_topics.emplace(topic, publish_.subscription_ids.front()).second &&
-         publish_.retain && publish_.packet_id != 0 && was_watched() && retained_.is_last(topic, content);
+         publish_.retain && was_watched() && retained_.is_last(topic, as_retained(content));
 }
 
 Subscriber::Doubt Subscriber::doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const {

@@ -86,6 +86,8 @@ class Subscriber {
     virtual void on_loss(const std::string& how) = 0;
     // The same with no sign of a fault, as when the broker has been started, and so may have crashed.
     virtual void on_possible_loss() = 0;
+    // A retained state at QoS 0 has come again, and is passed over. It may have been published anew.
+    virtual void on_old_state(std::string_view /*topic*/, std::string_view /*payload*/) {}
     // All that the broker had for us at set_mark() has come.
     virtual void on_mark() {}
     // The first session of these notes begins, so the broker has kept nothing for it.
@@ -237,6 +239,7 @@ class Subscriber {
   Doubt doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const;
   bool survey_backlog(ByteView input);
   bool is_state_fetched_again(Digest topic, Digest content, Micros now);
+  Digest as_retained(Digest content) const;
   bool is_for_states(const std::string& filter) const;
   bool wants_retained(const Subscriptions::Request& request) const;
   void tell_mishaps(Listener& listener);

@@ -81,8 +81,15 @@ bool Definitions::fits(const std::vector<Metric>& metrics) const {
     const auto known = by_alias_.find(*metric.alias);
     if (known == by_alias_.end()) return !metric.name.empty() && fits(metric.members);
     const bool is_shared = known->second.starts_with('#');
+    if (metric.name.empty() && has_other_type(known->second, metric.data_type)) return false;
     return (is_shared || known->second.ends_with(metric.name)) && fits(metric.members);
   });
+}
+
+bool Definitions::has_other_type(const std::string& metric, std::uint32_t data_type) const {
+  if (data_type == 0) return false;
+  const auto known = by_name_.find(metric);
+  return known != by_name_.end() && known->second.data_type != 0 && known->second.data_type != data_type;
 }
 
 std::string Definitions::name_of(const Metric& metric, const std::string& folder) const {

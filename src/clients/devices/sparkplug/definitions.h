@@ -54,6 +54,7 @@ class Definitions {
   };
 
   void define(const std::vector<Metric>& metrics, const Place& place, const Definitions& node);
+  bool has_other_type(const std::string& metric, std::uint32_t data_type) const;
   std::string name_of(const Metric& metric, const std::string& folder) const;
   void visit_all(const std::vector<Metric>& metrics, const std::string& folder, const Value& outer,
                  const Visit& visit, Units& changed);

@@ -11,6 +11,7 @@ constexpr std::uint64_t sequence_count = 256;
 // A birth can be large, so a node that keeps owing one is asked ever less often.
 constexpr Micros first_request_pause = second;
 constexpr Micros max_request_pause = 60 * second;
+constexpr Micros doubt_time = 3600 * second;
 constexpr std::size_t max_strangers = 10'000;
 constexpr std::size_t max_stranger_bytes = 256;
 
@@ -82,16 +83,11 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
                 message.is_at_qos_0 && !message.is_live && was_queued(node, sent_at, now), listener);
   node.sent_at = sent_at;
   node.arrived_at = now.unix_time;
-  if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), now, listener);
-  const std::optional<Micros> will_at = std::exchange(node.will_at, std::nullopt);
+  if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
   if (is_of_node && topic->kind == birth) {
     // Devices that are still alive are born again right after it.
-    Micros ended_at = time_of(payload.unix_ms, now.unix_time);
-    // A new session shows that the will was the known one's after all.
-    if (const Publisher* const own = own_of(entry);
-        will_at && own != nullptr && own->session != session_of(payload))
-      ended_at = std::min(ended_at, *will_at);
-    bury_all(entry, ended_at, listener);
+    bury_all(entry, time_of(payload.unix_ms, now.unix_time), listener);
+    end_doubts(entry);
     node.owes_birth = false;
     node.next_sequence = (payload.sequence.value_or(0) + 1) % sequence_count;
     node.unread_count = 0;
@@ -106,6 +102,7 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   const Micros died_at = time_of(payload.unix_ms, now.unix_time);
   if (publisher.second.birth.empty()) listener.on_stranger_dead(name, died_at);
   bury(publisher, died_at, listener);
+  doubted_.erase(name);
 }
 
 void Host::on_unreadable(const Topic& topic, Listener& listener) {
@@ -191,6 +188,7 @@ void Host::check_sequence(NodeEntry& entry, const Payload& payload, Listener& li
         fmt::format("the Sparkplug node {} sent message {} where {} was due, so some are lost", entry.first,
                     sequence, *expected));
   }
+  doubt_living(entry);
   bury_all(entry, std::nullopt, listener);
   want_birth(entry);
 }
@@ -242,6 +240,7 @@ void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payloa
     bury(entry, std::nullopt, listener);
   if (entry.second.epoch != node.second.epoch) {
     want_birth(node);
+    note_doubt(entry.first);
     peers_.ask_others(node.first);
     listener.on_unread(entry.first, time_of(payload.unix_ms, now.unix_time));
     throw MalformedInput("the birth that describes it is not known, so its node is asked for a rebirth");
@@ -250,8 +249,7 @@ void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payloa
 }
 
 // A will is written at connection, so its time says nothing.
-void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session, Now now,
-                         Listener& listener) {
+void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session, Listener& listener) {
   Node& node = entry.second;
   const Publisher* const own = own_of(entry);
   const bool is_known = session && own != nullptr && own->session && own->epoch == node.epoch;
@@ -259,11 +257,10 @@ void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session,
   // The will of a later session shows that the known one is over, and that its own will was lost.
   if (is_of_another && (*own->session - *session) % sequence_count < sequence_count / 2) {
     // But some nodes number each birth one above its own will. A living one answers.
-    node.will_at = node.will_at.value_or(now.unix_time);
-    node.silent_since = std::max(now.steady, node.next_request);
+    end_living_holds(entry, listener);
     return want_birth(entry);
   }
-  node.will_at.reset();
+  end_doubts(entry);
   if (own == nullptr || own->birth.empty()) listener.on_stranger_dead(entry.first, std::nullopt);
   bury_all(entry, std::nullopt, listener);
   peers_.ask_others(entry.first);
@@ -299,6 +296,7 @@ void Host::pass_on(NodeEntry& entry, PublisherEntry& publisher, const Payload& p
                    Listener& listener) {
   Origin origin{
       .publisher = publisher.first, .is_birth = is_birth, .born_unix_ms = publisher.second.born_unix_ms};
+  doubted_.erase(publisher.first);
   origin.follows_deafness = is_birth && std::exchange(publisher.second.was_unheard, false);
   if (payload.unix_ms.value_or(0) != 0) origin.sent_unix_ms = payload.unix_ms;
   const auto visit = [&](const Value& value) {
@@ -312,6 +310,34 @@ void Host::pass_on(NodeEntry& entry, PublisherEntry& publisher, const Payload& p
 void Host::want_birth(NodeEntry& node) {
   node.second.owes_birth = true;
   unsettled_.insert(node.first);
+}
+
+// The births stand, so later data can be read. The holds of a buried publisher have ended, and any since then
+// are of a birth at another broker.
+void Host::end_living_holds(const NodeEntry& node, Listener& listener) {
+  doubt_living(node);
+  for (const PublisherEntry& publisher : node.second.publishers) {
+    if (publisher.second.epoch != 0) end_holds(publisher, std::nullopt, listener);
+  }
+}
+
+void Host::doubt_living(const NodeEntry& node) {
+  for (const auto& [name, publisher] : node.second.publishers) {
+    if (publisher.epoch != 0) note_doubt(name);
+  }
+}
+
+void Host::end_doubts(const NodeEntry& node) {
+  for (const auto& [name, publisher] : node.second.publishers) doubted_.erase(name);
+}
+
+std::vector<std::string> Host::doubted(Micros steady_now) {
+  std::vector<std::string> publishers;
+  for (auto& [name, since] : doubted_) {
+    since = std::min(since, steady_now);
+    if (steady_now - since < doubt_time) publishers.push_back(name);
+  }
+  return publishers;
 }
 
 void Host::connect(Micros steady_now, bool are_losses_told) {
@@ -337,6 +363,7 @@ void Host::note_clean_leave() {
 
 void Host::note_loss(Listener& listener) {
   for (NodeEntry& node : nodes_) {
+    doubt_living(node);
     bury_all(node, std::nullopt, listener);
     want_birth(node);
   }
@@ -361,11 +388,7 @@ std::vector<std::string> Host::tend(Now now, Listener& listener) {
     if (now.steady - birth_patience >= node.silent_since) {
       node.silent_since = never;
       // Its birth may still hold, since a long backlog can be ahead of its next message.
-      // The holds of a buried one have ended, and any since then are of a birth at another broker.
-      for (const PublisherEntry& publisher : node.publishers) {
-        if (publisher.second.epoch != 0) end_holds(publisher, node.will_at, listener);
-      }
-      node.will_at.reset();
+      end_living_holds(entry, listener);
     }
     if (now.steady < node.next_request) return false;
     if (!std::exchange(node.owes_birth, false)) {

@@ -90,6 +90,9 @@ class Host {
   std::vector<std::string> tend(Now now, Listener& listener);
   bool needs_tending() const { return !unsettled_.empty() || peers_.is_asked(); }
 
+  // The publishers whose life or aliases have come into doubt in the last hour, and still are.
+  std::vector<std::string> doubted(Micros steady_now);
+
   bool has_note() const { return !changes_.empty() || !moved_.empty(); }
   // If `is_whole`, it replaces all others.
   Note take_note(bool is_whole = false);
@@ -122,8 +125,7 @@ class Host {
     Micros sent_at = 0;              // Of its last message, by its own clock. 0 if that had no time.
     Micros arrived_at = 0;
     bool owes_birth = false;
-    Micros silent_since = never;    // Since the connection began, or it is asked about a will.
-    std::optional<Micros> will_at;  // When a will came that seems an earlier session's, if nothing has since.
+    Micros silent_since = never;  // Since the connection began.
     Micros next_request = 0;
     Micros request_pause = 0;
   };
@@ -142,12 +144,16 @@ class Host {
                 Now now, Listener& listener);
   void on_data(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, Now now,
                Listener& listener);
-  void on_node_death(NodeEntry& node, std::optional<std::uint64_t> session, Now now, Listener& listener);
+  void on_node_death(NodeEntry& node, std::optional<std::uint64_t> session, Listener& listener);
   // These end births, and the holds of their metrics.
   void bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener);
   void bury(PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener);
   void end_holds(const PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener) const;
   void want_birth(NodeEntry& node);
+  void end_living_holds(const NodeEntry& node, Listener& listener);
+  void note_doubt(const std::string& publisher) { doubted_[publisher] = never; }
+  void doubt_living(const NodeEntry& node);
+  void end_doubts(const NodeEntry& node);
   void pass_on(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, bool is_birth,
                Listener& listener);
   static void set_birth(NodeEntry& node, PublisherEntry& publisher, std::string_view bytes,
@@ -161,10 +167,11 @@ class Host {
 
   Peers peers_;
   std::map<std::string, Node> nodes_;
-  std::set<std::string> unsettled_;  // The nodes that tend() has to look at.
-  std::set<std::string> followed_;   // Those with a birth among another client's resends.
-  std::set<std::string> strangers_;  // Those that were heard, and had no sensor here.
-  std::set<std::string> moved_;      // Those whose position is not yet in a note.
+  std::set<std::string> unsettled_;        // The nodes that tend() has to look at.
+  std::set<std::string> followed_;         // Those with a birth among another client's resends.
+  std::set<std::string> strangers_;        // Those that were heard, and had no sensor here.
+  std::set<std::string> moved_;            // Those whose position is not yet in a note.
+  std::map<std::string, Micros> doubted_;  // Each with the time at which doubted() first saw that.
   bool are_losses_told_ = false;
   Micros connected_at_ = 0;
   Bytes changes_;

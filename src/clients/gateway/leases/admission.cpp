@@ -112,7 +112,6 @@ std::optional<Batch::Offer> Admission::present_value(SensorId sensor) const {
   return Batch::Offer{.value = {steps}, .unix_time = lease.terms().clock.start_of(at.round) + at.offset};
 }
 
-// For an offer that has been accepted.
 void Admission::note_way(const Batch& batch, const Batch::Offer& offer, SensorId sensor) {
   const std::optional<Batch::Offer> present = present_value(sensor);
   if (present && present->unix_time == offer.unix_time && present->value.steps == offer.value.steps)
@@ -414,10 +413,11 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const SensorId id = successor ? *successor : present_id(sensor);
     const bool has_way = batch.table().is_held(slot) && !settings.sessions.empty();
     if (has_way) ways_.note_offer(batch.table().sensors()[slot].name, batch.session);
-    // A bridge's copy of an untimed value arrives as a newer one.
+    // A bridge's copy comes at once. A later equal value is a device's that has failed over.
     const std::optional<Batch::Offer> before =
         has_way && sender == Sender::broker ? present_value(id) : std::nullopt;
-    const bool may_be_bridged = before && before->value.steps == value.steps;
+    const bool may_be_bridged = before && before->value.steps == value.steps &&
+                                batch.arrival() - before->unix_time < HoldWays::bridge_time;
     if (successor && time < clock_->origin_unix) [[unlikely]] {
       rejections.push_back({&offer, Verdict::late});
       continue;
@@ -436,8 +436,8 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
                              time <= horizon && lacks_own_round(routes_[id], clock_->round_at(time), now);
     const std::optional<Verdict> refusal =
         time > horizon ? Verdict::beyond_horizon : accept(id, batch, offer, now);
+    if (has_way && !may_be_bridged && (!refusal || before)) note_way(batch, offer, id);
     if (!refusal) {
-      if (has_way && !may_be_bridged) note_way(batch, offer, id);
       note_accepted(proof_ids_[sensor], time, value.steps, !is_in_doubt);
       if (is_in_doubt) {
         rejections.push_back(

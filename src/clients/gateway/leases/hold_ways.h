@@ -15,6 +15,7 @@ namespace grove::gateway {
 class HoldWays {
  public:
   static constexpr auto note_key = "ways of held values";
+  static constexpr Micros bridge_time = second;
 
   // Throws MalformedInput.
   void restore(std::span<const Bytes> notes);

@@ -14,7 +14,6 @@ namespace {
 using mqtt::BrokerError;
 
 constexpr std::chrono::seconds step_timeout{10};
-constexpr const char* closed = "it closed the connection";
 
 // Repeats `is_done`, which may wait for a tick.
 template <class IsDone>
@@ -36,7 +35,7 @@ bool poll_for(const Descriptor& socket, int events) {
 std::size_t moved_by_socket(ssize_t result) {
   if (result > 0) return result;
   if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
-  throw BrokerError(result == 0 ? closed : std::strerror(errno));
+  throw BrokerError(result == 0 ? std::string(BrokerConnection::closed) : std::strerror(errno));
 }
 
 Descriptor connect_to(const SocketAddress& address, const std::stop_token& stop) {
@@ -169,7 +168,7 @@ std::size_t BrokerConnection::moved_by_tls(int result) const {
     }
     default:
       ERR_clear_error();
-      throw BrokerError(closed);
+      throw BrokerError(std::string(closed));
   }
 }
 

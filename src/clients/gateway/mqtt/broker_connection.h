@@ -44,6 +44,7 @@ TlsContext load_broker_tls(const BrokerSettings& settings);
 class BrokerConnection {
  public:
   static constexpr std::chrono::milliseconds tick{100};
+  static constexpr std::string_view closed = "it closed the connection";
 
   // Tries each of the host's addresses. Gives up within a tick of a request to stop.
   BrokerConnection(const BrokerSettings& settings, const TlsContext& tls, const std::stop_token& stop);

@@ -56,7 +56,8 @@ void BrokerReader::restore(const Admission& admission) {
   subscriber_.restore(notes(""), admission.spool.receipts());
   const KeptClientId id = kept_client_id(admission.spool, settings_.broker);
   subscriber_.set_client_id(id.used);
-  if (id.had_other_session) subscriber_.note_other_session();
+  // Brokers may be bridged, and an earlier gateway may have read only the others.
+  if (id.had_other_session || admission.settings.sessions.size() > 1) subscriber_.note_other_session();
   if (const std::vector<Bytes> stored = notes(served_key_prefix); !stored.empty()) {
     ByteReader in(stored.back());
     served_ = decoded<Served>(in);
@@ -74,7 +75,9 @@ void BrokerReader::restore(const Admission& admission) {
     for (const auto& [sensor, timeline] : lease.holds().values()) {
       const std::string& name = admission.campus().sensors[sensor].name;
       const std::optional<Batch::Offer> value = admission.present_value(sensor);
-      if (value && wills_.knows_source(name)) strays_.recall_own(name, *value);
+      if (!value || !wills_.knows_source(name)) continue;
+      strays_.recall_own(name, *value);
+      returns_.note_held(name, {value->unix_time, value->value.steps});
     }
   }
   absent_ = absent_sessions_of(admission);
@@ -106,15 +109,41 @@ void BrokerReader::follow_edit(const Admission& admission) {
   if (mark_ == EditMark::owed) mark_ = EditMark::set;
 }
 
+std::vector<Trouble> BrokerReader::doubts(const Admission& admission, Micros now) {
+  const std::shared_ptr<const SensorTable> table = table_.lock();
+  if (!table) return {};
+  const auto is_held = [&](const std::string& name) {
+    const std::optional<Slot> sensor = table->held_sensor(name);
+    return sensor && admission.present_value(table->id_of(*sensor));
+  };
+  const auto is_ended = [&](const std::string& name) { return table->held_sensor(name) && !is_held(name); };
+  std::vector<Trouble> troubles;
+  const auto add = [&](const char* kind, const std::vector<std::string>& names, const char* what,
+                       const char* why) {
+    if (names.empty()) return;
+    const std::string more = names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "";
+    troubles.push_back({kind, names.size(), fmt::format("{} {:.40}{}{}", what, names.front(), more, why)});
+  };
+  add("doubted_births", sparkplug_.host.doubted(now), "awaits a Sparkplug birth of",
+      ", and meanwhile counts no value that is in doubt; the node must answer requests for a rebirth");
+  add("doubted_holds", ended_in_doubt_.review(now, is_ended), "counts nothing for",
+      " until a new value comes, since it cannot tell whether the last one still holds");
+  add("old_wills", held_past_wills_.review(now, is_held), "holds the value of",
+      " past an old retained will at QoS 0, which would hide a second death; publish wills at QoS 1");
+  return troubles;
+}
+
 BrokerReader::Burst::Burst(BrokerReader& reader, std::shared_ptr<const SensorTable> sensors, Instant now)
     : table(std::move(sensors)), batch(*table, now.unix_time), reader_(reader), steady_now_(now.steady) {
   batch.session = reader.note_key_;
+  reader.returns_.begin(now.unix_time);
   reader.newcomers_.follow(table);
   batch.newcomers = &reader.newcomers_.slots();
   if (std::exchange(reader.table_, table).lock() == table) return;
   if (reader.served_ && table->has_own_moves(*reader.served_)) reader.mark_ = EditMark::owed;
   std::exchange(reader.orphans_, {}).end_all_holds(batch);
   clears_orphans_ = !batch.hold_ends.empty();
+  doubt_ends_from(0);
   reader.strays_.end_holds(batch);
 }
 
@@ -150,6 +179,7 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
              return offer.sensor == end.sensor && offer.unix_time == batch.arrival();
            }));
     }
+    follow_returns(message, faults() > earlier_faults, earlier_ends, earlier_offers);
     if (message.may_equal_last || message.doubt.may_be_redelivered || detours_for(message) != nullptr)
       mark_as_repeats(message, earlier_ends, earlier_offers);
   } else if (message.doubt.cause.empty() ||
@@ -187,6 +217,47 @@ void BrokerReader::Burst::on_loss(const std::string& how) {
 void BrokerReader::Burst::on_mark() {
   if (reader_.mark_ == EditMark::set) reader_.mark_ = EditMark::passed;
   if (reader_.newcomers_.pass_mark()) reader_.sparkplug_.ask_all({table, batch, steady_now_});
+}
+
+void BrokerReader::Burst::on_new_session() {
+  const std::size_t first_end = batch.hold_ends.size();
+  reader_.wills_.end_all_holds(batch);
+  doubt_ends_from(first_end);
+}
+
+void BrokerReader::Burst::on_old_state(std::string_view topic, std::string_view payload) {
+  Batch if_new(*table, batch.arrival());
+  reader_.wills_.take(topic, trim_payload(payload), if_new);
+  for (const Batch::HoldEnd& end : if_new.hold_ends)
+    reader_.held_past_wills_.add(table->sensors()[end.sensor], steady_now_);
+}
+
+void BrokerReader::Burst::doubt_ends_from(std::size_t first_end) {
+  for (const Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(first_end))
+    reader_.ended_in_doubt_.add(table->sensors()[end.sensor], steady_now_);
+}
+
+void BrokerReader::Burst::follow_returns(const mqtt::Subscriber::Message& message, bool is_faulty,
+                                         std::size_t first_end, std::size_t first_offer) {
+  Returns& returns = reader_.returns_;
+  const bool tells_of_life = !is_faulty && batch.offers.size() == first_offer;
+  if (tells_of_life && message.doubt.cause.empty() && is_sign_of_life(message.payload))
+    returns.note_online(message.topic);
+  for (const Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(first_end)) {
+    const std::string& name = table->sensors()[end.sensor].name;
+    tells_of_life ? returns.note_death(name, message.topic) : returns.forget(name);
+  }
+  for (std::size_t place = first_offer; place < batch.offers.size(); ++place) {
+    const Batch::Offer& offer = batch.offers[place];
+    if (!table->is_held(offer.sensor)) continue;
+    const GatewaySensor& sensor = table->sensors()[offer.sensor];
+    const Returns::Kind kind = returns.take(sensor.name, {offer.unix_time, offer.value.steps});
+    if (kind == Returns::Kind::returned)
+      batch.announce(place, Batch::HoldEnd::Kind::restart, batch.arrival());
+    kind == Returns::Kind::doubtful ? reader_.ended_in_doubt_.add(sensor, steady_now_)
+                                    : reader_.ended_in_doubt_.remove(sensor.name);
+    if (is_faulty) returns.forget(sensor.name);  // A bad value may follow it in the message.
+  }
 }
 
 void BrokerReader::Burst::on_possible_loss() { reader_.sparkplug_.note_loss({table, batch, steady_now_}); }
@@ -268,11 +339,13 @@ void BrokerReader::Burst::mark_as_repeats(const mqtt::Subscriber::Message& messa
 
 // Their states are no longer known.
 void BrokerReader::Burst::end_holds_of_doubted(std::size_t first_refusal) {
+  const std::size_t first_end = batch.hold_ends.size();
   for (const Batch::Refusal& refusal : std::span(batch.refusals).subspan(first_refusal)) {
     const SensorTable::Name* const name = table->find_name(refusal.name);
     if (name != nullptr && refusal.cause == batch.provenance.doubt)
       batch.end_hold(name->sensor, batch.arrival());
   }
+  doubt_ends_from(first_end);
 }
 
 bool BrokerReader::Burst::may_hold_readings(std::string_view topic) const {

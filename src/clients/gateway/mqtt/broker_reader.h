@@ -5,11 +5,14 @@
 #include "clients/gateway/leases/admission.h"
 #include "clients/gateway/mqtt/broker_connection.h"
 #include "clients/gateway/mqtt/detours.h"
+#include "clients/gateway/mqtt/doubted_holds.h"
 #include "clients/gateway/mqtt/kept_session.h"
 #include "clients/gateway/mqtt/newcomers.h"
+#include "clients/gateway/mqtt/returns.h"
 #include "clients/gateway/mqtt/sparkplug_reader.h"
 #include "clients/gateway/mqtt/strays.h"
 #include "clients/gateway/mqtt/wills.h"
+#include "protocol/wire/trouble.h"
 
 namespace grove::gateway {
 
@@ -68,7 +71,8 @@ class BrokerReader {
     void on_loss(const std::string& how) override;
     void on_possible_loss() override;
     void on_mark() override;
-    void on_new_session() override { reader_.wills_.end_all_holds(batch); }
+    void on_new_session() override;
+    void on_old_state(std::string_view topic, std::string_view payload) override;
 
     std::uint64_t faults() const;
     bool has_new_sensors() const;
@@ -77,6 +81,9 @@ class BrokerReader {
     void parse(const mqtt::Subscriber::Message& message);
     void mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
                          std::size_t first_offer);
+    void follow_returns(const mqtt::Subscriber::Message& message, bool is_faulty, std::size_t first_end,
+                        std::size_t first_offer);
+    void doubt_ends_from(std::size_t first_end);
     void note_strays(std::string_view segment, std::size_t first_offer);
     void end_holds_of_doubted(std::size_t first_refusal);
     bool may_hold_readings(std::string_view topic) const;
@@ -117,6 +124,9 @@ class BrokerReader {
   void note_clean_leave() { sparkplug_.host.note_clean_leave(); }
   bool needs_tending() const { return sparkplug_.host.needs_tending(); }
 
+  // The devices that it is in doubt about. Call it between two bursts.
+  std::vector<Trouble> doubts(const Admission& admission, Micros now);
+
   std::uint64_t term() const { return term_; }
   const mqtt::Subscriber& subscriber() const { return subscriber_; }
   const MqttSettings& settings() const { return settings_; }
@@ -134,6 +144,9 @@ class BrokerReader {
   Wills wills_;
   Wills orphans_;  // Held sensors whose queue this gateway does not read.
   Strays strays_;
+  Returns returns_;
+  DoubtedHolds ended_in_doubt_;
+  DoubtedHolds held_past_wills_;
   std::weak_ptr<const SensorTable> table_;  // Of the last burst.
   AbsentSessions absent_;
   Detours detours_;

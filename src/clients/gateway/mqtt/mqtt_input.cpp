@@ -15,6 +15,7 @@ namespace {
 constexpr int ticks_between_connections = 5;
 constexpr int tries_at_merged_queue = 3;
 constexpr Micros loss_notice_time = 3600 * second;
+constexpr Micros notable_outage = 2 * second;
 constexpr Micros min_reconnection_gap = 60 * second;
 constexpr Micros disconnect_timeout = 2 * second;
 // A broker that sends and does not read gets no further.
@@ -76,11 +77,41 @@ bool MqttInput::is_caught_up() const {
   return connected_ && !has_merged_queues_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
 }
 
-std::optional<Trouble> MqttInput::trouble() const {
-  const std::scoped_lock lock(loss_mutex_);
-  if (last_loss_.how.empty() || steady_now() - last_loss_.at > loss_notice_time) return std::nullopt;
-  return Trouble{"broker_drops", std::max<std::uint64_t>(dropped_, 1),
-                 fmt::format("reads from the broker {}, which {}", reader_.address(), last_loss_.how)};
+std::vector<Trouble> MqttInput::troubles() const {
+  const std::scoped_lock lock(troubles_mutex_);
+  std::vector<Trouble> troubles = doubts_;
+  if (!outage_.how.empty() && steady_now() - outage_.at > notable_outage)
+    troubles.push_back({"broker_away", 1,
+                        fmt::format("cannot read from the broker {}: {}", reader_.address(), outage_.how)});
+  if (!last_loss_.how.empty() && steady_now() - last_loss_.at <= loss_notice_time) {
+    troubles.push_back(
+        {"broker_drops", std::max<std::uint64_t>(dropped_, 1),
+         fmt::format("reads from the broker {}, which {}", reader_.address(), last_loss_.how)});
+  }
+  return troubles;
+}
+
+void MqttInput::note_outage(const std::string& error) {
+  const std::scoped_lock lock(troubles_mutex_);
+  if (outage_.how.empty()) outage_.at = steady_now();
+  if (std::exchange(outage_.how, error) != error)
+    spdlog::warn("no connection to the broker {}, still trying: {}", reader_.address(), error);
+}
+
+void MqttInput::note_subscribed() {
+  connected_ = true;
+  spdlog::info("subscribed at the broker {}", reader_.address());
+  const std::scoped_lock lock(troubles_mutex_);
+  outage_ = {};
+}
+
+void MqttInput::review_doubts() {
+  if (steady_now() < next_review_) return;
+  next_review_ = steady_now() + second;
+  std::vector<Trouble> doubts = context_.intake.with_admission(
+      [&](const Admission& admission) { return reader_.doubts(admission, steady_now()); });
+  const std::scoped_lock lock(troubles_mutex_);
+  doubts_ = std::move(doubts);
 }
 
 bool MqttInput::goes_on(const std::stop_token& stop) const { return !stop.stop_requested() && !is_leaving_; }
@@ -99,17 +130,21 @@ void MqttInput::keep_connected(const std::stop_token& stop) {
       std::this_thread::sleep_for(BrokerConnection::tick);
       continue;
     }
+    bool has_greeted = false;
     try {
       BrokerConnection broker(reader_.settings().broker, tls_, stop);
+      has_greeted = true;
       serve(broker, stop);
       connected_ = false;
       continue;
     } catch (const mqtt::BrokerError& error) {
       // It may have been a successor.
       if (dynamic_cast<const mqtt::SessionTakenOver*>(&error) != nullptr) context_.intake.doubt();
-      if (!stop.stop_requested() && std::exchange(last_error_, error.what()) != error.what()) {
-        spdlog::warn("no connection to the broker {}, still trying: {}", reader_.address(), error.what());
-      }
+      const bool may_be_too_old =
+          has_greeted && !reader_.subscriber().accepted() && error.what() == BrokerConnection::closed;
+      if (!stop.stop_requested())
+        note_outage(error.what() +
+                    std::string(may_be_too_old ? " unanswered, as one that lacks MQTT 5 may" : ""));
     }
     connected_ = false;
     for (int ticks = 0; ticks < ticks_between_connections && goes_on(stop); ++ticks) {
@@ -156,11 +191,8 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
       context_.intake.with_admission([&](const Admission& admission) { reader_.follow_edit(admission); });
     reader_.acknowledge(steady_now(), unsent.tail());
     caught_up_at_ = std::min(steady_now(), reader_.subscriber().waits_since());
-    if (!connected_ && reader_.subscriber().subscribed()) {
-      connected_ = true;
-      last_error_.clear();
-      spdlog::info("subscribed at the broker {}", reader_.address());
-    }
+    if (!connected_ && reader_.subscriber().subscribed()) note_subscribed();
+    review_doubts();
     if (reader_.subscriber().needs_new_connection() && steady_now() >= next_reconnection_) {
       spdlog::info("connecting to the broker {} anew, since it may hold back part of a long backlog",
                    reader_.address());
@@ -269,7 +301,7 @@ std::size_t MqttInput::take_burst(ByteView input, bool has_room) {
 
 void MqttInput::store(Burst& burst) {
   if (!burst.loss.empty()) {
-    const std::scoped_lock lock(loss_mutex_);
+    const std::scoped_lock lock(troubles_mutex_);
     last_loss_ = {burst.loss, steady_now()};
   }
   if (burst.needs_storing())

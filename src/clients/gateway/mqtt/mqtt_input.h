@@ -39,8 +39,8 @@ class MqttInput {
   // Connected, and the broker answers promptly, so it holds no backlog.
   bool is_caught_up() const;
   std::uint64_t redelivered() const { return redelivered_; }
-  // For the status, if the broker has lost messages in the last hour.
-  std::optional<Trouble> trouble() const;
+  // For the status: a broker that cannot be read, its losses of the last hour, and doubts about its devices.
+  std::vector<Trouble> troubles() const;
   // Leaves the broker for good, and merges the notes for a successor.
   void leave() { is_leaving_ = true; }
   bool has_left() const { return has_left_; }
@@ -50,13 +50,16 @@ class MqttInput {
  private:
   using Burst = BrokerReader::Burst;
 
-  struct Loss {
+  struct Mishap {
     std::string how;
     Micros at = 0;
   };
 
   bool goes_on(const std::stop_token& stop) const;
   void keep_connected(const std::stop_token& stop);
+  void note_outage(const std::string& error);
+  void note_subscribed();
+  void review_doubts();
   void serve(BrokerConnection& broker, const std::stop_token& stop);
   void disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> buffer,
                   std::size_t filled);
@@ -72,7 +75,7 @@ class MqttInput {
   VerdictOutbox& outbox_;
   TlsContext tls_;
   BrokerReader reader_;
-  std::string last_error_;
+  Micros next_review_ = 0;
   Micros next_reconnection_ = 0;
   std::atomic<bool> connected_ = false;
   std::atomic<bool> has_merged_queues_ = false;
@@ -81,8 +84,10 @@ class MqttInput {
   std::atomic<Micros> caught_up_at_ = 0;
   std::atomic<std::uint64_t> redelivered_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;
-  mutable std::mutex loss_mutex_;
-  Loss last_loss_;
+  mutable std::mutex troubles_mutex_;
+  Mishap last_loss_;
+  Mishap outage_;  // Its last error and its start.
+  std::vector<Trouble> doubts_;
   std::jthread thread_;
   std::jthread merger_;  // It reads merged queues, and uses only the reader's settings.
 };
