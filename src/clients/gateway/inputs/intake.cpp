@@ -1,6 +1,7 @@
 #include "clients/gateway/inputs/intake.h"
 
 #include "io/net/event_loop.h"
+#include "io/net/time_server.h"
 
 namespace grove::gateway {
 namespace {
@@ -18,7 +19,7 @@ Intake::Intake(IntakeSettings settings, SpoolDisk& disk, std::shared_ptr<const C
   writer_ = std::jthread([this](const std::stop_token& stop) { write_for_uplinks(stop); });
 }
 
-Instant Intake::now() { return {EventLoop::now(), EventLoop::unix_time()}; }
+Instant Intake::now() { return {EventLoop::now(), EventLoop::unix_time(), is_clock_synchronized()}; }
 
 bool Intake::has_room(std::optional<std::uint64_t> term) {
   const std::scoped_lock lock(mutex_);
