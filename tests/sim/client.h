@@ -34,6 +34,7 @@ class Client {
   void say_goodbye();
 
   bool binds() const { return config_.binding && !(source_ && source_->stopped()); }
+  bool is_attached() const { return source_ && source_->attached(); }
   bool done() const { return spool_.empty() && late_.empty() && (next_tick_ >= end_tick_ || stopped_); }
   std::uint64_t refusals() const { return refusals_; }
   std::uint64_t answered_rounds() const { return offered_rounds_ - spool_.size(); }

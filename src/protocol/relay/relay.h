@@ -20,6 +20,9 @@ class Relay final : public Machine, private MeshListener {
   void on_closed(ConnectionId connection, Micros now) override;
   Micros poll(Micros now) override;
 
+  // Of the last survey in which it took part.
+  Epoch epoch() const { return mesh_.epoch(); }
+
  private:
   void on_restart(Micros now) override;
   void on_link_live() override { forwarder_->on_link_live(); }
