@@ -21,7 +21,8 @@ class Trial {
     const std::uint64_t bytes = portfolio_.sent_bytes();
     portfolio_.pass(30 * second);
     at_most("repairs", status().epoch - before_.epoch, 0);
-    judge("no link passes for slow", portfolio_.leader().ledger().link_rates() == stated_rates(*world_.campus));
+    judge("no link passes for slow",
+          portfolio_.leader().ledger().link_rates() == stated_rates(*world_.campus));
     at_most("the longest wait, ms", portfolio_.take_waits().bystanders / millisecond, 5000);
     at_most("bytes a second for each segment", (portfolio_.sent_bytes() - bytes) / 30 / world_.clients.size(),
             4000);
@@ -106,7 +107,8 @@ class Trial {
   std::uint64_t finish() {
     const Round due = world_.workload.tick_at(world_.network.now());
     int seconds = 0;
-    for (; seconds <= 30 && portfolio_.leader().ledger().final_below() < due; ++seconds) portfolio_.pass(second);
+    for (; seconds <= 30 && portfolio_.leader().ledger().final_below() < due; ++seconds)
+      portfolio_.pass(second);
     at_most("seconds until all is final", seconds, 30);
     world_.log("figure", fmt::format("epochs: {}", status().epoch - before_.epoch));
     at_most("resets", status().restarts - before_.restarts, 0);

@@ -22,13 +22,15 @@ bool has_been_reporting(const Ledger& ledger, SensorId sensor) {
 bool most_are_awaited(std::vector<std::size_t> attended, const Ledger& ledger) {
   std::size_t reporting = 0;
   std::size_t awaited = 0;
-  for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
-    if (!has_been_reporting(ledger, sensor)) continue;
-    ++reporting;
-    if (!is_awaited_under_lease(ledger, sensor)) continue;
-    std::size_t& left = attended[ledger.campus()->sensors[sensor].segment];
-    left > 0 ? --left : ++awaited;
-  }
+  ledger.for_each_cohort([&](SensorRange cohort) {
+    if (!has_been_reporting(ledger, cohort.first)) return;
+    const std::size_t count = cohort.end - cohort.first;
+    reporting += count;
+    if (!is_awaited_under_lease(ledger, cohort.first)) return;
+    std::size_t& left = attended[ledger.campus()->sensors[cohort.first].segment];
+    awaited += count - std::min(count, left);
+    left -= std::min(count, left);
+  });
   return 2 * awaited > reporting;
 }
 
@@ -58,12 +60,12 @@ void Grace::restart(Micros now) {
 
 Round Grace::reached_by_most(const Ledger& ledger) {
   std::vector<WeightedRound> frontiers;
-  for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
-    const Round frontier = ledger.frontier(sensor);
-    if (!has_been_reporting(ledger, sensor)) continue;
+  ledger.for_each_cohort([&](SensorRange cohort) {
+    if (!has_been_reporting(ledger, cohort.first)) return;
+    const Round frontier = ledger.frontier(cohort.first);
     if (frontiers.empty() || frontiers.back().round != frontier) frontiers.push_back({frontier});
-    ++frontiers.back().sensors;
-  }
+    frontiers.back().sensors += cohort.end - cohort.first;
+  });
   return weighted_median(frontiers);
 }
 
@@ -104,19 +106,20 @@ SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSe
     return {};
 
   // A source that is still filling in its rounds keeps its grace, however far behind it is.
-  std::vector<bool> excused(campus.sensors.size());
+  std::vector<std::uint64_t> idle;  // Tokens, in order.
   for (const auto& [token, lease] : ledger.leases().active()) {
-    if (!lease.binding && now - observe(ledger, lease, now).moved_at >= grace) continue;
-    lease.sensors.for_each([&](SensorId sensor) { excused[sensor] = true; });
+    if (!lease.binding && now - observe(ledger, lease, now).moved_at >= grace) idle.push_back(token);
   }
   const Round due_with_path = due_after(grace, now);
   const Round due_without = due_after(outage, now);
   SensorSet sensors;
-  for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
-    const Round due =
-        now - cut_off_at_[campus.sensors[sensor].segment] >= grace ? due_with_path : due_without;
-    if (ledger.expected(sensor) && ledger.frontier(sensor) < due && !excused[sensor]) sensors.append(sensor);
-  }
+  ledger.for_each_cohort([&](SensorRange cohort) {
+    const SensorId first = cohort.first;
+    const Round due = now - cut_off_at_[campus.sensors[first].segment] >= grace ? due_with_path : due_without;
+    if (!ledger.expected(first) || ledger.frontier(first) >= due) return;
+    const Lease* const lease = ledger.leases().active_holder_of(first);
+    if (lease == nullptr || std::ranges::binary_search(idle, lease->token)) sensors.append(cohort);
+  });
   return sensors;
 }
 

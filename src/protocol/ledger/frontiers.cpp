@@ -23,7 +23,9 @@ struct StoredFrontiers {
 }  // namespace
 
 const Frontiers::Resolution& Frontiers::resolve(const CoverRef& cover) const {
-  if (const auto known = resolutions_.find(cover.get()); known != resolutions_.end()) return known->second;
+  const auto known = resolutions_.find(cover.get());
+  if (known != resolutions_.end() && !known->second.cover.expired()) return known->second;
+  std::erase_if(resolutions_, [](const auto& each) { return each.second.cover.expired(); });
   if (resolutions_.size() == max_resolutions) resolutions_.clear();
   Resolution& resolution = resolutions_[cover.get()] = {cover};
   if (cover->sensors.end_id() > size()) return resolution;
@@ -91,8 +93,14 @@ void Frontiers::add_rounds(TrackId track, RoundRange rounds) {
   lowest_track_frontier_.reset();
 }
 
+void Frontiers::touch_all_pages() {
+  page_versions_.resize((size() + page_sensors - 1) / page_sensors);
+  for (std::uint64_t& version : page_versions_) ++version;
+}
+
 void Frontiers::grow(std::size_t sensor_count, Round first_round, bool expected) {
   seats_.resize(sensor_count, {.start = first_round, .expected = expected});
+  touch_all_pages();
   forget_caches();
 }
 
@@ -105,7 +113,7 @@ RoundSet Frontiers::pass_on_holes(const SensorSet& sensors, bool wanted) {
   });
   sensors.for_each([&](SensorId id) {
     const auto own = past_holes_.extract(id);
-    if (own && !wanted) seats_[id].start = std::max(seats_[id].start, own.mapped().end());
+    if (own && !wanted) edit(id).start = std::max(seats_[id].start, own.mapped().end());
   });
   idle_.reset();
   return wanted ? common : RoundSet();
@@ -113,14 +121,14 @@ RoundSet Frontiers::pass_on_holes(const SensorSet& sensors, bool wanted) {
 
 void Frontiers::bring_back(SensorId sensor, Round round) {
   GROVE_ASSERT(!leased(sensor) && !past_holes_.contains(sensor) && round >= final_below_);
-  seats_[sensor].start = round;
+  edit(sensor).start = round;
   idle_.reset();
 }
 
 void Frontiers::open(const SensorSet& sensors, std::uint64_t incarnation, const RoundSet& reported) {
   sensors.for_each([&](SensorId id) {
     GROVE_ASSERT(!leased(id) && !past_holes_.contains(id));
-    seats_[id] = {std::max(seats_[id].start, final_below_)};
+    edit(id) = {std::max(seats_[id].start, final_below_)};
   });
   add_track(sensors, incarnation);
   for (const RoundRange rounds : reported.ranges())
@@ -137,7 +145,7 @@ void Frontiers::add_track(const SensorSet& sensors, std::uint64_t incarnation) {
   unused_tracks_.pop_back();
   Track& track = tracks_[id] = {.incarnation = incarnation};
   sensors.for_each([&](SensorId sensor) {
-    seats_[sensor].track = id;
+    edit(sensor).track = id;
     track.starts.push_back(seats_[sensor].start);
   });
   std::ranges::sort(track.starts);
@@ -154,7 +162,7 @@ void Frontiers::close(const SensorSet& sensors) {
     if (rounds.first > 0) past_holes.add(rounds);
   }
   sensors.for_each([&](SensorId sensor) {
-    seats_[sensor] = {frontier(sensor)};
+    edit(sensor) = {frontier(sensor)};
     if (!past_holes.empty()) past_holes_[sensor] = past_holes;
   });
   tracks_[id] = {};
@@ -176,7 +184,7 @@ void Frontiers::skip_to(SensorId sensor, Round round) {
 
 void Frontiers::set_expected(SensorId sensor, bool expected) {
   GROVE_ASSERT(expected || !leased(sensor));
-  seats_[sensor].expected = expected;
+  edit(sensor).expected = expected;
   idle_.reset();
 }
 
@@ -265,6 +273,7 @@ void Frontiers::load(ByteReader& in, std::uint64_t format_version) {
     seats_.push_back({stored.frontier[sensor], no_track, stored.expected[sensor] != 0});
     if (stored.incarnation[sensor] != 0) leases[stored.incarnation[sensor]].append(sensor);
   }
+  touch_all_pages();
   for (const auto& [incarnation, sensors] : leases) {
     add_track(sensors, incarnation);
     const RoundSet rounds = format_version >= 2 ? decoded<RoundSet>(in) : RoundSet();

@@ -16,6 +16,8 @@ namespace grove {
 // any order. A sensor's frontier is the first round that it lacks.
 class Frontiers {
  public:
+  static constexpr SensorId page_sensors = 256;
+
   // False, with nothing changed, if the partial conflicts. Log entries of format 1 were taken `in_order`.
   bool take(const Partial& partial, bool in_order = false);
   // Which of `rounds` the log holds for the cover. Nothing if its sensors differ in that, or one is fenced.
@@ -27,9 +29,7 @@ class Frontiers {
   // have the same, and returns the rounds past those. Otherwise the holes stay empty, as skips.
   RoundSet pass_on_holes(const SensorSet& sensors, bool wanted);
   // A sensor that has no lease will start no earlier than this.
-  void postpone(SensorId sensor, Round round) {
-    seats_[sensor].start = std::max(seats_[sensor].start, round);
-  }
+  void postpone(SensorId sensor, Round round) { edit(sensor).start = std::max(seats_[sensor].start, round); }
   // The opposite. Here alone a sensor gets rounds a second time: Strays says which cells must stay empty.
   void bring_back(SensorId sensor, Round round);
   // Leases sensors that have no lease, each from its frontier or the first open round on. They are expected.
@@ -48,6 +48,10 @@ class Frontiers {
   void note_taken(RoundRange rounds) { taken_end_ = std::max(taken_end_, rounds.end); }
 
   std::size_t size() const { return seats_.size(); }
+  // For each page of sensors. It rises when the lease, the start or the expectation of any of them changes.
+  const std::vector<std::uint64_t>& page_versions() const { return page_versions_; }
+  // Whether they share those three.
+  bool are_alike(SensorId one, SensorId other) const { return seats_[one] == seats_[other]; }
   Round frontier(SensorId sensor) const {
     const Seat& seat = seats_[sensor];
     return seat.track == no_track ? seat.start
@@ -80,6 +84,8 @@ class Frontiers {
     Round start = 0;  // Earlier leases spoke for the rounds before it.
     TrackId track = no_track;
     bool expected = true;
+
+    bool operator==(const Seat&) const = default;
   };
   // An active lease.
   struct Track {
@@ -89,7 +95,7 @@ class Frontiers {
   };
   // A cover in terms of leases, worked out once, so that a partial costs nothing for each sensor.
   struct Resolution {
-    CoverRef cover;
+    std::weak_ptr<const Cover> cover;  // It may take megabytes, so it is not kept alive.
     std::vector<TrackId> tracks;
     RoundRange valid;  // The rounds in which the cover is exactly those leases' started sensors.
   };
@@ -99,6 +105,11 @@ class Frontiers {
     std::vector<std::pair<Round, std::size_t>> counts;
   };
 
+  Seat& edit(SensorId sensor) {
+    ++page_versions_[sensor / page_sensors];
+    return seats_[sensor];
+  }
+  void touch_all_pages();
   const Resolution& resolve(const CoverRef& cover) const;
   const Idle& idle() const;
   void add_track(const SensorSet& sensors, std::uint64_t incarnation);
@@ -106,6 +117,7 @@ class Frontiers {
   void forget_caches();
 
   std::vector<Seat> seats_;
+  std::vector<std::uint64_t> page_versions_;
   std::map<SensorId, RoundSet> past_holes_;  // What sensors without a lease have past their frontiers.
   std::vector<Track> tracks_;
   std::vector<Round> track_frontiers_;  // no_round for one that is unused.

@@ -243,35 +243,71 @@ void Ledger::keep_complete(const std::map<SensorId, Round>& before, const Lease&
   }
 }
 
+bool Ledger::are_alike(SensorId one, SensorId other) const {
+  const auto traits = [&](SensorId id) {
+    const Lease* const last = leases_.last_holder_of(id);
+    return std::tuple(campus()->sensors[id].segment, outdated_.contains(id), leases_.was_ever_leased(id),
+                      last, last != nullptr && last->left.sensors.contains(id), closed_before_lease(id));
+  };
+  return frontiers_.are_alike(one, other) && traits(one) == traits(other);
+}
+
+Cohorts& Ledger::cohorts() const {
+  const auto stake_of = [this](SensorId id) -> std::optional<Completeness::Stake> {
+    if (outdated_.contains(id)) return std::nullopt;
+    return {{campus()->sensors[id].series, added_at(id)}};
+  };
+  cohorts_.update(frontiers_, {std::bind_front(&Ledger::are_alike, this), stake_of});
+  return cohorts_;
+}
+
+void Ledger::for_each_cohort(const std::function<void(SensorRange)>& visit) const {
+  cohorts().for_each([&](const Cohorts::Cohort& cohort) {
+    if (!outdated_.contains(cohort.sensors.first)) return visit(cohort.sensors);
+    for (SensorId id = cohort.sensors.first; id < cohort.sensors.end; ++id) visit({id, id + 1});
+  });
+}
+
+Round Ledger::added_at(SensorId sensor) const {
+  const std::uint32_t version = campus()->sensors[sensor].added_in;
+  return version > 1 ? effective_round(version) : 0;
+}
+
 std::vector<Round> Ledger::complete_below() const {
+  const auto seal_of = [&](SensorId id) {
+    const bool reports = leased(id) || !campus()->sensors[id].retired();
+    return std::min(reports ? frontier(id) : no_round, closed_to_late_readings_below(id));
+  };
+  Completeness& completeness = cohorts().completeness();
+  cohorts_.for_each(
+      [&](const Cohorts::Cohort& each) { completeness.set_seal(each.source, seal_of(each.sensors.first)); });
+  std::vector<Round> rounds = completeness.complete_below();
+
   const std::vector<Sensor>& sensors = campus()->sensors;
-  std::vector<Round> rounds(campus()->series.size(), no_round);
   const auto lower = [&](SensorId id, Round round) {
     Round& of_series = rounds[sensors[id].series];
-    // A sensor has no reading from before it was added. Under a new id, those count in the old one's rows.
-    const Round added_at = sensors[id].added_in > 1 ? effective_rounds_[sensors[id].added_in - 1] : 0;
-    of_series = std::min(of_series, std::max({round, final_below(), added_at}));
+    of_series = std::min(of_series, std::max(round, added_at(id)));
   };
-  for (SensorId id = 0; id < sensors.size(); ++id) {
-    if (leased(id) || !sensors[id].retired()) lower(id, frontier(id));
-    const Round first_repeat = repeats_.first_round_of(id);
-    for (std::optional<SensorId> owner = id; owner && first_repeat != no_round;) {
+  outdated_.for_each([&](SensorId id) { lower(id, seal_of(id)); });
+  for (const auto& [first_repeat, id] : repeats_.first_rounds()) {
+    for (std::optional<SensorId> owner = id; owner;) {
       lower(*owner, first_repeat);
       const bool is_before = first_repeat < service_of(sensors[*owner], effective_rounds_).first;
       owner = is_before ? namesakes_->former_of(*owner) : std::nullopt;
     }
-    if (const Round first = closed_to_late_readings_below(id); first != no_round) lower(id, first);
   }
   const Round editable = first_editable_round();
-  for (Round& round : rounds) round = std::min(round, editable);
+  for (Round& round : rounds) round = std::min(std::max(round, final_below()), editable);
   return rounds;
 }
 
 Round Ledger::first_editable_round() const {
   const Round latest = std::min(present(), roll_call_.held_present());
   Round round = std::max(final_below(), effective_rounds_.empty() ? 0 : effective_rounds_.back());
-  for (SensorId id = 0; id < frontiers_.size() && round < latest; ++id) {
-    if (frontier(id) <= round) continue;
+  if (round >= latest) return latest;
+  for_each_cohort([&](SensorRange cohort) {
+    const SensorId id = cohort.first;
+    if (round >= latest || frontier(id) <= round) return;
     const Lease* const last = leases_.last_holder_of(id);
     Round open = no_round;
     if (last != nullptr && last->binds()) {
@@ -281,7 +317,7 @@ Round Ledger::first_editable_round() const {
       open = last->seal.below;
     }
     round = std::max(round, std::min(std::max(open, closed_before_lease(id)), frontier(id)));
-  }
+  });
   return std::min(round, latest);
 }
 
@@ -520,10 +556,15 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
 void Ledger::adopt(const SetCampus& command) {
   campus_ = command;
   namesakes_ = std::make_shared<const Namesakes>(*campus());
-  retired_ = {};
+  retired_ = outdated_ = {};
+  cohorts_ = {};
+  cohorts_.completeness().set_series_count(campus()->series.size());
   moves_.clear();
   const std::vector<Sensor>& sensors = campus()->sensors;
   for (SensorId id = 0; id < sensors.size(); ++id) {
+    bool is_outdated = sensors[id].retired();
+    namesakes_->for_each(id, [&](SensorId other) { is_outdated |= other > id; });
+    if (is_outdated) outdated_.append(id);
     if (!sensors[id].retired()) continue;
     retired_.append(id);
     namesakes_->for_each(id, [&](SensorId next) {

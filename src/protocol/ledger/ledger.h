@@ -5,7 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/ledger/frontiers.h"
+#include "protocol/ledger/cohorts.h"
 #include "protocol/ledger/leases.h"
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/present.h"
@@ -58,8 +58,10 @@ class Ledger {
   // No reading of the sensor, or under the active lease, can be added before this round.
   Round closed_below(SensorId sensor) const;
   Round closed_below(const Lease& lease) const;
-  // The same for each series. It looks at every sensor.
+  // The same for each series.
   std::vector<Round> complete_below() const;
+  // Cuts all sensors into runs that share their segment, leases and rounds, and visits those in order.
+  void for_each_cohort(const std::function<void(SensorRange)>& visit) const;
   const Leases& leases() const { return leases_; }
   const ProvisionalRepeats& provisional_repeats() const { return repeats_; }
   // Of some that no gateway can withdraw any more. It has no partials if there is none.
@@ -84,6 +86,10 @@ class Ledger {
  private:
   Leases::Context context(Micros unix_time);
   Present::Outlook outlook(Micros unix_time) const;
+  bool are_alike(SensorId one, SensorId other) const;
+  Cohorts& cohorts() const;
+  // A sensor has no reading from before it was added. Under a new id, those count in the old one's rows.
+  Round added_at(SensorId sensor) const;
   Round closed_below_all() const;
   // The same, but for provisional repeats and a roll call.
   Round sealed_below_all() const;
@@ -154,6 +160,10 @@ class Ledger {
 
   // Not stored.
   SensorSet retired_;
+  // The retired ids, and those that have later ones. Each depends on its namesakes, so none stands for
+  // another.
+  SensorSet outdated_;
+  mutable Cohorts cohorts_;
   std::vector<FormerId> moves_;  // Between segments. It may lack those whose new ids have had a lease.
   Round moves_open_from_ = no_round;
   std::shared_ptr<const Namesakes> namesakes_;

@@ -49,11 +49,6 @@ void ProvisionalRepeats::follow(const Supplement& supplement) {
   }
 }
 
-Round ProvisionalRepeats::first_round_of(SensorId sensor) const {
-  const auto found = by_sensor_.find(sensor);
-  return found == by_sensor_.end() ? no_round : found->second.runs.first_from(0);
-}
-
 bool ProvisionalRepeats::has_all_of(const Supplement& supplement) const {
   bool has_all = true;
   for (const RepeatCells& cells : supplement.withdrawn_repeats) {

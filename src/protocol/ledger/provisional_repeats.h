@@ -18,9 +18,10 @@ class ProvisionalRepeats {
   // For a supplement that the log has taken.
   void follow(const Supplement& supplement);
 
-  // These two give no_round if there is none.
+  // It is no_round if there is none.
   Round first_round() const { return firsts_.empty() ? no_round : firsts_.begin()->first; }
-  Round first_round_of(SensorId sensor) const;
+  // Of each sensor that has any.
+  const std::set<std::pair<Round, SensorId>>& first_rounds() const { return firsts_; }
   // Whether the log has every repeat that the supplement withdraws.
   bool has_all_of(const Supplement& supplement) const;
   // The leader's own supplement, for as many repeats as fit of those before their sensors' `closed_below`.
