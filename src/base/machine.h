@@ -27,6 +27,7 @@ struct Transit {
   std::size_t undelivered_bytes = 0;  // Sent by us, and not yet at the peer's machine.
   bool peer_has_room = true;          // If not, they wait for the peer's program and not for the network.
   bool is_mending = false;            // A packet was lost, either way, but later ones have arrived.
+  Micros round_trip = 0;              // The shortest of the last minutes, so no queue is part of it.
 };
 
 // Ordered, authenticated byte streams. No call re-enters the Machine.

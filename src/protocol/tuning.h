@@ -27,6 +27,13 @@ inline constexpr Micros mending_time = 1200 * millisecond;
 inline constexpr Micros lags_per_path = 6;
 // The slowest answers of a busy machine take several times as long as the usual ones.
 inline constexpr Micros patience_per_lag = 4;
+// A lost probe takes two more round trips to show and to be sent again, and the third allows for jitter.
+inline constexpr Micros patience_per_round_trip = 3;
+// The kernel is asked this often for a link's round trip.
+inline constexpr Micros round_trip_gap = 10 * second;
+// An answer may take a round's time, up to this. Sooner news of a failure would save no round, and on
+// thousands of links the probes and false alarms would cost more than all the readings.
+inline constexpr Micros longest_round_patience = second;
 // For a relay that another has already missed.
 inline constexpr Micros suspect_answer_time = 15 * millisecond;
 // A handshake costs a thin link more than waiting does.
@@ -71,7 +78,8 @@ inline constexpr Micros lead_per_lag = 2;
 inline constexpr Micros longest_write_lead = 70 * millisecond;
 // What a link may send at once after a pause, as a shaper allows.
 inline constexpr Micros write_burst = 4 * millisecond;
-// Unreported bytes on a link, in time. It bounds the queue of a link that is slower than stated.
+// Unreported bytes on a link, in time beyond two round trips. It bounds the queue of a link that is slower
+// than stated.
 inline constexpr Micros link_window_time = 150 * millisecond;
 // Three reports in that time.
 inline constexpr Micros report_gap = 50 * millisecond;

@@ -106,7 +106,7 @@ TEST_F(MeshTest, NamesARelayThatAnswersOneSurveyTwice) {
 
 TEST_F(MeshTest, ClosesAStrangerAndANeighbourOfAnotherVersion) {
   mesh.on_connected(9, {Peer::Role::relay, "9"}, now);
-  hear(3, Survey{protocol_version + 1, first_epoch});
+  hear(3, Survey{mesh_version + 1, first_epoch});
   EXPECT_THAT(transport.closed, ElementsAre(3, 9));
 }
 

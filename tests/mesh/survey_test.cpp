@@ -67,8 +67,8 @@ class TroubledCampus {
   bool surveyed() const { return nodes_[collector_node].mesh->surveyed(); }
   void survey() {
     Surveyor& leader = nodes_[collector_node];
-    leader.mesh->start_survey(
-        {protocol_version, {1, ++surveys_}, static_cast<NodeId>(random_.below(node_count))}, network_.now());
+    leader.mesh->start_survey({mesh_version, {1, ++surveys_}, static_cast<NodeId>(random_.below(node_count))},
+                              network_.now());
     leader.host.wake();
   }
 

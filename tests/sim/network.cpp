@@ -119,16 +119,19 @@ Transit Host::transit(ConnectionId connection) const {
     return end != network_.ends_.end() && std::ranges::any_of(end->second.inbox, is_behind_gap);
   };
   const bool is_mending = has_gap(far) || has_gap(network_.ends_.find(connection));
-  if (far == network_.ends_.end() || far->second.inbox.empty()) return {.is_mending = is_mending};
+  const auto own = network_.ends_.find(connection);
+  const Micros round_trip = own == network_.ends_.end() ? 0 : own->second.inbound->round_trip;
+  if (far == network_.ends_.end() || far->second.inbox.empty())
+    return {.is_mending = is_mending, .round_trip = round_trip};
   const Network::End& end = far->second;
-  if (end.inbound->cut) return {end.inbox_bytes};
+  if (end.inbound->cut) return {.undelivered_bytes = end.inbox_bytes, .round_trip = round_trip};
   const Micros left = std::max<Micros>(end.inbox.back().due - network_.now(), 0);
   std::size_t bytes = 0;
   for (const Network::Delivery& delivery : end.inbox)
     bytes += delivery.due > network_.now() ? delivery.bytes.size() : 0;
   // A long write arrives packet by packet.
   return {std::min(bytes, static_cast<std::size_t>(static_cast<double>(left) * end.inbound->mbps / 8)), true,
-          is_mending};
+          is_mending, round_trip};
 }
 
 void Host::close(ConnectionId connection) {

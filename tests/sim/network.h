@@ -111,6 +111,7 @@ class Network {
     std::uint64_t loses_one_in = 0;  // Of its packets, which TCP then sends again.
     Micros busy_until = 0;
     std::uint64_t sent_bytes = 0;
+    Micros round_trip = 0;  // As the kernel has measured it. Any more delay comes as a surprise.
   };
 
   explicit Network(Random& random) : random_(random) {}

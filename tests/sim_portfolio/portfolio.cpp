@@ -86,6 +86,7 @@ void Portfolio::move_sites_away() {
     for (Network::Path* path : site.uplinks) {
       // The network adds up to as much again.
       path->delay = round_trip / 2;
+      path->round_trip = round_trip;
       path->loses_one_in = loses_one_in;
     }
   }

@@ -28,23 +28,26 @@ class Trial {
             4000);
   }
 
-  void slow_log() {
-    start(100 * millisecond);
-    world_.max_sync_time = 16 * second;
-    portfolio_.pass(60 * second);
+  void starved_processors() {
+    start_calm();
+    // Machines fill up all at once.
+    for (RelayNode& relay : world_.relays) relay.host.set_processor_wait(100 * millisecond);
+    portfolio_.pass(20 * second);
     at_most("repairs", status().epoch - before_.epoch, 0);
-    world_.max_sync_time = 2 * millisecond;
   }
 
   void failure_behind_slow_log() {
-    start(second);
-    world_.max_sync_time = 8 * second;
-    portfolio_.pass(10 * second);
+    start(250 * millisecond);
+    world_.max_sync_time = 4 * second;
+    portfolio_.pass(5 * second);
     RelayNode& relay = world_.relays[world_.random.among(portfolio_.sites).relay - 1];
     RelayNode& city = world_.relays[relay.config.neighbours.front().id - 1];
-    city.crash(true);
-    portfolio_.pass(20 * second);
-    city.start();
+    for (int turn = 0; turn < 2; ++turn) {
+      city.crash(true);
+      portfolio_.pass(8 * second);
+      city.start();
+      portfolio_.pass(8 * second);
+    }
     world_.max_sync_time = 2 * millisecond;
   }
 
@@ -187,9 +190,10 @@ CampusFile campus_for(Random& random) {
 }  // namespace
 
 std::uint64_t run_portfolio_scenario(std::uint64_t seed, bool verbose) {
-  constexpr std::array troubles{&Trial::far_sites, &Trial::slow_log,     &Trial::failure_behind_slow_log,
-                                &Trial::site_away, &Trial::relay_killed, &Trial::core_killed,
-                                &Trial::storm};
+  constexpr std::array troubles{
+      &Trial::far_sites, &Trial::starved_processors, &Trial::failure_behind_slow_log,
+      &Trial::site_away, &Trial::relay_killed,       &Trial::core_killed,
+      &Trial::storm};
   Random choices(seed);
   const CampusFile file = campus_for(choices);
   Trial trial(choices.bits(), file, verbose);

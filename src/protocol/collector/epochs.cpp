@@ -75,13 +75,14 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
   listener_.on_survey(!has_orders(), now);
   ++epoch_.number;
   const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent && !flow_.is_loaded();
-  mesh_.start_survey({protocol_version,
+  mesh_.start_survey({mesh_version,
                       epoch_,
                       has_suspect ? alarm->neighbour : collector_node,
                       epoch_.number - orders_.last_epoch(),
                       has_orders() ? members_ : RoundSet(),
                       {},
-                      static_cast<std::uint32_t>(survey_time_ / millisecond)},
+                      static_cast<std::uint32_t>(survey_time_ / millisecond),
+                      static_cast<std::uint32_t>(campus.round_period / millisecond)},
                      now);
 }
 

@@ -126,7 +126,7 @@ void Mesh::admit(MeshLink& link) {
 }
 
 void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
-  require_format(survey.version == protocol_version, "a neighbour speaks another version of the protocol");
+  require_format(survey.version == mesh_version, "a neighbour speaks another version of the protocol");
   const bool repeated = link.peer_epoch == survey.epoch;
   link.peer_epoch = survey.epoch;
   if (survey.epoch > epoch() && self_ != collector_node) return begin_epoch(survey, link.id, now);
@@ -329,6 +329,7 @@ Micros Mesh::tend(Micros now) {
     wake = std::min(wake, links_.redial(link, now));
     if (!link.channel) continue;
     link.channel->set_campus_lag(campus_lag_);
+    link.channel->set_round_period(survey_.round_period());
     if (link.channel->silent(now)) {
       lose(link, Cause::link_silent, now);
       link.meter.forget_samples();
@@ -365,7 +366,9 @@ Micros Mesh::no_route_at() const {
   // One survey may be under way, and around a failure the next takes slower links.
   constexpr Micros surveys_to_wait = 4;
   if (orphaned_at_ == never) return never;
-  const Micros least = collector_lost_ || epoch() == Epoch{} ? election_patience : orphan_patience;
+  const Micros round_patience = std::min(survey_.round_period(), longest_round_patience);
+  const Micros least =
+      collector_lost_ || epoch() == Epoch{} ? election_patience : std::max(orphan_patience, round_patience);
   return orphaned_at_ + std::max(least, surveys_to_wait * Micros{survey_.last_ms} * millisecond);
 }
 

@@ -261,6 +261,7 @@ Micros Source::poll(Micros now) {
     send_hello(Purpose::greeting);
   Channel* channel = connection_.channel();
   if (channel == nullptr) return connection_.next_due();
+  if (grant_) channel->set_round_period(grant_->clock.period);
   const Micros wake = std::min(connection_.next_due(), speak(*channel, now));
   return std::min(wake, channel->flush(now));
 }

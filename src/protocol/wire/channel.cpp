@@ -22,13 +22,23 @@ Channel::Channel(Transport& transport, ConnectionId connection, double mbps, std
       last_report_(now),
       reported_at_(now),
       liveness_(vigilance, now) {
-  set_rate(mbps);
+  measure_round_trip(now);
+}
+
+void Channel::measure_round_trip(Micros now) {
+  measured_at_ = now;
+  liveness_.set_distance(transit().round_trip);
+  size_window();
 }
 
 void Channel::set_rate(double mbps) {
   pacer_.set_rate(mbps);
-  window_bytes_ = std::clamp(pacer_.bytes_in(link_window_time), min_window_packets * Pacer::packet_bytes,
-                             max_window_bytes);
+  size_window();
+}
+
+void Channel::size_window() {
+  window_bytes_ = std::clamp(pacer_.bytes_in(link_window_time + 2 * round_trip()),
+                             min_window_packets * Pacer::packet_bytes, max_window_bytes);
 }
 
 // The length was given one byte, which is enough for most frames.
@@ -108,6 +118,7 @@ void Channel::probe(bool is_suspect, Micros now) {
 }
 
 Micros Channel::flush(Micros now) {
+  if (now - measured_at_ >= round_trip_gap) measure_round_trip(now);
   pacer_.set_lag(own_lag());
   liveness_.set_lag(std::max(campus_lag_, lags_per_path * own_lag()));
   if (now >= probe_time(now)) probe(false, now);

@@ -61,6 +61,7 @@ class Channel {
   void set_owed(bool is_owed, Micros now) { liveness_.set_owed(is_owed, now); }
   // What others have measured. The channel knows its own machine's.
   void set_campus_lag(Micros lag) { campus_lag_ = lag; }
+  void set_round_period(Micros period) { liveness_.set_round_period(period); }
   void expect_traffic(Micros now) { liveness_.expect_traffic(now); }
   void expect_more(Micros now) { liveness_.expect_more(now); }
   Micros last_heard() const { return liveness_.last_heard(); }
@@ -90,6 +91,7 @@ class Channel {
   ConnectionId connection() const { return connection_; }
   Micros own_lag() const { return transport_.lag(); }
   Transit transit() const { return transport_.transit(connection_); }
+  Micros round_trip() const { return liveness_.distance(); }
   const Pacer& pacer() const { return pacer_; }
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
@@ -100,6 +102,8 @@ class Channel {
 
  private:
   std::size_t queued_bytes() const { return outbox_.size() - outbox_written_; }
+  void size_window();
+  void measure_round_trip(Micros now);
   void finish_frame(std::size_t start);
   ByteView begin_input(ByteView bytes, Micros now);
   std::optional<ByteView> next_frame(ByteView& input) const;
@@ -128,6 +132,7 @@ class Channel {
 
   Micros last_report_;  // From the peer, or our last request for one.
   Micros reported_at_;
+  Micros measured_at_ = 0;
   Micros campus_lag_ = 0;
   Liveness liveness_;
 };

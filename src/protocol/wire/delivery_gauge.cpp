@@ -28,7 +28,8 @@ double DeliveryGauge::mbps_between(const Sample& first, const Sample& last) {
 
 std::optional<DeliveryGauge::Reading> DeliveryGauge::sample(const Channel& channel, bool is_kept_busy,
                                                             Micros now) {
-  if (now - last_.time < meter_sample_gap + channel.pacer().packet_time()) return std::nullopt;
+  const Micros way = channel.pacer().packet_time() + patience_per_round_trip * channel.round_trip();
+  if (now - last_.time < meter_sample_gap + way) return std::nullopt;
   const auto is_behind = [&](std::uint64_t delivered) {
     return delivered + least_queue_bytes < last_.written_bytes;
   };

@@ -26,7 +26,7 @@ void Liveness::on_heard(const Pacer& pacer, Micros now) {
 void Liveness::extend(bool is_mending, Micros now) {
   was_extended_ = true;
   is_mending_ = is_mending;
-  if (is_mending) answer_due_ = now + mending_time;
+  if (is_mending) answer_due_ = now + mending_time + patience_per_round_trip * distance_;
   next_look_ = answer_due_ + 2 * delayed_ack_time;
 }
 
@@ -36,13 +36,16 @@ void Liveness::look(bool all_was_delivered, Micros now) {
 }
 
 Micros Liveness::answer_time(Micros now) const {
-  return patience_.wait(vigilance_.answer_time + round_trip_ + lag_allowance(), now);
+  const Micros least = std::max(vigilance_.answer_time, round_patience_);
+  return patience_.wait(least + patience_per_round_trip * distance_ + round_trip_ + lag_allowance(), now);
 }
 
 void Liveness::on_probe(bool is_suspect, Micros possible, const Pacer& pacer, Micros now) {
-  const Micros wait = is_suspect
-                          ? patience_.wait(suspect_answer_time + 2 * round_trip_ + lag_allowance(), now)
-                          : answer_time(now);
+  possible += distance_;
+  const Micros least =
+      std::max(suspect_answer_time, round_patience_ / 2) + patience_per_round_trip * distance_;
+  const Micros wait =
+      is_suspect ? patience_.wait(least + 2 * round_trip_ + lag_allowance(), now) : answer_time(now);
   answer_possible_ = std::min(answer_possible_, possible);
   if (!is_mending_) answer_due_ = std::min(answer_due_, possible + wait + extra_patience(pacer, now));
   repeat_probe_at_ = possible + answer_time(now) / probes_per_wait;

@@ -14,6 +14,10 @@ class Liveness {
 
   // Busy processors, here or elsewhere, delay a message by about this much.
   void set_lag(Micros lag) { lag_ = lag; }
+  // The round trip of the network alone.
+  void set_distance(Micros round_trip) { distance_ = round_trip; }
+  Micros distance() const { return distance_; }
+  void set_round_period(Micros period) { round_patience_ = std::min(period, longest_round_patience); }
   // The peer owes an answer to data, or no longer does. While it does, silence is noticed at once.
   void set_owed(bool is_owed, Micros now) { owed_since_ = is_owed ? std::min(owed_since_, now) : never; }
   // A message has gone that may have an answer, so silence should be noticed in a fraction of a second.
@@ -21,7 +25,7 @@ class Liveness {
   // The peer has been sending, so silence should be noticed in about a second.
   void expect_more(Micros now);
   void on_heard(const Pacer& pacer, Micros now);
-  // An idle peer's answer could come at `possible`.
+  // An idle peer's answer could come at `possible`, but for the distance.
   void on_probe(bool is_suspect, Micros possible, const Pacer& pacer, Micros now);
 
   // Whether the time for an answer is up, and has not been extended before.
@@ -52,6 +56,8 @@ class Liveness {
   Vigilance vigilance_;
   Micros last_heard_;
   Micros lag_ = 0;
+  Micros distance_ = 0;
+  Micros round_patience_ = 0;
   Micros owed_since_ = never;
   Micros hot_until_ = 0;
   Micros warm_until_ = 0;
@@ -63,7 +69,7 @@ class Liveness {
   bool peer_has_stopped_ = false;
   Micros next_look_ = never;
   Micros repeat_probe_at_ = never;
-  Micros round_trip_ = 0;  // Smoothed, and beyond what the link's rate explains.
+  Micros round_trip_ = 0;  // Smoothed, and beyond what the link's rate and distance explain.
   Patience patience_;
 };
 

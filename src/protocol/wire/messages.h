@@ -10,6 +10,8 @@
 namespace grove {
 
 inline constexpr std::uint32_t protocol_version = 5;
+// Of the messages between nodes, which must all have the same.
+inline constexpr std::uint32_t mesh_version = 6;
 // Relays still serve sources that were written for this one.
 inline constexpr std::uint32_t first_protocol_version = 1;
 inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
@@ -172,7 +174,7 @@ struct Epoch {
 // Flooded by the leader. A relay's control parent is the neighbour from which it first hears it.
 struct Survey {
   static constexpr auto type = MessageType::survey;
-  std::uint32_t version = protocol_version;
+  std::uint32_t version = mesh_version;
   Epoch epoch;
   NodeId suspect = collector_node;  // A relay that went silent and is not worth a long wait, if any.
   std::uint64_t since_orders = 0;   // How many epochs ago orders were last given.
@@ -180,9 +182,11 @@ struct Survey {
   RoundSet members;
   std::string release;        // The leader's.
   std::uint32_t last_ms = 0;  // How long the last survey took.
+  std::uint32_t round_ms = 0;
 
+  Micros round_period() const { return Micros{round_ms} * millisecond; }
   Epoch last_ordered() const { return {epoch.term, epoch.number - std::min(since_orders, epoch.number)}; }
-  GROVE_FIELDS(version, epoch, suspect, since_orders, members, release, last_ms)
+  GROVE_FIELDS(version, epoch, suspect, since_orders, members, release, last_ms, round_ms)
 };
 
 struct SlowLink {
