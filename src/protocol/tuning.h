@@ -263,6 +263,8 @@ inline constexpr Micros steady_time = 5 * second;
 inline constexpr Micros steady_surveys = 10;
 // With no ack for this long and six windows, repair has failed.
 inline constexpr Micros min_stall_time = 5 * second;
+// Such times follow from the links' rates. In overload, processors or disks may be this much slower.
+inline constexpr Micros overload_patience = 8;
 
 // Sources and the log
 

@@ -90,11 +90,15 @@ TEST_F(LeaderTest, TakesPartialsInAnyOrderAndFinalizesNoRoundOverAHole) {
   EXPECT_EQ(ledger.final_below(), 2);
 }
 
-TEST_F(LeaderTest, ARepeatedPartialIsNotAckedAndRestartsTheCampus) {
+TEST_F(LeaderTest, ARepeatedPartialIsRefusedAndDisturbsNothingElse) {
   report(most, {0, 1});
-  report(most, {0, 1});
-  EXPECT_EQ(rig.transport.take<Ack>(relay).back().partials, RoundSet({0, 1}));
-  EXPECT_TRUE(rig.transport.take<Survey>(relay).at(0).members.empty());
+  EXPECT_FALSE(rig.transport.take<Ack>(relay).at(0).refusals);
+  report(most, {0, 2});
+  const Refusal refusal = rig.transport.take<Ack>(relay).at(0).refusals.value().at(0);
+  EXPECT_EQ(refusal.partial, 1);
+  EXPECT_GE(refusal.rounds.first_missing(), 2);
+  EXPECT_EQ(ledger.frontier(0), 1);
+  EXPECT_THAT(rig.transport.take<Survey>(relay), IsEmpty());
 }
 
 TEST_F(LeaderTest, ALeaseLapsesOnlyOnceItsRelayHasLetGoOfIt) {

@@ -24,6 +24,12 @@ constexpr std::uint32_t life = 7;
 
 Ack ack_of(std::uint64_t number) { return {RoundSet({number, number + 1})}; }
 
+Ack refusal_of(std::uint64_t number, RoundRange rounds = {0, no_round}) {
+  Ack ack = ack_of(number);
+  ack.refusals = std::vector<Refusal>{{number, RoundSet(rounds)}};
+  return ack;
+}
+
 // Relay 1, surveyed and waiting for its orders, with a segment of two sensors.
 struct RelayTest : ::testing::Test {
   static RelayConfig config() {
@@ -63,11 +69,13 @@ struct RelayTest : ::testing::Test {
                         {.serial = 1, .window = 64}});
   }
   // Each child speaks for the sensor of its own number.
-  void hear_round(NodeId child, Round round) {
+  void hear_round(NodeId child, Round round, Route route = {}) { hear_round_of(child, child, round, route); }
+  void hear_round_of(SensorId sensor, NodeId child, Round round, Route route = {}) {
     Bytes body;
     ByteWriter out(body);
-    encode(out, Route{});
-    encoders[child].encode(out, testing::uniform_partial(sensor_range(child, child + 1), {round, round + 1}));
+    encode(out, route);
+    encoders[child].encode(out,
+                           testing::uniform_partial(sensor_range(sensor, sensor + 1), {round, round + 1}));
     hear(child, testing::frame(MessageType::partial, body));
     hear(child, Mark{0, round + 1});
   }
@@ -76,7 +84,7 @@ struct RelayTest : ::testing::Test {
     for (const Bytes& body : transport.take(to, MessageType::partial)) {
       ByteReader in(body);
       Partial partial;
-      decoded<Route>(in);
+      last_route = decoded<Route>(in);
       decoders[to].decode(in, partial);
       covers.push_back(partial.cover->sensors);
     }
@@ -100,6 +108,7 @@ struct RelayTest : ::testing::Test {
 
   Hello hello{.serial = 1, .attach = {.token = 1, .sensors = sensor_range(0, 2)}};
   Micros now = 0;
+  Route last_route;
   std::map<ConnectionId, PartialEncoder> encoders;
   std::map<ConnectionId, PartialDecoder> decoders;
   testing::RecordingTransport transport;
@@ -187,6 +196,45 @@ TEST_F(RelayTest, SendsAgainOnlyWhatALostParentDidNotBringToTheLog) {
   EXPECT_THAT(forwarded(), SizeIs(1));
   hear(parent, ack_of(0));
   EXPECT_EQ(transport.take<Ack>(left).at(0).partials, ack_of(1).partials);
+}
+
+TEST_F(RelayTest, ARefusedPartialGoesAgainAloneAndThenEachOfItsPartsDoes) {
+  give_orders({left, right});
+  for (const NodeId child : {left, right}) hear_round(child, 0);
+  ASSERT_THAT(forwarded(), SizeIs(1));
+  hear(parent, refusal_of(0));
+  EXPECT_THAT(forwarded(), ElementsAre(sensor_range(left, right + 1)));
+  EXPECT_TRUE(last_route.alone);
+  EXPECT_THAT(transport.take<Ack>(left), IsEmpty());
+
+  hear(parent, refusal_of(1));
+  for (const NodeId child : {left, right}) {
+    EXPECT_EQ(transport.take<Ack>(child).at(0).refusals.value().at(0).rounds, RoundSet({0, 1}));
+    hear_round(child, 0, {.alone = true});
+  }
+  EXPECT_THAT(forwarded(), ElementsAre(sensor_range(left, left + 1), sensor_range(right, right + 1)));
+  hear(parent, ack_of(2));
+  hear(parent, refusal_of(3));
+  EXPECT_FALSE(transport.take<Ack>(left).at(0).refusals);
+  EXPECT_TRUE(transport.take<Ack>(right).at(0).refusals);
+  EXPECT_THAT(transport.take<Alarm>(parent), IsEmpty());
+}
+
+TEST_F(RelayTest, TwoCopiesThatMeetAreBothRefused) {
+  give_orders({left, right});
+  for (const NodeId child : {left, right}) hear_round_of(9, child, 0);
+  EXPECT_THAT(forwarded(), IsEmpty());
+  for (const NodeId child : {left, right}) EXPECT_TRUE(transport.take<Ack>(child).at(0).refusals);
+  EXPECT_THAT(transport.take<Alarm>(parent), IsEmpty());
+}
+
+TEST_F(RelayTest, ASourceWhoseRoundIsRefusedHearsOnlyWhatANewGrantSays) {
+  hear_readings(attach(), {0, 3});
+  hear(parent, refusal_of(0, {1, 2}));
+  EXPECT_THAT(transport.take<Request>(parent), IsEmpty());
+  hear(parent, refusal_of(1));
+  EXPECT_THAT(transport.take<Progress>(source), IsEmpty());
+  EXPECT_THAT(transport.take<Request>(parent), SizeIs(1));
 }
 
 TEST_F(RelayTest, ImpossibleEarlyCreditClosesOnlyItsSender) {

@@ -7,10 +7,10 @@ add_test(NAME sim_locality_first_seeds COMMAND grove-sim-locality 1 143)
 
 plant_bug(resend_before_drain protocol/collector/barrier.cpp
           "return has_lost_all(parent) ?" "return true ? true : true ?"
-          "one failure restarts the campus")
+          "one failure makes the log refuse a partial")
 plant_bug(fence_before_recall protocol/collector/barrier.cpp
           "if (found == places_.end()) return true" "if (true) return true"
-          "one failure restarts the campus")
+          "one failure makes the log refuse a partial")
 plant_bug(doubt_taken_for_saved protocol/relay/forwarder.cpp
           "if (missing.empty())" "if (true)"
           "a saved reading is not committed")

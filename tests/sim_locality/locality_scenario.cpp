@@ -89,6 +89,8 @@ class Trial {
 
     if (world_.leader()->collector().leader_status().restarts != restarts)
       throw Violation("one failure restarts the campus");
+    if (world_.leader()->collector().leader_status().refused_partials > 0)
+      throw Violation("one failure makes the log refuse a partial");
     if (!std::ranges::all_of(world_.clients, &Client::done))
       throw Violation("no progress: every reading has a verdict");
     world_.auditor.check_results();

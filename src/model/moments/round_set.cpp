@@ -19,6 +19,10 @@ void RoundSet::add(RoundRange rounds) {
   }
 }
 
+void RoundSet::add_all(const RoundSet& more) {
+  for (const RoundRange range : more.ranges()) add(range);
+}
+
 void RoundSet::remove(RoundRange rounds) {
   if (rounds.empty()) return;
   for (const RoundRange range : std::exchange(ranges_, {})) {
@@ -48,6 +52,17 @@ RoundRange RoundSet::first_gap_in(RoundRange rounds) const {
   if (range != ranges_.end() && range->first <= rounds.first) rounds.first = (range++)->end;
   if (range != ranges_.end()) rounds.end = std::min(rounds.end, range->first);
   return rounds;
+}
+
+RoundSet difference(const RoundSet& set, const RoundSet& left_out) {
+  RoundSet rest;
+  for (const RoundRange range : set.ranges())
+    left_out.for_each_gap_in(range, [&](RoundRange gap) { rest.add(gap); });
+  return rest;
+}
+
+RoundSet intersection(const RoundSet& one, const RoundSet& other) {
+  return difference(one, difference(one, other));
 }
 
 void encode(ByteWriter& out, const RoundSet& set) {

@@ -14,6 +14,7 @@ class RoundSet {
   explicit RoundSet(RoundRange rounds) { add(rounds); }
 
   void add(RoundRange rounds);
+  void add_all(const RoundSet& more);
   void remove(RoundRange rounds);
   void drop_before(Round round);
   void clear() { ranges_.clear(); }
@@ -40,6 +41,9 @@ class RoundSet {
  private:
   std::vector<RoundRange> ranges_;
 };
+
+RoundSet difference(const RoundSet& set, const RoundSet& left_out);
+RoundSet intersection(const RoundSet& one, const RoundSet& other);
 
 void encode(ByteWriter& out, const RoundSet& set);
 void decode(ByteReader& in, RoundSet& set);

@@ -12,7 +12,7 @@ namespace grove {
 //
 // Until then nothing of it may be sent again, and its lease may not end: the first copy may have been merged
 // with other sources' readings, which would be refused with it. Safety does not rest on this, since the
-// ledger takes no cell twice. A mistake here costs a restart of the whole campus.
+// ledger takes no cell twice. A mistake here costs all those sources a few round trips.
 //
 // What went into a relay that is gone is either lost, or in that relay's neighbours. Those have closed their
 // links to it, and say so in their echoes until all that they took is committed. A relay that is still there

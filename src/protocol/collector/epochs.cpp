@@ -14,7 +14,7 @@ std::string describe(const Alarm& alarm, const Campus& campus) {
   constexpr std::string_view phrases[] = {"{0} can reach {1} again",  "{0} lost a spare link to {1}",
                                           "{0} lost its link to {1}", "{0} hears nothing from {1}",
                                           "{0} lost the collector",   "{0} gets no verdicts",
-                                          "{0} holds too much",       "{0} met stale or repeated readings"};
+                                          "{0} holds too much"};
   const auto name = [&](NodeId node) {
     return node < campus.nodes.size() ? campus.nodes[node].name : "a new relay";
   };

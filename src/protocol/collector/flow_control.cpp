@@ -58,7 +58,10 @@ void FlowControl::measure_rate(const Tempo& tempo, Micros span) {
 
 void FlowControl::adjust(const Surroundings& around, Round foremost, Micros now) {
   const Micros span = now - std::exchange(adjusted_at_, now);
-  const Heard heard = sum_up_reports(around, now);
+  Heard heard = sum_up_reports(around, now);
+  heard.worst_queue += around.log_queue;
+  heard.usual_queue += around.log_queue;
+  heard.has_any_queue |= around.log_queue >= full_queue;
   measure_rate(around.tempo, span);
   lag_.observe(heard.lag, span, now);
 

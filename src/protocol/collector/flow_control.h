@@ -21,6 +21,7 @@ class FlowControl {
     // trouble.
     bool is_crippled = false;
     Micros own_lag = 0;
+    Micros log_queue = 0;  // The standing one, which all sensors meet.
   };
 
   void on_mark(LinkId link, const Mark& mark, Micros now) {

@@ -7,7 +7,8 @@ namespace grove {
 namespace {
 
 constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
-constexpr std::size_t max_arrived_bytes = std::size_t{512} << 20;
+// For each record of the largest window.
+constexpr std::size_t arrived_bytes_per_record = 216;
 constexpr Micros room_check_gap = 100 * millisecond;
 constexpr Micros repeat_check_gap = 250 * millisecond;
 constexpr Micros shortest_grace_check_gap = 10 * millisecond;
@@ -40,7 +41,8 @@ const Campus& Leader::newest_campus() const {
 void Leader::on_partial(LinkId link, const Partial& partial) {
   require_format(epochs_.has_orders(), "data before any orders");
   const Feedback::Origin origin = feedback_.on_partial(link);
-  if (arrived_bytes_ > max_arrived_bytes) return around_.mesh.raise(Alarm::Cause::overflow);
+  if (arrived_bytes_ > most_window_records(ahead().campus()->series.size()) * arrived_bytes_per_record)
+    return around_.mesh.raise(Alarm::Cause::overflow);
   arrived_bytes_ += partial.size_bytes();
   arrivals_.push_back({partial, origin});
 }
@@ -63,7 +65,7 @@ void Leader::on_message(LinkId link, MessageType type, ByteReader& in, Micros no
 void Leader::on_applied(std::vector<Ledger::Outcome> outcomes) {
   log_has_moved_ = true;
   feed_.on_applied(std::move(outcomes), [this](const Feedback::Origin& origin, bool was_taken) {
-    was_taken ? feedback_.confirm(origin) : around_.mesh.raise(Alarm::Cause::conflict);
+    was_taken ? feedback_.answer(origin) : refuse(origin);
   });
 }
 
@@ -73,10 +75,11 @@ void Leader::on_survey(bool restarts, Micros /*now*/) {
   if (!restarts) return;
   feed_.forget_waiters();
   arrivals_.clear();
-  arrived_bytes_ = 0;
+  arrived_bytes_ = arrivals_before_orders_ = 0;
 }
 
 Credit Leader::on_orders(const Orders& own, Micros now) {
+  arrivals_before_orders_ = arrivals_.size();
   questions_.on_orders(*ahead().campus());
   feedback_.set_children(own);
   update_credit(now);
@@ -84,11 +87,14 @@ Credit Leader::on_orders(const Orders& own, Micros now) {
 }
 
 void Leader::update_credit(Micros now) {
-  flow_.update(ahead(), {epochs_.tempo(), epochs_.is_crippled(), around_.mesh.own_lag()}, now);
+  flow_.update(ahead(), {epochs_.tempo(), epochs_.is_crippled(), around_.mesh.own_lag(), log_queue_.time()},
+               now);
   around_.mesh.set_campus_lag(flow_.credit().lag());
 }
 
 Micros Leader::poll(Micros now) {
+  for (auto last = arrivals_.rbegin(); last != arrivals_.rend() && last->time == never; ++last)
+    last->time = now;
   Micros wake = now + room_check_gap;
   if (around_.log.has_room()) {
     // The links change when an edit commits, and a survey that straddles that must begin again.
@@ -96,31 +102,46 @@ Micros Leader::poll(Micros now) {
     wake = feed_log(now);
     if (campus && ahead().campus()->version == campus->version)
       wake = std::min(wake, epochs_.poll(ahead(), now));
-    if (epochs_.has_orders()) wake = std::min({wake, follow_sources(now), watch_barrier(now)});
+    if (epochs_.has_orders()) wake = std::min(wake, follow_sources(now));
   } else {
     grace_.restart(now);
   }
   return std::min(wake, feedback_.send(flow_.credit(), now));
 }
 
-Micros Leader::feed_log(Micros now) {
-  if (now < feed_.next_entry()) return feed_.next_entry();
+// Other sources' readings may have merged into it. The relays will sort those out.
+void Leader::refuse(const Feedback::Origin& origin) {
+  ++refused_partials_;
+  feedback_.answer(origin, RoundSet({0, no_round}));
+}
+
+void Leader::feed_arrivals(Micros now) {
   for (std::size_t bytes = 0; bytes < target_entry_bytes && !arrivals_.empty(); arrivals_.pop_front()) {
-    auto& [partial, origin] = arrivals_.front();
+    auto& [partial, origin, time] = arrivals_.front();
     bytes += partial.size_bytes();
     arrived_bytes_ -= partial.size_bytes();
-    // Other sources' readings were merged into it, and only they can send them again.
-    if (!feed_.add(std::move(partial), origin)) around_.mesh.raise(Alarm::Cause::conflict);
+    if (arrivals_before_orders_ > 0) --arrivals_before_orders_;
+    if (!feed_.add(std::move(partial), origin)) refuse(origin);
   }
+  log_queue_.observe(arrivals_.empty() ? 0 : now - arrivals_.front().time, now);
+}
+
+Micros Leader::feed_log(Micros now) {
+  if (now < feed_.next_entry()) return feed_.next_entry();
+  feed_arrivals(now);
   questions_.answer_supplements();
   if (now >= next_repeat_check_) confirm_closed_repeats(now);
-  const bool knows_all = epochs_.state() == Epochs::State::ordered && arrivals_.empty();
-  if (knows_all && now >= next_grace_check_) check_grace(now);
+  const bool knows_all = epochs_.state() == Epochs::State::ordered && arrivals_before_orders_ == 0;
+  const bool judges_grace = knows_all && arrivals_.empty();
+  if (judges_grace && now >= next_grace_check_) check_grace(now);
+  const Micros inquiries_due = knows_all ? questions_.answer_inquiries(barrier_patience(), now) : never;
   if (knows_all) questions_.answer_the_rest(now);
   if (epochs_.state() == Epochs::State::surveying) questions_.pass_edits_that_end_no_lease();
   feed_.propose(now);
   const bool has_repeats = ahead().provisional_repeats().first_round() != no_round;
-  return std::min(knows_all ? next_grace_check_ : never, has_repeats ? next_repeat_check_ : never);
+  // Refused partials make no entry whose commit would wake the leader.
+  return std::min({judges_grace ? next_grace_check_ : never, has_repeats ? next_repeat_check_ : never,
+                   inquiries_due, feed_.is_idle() && !arrivals_.empty() ? now : never});
 }
 
 void Leader::confirm_closed_repeats(Micros now) {
@@ -157,19 +178,14 @@ Micros Leader::follow_sources(Micros now) {
 }
 
 // After several failures in one place, relays can each be waiting for the other's partials to drain.
-Micros Leader::watch_barrier(Micros now) {
-  if (epochs_.state() != Epochs::State::ordered || questions_.inquiries_wait_since() == never) return never;
-  const Micros deadline =
-      questions_.inquiries_wait_since() + 2 * (epochs_.survey_time() + epochs_.tempo().window_time());
-  if (now < deadline) return deadline;
-  const bool is_news = !around_.mesh.alarm() || !around_.mesh.alarm()->needs_restart();
-  around_.mesh.raise(Alarm::Cause::stalled);
-  return is_news ? now : never;
+Micros Leader::barrier_patience() const {
+  return flow_.credit().stretched(2 * (epochs_.survey_time() + epochs_.tempo().window_time()));
 }
 
 LeaderStatus Leader::status() const {
   return {.leading = true,
           .epoch = epochs_.number(),
+          .refused_partials = refused_partials_,
           .surveying = epochs_.state() != Epochs::State::ordered,
           .planning = around_.plans.planning() || epochs_.wants_change(),
           .credit_end = epochs_.has_orders() ? flow_.credit().end() : 0,

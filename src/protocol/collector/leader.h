@@ -7,6 +7,7 @@
 #include "protocol/collector/questions.h"
 #include "protocol/collector/slow_sources.h"
 #include "protocol/collector/trouble_board.h"
+#include "protocol/wire/standing_queue.h"
 
 namespace grove {
 
@@ -27,9 +28,10 @@ struct LeaderFindings {
 
 struct LeaderStatus {
   bool leading = false;
-  std::uint64_t epoch = 0;           // Within the term.
-  std::uint64_t epochs_started = 0;  // By this process.
-  std::uint64_t restarts = 0;        // Those of them in which every relay dropped what it held.
+  std::uint64_t epoch = 0;             // Within the term.
+  std::uint64_t epochs_started = 0;    // By this process.
+  std::uint64_t restarts = 0;          // Those of them in which every relay dropped what it held.
+  std::uint64_t refused_partials = 0;  // Within the term.
   bool surveying = false;
   bool planning = false;  // A better plan is being made, or waits to be put to use.
   Round credit_end = 0;
@@ -77,17 +79,20 @@ class Leader final : private Epochs::Listener {
   struct Arrival {
     Partial partial;
     Feedback::Origin origin;
+    Micros time = never;  // Of the first poll that saw it.
   };
 
   void on_survey(bool restarts, Micros now) override;
   void on_plan(SetPlan plan) override { feed_.add(std::move(plan)); }
   Credit on_orders(const Orders& own, Micros now) override;
   void update_credit(Micros now);
+  void refuse(const Feedback::Origin& origin);
+  void feed_arrivals(Micros now);
   Micros feed_log(Micros now);
   void confirm_closed_repeats(Micros now);
   void check_grace(Micros now);
   Micros follow_sources(Micros now);
-  Micros watch_barrier(Micros now);
+  Micros barrier_patience() const;
 
   std::uint64_t term_;
   Surroundings around_;
@@ -104,6 +109,9 @@ class Leader final : private Epochs::Listener {
 
   std::deque<Arrival> arrivals_;
   std::size_t arrived_bytes_ = 0;
+  std::size_t arrivals_before_orders_ = 0;  // They may be from a link that was lost since.
+  StandingQueue log_queue_;                 // Of the arrivals that a full entry leaves behind.
+  std::uint64_t refused_partials_ = 0;
   bool log_has_moved_ = false;
   Micros log_moved_at_ = 0;
   Micros next_floor_ = 0;

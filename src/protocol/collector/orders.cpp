@@ -14,7 +14,6 @@
 namespace grove {
 namespace {
 
-constexpr double max_window_records = 2.5e6;
 constexpr std::uint32_t max_block_rounds = 256;
 
 std::uint64_t pair_key(NodeId from, NodeId to) { return std::uint64_t{from} << 32 | to; }
@@ -79,9 +78,9 @@ Tempo tempo_for(const Campus& campus, double rounds_per_s, Micros path_time) {
 }  // namespace
 
 std::uint32_t most_window_rounds(const Campus& campus) {
-  const double affordable =
-      max_window_records / static_cast<double>(std::max<std::size_t>(campus.series.size(), 1));
-  return static_cast<std::uint32_t>(std::clamp<double>(affordable, min_window_rounds, max_window_rounds));
+  const std::size_t series = std::max<std::size_t>(campus.series.size(), 1);
+  return static_cast<std::uint32_t>(
+      std::clamp<std::size_t>(most_window_records(series) / series, min_window_rounds, max_window_rounds));
 }
 
 LinkRates rates_from_survey(const Campus& campus, const Echo& findings) {

@@ -28,7 +28,7 @@ void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
       "more questions than there can be sources");
   switch (type) {
     case MessageType::request:
-      return requests_.push_back(decoded<Request>(in));
+      return on_request(decoded<Request>(in));
     case MessageType::inquiry:
       return inquiries_.push_back({decoded<Inquiry>(in), now});
     case MessageType::drained:
@@ -47,6 +47,18 @@ void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
   if (lease != nullptr && supplement.partials.empty() && supplement.seal <= lease->seal)
     return answer_supplement(request.ticket, supplement.token);
   supplements_.push_back(std::move(request));
+}
+
+// The readings that an earlier request waits for may have been refused.
+void Questions::on_request(Request request) {
+  const std::uint64_t token = request.attach.token;
+  if (with_gaps_.erase(token) > 0) {
+    for (Request& earlier : requests_) {
+      if (earlier.attach.token == token) earlier.gap = {};
+    }
+  }
+  if (!request.gap.empty()) with_gaps_.insert(token);
+  requests_.push_back(std::move(request));
 }
 
 void Questions::on_survey(bool restarts) {
@@ -140,9 +152,20 @@ void Questions::pass_edits_that_end_no_lease() {
   }
 }
 
-void Questions::answer_the_rest(Micros now) {
+Micros Questions::answer_inquiries(Micros patience, Micros now) {
   for (const Drained& drained : std::exchange(early_drains_, {})) barrier_.on_drained(drained);
-  std::erase_if(inquiries_, [&](const WaitingInquiry& waiting) { return try_to_answer(waiting.inquiry); });
+  std::erase_if(inquiries_, [&](const WaitingInquiry& waiting) {
+    const auto& [inquiry, since] = waiting;
+    if (now < since + patience && !barrier_.has_passed(inquiry.ticket.relay, inquiry.lost_parent))
+      return false;
+    answer(inquiry);
+    return true;
+  });
+  return inquiries_.empty() ? never : inquiries_.front().since + patience;
+}
+
+void Questions::answer_the_rest(Micros now) {
+  if (requests_.empty()) with_gaps_.clear();
   // No request overtakes these, or a recalled source could take its lease up again for ever.
   for (drop_withdrawn(); !commands_.empty(); commands_.pop_front()) {
     const std::set<std::uint64_t> tokens = ended_by(commands_.front().command);
@@ -162,19 +185,12 @@ void Questions::answer_the_rest(Micros now) {
   }
 }
 
-bool Questions::try_to_answer(const Inquiry& inquiry) {
-  if (!barrier_.has_passed(inquiry.ticket.relay, inquiry.lost_parent)) return false;
+void Questions::answer(const Inquiry& inquiry) {
   Finding finding{inquiry.ticket};
-  for (const auto& [cover, rounds] : inquiry.items) {
-    std::optional<RoundSet> held = feed_.ahead().frontiers().held_of(cover, rounds);
-    if (!held) {
-      mesh_.raise(Alarm::Cause::conflict);
-      return true;
-    }
-    finding.held.push_back(std::move(*held));
-  }
+  // A cover whose sources differ is sent again, to be refused and taken apart.
+  for (const auto& [cover, rounds] : inquiry.items)
+    finding.held.push_back(feed_.ahead().frontiers().held_of(cover, rounds).value_or(RoundSet()));
   feed_.after_commit([this, finding = std::move(finding)] { send(finding); });
-  return true;
 }
 
 bool Questions::try_to_answer(Request& request, Micros now) {

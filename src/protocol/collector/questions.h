@@ -39,13 +39,13 @@ class Questions {
   // These put into the log what may go there now.
   void answer_supplements();
   void pass_edits_that_end_no_lease();
-  // This and the next need this epoch's findings, and all partials that have come to be in the log.
+  // These three need the findings, and all partials that came before those to be in the log.
+  // An inquiry waits at the barrier for `patience` at most. Returns when the next one's is over.
+  Micros answer_inquiries(Micros patience, Micros now);
   void answer_the_rest(Micros now);
   // False if some of the sensors must wait for their leases to be recalled.
   bool expire(const SensorSet& sensors, Micros now);
 
-  // Since when a relay has been waiting to hear what it must send again, or `never`.
-  Micros inquiries_wait_since() const { return inquiries_.empty() ? never : inquiries_.front().since; }
   const std::deque<WaitingCommand>& commands() const { return commands_; }
 
  private:
@@ -60,7 +60,8 @@ class Questions {
   bool have_passed(const std::set<std::uint64_t>& tokens, Micros now);
   std::set<std::uint64_t> ended_by(const Command& command) const;
   void end_leases(Command command, const std::set<std::uint64_t>& tokens);
-  bool try_to_answer(const Inquiry& inquiry);
+  void on_request(Request request);
+  void answer(const Inquiry& inquiry);
   bool try_to_answer(Request& request, Micros now);
   void answer_supplement(const Ticket& ticket, std::uint64_t token);
   template <class Answer>
@@ -74,6 +75,7 @@ class Questions {
   Barrier barrier_;
   std::deque<WaitingCommand> commands_;
   std::deque<Request> requests_;
+  std::set<std::uint64_t> with_gaps_;  // The tokens of those requests that name a gap.
   std::deque<SupplementRequest> supplements_;
   std::deque<WaitingInquiry> inquiries_;
   std::vector<Drained> early_drains_;

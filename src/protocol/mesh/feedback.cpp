@@ -27,8 +27,13 @@ Feedback::Origin Feedback::on_partial(LinkId link) {
   return {link, owed.session, owed.received++};
 }
 
-void Feedback::confirm(const Origin& origin) {
-  if (is_current(origin)) links_[origin.link].ack.partials.add({origin.number, origin.number + 1});
+void Feedback::answer(const Origin& origin, const RoundSet& refused) {
+  if (!is_current(origin)) return;
+  Ack& ack = links_[origin.link].ack;
+  ack.partials.add({origin.number, origin.number + 1});
+  if (refused.empty()) return;
+  if (!ack.refusals) ack.refusals.emplace();
+  ack.refusals->push_back({origin.number, refused});
 }
 
 void Feedback::on_session_end(LinkId link) {
@@ -54,6 +59,7 @@ Micros Feedback::send(const Credit& credit, Micros now) {
     }
     if (!owed.ack.partials.empty()) channel->send(owed.ack);
     owed.ack.partials.clear();
+    owed.ack.refusals.reset();
     if (has_news) channel->send(owed.told = credit);
     owed.sent_at = now;
   }

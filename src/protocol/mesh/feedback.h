@@ -26,8 +26,8 @@ class Feedback {
 
   void set_children(const Orders& orders);
   Origin on_partial(LinkId link);
-  // Nothing comes of it if the session has ended.
-  void confirm(const Origin& origin);
+  // All but the `refused` rounds are committed. Nothing comes of it if the session has ended.
+  void answer(const Origin& origin, const RoundSet& refused = {});
   bool is_current(const Origin& origin) const { return origin.session == links_.at(origin.link).session; }
   void on_session_end(LinkId link);
 

@@ -13,10 +13,6 @@ constexpr Micros twin_memory = 5 * second;
 
 namespace {
 
-void add_all(RoundSet& set, const RoundSet& more) {
-  for (const RoundRange range : more.ranges()) set.add(range);
-}
-
 // A survey is late by this much once it has crossed the link, so that the control tree forms on faster ones.
 // It need not be later still for each further link that is as slow.
 Micros ask_delay(const MeshLink& link) {
@@ -157,9 +153,9 @@ void Mesh::on_echo(MeshLink& link, Echo echo) {
     if (unknown != range)
       twins_below_.push_back(static_cast<NodeId>(unknown.first == range.first ? unknown.end : range.first));
   }
-  add_all(echo_.members, echo.members);
-  add_all(echo_.without_orders, echo.without_orders);
-  add_all(echo_.newly_ordered, echo.newly_ordered);
+  echo_.members.add_all(echo.members);
+  echo_.without_orders.add_all(echo.without_orders);
+  echo_.newly_ordered.add_all(echo.newly_ordered);
   std::ranges::move(echo.reports, std::back_inserter(echo_.reports));
   next_routes_[link.id] = std::move(echo.members);
 }

@@ -6,9 +6,10 @@
 namespace grove {
 namespace {
 
-// Past the first a relay waits for nobody. Past the second it drops everything, and sources resend.
-constexpr std::size_t max_held_bytes = std::size_t{48} << 20;
-constexpr std::size_t max_pending_bytes = std::size_t{256} << 20;
+// For each record of the largest window. Past the first a relay waits for nobody. Past the second it drops
+// everything, and sources resend.
+constexpr std::size_t held_bytes_per_record = 20;
+constexpr std::size_t pending_bytes_per_record = 108;
 constexpr std::size_t max_branches = 64 * max_trees;
 
 }  // namespace
@@ -76,11 +77,15 @@ void Forwarder::connect_branches() {
 }
 
 void Forwarder::on_partial(LinkId link, Route route, const Partial& partial, Micros now) {
-  Branch& branch = branch_for(route.tree);
+  route.tree = branch_for(route.tree).tree;
   const Feedback::Origin origin = feedback_.on_partial(link);
-  if (!given_up_)
-    branch.merger.add(partial, route.aside, link, receipts_.open(origin, partial.round_count()), credit_,
-                      now);
+  if (!has_overflowed_) add(route, partial, link, receipts_.open(origin, partial.round_count()), now);
+}
+
+void Forwarder::add(Route route, const Partial& partial, InputId input, std::uint32_t receipt, Micros now) {
+  Branch& branch = branch_for(route.tree);
+  if (route.alone) return branch.alone.add(partial, receipt);
+  branch.merger.add(partial, route.aside, input, receipt, credit_, now);
 }
 
 void Forwarder::on_mark(LinkId link, const Mark& mark, Micros now) {
@@ -91,24 +96,31 @@ void Forwarder::on_mark(LinkId link, const Mark& mark, Micros now) {
   merger.allow_for_path(link, now);
 }
 
+// A refused partial gets a second try alone. If that fails too, the cause is within it, and each of its parts
+// gets such a try. So the refusal finds its way to the source that caused it.
 void Forwarder::on_ack(LinkId link, const Ack& ack, Micros now) {
   waiting_since_ = now;
-  uplinks_[link].on_ack(ack, [&](const std::vector<Share>& shares) { on_committed(shares, now); });
+  const bool parent_merges = !mesh_.link(link).to_collector();
+  uplinks_[link].on_ack(ack, [&](Outgoing sent, const RoundSet& refused) {
+    if (refused.empty() || sent.route.alone || !parent_merges) return settle(sent.shares, refused, now);
+    sent.route.alone = true;
+    send_again(std::move(sent), refused.ranges(), now);
+  });
 }
 
-void Forwarder::on_committed(const std::vector<Share>& shares, Micros now) {
-  receipts_.on_committed(shares, [&]<class Owner>(const Owner& owner) {
+void Forwarder::settle(const std::vector<Share>& shares, const RoundSet& refused, Micros now) {
+  receipts_.settle(shares, refused, [&]<class Owner>(const Owner& owner, const RoundSet& own_refused) {
     if constexpr (std::is_same_v<Owner, Feedback::Origin>) {
-      confirm(owner, now);
+      answer(owner, own_refused, now);
     } else {
       if (--open_by_source_.at(owner.source) == 0) open_by_source_.erase(owner.source);
-      on_saved_(owner.source, owner.rounds);
+      on_answer_(owner.source, owner.rounds, own_refused.empty());
     }
   });
 }
 
-void Forwarder::confirm(const Feedback::Origin& origin, Micros now) {
-  if (feedback_.is_current(origin)) return feedback_.confirm(origin);
+void Forwarder::answer(const Feedback::Origin& origin, const RoundSet& refused, Micros now) {
+  if (feedback_.is_current(origin)) return feedback_.answer(origin, refused);
   if (--draining_.at(origin.link) > 0) return;
   draining_.erase(origin.link);
   if (mesh_.surveyed())
@@ -161,17 +173,19 @@ void Forwarder::on_finding(const Finding& finding, Micros now) {
   waiting_since_ = now;
   for (auto& [sent, missing] : in_doubt_.resolve(finding)) {
     if (missing.empty()) {
-      on_committed(sent.shares, now);
-      continue;
-    }
-    std::uint32_t missing_rounds = 0;
-    for (const RoundRange rounds : missing) missing_rounds += static_cast<std::uint32_t>(rounds.size());
-    const std::uint32_t receipt = receipts_.open(std::move(sent.shares), missing_rounds);
-    for (const RoundRange rounds : missing) {
-      branch_for(sent.route.tree)
-          .merger.add(slice(sent.partial, rounds), sent.route.aside, ~InputId{0}, receipt, credit_, now);
+      settle(sent.shares, {}, now);
+    } else {
+      send_again(std::move(sent), missing, now);
     }
   }
+}
+
+void Forwarder::send_again(Outgoing sent, std::span<const RoundRange> missing, Micros now) {
+  std::uint32_t missing_rounds = 0;
+  for (const RoundRange rounds : missing) missing_rounds += static_cast<std::uint32_t>(rounds.size());
+  const std::uint32_t receipt = receipts_.open(std::move(sent.shares), missing_rounds);
+  for (const RoundRange rounds : missing)
+    add(sent.route, slice(sent.partial, rounds), ~InputId{0}, receipt, now);
 }
 
 void Forwarder::set_source_mark(InputId source, Round mark) {
@@ -194,7 +208,7 @@ void Forwarder::remove_source(InputId source) {
 
 void Forwarder::add_from_source(InputId source, const Partial& partial, bool aside, Micros now) {
   ++open_by_source_[source];
-  if (given_up_) return;
+  if (has_overflowed_) return;
   const std::uint32_t receipt =
       receipts_.open(Receipts::FromSource{source, partial.rounds}, partial.round_count());
   branches_.at(orders_.first_tree + schedule_->tree_of(partial.rounds.first))
@@ -212,40 +226,48 @@ std::optional<Round> Forwarder::mark_of(const Branch& branch) const {
   return is_active(branch.tree) ? schedule_->next_round_of(branch.tree - orders_.first_tree, mark) : mark;
 }
 
+Micros Forwarder::forward(bool is_short_of_memory, Micros now) {
+  Micros wake = never;
+  for (auto& [tree, branch] : branches_) {
+    if (!branch.parent) continue;
+    wake = std::min(wake, branch.merger.decide(credit_, is_short_of_memory, now));
+    if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input(credit_);
+  }
+  const Uplink::MarkOf marks = [this](const Branch& branch) { return mark_of(branch); };
+  for (auto& [link, uplink] : uplinks_) {
+    if (uplink.branches.empty()) continue;
+    wake = std::min(wake, uplink.send(mesh_.link(link), credit_, marks, now));
+    if (const std::vector<Share> spoiled = uplink.take_spoiled(); !spoiled.empty())
+      settle(spoiled, RoundSet({0, no_round}), now);
+  }
+  const auto is_spent = [&](const auto& item) {
+    const Branch& branch = item.second;
+    return branch.tree < orders_.first_tree && branch.merger.empty() && branch.alone.empty() &&
+           mark_of(branch).value_or(no_round) == no_round &&
+           (branch.told_mark == no_round || branch.leads_into != branch.tree);
+  };
+  if (branches_.size() > orders_.trees.size() && std::erase_if(branches_, is_spent) > 0) connect_branches();
+  return wake;
+}
+
 Micros Forwarder::poll(Micros now) {
   awaited_input_.reset();
   std::size_t pending_bytes = 0;
-  for (const auto& [tree, branch] : branches_) pending_bytes += branch.merger.size_bytes();
-  if (pending_bytes > max_pending_bytes) given_up_ = Alarm::Cause::overflow;
-
-  Micros wake = never;
-  if (has_orders() && !given_up_) {
-    for (auto& [tree, branch] : branches_) {
-      if (!branch.parent) continue;
-      wake = std::min(wake, branch.merger.decide(credit_, pending_bytes > max_held_bytes, now));
-      if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input(credit_);
-    }
-    const Uplink::MarkOf marks = [this](const Branch& branch) { return mark_of(branch); };
-    for (auto next = uplinks_.begin(); next != uplinks_.end() && !given_up_; ++next) {
-      if (next->second.branches.empty()) continue;
-      const std::optional<Micros> due = next->second.send(mesh_.link(next->first), credit_, marks, now);
-      if (!due) given_up_ = Alarm::Cause::conflict;
-      wake = std::min(wake, due.value_or(never));
-    }
-    const auto is_spent = [&](const auto& item) {
-      const Branch& branch = item.second;
-      return branch.tree < orders_.first_tree && branch.merger.empty() &&
-             mark_of(branch).value_or(no_round) == no_round &&
-             (branch.told_mark == no_round || branch.leads_into != branch.tree);
-    };
-    if (branches_.size() > orders_.trees.size() && std::erase_if(branches_, is_spent) > 0) connect_branches();
+  for (const auto& [tree, branch] : branches_) {
+    pending_bytes += branch.merger.size_bytes() + branch.alone.size_bytes();
+    most_series_ = std::max(most_series_, branch.merger.series_count());
   }
+  const std::size_t records = most_window_records(most_series_);
+  has_overflowed_ |= pending_bytes > records * pending_bytes_per_record;
+
+  const bool is_short_of_memory = pending_bytes > records * held_bytes_per_record;
+  Micros wake = has_orders() && !has_overflowed_ ? forward(is_short_of_memory, now) : never;
   for (const auto& [link, uplink] : uplinks_) {
     if (std::optional<Channel>& channel = mesh_.link(link).channel)
       channel->set_owed(uplink.awaits_ack(), now);
   }
   // Each time, since an epoch that began for a lesser cause forgets the alarm.
-  if (given_up_) mesh_.raise(*given_up_);
+  if (has_overflowed_) mesh_.raise(Alarm::Cause::overflow);
   wake = std::min(wake, feedback_.send(credit_, now));
   return std::min(wake, watch_progress(now));
 }
@@ -256,7 +278,8 @@ Micros Forwarder::watch_progress(Micros now) {
                      std::ranges::any_of(uplinks_, [](const auto& item) { return item.second.awaits_ack(); });
   if (!waits || mesh_.orphaned_at() != never || !mesh_.surveyed()) return waiting_since_ = never;
   waiting_since_ = std::min(waiting_since_, now);
-  const Micros deadline = waiting_since_ + min_stall_time + 6 * orders_.tempo.window_time();
+  const Micros deadline =
+      waiting_since_ + credit_.stretched(min_stall_time + 6 * orders_.tempo.window_time());
   if (now < deadline) return deadline;
   mesh_.raise(Alarm::Cause::stalled);
   return never;

@@ -30,10 +30,11 @@ class TicketBook {
 // mended tree only gets another parent, and the trees of an old plan stay until their inputs have run dry.
 class Forwarder {
  public:
-  using OnSaved = std::function<void(InputId source, RoundRange rounds)>;
+  // If they are not all saved, only a new grant can tell the source what to send again.
+  using OnAnswer = std::function<void(InputId source, RoundRange rounds, bool are_saved)>;
 
-  Forwarder(Mesh& mesh, TicketBook& tickets, OnSaved on_saved)
-      : mesh_(mesh), tickets_(tickets), on_saved_(std::move(on_saved)), feedback_(mesh) {}
+  Forwarder(Mesh& mesh, TicketBook& tickets, OnAnswer on_answer)
+      : mesh_(mesh), tickets_(tickets), on_answer_(std::move(on_answer)), feedback_(mesh) {}
 
   // All of these may throw MalformedInput.
   void on_orders(const Orders& orders);
@@ -78,13 +79,16 @@ class Forwarder {
   Branch& branch_for(TreeId tree);
   void connect_branches();
   std::optional<Round> mark_of(const Branch& branch) const;
-  void on_committed(const std::vector<Share>& shares, Micros now);
-  void confirm(const Feedback::Origin& origin, Micros now);
+  void add(Route route, const Partial& partial, InputId input, std::uint32_t receipt, Micros now);
+  void send_again(Outgoing sent, std::span<const RoundRange> missing, Micros now);
+  void settle(const std::vector<Share>& shares, const RoundSet& refused, Micros now);
+  void answer(const Feedback::Origin& origin, const RoundSet& refused, Micros now);
+  Micros forward(bool is_short_of_memory, Micros now);
   Micros watch_progress(Micros now);
 
   Mesh& mesh_;
   TicketBook& tickets_;
-  OnSaved on_saved_;
+  OnAnswer on_answer_;
   Orders orders_;
   std::optional<Schedule> schedule_;
   Credit credit_;
@@ -97,7 +101,8 @@ class Forwarder {
   std::map<InputId, std::size_t> open_by_source_;
   std::optional<InputId> awaited_input_;
   Micros waiting_since_ = never;
-  std::optional<Alarm::Cause> given_up_;
+  std::size_t most_series_ = 0;  // That one tree has had.
+  bool has_overflowed_ = false;
 };
 
 }  // namespace grove

@@ -15,16 +15,37 @@ void Lane::add(const Partial& partial, std::uint32_t receipt, std::uint32_t bloc
 
 // Rounds leave oldest first, and with all that is held of them.
 bool Lane::take(Round end, std::size_t max_bytes, Outgoing& outgoing) {
-  if (!pending_.take(end, max_bytes, outgoing.partial)) return false;
+  if (!pending_.take(end, max_bytes, outgoing.partial)) {
+    for (; !held_.empty(); held_.pop()) outgoing.shares.push_back({held_.top().receipt, held_.top().rounds});
+    pending_ = PendingRounds(block_rounds_);
+    return false;
+  }
   const Round taken_end = outgoing.partial.rounds.end;
   while (!held_.empty() && held_.top().rounds.first < taken_end) {
     const auto [rounds, receipt] = held_.top();
     held_.pop();
-    outgoing.shares.push_back(
-        {receipt, static_cast<std::uint32_t>(std::min(rounds.end, taken_end) - rounds.first)});
+    outgoing.shares.push_back({receipt, {rounds.first, std::min(rounds.end, taken_end)}});
     if (rounds.end > taken_end) held_.push({{taken_end, rounds.end}, receipt});
   }
   return true;
+}
+
+void LoneLane::add(Partial partial, std::uint32_t receipt) {
+  size_bytes_ += partial.size_bytes();
+  const Round first = partial.rounds.first;
+  waiting_.push_back({std::move(partial), receipt, first});
+}
+
+void LoneLane::take(std::size_t max_bytes, Outgoing& outgoing) {
+  auto& [partial, receipt, next] = waiting_.front();
+  const Round fitting = max_bytes * partial.round_count() / partial.size_bytes() + 1;
+  const RoundRange rounds{next, std::min(partial.rounds.end, next + fitting)};
+  outgoing.partial = slice(partial, rounds);
+  outgoing.shares.push_back({receipt, rounds});
+  next = rounds.end;
+  if (next < partial.rounds.end) return;
+  size_bytes_ -= partial.size_bytes();
+  waiting_.pop_front();
 }
 
 }  // namespace grove

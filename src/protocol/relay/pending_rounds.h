@@ -28,6 +28,8 @@ class PendingRounds {
   Round first_round() const { return empty() ? no_round : blocks_.begin()->second.rounds.first; }
   Round end_round() const { return empty() ? 0 : blocks_.rbegin()->second.rounds.end; }
   std::size_t size_bytes() const { return size_bytes_; }
+  // That it has ever added up.
+  std::size_t series_count() const { return columns_.size(); }
 
  private:
   static constexpr std::size_t max_remembered_unions = 16;

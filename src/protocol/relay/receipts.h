@@ -16,7 +16,7 @@ inline constexpr InputId first_source_input = InputId{1} << 32;
 // Some of the rounds of one partial that came in.
 struct Share {
   std::uint32_t receipt = 0;
-  std::uint32_t rounds = 0;
+  RoundRange rounds;
 };
 
 // One receipt for each partial that a relay has taken and the log has not. Merging and splitting spread a
@@ -41,19 +41,22 @@ class Receipts {
     return id;
   }
 
-  // Calls confirm(Feedback::Origin) or confirm(FromSource) for each receipt that falls due.
-  template <class Confirm>
-  void on_committed(const std::vector<Share>& shares, const Confirm& confirm) {
-    for (const Share share : shares) {
+  // All rounds of the shares but the `refused` are committed. For each receipt that falls due, it calls
+  // answer(Feedback::Origin or FromSource, the receipt's refused rounds).
+  template <class Answer>
+  void settle(const std::vector<Share>& shares, const RoundSet& refused, const Answer& answer) {
+    for (const Share& share : shares) {
       Receipt& receipt = receipts_[share.receipt];
-      GROVE_ASSERT(share.rounds <= receipt.rounds_left);
-      receipt.rounds_left -= share.rounds;
+      GROVE_ASSERT(share.rounds.size() <= receipt.rounds_left);
+      receipt.rounds_left -= static_cast<std::uint32_t>(share.rounds.size());
+      if (!refused.empty()) receipt.refused.add_all(intersection(RoundSet(share.rounds), refused));
       if (receipt.rounds_left > 0) continue;
-      const Owner owner = std::exchange(receipt.owner, {});
+      const Receipt due = std::exchange(receipt, {});
       unused_.push_back(share.receipt);
-      if (const auto* origin = std::get_if<Feedback::Origin>(&owner)) confirm(*origin);
-      if (const auto* source = std::get_if<FromSource>(&owner)) confirm(*source);
-      if (const auto* earlier = std::get_if<std::vector<Share>>(&owner)) on_committed(*earlier, confirm);
+      if (const auto* origin = std::get_if<Feedback::Origin>(&due.owner)) answer(*origin, due.refused);
+      if (const auto* source = std::get_if<FromSource>(&due.owner)) answer(*source, due.refused);
+      if (const auto* earlier = std::get_if<std::vector<Share>>(&due.owner))
+        settle(*earlier, due.refused, answer);
     }
   }
 
@@ -68,6 +71,7 @@ class Receipts {
   struct Receipt {
     Owner owner;
     std::uint32_t rounds_left = 0;
+    RoundSet refused;
   };
 
   std::vector<Receipt> receipts_;

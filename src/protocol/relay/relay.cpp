@@ -53,8 +53,9 @@ void Relay::doze_for(InputId input, Micros now) {
 }
 
 void Relay::on_restart(Micros /*now*/) {
-  forwarder_.emplace(mesh_, tickets_,
-                     [this](InputId source, RoundRange rounds) { sources_.on_saved(source, rounds); });
+  forwarder_.emplace(mesh_, tickets_, [this](InputId source, RoundRange rounds, bool are_saved) {
+    are_saved ? sources_.on_saved(source, rounds) : sources_.on_refused(source);
+  });
   sources_.on_restart();
 }
 

@@ -318,6 +318,20 @@ void SourceSessions::on_saved(InputId input, RoundRange rounds) {
   }
 }
 
+// A Hello that names a gap counts on the readings of the stream before it.
+void SourceSessions::on_refused(InputId input) {
+  const auto ended = draining_.find(input);
+  for (auto& [connection, session] : sessions_) {
+    if (!session.hello) continue;
+    const bool follows = ended != draining_.end() && session.hello->attach.token == ended->second &&
+                         !session.hello->gap->empty();
+    if (session.input() != input && !follows) continue;
+    session.hello->gap.emplace();
+    renew_ticket(connection, session);
+  }
+  if (!forwarder_->is_draining(input)) draining_.erase(input);
+}
+
 bool SourceSessions::is_crowd() const { return sessions_.size() > crowd_size; }
 
 // Each source paces itself as if it had its segment alone. A crowd would so overflow the segment's queue,

@@ -36,6 +36,7 @@ class SourceSessions {
   void on_reply(const SupplementReply& reply);
   void on_recall(std::uint64_t token);
   void on_saved(InputId input, RoundRange rounds);
+  void on_refused(InputId input);
   Micros poll(Micros now);
   // 0 if the input is void.
   ConnectionId connection_of(InputId input) const;

@@ -48,6 +48,9 @@ class TreeMerger {
   Strain strain_below(const Credit& credit, Micros now) const;
   bool empty() const { return main_.pending().empty() && aside_.pending().empty(); }
   std::size_t size_bytes() const { return main_.pending().size_bytes() + aside_.pending().size_bytes(); }
+  std::size_t series_count() const {
+    return std::max(main_.pending().series_count(), aside_.pending().series_count());
+  }
 
  private:
   struct Input {

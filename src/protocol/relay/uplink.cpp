@@ -21,10 +21,34 @@ Branch* Uplink::oldest_ready(bool aside) const {
   return oldest;
 }
 
-bool Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, bool is_loaded,
-                          Micros now) {
+void Uplink::on_ack(const Ack& ack, const std::function<void(Outgoing, const RoundSet&)>& on_answer) {
+  std::map<std::uint64_t, RoundSet> refusals;
+  for (const Refusal& refusal : ack.refusals.value_or(std::vector<Refusal>()))
+    refusals[refusal.partial].add_all(refusal.rounds);
+  for (const RoundRange numbers : ack.partials.ranges()) {
+    require_format(numbers.first >= first_unacked_ && numbers.end <= first_unacked_ + unacked_.size(),
+                   "an ack for a partial that was not sent");
+    for (std::uint64_t number = numbers.first; number < numbers.end; ++number) {
+      std::optional<Outgoing> sent = std::exchange(unacked_[number - first_unacked_], std::nullopt);
+      require_format(sent.has_value(), "a second ack for one partial");
+      const RoundSet refused = refusals.contains(number)
+                                   ? intersection(RoundSet(sent->partial.rounds), refusals[number])
+                                   : RoundSet();
+      on_answer(std::move(*sent), refused);
+    }
+  }
+  for (; !unacked_.empty() && !unacked_.front(); unacked_.pop_front()) ++first_unacked_;
+}
+
+void Uplink::send_merged(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, bool is_loaded,
+                         Micros now) {
   Outgoing outgoing{{branch.leads_into, aside}};
-  if (!branch.merger.take(link.encoder.record_bytes_for(max_bytes), outgoing, now)) return false;
+  if (branch.merger.take(link.encoder.record_bytes_for(max_bytes), outgoing, now))
+    return send_partial(link, std::move(outgoing), is_loaded, now);
+  std::ranges::copy(outgoing.shares, std::back_inserter(spoiled_));
+}
+
+void Uplink::send_partial(MeshLink& link, Outgoing outgoing, bool is_loaded, Micros now) {
   Channel& channel = *link.channel;
   const std::size_t room_for_skips =
       spare_.measure(channel.pacer(), channel.accepted_bytes() - channel.written_bytes(), is_loaded, now);
@@ -37,7 +61,6 @@ bool Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std::size_
   });
   link.records_sent.items += outgoing.partial.rounds.size() * outgoing.partial.cover->series.size();
   unacked_.emplace_back(std::move(outgoing));
-  return true;
 }
 
 void Uplink::measure_queues(bool was_idle, Micros now) {
@@ -66,12 +89,12 @@ void Uplink::send_marks(MeshLink& link, const Credit& credit, const MarkOf& mark
 }
 
 // Rounds stay in the merger until the link can take them, so they keep merging while they wait.
-std::optional<Micros> Uplink::send(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now) {
+Micros Uplink::send(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now) {
   Channel& channel = *link.channel;
   const auto has_news = [&](const Branch* branch) {
     const std::optional<Round> mark = mark_of(*branch);
     return (mark && mark != branch->told_mark) || branch->merger.ready_round(false) != no_round ||
-           branch->merger.ready_round(true) != no_round;
+           branch->merger.ready_round(true) != no_round || !branch->alone.empty();
   };
   if (std::ranges::none_of(branches, has_news)) return never;
   // A gap from a wrongly stated rate could outlast its correction by hours.
@@ -82,9 +105,12 @@ std::optional<Micros> Uplink::send(MeshLink& link, const Credit& credit, const M
   const Micros gap = std::max(channel.pacer().write_gap(credit.is_loaded, now),
                               credit.is_loaded ? longest_batch_interval : shortest_batch_interval);
   const Micros aside_until = now + std::max(gap, channel.pacer().packet_time() / least_aside_write);
-  if (!send_in_step(link, credit.is_loaded, now)) return std::nullopt;
-  const bool is_full = oldest_ready(false) != nullptr;
-  if (!is_full && !send_aside(link, credit.is_loaded, aside_until, now)) return std::nullopt;
+  send_alone(link, credit.is_loaded, now);
+  send_in_step(link, credit.is_loaded, now);
+  const bool is_full =
+      oldest_ready(false) != nullptr ||
+      std::ranges::any_of(branches, [](const Branch* branch) { return !branch->alone.empty(); });
+  if (!is_full) send_aside(link, credit.is_loaded, aside_until, now);
   measure_queues(channel.pacer().has_run_dry(now) && !channel.window_is_full(), now);
   send_marks(link, credit, mark_of, now);
   if (is_full) return channel.next_room();
@@ -93,8 +119,18 @@ std::optional<Micros> Uplink::send(MeshLink& link, const Credit& credit, const M
   return never;
 }
 
+void Uplink::send_alone(MeshLink& link, bool is_loaded, Micros now) {
+  for (Branch* branch : branches) {
+    while (!branch->alone.empty() && link.channel->room(now) > 0) {
+      Outgoing outgoing{{.tree = branch->leads_into, .alone = true}};
+      branch->alone.take(link.encoder.record_bytes_for(link.channel->room(now)), outgoing);
+      send_partial(link, std::move(outgoing), is_loaded, now);
+    }
+  }
+}
+
 // What is aside gets its share too.
-bool Uplink::send_in_step(MeshLink& link, bool is_loaded, Micros now) {
+void Uplink::send_in_step(MeshLink& link, bool is_loaded, Micros now) {
   const Channel& channel = *link.channel;
   for (Branch* main = nullptr; channel.room(now) > 0 && (main = oldest_ready(false)) != nullptr;) {
     Branch* aside = oldest_ready(true);
@@ -103,21 +139,19 @@ bool Uplink::send_in_step(MeshLink& link, bool is_loaded, Micros now) {
     const std::size_t room =
         std::min(channel.room(now), pays ? static_cast<std::size_t>(owed_aside_) : SIZE_MAX);
     const std::uint64_t before = channel.accepted_bytes();
-    if (!send_partial(link, pays ? *aside : *main, pays, room, is_loaded, now)) return false;
+    send_merged(link, pays ? *aside : *main, pays, room, is_loaded, now);
     const auto size = static_cast<std::int64_t>(channel.accepted_bytes() - before);
     owed_aside_ += pays ? -size : size * (is_loaded ? loaded_aside_sixteenths : light_aside_sixteenths) / 16;
   }
-  return true;
 }
 
 // It tops the write up with what will be off the wire before the next.
-bool Uplink::send_aside(MeshLink& link, bool is_loaded, Micros until, Micros now) {
+void Uplink::send_aside(MeshLink& link, bool is_loaded, Micros until, Micros now) {
   while (Branch* aside = oldest_ready(true)) {
     const std::size_t room = link.channel->spare_room(now, until);
     if (room == 0) break;
-    if (!send_partial(link, *aside, true, room, is_loaded, now)) return false;
+    send_merged(link, *aside, true, room, is_loaded, now);
   }
-  return true;
 }
 
 std::vector<Outgoing> Uplink::end_session() {

@@ -16,6 +16,7 @@ struct Branch {
   std::optional<NodeId> parent;  // Nothing until orders have named the tree.
   TreeId leads_into = 0;         // The tree itself, unless that is of an old plan and has lost its way up.
   std::optional<Round> told_mark;
+  LoneLane alone;
 };
 
 // The sending end of one link's session. It shares the link between trees and lanes, and keeps each partial
@@ -27,39 +28,31 @@ class Uplink {
 
   std::vector<Branch*> branches;
 
-  // Returns when to call it again, or nothing if two parts of a round share a sensor.
-  std::optional<Micros> send(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now);
+  // Returns when to call it again.
+  Micros send(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now);
+  // What could not be sent, since two parts of a round shared a sensor.
+  std::vector<Share> take_spoiled() { return std::exchange(spoiled_, {}); }
 
-  // Calls on_committed(shares) for each partial. Throws MalformedInput.
-  template <class OnCommitted>
-  void on_ack(const Ack& ack, OnCommitted on_committed) {
-    for (const RoundRange numbers : ack.partials.ranges()) {
-      require_format(numbers.first >= first_unacked_ && numbers.end <= first_unacked_ + unacked_.size(),
-                     "an ack for a partial that was not sent");
-      for (std::uint64_t number = numbers.first; number < numbers.end; ++number) {
-        const std::optional<Outgoing> sent = std::exchange(unacked_[number - first_unacked_], std::nullopt);
-        require_format(sent.has_value(), "a second ack for one partial");
-        on_committed(sent->shares);
-      }
-    }
-    for (; !unacked_.empty() && !unacked_.front(); unacked_.pop_front()) ++first_unacked_;
-  }
+  // Throws MalformedInput.
+  void on_ack(const Ack& ack, const std::function<void(Outgoing sent, const RoundSet& refused)>& on_answer);
   bool awaits_ack() const { return !unacked_.empty(); }
   // Returns the partials that have no ack.
   std::vector<Outgoing> end_session();
 
  private:
   Branch* oldest_ready(bool aside) const;
-  // These three are false for a conflict.
-  bool send_in_step(MeshLink& link, bool is_loaded, Micros now);
-  bool send_aside(MeshLink& link, bool is_loaded, Micros until, Micros now);
-  bool send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, bool is_loaded,
-                    Micros now);
+  void send_alone(MeshLink& link, bool is_loaded, Micros now);
+  void send_in_step(MeshLink& link, bool is_loaded, Micros now);
+  void send_aside(MeshLink& link, bool is_loaded, Micros until, Micros now);
+  void send_merged(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, bool is_loaded,
+                   Micros now);
+  void send_partial(MeshLink& link, Outgoing outgoing, bool is_loaded, Micros now);
   void measure_queues(bool was_idle, Micros now);
   void send_marks(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now);
 
   std::deque<std::optional<Outgoing>> unacked_;
   std::uint64_t first_unacked_ = 0;
+  std::vector<Share> spoiled_;
   SpareCapacity spare_;
   StandingQueue queue_;
   Micros aside_waits_since_ = never;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "model/moments/round_set.h"
@@ -246,8 +247,7 @@ struct Alarm {
     collector_lost,
     stalled,
     overflow,
-    conflict,
-    last = conflict,
+    last = overflow,
   };
   Cause cause = Cause::link_returned;
   NodeId reporter = 0;
@@ -344,6 +344,12 @@ inline constexpr std::uint32_t min_window_rounds = 16;
 inline constexpr std::uint32_t max_window_rounds = 1 << 16;
 inline constexpr std::uint32_t max_window_ms = 600'000;
 
+// How many records a window of so many series may hold. Limits on memory follow from it.
+inline std::size_t most_window_records(std::size_t series) {
+  constexpr std::size_t rounds = 128;
+  return rounds * std::clamp<std::size_t>(series, 20'000, 200'000);
+}
+
 // What all nodes share.
 struct Tempo {
   std::uint32_t block_rounds = 1;
@@ -370,6 +376,10 @@ struct Credit {
   Round front() const { return floor + lead; }
   Round end() const { return floor + window; }
   Micros lag() const { return Micros{lag_ms} * millisecond; }
+  // A deadline that suits a campus with room, made long enough for this one's load.
+  Micros stretched(Micros time) const {
+    return (time + patience_per_lag * lag()) * (is_loaded ? overload_patience : 1);
+  }
   bool is_in_range() const {
     return floor < no_round && lead < no_round && window > 0 && window <= max_window_rounds &&
            lag_ms <= max_window_ms && framing.stride > 0 && framing.linger_ms <= max_window_ms;
@@ -512,13 +522,14 @@ struct Recalled {
 struct Route {
   TreeId tree = 0;
   bool aside = false;  // It is out of step with the others: nobody waits for it, and it takes spare capacity.
+  bool alone = false;  // It was refused along with others, so it merges with nothing any more.
 };
 inline void encode(ByteWriter& out, Route route) {
-  out.number(std::uint64_t{route.tree} * 2 + (route.aside ? 1 : 0));
+  out.number(std::uint64_t{route.tree} * 3 + (route.alone ? 2 : route.aside ? 1 : 0));
 }
 inline void decode(ByteReader& in, Route& route) {
   const auto code = in.number<std::uint32_t>();
-  route = {code / 2, code % 2 == 1};
+  route = {code / 3, code % 3 == 1, code % 3 == 2};
 }
 
 // How long the rounds of a subtree stand waiting for links and processors, added up along their way. Waits
@@ -543,11 +554,21 @@ struct Mark {
   GROVE_FIELDS(tree, round, strain)
 };
 
-// These partials are committed, by their numbers on this link since its last Reset.
+// These rounds of a partial will not reach the log, since they or others that they had merged with repeat a
+// cell or are stale.
+struct Refusal {
+  std::uint64_t partial = 0;
+  RoundSet rounds;
+  GROVE_FIELDS(partial, rounds)
+};
+
+// These partials are committed but for the refusals. They go by their numbers on this link since its last
+// Reset.
 struct Ack {
   static constexpr auto type = MessageType::ack;
   RoundSet partials;
-  GROVE_FIELDS(partials)
+  Trailing<std::vector<Refusal>> refusals;
+  GROVE_FIELDS(partials, refusals)
 };
 
 }  // namespace grove
