@@ -48,6 +48,11 @@ change_line(no_barrier protocol/collector/barrier.cpp "if (found == places_.end(
 add_variant(without_barrier no_barrier)
 add_test(NAME sim_without_barrier COMMAND sim_without_barrier 1 1000)
 
+# As in a large campus.
+change_line(local_surveys protocol/collector/epochs.cpp "> most_nodes_surveyed_whole" "> 0")
+add_variant(with_local_surveys local_surveys)
+add_test(NAME sim_with_local_surveys COMMAND sim_with_local_surveys 1 1500)
+
 # As on full links, where most partials lack the names of single skips.
 change_line(few_names protocol/relay/skip_namer.cpp "!wants_single_skips(now)" "now % 4 != 0")
 add_variant(with_few_names few_names)

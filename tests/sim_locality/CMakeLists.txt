@@ -14,3 +14,6 @@ plant_bug(fence_before_recall protocol/collector/barrier.cpp
 plant_bug(doubt_taken_for_saved protocol/relay/forwarder.cpp
           "if (missing.empty())" "if (true)"
           "a saved reading is not committed")
+
+change_line(local_surveys protocol/collector/epochs.cpp "> most_nodes_surveyed_whole" "> 0")
+add_variant(locality_with_local_surveys local_surveys)

@@ -7,3 +7,6 @@ add_executable(grove-sim-lost-packets lost_packets_main.cpp)
 
 add_executable(grove-sim-false-alarms false_alarms_main.cpp)
 add_test(NAME sim_false_alarms COMMAND grove-sim-false-alarms 1 16)
+
+change_line(local_surveys protocol/collector/epochs.cpp "> most_nodes_surveyed_whole" "> 0")
+add_variant(repair_with_local_surveys local_surveys)

@@ -5,6 +5,7 @@
 namespace grove {
 
 void Barrier::on_surveyed(const Campus& campus) {
+  reached_ = mesh_.findings().members;
   draining_.clear();
   const std::set<NodeId> lost_before = std::exchange(lost_all_, {});
   for (const LinkReport& report : mesh_.findings().reports) {

@@ -40,7 +40,7 @@ class Barrier {
     Recall recall = Recall::none;
   };
 
-  bool is_reached(NodeId relay) const { return mesh_.findings().members.contains(relay); }
+  bool is_reached(NodeId relay) const { return reached_.contains(relay); }
   bool has_lost_all(NodeId relay) const {
     return lost_all_.contains(relay) || !is_reached(relay) || mesh_.findings().without_orders.contains(relay);
   }
@@ -48,6 +48,7 @@ class Barrier {
   bool is_draining_from(NodeId relay) const;
 
   Mesh& mesh_;
+  RoundSet reached_;
   std::unordered_map<std::uint64_t, Place> places_;    // By token: where each lease was last granted.
   std::multiset<std::pair<NodeId, NodeId>> draining_;  // Whose data, and which relay has it.
   std::set<NodeId> lost_all_;                          // Of those whose data is draining.

@@ -45,9 +45,8 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
       return now;
     }
     if (state_ == State::surveying && may_order) {
-      // Only once, since a relay that has yet to hear of an edit looks the same.
-      is_repeated_ = !is_repeated_ && has_orders() && has_half_heard_relay(campus, mesh_.findings());
-      is_repeated_ ? start_survey(campus, now) : give_orders(ledger, now);
+      repeats_ = is_worth_repeating(campus) ? repeats_ + 1 : 0;
+      repeats_ > 0 ? start_survey(campus, now) : give_orders(ledger, now);
       return now;
     }
     if (alarm && alarm->data_was_lost()) {
@@ -64,26 +63,48 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
   return now;
 }
 
+// Not for ever, since a relay that has yet to hear of an edit looks the same, and a storm brings new doubts.
+bool Epochs::is_worth_repeating(const Campus& campus) const {
+  if (!has_orders() || repeats_ >= (mesh_.survey_is_local() ? most_local_repeats : 1)) return false;
+  const RoundSet ends = ends_of_half_heard_links(campus, mesh_.findings());
+  return !difference(ends, mesh_.survey_is_local() ? visited_ : mesh_.findings().members).empty();
+}
+
+LocalScope Epochs::scope_for(const std::optional<Alarm>& alarm, const Campus& campus) {
+  const Echo& findings = mesh_.findings();
+  LocalScope scope{ends_of_half_heard_links(campus, findings), difference(members_, findings.members)};
+  visited_.add_all(scope.to_visit);
+  const auto visit = [&](NodeId node) { scope.to_visit.add({node, Round{node} + 1}); };
+  if (alarm) visit(alarm->neighbour);
+  // Their news of an earlier epoch would not count.
+  for (const LinkReport& report : findings.reports) {
+    if (!report.draining.empty() || !report.twins.empty()) visit(report.node);
+  }
+  return scope;
+}
+
 void Epochs::start_survey(const Campus& campus, Micros now) {
   const std::optional<Alarm> alarm = epoch_.number > 0 ? mesh_.alarm() : std::nullopt;
   if (alarm && alarm->needs_restart()) orders_.on_restart();
+  const bool has_findings = has_orders() && mesh_.surveyed() && campus_version_ == campus.version;
   state_ = State::surveying;
   campus_version_ = campus.version;
   started_ = now;
   pace_.on_survey();
-  cause_ = alarm ? describe(*alarm, campus) : "a new leader, campus or plan";
-  listener_.on_survey(!has_orders(), now);
+  if (alarm || repeats_ == 0) cause_ = alarm ? describe(*alarm, campus) : "a new leader, campus or plan";
   ++epoch_.number;
   const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent && !flow_.is_loaded();
-  mesh_.start_survey({mesh_version,
-                      epoch_,
-                      has_suspect ? alarm->neighbour : collector_node,
-                      epoch_.number - orders_.last_epoch(),
-                      has_orders() ? members_ : RoundSet(),
-                      {},
-                      static_cast<std::uint32_t>(survey_time_ / millisecond),
-                      static_cast<std::uint32_t>(campus.round_period / millisecond)},
-                     now);
+  Survey survey{.epoch = epoch_,
+                .suspect = has_suspect ? alarm->neighbour : collector_node,
+                .since_orders = epoch_.number - orders_.last_epoch(),
+                .members = has_orders() ? members_ : RoundSet(),
+                .last_ms = static_cast<std::uint32_t>(survey_time() / millisecond)};
+  if (has_findings && campus.nodes.size() > most_nodes_surveyed_whole)
+    survey.local = scope_for(alarm, campus);
+  if (survey.local || campus.round_period > between_nodes.answer_time)
+    survey.round_ms = static_cast<std::uint32_t>(campus.round_period / millisecond);
+  listener_.on_survey(survey, !has_orders());
+  mesh_.start_survey(survey, now);
 }
 
 PlanChoice::Situation Epochs::situation(const Ledger& ledger, const LinkRates& measured) const {
@@ -116,6 +137,8 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
   std::vector<Orders> orders = orders_for(campus, found.rates, plan, rate);
   orders_.stamp(orders, choice_.first_tree(), is_restart || choice_.first_tree() != tree_before);
   survey_time_ = now - started_;
+  if (!mesh_.survey_is_local()) whole_survey_time_ = survey_time_;
+  visited_.clear();
   const Credit credit = listener_.on_orders(orders[collector_node], now);
   mesh_.set_planned(orders[collector_node]);
   const std::size_t ordered = orders_.send(std::move(orders), credit);
@@ -129,8 +152,12 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
   host_.note(fmt::format(
       "epoch {}.{} ({}): {} {} ms, {} links down, {} relays ordered, {} trees for {:.1f} rounds/s, window {} "
       "rounds",
-      epoch_.term, epoch_.number, cause_, is_restart ? "restart" : "survey", survey_time_ / millisecond,
-      links_down, ordered, plan.trees.size(), plan.rounds_per_s, tempo().window_rounds));
+      epoch_.term, epoch_.number, cause_,
+      is_restart                ? "restart"
+      : mesh_.survey_is_local() ? "local survey"
+                                : "survey",
+      survey_time_ / millisecond, links_down, ordered, plan.trees.size(), plan.rounds_per_s,
+      tempo().window_rounds));
 }
 
 void Epochs::note_twins(const Campus& campus) {

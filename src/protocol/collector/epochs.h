@@ -21,7 +21,8 @@ class Epochs {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void on_survey(bool restarts, Micros now) = 0;
+    // It may name more relays to visit.
+    virtual void on_survey(Survey& survey, bool restarts) = 0;
     virtual void on_plan(SetPlan plan) = 0;
     // Returns the credit to send with the orders, of which these are the collector's own.
     virtual Credit on_orders(const Orders& own, Micros now) = 0;
@@ -47,11 +48,14 @@ class Epochs {
   const Tempo& tempo() const { return orders_.tempo(); }
   // Whether links that are down have cost the plan much of its rate.
   bool is_crippled() const { return is_crippled_; }
-  Micros survey_time() const { return survey_time_; }
+  // How long the next may take.
+  Micros survey_time() const { return std::max(survey_time_, whole_survey_time_); }
   bool wants_change() const { return pace_.change_is_wanted(); }
   const std::vector<NodeId>& twins() const { return twins_; }
 
  private:
+  bool is_worth_repeating(const Campus& campus) const;
+  LocalScope scope_for(const std::optional<Alarm>& alarm, const Campus& campus);
   void start_survey(const Campus& campus, Micros now);
   void give_orders(const Ledger& ledger, Micros now);
   void note_twins(const Campus& campus);
@@ -71,12 +75,14 @@ class Epochs {
 
   State state_ = State::surveying;
   Epoch epoch_;
-  bool is_repeated_ = false;
+  RoundSet visited_;  // By local surveys, since the last orders.
+  unsigned repeats_ = 0;
   std::string cause_;
   std::uint32_t campus_version_ = 0;
   Micros started_ = 0;
   Micros survey_patience_ = 30 * second;
   Micros survey_time_ = 0;
+  Micros whole_survey_time_ = 0;
   RoundSet members_;  // Of the last epoch that gave orders.
   std::vector<NodeId> twins_;
   bool is_crippled_ = false;

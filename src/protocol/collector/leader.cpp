@@ -70,8 +70,8 @@ void Leader::on_applied(std::vector<Ledger::Outcome> outcomes) {
 }
 
 // What was proposed still commits, ahead of a restart's grants, which is how sources learn of it.
-void Leader::on_survey(bool restarts, Micros /*now*/) {
-  questions_.on_survey(restarts);
+void Leader::on_survey(Survey& survey, bool restarts) {
+  questions_.on_survey(survey, restarts);
   if (!restarts) return;
   feed_.forget_waiters();
   arrivals_.clear();
@@ -135,7 +135,11 @@ Micros Leader::feed_log(Micros now) {
   const bool judges_grace = knows_all && arrivals_.empty();
   if (judges_grace && now >= next_grace_check_) check_grace(now);
   const Micros inquiries_due = knows_all ? questions_.answer_inquiries(barrier_patience(), now) : never;
-  if (knows_all) questions_.answer_the_rest(now);
+  // The last findings still hold for the relays that a local survey leaves in place, and the others do not
+  // ask.
+  const bool knows_askers =
+      around_.mesh.survey_is_local() && epochs_.has_orders() && arrivals_before_orders_ == 0;
+  if (knows_all || knows_askers) questions_.answer_the_rest(now);
   if (epochs_.state() == Epochs::State::surveying) questions_.pass_edits_that_end_no_lease();
   feed_.propose(now);
   const bool has_repeats = ahead().provisional_repeats().first_round() != no_round;

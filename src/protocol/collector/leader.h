@@ -82,7 +82,7 @@ class Leader final : private Epochs::Listener {
     Micros time = never;  // Of the first poll that saw it.
   };
 
-  void on_survey(bool restarts, Micros now) override;
+  void on_survey(Survey& survey, bool restarts) override;
   void on_plan(SetPlan plan) override { feed_.add(std::move(plan)); }
   Credit on_orders(const Orders& own, Micros now) override;
   void update_credit(Micros now);

@@ -39,10 +39,12 @@ void OrderBook::stamp(std::vector<Orders>& orders, TreeId first_tree, bool is_ne
   }
 }
 
-// Older orders than the last epoch's were confirmed by the survey that followed them.
+// Older orders than the last epoch's were confirmed by the survey that followed them, if it was whole.
 bool OrderBook::has_arrived(const Orders& given) const {
   const Echo& findings = mesh_.findings();
-  return !findings.without_orders.contains(given.relay) &&
+  if (findings.without_orders.contains(given.relay)) return false;
+  if (mesh_.survey_is_local()) return !findings.local->moved.contains(given.relay);
+  return !last_was_local_ &&
          (given.epoch.number != last_epoch_ || findings.newly_ordered.contains(given.relay));
 }
 
@@ -61,6 +63,7 @@ std::size_t OrderBook::send(std::vector<Orders> orders, const Credit& credit) {
     ++count;
   }
   last_epoch_ = mesh_.epoch().number;
+  last_was_local_ = mesh_.survey_is_local();
   return count;
 }
 

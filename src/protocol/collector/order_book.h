@@ -25,6 +25,7 @@ class OrderBook {
 
   Mesh& mesh_;
   std::uint64_t last_epoch_ = 0;
+  bool last_was_local_ = false;
   Tempo tempo_;
   std::vector<Orders> given_;  // By node.
 };

@@ -123,18 +123,23 @@ LinkRates presumed_rates(const Campus& campus, LinkRates rates) {
   return rates;
 }
 
-bool has_half_heard_relay(const Campus& campus, const Echo& findings) {
+RoundSet ends_of_half_heard_links(const Campus& campus, const Echo& findings) {
   std::unordered_set<std::uint64_t> down;
   for (const LinkReport& report : findings.reports) {
     for (const NodeId neighbour : report.down) down.insert(pair_key(report.node, neighbour));
   }
-  const auto half_hears = [&](NodeId node, NodeId neighbour) {
-    return findings.members.contains(node) && !findings.members.contains(neighbour) &&
-           !down.contains(pair_key(node, neighbour));
+  const auto hears = [&](NodeId node, NodeId neighbour) {
+    // The leader alone reports its links.
+    return findings.members.contains(node) &&
+           !down.contains(neighbour == collector_node ? pair_key(neighbour, node)
+                                                      : pair_key(node, neighbour));
   };
-  return std::ranges::any_of(campus.links, [&](const Link& link) {
-    return half_hears(link.a, link.b) || half_hears(link.b, link.a);
-  });
+  RoundSet ends;
+  for (const Link& link : campus.links) {
+    if (hears(link.a, link.b) == hears(link.b, link.a)) continue;
+    for (const NodeId end : {link.a, link.b}) ends.add({end, end + 1});
+  }
+  return ends;
 }
 
 std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, const Plan& plan,

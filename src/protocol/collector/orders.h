@@ -16,9 +16,9 @@ LinkRates rates_from_survey(const Campus& campus, const Echo& findings);
 // The rates to plan with. Only a full link can be measured, so if links are slow in several places, others
 // probably are too, and a plan that leaned on those would be worse than the old.
 LinkRates presumed_rates(const Campus& campus, LinkRates rates);
-// Whether a relay that was reached has heard one that was not: its echo was lost, but its data may still
-// come.
-bool has_half_heard_relay(const Campus& campus, const Echo& findings);
+// Of the links that a node which was reached has heard, and whose other end was not reached or has missed
+// them. That end's echo was lost and its data may still come, or one of the reports is old.
+RoundSet ends_of_half_heard_links(const Campus& campus, const Echo& findings);
 
 // Each node's part of a plan, by node. Relays with no path have no trees. The tempo suits the plan's rate,
 // or `least_rounds_per_s` if that is higher.

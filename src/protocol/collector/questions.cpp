@@ -61,9 +61,11 @@ void Questions::on_request(Request request) {
   requests_.push_back(std::move(request));
 }
 
-void Questions::on_survey(bool restarts) {
-  requests_.clear();
-  inquiries_.clear();
+void Questions::on_survey(Survey& survey, bool restarts) {
+  if (!survey.local) requests_.clear();
+  for (const auto& [inquiry, since] : std::exchange(inquiries_, {})) {
+    if (survey.local) survey.local->to_visit.add({inquiry.ticket.relay, Round{inquiry.ticket.relay} + 1});
+  }
   early_drains_.clear();
   answered_in_survey_.clear();
   if (!restarts) return;
@@ -74,11 +76,16 @@ void Questions::on_survey(bool restarts) {
 // Supplements do not wait for a survey to end, but the routes of their answers may have been broken.
 void Questions::on_orders(const Campus& campus) {
   barrier_.on_surveyed(campus);
+  const Echo& findings = mesh_.findings();
+  std::erase_if(requests_, [&](const Request& request) {
+    return !findings.members.contains(request.ticket.relay) ||
+           (findings.local && findings.local->moved.contains(request.ticket.relay));
+  });
   for (const auto& [ticket, token] : std::exchange(answered_in_survey_, {})) answer_supplement(ticket, token);
 }
 
 void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token) {
-  if (!mesh_.surveyed()) answered_in_survey_.emplace_back(ticket, token);
+  if (!mesh_.surveyed() && !mesh_.survey_is_local()) answered_in_survey_.emplace_back(ticket, token);
   SupplementReply reply{ticket};
   if (const Lease* lease = committed_.leases().find(token)) {
     reply.answer = {lease->binds(), lease->binding_state(*committed_.campus(), host_.unix_time())};

@@ -32,8 +32,9 @@ class Questions {
     std::erase_if(commands_,
                   [](const WaitingCommand& each) { return std::holds_alternative<SetCampus>(each.command); });
   }
-  // Relays ask again after a survey.
-  void on_survey(bool restarts);
+  // Relays repeat their inquiries when they are surveyed, and all else when they move. So it adds those that
+  // wait for a finding to the relays that a local survey is to visit.
+  void on_survey(Survey& survey, bool restarts);
   void on_orders(const Campus& campus);
 
   // These put into the log what may go there now.

@@ -69,6 +69,7 @@ void LinkSet::disconnect(MeshLink& link, Micros now) {
   link.encoder = {};
   link.decoder = {};
   link.peer_epoch = {};
+  link.has_alarmed = link.is_unasked = false;
   link.resets_unanswered = 0;
   link.challenged_at = never;
   link.meter.forget_samples();

@@ -40,6 +40,8 @@ struct MeshLink {
   std::uint32_t resets_unanswered = 0;  // While there are any, what arrives is of a session that has ended.
   Epoch peer_epoch;                     // What arrives belongs to this epoch.
   Micros ask_at = 0;                    // Its turn in the survey.
+  bool has_alarmed = false;             // Since the neighbour was last surveyed.
+  bool is_unasked = false;              // This epoch's survey has left it as it was.
   Micros twin_seen_at = never;
 
   bool removed = false;

@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "base/release.h"
+#include "protocol/mesh/findings.h"
 #include "protocol/tuning.h"
 
 namespace grove {
@@ -17,14 +18,6 @@ namespace {
 // It need not be later still for each further link that is as slow.
 Micros ask_delay(const MeshLink& link) {
   return std::min(link.channel->pacer().packet_time() / 2, longest_ask_delay);
-}
-
-std::vector<OtherRelease> other_releases_in(const Echo& findings) {
-  std::vector<OtherRelease> others;
-  for (const LinkReport& report : findings.reports) {
-    if (!report.release.empty()) others.push_back({report.node, report.release});
-  }
-  return others;
 }
 
 }  // namespace
@@ -61,9 +54,13 @@ void Mesh::on_closed(ConnectionId connection, Micros now) {
   lose(*link, Cause::link_closed, now);
 }
 
+// Otherwise the neighbour has yet to answer the survey, which will bring its news.
+bool Mesh::is_of_this_epoch(const MeshLink& link) const {
+  return link.is_unasked || (link.peer_epoch >= epoch() && epoch() != Epoch{});
+}
+
 void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
   require_format(type >= MessageType::survey, "a message that is not for a neighbour");
-  const bool is_of_this_epoch = link.peer_epoch == epoch() && epoch() != Epoch{};
   switch (type) {
     case MessageType::survey:
       return on_survey(link, decoded<Survey>(in), now);
@@ -76,9 +73,9 @@ void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) 
       --link.resets_unanswered;
       return;
     case MessageType::alarm:
-      return is_of_this_epoch ? on_alarm(link, decoded<Alarm>(in), now) : void();
+      return is_of_this_epoch(link) ? on_alarm(link, decoded<Alarm>(in), now) : void();
     case MessageType::rate_news:
-      return is_of_this_epoch ? pass_up(decoded<RateNews>(in)) : void();
+      return is_of_this_epoch(link) || survey_.local ? pass_up(decoded<RateNews>(in)) : void();
     case MessageType::use_news:
       return pass_up(decoded<UseNews>(in));
     default:
@@ -125,8 +122,14 @@ void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
   require_format(survey.version == mesh_version, "a neighbour speaks another version of the protocol");
   const bool repeated = link.peer_epoch == survey.epoch;
   link.peer_epoch = survey.epoch;
-  if (survey.epoch > epoch() && self_ != collector_node) return begin_epoch(survey, link.id, now);
+  link.has_alarmed = false;
+  if (survey.epoch > epoch() && self_ != collector_node) {
+    if (must_move(link, survey, now)) moved_ = survey.epoch;
+    return moved_ == survey.epoch || link.id == parent_ ? begin_epoch(survey, link.id, now)
+                                                        : decline_survey(link, survey);
+  }
   if (survey.epoch != epoch() || repeated) return;
+  routes_.forget(link.id);
 
   // Our own survey tells the neighbour that we are not its child.
   if (!link.state.is_asked()) pass_survey(link);
@@ -134,6 +137,27 @@ void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
   if (!link.state.is_outside() || link.to_collector()) return admit(link);
   // It has answered too late to count, and may hold what has since been sent again.
   end_session(link, Event::lost, /*tells_neighbour=*/true, now);
+}
+
+bool Mesh::must_move(const MeshLink& from, const Survey& survey, Micros now) {
+  if (!survey.local || (from.id == parent_ && survey.local->sender_has_moved)) return true;
+  const bool has_a_place = surveyed_ && orphaned_at_ == never && survey.epoch.term == epoch().term &&
+                           survey.members.contains(self_) && !survey.local->cut_off.contains(self_);
+  if (!has_a_place) return true;
+  // Or control would stay on a spare link for good. A neighbour that was away itself is seldom a way up.
+  return std::ranges::any_of(links_, [&](MeshLink& link) {
+    return link.state.is_outside() && link.responsive(now) && (!link.to_collector() || &link == &from) &&
+           link.neighbour.mbps > links_[*parent_].neighbour.mbps &&
+           (survey.members.contains(link.neighbour.id) || former_parents_.contains(link.id));
+  });
+}
+
+// The neighbour only needs to hear that the link works.
+void Mesh::decline_survey(MeshLink& link, const Survey& survey) {
+  link.channel->send(survey);
+  routes_.forget(link.id);
+  if (link.state.is_outside()) raise(Cause::link_returned, link.neighbour.id);
+  admit(link);
 }
 
 // The neighbour takes the link for live when it hears this.
@@ -157,10 +181,12 @@ void Mesh::on_echo(MeshLink& link, Echo echo) {
   echo_.without_orders.add_all(echo.without_orders);
   echo_.newly_ordered.add_all(echo.newly_ordered);
   std::ranges::move(echo.reports, std::back_inserter(echo_.reports));
-  next_routes_[link.id] = std::move(echo.members);
+  if (echo_.local && echo.local) echo_.local->moved.add_all(echo.local->moved);
+  routes_.on_echo(link.id, echo);
 }
 
 void Mesh::on_alarm(MeshLink& link, const Alarm& alarm, Micros now) {
+  link.has_alarmed = true;
   // Only an orphan sends alarms down.
   if (link.id == parent_ && orphaned_at_ == never) {
     orphaned_at_ = now;
@@ -176,27 +202,45 @@ void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micro
   if (restarts || orphaned_at_ != never) use_meter_.repeat();
   survey_ = survey;
   if (self_ == collector_node) survey_.release = release();
+  if (survey_.local) survey_.local->sender_has_moved = moved_ == epoch();
   parent_ = parent;
+  if (parent) former_parents_.insert(*parent);
+  if (parent) routes_.forget(*parent);
   if (restarts) {
     for (MeshLink& link : links_) end_session(link, Event::session_ended, /*tells_neighbour=*/true, now);
     joined_ = epoch();
-    routes_.clear();
+    routes_ = {};
     set_planned({});
     listener_.on_restart(now);
   }
   surveyed_ = alarm_unsent_ = collector_lost_ = false;
   echo_ = {epoch()};
+  if (survey.local)
+    echo_.local = LocalEcho{.moved = moved_ == epoch() ? RoundSet({self_, self_ + 1}) : RoundSet()};
   twins_below_.clear();
-  next_routes_.clear();
+  routes_.on_survey();
   orphaned_at_ = never;
   alarm_.reset();
   for (MeshLink& link : links_) place_in_epoch(link, now);
 }
 
+bool Mesh::must_ask(const MeshLink& link) const {
+  if (!survey_.local || moved_ == epoch() || !link.state.is_member() || link.has_alarmed) return true;
+  const RoundSet& to_visit = survey_.local->to_visit;
+  return to_visit.contains(link.neighbour.id) || routes_.leads_to_any(link.id, to_visit);
+}
+
 void Mesh::place_in_epoch(MeshLink& link, Micros now) {
+  link.is_unasked = !must_ask(link);
+  if (link.peer_epoch == epoch() && link.id != parent_) {
+    // We have declined this survey from there, so the neighbour will not answer it again.
+    if (link.has_alarmed) raise(Cause::link_closed, link.neighbour.id);
+    return;
+  }
+  link.has_alarmed = false;
   // The leader asks its own links, and one that it has asked before works until it is lost.
   if (link.id == parent_ || (link.to_collector() && link.state.is_live())) return admit(link);
-  if (link.to_collector()) return;
+  if (link.to_collector() || link.is_unasked) return;
   if (!link.responsive(now)) return end_session(link, Event::lost, /*tells_neighbour=*/true, now);
   link.state.on(Event::survey_began);
   link.ask_at = now + std::max<Micros>(ask_delay(link) - (parent_ ? ask_delay(links_[*parent_]) : 0), 0);
@@ -221,12 +265,11 @@ std::vector<SlowLink> Mesh::slow_links() {
   return slow;
 }
 
-void Mesh::pass_up(RateNews news) {
+void Mesh::pass_up(const RateNews& news) {
   if (Channel* up = channel_up()) return up->send(news);
   if (self_ != collector_node) return;
-  auto report = std::ranges::find(echo_.reports, news.node, &LinkReport::node);
-  if (report == echo_.reports.end()) report = echo_.reports.insert(report, {news.node});
-  report->slow_links = std::move(news.slow_links);
+  update_findings(findings_, news);
+  if (!surveyed_ && echo_.members.contains(news.node)) update_findings(echo_, news);
   ++rate_news_count_;
 }
 
@@ -255,8 +298,12 @@ void Mesh::finish_survey(Micros now) {
   echo_.members.add({self_, self_ + 1});
   listener_.describe(survey_, echo_, own);
   if (!own.empty()) echo_.reports.push_back(std::move(own));
-  if (self_ == collector_node) other_releases_ = other_releases_in(echo_);
-  routes_ = std::exchange(next_routes_, {});
+  RoundSet unasked = routes_.on_surveyed(echo_.members, links_);
+  if (echo_.local) echo_.local->unasked = std::move(unasked);
+  if (self_ == collector_node) {
+    update_findings(findings_, survey_, std::exchange(echo_, {}));
+    other_releases_ = other_releases_in(findings_);
+  }
   surveyed_ = true;
   if (MeshLink* up = parent_ ? &links_[*parent_] : nullptr; up != nullptr && up->peer_epoch == epoch()) {
     up->channel->send(std::exchange(echo_, {}));
@@ -281,7 +328,7 @@ void Mesh::end_session(MeshLink& link, Event how, bool tells_neighbour, Micros n
 
 // By the plan, or by this epoch's control tree.
 bool Mesh::is_in_use(const MeshLink& link) const {
-  return planned_.contains(link.neighbour.id) || (surveyed_ ? routes_ : next_routes_).contains(link.id);
+  return planned_.contains(link.neighbour.id) || routes_.leads_down(link.id);
 }
 
 void Mesh::lose(MeshLink& link, Cause cause, Micros now, bool tells_neighbour) {
@@ -307,7 +354,7 @@ void Mesh::send_alarm(Micros now) {
   for (MeshLink& link : links_) {
     const bool is_for_it = orphaned_at_ != never || link.id == parent_;
     // Silent links too: a paused parent that wakes must learn that we gave up on it.
-    if (!is_for_it || link.peer_epoch != epoch()) continue;
+    if (!is_for_it || !is_of_this_epoch(link)) continue;
     link.channel->send(*alarm_);
     if (link.id != parent_ || orphaned_at_ != never) continue;
     // The control parent may be the very relay that failed, unnoticed here since no data goes to it.
@@ -369,12 +416,8 @@ Micros Mesh::no_route_at() const {
 }
 
 Channel* Mesh::channel_down_to(NodeId relay) {
-  for (const auto* routes : {&next_routes_, &routes_}) {
-    for (const auto& [link, relays] : *routes) {
-      if (relays.contains(relay)) return channel(link);
-    }
-  }
-  return nullptr;
+  const std::optional<LinkId> link = routes_.link_to(relay);
+  return link ? channel(*link) : nullptr;
 }
 
 std::vector<NodeId> Mesh::responsive_neighbours(Micros now) {

@@ -4,7 +4,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "protocol/mesh/link_set.h"
+#include "protocol/mesh/routes.h"
 #include "protocol/mesh/use_meter.h"
 
 namespace grove {
@@ -21,7 +21,7 @@ class MeshListener {
   virtual void on_session_end(MeshLink& /*link*/, Micros /*now*/) {}
   // The node's part in the survey is about to end. It adds what it knows to its own report.
   virtual void describe(const Survey& /*survey*/, Echo& /*echo*/, LinkReport& /*own*/) {}
-  // The echo has gone. Questions and answers from before may have been lost.
+  // The echo has gone. If the node has moved, questions and answers from before may have been lost.
   virtual void on_surveyed(Micros /*now*/) {}
   virtual void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) = 0;
   virtual void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) = 0;
@@ -29,8 +29,8 @@ class MeshListener {
 
 // A node's part in epochs, for relays and the collector alike. The leader floods a survey; the echoes
 // give it every link's state, and give each node a control tree with routes down it. Whoever then sees the
-// links change raises an alarm, and the leader surveys again. A link that stays up carries its data
-// throughout.
+// links change raises an alarm, and the leader surveys again, in a large campus only there. A link that stays
+// up carries its data throughout.
 class Mesh {
  public:
   Mesh(NodeId self, Transport& transport, MeshListener& listener)
@@ -60,8 +60,8 @@ class Mesh {
 
   // For the leader.
   void start_survey(const Survey& survey, Micros now) { begin_epoch(survey, std::nullopt, now); }
-  // Once surveyed: the echo of the whole campus, with later news of rates.
-  const Echo& findings() const { return echo_; }
+  // Of the whole campus, as of the last survey that ended, with later news of rates.
+  const Echo& findings() const { return findings_; }
   std::uint64_t rate_news_count() const { return rate_news_count_; }
   // The last news from each node.
   const std::unordered_map<NodeId, UseNews>& link_use() const { return link_use_; }
@@ -72,6 +72,9 @@ class Mesh {
   Epoch epoch() const { return survey_.epoch; }
   // The first epoch since the last restart.
   Epoch joined_epoch() const { return joined_; }
+  // The last in which this node took a new place in the control tree.
+  Epoch moved_epoch() const { return moved_; }
+  bool survey_is_local() const { return survey_.local.has_value(); }
   bool surveyed() const { return surveyed_; }
   // Since when the control tree has not led to the collector, or `never`.
   Micros orphaned_at() const { return orphaned_at_; }
@@ -101,6 +104,10 @@ class Mesh {
   void handle(MeshLink& link, MessageType type, ByteReader& in, Micros now);
   void handle_in_session(MeshLink& link, MessageType type, ByteReader& in, Micros now);
   void on_survey(MeshLink& link, const Survey& survey, Micros now);
+  bool is_of_this_epoch(const MeshLink& link) const;
+  bool must_move(const MeshLink& from, const Survey& survey, Micros now);
+  bool must_ask(const MeshLink& link) const;
+  void decline_survey(MeshLink& link, const Survey& survey);
   void pass_survey(MeshLink& link);
   void on_echo(MeshLink& link, Echo echo);
   void on_alarm(MeshLink& link, const Alarm& alarm, Micros now);
@@ -111,7 +118,7 @@ class Mesh {
   void finish_survey(Micros now);
   std::vector<SlowLink> slow_links();
   std::vector<NodeId> twins(Micros now);
-  void pass_up(RateNews news);
+  void pass_up(const RateNews& news);
   void pass_up(UseNews news);
   void end_session(MeshLink& link, LinkState::Event how, bool tells_neighbour, Micros now);
   void lose(MeshLink& link, Alarm::Cause cause, Micros now, bool tells_neighbour = true);
@@ -128,14 +135,15 @@ class Mesh {
 
   Survey survey_;
   Epoch joined_;
+  Epoch moved_;
   std::optional<LinkId> parent_;
+  std::set<LinkId> former_parents_;
   bool surveyed_ = false;
   Echo echo_;
+  Echo findings_;
   std::vector<NodeId> twins_below_;
   std::vector<NodeId> twins_told_;
-  // The last epoch's stay in use until this one's are whole.
-  std::map<LinkId, RoundSet> routes_;
-  std::map<LinkId, RoundSet> next_routes_;
+  Routes routes_;
 
   Micros orphaned_at_ = 0;
   bool collector_lost_ = false;

@@ -61,7 +61,10 @@ void Relay::on_restart(Micros /*now*/) {
 
 void Relay::on_surveyed(Micros now) {
   forwarder_->on_surveyed(now);
-  sources_.on_surveyed(now);
+  if (mesh_.moved_epoch() != mesh_.epoch()) return;
+  // The leader answers all through a local survey, and must first know what this relay's move has left
+  // behind.
+  mesh_.survey_is_local() ? sources_.hold_requests() : sources_.ask_again(now);
 }
 
 void Relay::on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) {
@@ -107,7 +110,9 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
 
 void Relay::on_word_from_leader(MessageType type, ByteReader& in, Micros now) {
   if (type == MessageType::orders) {
-    forwarder_->on_orders(decoded<Orders>(in));
+    const auto orders = decoded<Orders>(in);
+    forwarder_->on_orders(orders);
+    if (sources_.holds_requests() && orders.epoch >= mesh_.moved_epoch()) sources_.ask_again(now);
     return sources_.on_orders();
   }
   if (type == MessageType::recall) return sources_.on_recall(decoded<Recall>(in).token);

@@ -227,7 +227,8 @@ void SourceSessions::on_restart() {
   }
 }
 
-void SourceSessions::on_surveyed(Micros now) {
+void SourceSessions::ask_again(Micros now) {
+  holds_requests_ = false;
   reporter_.on_surveyed(now);
   unanswered_.clear();
   for (auto& [connection, session] : sessions_) {
@@ -387,7 +388,8 @@ std::vector<Attendance> SourceSessions::attended_segments(Micros now) {
 // With a gap the leader does the waiting, which saves a trip.
 void SourceSessions::request_grant(Session& session, Micros now) {
   const Hello& hello = *session.hello;
-  if (!mesh_.surveyed() || mesh_.channel_up() == nullptr ||
+  const bool is_moving = !mesh_.surveyed() && mesh_.moved_epoch() == mesh_.epoch();
+  if (is_moving || holds_requests_ || mesh_.channel_up() == nullptr ||
       (hello.gap->empty() && is_draining(hello.attach.token)) ||
       unanswered_.weight_of(session.segment) >= max_sessions(segment_of(session)))
     return;

@@ -30,7 +30,11 @@ class SourceSessions {
   bool close(ConnectionId connection);
 
   void on_restart();
-  void on_surveyed(Micros now);
+  // Until ask_again.
+  void hold_requests() { holds_requests_ = true; }
+  bool holds_requests() const { return holds_requests_; }
+  // Earlier questions, or their answers, may have been lost.
+  void ask_again(Micros now);
   void on_orders();
   void on_reply(Reply reply);
   void on_reply(const SupplementReply& reply);
@@ -93,6 +97,7 @@ class SourceSessions {
   std::map<ConnectionId, Session> sessions_;
   std::map<std::uint64_t, ConnectionId> connections_;  // By serial.
   UnansweredRequests unanswered_;
+  bool holds_requests_ = false;
   std::map<InputId, std::uint64_t> draining_;  // The tokens of streams that have ended.
   std::set<std::uint64_t> recalled_;
   std::vector<SegmentId> guests_;

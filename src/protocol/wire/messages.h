@@ -172,7 +172,16 @@ struct Epoch {
   GROVE_FIELDS(term, number)
 };
 
-// Flooded by the leader. A relay's control parent is the neighbour from which it first hears it.
+struct LocalScope {
+  RoundSet to_visit;
+  RoundSet cut_off;  // Members that may not know yet that they have lost their place.
+  bool sender_has_moved = false;
+  GROVE_FIELDS(to_visit, cut_off, sender_has_moved)
+};
+
+// In a whole survey every relay moves: it takes the neighbour from which it first hears it for its control
+// parent, and asks all the others. In a local one, only relays that have lost their place do. The rest keep
+// their parents, and pass it on only towards alarms and the relays to visit.
 struct Survey {
   static constexpr auto type = MessageType::survey;
   std::uint32_t version = mesh_version;
@@ -181,13 +190,14 @@ struct Survey {
   std::uint64_t since_orders = 0;   // How many epochs ago orders were last given.
   // The nodes that had answered then. Any other has been repaired around, so it drops all that it holds.
   RoundSet members;
-  std::string release;        // The leader's.
-  std::uint32_t last_ms = 0;  // How long the last survey took.
-  std::uint32_t round_ms = 0;
+  std::string release;               // The leader's.
+  std::uint32_t last_ms = 0;         // How long the last survey took.
+  Trailing<std::uint32_t> round_ms;  // It may be left out if it is too short to lengthen any wait.
+  Trailing<LocalScope> local;
 
-  Micros round_period() const { return Micros{round_ms} * millisecond; }
+  Micros round_period() const { return Micros{round_ms.value_or(0)} * millisecond; }
   Epoch last_ordered() const { return {epoch.term, epoch.number - std::min(since_orders, epoch.number)}; }
-  GROVE_FIELDS(version, epoch, suspect, since_orders, members, release, last_ms, round_ms)
+  GROVE_FIELDS(version, epoch, suspect, since_orders, members, release, last_ms, round_ms, local)
 };
 
 struct SlowLink {
@@ -211,6 +221,12 @@ struct LinkReport {
   GROVE_FIELDS(node, down, slow_links, draining, twins, release)
 };
 
+struct LocalEcho {
+  RoundSet unasked;  // They are below, and no members of the echo. Their last reports stand.
+  RoundSet moved;    // Their orders and answers may have been lost.
+  GROVE_FIELDS(unasked, moved)
+};
+
 // The answer to the control parent, for the relay and all below it. It names only what is amiss, so that an
 // epoch costs a thin link a few bytes. The sets hold nodes' ids.
 struct Echo {
@@ -220,7 +236,8 @@ struct Echo {
   RoundSet without_orders;
   RoundSet newly_ordered;  // Those whose orders are from the last epoch that gave any.
   std::vector<LinkReport> reports;
-  GROVE_FIELDS(epoch, members, without_orders, newly_ordered, reports)
+  Trailing<LocalEcho> local;  // If the survey is.
+  GROVE_FIELDS(epoch, members, without_orders, newly_ordered, reports, local)
 };
 
 // All that crossed the link and has no ack is in doubt, and partials are numbered from 0 again.
