@@ -19,11 +19,18 @@ constexpr Micros retention_patience = 3600 * second;
 constexpr Micros housekeeping_interval = 500 * millisecond;
 constexpr Micros eager_interval = 10 * millisecond;
 constexpr Micros eager_time = 3 * second;
+constexpr Micros leader_pause_per_sensor = 5;
 
 void log_line(std::string_view line) { spdlog::info("{}", line); }
 
-ConsensusSettings consensus_settings(const ReplicaSettings& settings) {
-  return {.id = settings.number, .replica_count = settings.count, .seed = std::random_device()()};
+ConsensusSettings consensus_settings(const ReplicaSettings& settings, const Campus& campus) {
+  ConsensusSettings consensus{
+      .id = settings.number, .replica_count = settings.count, .seed = std::random_device()()};
+  // A needless election resets every relay, and the leader's longest pauses grow with the campus.
+  const Micros pause = leader_pause_per_sensor * std::ssize(campus.sensors);
+  consensus.election_timeout =
+      std::max(consensus.election_timeout, std::min({pause, campus.round_period, longest_round_patience}));
+  return consensus;
 }
 
 // A request that an earlier process left must not waive the rule for this one. Once the directory is locked,
@@ -44,9 +51,9 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       results_(data_dir_, log_, settings.count - 1, std::bind_front(&Replica::send_aside, this)),
       // Both machines bound what they send, but an entry of the largest size must pass.
       transport_(loop, settings.network, {.max_unsent_bytes = 2 * max_entry_bytes}),
-      consensus_(consensus_settings(settings), transport_, log_),
-      collector_(std::make_shared<const Campus>(decode_numbered(read_text_file(settings.first_campus))),
-                 transport_, consensus_, *this),
+      first_campus_(std::make_shared<const Campus>(decode_numbered(read_text_file(settings.first_campus)))),
+      consensus_(consensus_settings(settings, *first_campus_), transport_, log_),
+      collector_(first_campus_, transport_, consensus_, *this),
       housekeeping_(loop, [this] { keep_house(); }) {
   consensus_.on_aside(std::bind_front(&ResultStore::on_peer_message, &results_));
   consensus_.start(collector_, results_.indexed_through());

@@ -95,6 +95,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   Scrubber scrubber_{log_};
   ResultStore results_;
   TlsTransport transport_;
+  std::shared_ptr<const Campus> first_campus_;
   Consensus consensus_;
   Collector collector_;
   Reads reads_;
