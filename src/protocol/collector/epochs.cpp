@@ -86,7 +86,10 @@ LocalScope Epochs::scope_for(const std::optional<Alarm>& alarm, const Campus& ca
 void Epochs::start_survey(const Campus& campus, Micros now) {
   const std::optional<Alarm> alarm = epoch_.number > 0 ? mesh_.alarm() : std::nullopt;
   if (alarm && alarm->needs_restart()) orders_.on_restart();
-  const bool has_findings = has_orders() && mesh_.surveyed() && campus_version_ == campus.version;
+  // The relays that a whole survey has moved ask their questions at once, so its findings must be in use
+  // first.
+  const bool has_findings = has_orders() && mesh_.surveyed() && campus_version_ == campus.version &&
+                            (state_ == State::ordered || mesh_.survey_is_local());
   state_ = State::surveying;
   campus_version_ = campus.version;
   started_ = now;

@@ -11,7 +11,7 @@ void update_findings(Echo& findings, const Survey& survey, Echo echo) {
   }
   if (survey.local && survey.since_orders > 1) {
     echo.without_orders.add_all(findings.without_orders);
-    echo.local->moved.add_all(findings.local ? findings.local->moved : findings.members);
+    echo.local->moved.add_all(findings.local.value().moved);
   }
   findings = std::move(echo);
 }
