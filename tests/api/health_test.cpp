@@ -18,6 +18,7 @@ constexpr Micros hour = 3600 * second;
 // Building N has the segments 2N and 2N + 1, of one sensor each.
 Campus buildings(int count) {
   std::vector<std::string> segments;
+  segments.reserve(2 * static_cast<std::size_t>(count));
   for (int id = 0; id < 2 * count; ++id) {
     segments.push_back(
         fmt::format(R"({{"name": "s{0}", "relays": ["r"], "mbps": 1, "tags": {{"Building": "b{1}"}},
@@ -90,6 +91,7 @@ TEST(Absence, AGatewayGetsTimeToReturnAfterAnOutageOfTheReplicas) {
   EXPECT_EQ(portfolio.health().sensors.absences.size(), 0U);
   portfolio.log_after(60 * second, 3);
   EXPECT_EQ(portfolio.health().sensors.absences.size(), 1U);
+  EXPECT_THAT(portfolio.health().sensors.silent, Contains(0U));
   portfolio.log_after(second, 4);
   EXPECT_EQ(portfolio.health().sensors.absences.size(), 1U) << "an election hides no older absence";
 }

@@ -65,8 +65,8 @@ def test_an_unknown_relay_is_named(ring: Path) -> None:
 ], ids=["many series", "gaps", "late"])
 def test_the_log_takes_no_more_than_was_planned(clusters: Clusters, rooms: int, sensors: int,
                                                 load: list[object], figure: str, least_share: float) -> None:
-    campus = {**small_campus(), "group_by": ["floor", "room"], "round_ms": 1000,
-              "origin": "2020-01-01T00:00:00Z"}
+    campus: Json = {**small_campus(), "group_by": ["floor", "room"], "round_ms": 1000,
+                    "origin": "2020-01-01T00:00:00Z"}
     for part in campus["links"] + campus["segments"]:
         part["mbps"] = 1000
     for segment in campus["segments"]:

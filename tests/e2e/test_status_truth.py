@@ -9,7 +9,7 @@ from browser_harness import Browser, expect, find, visit
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway
 from grove_client import Sender
-from harness import GROVE, Cluster, small_campus, wait_until
+from harness import GROVE, Cluster, Json, small_campus, wait_until
 
 
 def troubles(cluster: Cluster) -> set[tuple[str, str, int]]:
@@ -62,7 +62,7 @@ def test_no_gateway_is_absent_while_replicas_wait_for_an_override(clusters: Clus
 
 def test_sites_that_are_away_are_summed_up_and_listed(clusters: Clusters, cleanup: ExitStack,
                                                       browser: Browser) -> None:
-    campus = {**small_campus(floors=6), "retention_s": 3600}
+    campus: Json = {**small_campus(floors=6), "retention_s": 3600}
     for index, segment in enumerate(campus["segments"]):
         segment["tags"]["building"] = f"b{min(index, 4)}"
     cluster = clusters.up(campus, "--replicas", 1)

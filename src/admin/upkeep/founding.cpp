@@ -91,7 +91,8 @@ std::string found_log_if_first(const Deployment& deployment) try {
   if (std::ranges::any_of(reports, is_silent)) return awaits_replicas(deployment);
   if (!storage::take_founder_mark(deployment.founder_folder())) {
     return fmt::format(
-        "The replicas are empty. If this deployment has ever run, `grove restore` a backup. Only if it never "
+        "The replicas are empty. If this deployment has ever run, bring back their disks, or else `grove "
+        "restore` a backup. Only if it never "
         "has, run `grove found --dir {}`.",
         deployment.dir().string());
   }

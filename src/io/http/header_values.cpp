@@ -1,11 +1,11 @@
 #include "io/http/header_values.h"
 
-#include <strings.h>
+#include <boost/algorithm/string/predicate.hpp>
 
 namespace grove {
 
 bool starts_in_any_case(std::string_view text, std::string_view prefix) {
-  return text.size() >= prefix.size() && strncasecmp(text.data(), prefix.data(), prefix.size()) == 0;
+  return boost::istarts_with(text, prefix);
 }
 
 std::string_view credentials_in(std::string_view authorization, std::string_view scheme) {

@@ -59,9 +59,9 @@ RepairedLog repair_log(const std::filesystem::path& data_dir, StateFile& state_f
         fmt::format("the log in {} was synced up to entry {}, but is damaged or missing from entry {}",
                     data_dir.string(), once_synced, end.last.index + 1);
     if (on_loss == OnLoss::refuse) {
-      throw UserError(
-          repaired.loss +
-          ". Saved readings may be among them. Restore a backup, or give them up with `grove override`");
+      throw UserError(repaired.loss +
+                      ". Saved readings may be among them. `grove override` gives up only those. Restore a "
+                      "backup instead only if it is newer than that entry, or it loses more");
     }
   }
 

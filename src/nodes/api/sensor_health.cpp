@@ -104,7 +104,8 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
     const bool owes_rounds =
         state.bound ? state.frontier <= present_round : state.expected && state.frontier < view.present_end;
     const Micros patience = least_patience(period) + (state.bound ? gateway_allowance : 0);
-    if (owes_rounds && is_overdue(record.moved_at, patience, now, outage)) {
+    const bool is_absent = owes_rounds && is_overdue(record.moved_at, patience, now, outage);
+    if (is_absent) {
       Absence& absence = absent[sensor.segment];
       absence = {sensor.segment, absence.sensors + 1, absence.bound || state.bound,
                  std::max(absence.since, record.moved_at),
@@ -112,7 +113,7 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
     }
     if (sensor.retired()) continue;
     expected_count += state.expected ? 1 : 0;
-    const bool is_quiet = is_silent(record, state.leased, period, now);
+    const bool is_quiet = is_silent(record, state.leased && !is_absent, period, now);
     if (is_quiet) silent.push_back(id);
     series[sensor.series] += freshness_of(record, is_quiet, now);
     if (is_quiet || !record.usual_gap) continue;

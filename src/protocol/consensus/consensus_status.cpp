@@ -68,7 +68,8 @@ std::string Consensus::trouble() const {
   if (disk_hangs()) return "its disk does not answer: no write has ended for several seconds";
   if (const auto damaged = storage_.damaged_index()) {
     return fmt::format("entry {} is damaged on its disk: {}", *damaged,
-                       members_.empty() ? "restore a backup, which loses what was saved since"
+                       members_.empty() ? "its rounds cannot be read. Restore a backup only if they matter "
+                                          "more than all that was saved since, which that loses"
                                         : "fetching it from another replica");
   }
   if (tenure_.leader == 0) {
