@@ -16,3 +16,5 @@ A model that tested this found that a bridge's copy of an untimed value then mad
 `test_a_steady_value_stays_held_at_the_broker_that_it_has_failed_over_to` is expected to fail.
 
 **Test.** `test_a_broker_that_is_gone_ends_only_the_holds_that_came_from_it`, `test_a_value_from_http_is_held_across_a_move_though_an_earlier_one_came_from_a_broker`
+
+**Later.** Part of what this entry leaves open could be decided after all. See `../copies-and-doubts.md`.

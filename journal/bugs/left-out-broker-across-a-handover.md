@@ -14,3 +14,5 @@
 `test_a_broker_that_is_left_out_on_both_sides_of_a_handover_counts_nothing_twice` is expected to fail.
 
 **Test.** `test_a_broker_that_the_predecessor_left_out_counts_nothing_twice`
+
+**Later.** Part of what this entry leaves open could be decided after all. See `../copies-and-doubts.md`.

@@ -11,3 +11,5 @@
 **Left.** A will at QoS 0 is not queued. A device that stayed alive and one that died again during the absence then give the same bytes, and the hold ends.
 
 **Test.** `test_an_old_will_spares_a_newer_hold`, `test_a_second_death_during_an_absence_ends_the_hold`
+
+**Later.** Part of what this entry leaves open could be decided after all. See `../copies-and-doubts.md`.

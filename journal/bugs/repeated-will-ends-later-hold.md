@@ -13,3 +13,5 @@
 **Left.** A device that dies once, returns and resends only its last timed reading stays out until its next value: those are the bytes of a cache that outlives the device.
 
 **Test.** `test_a_will_and_a_timed_value_that_come_twice_leave_it_held`, `test_a_retained_copy_after_a_second_will_revives_no_device`
+
+**Later.** Part of what this entry leaves open could be decided after all. See `../copies-and-doubts.md`.

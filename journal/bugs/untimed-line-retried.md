@@ -1,4 +1,4 @@
-# An untimed line that is retried counts twice (open)
+# An untimed line that is retried counts twice
 
 **Found by** a model that tested the connectors, as a lead: the manual called retries harmless.
 
@@ -10,3 +10,5 @@ lost its answer, and the gateway cannot know whether an answer arrived.
 **Fix.** None is possible while untimed lines count. The manual now says that only retries with timestamps are harmless.
 
 **Test.** `test_an_untimed_line_that_is_retried_counts_once`, expected to fail.
+
+**Later.** Part of what this entry leaves open could be decided after all. See `../copies-and-doubts.md`.

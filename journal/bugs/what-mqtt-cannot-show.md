@@ -63,3 +63,5 @@ Two sessions share no place in the stream, and a gateway has no right to publish
 
 A message under the new segment's topic that comes before the edit is read is refused too. That could be decided, by keeping every such message until the campus is known to be
 current. It was not built: the topic is what keeps one segment's publishers from another's sensors, and no gateway that is cut off can know that.
+
+**Later.** Part of what this entry leaves open could be decided after all. See `../copies-and-doubts.md`.

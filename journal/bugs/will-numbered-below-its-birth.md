@@ -13,3 +13,5 @@ With a lateness under 10 s, the rounds that become final during the wait keep a 
 whose old will comes late. `test_a_will_numbered_below_its_birth_ends_a_hold_within_a_short_lateness` is expected to fail.
 
 **Test.** `SparkplugHost.AWillNumberedBelowItsBirthIsADeathUnlessTheNodeAnswers`, `SparkplugHost.ANewSessionDatesTheDeathBackToSuchAWill`
+
+**Later.** Part of what this entry leaves open could be decided after all. See `../copies-and-doubts.md`.

@@ -26,7 +26,8 @@ class Rig : public Subscriber::Listener {
   }
 
   void restart() {
-    subscriber.emplace(SubscriberSettings{{"id"}, filters}, seed);
+    subscriber.emplace(
+        SubscriberSettings{.login = {"id"}, .filters = filters, .state_filters = state_filters}, seed);
     subscriber->restore(notes, format_1_receipts);
     reconnect();
   }
@@ -71,6 +72,7 @@ class Rig : public Subscriber::Listener {
 
   ModelBroker broker;
   std::vector<std::string> filters;
+  std::vector<std::string> state_filters;
   std::uint64_t seed = 7;
   std::optional<Subscriber> subscriber;
   std::vector<Bytes> notes;
@@ -201,6 +203,25 @@ TEST(Subscriber, ARenumberedRunOfCopiesChangesNoState) {
   rig.settle();
   ASSERT_THAT(rig.doubted, ElementsAre("1", "2", "1"));
   EXPECT_TRUE(rig.doubts.back().ends_repetition);
+}
+
+// Like RabbitMQ under a filter with wildcards, the model sends no retained will.
+TEST(Subscriber, ASecondDeathIsNoOldWillWhereNoneIsFetched) {
+  for (const bool is_in_backlog : {false, true}) {
+    Rig rig({.ids = is_in_backlog ? restart : go_on, .window = 1, .stamps_as_it_sends = true});
+    rig.state_filters = {"gone/+"};
+    rig.restart();
+    rig.settle();
+    for (int death = 1; death <= 8; ++death) {
+      rig.restart();
+      if (!is_in_backlog) rig.settle();
+      for (int ahead = 0; ahead < death && is_in_backlog; ++ahead)
+        rig.broker.publish("site/a", std::to_string(10 * death + ahead));
+      rig.broker.publish("gone/a", "lost", true);
+      rig.settle();
+      ASSERT_EQ(std::ranges::count(rig.taken, "lost") + std::ranges::count(rig.doubted, "lost"), death);
+    }
+  }
 }
 
 TEST(Subscriber, AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad) {

@@ -68,6 +68,7 @@ class Receipts {
   bool ends_repetition() const { return repeated_end_ == end_; }
   // Whether the session is another client's, and has brought nothing yet that is known to be new.
   bool is_foreign() const { return numbering_ == Numbering::foreign; }
+  bool have_ids_restarted() const { return have_ids_restarted_; }
   bool reuses_ids() const { return numbering_ == Numbering::reuses_ids; }
   // The broker has said that it is one. It counts up as it queues, and keeps a message's id.
   void note_mosquitto();

@@ -20,7 +20,6 @@ constexpr std::string_view bridge_notices = "$SYS/broker/connection/";
 // Mosquitto retains this and never changes it, so subscribing brings exactly one message. It also publishes
 // it whenever it starts, which marks that place in our queue.
 constexpr std::string_view probe_topic = "$SYS/broker/version";
-constexpr Micros max_fetching_time = 30 * second;
 constexpr Micros probe_period = 5 * second;
 // Fewer may be chance.
 constexpr int max_hang_ups_at_sys = 3;
@@ -118,8 +117,7 @@ void Subscriber::connect(Micros now, Bytes& out, bool may_have_session) {
     watches_bridges_ = false;
   link_ = {.heard_at = now,
            .pinged_at = now,
-           .wary_until = may_have_session && had_session_ ? now + rival_patience : 0,
-           .fetching_until = now + max_fetching_time};
+           .wary_until = may_have_session && had_session_ ? now + rival_patience : 0};
   write_connect(out, login_, keep_alive_s);
 }
 
@@ -204,6 +202,9 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
                                                       : (was_ours || has_old_options ? kept : foreign));
   if (connack.session_present && !may_have_missed_states_) link_.unbroken_filters = subscriptions_.filters();
   link_.requests = subscriptions_.begin_connection(connack, has_old_options);
+  link_.fetching_below = subscriptions_.next_id();
+  if (std::ranges::any_of(link_.requests, std::bind_front(&Subscriber::wants_retained, this)))
+    link_.next_renewal = 0;
   has_others_backlog_ = connack.session_present && (has_others_backlog_ || receipts_.is_foreign());
   // Without subscription ids, only the answer to a ping shows the end of that backlog.
   if (has_others_backlog_ && !connack.has_subscription_ids) link_.pinged_at -= link_.ping_period;
@@ -297,7 +298,6 @@ void Subscriber::on_pingresp(Listener& listener) {
   if (fence.delivery_count != link_.delivery_count) return;
   subscriptions_.note_idle();
   if (link_.requests.empty()) {
-    link_.fetching_until = 0;
     note_backlog_read();
     tell_mishaps(listener);
     may_have_missed_states_ = may_have_missed_states_ && link_.has_lost_messages;
@@ -391,7 +391,7 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
                                (has_others_backlog_ && !link_.has_surveyed && publish_.topic != probe_topic &&
                                 std::ranges::none_of(publish_.subscription_ids, is_ours));
   if (novelty != fresh || is_of_old_queue) return doubt_of(novelty, topic, content);
-  if (is_state_fetched_again(topic, content, now)) {
+  if (is_state_fetched_again(topic, content)) {
     if (publish_.packet_id == 0) listener.on_old_state(publish_.topic, publish_.payload);
     return std::nullopt;
   }
@@ -421,9 +421,12 @@ Digest Subscriber::as_retained(Digest content) const {
 
 // A subscription brings its retained messages before any other, and one that we have had is no news. If it
 // was published again since the last connection, the queue has it, as far as the broker queues its QoS.
-bool Subscriber::is_state_fetched_again(Digest topic, Digest content, Micros now) {
-  if (now >= link_.fetching_until || !subscriptions_.is_of_connection(publish_)) return false;
+bool Subscriber::is_state_fetched_again(Digest topic, Digest content) {
+  if (!subscriptions_.is_of_connection(publish_) || publish_.subscription_ids.front() >= link_.fetching_below)
+    return false;
   const bool is_fetched = std::ranges::any_of(state_filters_, [&](const std::string& filter) {
+    // RabbitMQ fetches nothing for wildcards, and gives its backlog the new subscription id.
+    if (receipts_.have_ids_restarted() && !receipts_.is_mosquitto() && filter != publish_.topic) return false;
     return matches(filter, publish_.topic) && filter == without_share(filter) &&
            wants_retained({Kind::subscribe, filter});
   });

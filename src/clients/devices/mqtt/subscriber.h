@@ -209,7 +209,7 @@ class Subscriber {
     Micros next_renewal = never;      // Set by the first message after the last.
     std::uint64_t renewed_count = 0;  // The delivery count at the last renewal.
     Micros wary_until = 0;
-    Micros fetching_until = 0;  // Subscriptions may bring retained states until then.
+    SubscriptionId fetching_below = 0;  // Later subscriptions bring no retained states.
     std::set<std::pair<Digest, SubscriptionId>> fetched_topics;
     bool has_lost_messages = false;
     std::vector<std::string> unbroken_filters;  // The broker has queued all that they match.
@@ -238,7 +238,7 @@ class Subscriber {
   std::optional<Doubt> judge(Digest topic, Digest content, Micros now, Listener& listener);
   Doubt doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const;
   bool survey_backlog(ByteView input);
-  bool is_state_fetched_again(Digest topic, Digest content, Micros now);
+  bool is_state_fetched_again(Digest topic, Digest content);
   Digest as_retained(Digest content) const;
   bool is_for_states(const std::string& filter) const;
   bool wants_retained(const Subscriptions::Request& request) const;
