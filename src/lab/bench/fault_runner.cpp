@@ -11,6 +11,8 @@ using check::in_seconds;
 using Kind = lab::Fault::Kind;
 
 constexpr auto status_patience = std::chrono::milliseconds(300);
+// A large campus can take seconds to give its map, and outages are due meanwhile.
+constexpr auto longest_poll = std::chrono::milliseconds(500);
 
 std::vector<NodeId> nodes_in(const nlohmann::json& list) {
   std::vector<NodeId> nodes;
@@ -30,6 +32,7 @@ FaultRunner::FaultRunner(lab::Lab& lab, load::Load& load, FaultSchedule schedule
       client_(api_addresses(lab.deployment()), status_patience) {
   if (schedule_.empty()) return;
   view_.plan.home.assign(lab.campus().segments.size(), no_node);
+  ask_for_status();
   refresh_view();
   Micros end = 0;
   for (const ScheduledFault& scheduled : schedule_) {
@@ -41,11 +44,15 @@ FaultRunner::FaultRunner(lab::Lab& lab, load::Load& load, FaultSchedule schedule
   for (const ScheduledFault& scheduled : schedule_) rehearsal.fill_in(scheduled.fault, view_, {});
 }
 
+void FaultRunner::ask_for_status() {
+  status_ = std::async(std::launch::async, [this] { return client_.status(true); });
+}
+
 // While no leader answers, the last view stands.
 void FaultRunner::refresh_view() {
   nlohmann::json status;
   try {
-    status = client_.status(true);
+    status = status_.get();
   } catch (const ApiUnavailable&) {
     return;
   }
@@ -60,9 +67,9 @@ void FaultRunner::refresh_view() {
 void FaultRunner::poll() {
   const Micros now = load_.run_time();
   undo_until(now);
-  if (next_ < schedule_.size() && schedule_[next_].at <= now - load_.board().terms.warm_up) {
-    strike(schedule_[next_++]);
-  }
+  if (next_ == schedule_.size() || schedule_[next_].at > now - load_.board().terms.warm_up) return;
+  if (!status_.valid()) ask_for_status();
+  if (status_.wait_for(longest_poll) == std::future_status::ready) strike(schedule_[next_++]);
 }
 
 void FaultRunner::strike(const ScheduledFault& scheduled) {
@@ -125,7 +132,10 @@ void FaultRunner::undo_until(Micros time) {
   }
 }
 
-void FaultRunner::undo_all() { undo_until(never); }
+void FaultRunner::undo_all() {
+  if (status_.valid()) strike(schedule_[next_++]);
+  undo_until(never);
+}
 
 check::Figures FaultRunner::figures(const check::History& history) const {
   check::Figures list = check::Figures::array();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 
 #include "lab/bench/fault_targets.h"
@@ -30,6 +31,8 @@ class FaultRunner {
     std::uint64_t sensors = 0;
   };
 
+  void ask_for_status();
+  // Waits for the answer.
   void refresh_view();
   void strike(const ScheduledFault& scheduled);
   std::optional<lab::Fault> undoing(const lab::Fault& fault) const;
@@ -41,6 +44,7 @@ class FaultRunner {
   const bool shows_progress_;
   FaultTargets targets_;
   ApiClient client_;
+  std::future<nlohmann::json> status_;
   ClusterView view_;
   std::size_t next_ = 0;
   std::multimap<Micros, lab::Fault> undoings_;
