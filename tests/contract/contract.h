@@ -39,8 +39,9 @@ class Contract {
  public:
   enum class Answer : std::uint8_t { success, refusal };
 
-  // The operator has put the sensor into this series. Which round an edit reaches first is not promised.
-  void place(Sensor sensor, Series series) { series_of_[sensor].insert(series); }
+  // The operator has put the sensor into this series. Edits take effect in order, at rounds that are not
+  // promised.
+  void place(Sensor sensor, Series series) { series_of_[sensor].push_back(series); }
   // Call it for each attempt. One that gets no answer may count or not.
   void send(const Reading& reading);
   void answer(const Reading& reading, Answer answer);
@@ -48,7 +49,7 @@ class Contract {
   void see_complete(Series series, Round round, const Totals& totals);
   void see_final(Round round);
   // Once all has healed: no acknowledged reading may still wait for its round.
-  void finish() const;
+  void finish();
 
   std::uint64_t success_count() const { return success_count_; }
 
@@ -63,11 +64,13 @@ class Contract {
     std::map<Series, Totals> rows;
   };
 
-  void judge(Round round) const;
-  bool explains(const RoundRecord& record, std::map<Sensor, Cell>::const_iterator cell,
-                const std::map<Series, Totals>& left, bool needs_successes) const;
+  using Edits = std::map<Sensor, std::size_t>;  // For each sensor, an index of its series.
+  struct Search;
 
-  std::map<Sensor, std::set<Series>> series_of_;
+  void judge(Round round, bool is_newly_final = false);
+
+  std::map<Sensor, std::vector<Series>> series_of_;
+  Edits in_effect_;  // At least these, in the last final round.
   std::map<Round, RoundRecord> rounds_;
   Round final_below_ = 0;
   std::uint64_t success_count_ = 0;

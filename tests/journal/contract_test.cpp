@@ -75,6 +75,20 @@ TEST_F(ContractTest, FinalRoundsComeInOrderAndTakeNothingMore) {
   EXPECT_THROW(send({0, 0, 3}, Answer::success), Breach);
 }
 
+TEST_F(ContractTest, AMovedSensorDoesNotReturnByItself) {
+  for (const Round round : {0, 1}) {
+    send({1, round, 3}, Answer::success);
+    contract.see_complete(1 - round, round, {1, 3, 9});
+  }
+  contract.see_final(0);
+  EXPECT_THROW(contract.see_final(1), Breach);
+}
+
+TEST_F(ContractTest, ACompleteRowIsJudgedThoughItsRoundStaysOpen) {
+  contract.see_complete(0, 0, {1, 3, 9});
+  EXPECT_THROW(contract.finish(), Breach);
+}
+
 TEST_F(ContractTest, ASuccessMustBecomeFinal) {
   send({0, 0, 3}, Answer::success);
   EXPECT_THROW(contract.finish(), Breach);

@@ -124,8 +124,7 @@ TEST_F(JournalFilesTest, AnyDamageLeavesACopyThatKnowsItIsBehind) {
   const Position committed = copy->committed();
   const fs::path sound = temporary.path() / "sound";
   fs::copy(folder, sound);
-  std::vector<fs::path> victims = record_files();
-  victims.push_back(folder / "promises");
+  const std::vector<fs::path> victims = record_files();
   const std::vector<std::function<void(const fs::path&)>> harms{
       [](const fs::path& file) { fs::remove(file); },
       [&](const fs::path& file) { resize_file(file, random.below(file_size(file))); },
@@ -162,9 +161,43 @@ TEST_F(JournalFilesTest, DamageWhileItRunsIsNeverRead) {
   EXPECT_THAT([&] { copy->read(1); }, ThrowsMessage<UserError>(HasSubstr("is damaged")));
 }
 
+TEST_F(JournalFilesTest, ScrubbingFindsDamageInAnyOldFile) {
+  commit(20);
+  const std::vector<fs::path> paths = record_files();
+  const auto scrub_all = [&] { std::ranges::for_each(paths, [&](const fs::path&) { files->scrub(); }); };
+  scrub_all();
+  resize_file(paths.end()[-2], file_size(paths.end()[-2]) - 1);
+  EXPECT_THAT(scrub_all, ThrowsMessage<UserError>(HasSubstr("is damaged")));
+}
+
+TEST_F(JournalFilesTest, AFlippedBitInThePromisesCostsNoRecord) {
+  commit(20);
+  copy->forget_before(10);
+  const std::string sound = read_text_file(folder / "promises");
+  for (const std::size_t offset : {std::size_t{0}, sound.size() / 2}) {
+    std::string bytes = sound;
+    bytes[offset] ^= 1;
+    reopen([&] { replace_file(folder / "promises", bytes); });
+    EXPECT_EQ(copy->committed_index(), 20);
+  }
+}
+
+TEST_F(JournalFilesTest, OpensTheSampleOfFormat1) {
+  reopen([&] {
+    remove_all(folder);
+    fs::copy(SAMPLES "/format_1", folder);
+  });
+  for (std::uint8_t index = 3; index <= 9; ++index) written[index] = {term, Bytes(10 * index, index)};
+  EXPECT_THAT(copy->roster().names(), testing::ElementsAre("a", "b"));
+  EXPECT_EQ(copy->promised(), term);
+  EXPECT_EQ(copy->outline().first_index(), 3);
+  EXPECT_EQ(copy->committed_index(), 9);
+  expect_only_what_was_written();
+}
+
 TEST_F(JournalFilesTest, RefusesASecondProcessAndALaterFormat) {
   EXPECT_THAT([&] { JournalFiles{folder}; }, ThrowsMessage<UserError>(HasSubstr("another gateway")));
-  replace_file(folder / "promises", as_text(storage::seal(Bytes{journal_format + 1})));
+  storage::SlotFile(folder / "promises").save(Bytes{journal_format + 1});
   EXPECT_THAT([&] { reopen(); }, ThrowsMessage<UserError>(HasSubstr("is in format 2")));
 }
 

@@ -96,6 +96,47 @@ TEST(Journal, TheOnlyCopyDoesNotServeFromADiskThatTheKeeperKnowsToBeOld) {
   }
 }
 
+// The second host returns while the uplink is out, so it stays a spare.
+struct OldOnlyMember : Rig {
+  OldOnlyMember() : Rig(2) {
+    spare.kill();
+    pass(5 * second);
+    only.is_uplink_cut = spare.is_uplink_cut = true;
+    spare.start();
+    const MemoryDisk old = only.disk;
+    lost = commit();
+    pass(second);
+    only.cut_power();
+    only.disk = old;
+    only.is_uplink_cut = false;
+  }
+
+  SiteHost& only = site.hosts[0];
+  SiteHost& spare = site.hosts[1];
+  journal::Position lost;
+};
+
+TEST(Journal, TheOnlyMemberAsksASpareBeforeItTrustsItsDisk) {
+  OldOnlyMember rig;
+  rig.spare.host.set_paused(true);
+  rig.only.start();
+  rig.pass(2 * second);
+  rig.spare.start();
+  rig.pass(60 * second);
+  EXPECT_EQ(rig.site.serving(), nullptr);
+  EXPECT_TRUE(rig.spare.journal()->copy().is_committed(rig.lost));
+}
+
+TEST(Journal, ASpareThatComesTooLateSetsAsideWhatWasCommitted) {
+  OldOnlyMember rig;
+  rig.spare.kill();
+  rig.only.start();
+  rig.pass(10 * second);
+  rig.spare.start();
+  rig.pass(10 * second);
+  EXPECT_TRUE(rig.spare.disk.aside.contains(rig.lost.index));
+}
+
 TEST(Journal, ALeavingPrimaryHandsOverAndEndsAsNoMember) {
   Rig rig(2);
   ASSERT_EQ(rig.site.serving(), &rig.site.hosts[0]);
@@ -165,6 +206,72 @@ TEST(Journal, IntakeGoesOnWhileAnEmptyDiskCatchesUpOverASlowLink) {
   EXPECT_FALSE(hosts[1].journal()->is_standing_by());
   rig.pass(40 * second);
   EXPECT_TRUE(rig.site.is_whole());
+}
+
+TEST(Journal, ASpareCatchesUpThoughSendersWouldOutrunIt) {
+  Rig rig(2);
+  auto& hosts = rig.site.hosts;
+  journal::Journal& primary = rig.primary();
+  rig.network.path(hosts[0].host.identity(), hosts[1].host.identity()).mbps = 10;
+  const auto write_for = [&](Micros time) {
+    for (; time > 0; time -= 20 * millisecond, rig.pass(20 * millisecond)) {
+      if (primary.can_append()) rig.write(50'000);
+    }
+  };
+  hosts[1].kill();
+  write_for(6 * second);
+  hosts[1].start();
+  write_for(25 * second);
+  const Revision revision = primary.copy().roster().revision;
+  write_for(10 * second);
+  EXPECT_TRUE(rig.site.is_whole());
+  EXPECT_EQ(primary.copy().roster().revision, revision);
+}
+
+TEST(Journal, AHostThatNeedsSecondsToJoinStays) {
+  Rig rig(2);
+  auto& hosts = rig.site.hosts;
+  hosts[1].kill();
+  rig.pass(5 * second);
+  for (auto& [ends, path] : rig.network.paths()) path.delay = 400 * millisecond;
+  hosts[1].start();
+  rig.pass(30 * second);
+  const Revision revision = hosts[0].journal()->copy().roster().revision;
+  rig.pass(60 * second);
+  EXPECT_TRUE(rig.site.is_whole());
+  EXPECT_EQ(hosts[0].journal()->copy().roster().revision, revision);
+}
+
+TEST(Journal, FullDisksStopIntakeUntilOldRecordsAreForgotten) {
+  Rig rig(2);
+  for (SiteHost& one : rig.site.hosts) one.disk.max_records = 10;
+  for (; rig.primary().can_append(); rig.pass(second)) ASSERT_LE(rig.write().index, 10);
+  rig.pass(60 * second);
+  ASSERT_NE(rig.site.serving(), nullptr);
+  EXPECT_FALSE(rig.primary().can_append());
+  rig.primary().forget_before(rig.commit().index);
+  rig.pass(5 * second);
+  EXPECT_TRUE(rig.site.is_whole());
+  EXPECT_TRUE(rig.primary().can_append());
+}
+
+TEST(Journal, OneFullDiskStopsNothing) {
+  for (const std::size_t full : {0, 1}) {
+    Rig rig(2);
+    rig.site.hosts[full].disk.max_records = 0;
+    rig.pass(5 * second);
+    ASSERT_EQ(rig.site.serving(), &rig.site.hosts[1 - full]);
+    EXPECT_TRUE(rig.primary().can_append());
+    EXPECT_FALSE(rig.site.hosts[full].journal()->copy().outline().holds(rig.commit()));
+  }
+}
+
+TEST(Journal, ScrubsOnlyWhileAnotherCopyCouldMendIt) {
+  for (const std::size_t host_count : {1, 2}) {
+    Rig rig(host_count);
+    rig.pass(100 * second);
+    for (const SiteHost& one : rig.site.hosts) EXPECT_EQ(one.disk.scrub_count, host_count == 1 ? 0 : 2);
+  }
 }
 
 class Garbler final : public Meddler {

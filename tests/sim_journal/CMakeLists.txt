@@ -6,7 +6,7 @@ add_test(NAME sim_journal COMMAND grove-sim-journal 1 5000)
 
 set(stall "intake does not resume|a sensor gets no success|a site does not heal|rounds do not become final")
 # Hosts that notice a loss stop, so it may show as a stall.
-set(loss "an acknowledged reading is|a result is not made of|a complete row changes|${stall}")
+set(loss "an acknowledged reading is|a result is not made of|a complete row changes|an edit is undone|${stall}")
 
 plant_bug(commit_without_backup gateway/journal/primary.cpp
           "if (copy_.roster().has(host)) index" "if (false) index"

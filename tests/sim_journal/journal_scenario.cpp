@@ -108,7 +108,7 @@ class JournalScenario : public Surroundings {
   void lose_disk(Site& site, SiteHost& victim) {
     victim.cut_power();
     if (!site.can_lose_disk_of(victim)) return;
-    victim.disk = random.among(victim.old_disks);
+    victim.disk.max_records = std::exchange(victim.disk, random.among(victim.old_disks)).max_records;
     victim.disk.lose_unsynced(random);
     site.recovering = &victim;
     say(victim.name(), "has an old disk");
@@ -119,6 +119,7 @@ class JournalScenario : public Surroundings {
       set_cut_off(site, one, false);
       if (one.is_leaving) one.kill();
       one.disk.fail_after(std::numeric_limits<unsigned>::max());
+      one.disk.max_records = MemoryDisk().max_records;
       one.start();
     }
   }
@@ -200,6 +201,7 @@ class JournalScenario : public Surroundings {
          {"freezes", [&] { victim.host.set_paused(true); }},
          {"is cut off", [&] { set_cut_off(site, victim, true); }},
          {"is not heard by another", [&] { set_cut(victim, random.among(site.hosts), true); }},
+         {"has a full disk", [&] { victim.disk.max_records = random.below(40); }},
          {"loses its uplink", [&] { victim.is_uplink_cut = true; }},
          {"leaves", [&] { leave(victim); }},
          {"restarts", [&] { lose_disk(site, victim), victim.start(); }},

@@ -29,10 +29,13 @@ class MemoryDisk final : public journal::JournalDisk {
     return contents;
   }
   journal::Record read(LogIndex index) override { return records_.at(index); }
+  bool has_room() override { return records_.size() < max_records; }
+  void scrub() override { ++scrub_count; }
   void save(const journal::Promises& promises) override {
     change();
     promises_ = promises;
   }
+  void set_aside_from(LogIndex index) override { aside.insert(records_.lower_bound(index), records_.end()); }
   void drop_from(LogIndex index) override {
     change();
     records_.erase(records_.lower_bound(index), records_.end());
@@ -52,6 +55,10 @@ class MemoryDisk final : public journal::JournalDisk {
     records_.erase(records_.begin(), records_.find(index));
     return index;
   }
+
+  std::size_t max_records = std::numeric_limits<std::size_t>::max();
+  unsigned scrub_count = 0;
+  std::map<LogIndex, journal::Record> aside;
 
  private:
   void change() {

@@ -12,6 +12,7 @@ class ByteWindow {
  public:
   explicit ByteWindow(std::size_t max_bytes) : max_bytes_(max_bytes) {}
 
+  std::size_t bytes() const { return bytes_; }
   // One more of any size may then follow.
   bool has_room() const { return bytes_ < max_bytes_; }
   void add(LogIndex last_index, std::size_t bytes) {

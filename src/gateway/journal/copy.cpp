@@ -12,6 +12,7 @@ bool is_given_up(const Position& position, const Roster& roster) {
 }  // namespace
 
 Copy::Copy(JournalDisk& disk) : disk_(disk), contents_(disk.recover()), synced_index_(last().index) {
+  once_committed_index_ = committed_index();
   if (is_given_up(committed(), roster())) contents_.committed = {};
   note_committed(roster().committed);
 }
@@ -38,6 +39,7 @@ void Copy::promise(const Term& term) {
 void Copy::note_committed(const Position& position) {
   if (position <= committed() || is_given_up(position, roster())) return;
   contents_.committed = position;
+  once_committed_index_ = std::max(once_committed_index_, committed_index());
   disk_.mark_committed(position);
 }
 
@@ -57,6 +59,12 @@ void Copy::drop_from(LogIndex index) {
   disk_.drop_from(index);
   contents_.outline.drop_from(index);
   synced_index_ = std::min(synced_index_, last().index);
+  once_committed_index_ = std::min(once_committed_index_, last().index);
+}
+
+void Copy::overrule_from(LogIndex index) {
+  if (index <= once_committed_index_) disk_.set_aside_from(std::max(index, outline().first_index()));
+  drop_from(index);
 }
 
 void Copy::forget_before(LogIndex index) {

@@ -32,6 +32,9 @@ class Copy {
   void append(LogIndex index, const Record& record);
   void sync();
   void drop_from(LogIndex index);
+  // The same for records that differ from a primary's. If any was committed, an only copy has gone back or a
+  // person has given it up, and this may be the last of it.
+  void overrule_from(LogIndex index);
   // The last record stays, and so may others.
   void forget_before(LogIndex index);
 
@@ -39,6 +42,7 @@ class Copy {
   JournalDisk& disk_;
   JournalDisk::Contents contents_;
   LogIndex synced_index_;
+  LogIndex once_committed_index_ = 0;  // The last committed_index() that was not 0.
 };
 
 }  // namespace grove::journal

@@ -22,7 +22,7 @@ void Follower::hear(const OtherHost& sender, const Append& append) {
   if (&sender != &primary_ || append.term != term_) return;
   require_format(append.first_index >= next_ && append.first_index < no_round, "a primary repeats records");
   // After a gap, which the primary has forgotten, the copy starts anew.
-  copy_.drop_from(append.first_index == next_ ? next_ : 1);
+  append.first_index == next_ ? copy_.overrule_from(next_) : copy_.drop_from(1);
   has_begun_ = true;
   next_ = append.first_index;
   for (const Record& record : append.records) {

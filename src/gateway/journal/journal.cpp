@@ -9,6 +9,7 @@ Journal::Journal(const JournalConfig& config, Transport& transport, JournalDisk&
     : self_(config.self),
       run_(config.run),
       transport_(transport),
+      disk_(disk),
       ask_keeper_(std::move(ask_keeper)),
       copy_(disk),
       standing_(self_.name, copy_, others_) {
@@ -20,7 +21,7 @@ bool Journal::is_serving() const {
 }
 
 Position Journal::append(Bytes content) {
-  GROVE_ASSERT(can_append() && !content.empty());
+  GROVE_ASSERT(is_serving() && !content.empty());
   return primary_->append(std::move(content));
 }
 
@@ -127,7 +128,8 @@ Micros Journal::poll(Micros now) {
   if (is_sync_due_) copy_.sync();
   if (follower_) follower_->advance(now);
   if (is_standing_by()) standing_.on_caught_up();
-  standing_.review();
+  standing_.review(now - started_at_);
+  watch_disk(now);
   choose_role();
   tell_others(now);
   if (primary_) primary_->advance(now);
@@ -135,6 +137,14 @@ Micros Journal::poll(Micros now) {
   // What was sent leaves when the poll ends, so the next one syncs while the others do.
   is_sync_due_ = !copy_.is_synced();
   return is_sync_due_ ? now : now + tick;
+}
+
+void Journal::watch_disk(Micros now) {
+  has_room_ = disk_.has_room();
+  const bool has_second_copy = is_standing_by() || (is_serving() && copy_.roster().members.size() > 1);
+  if (now < scrub_at_ || !has_second_copy) return;
+  scrub_at_ = now + scrub_interval;
+  disk_.scrub();
 }
 
 void Journal::choose_role() {
@@ -149,7 +159,7 @@ bool Journal::should_lead() const {
     const auto& [host, other] = entry;
     if (!other.status() || !other.status()->stance.is_current || !copy_.roster().has(host)) return false;
     const Stance& stance = other.status()->stance;
-    if (stance.is_leaving != is_leaving_) return is_leaving_;
+    if (stance.would_be_member() != (has_room_ && !is_leaving_)) return stance.would_be_member();
     const bool is_cut_off = keeper_.uplink() == Uplink::out;
     if (is_cut_off && stance.uplink == Uplink::works) return true;
     // Of two primaries, the one with the later term invites the other.
@@ -192,6 +202,7 @@ void Journal::tell_others(Micros now) {
                               .is_primary = primary_.has_value(),
                               .is_following = follower_.has_value(),
                               .is_leaving = is_leaving_,
+                              .has_room = has_room_,
                               .uplink = keeper_.uplink()},
                    .roster = copy_.roster(),
                    .last = copy_.last(),

@@ -36,7 +36,8 @@ class Journal final : public Machine {
   // It follows a primary, and has caught up.
   bool is_standing_by() const { return follower_ && follower_->has_caught_up(); }
   bool is_member() const { return copy_.roster().has(self_.name); }
-  bool can_append() const { return is_serving() && primary_->has_room(); }
+  // If not, senders must wait. A record that will let old ones be forgotten needs only is_serving().
+  bool can_append() const { return is_serving() && has_room_ && primary_->has_room(); }
 
   // From 1 to max_record_bytes. Until it is committed, another primary may replace it.
   Position append(Bytes content);
@@ -58,6 +59,7 @@ class Journal final : public Machine {
   void take_invite(OtherHost& sender, const Invite& invite, Micros now);
   void learn(const Roster& roster, HistoryId history);
   void lose(const OtherHost& other);
+  void watch_disk(Micros now);
   void choose_role();
   bool should_lead() const;
   bool is_outbid() const;
@@ -71,12 +73,15 @@ class Journal final : public Machine {
   const Peer self_;
   const Run run_;
   Transport& transport_;
+  JournalDisk& disk_;
   const AskKeeper ask_keeper_;
   Copy copy_;
   OtherHosts others_;
   Standing standing_;
   HistoryId history_ = 0;
   bool is_leaving_ = false;
+  bool has_room_ = false;
+  Micros scrub_at_ = 0;
 
   std::optional<Follower> follower_;
   std::optional<Primary> primary_;

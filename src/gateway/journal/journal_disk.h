@@ -35,9 +35,15 @@ class JournalDisk {
   // Call it first. All that it finds is durable.
   virtual Contents recover() = 0;
   virtual Record read(LogIndex index) = 0;
+  // If not, it still has a reserve for a few records.
+  virtual bool has_room() = 0;
+  // Reads the next part of the old records, so that damage shows while there is a second copy.
+  virtual void scrub() = 0;
 
   // These are durable when they return.
   virtual void save(const Promises& promises) = 0;
+  // Keeps another copy of these records, for a person.
+  virtual void set_aside_from(LogIndex index) = 0;
   virtual void drop_from(LogIndex index) = 0;
 
   // Durable after the next sync.

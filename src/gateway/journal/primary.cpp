@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t max_uncommitted_bytes = std::size_t{4} << 20;
 constexpr std::size_t max_unanswered_bytes = std::size_t{1} << 20;
+constexpr std::int64_t max_lead_bytes = 1 << 20;
 constexpr std::size_t usual_append_bytes = std::size_t{256} << 10;
 
 std::size_t bytes_of(const Record& record) { return sizeof record + record.content.size(); }
@@ -19,6 +20,22 @@ Primary::Primary(HostName self, Copy& copy, OtherHosts& others)
       others_(others),
       term_(copy.promised()),
       uncommitted_(max_uncommitted_bytes) {}
+
+bool Primary::has_room() const {
+  const Roster& roster = copy_.roster();
+  const auto holds_up = [&](const auto& entry) {
+    const auto& [host, other] = entry;
+    if (!other.status()) return false;
+    if (roster.has(host)) return !other.status()->stance.has_room;
+    return roster.members.size() == 1 && lead_bytes_ < 0 && is_far_behind(host) &&
+           other.status()->stance.would_be_member();
+  };
+  return uncommitted_.has_room() && std::ranges::none_of(others_, holds_up);
+}
+
+bool Primary::is_far_behind(const HostName& host) const {
+  return is_followed_by(host) && feeds_.at(host).next <= copy_.last().index;
+}
 
 bool Primary::is_followed_by(const HostName& host) const {
   const auto feed = feeds_.find(host);
@@ -35,6 +52,8 @@ Position Primary::append(Bytes content) {
   const Record record{term_, std::move(content)};
   copy_.append(copy_.last().index + 1, record);
   uncommitted_.add(copy_.last().index, bytes_of(record));
+  // Only the last record is owed, so that a spare that comes late stops nothing for long.
+  lead_bytes_ = std::max<std::int64_t>(lead_bytes_, 0) - static_cast<std::int64_t>(bytes_of(record));
   return copy_.last();
 }
 
@@ -53,7 +72,9 @@ void Primary::hear(const HostName& host, const Synced& synced) {
   Feed& feed = feeds_.at(host);
   require_format(synced.index < feed.next, "a host has synced more than it was sent");
   feed.synced = synced.index;
+  const std::size_t before = feed.unanswered.bytes();
   feed.unanswered.release_through(synced.index);
+  lead_bytes_ = std::min<std::int64_t>(lead_bytes_ + (before - feed.unanswered.bytes()) / 2, max_lead_bytes);
 }
 
 void Primary::lose(const HostName& host) {
@@ -71,8 +92,10 @@ void Primary::advance(Micros now) {
   if (all_follow && copy_.last().term != term_) append({});
   if (all_follow) commit();
   for (auto& [host, feed] : feeds_) {
-    while (feed.next != 0 && feed.next <= copy_.last().index && feed.unanswered.has_room())
-      send_next(others_.at(host), feed, now);
+    if (feed.next == 0) continue;
+    OtherHost& other = others_.at(host);
+    while (can_take_more(other, feed) || feed.first_kept != copy_.outline().first_index())
+      send_next(other, feed, now);
   }
 }
 
@@ -100,13 +123,20 @@ void Primary::commit() {
   uncommitted_.release_through(index);
 }
 
+// A member with a full disk has its reserve. A spare hears only what it may forget.
+bool Primary::can_take_more(const OtherHost& other, const Feed& feed) const {
+  return feed.next <= copy_.last().index && feed.unanswered.has_room() &&
+         (other.status()->stance.has_room || copy_.roster().has(other.peer().name));
+}
+
 void Primary::send_next(OtherHost& other, Feed& feed, Micros now) {
   const LogIndex first_kept = copy_.outline().first_index();
   feed.next = std::max(feed.next, first_kept);
   Append append{
       .term = term_, .first_index = feed.next, .committed = copy_.committed(), .first_kept = first_kept};
   std::size_t bytes = 0;
-  while (feed.next <= copy_.last().index && bytes < usual_append_bytes)
+  feed.first_kept = first_kept;
+  while (can_take_more(other, feed) && bytes < usual_append_bytes)
     bytes += bytes_of(append.records.emplace_back(copy_.read(feed.next++)));
   feed.unanswered.add(feed.next - 1, bytes);
   other.send(Message(std::move(append)), now);

@@ -15,12 +15,14 @@ class Primary {
   const Term& term() const { return term_; }
   // All members follow, and all records from before the term are committed.
   bool is_established() const { return !is_spent_ && copy_.committed().term == term_; }
-  bool has_room() const { return uncommitted_.has_room(); }
+  bool has_room() const;
   // A member follows a term only once, since its disk may meanwhile have forgotten a later promise.
   bool is_spent() const { return is_spent_; }
   bool is_followed_by(const HostName& host) const;
   // It follows, and lacks no more than is on its way.
   bool is_close_behind(const HostName& host) const;
+  // It follows, and lacks more.
+  bool is_far_behind(const HostName& host) const;
 
   Position append(Bytes content);
   void hear(const HostName& host, const Follow& follow, Micros now);
@@ -35,10 +37,12 @@ class Primary {
     ByteWindow unanswered;
     LogIndex next = 0;  // 0 while it is only invited.
     std::optional<LogIndex> synced;
+    LogIndex first_kept = 0;  // As it was last told.
   };
 
   void invite(Micros now);
   void commit();
+  bool can_take_more(const OtherHost& other, const Feed& feed) const;
   void send_next(OtherHost& other, Feed& feed, Micros now);
 
   HostName self_;
@@ -47,6 +51,8 @@ class Primary {
   Term term_;
   std::map<HostName, Feed> feeds_;
   ByteWindow uncommitted_;
+  // What an only member may write while a spare is far behind: half of what that has taken, so it catches up.
+  std::int64_t lead_bytes_ = 0;
   bool is_spent_ = false;
 };
 

@@ -10,6 +10,12 @@ std::vector<HostName> with(std::vector<HostName> hosts, const HostName& another)
   return hosts;
 }
 
+bool is_joining(const HostName& host, const Primary& primary, const OtherHosts& others) {
+  const auto other = others.find(host);
+  return other != others.end() && other->second.status() &&
+         other->second.status()->stance.would_be_member() && !primary.is_far_behind(host);
+}
+
 }  // namespace
 
 std::vector<HostName> RosterChoice::wanted(const Roster& roster, const Primary& primary,
@@ -17,7 +23,7 @@ std::vector<HostName> RosterChoice::wanted(const Roster& roster, const Primary& 
   std::erase_if(absent_since_, [&](const auto& entry) { return !roster.has(entry.first); });
   const HostName* spare = nullptr;
   for (const auto& [host, other] : others) {
-    if (!primary.is_followed_by(host) || other.status()->stance.is_leaving) continue;
+    if (!primary.is_followed_by(host) || !other.status()->stance.would_be_member()) continue;
     if (other.status()->stance.is_current) {
       absent_since_.clear();
       return with({self_}, host);
@@ -26,8 +32,9 @@ std::vector<HostName> RosterChoice::wanted(const Roster& roster, const Primary& 
   }
   bool awaits_member = false;
   for (const Roster::Member& member : roster.members) {
-    if (member.host != self_)
-      awaits_member |= now - absent_since_.try_emplace(member.host, now).first->second < max_absence;
+    if (member.host == self_) continue;
+    const Micros patience = is_joining(member.host, primary, others) ? max_time_to_join : max_absence;
+    awaits_member |= now - absent_since_.try_emplace(member.host, now).first->second < patience;
   }
   if (awaits_member) return roster.names();
   return spare != nullptr ? with(roster.names(), *spare) : std::vector{self_};

@@ -1,5 +1,7 @@
 #include "gateway/journal/standing.h"
 
+#include "gateway/journal/timing.h"
+
 namespace grove::journal {
 
 void Standing::on_roster(const Roster& later) {
@@ -7,21 +9,27 @@ void Standing::on_roster(const Roster& later) {
   is_current_ &= own != nullptr && own->since <= copy_.roster().revision;
 }
 
-void Standing::review() {
+void Standing::review(Micros running_for) {
   const Roster& roster = copy_.roster();
-  knows_roster_ |=
-      std::ranges::all_of(others_, [](const auto& other) { return other.second.status().has_value(); });
+  knows_roster_ |= has_heard_all();
   const bool has_never_served = !roster.allows_service() && roster.given_up_before == Revision{};
-  if (!is_current_ && knows_roster_ && roster.has(self_)) is_current_ = has_never_served || is_furthest();
+  // Only the keeper or a spare can tell an only member that its disk is old.
+  const bool has_asked = roster.members.size() > 1 ||
+                         (has_heard_keeper_ && (has_heard_all() || running_for >= max_time_to_join));
+  if (!is_current_ && knows_roster_ && roster.has(self_))
+    is_current_ = has_asked && (has_never_served || is_furthest());
   is_current_ &= copy_.last() >= copy_.committed();
+}
+
+bool Standing::has_heard_all() const {
+  return std::ranges::all_of(others_, [](const auto& other) { return other.second.status().has_value(); });
 }
 
 // Some member's disk is sound, so the furthest copy has all. Each must have spoken since the last of them
 // connected, or records could pass from one that is asked late to one that was asked early.
 bool Standing::is_furthest() const {
   return std::ranges::all_of(copy_.roster().members, [&](const Roster::Member& member) {
-    // Only the keeper can tell an only copy that it is old.
-    if (member.host == self_) return copy_.roster().members.size() > 1 || has_heard_keeper_;
+    if (member.host == self_) return true;
     const auto other = others_.find(member.host);
     if (other == others_.end() || !other->second.status()) return false;
     const Status& status = *other->second.status();

@@ -28,9 +28,10 @@ class Standing {
   // It has synced all that its primary had when it began to follow.
   void on_caught_up() { is_current_ = copy_.roster().has(self_); }
   // Draws what follows from the others' statuses.
-  void review();
+  void review(Micros running_for);
 
  private:
+  bool has_heard_all() const;
   bool is_furthest() const;
 
   HostName self_;

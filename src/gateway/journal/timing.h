@@ -11,6 +11,9 @@ inline constexpr Micros status_interval = 500 * millisecond;
 inline constexpr Micros max_silence = 3 * second;
 // For a member that does not follow. A restarted unit is back sooner, and then the roster stays.
 inline constexpr Micros max_absence = 2 * second;
+// For one that is connected, and has only a few syncs left to make.
+inline constexpr Micros max_time_to_join = 6 * second;
+inline constexpr Micros scrub_interval = 60 * second;
 inline constexpr Micros urgent_request_interval = 500 * millisecond;
 inline constexpr Micros calm_request_interval = 10 * second;
 

@@ -1,1 +1,1 @@
-grove_module(journal_files grove_journal grove_storage grove_deploy)
+grove_module(journal_files grove_journal grove_storage)

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "io/deploy/files.h"
 #include "io/storage/format.h"
 
 namespace grove::journal {
@@ -10,6 +9,8 @@ namespace {
 
 constexpr std::string_view state_name = "promises";
 constexpr std::string_view mark_name = "committed";
+// For the records on their way, and for those that let old ones be forgotten.
+constexpr std::uint64_t reserve_bytes = 3 * max_record_bytes;
 
 void make_durably(const std::filesystem::path& folder) {
   if (exists(folder)) return;
@@ -26,17 +27,20 @@ storage::File locked_mark(const std::filesystem::path& folder) {
 }
 
 template <class... Fields>
-Bytes sealed(const Fields&... fields) {
+Bytes bytes_of(const Fields&... fields) {
   Bytes content;
   ByteWriter out(content);
   (encode(out, fields), ...);
-  return storage::seal(content);
+  return content;
 }
 
 }  // namespace
 
 JournalFiles::JournalFiles(const std::filesystem::path& folder, std::size_t file_bytes)
-    : files_{folder, ".records"}, file_bytes_(file_bytes), mark_(locked_mark(folder)) {}
+    : files_{folder, ".records"},
+      file_bytes_(file_bytes),
+      mark_(locked_mark(folder)),
+      state_file_(folder / state_name) {}
 
 JournalDisk::Contents JournalFiles::recover() {
   load_state();
@@ -70,11 +74,8 @@ JournalDisk::Contents JournalFiles::recover() {
 }
 
 void JournalFiles::load_state() {
-  if (!exists(files_.folder / state_name)) return;
-  const std::string bytes = read_text_file(files_.folder / state_name);
-  const auto content = storage::unseal(as_bytes(bytes));
-  if (!content) return;
-  ByteReader in(*content);
+  if (!state_file_.found()) return;
+  ByteReader in(*state_file_.found());
   if (const std::uint64_t format = in.number(); format != journal_format) {
     throw UserError(
         fmt::format("the journal in {} is in format {}, and this version of Grove reads format {}",
@@ -83,11 +84,17 @@ void JournalFiles::load_state() {
   decode(in, state_);
 }
 
-void JournalFiles::save_state() {
-  replace_file(files_.folder / state_name, as_text(sealed(journal_format, state_)), Sync::yes);
+void JournalFiles::save_state() { state_file_.save(bytes_of(journal_format, state_)); }
+
+// In both slots, so that damage to either costs no record.
+void JournalFiles::save_first_index(LogIndex index) {
+  state_.first_index = index;
+  save_state();
+  save_state();
 }
 
-void JournalFiles::set_aside_from(LogIndex file) {
+void JournalFiles::set_aside_from(LogIndex index) {
+  const LogIndex file = *std::prev(first_indexes_.upper_bound(index));
   std::filesystem::path aside;
   for (unsigned number = 1; !create_directory(aside = files_.folder / fmt::format("damaged-{}", number));)
     ++number;
@@ -101,8 +108,9 @@ void JournalFiles::set_aside_from(LogIndex file) {
     }
   }
   storage::sync_folder(aside);
-  spdlog::warn("the journal is damaged at or before {}; that file and all later ones are kept in {}",
-               files_.path(file).string(), aside.string());
+  spdlog::warn(
+      "the journal is damaged, or differs from the primary's, from {} on; those files are kept in {}",
+      files_.path(file).string(), aside.string());
 }
 
 Record JournalFiles::read(LogIndex index) {
@@ -112,6 +120,17 @@ Record JournalFiles::read(LogIndex index) {
     last_read_.emplace(files_.path(first), first);
   }
   return last_read_->read(index);
+}
+
+bool JournalFiles::has_room() { return space(files_.folder).available > reserve_bytes; }
+
+void JournalFiles::scrub() {
+  const auto file = first_indexes_.upper_bound(last_scrubbed_);
+  const bool is_whole_file = file != first_indexes_.end() && std::next(file) != first_indexes_.end();
+  last_scrubbed_ = is_whole_file ? *file : 0;
+  last_read_.reset();
+  // The way to its last record leads through all the others.
+  if (is_whole_file) read(*std::next(file) - 1);
 }
 
 void JournalFiles::save(const Promises& promises) {
@@ -134,10 +153,7 @@ void JournalFiles::drop_from(LogIndex index) {
 }
 
 void JournalFiles::append(LogIndex index, const Record& record) {
-  if (!tail_) {
-    state_.first_index = index;
-    save_state();
-  }
+  if (!tail_) save_first_index(index);
   if (!tail_ || tail_->size_bytes() >= file_bytes_) {
     // So only the last file can be torn.
     sync();
@@ -152,12 +168,14 @@ void JournalFiles::sync() {
   if (tail_) tail_->sync();
 }
 
-void JournalFiles::mark_committed(const Position& position) { mark_.write_at(0, sealed(position)); }
+void JournalFiles::mark_committed(const Position& position) {
+  mark_.write_at(0, storage::seal(bytes_of(position)));
+}
 
 LogIndex JournalFiles::forget_before(LogIndex index) {
   const LogIndex first = *std::prev(first_indexes_.upper_bound(index));
-  if (std::exchange(state_.first_index, first) != first) {
-    save_state();
+  if (first != state_.first_index) {
+    save_first_index(first);
     delete_forgotten();
   }
   return first;

@@ -4,6 +4,7 @@
 
 #include "gateway/journal/journal_disk.h"
 #include "gateway/journal_files/record_file.h"
+#include "io/storage/slot_file.h"
 
 namespace grove::journal {
 
@@ -20,7 +21,10 @@ class JournalFiles final : public JournalDisk {
 
   Contents recover() override;
   Record read(LogIndex index) override;
+  bool has_room() override;
+  void scrub() override;
   void save(const Promises& promises) override;
+  void set_aside_from(LogIndex index) override;
   void drop_from(LogIndex index) override;
   void append(LogIndex index, const Record& record) override;
   void sync() override;
@@ -37,13 +41,15 @@ class JournalFiles final : public JournalDisk {
 
   void load_state();
   void save_state();
+  void save_first_index(LogIndex index);
   void delete_forgotten();
-  void set_aside_from(LogIndex file);
 
   storage::NumberedFiles files_;
   std::size_t file_bytes_;
   storage::File mark_;
+  storage::SlotFile state_file_;
   State state_;
+  LogIndex last_scrubbed_ = 0;
   std::set<LogIndex> first_indexes_;
   std::optional<RecordFile> tail_;
   std::optional<RecordFile> last_read_;

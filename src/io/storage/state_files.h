@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "io/storage/file.h"
+#include "io/storage/slot_file.h"
 #include "protocol/consensus/log_storage.h"
 
 // Two small files that are overwritten in place, so that a full disk cannot stop them.
@@ -13,7 +13,6 @@ struct State {
   LogPosition base = log_origin;
 };
 
-// Two slots, written in turn, so that a torn write leaves the other.
 class StateFile {
  public:
   static constexpr std::string_view name = "state";
@@ -23,12 +22,13 @@ class StateFile {
   // Null on an empty disk, or if both slots are damaged.
   const std::optional<State>& state() const { return state_; }
   // Whether it is as `grove init` of 0.2.0 left it: written twice, and founded. Any start writes it again.
-  bool is_of_first_log() const { return state_ && state_->term == log_origin.term && sequence_ == 2; }
+  bool is_of_first_log() const {
+    return state_ && state_->term == log_origin.term && file_.save_count() == 2;
+  }
   void save(const State& state);
 
  private:
-  File file_;
-  std::uint64_t sequence_ = 0;
+  SlotFile file_;
   std::optional<State> state_;
 };
 
