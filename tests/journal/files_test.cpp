@@ -179,6 +179,7 @@ TEST_F(JournalFilesTest, AFlippedBitInThePromisesCostsNoRecord) {
     bytes[offset] ^= 1;
     reopen([&] { replace_file(folder / "promises", bytes); });
     EXPECT_EQ(copy->committed_index(), 20);
+    EXPECT_GE(copy->promised(), copy->last().term);
   }
 }
 

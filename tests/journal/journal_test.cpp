@@ -67,6 +67,26 @@ TEST(Journal, AMemberThatRestartsAloneWaitsForTheOtherOrAPerson) {
   EXPECT_TRUE(rig.primary().copy().is_committed(position));
 }
 
+TEST(Journal, AnOldDiskAndAFormerMemberDoNotReviveTheirRoster) {
+  Rig rig(3);
+  SiteHost& former = *rig.site.serving();
+  std::map<std::string, MemoryDisk> old;
+  for (SiteHost& one : rig.site.hosts) old[one.name()] = one.disk;
+  former.host.set_paused(true);
+  rig.pass(10 * second);
+  rig.commit();
+  SiteHost& survivor = *rig.site.serving();
+  for (SiteHost& one : rig.site.hosts) {
+    one.is_uplink_cut = true;
+    if (&one != &former) one.kill();
+  }
+  survivor.disk = old[survivor.name()];
+  survivor.start();
+  former.start();
+  rig.pass(60 * second);
+  EXPECT_EQ(rig.site.serving(), nullptr);
+}
+
 TEST(Journal, EmptyDisksOnAllHostsServeOnlyOnceAPersonGivesUp) {
   for (const std::size_t host_count : {1, 2, 3}) {
     Rig rig(host_count);

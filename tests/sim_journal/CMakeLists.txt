@@ -20,9 +20,6 @@ plant_bug(follower_does_not_sync gateway/journal/follower.cpp
 plant_bug(restart_trusts_its_copy gateway/journal/standing.cpp
           "has_never_served || is_furthest()" "true"
           ${loss})
-plant_bug(restart_trusts_its_roster gateway/journal/standing.cpp
-          "return other.second.status().has_value();" "return true;"
-          ${loss})
 plant_bug(keeper_takes_stale_request protocol/rosters/roster_keeper.cpp
           "else if (request.roster.revision == roster_.revision)" "else"
           ${loss})

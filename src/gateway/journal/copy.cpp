@@ -13,6 +13,8 @@ bool is_given_up(const Position& position, const Roster& roster) {
 
 Copy::Copy(JournalDisk& disk) : disk_(disk), contents_(disk.recover()), synced_index_(last().index) {
   once_committed_index_ = committed_index();
+  // Damage can leave promises that are older than the records.
+  contents_.promises.term = std::max(promised(), last().term);
   if (is_given_up(committed(), roster())) contents_.committed = {};
   note_committed(roster().committed);
 }

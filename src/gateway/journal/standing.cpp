@@ -18,7 +18,7 @@ void Standing::review(Micros running_for) {
                          (has_heard_keeper_ && (has_heard_all() || running_for >= max_time_to_join));
   if (!is_current_ && knows_roster_ && roster.has(self_))
     is_current_ = has_asked && (has_never_served || is_furthest());
-  is_current_ &= copy_.last() >= copy_.committed();
+  is_current_ &= copy_.last() >= copy_.committed() && copy_.promised().roster <= roster.revision;
 }
 
 bool Standing::has_heard_all() const {
