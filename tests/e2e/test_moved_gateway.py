@@ -155,8 +155,13 @@ def test_a_machine_with_a_relay_and_its_gateway_is_replaced(cleanup: ExitStack, 
     # As a disk that is mounted there leaves it.
     fleet[collector].run("mkdir", "-p", "/var/lib/grove/replicas/1/data/lost+found")
     fleet[collector].run("chown", "-R", "grove:", "/var/lib/grove")
+    read_token = fleet[old].root / "var/lib/grove/keys/read.token"  # As a bundle of 0.7.0 leaves it.
+    read_token.parent.mkdir(parents=True)
+    shutil.copy(site.dir / "keys/read.token", read_token)
+    fleet[old].run("chown", "-R", "grove:", "/var/lib/grove")
     install(collector)
     install(old)
+    assert not read_token.exists()
     site.first_status()
     wait_until(lambda: write(f"held value=5 {now_ms()}"), "the old gateway")
     first, late_ms = present(site) + 1, now_ms() + 100

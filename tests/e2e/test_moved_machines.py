@@ -63,7 +63,7 @@ def test_a_machine_that_returns_gets_no_lower_version(clusters: Clusters, machin
     gateway = {"name": "g", "host": "h", "segments": ["a"], "options": []}
     site, campus = lone_site(clusters, machines, gateways=[gateway])
     for _ in range(3):
-        site.run("rotate", "--token", "read")
+        site.run("rotate", "--token", "api")
     apply(site, {**campus, "gateways": []})
     installed = bundle_of(site, "h")["campus_version"]
     (site.dir / "bundles/h.bundle").unlink()

@@ -76,7 +76,7 @@ def test_a_handback_from_another_client_id_counts_nothing_twice(
 
 
 @pytest.mark.parametrize("before, name, after", [("s1 s2", "other", "s2 s1"), ("s1 s2", "other", "s*"),
-                                                 ("s1", "first", "s*")])
+                                                 ("s1", "first", "s*"), ("s*", "other", "s1 s2")])
 def test_the_queue_is_read_under_another_spelling_of_the_segments(
     cleanup: ExitStack, clusters: Clusters, broker: Broker, before: str, name: str, after: str
 ) -> None:
@@ -93,6 +93,16 @@ def test_the_queue_is_read_under_another_spelling_of_the_segments(
     start(cleanup, site, broker, name, after)
     count(site, broker, "b", 3)
     assert values(site, "a") == [1, 2]
+
+
+def test_a_successor_of_a_part_of_a_pattern_leaves_its_session(cleanup: ExitStack, clusters: Clusters,
+                                                               broker: Broker) -> None:
+    """The other part's successor could take that client id too."""
+    site = two_segments(clusters)
+    gateway = start(cleanup, site, broker, "first", "s*")
+    count(site, broker, "a", 1)
+    gateway.hand_over()
+    start(cleanup, site, broker, "other", "s1").logged(r"for the client id grove-s\*, and not for ours")
 
 
 def test_a_moved_sensors_reading_counts_from_one_queue(cleanup: ExitStack, clusters: Clusters,

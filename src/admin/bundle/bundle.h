@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
 
 namespace grove::admin {
@@ -30,7 +31,12 @@ struct Bundle {
       0;  // At least that of the campus, and higher than in any bundle with older secrets.
   std::vector<Unit> units;
   std::map<std::string, std::string> files;  // By their paths below /var/lib/grove.
+
+  bool has_site_token() const { return files.contains(site_token_path); }
 };
+
+// Adds the files that lie directly in the folder, below `place`.
+void add_folder(Bundle& bundle, const std::filesystem::path& folder, const std::filesystem::path& place);
 
 // A name as both systemd and a folder can hold it. Plain names stay as they are.
 std::string instance_for(std::string_view name);

@@ -134,6 +134,15 @@ std::size_t remove_site_certificates(const Bundle& bundle) {
   return removed;
 }
 
+// Up to 0.7.0 a gateway's machine got the token that reads everything. One that the operator puts there later
+// stays.
+bool remove_former_read_token(const Bundle& bundle) {
+  const AsGroveUser user;
+  const Deployment machine(state_folder);
+  return bundle.has_site_token() && !fs::exists(machine.dir() / site_token_path) &&
+         fs::remove(machine.read_token_file());
+}
+
 std::string in_quotes(const std::string& text) {
   return fmt::format("\"{}\"", absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}}));
 }
@@ -229,6 +238,11 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   }
 
   Names changes;
+  // A gateway that used it may be too old to read a slice.
+  const bool had_read_token = remove_former_read_token(bundle);
+  if (had_read_token)
+    changes.emplace_back(
+        "the read token is removed. Copies of it work until `grove rotate --token read` and `grove revoke`");
   if (const std::size_t written = write_files(bundle))
     changes.push_back(fmt::format("{} files written", written));
   if (const std::size_t removed = remove_site_certificates(bundle))
@@ -251,7 +265,8 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
     const bool runs = is_active(name);
     const bool is_same = std::ranges::find(earlier.units, unit) != earlier.units.end();
     // Even if no file has changed now, an interrupted install may have changed one.
-    const bool reloads = runs && is_same && restart == Restart::if_needed;
+    const bool reloads =
+        runs && is_same && restart == Restart::if_needed && !(had_read_token && unit.program == "gateway");
     (reloads ? to_reload : to_restart).push_back(name);
     if (runs && !is_same && unit.program != "gateway") to_free_ports.push_back(name);
     if (!reloads) changes.push_back(name + (runs ? " restarted" : " started"));

@@ -1,12 +1,12 @@
 #include "clients/gateway/campus_watcher.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
 #include <utility>
 
 #include "base/errors.h"
-#include "io/deploy/files.h"
 #include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
 
@@ -17,7 +17,6 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds look_period{1};
 constexpr std::chrono::seconds api_patience{2};
-constexpr const char* fetched_name = "campus.numbered";
 
 // A restore takes the collector's version back, and edits from an old directory count up from there.
 bool follows_restore(const Campus& next, const Campus& own) {
@@ -26,27 +25,20 @@ bool follows_restore(const Campus& next, const Campus& own) {
 
 // An id is never dropped or brought back, so such a campus cannot be the backup's.
 bool adds_or_retires_ids(const Campus& next, const Campus& own) {
-  const auto is_newly_retired = [](const Sensor& later, const Sensor& earlier) {
-    return later.retired() && !earlier.retired();
-  };
-  return !keeps_ids(next, own) ||
-         !std::ranges::equal(next.sensors, own.sensors, std::not_fn(is_newly_retired));
+  bool retires = false;
+  own.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    retires |= !sensor.retired() && next.sensors.stores(id) && next.sensors[id].retired();
+  });
+  return retires || !keeps_ids(next, own);
 }
 
 }  // namespace
 
-Campus CampusWatcher::newest_stored(const Deployment& deployment, const fs::path& spool_folder) {
-  Campus campus = deployment.campus();
-  if (!fs::exists(spool_folder / fetched_name)) return campus;
-  Campus fetched = decode_numbered(read_text_file(spool_folder / fetched_name));
-  return fetched.version > campus.version ? fetched : campus;
-}
-
-CampusWatcher::CampusWatcher(Deployment deployment, fs::path spool_folder,
-                             std::shared_ptr<const Campus> campus, IdsInUse ids_in_use, OnCampus on_campus)
+CampusWatcher::CampusWatcher(Deployment deployment, StoredCampus stored, const Campus& campus,
+                             IdsInUse ids_in_use, OnCampus on_campus)
     : deployment_(std::move(deployment)),
-      spool_folder_(std::move(spool_folder)),
-      campus_(std::move(campus)),
+      stored_(std::move(stored)),
+      campus_(std::make_shared<const Campus>(stored_.start(campus, ids_in_use()))),
       ids_in_use_(std::move(ids_in_use)),
       on_campus_(std::move(on_campus)),
       thread_([this](const std::stop_token& stop) { watch(stop); }) {}
@@ -71,23 +63,23 @@ void CampusWatcher::look() {
   bool is_requested = is_requested_.exchange(false);
   const fs::file_time_type written_at = fs::last_write_time(deployment_.numbered_campus_file());
   if (std::exchange(written_at_, written_at) != written_at) {
-    Campus written = deployment_.campus();
+    Campus written = stored_.cut(deployment_.campus());
+    ::malloc_trim(0);  // A lab's directory has the whole campus.
     if (written.version > campus_->version) {
       require_same_ids(written);
       return offer(std::move(written));
     }
     // Only the collector can tell a restore from a directory that is behind.
-    const fs::path fetched = spool_folder_ / fetched_name;
-    const bool is_news = !fs::exists(fetched) || fs::last_write_time(fetched) < written_at;
+    const bool is_news = !stored_.was_fetched_since(written_at);
     installed_ = is_news && follows_restore(written, *campus_) ? encode_numbered(written) : "";
     is_requested |= !installed_.empty();
   }
   if (!is_requested) return;
-  Campus campus = ApiClient(api_addresses(deployment_), api_patience).campus();
+  Campus campus = stored_.cut(ApiClient(api_addresses(deployment_), api_patience).campus());
   if (campus.version <= campus_->version && !is_edit_after_restore(campus)) return;
   require_same_ids(campus);
   // A restart needs it to make sense of the leases that follow.
-  replace_file(spool_folder_ / fetched_name, encode_numbered(campus), Sync::yes);
+  stored_.note_fetched(campus);
   offer(std::move(campus));
 }
 
@@ -110,6 +102,7 @@ void CampusWatcher::require_same_ids(const Campus& next) const {
 }
 
 void CampusWatcher::offer(Campus campus) {
+  stored_.note_served(campus);
   installed_.clear();
   campus_ = std::make_shared<const Campus>(std::move(campus));
   on_campus_(campus_);

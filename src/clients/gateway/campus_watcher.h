@@ -6,23 +6,20 @@
 #include <memory>
 #include <thread>
 
-#include "io/deploy/deployment.h"
+#include "clients/gateway/stored_campus.h"
 
 namespace grove::gateway {
 
 // Finds later versions of the campus, on a thread of its own: in the deployment's directory, where
-// `grove apply` writes them, and on request at the collector's API.
+// `grove apply` writes them, and on request at the collector's API. It offers the gateway's slice of each.
 class CampusWatcher {
  public:
   using OnCampus = std::function<void(std::shared_ptr<const Campus>)>;
   // The ids that the gateway uses. It is called on the watcher's thread.
   using IdsInUse = std::function<std::vector<SensorId>()>;
 
-  // The deployment's campus, or a newer one that an earlier run fetched into the spool's folder.
-  static Campus newest_stored(const Deployment& deployment, const std::filesystem::path& spool_folder);
-
-  CampusWatcher(Deployment deployment, std::filesystem::path spool_folder,
-                std::shared_ptr<const Campus> campus, IdsInUse ids_in_use, OnCampus on_campus);
+  CampusWatcher(Deployment deployment, StoredCampus stored, const Campus& campus, IdsInUse ids_in_use,
+                OnCampus on_campus);
 
   // Thread-safe.
   void request() { is_requested_ = true; }
@@ -35,7 +32,7 @@ class CampusWatcher {
   void offer(Campus campus);
 
   Deployment deployment_;
-  std::filesystem::path spool_folder_;
+  StoredCampus stored_;
   std::shared_ptr<const Campus> campus_;
   IdsInUse ids_in_use_;
   OnCampus on_campus_;

@@ -114,10 +114,17 @@ class Gateway {
   std::optional<HttpInput> http_;
 };
 
+StoredCampus stored_campus(const GatewaySettings& settings) {
+  return {settings.spool_folder, settings.choice.segments};
+}
+
 Campus checked_campus(const Deployment& deployment, const GatewaySettings& settings) {
-  Campus campus = CampusWatcher::newest_stored(deployment, settings.spool_folder);
+  const StoredCampus stored = stored_campus(settings);
+  Campus campus = stored.newest(deployment);
   settings.choice.check(campus);
-  return campus;
+  // Only the whole campus can tell a misspelt sensor from another site's.
+  if (!settings.aliases_file.empty()) read_aliases(settings.aliases_file, campus);
+  return stored.knows_spool() ? stored.cut(campus) : std::move(campus);
 }
 
 Aliases aliases_for(const Campus& campus, const GatewaySettings& settings) {
@@ -136,6 +143,12 @@ void rethrow_unless_stopped(const std::exception_ptr& input_error) try {
   spdlog::info("an input's last readings were not acknowledged: {}", reason.what());
 }
 
+SegmentIds leased_segments(const Admission& admission) {
+  SegmentIds ids;
+  for (const auto& [segment, lease] : admission.spool.leases()) ids.insert(segment);
+  return ids;
+}
+
 bool stands_in_line(const Admission& admission) {
   return std::ranges::any_of(admission.ownership.titles(), [](const auto& each) {
     return each.second.answer == Ownership::Answer::rival || each.second.has_bequest;
@@ -150,7 +163,7 @@ Gateway::Gateway(const GatewaySettings& settings)
       folder_(settings.spool_folder, settings.spool_was_moved, [this] { return edition().campus; }),
       intake_(intake_settings(settings), folder_, edition_.campus, intake_callbacks()),
       watcher_(
-          deployment_, settings.spool_folder, edition_.campus, [this] { return ids_in_use(); },
+          deployment_, stored_campus(settings), *edition_.campus, [this] { return ids_in_use(); },
           [this](const std::shared_ptr<const Campus>& campus) {
             loop_.post([this, campus] { follow_edit(campus); });
           }),
@@ -275,18 +288,14 @@ void Gateway::follow_ownership() {
 void Gateway::call_witness() {
   const std::uint64_t doubts =
       intake_.with_admission([](const Admission& admission) { return admission.ownership.doubts(); });
-  witness_.emplace(deployment_, [this, doubts](const LeaseWitness::Answer& answer) {
-    const LeaseWitness::Leases& leases = answer.leases;
+  const auto segments = [this] { return intake_.with_admission(leased_segments); };
+  witness_.emplace(deployment_, segments, [this, doubts](const LeaseWitness::Answer& answer) {
     intake_.with_admission([&](Admission& admission) {
-      if (admission.ownership.doubts() != doubts) return;
-      std::set<std::pair<SegmentId, std::uint64_t>> standing;
-      for (const auto& [segment, lease] : admission.spool.leases()) {
-        const std::string& name = admission.campus().segments[segment].name;
-        for (auto next = leases.lower_bound({name, 0}); next != leases.end() && next->first == name; ++next)
-          standing.emplace(segment, next->second);
-      }
+      if (admission.ownership.doubts() != doubts ||
+          !std::ranges::includes(answer.segments, leased_segments(admission)))
+        return;
       admission.sealer.note_witness_time(answer.unix_time, Intake::now());
-      if (admission.hear_witness(standing, Intake::now()))
+      if (admission.hear_witness(answer.leases, Intake::now()))
         spdlog::warn(
             "the collector no longer has this gateway's leases, or not all, so their readings get no "
             "success");

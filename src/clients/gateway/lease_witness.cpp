@@ -10,17 +10,18 @@
 namespace grove::gateway {
 namespace {
 
-constexpr std::chrono::milliseconds api_patience{500};
+constexpr std::chrono::milliseconds api_patience{0};  // Each replica is asked once.
 constexpr std::chrono::milliseconds retry_pause{500};
 
 // Nothing unless the leader answers.
-std::optional<LeaseWitness::Answer> ask_leader(const Deployment& deployment) try {
-  const nlohmann::json status = ApiClient(api_addresses(deployment), api_patience).status();
-  if (status.at("replica").at("role") != "leader") return std::nullopt;
+std::optional<LeaseWitness::Answer> ask_leader(const Deployment& deployment,
+                                               std::set<SegmentId> segments) try {
+  const nlohmann::json answer =
+      ApiClient(api_addresses(deployment), api_patience).leases({segments.begin(), segments.end()});
   LeaseWitness::Leases leases;
-  for (const nlohmann::json& lease : status.at("binding_leases"))
+  for (const nlohmann::json& lease : answer.at("leases"))
     leases.emplace(lease.at("segment"), lease.at("number"));
-  return LeaseWitness::Answer{std::move(leases), status.at("unix_us")};
+  return LeaseWitness::Answer{std::move(segments), std::move(leases), answer.at("unix_us")};
 } catch (const std::exception& error) {
   spdlog::debug("the collector's API does not say whether the leases stand: {}", error.what());
   return std::nullopt;
@@ -28,15 +29,16 @@ std::optional<LeaseWitness::Answer> ask_leader(const Deployment& deployment) try
 
 }  // namespace
 
-LeaseWitness::LeaseWitness(Deployment deployment, std::function<void(const Answer&)> on_answer)
-    : thread_([deployment = std::move(deployment),
+LeaseWitness::LeaseWitness(Deployment deployment, std::function<std::set<SegmentId>()> segments,
+                           std::function<void(const Answer&)> on_answer)
+    : thread_([deployment = std::move(deployment), segments = std::move(segments),
                on_answer = std::move(on_answer)](const std::stop_token& stop) {
         std::mutex mutex;
         std::unique_lock lock(mutex);
         // A relay that is in reach answers within the first pause.
         while (!std::condition_variable_any().wait_for(lock, stop, retry_pause,
                                                        [&] { return stop.stop_requested(); })) {
-          if (const std::optional<Answer> answer = ask_leader(deployment)) on_answer(*answer);
+          if (const std::optional<Answer> answer = ask_leader(deployment, segments())) on_answer(*answer);
         }
       }) {}
 

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <set>
-#include <string>
 #include <thread>
 
 #include "io/deploy/deployment.h"
@@ -13,15 +12,17 @@ namespace grove::gateway {
 // It asks twice a second, on a thread of its own.
 class LeaseWitness {
  public:
-  using Leases = std::set<std::pair<std::string, std::uint64_t>>;  // Each a segment and an incarnation.
+  using Leases = std::set<std::pair<SegmentId, std::uint64_t>>;  // Each a segment and an incarnation.
 
   struct Answer {
+    std::set<SegmentId> segments;  // That it speaks for.
     Leases leases;
     Micros unix_time = 0;  // The leader's.
   };
 
-  // Calls `on_answer` from that thread, whenever the leader has answered.
-  LeaseWitness(Deployment deployment, std::function<void(const Answer&)> on_answer);
+  // That thread calls `segments` for those to ask about, and `on_answer` whenever the leader has answered.
+  LeaseWitness(Deployment deployment, std::function<std::set<SegmentId>()> segments,
+               std::function<void(const Answer&)> on_answer);
 
  private:
   std::jthread thread_;

@@ -20,7 +20,6 @@ struct SensorChoice {
   void check(const Campus& campus) const;
   // The same, if one gives none now.
   void check_in_service(const Campus& campus, const SegmentIndex& index) const;
-  void check_in_service(const Campus& campus) const { check_in_service(campus, SegmentIndex(campus)); }
 };
 
 // Whether one of the campus's "gateways" asks for any of these ids, which are of one segment.

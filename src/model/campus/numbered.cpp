@@ -1,4 +1,6 @@
 // The stored form of a campus. docs/dev/protocol.md describes it.
+#include <absl/strings/ascii.h>
+
 #include <bit>
 #include <charconv>
 #include <tuple>
@@ -24,6 +26,7 @@ struct Run {
 
 Run first_run(std::span<const Sensor> sensors) {
   const Sensor& first = sensors.front();
+  if (first.name.empty() || !absl::ascii_isdigit(first.name.back())) return {first.name};
   Run run{std::string_view(first.name).substr(0, first.name.find_last_not_of("0123456789") + 1)};
   std::from_chars(first.name.data() + run.stem.size(), first.name.data() + first.name.size(),
                   run.first_number);
@@ -56,7 +59,7 @@ class Encoder : ByteWriter {
     for (std::span<const Sensor> rest = campus.sensors.stored(); !rest.empty();) {
       const Sensor& first = rest.front();
       const Run run = first_run(rest);
-      put_all(run.length, run.first_number, std::string(run.stem));
+      put_all(run.length, run.first_number, run.stem);
       put_all(first.series, first.segment, first.added_in, first.retired_in, first.own_tags);
       rest = rest.subspan(std::max<std::size_t>(run.length, 1));
     }
@@ -100,7 +103,7 @@ class Encoder : ByteWriter {
   void put(std::integral auto value) { number(value); }
   // Round rates have zeros in their low bytes, which LEB128 drops once they are swapped.
   void put(double rate) { number(__builtin_bswap64(std::bit_cast<std::uint64_t>(rate))); }
-  void put(const std::string& value) { text(value); }
+  void put(std::string_view value) { text(value); }
   void put(Decimal value) { text(to_string(value)); }
   void put(const Metric& metric) {
     put_all(metric.name, metric.unit, metric.min, metric.resolution, metric.steps, metric.error_codes,

@@ -72,6 +72,8 @@ class Slicer::Builder {
     for (const auto& [gateway, shared] : gateways) add_gateway(from, *gateway, shared);
   }
 
+  void forget_gateways() { slice_.gateways.clear(); }
+
   Campus finish() && {
     slice_.series = sparse_table(std::move(series_), campus_.series.size(), {});
     slice_.sensors = sparse_table(std::move(sensors_), campus_.sensors.size(), Sensor::blank());
@@ -191,6 +193,7 @@ Campus Slicer::slice(const SegmentIds& segments, const Slicer& earlier) const {
   std::erase_if(lacking, [&](SegmentId id) { return has_own(campus_, id); });
   Builder builder(campus_);
   builder.add(earlier, lacking);
+  builder.forget_gateways();
   builder.add(*this, segments);
   return std::move(builder).finish();
 }

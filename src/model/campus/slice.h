@@ -26,7 +26,8 @@ class Slicer {
 
   // Ids that the campus lacks are passed over.
   Campus slice(const SegmentIds& segments) const;
-  // The same, with those that it lacks taken from an earlier version.
+  // The same, with those that it lacks taken from an earlier version. They get no gateways, since a leaving
+  // one would wait for ever for a successor that is named no more.
   Campus slice(const SegmentIds& segments, const Slicer& earlier) const;
 
  private:

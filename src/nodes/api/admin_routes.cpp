@@ -259,8 +259,13 @@ void apply(const Backend& backend, const Request& request, Response& response) {
           backend.on_loop([next, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
             return collector.propose_campus(next, token);
           }));
-      wait_for_commit(request,
-                      [&] { return (view = backend.catalog().view()).campus().version >= next->version; });
+      wait_for_commit(request, [&] {
+        if ((view = backend.catalog().view()).campus().version >= next->version) return true;
+        // A large campus can cost a replica the lead, and the client must then ask the next.
+        require_leading(backend.on_loop(
+            [](Collector&, const ReplicaStatus& replica) { return replica.leader == replica.id; }));
+        return false;
+      });
     });
   }
   // A request that is sent again finds its own campus here.

@@ -22,6 +22,7 @@ UnansweredWrites::Key UnansweredWrites::key_of(std::string_view sensor, std::uin
 
 void UnansweredWrites::restore(std::span<const Bytes> notes, Micros now) {
   for (const Bytes& note : notes) {
+    if (note.empty()) continue;  // It has been cleared.
     ByteReader in(note);
     const auto added = decoded<std::vector<Key>>(in);
     const auto removed = decoded<std::vector<Key>>(in);

@@ -179,7 +179,7 @@ void Admission::merge_parked(std::vector<Deferred> items, bool has_overlapped) {
   for (const Deferred& item : items) {
     if (!has_overlapped || !is_untimed(item)) {
       spool.park(item);
-    } else if (item.sensor < campus_->sensors.size()) {
+    } else if (campus_->sensors.stores(item.sensor)) {
       report.add(item.round, item.sensor, Verdict::duplicate, "another gateway may have had it too");
     }
   }
@@ -196,7 +196,7 @@ std::vector<Deferred> Admission::take_all_parked() {
 // They have gone with the goodbyes too, but those do not tell whether a successor took them.
 void Admission::give_up_parked() {
   for (const Deferred& item : take_all_parked()) {
-    if (item.ends_hold || item.sensor >= campus_->sensors.size()) continue;
+    if (item.ends_hold || !campus_->sensors.stores(item.sensor)) continue;
     report.add(item.round, item.sensor, Verdict::expired);
     spool.add_undelivered({item.round, item.sensor, item.steps, item.unix_time});
   }

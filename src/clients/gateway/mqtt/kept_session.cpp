@@ -33,6 +33,21 @@ std::set<std::string> names_in(const std::string& id, const Campus& campus) {
   return names;
 }
 
+// The gateway's slice does not show all that a pattern names, so the segments that were served under it must
+// tell.
+bool has_all_of_patterns(const std::set<std::string>& ours, std::string_view id,
+                         const std::vector<std::string>& served) {
+  return id.find_first_of("*?[") == std::string_view::npos ||
+         (!served.empty() && std::ranges::includes(ours, served));
+}
+
+std::vector<std::string> segments_served_in(const Spool& spool, const std::string& session) {
+  const std::vector<Bytes> notes = spool.notes(served_key_prefix + session);
+  if (notes.empty() || notes.back().empty()) return {};
+  ByteReader in(notes.back());
+  return decoded<Served>(in).segments;
+}
+
 std::string describe_unread(std::string_view client_id) {
   return fmt::format("keeps what came since the last gateway left for the client id {}, and not for ours",
                      client_id);
@@ -180,8 +195,9 @@ std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   }
   // Only one successor can have all of a predecessor's segments.
   const std::set<std::string> theirs = names_in(id.given, admission.campus());
-  if (broker.has_default_client_id && !theirs.empty() &&
-      std::ranges::includes(names_in(broker.client_id, admission.campus()), theirs)) {
+  const std::set<std::string> ours = names_in(broker.client_id, admission.campus());
+  if (broker.has_default_client_id && !theirs.empty() && std::ranges::includes(ours, theirs) &&
+      has_all_of_patterns(ours, id.given, segments_served_in(spool, session))) {
     id.given = broker.client_id;
     spool.add_note(id.note_for(session));
     return loss;
@@ -232,7 +248,8 @@ std::set<std::string> merged_client_ids(const Admission& admission, const Broker
     const auto merged = decoded<MergedSession>(in);
     // A kept id need not name all the segments whose readings are in its queue.
     if (names_only_ours(merged.used_id) && names_only_ours(merged.given_id) &&
-        std::ranges::all_of(merged.segments, is_ours))
+        std::ranges::all_of(merged.segments, is_ours) &&
+        has_all_of_patterns(whole_segments, merged.given_id, merged.segments))
       ids.insert(merged.used_id);
   }
   ids.erase(kept_client_id(admission.spool, broker).used);
