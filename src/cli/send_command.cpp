@@ -12,11 +12,13 @@ struct Arguments {
   send::Options options;
   std::string origin;
   std::optional<double> interval_s;
+  std::optional<double> leeway_s;
 };
 
 void run(const Arguments& arguments) {
   send::Options options = arguments.options;
   const send::Dialect& dialect = options.dialect;
+  if (arguments.leeway_s) options.timeline.leeway = std::llround(*arguments.leeway_s * second);
   if (arguments.interval_s) options.timeline.interval = std::llround(*arguments.interval_s * second);
   if (!arguments.origin.empty()) {
     const auto origin = dialect.time_parser().parse(arguments.origin);
@@ -67,6 +69,9 @@ const Command command([](CLI::App& grove) {
   app.add_option("--origin", arguments->origin, "The time of round 0, in place of the deployment's clock");
   app.add_option("--interval", arguments->interval_s, "The seconds from one round to the next, likewise")
       ->check(CLI::Range(1e-6, 1e9));
+  app.add_option("--leeway", arguments->leeway_s,
+                 "How many seconds early a time may be for a round. By default the times tell")
+      ->check(CLI::Range(0.0, 1e9));
   app.add_flag("--replay", options.timeline.replay,
                "Move history to round 0, and take rounds that are far ahead. Live readings are then late");
   add_decimal_mark(app, options.dialect.decimal_mark);

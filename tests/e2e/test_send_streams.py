@@ -112,6 +112,24 @@ def test_a_stream_gives_its_first_early_times_the_leeway(clusters: Clusters) -> 
     assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(1, 7))
 
 
+def test_a_stream_of_scattered_times_may_start_just_before_a_round(clusters: Clusters) -> None:
+    site, rows = hourly(clusters), rows_at([3590, 1000, 2000, 500])
+    assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(4))
+
+
+@pytest.mark.parametrize("options, verdict", [
+    ((), "-1,hall,refused:bad_time"), (("--leeway", "0"), "0,hall,saved"),
+    (("--leeway", "0.02"), "1,hall,saved")])
+def test_an_early_row_that_no_other_follows_needs_a_leeway(
+        clusters: Clusters, options: tuple[str, ...], verdict: str) -> None:
+    with subprocess.Popen([GROVE, "send", "-", "--dir", hourly(clusters).dir, "--interval", "0.1", *options],
+                          text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sender:
+        assert sender.stdin and sender.stdout
+        sender.stdin.write("time,hall\n2024-01-01T00:00:00.090Z,1\n")
+        sender.stdin.flush()
+        assert next(line for line in sender.stdout if ",hall," in line).strip() == verdict
+
+
 @pytest.mark.parametrize("start, row, hour", [
     ("time (Etc/GMT+5),hall", "", 17), ("Time zone: Etc/GMT+5\ntime,hall", "", 17),
     ("Timezone: (GMT+01:00) Europe/Brussels\ntime,hall", "", 10), ("UTC offset: -04:00\ntime,hall", "", 16),

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "clients/send/batch_reader.h"
 #include "clients/send/dispatcher.h"
+#include "clients/send/early_rows.h"
 #include "clients/send/holds.h"
 #include "clients/send/leaps.h"
 #include "clients/send/trouble_notes.h"
@@ -71,6 +72,8 @@ class Sender {
     send_all();
     client_.run_until([&] { return dispatcher_.stopped(); }, goodbye_patience);
     if (leaps_) leaps_->note_doubt();
+    timeline_.finish();
+    note_overturned_rows();
     report_.note_summary();
     if (!batch_.failure.empty()) fail(batch_.failure);
     if (undated_history_) fail(*undated_history_);
@@ -178,6 +181,7 @@ class Sender {
     }
     if (!wanted.origin && !wanted.replay) wanted.origin = campus_.origin;
     timeline_ = choose_timeline(survey, whole, clock_, wanted);
+    if (timeline_.leeway >= timeline_.interval) fail("--leeway must be shorter than a round");
     if (timeline_.skips_unset_clock) {
       Report::note(
           fmt::format("the times before {} lie over a year from the rest, so they are taken for an unset "
@@ -199,12 +203,12 @@ class Sender {
       // A writer that pauses may be waiting for its verdicts.
       if (caught_up && batch_.then == Then::long_pause) holds_.fill(false);
       if (caught_up && batch_.then == Then::end) holds_.finish();
-      dispatcher_.pump(caught_up ? batch_.then : Then::more);
+      dispatcher_.pump(caught_up ? batch_.then : awaits_rows_ ? Then::long_pause : Then::more);
       trouble_.note_waits();
       report_.flush();
       if (dispatcher_.drained()) return;
       const Clock::duration until_due =
-          caught_up || !dispatcher_.has_room() ? max_sleep : next_due_ - Clock::now();
+          caught_up || awaits_rows_ || !dispatcher_.has_room() ? max_sleep : next_due_ - Clock::now();
       client_.poll(std::chrono::ceil<std::chrono::microseconds>(
           std::clamp<Clock::duration>(until_due, {}, max_sleep)));
     }
@@ -213,11 +217,15 @@ class Sender {
   // Gives the dispatcher what it has room for. Returns whether that was all the input so far.
   bool deal() {
     for (std::size_t taken = 0;; ++taken) {
-      if (!deal_batch() || taken > BatchReader::max_queued_batches) return false;
+      if ((!deal_batch() && !awaits_rows_) || taken > BatchReader::max_queued_batches) return false;
       auto next = reader_->take();
-      if (!next) return true;
-      batch_ = std::move(*next);
-      position_ = 0;
+      if (!next) return !awaits_rows_;
+      if (awaits_rows_) {
+        batch_.append(std::move(*next));
+      } else {
+        batch_ = std::move(*next);
+        position_ = 0;
+      }
       show_notes();
     }
   }
@@ -225,6 +233,8 @@ class Sender {
   bool deal_batch() {
     const Moment horizon = batch_.timed ? future() : never;
     const Round present = present_round();
+    const Micros now =
+        std::chrono::duration_cast<std::chrono::microseconds>(Clock::now().time_since_epoch()).count();
     for (; position_ < batch_.entries.size(); ++position_) {
       const Entry& entry = batch_.entries[position_];
       if (!kept_out_.empty()) {
@@ -232,7 +242,10 @@ class Sender {
                entry.refusal ? *entry.refusal : kept_out_.at(campus_.sensors[entry.sensor].segment));
         continue;
       }
-      if (is_stream_ && batch_.timed && entry.known() && entry.moment <= horizon) follow(entry.moment);
+      if (is_stream_ && batch_.timed && !settle_leeway(horizon, now)) {
+        if (awaits_rows_) return false;
+        continue;
+      }
       const std::int64_t round = timeline_.round_of(entry.moment);
       const Round open = dispatcher_.open_round();
       if (!entry.known() || std::cmp_less(round, open)) {
@@ -261,13 +274,32 @@ class Sender {
     return true;
   }
 
-  void follow(Micros time) {
-    if (timeline_.follow(time) || std::exchange(noted_leeway_, true)) return;
+  // False if the present entry must wait, or has been refused.
+  bool settle_leeway(Moment horizon, Micros now) {
+    using Step = EarlyRows::Step;
+    const std::span rows = std::span(batch_.entries).subspan(position_);
+    const Step step = early_rows_.decide(rows, batch_.then == Then::end, horizon, now);
+    awaits_rows_ = step == Step::wait;
+    note_overturned_rows();
+    if (step == Step::send) return true;
+    if (!std::exchange(noted_leeway_, true)) {
+      Report::note(fmt::format(
+          "{} is just before a round, so it waits for later times, and is refused unless they soon tell "
+          "whether it is meant for that round; --leeway {} says that it is, and --leeway 0 that it is not",
+          format_time(rows[0].moment), static_cast<double>(jitter_of(timeline_.interval)) / second));
+    }
+    if (step == Step::refuse) {
+      end_hold(rows[0]);
+      refuse(rows[0], -1, rows[0].refusal.value_or(Verdict::bad_time));
+    }
+    return false;
+  }
+
+  void note_overturned_rows() {
+    if (!early_rows_.are_overturned() || std::exchange(noted_overturn_, true)) return;
     Report::note(
-        fmt::format("from {} on, times just before a round count in {}, unlike earlier ones, since they {} "
-                    "around the starts of rounds; a file is judged as a whole",
-                    format_time(time), timeline_.leeway > 0 ? "it" : "their own",
-                    timeline_.leeway > 0 ? "bunch" : "do not bunch"));
+        "in a file of the times so far, some from just before a round would have got another round; --leeway "
+        "settles that");
   }
 
   bool add(const Entry& entry, std::int64_t round) {
@@ -338,6 +370,7 @@ class Sender {
   std::optional<BatchReader> reader_;
   Timeline clock_;
   Timeline timeline_;
+  EarlyRows early_rows_{timeline_};
   std::optional<std::string> undated_history_;  // Why the input's times have no rounds.
   std::map<SegmentId, Verdict> kept_out_;       // If all the segments of a file of times are.
   std::optional<Leaps> leaps_;
@@ -347,9 +380,11 @@ class Sender {
   Moment latest_moment_ = 0;  // Of the entries that had a round.
   Clock::time_point next_due_;
   bool is_stream_ = false;
+  bool awaits_rows_ = false;  // Only later ones can give the present entry its round.
   bool was_sorted_here_ = false;
   bool noted_disorder_ = false;
   bool noted_leeway_ = false;
+  bool noted_overturn_ = false;
 };
 
 }  // namespace

@@ -69,6 +69,11 @@ Micros step_of(Times times) {
   return exact;
 }
 
+void take_leeway(std::optional<Micros> leeway, Timeline& timeline) {
+  timeline.leeway = leeway.value_or(0);
+  timeline.leeway_is_in_doubt = !leeway;
+}
+
 }  // namespace
 
 bool is_history(const Survey& survey, bool whole, const Timeline& clock) {
@@ -102,20 +107,33 @@ Timeline choose_timeline(const Survey& survey, bool whole, const Timeline& clock
     if (!options.interval && whole && step > max_rounds_between_rows * clock.interval)
       timeline.interval = step;
   }
-  timeline.bunching = {timeline.origin, timeline.interval, !options.origin && !timeline.replays_history};
-  for (const Micros time : times) timeline.bunching.add(time);
-  timeline.leeway = timeline.bunching.leeway(whole);
+  if (options.leeway) {
+    timeline.leeway = *options.leeway;
+    return timeline;
+  }
+  Bunching& bunching = timeline.bunching.emplace(timeline.origin, timeline.interval,
+                                                 !options.origin && !timeline.replays_history);
+  for (const Micros time : times) bunching.add(time);
   timeline.latest = survey.latest.value_or(0);
+  whole ? timeline.finish() : take_leeway(bunching.leeway_so_far(), timeline);
   return timeline;
 }
 
-bool Timeline::follow(Micros time) {
-  if (time <= latest) return true;
+void Timeline::follow(Micros time) {
+  if (!bunching || time <= latest) return;
   latest = time;
-  const bool had_early_times = bunching.has_early_times();
-  bunching.add(time);
-  const Micros before = std::exchange(leeway, bunching.leeway(false));
-  return leeway == before || !had_early_times;
+  bunching->add(time);
+  take_leeway(bunching->leeway_so_far(), *this);
+}
+
+void Timeline::finish() {
+  if (bunching) take_leeway(bunching->leeway(), *this);
+  bunching.reset();
+}
+
+bool Timeline::is_early(Micros time) const {
+  const Micros jitter = jitter_of(interval);
+  return bunching && time >= origin - jitter && phase_of(time, origin, interval) >= interval - jitter;
 }
 
 }  // namespace grove::send

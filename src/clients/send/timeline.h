@@ -11,6 +11,7 @@ namespace grove::send {
 struct TimelineOptions {
   std::optional<Micros> origin;    // The time of round 0.
   std::optional<Micros> interval;  // The time from one round to the next.
+  std::optional<Micros> leeway;    // In place of what the times suggest.
   bool replay = false;             // History may start at round 0, and rounds may lie far ahead.
 };
 
@@ -26,11 +27,15 @@ struct Timeline {
   bool replays_history = false;    // Whether its origin is the input's first time.
   Micros leeway = 0;               // A time up to this much before a round's start belongs to that round.
   bool skips_unset_clock = false;  // Whether some times are before the origin since their clock was not set.
-  Bunching bunching;
-  Micros latest = 0;  // Of the times that it has.
+  bool leeway_is_in_doubt = false;
+  std::optional<Bunching> bunching;  // While later times may change the leeway.
+  Micros latest = 0;                 // Of the times that it has.
 
-  // A stream's leeway goes by all its times so far. False if earlier ones would now get other rounds.
-  bool follow(Micros time);
+  // A stream's leeway goes by all its times so far, and at its end is that of a file.
+  void follow(Micros time);
+  void finish();
+  // Whether its round depends on times that are still to come.
+  bool is_early(Micros time) const;
   std::int64_t round_of(Moment moment) const {
     if (interval == 1) return moment - origin;
     const Moment since = moment + leeway - origin;
