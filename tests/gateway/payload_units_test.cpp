@@ -55,7 +55,7 @@ TEST(PayloadUnits, ReadyMappingsKnowEnergyAndPower) {
   for (const std::string field : {"power_a", "power_right"})
     EXPECT_EQ(outcome({"d." + field, "kW", fmt::format(R"({{"{}": 2000}})", field), "zigbee2mqtt"}), "2");
   EXPECT_EQ(outcome({"d.ENERGY.TotalReactive", "varh", R"({"ENERGY": {"TotalReactive": 2}})", "tasmota"}),
-            "refused:wrong_unit");
+            "2000");
   EXPECT_EQ(outcome({"d.power_factor", "%", R"({"power_factor": 90})", "zigbee2mqtt"}), "90");
   EXPECT_EQ(outcome({"d.total_power", "kW", R"({"total_power": 2000})", "shelly", "shellies/d/info"}), "2");
 }

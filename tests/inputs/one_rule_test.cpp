@@ -61,7 +61,14 @@ TEST(OneRule, AUnitInANameIsUsedOrRefusesTheValue) {
       {"temp_degrees_fahrenheit", "degC", "68", "20"}, {"temp_millicelsius", "degC", "20000", "20"},
       {"meter1kWh", "kWh", "2", "2"}, {"meter1kWh", "Wh", "2", ""}, {"flow_l_h", "L/min", "120", "2"},
       {"flow_gpm", "USgpm", "10", "10"},
+      {"flow_kg_per_h", "kg/s", "3600", "1"}, {"flow_kg_per_h", "L/h", "2", ""}, {"speed_cm_per_s", "m/s", "2", ""},
+      {"flow_ml_per_hour_avg", "L/h", "2", ""}, {"energy_kwh_per_day", "kWh", "2", "2"},
+      {"temp_x10", "degC", "215", ""}, {"tempX100", "degC", "215", ""}, {"temp_c_x10", "degC", "215", ""},
+      {"t_10x", "degC", "215", ""}, {"rain_tenths_mm", "mm", "215", ""}, {"power_div10", "W", "215", ""},
       // These have none.
+      {"x10_temp", "degC", "3", "3"}, {"temp_x1", "degC", "3", "3"}, {"temp_box10", "degC", "3", "3"},
+      {"reg_0x10", "degC", "3", "3"}, {"temp_min_per_day", "degC", "3", "3"},
+      {"temp_10x10", "degC", "3", "3"}, {"count_x10", "", "3", "3"}, {"rain_per_hour", "mm", "3", "3"},
       {"rain", "mm", "3", "3"}, {"temproof", "degC", "20", "20"}, {"power_hp", "W", "3", "3"},
       {"energy_cal", "kWh", "3", "3"}, {"energy_last_hour", "kWh", "3", "3"}, {"water_meter", "L", "3", "3"},
       {"level_meter", "cm", "3", "3"}, {"temp_min", "degC", "3", "3"}, {"ram_mb", "MB", "3", "3"},
@@ -77,6 +84,7 @@ TEST(OneRule, AUnitBesideTheValueIsUsed) {
        {"unit", "engUnit", "EGU", "unitText", "facets_units", "meta_unit", "Einheit", "symbol", "u"}) {
     expect_at_every_door("degC", {{"value", "68"}, {key, "°F"}}, "20");
     expect_at_every_door("W", {{"value", "2"}, {key, "kW"}}, "2000");
+    expect_at_every_door("degC", {{"value", "68"}, {key, "unit:degF"}}, "20");
     expect_at_every_door("L/h", {{"value", "2"}, {key, "gpm"}}, "", key);
   }
 }
@@ -89,6 +97,9 @@ TEST(OneRule, UnitsThatDisagreeOrAreUnknownRefuseTheValue) {
                        "description");
   for (const char* key : {"units", "unit_system", "facets_units", "Einheit"})
     expect_at_every_door("degC", {{"value", "68"}, {key, "imperial"}}, "", key);
+  expect_at_every_door("degC", {{"temp_x10", "215"}, {"unit", "°C"}}, "", "temp_x10");
+  expect_at_every_door("degC", {{"value", "68"}, {"tags", "floor:2 unit:F"}}, "", "tags");
+  expect_at_every_door("m", {{"value", "68"}, {"tags", "floor=2 uom=mm"}}, "", "tags");
   for (const char* text : {"1.20 K", "1.2k", "3 M"})
     expect_at_every_door("", {{"value", text}}, "", "factor");
 }
@@ -100,6 +111,9 @@ TEST(OneRule, ABadQualityRefusesTheValue) {
       {"meta_status", "stale"}, {"q", "24"}, {"q", "0"}, {"q", "false"}, {"Qualität", "schlecht"},
       {"StatusCode", "2156658688"}, {"error_flag", "true"}, {"fault_state", "1"}, {"status_message", "sensor failure"},
       {"temperature_status", "fault"}, {"plc_quality", "Bad_NotConnected"}, {"estado", "error"},
+      {"result", "BadSensorFailure"}, {"comment", "sensor fault"}, {"dq", "bad"}, {"condition", "out of service"},
+      {"tags", "valid:false"}, {"note", "stale"}, {"note", "Sensor failed on Monday"},
+      {"result", "BadWaitingForInitialData (0x80320000)"},
       {"status", "?"}, {"status", "###"}, {"quality", "!ok"}, {"flag", "*"},
       {"Quality", "The value is uncertain but no specific reason is known. StatusUncertain (0x40000000)"},
       // clang-format on
@@ -116,6 +130,8 @@ TEST(OneRule, OrdinaryFieldsRefuseNothing) {
       {"Quality", "The value has been overridden. StatusGoodLocalOverride (0x960000)"}, {"curStatus", "ok"},
       {"state", "heating"}, {"air_quality", "bad"}, {"battery_status", "bad"}, {"Qualität", "gut"},
       {"description", "Beside the 500 kW chiller"}, {"location", "bar"}, {"wing", "F"},
+      {"room", "Bad"}, {"note", "Bad Homburg"}, {"trend", "down"}, {"model", "unknown"}, {"note", "no error"},
+      {"pump", "fault"}, {"note", "error:none"}, {"comment", "fault fixed today"},
       // clang-format on
   };
   for (const Field& field : fields) expect_at_every_door("degC", {{"value", "20"}, field}, "20");

@@ -2,7 +2,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "inputs/doors.h"
+#include "support/temporary_folder.h"
 
 namespace grove::doors {
 namespace {
@@ -55,6 +58,8 @@ TEST(Products, BuildingSystems) {
     {"d.curVal", R"({"curVal":68,"unit":"°F","curStatus":"remoteDown"})", "bad_quality", "curStatus"},
     {"d.curVal.val", R"({"curVal":{"_kind":"number","val":68,"unit":"°F"},"curStatus":"ok"})", "20"},
     {"d.curVal.val", R"({"curVal":{"_kind":"number","val":68,"unit":"°F"},"curStatus":"stale"})", "stale"},
+    // Metasys
+    {"d.presentValue", R"({"presentValue":68,"units":"unitEnumSet.degF"})", "20"},
     // BACnet
     {"d.presentValue", R"({"presentValue":68,"properties":{"units":64}})", "wrong_unit", "properties.units"},
     {"d.presentValue", R"({"presentValue":0,"properties":{"statusFlags":[0,1,0,0]}})", "bad_quality"},
@@ -90,6 +95,8 @@ TEST(Products, HomeAutomation) {
     {"d.val", R"({"val":20,"ack":true,"q":0,"from":"system.adapter.hm-rpc.0"})", "20"},
     {"d.val", R"({"val":0,"ack":true,"q":66})", "bad_quality", "\"q\""},
     {"d.val", R"({"val":68,"common":{"unit":"°F","role":"value.temperature"}})", "wrong_unit", "common.unit"},
+    // Hue
+    {"d.state.temperature", R"({"state":{"temperature":20},"config":{"battery":90,"reachable":false}})", "bad_quality", "reachable"},
     // openHAB
     {"d.state", R"({"state":"68 °F","type":"Number:Temperature","stateDescription":{"pattern":"%.1f K"}})", "20"},
     {"d.state", R"({"state":"20 °C","stateDescription":{"pattern":"%.1f °F"}})", "20"},
@@ -122,6 +129,22 @@ TEST(Products, WhatLiesBesideAValueDescribesIt) {
     {"d.t.0,d.t.1", R"({"t":[68,21],"channels":[{"unit":"F"},{"unit":"C"}]})", "20 21"},
     {"d.a.0,d.b.0", R"({"a":[68,"F"],"b":[0,"C","bad"]})", "20 bad_quality", "b.2"},
     {"d.0", R"([68,"F"])", "20"},
+    {"d.t", R"({"t":{"unitCode":"wmoUnit:degC","value":20}})", "20"},
+    {"d", R"({"value":68,"tags":["floor:2","unit:F"]})", "wrong_unit", "tags.1"},
+    {"d", R"({"value":0,"tags":["valid=false"]})", "bad_quality", "tags.0"},
+    {"d", R"({"value":68,"labels":"floor=12,unit=F"})", "wrong_unit", "labels"},
+    {"d", R"({"value":0,"tags":["unavailable"]})", "bad_quality", "tags.0"},
+    {"d", R"({"value":0,"alarms":["sensor_fault"]})", "bad_quality", "alarms.0"},
+    {"d.a", R"([{"a":5},{"quality":"bad","reason":null}])", "bad_quality", "quality"},
+    {"d.a,d.b", R"([{"a":68,"b":21},{"a":"°F","b":"C"}])", "20 21"},
+    {"d.a,d.b", R"([{"a":68,"b":21},{"a":"F","b":""}])", "20 21"},
+    {"d.a,d.b", R"({"a":68,"b":21,"info":{"a":"°F"}})", "20 21"},
+    {"d.rows.0.a", R"({"rows":[{"a":68},{"a":"°F"}]})", "wrong_unit", "rows.1.a"},
+    {"d.temp", R"({"temp":68,"meta":{"temp":{"value":68.0,"unit":"F"}}})", "20"},
+    {"d.a,d.b", R"({"a":68,"b":50,"details":{"value":68,"unit":"F"}})", "20 10"},
+    {"d.temp", R"({"temp":68,"info":{"temp":68,"temp_unit":"F"}})", "20"},
+    {"d", R"({"value":5,"properties":{"value":5,"quality":"bad"}})", "bad_quality", "properties.quality"},
+    {"d.temp", R"({"temp":0,"temp_sensor":"fault"})", "bad_quality", "temp_sensor"},
     {"d.a", R"([{"a":68,"ts":1700000000},{"a":{"units":"F"},"ts":1700000000}])", "20"},
     {"d.message.0.a", R"({"message":[{"a":68},{"a":{"units":"F"}}]})", "20"},
     {"d.t.0", R"({"t":[68,1],"names":["temp_degF","fan"]})", "wrong_unit", "names.0"},
@@ -156,8 +179,22 @@ TEST(Products, WhatIsAboutSomethingElseRefusesNothing) {
     {"d.readings.0", R"({"readings":[{"value":20,"quality":"good"},{"quality":"bad"}]})", "20"},
     {"d", R"([{"ts":1700000000,"value":20},{"ts":1700000001,"quality":"bad"}])", "20 malformed"},
     {"d", R"({"value":2,"site":"WH","name":"Battery 5kWh","phases":["A","B"]})", "2", "", "kWh"},
+    {"d.temp", R"({"temp":20,"meta":{"temp":{"value":68,"unit":"F"}}})", "20"},
+    {"d", R"({"value":5,"limit":{"value":5,"unit":"kW"}})", "5", "", "W"},
+    {"d.a", R"([{"a":20},{"b":null,"status":"fault"}])", "20"},
+    {"d.a,d.b", R"({"a":20,"b":"error","t2":"error","humidity":"error"})", "20 not_a_number"},
+    {"d.a", R"({"values":[{"id":"a","v":20},{"id":"b","v":"error"}]})", "20"},
+    {"d", R"({"value":20,"ota":{"result":"failed"},"log_level":"error","Raum":"Bad","device":"Bad"})", "20"},
+    {"d", R"({"value":20,"tags":["error:none","old building","room:bad"]})", "20"},
     {"d.x.t", R"({"x":{"t":20},"y":{"t":0,"t_status":"fault"}})", "20"},
   });
+}
+
+TEST(Products, AMappingsScaleSettlesAFactorInAName) {
+  const TemporaryFolder folder;
+  const std::string mapping = folder.path() / "mapping.json";
+  std::ofstream(mapping) << R"({"fields": {"*_x10": {"scale": 0.1}}})";
+  expect_payloads({{"d.temp_x10,d.temp_degF_x10", R"({"temp_x10":215,"temp_degF_x10":680})", "21.5 20"}}, mapping.c_str());
 }
 
 TEST(ReadyMappings, HomeAssistant) {
@@ -169,6 +206,13 @@ TEST(ReadyMappings, HomeAssistant) {
     {"sensor.a", R"(kWh,domain=sensor,entity_id=a value=2,status_str="paused",date_str="2020-01-01",age=40000000)", "2", "", "kWh"},
     {"sensor.a", R"(°C,domain=sensor,entity_id=a value=0,status_str="fault")", "bad_quality"},
     {"sensor.a", R"(gal/min,domain=sensor,entity_id=a value=2)", "wrong_unit", "gal/min", "L/min"},
+    {"sensor.a", R"(st,domain=sensor,entity_id=a value=10)", "wrong_unit", "measurement", "kg"},
+    {"sensor.a", R"(fl.\ oz.,domain=sensor,entity_id=a value=10)", "wrong_unit", "fl. oz.", "L"},
+    {"sensor.a", R"(mS/cm,domain=sensor,entity_id=a value=10)", "wrong_unit", "mS/cm", "uS/cm"},
+    {"sensor.a", R"(µS/cm,domain=sensor,entity_id=a value=10)", "10", "", "uS/cm"},
+    {"sensor.a", R"(state,domain=sensor,entity_id=a value=20)", "20"},
+    {"sensor.a", R"(sensor.a,domain=sensor,entity_id=a value=20,last_run_str="failed")", "20"},
+    {"sensor.a", R"(ha,domain=sensor,entity_id=a value=68,unit_of_measurement_str="°F")", "20"},
     {"sensor.a", R"(CCF,domain=sensor,entity_id=a value=1)", "2.83", "", "m3"},
   }, "home-assistant");
   expect_payloads({
@@ -205,6 +249,9 @@ TEST(ReadyMappings, TasmotaAndZigbee2Mqtt) {
   }, "tasmota", "tele/d/SENSOR");
   expect_payloads({
     {"d.temperature", R"({"temperature":20,"status":"idle","air_quality":"unknown","update":{"state":"idle"}})", "20"},
+    {"d.voltage", R"({"battery":100,"voltage":3050})", "3.05", "", "V"},
+    {"d.voltage", R"({"battery":100,"voltage":3050})", "3050", "", "mV"},
+    {"d.voltage", R"({"power":0,"voltage":227})", "227", "", "V"},
     {"d.temperature", R"({"temperature":0,"fault":true})", "bad_quality"},
   }, "zigbee2mqtt", "zigbee2mqtt/d");
 }

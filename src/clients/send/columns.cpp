@@ -559,6 +559,10 @@ class ColumnFinder {
       // A first column with no title numbers the rows.
       stray.is_unknown =
           may_have_other_statuses() && (is_untitled ? column > 0 : !is_understood(row_[column]));
+      stray.may_hold_remarks = may_have_other_statuses() && !stray.is_unknown &&
+                               !is_label_key(row_[column]) && !names_any_quantity(row_[column]) &&
+                               !names_other_column(column) && unit.empty() &&
+                               !described_.contains(folded(row_[column]));
       columns_.strays.push_back(stray);
     }
   }

@@ -46,6 +46,7 @@ struct Columns {
     std::optional<Role> status;
     const Unit* unit_in_title = nullptr;  // As in "(all in °F)", which is a remark where no cell is below it.
     bool is_unknown = false;              // Its title does not show that it is no status.
+    bool may_hold_remarks = false;        // On the values, such as "sensor fault".
   };
 
   std::size_t moment = 0;

@@ -308,8 +308,9 @@ void EntryParser::check_strays() {
                              : text.empty() ? stray.unit_in_title
                                             : nullptr;
     if (stray.may_hold_units && unit != nullptr) stray_units_.emplace_back(stray.column, unit);
-    if (!stray.status || !doubt_.empty()) continue;
-    const Quality quality = statuses_.judge(stray.column, *stray.status, text);
+    if (!(stray.status || (stray.may_hold_remarks && is_words)) || !doubt_.empty()) continue;
+    const Quality quality =
+        stray.status ? statuses_.judge(stray.column, *stray.status, text) : recall<quality_of_remark>(text);
     if (refusal_for(quality) || (quality == Quality::unclear && stray.status != Role::state)) {
       raise_doubt(fmt::format(
           "{} in column {} ({}) may be the status of a value, but the header does not tell of which; give it "
@@ -339,7 +340,7 @@ UnitEvidence::Ruling EntryParser::rule_on_unit(const Measurement& measurement, S
   const Unit* const wanted = parsers_[metric].known_unit();
   const auto fits = [&](std::string_view unit) { return measure_the_same(recall<find_unit>(unit), wanted); };
   UnitEvidence evidence(campus_.metrics[metric].unit, wanted);
-  if (measurement.calibration != nullptr && !measurement.calibration->unit.empty()) evidence.declare();
+  evidence.declare(measurement.calibration);
   evidence.assume(dialect_.unit);
   const std::string& title = columns_.titles[values.column];
   const Name& name = unit_in_name(sensor);
@@ -689,9 +690,11 @@ EntryParser::Name EntryParser::find_unit_in_name(SensorId sensor) const {
   const std::string& name = campus_.sensors[sensor].name;
   NamedUnit named = unit_for(wanted, units_in_name(name));
   if (columns_.sensor && name.find('.') == std::string::npos) named = as_name_of_device(named);
-  if (columns_.values.size() > 1 || !columns_.values[0].unit.empty()) return {named};
+  if (columns_.values.size() > 1) return {named};
   const NamedUnit titled =
       unit_for(wanted, recall<units_in_name>(columns_.titles[columns_.values[0].column]));
+  if (titled.has_factor) return {titled, true};
+  if (!columns_.values[0].unit.empty()) return {named};
   if (titled.unit == nullptr || (named.is_sure() && (!titled.is_sure() || titled.unit == named.unit)))
     return {named};
   return {{titled.unit, named.is_sure() ? NamedUnit::Certainty::doubtful : titled.certainty}, true};

@@ -42,6 +42,8 @@ constexpr Unit units[] = {
     {"apparent power", "kVA kilovoltamperes", kilo},
     {"reactive power", "var"},
     {"reactive power", "kvar", kilo},
+    {"reactive power", "mvar", 1, kilo},
+    {"reactive power", "Mvar MVAr MVAR MVar", mega},
     {"energy", "J joule joules Ws"},
     {"energy", "kJ kilojoules", kilo},
     {"energy", "MJ megajoules", mega},
@@ -55,7 +57,8 @@ constexpr Unit units[] = {
     {"energy", "Btu btus", 105'505'585'262, 100'000'000},
     {"energy", "kBtu", 105'505'585'262, 100'000},
     {"energy", "MMBtu", 105'505'585'262, 100},
-    {"energy, reactive", "kvarh"},
+    {"energy, reactive", "varh"},
+    {"energy, reactive", "kvarh", kilo},
     {"energy, apparent", "kVAh"},
     {"energy, in therms", "therms"},
     {"energy, in ton-hours", "tonhours tonhrs tonhr"},
@@ -135,6 +138,10 @@ constexpr Unit units[] = {
     {"mass", "g grams"},
     {"mass", "kg", kilo},
     {"mass", "lb lbs pounds", 45'359'237, 100 * kilo},
+    {"flow, by mass", "kg/s"},
+    {"flow, by mass", "kg/min", 1, 60},
+    {"flow, by mass", "kg/h", 1, 3600},
+    {"flow, by mass", "lb/h lbs/h", 45'359'237, 360 * giga},
     {"duration", "s sec seconds"},
     {"duration", "ms milliseconds", 1, kilo},
     {"duration", "min minutes", 60},
@@ -176,6 +183,17 @@ std::string plain_spelling(std::string_view spelling) {
   return plain;
 }
 
+// As in "wmoUnit:degC", "unitEnumSet.degF" and the tag "unit=F".
+std::string_view without_label(std::string_view spelling) {
+  const std::size_t mark = spelling.find_first_of(":=.");
+  if (mark == spelling.npos) return spelling;
+  const std::string label = absl::AsciiStrToLower(std::string(spelling.substr(0, mark)));
+  const bool is_label = spelling[mark] == '.'
+                            ? label == "unitenumset"
+                            : label == "unit" || label == "units" || label == "uom" || label == "wmounit";
+  return is_label ? spelling.substr(mark + 1) : spelling;
+}
+
 // "kilometersperhour" gives km/h.
 std::string in_symbols(const std::string& lower_case) {
   static const std::vector<std::pair<absl::string_view, absl::string_view>> symbols = {
@@ -214,7 +232,7 @@ const Unit* find_unit(std::string_view spelling) {
   constexpr std::size_t max_spelling_bytes = 48;
   if (spelling.size() > max_spelling_bytes) return nullptr;
   static const Spellings known;
-  const std::string plain = plain_spelling(spelling);
+  const std::string plain = plain_spelling(without_label(spelling));
   if (const auto found = known.exact.find(plain); found != known.exact.end()) return found->second;
   // MV is not mV.
   if (plain.starts_with('M') && plain.size() == 2) return nullptr;

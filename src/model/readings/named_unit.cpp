@@ -116,8 +116,12 @@ std::vector<std::string_view> words_of(std::string_view text) {
   return words;
 }
 
+// As in "unit:F".
+bool is_labelled(std::string_view unit) { return unit.find_first_of(":=") != npos; }
+
 // A letter or a common word is a unit only where it is alone, or follows a temperature.
 bool is_surely_a_unit(const Unit* unit, std::string_view word, std::string_view before) {
+  if (is_labelled(word)) return true;
   if (!may_end_a_name(unit) || unit->quantity == "mass") return false;
   if (word.size() == 1 && word != "%") {
     return unit->quantity == "temperature" &&
@@ -188,13 +192,36 @@ Certainty certainty_within(const UnitWord& word, std::string_view key) {
   return word.is_sure && is_in_key && !follows_number ? Certainty::word : Certainty::doubtful;
 }
 
+// As in temp_x10, t_10x and rain_tenths. A device's name may as well end in its model.
+Certainty certainty_of_factor(std::string_view key) {
+  const std::vector<std::string_view> words = words_of_key(key);
+  const auto is_power_of_ten = [](std::string_view word) {
+    return is_among({"10", "100", "1000", "10000"}, word);
+  };
+  for (std::size_t at = 1; at < words.size(); ++at) {
+    const std::string_view before = words[at - 1];
+    const std::string_view after = at + 1 < words.size() ? words[at + 1] : "_";
+    const bool has_operand = is_number(after)
+                                 ? is_power_of_ten(after) && !is_power_of_ten(before) && before != "0"
+                                 : is_power_of_ten(before);
+    if (is_among({"tenths", "hundredths", "thousandths", "thousands"}, words[at]) ||
+        (has_operand && is_among({"x", "times", "div"}, words[at])))
+      return names_any_quantity(key) ? Certainty::doubtful : Certainty::initial;
+  }
+  return Certainty::none;
+}
+
+bool is_divided(const UnitWord& word) {
+  return same_but_for_case(word.word_after, "per") && !is_among({"in", "min"}, word.text);
+}
+
 bool is_electric(const Unit* unit) {
   return unit != nullptr && (unit->quantity.ends_with("power") || unit->quantity == "energy");
 }
 
 // Short words are too often something else: rh is also a reheat coil.
 bool is_plainly_wrong(const NamedUnit& named, const Unit* metric_unit) {
-  if (measure_the_same(named.unit, metric_unit)) return true;
+  if (measure_the_same(named.unit, metric_unit) || (named.is_divided && metric_unit != nullptr)) return true;
   if (named.certainty != Certainty::word) return named.certainty == Certainty::stated;
   if (is_electric(named.unit) && is_electric(metric_unit)) return true;
   if (!named.is_last) return false;
@@ -231,8 +258,10 @@ std::vector<NamedUnit> units_in_name(std::string_view name) {
   for (const UnitWord& word : words) {
     const Certainty certainty = certainty_within(word, key);
     if (certainty != Certainty::none && word.unit != ending.unit)
-      named.push_back({word.unit, certainty, false});
+      named.push_back({word.unit, certainty, false, is_divided(word)});
   }
+  if (const Certainty certainty = certainty_of_factor(key); certainty != Certainty::none)
+    named.push_back({.certainty = certainty, .has_factor = true});
   return named;
 }
 
@@ -247,14 +276,18 @@ NamedUnit unit_for(const Unit* metric_unit, const std::vector<NamedUnit>& named)
   NamedUnit fitting;
   NamedUnit wrong;
   for (const NamedUnit& one : named) {
-    if (differ_only_by_country(one.unit, metric_unit)) continue;
+    if (one.has_factor || differ_only_by_country(one.unit, metric_unit)) continue;
     if (metric_unit != nullptr && one.unit->quantity == metric_unit->quantity) {
       if (one.certainty > fitting.certainty) fitting = one;
     } else if (wrong.unit == nullptr && is_plainly_wrong(one, metric_unit)) {
       wrong = one;
     }
   }
-  return fitting.is_sure() || wrong.unit == nullptr ? fitting : wrong;
+  NamedUnit found = fitting.is_sure() || wrong.unit == nullptr ? fitting : wrong;
+  if (metric_unit == nullptr || named.empty() || !named.back().has_factor) return found;
+  if (found.unit == nullptr) found = {metric_unit, named.back().certainty};
+  found.has_factor = true;
+  return found;
 }
 
 NamedUnit as_name_of_device(NamedUnit named) {
@@ -274,7 +307,8 @@ std::string_view unit_within(std::string_view text) {
 const Unit* sure_unit_in(std::string_view text) {
   const Unit* last = nullptr;
   for (const UnitWord& word : unit_words_of(text.substr(0, max_name_bytes))) {
-    const bool is_rating = !word.word_before.empty() && is_number(word.word_before) && !text.ends_with(')');
+    const bool is_rating = !word.word_before.empty() && is_number(word.word_before) && !text.ends_with(')') &&
+                           !is_labelled(word.text);
     // WH may be a warehouse.
     const bool may_be_initials = word.text.size() == 2 && !names_any_quantity(word.word_before) &&
                                  (std::ranges::all_of(word.text, absl::ascii_isupper) ||

@@ -22,18 +22,21 @@ struct NamedUnit {
   const Unit* unit = nullptr;
   Certainty certainty = Certainty::none;
   bool is_last = true;
+  bool is_divided = false;  // The cm of speed_cm_per_s.
+  bool has_factor = false;  // temp_x10, which does not say whether to multiply or to divide.
 
   bool is_sure() const { return certainty >= Certainty::letter; }
   std::string_view spelling() const { return unit->spellings.substr(0, unit->spellings.find(' ')); }
 };
 
-// Every word of the name that may be a unit, with the ending first.
+// Every word of the name that may be a unit, with the ending first. A factor comes last, and has no unit.
 std::vector<NamedUnit> units_in_name(std::string_view name);
 
 // A measurement may be just a unit, as Home Assistant writes them.
 std::vector<NamedUnit> units_in_measurement(std::string_view measurement);
 
 // The surest that converts to the metric's unit, or else one that is plainly of another quantity, or none.
+// A factor with no unit is one of the metric's.
 NamedUnit unit_for(const Unit* metric_unit, const std::vector<NamedUnit>& named);
 
 // For the name of a whole device, since those are often told apart by a letter.

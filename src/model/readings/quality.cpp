@@ -27,9 +27,11 @@ constexpr std::string_view plain_words =
 // Niagara marks the first row after a start, and rows that were mended by hand.
 constexpr std::string_view harmless_flags = " start modified reordered ";
 constexpr std::string_view bad_words =
-    " bad fault faulty faulted fail failed failure error err down disabled offline unavailable invalid null"
-    " unknown uncertain unreliable suspect questionable timeout lost loss missing disconnected unreachable"
-    " broken defective nok oos hidden overrange underrange overflow ";
+    " bad fault faulty faulted fail failed failure error err offline invalid uncertain unreliable suspect"
+    " questionable timeout disconnected unreachable broken defective nok overrange underrange ";
+// These are bad only as a status.
+constexpr std::string_view common_bad_words =
+    " down disabled unavailable null unknown lost loss missing oos hidden overflow ";
 // What equipment does, as opposed to how a sensor is.
 constexpr std::string_view modes =
     " on off idle standby auto automatic heat heating cool cooling fan only dry eco comfort boost night day "
@@ -74,8 +76,8 @@ bool has_only(std::string_view words, std::initializer_list<std::string_view> li
 
 bool is_mode(std::string_view state) { return has_only(words_of(state), {modes, good_words, plain_words}); }
 
-template <bool are_flags>
-Quality quality_of_words(std::string_view status) {
+// With one word in place of each usual phrase.
+std::string status_words_of(std::string_view status) {
   // OPC UA's libraries explain a status before they name it: "The operation succeeded. StatusGood (0x0)".
   for (const std::string_view name : {"StatusBad", "StatusUncertain", "StatusGood"}) {
     if (const std::size_t at = status.find(name); at != status.npos)
@@ -83,24 +85,29 @@ Quality quality_of_words(std::string_view status) {
   }
   const std::string said = absl::StrReplaceAll(
       words_of(status), {{" faults", " fault"}, {" errors", " error"}, {" alarms", " alarm"}});
-  const std::string words = absl::StrReplaceAll(said, {{" no fault", " ok"},
-                                                       {" no error", " ok"},
-                                                       {" out of order", " reordered"},
-                                                       {" open circuit", " bad"},
-                                                       {" short circuit", " bad"},
-                                                       {" no failure", " ok"},
-                                                       {" no alarm", " ok"},
-                                                       {" out of service", " bad"},
-                                                       {" out of range", " bad"},
-                                                       {" over range", " bad"},
-                                                       {" under range", " bad"},
-                                                       {" open loop", " bad"},
-                                                       {" shorted loop", " bad"},
-                                                       {" no sensor", " bad"},
-                                                       {" no data", " bad"},
-                                                       {" last known", " stale"},
-                                                       {" last usable", " stale"}});
-  if (has_any(words, bad_words)) return Quality::bad;
+  return absl::StrReplaceAll(said, {{" no fault", " ok"},
+                                    {" no error", " ok"},
+                                    {" out of order", " reordered"},
+                                    {" open circuit", " bad"},
+                                    {" short circuit", " bad"},
+                                    {" no failure", " ok"},
+                                    {" no alarm", " ok"},
+                                    {" out of service", " bad"},
+                                    {" out of range", " bad"},
+                                    {" over range", " bad"},
+                                    {" under range", " bad"},
+                                    {" open loop", " bad"},
+                                    {" shorted loop", " bad"},
+                                    {" no sensor", " bad"},
+                                    {" no data", " bad"},
+                                    {" last known", " stale"},
+                                    {" last usable", " stale"}});
+}
+
+template <bool are_flags>
+Quality quality_of_words(std::string_view status) {
+  const std::string words = status_words_of(status);
+  if (has_any(words, bad_words) || has_any(words, common_bad_words)) return Quality::bad;
   if (has_any(words, stale_words)) return Quality::stale;
   if (has_any(words, good_words) && has_any(words, " not no ")) return Quality::bad;
   // OPC UA has many good statuses, which all start so.
@@ -189,6 +196,29 @@ Quality quality_of(std::string_view status, Role role) {
   if (!is_marked && (words == Quality::good || (role == Role::state && recall<is_mode>(status))))
     return Quality::good;
   return role == Role::fault ? Quality::bad : Quality::unclear;
+}
+
+Quality quality_of_remark(std::string_view text) {
+  if (text.size() > max_key_bytes) return Quality::good;
+  if (const std::size_t mark = text.find_first_of(":="); mark != text.npos) {
+    if (const Meaning label = read_key(text.substr(0, mark));
+        is_status(label.role) && label.subject.empty()) {
+      text.remove_prefix(std::min(text.find_first_not_of(' ', mark + 1), text.size()));
+      const Quality quality = quality_of(text, label.role);
+      return refusal_for(quality) ? quality : Quality::good;
+    }
+  }
+  const std::string words = status_words_of(text);
+  const bool is_name_in_opc_ua = (text.starts_with("Bad") || text.starts_with("Uncertain")) &&
+                                 text.find(' ') == text.find(" (") && has_any(words, plain_words);
+  if (is_name_in_opc_ua || words.starts_with(" sensor fail") || words.starts_with(" sensor fault"))
+    return Quality::bad;
+  if (!has_only(words, {bad_words, common_bad_words, good_words, plain_words,
+                        " stale not no comm comms communication configuration read probe measurement "}))
+    return Quality::good;
+  return has_any(words, bad_words)   ? Quality::bad
+         : has_any(words, " stale ") ? Quality::stale
+                                     : Quality::good;
 }
 
 ValueAndStatus split_off_status(std::string_view text) {

@@ -16,6 +16,10 @@ enum class Quality : std::uint8_t { good, bad, stale, unclear };
 // of this role. A blank one is good. An unknown word or code is unclear, and must not count as good.
 Quality quality_of(std::string_view status, Role role = Role::status);
 
+// Of text that no key or title marks as a status. It is good unless it is all about a flaw: "sensor fault"
+// and "valid:false" are, and "down" and "Bad Homburg" are not.
+Quality quality_of_remark(std::string_view text);
+
 struct ValueAndStatus {
   std::string_view value;
   std::string_view status;  // With its braces. Empty if there is none.

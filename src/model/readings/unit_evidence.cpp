@@ -62,11 +62,21 @@ void UnitEvidence::name(NamedUnit unit, std::string_view name, std::uint32_t dis
 
 void UnitEvidence::assume(std::string_view unit) { assumed_ = unit; }
 
+void UnitEvidence::declare(const Calibration* calibration) {
+  if (calibration == nullptr) return;
+  is_declared_ = !calibration->unit.empty();
+  is_scaled_ |= calibration->scale != Decimal{1, 0};
+}
+
 Ruling UnitEvidence::rule() const {
   if (!rival_.unit.empty()) return contradiction(nearest_, rival_);
   const bool is_stated = !nearest_.unit.empty();
   if (is_declared_) return {nearest_};
   if (!assumed_.empty()) return {is_stated ? nearest_ : Claim{.unit = assumed_, .kind = "the mapping"}};
+  if (named_.has_factor && !is_scaled_) {
+    return {nearest_, Flaw::doubt,
+            fmt::format(R"(the name {} may state a factor, but the sensor has no "scale")", shown(name_))};
+  }
   const bool name_matters = is_stated ? named_.is_sure() && name_distance_ <= nearest_.distance
                                       : named_.is_sure() || (named_.unit != nullptr && named_.unit != known_);
   if (name_matters) return rule_on_name();

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/campus/campus.h"
 #include "model/readings/named_unit.h"
 
 namespace grove {
@@ -43,8 +44,10 @@ class UnitEvidence {
   void name(NamedUnit unit, std::string_view name, std::uint32_t distance = 0);
   // By an option or a mapping. It takes the place of the name and of mentions, and yields to a statement.
   void assume(std::string_view unit);
-  // By the campus file, before any claim. Only known units that are stated are then held against it.
-  void declare() { is_declared_ = true; }
+  // By the campus file, before any claim. Only known units that are stated are held against its unit.
+  void declare(const Calibration* calibration);
+  // By a mapping. It settles a factor in the name, as the campus file's does.
+  void declare_scale() { is_scaled_ = true; }
 
   Ruling rule() const;
 
@@ -62,6 +65,7 @@ class UnitEvidence {
   std::uint32_t name_distance_ = 0;
   std::string_view assumed_;
   bool is_declared_ = false;
+  bool is_scaled_ = false;
 };
 
 }  // namespace grove

@@ -91,7 +91,7 @@ constexpr std::string_view general_words =
     " meta metadata header headers attributes attribute attrs attr tags labels label properties props facets"
     " annotations info details detail context extra diagnostics diagnostic diag description descriptor schema"
     " definition displayname fields values val readings measurements metrics points payload message body"
-    " result item cur present pv out ua opcua ";
+    " result item cur present pv out ua opcua exception ";
 
 constexpr std::string_view other_things =
     " air iaq aqi voc water soil power sleep link signal radio rssi wifi wlan lan eth ethernet ble bluetooth"
@@ -99,6 +99,11 @@ constexpr std::string_view other_things =
     " update ota firmware fw backup sd sdcard storage disk log gps gnss fix location image video audio camera"
     " display led battery charger schedule timer fan pump valve damper door window lock motor compressor"
     " burner heater filter relay switch light ";
+
+constexpr std::string_view labels =
+    " name id alias title label topic host hostname group class type level mode action room zone area "
+    "location loc"
+    " place site city raum zimmer ort standort comfort rating severity reset test hum rh bat batt ";
 
 struct Letter {
   std::string_view key;
@@ -264,6 +269,12 @@ bool has_own_status(std::string_view subject) {
   return std::ranges::any_of(words_of_key(subject.substr(0, max_key_bytes)), [](std::string_view word) {
     return absl::ascii_isdigit(word[0]) || is_listed(word, other_things);
   });
+}
+
+bool is_label_key(std::string_view key) {
+  return has_own_status(key) ||
+         std::ranges::any_of(words_of_key(key.substr(0, max_key_bytes)),
+                             [](std::string_view word) { return is_listed(word, labels); });
 }
 
 bool names_equipment(std::string_view text) {

@@ -71,6 +71,9 @@ bool is_value_key(std::string_view key);
 // Such as the air, a radio link or a pump, whose status says nothing against a reading beside it.
 bool has_own_status(std::string_view subject);
 
+// Whether its text names or describes something else than a reading. "room": "Bad" is a German bathroom.
+bool is_label_key(std::string_view key);
+
 // As in "unit": "AHU-1". No unit is a word with a number after it.
 bool names_equipment(std::string_view text);
 

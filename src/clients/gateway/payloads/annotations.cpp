@@ -35,7 +35,7 @@ bool has_neighbour(const Message& message, const Message::Field& field, const au
   const std::size_t at = &field - message.fields.data();
   const std::span rest = std::span(message.fields).subspan(at - std::min(at, reach));
   return std::ranges::any_of(rest.first(std::min(rest.size(), 2 * reach)), [&](const Message::Field& other) {
-    return other.object == field.object && &other != &field && fits(other.key);
+    return other.object == field.object && &other != &field && fits(other);
   });
 }
 
@@ -59,7 +59,7 @@ Annotation read_temperature_scale(std::string_view key, std::string_view text) {
 // Ids differ from one message to the next, so each would be searched anew. Of AHU01_kW, this is _kW.
 std::string_view without_id(std::string_view text) {
   const std::size_t last_digit = text.find_last_of("0123456789");
-  if (std::ranges::count_if(text, absl::ascii_isdigit) < 2 || text.find_first_of(" (") != text.npos)
+  if (std::ranges::count_if(text, absl::ascii_isdigit) < 2 || text.find_first_of(" (,;") != text.npos)
     return text;
   const std::string_view rest = text.substr(last_digit + 1);
   const bool is_rating = is_key_separator(text[text.find_last_not_of("0123456789", last_digit)]);
@@ -72,7 +72,8 @@ Annotation read_text(const Message::Field& field) {
   if (text.empty()) return {};
   if (field.position.count > 0) {
     if (recall<find_unit>(field.text) != nullptr) return {.role = Role::unit, .basis = Basis::text};
-    if (refusal_for(quality_of(text, Role::state))) return {.role = Role::state, .basis = Basis::text};
+    if (refusal_for(quality_of(text, Role::state)) || refusal_for(recall<quality_of_remark>(text)))
+      return {.role = Role::state, .basis = Basis::text};
   }
   const Unit* const unit = recall<sure_unit_in>(text);
   if (unit == nullptr) return {};
@@ -98,7 +99,16 @@ Bearing bearing_of_element(const Annotation& word, const Message::Field& field) 
     return list_of(field) == list_of(*word.field) ? Bearing::shared : Bearing::none;
   if (word.role == Role::unit)
     return recall<sure_unit_in>(word.text()) != nullptr ? Bearing::possible : Bearing::none;
-  return without_general_words(word.field->key).empty() ? Bearing::shared : Bearing::none;
+  const std::string_view key = word.field->key;
+  const bool is_remark = refusal_for(recall<quality_of_remark>(word.text())).has_value();
+  const bool is_flaw = without_general_words(key).empty()
+                           ? is_remark || word.text().find_first_of(" :=") == key.npos
+                           : is_remark && !recall<is_label_key>(key) && !recall<names_any_quantity>(key);
+  return is_flaw ? Bearing::shared : Bearing::none;
+}
+
+bool is_value_of_object(const Message::Field& field, const Message& message) {
+  return is_value_key(field.key) || field.key == "v" || field.key == message.objects[field.object].name;
 }
 
 // Keys that are too common to go by without their values: t is mostly a temperature, and unit_power a power.
@@ -176,8 +186,8 @@ Annotation Annotations::by_convention(const Message::Field& field) const {
     // The value of a named item goes by that name.
     const std::string_view item = message_->objects[field.object].name;
     const Role role = role_of_letter(field.key, [&](std::string_view wanted) {
-      return has_neighbour(*message_, field, [&](std::string_view key) {
-        return same_but_for_case(!item.empty() && key == item ? sole_field : key, wanted);
+      return has_neighbour(*message_, field, [&](const Message::Field& other) {
+        return same_but_for_case(!item.empty() && other.key == item ? sole_field : other.key, wanted);
       });
     });
     // With a number, u is a voltage. So is a lone q some reading, and is logged if it is no sensor's.
@@ -212,25 +222,78 @@ Annotation Annotations::by_convention(const Message::Field& field) const {
   return found;
 }
 
+bool Annotations::is_reading(const Message::Field& field, const Mapping& mapping, const SensorTable& table) {
+  const std::optional<std::string_view> name = field.is_tag ? std::nullopt : mapping.field_name(field.path);
+  const Mapping::Rule* const rule = name ? mapping.rule_for(*name) : nullptr;
+  if (!device_) device_ = table.find_name(message_->device);
+  std::string storage;
+  return name && table.match(*device_, message_->device,
+                             rule != nullptr && !rule->as.empty() ? rule->as : *name, storage);
+}
+
+Annotation Annotations::by_text(const Message::Field& field, const Mapping& mapping,
+                                const SensorTable& table) {
+  if (field.position.count > 0 || without_id(field.text) != field.text) return read_text(field);
+  // As in [{"a": 68}, {"a": "F"}].
+  if (field.object != 0 && recall<find_unit>(field.text) != nullptr && is_key_of_number(field.key))
+    return {.role = Role::unit, .subject = field.key};
+  // In place of a value, a bad word is about that one alone.
+  if (!refusal_for(recall<quality_of_remark>(field.text)) || recall<is_label_key>(field.key) ||
+      (as_subject(field.key).empty() && same_but_for_case(field.text, "bad")) ||
+      !mapping.field_name(field.path) || is_value_of_object(field, *message_) ||
+      is_reading(field, mapping, table))
+    return read_text(field);
+  return {.role = Role::state,
+          .subject = recall<names_any_quantity>(field.key) ? field.key : "",
+          .basis = Basis::text};
+}
+
+bool Annotations::is_key_of_number(std::string_view key) {
+  if (!keys_of_numbers_) {
+    keys_of_numbers_.emplace();
+    for (const Message::Field& field : message_->fields) {
+      if (!field.is_tag && NumberText::scan(field.text)) keys_of_numbers_->push_back(field.key);
+    }
+    std::ranges::sort(*keys_of_numbers_);
+  }
+  return std::ranges::binary_search(*keys_of_numbers_, key);
+}
+
+// In an object that is named after something else, the same number is chance.
+bool Annotations::repeats_a_reading(const Message::Field& field) const {
+  const std::optional<Decimal> number = parse_decimal(field.text);
+  if (!number) return false;
+  const auto equal =
+      std::ranges::equal_range(readings_, to_double(*number), {}, [](const auto& one) { return one.first; });
+  if (equal.empty()) return false;
+  const auto has_key = [&](std::string_view key) {
+    return std::ranges::binary_search(equal, std::pair(equal[0].first, key));
+  };
+  const Message::Object& object = message_->objects[field.object];
+  const bool is_general = object.position.count == 0 && without_general_words(object.key).empty();
+  if (!is_value_of_object(field, *message_)) return is_general && has_key(field.key);
+  return is_general || has_key(object.key);
+}
+
 void Annotations::find_contents(const Mapping& mapping, const SensorTable& table) {
   const std::vector<Message::Object>& objects = message_->objects;
   contents_.assign(objects.size(), Contents::words);
-  const SensorTable::Name* const device = table.find_name(message_->device);
-  std::string storage;
-  const auto is_reading = [&](const Message::Field& field) {
-    const std::optional<std::string_view> name = mapping.field_name(field.path);
-    const Mapping::Rule* const rule = name ? mapping.rule_for(*name) : nullptr;
-    return name && table.match(device, message_->device,
-                               rule != nullptr && !rule->as.empty() ? rule->as : *name, storage);
-  };
+  readings_.clear();
+  for (const Message::Field& field : message_->fields) {
+    if (is_unit(field) || !is_reading(field, mapping, table)) continue;
+    contents_[field.object] = Contents::values;
+    if (const std::optional<Decimal> number = parse_decimal(field.text))
+      readings_.emplace_back(to_double(*number), field.key);
+  }
+  std::ranges::sort(readings_);
   for (const Message::Field& field : message_->fields) {
     Contents& contents = contents_[field.object];
-    if (field.object == 0 || field.is_tag || contents == Contents::values) continue;
-    const bool is_value =
-        is_value_key(field.key) || field.key == "v" || field.key == objects[field.object].name;
-    if ((is_value && !has(field)) || is_reading(field)) {
+    if (field.object == 0 || field.is_tag || contents == Contents::values || has(field) ||
+        repeats_a_reading(field))
+      continue;
+    if (is_value_of_object(field, *message_)) {
       contents = Contents::values;
-    } else if (!has(field) && NumberText::scan(field.text)) {
+    } else if (NumberText::scan(field.text)) {
       contents = std::max(contents,
                           recall<names_any_quantity>(field.key) ? Contents::quantities : Contents::numbers);
     }
@@ -260,6 +323,7 @@ void Annotations::find_elements_without_value() {
   }
   for (const Message::Field& field : message_->fields) {
     if (is_in_element(field, false) && usual.contains(place_of(field)) &&
+        !(is_unit(field) && is_key_of_number(field.key)) &&
         read_key(objects[field.object].name).role == Role::none)
       contents_[field.object] = Contents::values;
   }
@@ -270,15 +334,18 @@ void Annotations::find_elements_without_value() {
 void Annotations::lift(Annotation& annotation) const {
   const Message::Field& field = *annotation.field;
   if (!annotation.subject.empty() && annotation.scope == field.object &&
-      has_neighbour(*message_, field,
-                    [&](std::string_view key) { return is_named(key, annotation.subject); }))
+      has_neighbour(*message_, field, [&](const Message::Field& other) {
+        return is_named(other.key, annotation.subject) && !is_unit(other) && !repeats_a_reading(other);
+      }))
     return;
   while (annotation.scope != 0 && contents_[annotation.scope] != Contents::values) {
     const Message::Object& object = message_->objects[annotation.scope];
     const std::string_view key = object.name.empty()        ? object.key
                                  : object.name == field.key ? ""
                                                             : object.name;
-    const bool is_general = without_general_words(key).empty();
+    // Hue and deCONZ keep `reachable` among the settings.
+    const bool is_general =
+        without_general_words(key).empty() || (key == "config" && annotation.role == Role::valid);
     const bool has_quantities = contents_[annotation.scope] == Contents::quantities;
     if (has_quantities && !is_general && annotation.subject.empty()) return;
     annotation.is_vague |=
@@ -300,6 +367,8 @@ bool Annotations::read(const Message& message, const Mapping& mapping, const Sen
   number_counts_.clear();
   contents_.clear();
   has_link_quality_.reset();
+  keys_of_numbers_.reset();
+  device_.reset();
   const bool is_mapped = mapping.time || mapping.unit || mapping.quality;
   const bool is_in_doubt = mapping.is_guess && !(mapping.is_for_zigbee2mqtt() && has_link_quality());
   const bool has_usual_time = is_in_doubt && falls_back(Role::time, message, mapping);
@@ -313,8 +382,8 @@ bool Annotations::read(const Message& message, const Mapping& mapping, const Sen
   for (const Message::Field& field : message.fields) {
     if (field.key == sole_field && field.object == 0 && !is_mapped) continue;
     Annotation annotation = by_convention(field);
-    if (annotation.role == Role::none && (!mapping.unit || has_usual_unit) && is_other_text(field, message)) {
-      annotation = read_text(field);
+    if (annotation.role == Role::none && is_other_text(field, message)) {
+      annotation = by_text(field, mapping, table);
       annotation.scope = field.object;
     }
     if (is_mapped) {
@@ -346,6 +415,10 @@ bool Annotations::read(const Message& message, const Mapping& mapping, const Sen
 
 bool Annotations::has(const Message::Field& field) const {
   return !empty() && is_annotation_[&field - message_->fields.data()];
+}
+
+bool Annotations::is_unit(const Message::Field& field) const {
+  return has(field) && !NumberText::scan(field.text) && recall<find_unit>(without_id(field.text)) != nullptr;
 }
 
 bool Annotations::is_mere_number(const Message::Field& field) const {

@@ -15,7 +15,7 @@ struct Annotation {
   // What shows its role.
   enum class Basis : std::uint8_t {
     key,
-    text,    // "kW" under any key, or "bad" in the value's own list.
+    text,    // "kW" or "sensor fault" under any key.
     phrase,  // A unit among other words, as in a description.
   };
 
@@ -91,6 +91,11 @@ class Annotations {
 
   std::span<const Annotation> of(std::uint32_t object) const;
   Annotation by_convention(const Message::Field& field) const;
+  Annotation by_text(const Message::Field& field, const Mapping& mapping, const SensorTable& table);
+  bool is_reading(const Message::Field& field, const Mapping& mapping, const SensorTable& table);
+  bool is_key_of_number(std::string_view key);
+  bool is_unit(const Message::Field& field) const;
+  bool repeats_a_reading(const Message::Field& field) const;
   void find_contents(const Mapping& mapping, const SensorTable& table);
   void find_elements_without_value();
   void lift(Annotation& annotation) const;
@@ -100,9 +105,13 @@ class Annotations {
   bool names_a_field(const Annotation& annotation) const;
 
   const Message* message_ = nullptr;
+  std::optional<const SensorTable::Name*> device_;
   std::vector<Annotation> all_;  // In order of scope.
   std::size_t unit_count_ = 0;
   std::vector<bool> is_annotation_;
+  std::optional<std::vector<std::string_view>> keys_of_numbers_;  // Sorted.
+  std::vector<std::pair<double, std::string_view>>
+      readings_;                                      // With their keys, sorted. Found with contents_.
   std::vector<Contents> contents_;                    // By object. Empty until needed.
   mutable std::vector<std::uint32_t> number_counts_;  // By object. Empty until needed.
   mutable std::optional<bool> has_link_quality_;

@@ -117,9 +117,15 @@ void Batch::add_measured(const SensorTable::Name& sensor, Measurement measuremen
   const bool has_unit =
       !measurement.unit.empty() || (sensor.calibration != nullptr && !sensor.calibration->unit.empty());
   if (const NamedUnit named = as_name_of_device(sensor.unit_in_name); !has_unit && named.unit != nullptr) {
+    const bool is_scaled = measurement.factor != Decimal{1, 0} || sensor.has_own_factor();
+    if (named.has_factor && !is_scaled) {
+      return add_refused(
+          sensor.sensor,
+          {Verdict::wrong_unit, R"(its name may state a factor; give the sensor its "scale" or "unit")"},
+          unix_time);
+    }
     // A factor with no unit may be there to convert from that one, or only to place the point.
-    if (!sensor.metric->is_in(named.unit) &&
-        (!named.is_sure() || measurement.factor != Decimal{1, 0} || sensor.has_own_factor())) {
+    if (!sensor.metric->is_in(named.unit) && (!named.is_sure() || is_scaled)) {
       return add_refused(
           sensor.sensor,
           {Verdict::wrong_unit,

@@ -8,6 +8,7 @@
 
 #include "model/campus/decimal.h"
 #include "model/readings/quality.h"
+#include "model/readings/recall.h"
 
 namespace grove::gateway {
 namespace {
@@ -19,17 +20,32 @@ bool may_be_value(const Message::Field& field) {
   return !field.is_tag && (is_number || truth_of(field.text)) && read_key(field.key).role == Role::none;
 }
 
+bool is_unit(const Message::Field& field) { return recall<find_unit>(field.text) != nullptr; }
+
 bool has_value(const Message& message) {
   return std::ranges::any_of(message.fields, [](const Message::Field& field) {
-    return is_value_key(field.key) || (field.object == 0 && may_be_value(field));
+    return (is_value_key(field.key) && (may_be_value(field) || !is_unit(field))) ||
+           (field.object == 0 && may_be_value(field));
   });
 }
 
-bool states_unit_or_flaw(const Message::Field& field) {
+bool is_missing_value(const Message::Field& field) {
+  return field.object == 0 && field.text.empty() && read_key(field.key).role == Role::none &&
+         !without_general_words(field.key).empty();
+}
+
+bool states_flaw(const Message::Field& field) {
   const Role role = read_key(field.key).role;
-  return role == Role::unit || role == Role::quality ||
-         (is_status(role) && role != Role::valid && role != Role::state &&
-          refusal_for(quality_of(field.text, role)));
+  return role == Role::quality || (is_status(role) && role != Role::valid && role != Role::state &&
+                                   refusal_for(quality_of(field.text, role)));
+}
+
+bool may_describe_others(const Message& message) {
+  const auto is_for_units = [](const auto& part) { return read_key(part.key).role == Role::unit; };
+  if (has_value(message)) return false;
+  return std::ranges::any_of(message.objects, is_for_units) ||
+         std::ranges::any_of(message.fields, is_for_units) || std::ranges::any_of(message.fields, is_unit) ||
+         (std::ranges::any_of(message.fields, states_flaw) && !is_missing_value(message.fields[0]));
 }
 
 // As an object of its own, so that one with a name is only about what has that name.
@@ -71,20 +87,23 @@ std::vector<const Message*> MessageList::find_descriptions() const {
   const std::span messages = std::span(messages_).first(count_);
   std::vector<const Message*> found;
   for (const Message& message : messages) {
-    const auto is_table_of_units = [](const Message::Object& object) {
-      return read_key(object.key).role == Role::unit;
-    };
-    if (!has_value(message) && (std::ranges::any_of(message.fields, states_unit_or_flaw) ||
-                                std::ranges::any_of(message.objects, is_table_of_units)))
-      found.push_back(&message);
+    if (may_describe_others(message)) found.push_back(&message);
   }
   if (found.empty() || found.size() == count_) return {};
   absl::flat_hash_set<std::string_view> paths;
+  absl::flat_hash_set<std::string_view> paths_of_values;
   for (const Message& message : messages) {
     if (std::ranges::binary_search(found, &message)) continue;
-    for (const Message::Field& field : message.fields) paths.insert(field.path);
+    for (const Message::Field& field : message.fields) {
+      paths.insert(field.path);
+      if (may_be_value(field)) paths_of_values.insert(field.path);
+    }
   }
   std::erase_if(found, [&](const Message* message) {
+    const auto is_unit_of_value = [&](const auto& field) {
+      return paths_of_values.contains(field.path) && is_unit(field);
+    };
+    if (std::ranges::any_of(message->fields, is_unit_of_value)) return false;
     return std::ranges::any_of(message->fields, [&](const auto& field) {
       return paths.contains(field.path) &&
              (message->objects.size() == 1 || read_key(field.key).role != Role::time);

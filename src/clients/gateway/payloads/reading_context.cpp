@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "clients/gateway/payloads/text.h"
 #include "model/campus/json_value.h"
 #include "model/readings/unit_evidence.h"
@@ -118,6 +120,10 @@ Quality judge(const Annotation& annotation, Scope scope, const ReadingContext& r
       (field.path.ends_with(".0") || field.path.ends_with(".2")))
     return Quality::good;
   if (field.key == "q" && field.text == "false") return Quality::bad;
+  if (annotation.basis == Annotation::Basis::text) {
+    if (const Quality remarked = recall<quality_of_remark>(field.text); refusal_for(remarked))
+      return remarked;
+  }
   const Quality quality = quality_of(field.text, annotation.role);
   if (quality != Quality::unclear) return quality;
   if (is_explained_as_good(annotation, scope)) return Quality::good;
@@ -172,17 +178,50 @@ bool is_in_name_of_other(const Unit* unit, const ReadingContext& reading) {
   });
 }
 
+// Zigbee2MQTT gives the mains in V and a battery in mV, under one key. Their ranges do not meet.
+std::string_view unit_of_zigbee_voltage(const ReadingContext& reading) {
+  constexpr double max_mains_volts = 600;
+  const Unit* const wanted = reading.match.metric->unit();
+  const Calibration* const declared = reading.match.calibration;
+  if (reading.field.path != "voltage" || !reading.message.measurement.empty() || wanted == nullptr ||
+      wanted->quantity != "voltage" || (declared != nullptr && declared->scale != Decimal{1, 0}))
+    return "";
+  const bool is_zigbee = (reading.mapping.is_for_zigbee2mqtt() && !reading.mapping.is_guess) ||
+                         reading.annotations.has_link_quality();
+  const std::optional<Decimal> number = parse_decimal(reading.field.text);
+  return !is_zigbee || !number ? "" : to_double(*number) > max_mains_volts ? "mV" : "V";
+}
+
+// Home Assistant names a line after its entity's unit, whatever that is. Only an entity with none gets a
+// name.
+bool is_measured_in_unknown_unit(const ReadingContext& reading) {
+  const std::string_view measurement = reading.message.measurement;
+  const auto is_of_name = [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '_' || letter == '.' || letter == '-';
+  };
+  const auto has_tag = [&](std::string_view key) {
+    return std::ranges::count(reading.message.fields | std::views::take(32), key, &Message::Field::key) > 0;
+  };
+  if (measurement.empty() || reading.field.key != sole_field ||
+      (reading.mapping.unit && reading.mapping.unit->empty()))
+    return false;
+  return has_tag("entity_id") && has_tag("domain") &&
+         (measurement.size() <= 3 ||
+          !std::ranges::all_of(measurement.substr(0, max_key_bytes), is_of_name)) &&
+         recall<find_unit>(measurement) == nullptr;
+}
+
 // Gathers what a message says of one reading's unit.
 class UnitSearch {
  public:
-  UnitSearch(const ReadingContext& reading, std::string_view mapped)
+  UnitSearch(const ReadingContext& reading, std::string_view mapped, bool is_scaled)
       : reading_(reading),
         metric_(*reading.match.metric),
         evidence_(metric_.unit_spelling(), metric_.unit()),
         named_(reading.match.is_by_field ? reading.match.unit_in_name
                                          : as_name_of_device(reading.match.unit_in_name)) {
-    const Calibration* const declared = reading.match.calibration;
-    if (declared != nullptr && !declared->unit.empty()) evidence_.declare();
+    evidence_.declare(reading.match.calibration);
+    if (is_scaled) evidence_.declare_scale();
     evidence_.assume(mapped);
   }
 
@@ -195,7 +234,12 @@ class UnitSearch {
       distance += steps_per_object;
       return false;
     });
-    if (!reading_.units_of_measurement.empty()) add_measurement();
+    if (const std::string_view measurement = reading_.message.measurement;
+        is_measured_in_unknown_unit(reading_)) {
+      evidence_.state({measurement.substr(0, max_key_bytes), measurement, unkeyed, "the measurement"});
+    } else if (!reading_.units_of_measurement.empty()) {
+      add_measurement();
+    }
     evidence_.name(named_, name_);
     return evidence_.rule();
   }
@@ -262,9 +306,9 @@ class UnitSearch {
         (!is_own && (named_.is_sure() || !measure_the_same(measured.unit, metric_.unit()))))
       return;
     const std::string_view measurement = reading_.message.measurement;
-    if (measured.is_sure()) {
+    if (measured.is_sure() && !measured.has_factor) {
       evidence_.state({measured.spelling(), measurement, is_own ? 0 : unkeyed, "the measurement"});
-    } else if (!named_.is_sure()) {
+    } else if (!named_.is_sure() || measured.has_factor) {
       named_ = measured;
       name_ = measurement;
     }
@@ -424,10 +468,12 @@ std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, M
                                                     std::uint64_t& steps) const {
   const MetricReader& metric = *match.metric;
   constexpr std::string_view cure = R"(; give the sensor its "unit" in the campus file)";
-  UnitEvidence::Claim unit{.unit = rule != nullptr ? rule->unit : std::string_view(), .kind = "the mapping"};
-  if (annotations.unit_count() > 0 || match.unit_in_name.unit != nullptr || !units_of_measurement.empty()) {
+  UnitEvidence::Claim unit{.unit = rule != nullptr ? rule->unit : unit_of_zigbee_voltage(*this),
+                           .kind = "the mapping"};
+  if (annotations.unit_count() > 0 || match.unit_in_name.unit != nullptr || !units_of_measurement.empty() ||
+      is_measured_in_unknown_unit(*this)) {
     using Flaw = UnitEvidence::Ruling::Flaw;
-    UnitEvidence::Ruling ruling = UnitSearch(*this, unit.unit).rule();
+    UnitEvidence::Ruling ruling = UnitSearch(*this, unit.unit, rule != nullptr && rule->scale).rule();
     // Nothing is nearer than a unit after the number.
     if (ruling.flaw != Flaw::none && split_off_unit(split_off_status(field.text).value).unit.empty()) {
       ruling.cause.append(cure).append(
