@@ -48,7 +48,8 @@ A client that closes a socket with its answer unread resets the connection. One 
 
 TLS's closing alert would itself cause a reset, since most clients close without reading it. So it is left out behind a watched answer.
 
-**Cost.** SPEED A writer that never reads its answers has equal values refused for 5 minutes.
+**Cost.** A request of 100,000 untimed lines takes 65 to 111 ms, against 29 to 31. One of 1,000 takes 2.4 to 2.8 ms, against 2.1 to 3.0, and one line 1.3 to 1.8, against 1.3 to 1.7.
+Those are the medians of three alternating runs on a busy machine, and nothing was tuned. A writer that never reads its answers has equal values refused for 5 minutes.
 
 ## Holds, wills and births
 
