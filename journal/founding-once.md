@@ -33,8 +33,10 @@ The first log stays in history 0, unlike that of `grove bootstrap`. So gateways 
 
 ## What went
 
-The rewriting of bundles, the hooks in `results`, `sensors`, `apply` and `rotate`, the special case in `grove install`, the moving of marks between folders, the work of
+The rewriting of bundles, the special case in `grove install`, the moving of marks between folders, the work of
 `grove init --new`, and the lone replica's refusal to start empty. The marks of 0.3.0 to 0.7.0 and the first logs of 0.2.0 count as empty directories.
+
+The hooks in `results`, `sensors`, `apply` and `rotate` went too, and came back: after a copy had founded the log, the original founded a second, although it had met the first.
 
 ## What cannot be decided
 

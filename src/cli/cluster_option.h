@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/upkeep/founding.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
 #include "nodes/api/api_client.h"
@@ -34,6 +35,9 @@ class ClusterOption {
 
   // Empty with --url.
   const std::string& dir() const { return dir_; }
+  void note_log() const {
+    if (!dir_.empty()) admin::note_log(Deployment(dir_));
+  }
 
  private:
   std::string dir_;

@@ -46,6 +46,7 @@ void print_results(Options options) {
   };
   const auto print_hint = [](std::string_view line) { fmt::print(stderr, "grove: {}", line); };
   ApiClient(options.cluster.addresses(), patience).stream_rows(options.query, print_rows, print_hint);
+  options.cluster.note_log();
   is_written(std::fflush(stdout) == 0);
 }
 

@@ -34,6 +34,7 @@ const Command sensors([](CLI::App& grove) {
   command->callback([options] {
     options->query.emplace_back("format", options->format);
     fmt::print("{}", ApiClient(options->cluster.addresses()).sensors(options->query));
+    options->cluster.note_log();
   });
 });
 

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "admin/provision/real_deployment.h"
+#include "admin/upkeep/founding.h"
 #include "lab/cluster/lab_site.h"
 
 // What the commands that change a running deployment share.
@@ -16,7 +17,9 @@ template <class Edit>
 auto edit_site(const Deployment& deployment, Edit edit) {
   // Half an edit would leave the collector and the relays at odds until the command is repeated.
   for (const int signal : {SIGINT, SIGHUP}) std::signal(signal, SIG_IGN);
-  return deployment.is_lab() ? edit(lab::LabSite()) : edit(admin::RealSite());
+  auto outcome = deployment.is_lab() ? edit(lab::LabSite()) : edit(admin::RealSite());
+  admin::note_log(deployment);
+  return outcome;
 }
 
 inline void print_bundles(const std::vector<admin::ChangedBundle>& bundles) {

@@ -113,6 +113,20 @@ def test_a_directory_in_doubt_founds_when_told_to_and_only_once(clusters: Cluste
     assert site.status()["replica"]["term"] == 0
 
 
+@pytest.mark.parametrize("command", ["status", "results", "sensors", "apply", "rotate"])
+def test_a_directory_that_has_met_the_log_of_its_copy_founds_no_other(clusters: Clusters, machines: Machines,
+                                                                      command: str) -> None:
+    site = init(clusters, 1)
+    copy = copy_of(site)
+    start_new_machines(site, machines)
+    wait_until(lambda: copy.run("found", check=False).returncode == 0, "the founding")
+    arguments = {"apply": [str(site.campus_file)], "rotate": ["bus1"]}.get(command, [])
+    wait_until(lambda: site.run(command, *arguments, check=False).returncode == 0, "an answer")
+    start_new_machines(site, machines)
+    wait_until(lambda: "no replica holds a log" in site.run("status", check=False).stdout, "an empty replica")
+    assert "has had a log" in site.run("found", check=False).stderr
+
+
 def test_no_log_is_founded_while_a_replica_is_away(clusters: Clusters, machines: Machines) -> None:
     site = init(clusters)
     for folder in "replicas/1", "replicas/2", "relays/f1":

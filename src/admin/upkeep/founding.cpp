@@ -23,6 +23,10 @@ constexpr const char* done = "Founded the collector's log.";
 
 fs::path record_of(const Deployment& deployment) { return deployment.dir() / "founded"; }
 
+bool may_lack_log(const Deployment& deployment) {
+  return exists(deployment.bundles_folder()) && !exists(record_of(deployment));
+}
+
 bool is_silent(const ReplicaReport& report) { return report.status.is_null(); }
 
 bool has_log(const ReplicaReport& report) {
@@ -82,7 +86,7 @@ std::string found_log(const Deployment& deployment) {
 }
 
 std::string found_log_if_first(const Deployment& deployment) try {
-  if (!exists(deployment.bundles_folder()) || exists(record_of(deployment))) return "";
+  if (!may_lack_log(deployment)) return "";
   const Reports reports = ask_each_replica(api_addresses(deployment), false);
   if (std::ranges::any_of(reports, has_log)) {
     record_founding(deployment);
@@ -103,6 +107,14 @@ std::string found_log_if_first(const Deployment& deployment) try {
 } catch (const std::runtime_error& error) {
   return fmt::format("The log cannot be founded, or {} cannot note that it is: {}", deployment.dir().string(),
                      error.what());
+}
+
+void note_log(const Deployment& deployment) try {
+  if (may_lack_log(deployment) &&
+      std::ranges::any_of(ask_each_replica(api_addresses(deployment), false), has_log))
+    record_founding(deployment);
+} catch (const std::runtime_error&) {
+  return;  // Readers need no right to write there.
 }
 
 }  // namespace grove::admin

@@ -15,4 +15,7 @@ std::string found_log(const Deployment& deployment);
 // Returns a line for the operator, or none. A failure is such a line too.
 std::string found_log_if_first(const Deployment& deployment);
 
+// Records that the replicas have a log, if they do. Another copy of the directory may have founded it.
+void note_log(const Deployment& deployment);
+
 }  // namespace grove::admin
