@@ -1,5 +1,6 @@
 """The collector's page in Chromium."""
 import csv
+import itertools
 import json
 from contextlib import ExitStack
 from pathlib import Path
@@ -30,7 +31,14 @@ def test_results_are_live_and_names_stay_text(browser: Browser, clusters: Cluste
     expect(browser, "#groups tbody", "21.00 ± 1.00")
     expect(browser, "#charts", "21.00 ± 9.07")
     expect(browser, "#charts h3", MARKUP)
-    expect(browser, "#rate", "the busiest link")
+    batches = (range(first, first + 1000) for first in itertools.count(2001, 1000))
+
+    def shows_load() -> bool:
+        """The load of one burst is shown only for seconds."""
+        cluster.send((number, name, value) for number in next(batches) for name, value in values)
+        return "the busiest link" in find(browser, "#rate").get_property("textContent")
+
+    wait_until(shows_load, "the busiest link")
     wait_until(lambda: pixels(browser, "#charts canvas", "good") > 100, "a line in the chart")
 
     browser.find_elements(By.CSS_SELECTOR, "#groups th button")[1].click()
