@@ -37,9 +37,11 @@ Such a sender's readings are saved as provisional, like any that are ahead of th
 
 The settled time used to follow a step back at once. A machine that boots in 1970 and is then set would have met a leap of decades, so steps back now have to last too.
 Sending it as a trailing field of the bulletin failed, since the fields before it are optional. So replicas of this release and earlier ones cannot read each other's bulletins.
+Grants told senders the settled round, from which they also measure their horizon. After a true outage of 6 days at 40 rounds a second, every reading was refused.
+A grant's round is now at most half a horizon behind the clocks.
 
 ## What is left
 
 - After a boot of most replicas, a clock that stays wrong for the whole wait is believed, unless a device stamps the true time. So is a wrong time server, at once.
   Replicas that are all new or restored have no stored time.
-- While a true outage is in doubt, a direct sender is refused as `beyond_horizon` if that outage had over 2^24 rounds, which is 4.8 days at 40 a second.
+- A gateway that starts during the wait begins its own, and does not end it when the replicas do. The status shows both.

@@ -39,6 +39,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The next final round is {{ $value | humanizeDuration }} overdue. `grove status` says what it waits for."
+      - alert: GroveFinalityStalled
+        # A site that is away explains why final rounds stand still, but must hide no other gateway's stall.
+        expr: grove_unsealed_seconds > 120 and on (instance) grove_leader == 1 and on (instance) grove_absent_seconds > 120
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway of {{ $labels.segment }} is {{ $value | humanizeDuration }} overdue in sealing rounds."
+      - alert: GroveClocksInDoubt
+        expr: grove_clock_doubt_seconds > 0 and grove_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The clocks have leapt ahead. If they are wrong, set them within {{ $value | humanizeDuration }}."
       - alert: GroveNoReadings
         expr: grove_sensors_silent == grove_sensors and grove_leader == 1
         for: 1m

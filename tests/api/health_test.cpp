@@ -83,6 +83,23 @@ TEST(Absence, NoGatewayIsBlamedWhileNothingCanBeSaved) {
   }
 }
 
+TEST(Absence, HidesNoOtherGatewayThatDeliversButDoesNotSeal) {
+  Portfolio portfolio(2);
+  portfolio.lose_segments(3);
+  portfolio.log_after(hour, 1);
+  std::vector<SensorState>& states = portfolio.state.states;
+  const Round present = portfolio.state.view.timeline->first_round_at(portfolio.state.now);
+  states[1].frontier = states[2].frontier = present + 1;
+  states[1].closed_below = states[2].closed_below = present - 600;
+  states[2].lateness = 600 * second;
+  EXPECT_THAT(portfolio.health().problems, Contains(HasSubstr("has not sealed them: s1.")));
+  EXPECT_THAT(metrics_of(portfolio.health()), HasSubstr(R"(grove_unsealed_seconds{segment="s1"} 57)"));
+  portfolio.state.clock_doubt = {600 * second, 300 * second};
+  EXPECT_THAT(portfolio.health().problems,
+              AllOf(Contains(HasSubstr("final in 5 min: the clocks have leapt by 10 min")),
+                    Each(Not(HasSubstr("has not sealed")))));
+}
+
 TEST(Absence, AGatewayGetsTimeToReturnAfterAnOutageOfTheReplicas) {
   Portfolio portfolio(1);
   portfolio.lose_segments(1);

@@ -91,6 +91,28 @@ tests:
           - exp_labels: {instance: b, severity: warning}
             exp_annotations: {summary: The disk of b will be full in 2d 0h 0m 0s.}
 
+  - name: a site that is away for days hides no other gateway's stall, and then the clocks leap
+    interval: 1m
+    input_series:
+      - {series: 'grove_leader{instance="a"}', values: 1x30}
+      - {series: 'grove_absent_seconds{instance="a", segment="bus1", source="gateway"}', values: 259200+60x30}
+      - {series: 'grove_stalled_seconds{instance="a"}', values: 259200+60x30}
+      - {series: 'grove_unsealed_seconds{instance="a", segment="bus2"}', values: _x10 60+60x10 stale}
+      - {series: 'grove_clock_doubt_seconds{instance="a"}', values: 0x24 600-60x5}
+    alert_rule_test:
+      - {alertname: GroveFinalityStalled, eval_time: 11m, exp_alerts: []}
+      - alertname: GroveFinalityStalled
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {instance: a, segment: bus2, severity: critical}
+            exp_annotations: {summary: The gateway of bus2 is 10m 0s overdue in sealing rounds.}
+      - {alertname: GroveClocksInDoubt, eval_time: 24m, exp_alerts: []}
+      - alertname: GroveClocksInDoubt
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "The clocks have leapt ahead. If they are wrong, set them within 8m 0s."}
+
   - name: floor 2 stays warm while a replica is lost, and floor 1 is warm only for a moment
     interval: 1m
     input_series:

@@ -176,6 +176,23 @@ def test_a_sender_that_shares_the_replicas_wrong_clock_closes_no_future_round(
     assert (count_of(site, "1.00"), count_of(site, "9.00")) == (1, 2)
 
 
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_after_a_week_of_sleep_senders_are_saved_and_the_status_explains_the_wait(
+    clusters: Clusters, tmp_path: Path, replicas: int
+) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}, 25), "--replicas", replicas)
+    site.down()
+    site.prefix = with_clock(tmp_path / "clock", "+170h")
+    site.up()
+    row = f"{now_ms() // 1000 + 170 * 3600},x,9"
+    assert "x,saved" in site.run("send", "-", stdin=f"time,sensor,value\n{row}\n").stdout
+    pause(1.5)
+    status = site.status()
+    assert "final in 16 h: the clocks have leapt by 7 days" in status["rounds"]["why_not_final"]
+    assert status["rounds"]["why_not_final"] in status["problems"]
+    assert final_below(site) <= present(site) + 1
+
+
 def test_gateways_hand_over_and_follow_an_edit_while_the_clocks_are_in_doubt(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
@@ -200,6 +217,7 @@ def test_gateways_hand_over_and_follow_an_edit_while_the_clocks_are_in_doubt(
     pause(0.5)
     assert serving(second).write("x value=3", "new value=4") == 204
     wait_until(lambda: count_of(site, "4.00") == 1, "the last reading")
+    wait_until(lambda: "bus1 doubts a leap of the clocks" in str(site.status()["problems"]), "its own wait")
 
     stop_all(site, second, machines_too=False)
     (site.dir / "data/collector-1/clock").unlink()

@@ -36,6 +36,17 @@ TEST_F(SealerTest, RoundsGoOutAsTheyEndAndTheSealTrails) {
   EXPECT_EQ(sealer.sealable_before(at(1234)), epoch - lateness);
 }
 
+TEST_F(SealerTest, TellsHowLongItWillDoubtALeap) {
+  run(100 * second, 8 * hour);
+  const ClockDoubt doubt = sealer.doubt(clock);
+  EXPECT_EQ(doubt.leap, 8 * hour);
+  run(doubt.wait_left - second, 8 * hour);
+  EXPECT_EQ(seal_error(), 0);
+  run(second, 8 * hour);
+  EXPECT_EQ(seal_error(), 8 * hour);
+  EXPECT_FALSE(sealer.doubt(clock).is_worth_telling());
+}
+
 TEST_F(SealerTest, ABacklogThatComesNewestFirstIsAwaited) {
   for (Micros step = 0; step < 30; ++step) {
     sealer.note_overdue(1, epoch - lateness - step * second, at(step * second));

@@ -61,6 +61,18 @@ TEST_F(SealingClockTest, ALongPowerCutEndsByItself) {
   EXPECT_EQ(run(9 * minute, hour, true), 0);
 }
 
+TEST_F(SealingClockTest, TellsWhenMostReplicasWillBelieve) {
+  cut_power(8 * hour);
+  run(10 * minute, 0);
+  const Micros left = clock.doubt_left();
+  EXPECT_EQ(run(left - second, 0), -8 * hour);
+  EXPECT_EQ(run(second, 0), 0);
+  EXPECT_EQ(clock.doubt_left(), 0);
+  clock.note_peer(2, true_time - hour, minute, now);
+  clock.note_peer(3, true_time - hour, 5 * minute, now);
+  EXPECT_EQ(clock.doubt_left(), minute);
+}
+
 TEST_F(SealingClockTest, AnUnsetClockErasesNothing) {
   run(2 * hour, -50 * year);
   EXPECT_EQ(run(second, 0), 0);
@@ -73,7 +85,7 @@ TEST_F(SealingClockTest, OneLeapsWaitDoesNotCountForAnother) {
 
 TEST_F(SealingClockTest, PeersSpeakForAReplicaThatWasOffOrHasLostItsDisk) {
   const auto hear_peers = [&] {
-    for (const std::uint32_t peer : {2, 3}) clock.note_peer(peer, true_time, now);
+    for (const std::uint32_t peer : {2, 3}) clock.note_peer(peer, true_time, 0, now);
   };
   cut_power(year);
   hear_peers();

@@ -426,6 +426,8 @@ void Gateway::report_troubles() {
     std::vector<Trouble> found = refusals_.troubles(admission.report, EventLoop::now());
     if (std::optional<Trouble> arrears = arrears_of(admission.spool, admission.sealer.present(Intake::now())))
       found.push_back(std::move(*arrears));
+    if (std::optional<Trouble> doubt = arrears_of(admission.sealer.doubt(Intake::now())))
+      found.push_back(std::move(*doubt));
     const auto is_full = [&](const auto& each) { return admission.is_full(each.second); };
     if (const std::size_t full = std::ranges::count_if(admission.spool.leases(), is_full))
       found.push_back({"full_segments", full, "has a full spool, so its senders must wait"});

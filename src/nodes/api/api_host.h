@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "base/units.h"
+#include "base/clock_doubt.h"
 
 namespace grove {
 
@@ -20,6 +20,8 @@ class ApiHost {
   virtual void post(std::function<void(Collector&, const ReplicaStatus&)> work) = 0;
   // Lets a replica that has no log begin one, ahead of any work that is posted later.
   virtual void found_log() {}
+  // Only for work that runs on the event loop.
+  virtual ClockDoubt clock_doubt() { return {}; }
 };
 
 }  // namespace grove

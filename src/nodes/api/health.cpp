@@ -64,6 +64,13 @@ void set_apart_heard_gateways(Health& health) {
   std::erase_if(health.sensors.absences, is_heard);
 }
 
+std::string explain_doubt(const ClockDoubt& doubt) {
+  return fmt::format(
+      "New rounds become final in {}: the clocks have leapt by {}, as after a power cut or a sleep. Readings "
+      "are saved meanwhile. If the clocks are wrong, set them before then.",
+      length_text(doubt.wait_left), length_text(doubt.leap));
+}
+
 std::string explain_wait(const Health& health) {
   const Campus& campus = health.view.campus();
   const Round round = health.view.final_below;
@@ -80,6 +87,8 @@ std::string explain_wait(const Health& health) {
     return fmt::format("Round {} waits for the gateways to report back after a restore or an override.",
                        round);
   }
+  if (health.clock_doubt.is_worth_telling() && health.sensors.absences.empty())
+    return explain_doubt(health.clock_doubt);
   if (health.view.present_end <= round || awaited.empty())
     return fmt::format("No reading of round {} or later is due.", round);
 
@@ -125,8 +134,21 @@ void list_gateways_behind(Health& health) {
       some_of(names)));
 }
 
+void list_unsealed(Health& health) {
+  if (health.sensors.unsealed.empty()) return;
+  std::vector<std::string> names;
+  names.reserve(health.sensors.unsealed.size());
+  for (const auto& [segment, overdue] : health.sensors.unsealed)
+    names.push_back(health.view.campus().segments[segment].name);
+  health.problems.push_back(fmt::format(
+      "Rounds will also wait for {} whose gateway has not sealed them: {}. Its broker is away, a backlog is "
+      "coming in, or its clock is slow.",
+      counted(names.size(), "segment"), some_of(names)));
+}
+
 void list_stall(Health& health) {
-  if (health.sensors.stalled_for == 0 || !health.sensors.absences.empty() || !health.behind.empty()) return;
+  if (!health.sensors.absences.empty() || !health.behind.empty()) return list_unsealed(health);
+  if (health.sensors.stalled_for == 0 || health.clock_doubt.is_worth_telling()) return;
   health.problems.push_back(fmt::format("No round has become final for {}. {}",
                                         length_text(health.now - health.view.waiting_since),
                                         health.why_not_final));
@@ -283,6 +305,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   if (bound) bound_rounds_per_s = bound->rounds_per_s;
   network = NetworkHealth(view.campus(), plan, link_rates, link_use, bound);
   sensors = SensorHealth(view, states, activity, now, last_outage(*this));
+  if (clock_doubt.is_worth_telling()) sensors.unsealed.clear();
   set_apart_heard_gateways(*this);
   if (rounds_stand_still(*this)) disk.expect_no_retention();
   list_disk_outlook(*this);
@@ -297,6 +320,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   why_not_final = explain_wait(*this);
   if (plan.trees.empty()) problems.emplace_back("The leader has yet to make a plan.");
   // Causes come before what they lead to, and silence can follow from any of them.
+  if (clock_doubt.is_worth_telling()) problems.push_back(explain_doubt(clock_doubt));
   list_failed_relays(*this);
   list_link_problems(*this);
   list_displaced_segments(*this);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock_doubt.h"
 #include "nodes/api/network_health.h"
 #include "nodes/api/sensor_health.h"
 #include "protocol/collector/detours.h"
@@ -21,6 +22,7 @@ struct LoopState {
   ReplicaStatus replica;
   LeaderStatus leader;
   Micros now = 0;  // By the leader's clock, like the log's times.
+  ClockDoubt clock_doubt;
   std::vector<UseNews> link_use;
   std::map<ReplicaId, std::string> peer_urls;
   std::map<ReplicaId, std::string> peer_releases;

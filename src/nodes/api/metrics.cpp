@@ -49,6 +49,14 @@ void add_round_metrics(const Health& health, PrometheusText& out) {
                {{"segment", view.campus().segments[absence.segment].name},
                 {"source", absence.bound ? "gateway" : "other"}});
   }
+  out.metric("grove_unsealed_seconds", "How long the seal of a gateway that is not absent is overdue.");
+  std::map<SegmentId, Micros> unsealed = health.sensors.unsealed;
+  for (const Absence& one : health.behind) unsealed.emplace(one.segment, health.now - one.since);
+  for (const auto& [segment, overdue] : unsealed)
+    out.sample(static_cast<double>(overdue) / second, {{"segment", view.campus().segments[segment].name}});
+  out.single(
+      "grove_clock_doubt_seconds", "How much longer finality waits after a leap of the clocks.",
+      health.clock_doubt.is_worth_telling() ? static_cast<double>(health.clock_doubt.wait_left) / second : 0);
   out.single("grove_stalled_seconds",
              "How much longer final rounds have stood still than the round period and lateness explain.",
              static_cast<double>(health.sensors.stalled_for) / second);

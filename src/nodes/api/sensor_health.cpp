@@ -110,6 +110,10 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
       absence = {sensor.segment, absence.sensors + 1, absence.bound || state.bound,
                  std::max(absence.since, record.moved_at),
                  std::min(absence.closed_below, state.closed_below)};
+    } else if (state.bound && state.closed_below < present_round) {
+      const Micros overdue =
+          now - view.timeline->start_of(state.closed_below + 1) - std::min(now, state.lateness) - patience;
+      if (overdue > 0) unsealed[sensor.segment] = std::max(unsealed[sensor.segment], overdue);
     }
     if (sensor.retired()) continue;
     expected_count += state.expected ? 1 : 0;

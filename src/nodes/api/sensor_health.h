@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -70,6 +71,8 @@ struct SensorHealth {
   std::vector<UnevenSeries> uneven;
   std::vector<Absence> absences;  // The oldest first.
   Micros stalled_for = 0;  // How much longer the round final_below has been open than anything explains.
+  // Likewise for the first open round of each gateway that still delivers, whatever others wait for.
+  std::map<SegmentId, Micros> unsealed;
 };
 
 // Whether a sensor has gone for longer without a reading than its own habit explains.

@@ -172,7 +172,7 @@ void Replica::read_bulletins(Micros now) {
       ByteReader in(peer.bulletin);
       const auto bulletin = decoded<Bulletin>(in);
       clock_.note_peer(peer.id, bulletin.own_clock, bulletin.clock_is_confirmed, EventLoop::now());
-      sealing_clock_.note_peer(peer.id, bulletin.settled_time, EventLoop::now());
+      sealing_clock_.note_peer(peer.id, bulletin.settled_time, bulletin.doubt_left, EventLoop::now());
       if (peer.connected) rivals.push_back(bulletin.linked_relays);
       if (campus && bulletin.samples && peer.id == status.leader)
         collector_.samples().copy(*bulletin.samples, campus->sensors.size(), now);
@@ -200,13 +200,13 @@ void Replica::watch_for_leaps() {
   const Micros now = EventLoop::now();
   sealing_clock_.follow(unix_time(), is_clock_synchronized(), now);
   clock_file_.keep(sealing_clock_.time(now), now);
-  const Micros leap = unsettled_leap();
-  const bool doubts = leap > AgreedClock::tolerance;
+  const ClockDoubt doubt = clock_doubt();
+  const bool doubts = doubt.is_worth_telling();
   if (std::exchange(doubts_clocks_, doubts) || !doubts) return;
   log_line(
       fmt::format("the clocks are {} s past the time that the replicas can vouch for. If they are wrong, set "
                   "them within {} s, after which gateways close rounds by them",
-                  leap / second, settling_time(leap, is_clock_synchronized()) / second));
+                  doubt.leap / second, doubt.wait_left / second));
 }
 
 void Replica::compare_clocks() {
@@ -225,7 +225,7 @@ void Replica::post_bulletin() {
   encode(
       out,
       Bulletin{api_url_, release(), unix_time(), own_clock, clock_.is_confirmed(own_clock, EventLoop::now()),
-               sealing_clock_.own_time(EventLoop::now()),
+               sealing_clock_.own_time(EventLoop::now()), sealing_clock_.own_doubt_left(),
                consensus_.could_lead() ? collector_.linked_relays(EventLoop::now()) : std::vector<NodeId>(),
                collector_.link_use(), leader.findings,
                leader.leading ? Trailing<SampleNews>(collector_.samples().next_part()) : std::nullopt});

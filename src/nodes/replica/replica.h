@@ -30,6 +30,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   bool read_barrier(Micros timeout) override;
   void post(std::function<void(Collector&, const ReplicaStatus&)> work) override;
   void found_log() override;
+  ClockDoubt clock_doubt() override { return {unsettled_leap(), sealing_clock_.doubt_left()}; }
   // Fails every read barrier from now on, so that the API's threads can end.
   void stop_reads();
   // Takes new addresses and keys. Throws UserError, and then keeps the old ones.

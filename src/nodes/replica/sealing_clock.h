@@ -25,14 +25,17 @@ class SealingClock {
     own_.believe(memory->unix_time, was_off_ ? now : memory->steady);
   }
 
-  void note_peer(std::uint32_t peer, Micros own_time, Micros now) {
+  void note_peer(std::uint32_t peer, Micros own_time, Micros doubt_left, Micros now) {
+    peers_doubts_left_[peer] = doubt_left;
     peers_.note_peer(peer, own_time, false, now);
   }
 
   void follow(Micros unix_time, bool is_synchronized, Micros now) {
     // Nothing has measured how long the machine was off, so nothing contradicts the time server.
     if (was_off_ && is_synchronized) own_.believe(unix_time, now);
-    own_.follow(unix_time, now, settling_time(unix_time - own_.time(now), is_synchronized));
+    const Micros patience = settling_time(unix_time - own_.time(now), is_synchronized);
+    own_.follow(unix_time, now, patience);
+    own_doubt_left_ = own_.time(now) < unix_time ? patience - own_.doubted_for(now) : 0;
     if (own_.time(now) == unix_time) was_off_ = false;
   }
 
@@ -40,9 +43,20 @@ class SealingClock {
   // By most replicas, since one may have been off or have lost its disk.
   Micros time(Micros now) const { return peers_.unix_time(own_time(now), now); }
 
+  Micros own_doubt_left() const { return own_doubt_left_; }
+  // Until most replicas believe the wall clocks.
+  Micros doubt_left() const {
+    std::vector<Micros> all{own_doubt_left_};
+    for (const auto& [peer, left] : peers_doubts_left_) all.push_back(left);
+    std::ranges::sort(all);
+    return all[all.size() / 2];
+  }
+
  private:
   SettledClock own_;
   AgreedClock peers_;
+  Micros own_doubt_left_ = 0;
+  std::map<std::uint32_t, Micros> peers_doubts_left_;
   bool was_off_ = false;
 };
 

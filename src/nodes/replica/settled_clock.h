@@ -28,6 +28,8 @@ class SettledClock {
     return std::min(unix_time, time(now));
   }
 
+  Micros doubted_for(Micros now) const { return now - leap_since_; }
+
   void believe(Micros unix_time, Micros now) {
     offset_ = unix_time - now;
     leap_ = 0;

@@ -497,7 +497,10 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
     grant.claim_answer->remarks->unnamed_repeats_end = unnamed_repeats_end_;
   }
   grant.clock = clock_;
-  grant.present_round = std::max(clock_.round_at(unix_time - doubted_leap_), present());
+  // Sources measure their horizon from it, and that must reach the clocks, which may be right.
+  const Round clock_round = clock_.round_at(unix_time);
+  const Round least = clock_round - std::min(clock_round, horizon_rounds / 2);
+  grant.present_round = std::max({clock_.round_at(unix_time - doubted_leap_), least, present()});
   if (request.segment < plan().home.size()) {
     const std::vector<NodeId>& relays = campus()->segments[request.segment].relays;
     const auto home = std::ranges::find(relays, plan().home[request.segment]);

@@ -27,4 +27,12 @@ std::optional<Trouble> arrears_of(const Spool& spool, Micros unix_time) {
       behind >= least_problem};
 }
 
+std::optional<Trouble> arrears_of(const ClockDoubt& doubt) {
+  if (!doubt.is_worth_telling()) return std::nullopt;
+  return Trouble{
+      "clock_doubt_s", static_cast<std::uint64_t>(doubt.wait_left / second),
+      fmt::format("doubts a leap of the clocks by {} s, so it seals new rounds in {} s at the earliest",
+                  doubt.leap / second, doubt.wait_left / second)};
+}
+
 }  // namespace grove::gateway

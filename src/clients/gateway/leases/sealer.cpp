@@ -72,6 +72,10 @@ void Sealer::settle(Instant now) {
     settled_offset_ += std::exchange(leap_, 0);
 }
 
+ClockDoubt Sealer::doubt(Instant now) const {
+  return {leap_, std::max<Micros>(0, leap_since_ + settling_time(leap_, now.is_synchronized) - now.steady)};
+}
+
 Micros Sealer::follow_clock_lead(Micros stored, Instant now) {
   former_lead_ = std::max<Micros>(stored, 0);
   former_lag_ = std::max<Micros>(-stored, 0);

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/clock_doubt.h"
 #include "model/moments/claim.h"
 
 namespace grove::gateway {
@@ -50,6 +51,9 @@ class Sealer {
   // False if only the gateway's clock tells the present, and is far from that. Readings would then be
   // refused, or put into the wrong rounds.
   bool agrees_with_witness(Instant now) const;
+
+  // Its own wait may outlast that of the replicas.
+  ClockDoubt doubt(Instant now) const;
 
   // Senders were turned away until now, and will try again.
   void await_senders(Instant now);
