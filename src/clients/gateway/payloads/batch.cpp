@@ -215,12 +215,13 @@ std::vector<std::size_t> Batch::untimed_offers() const {
 
 void Batch::withdraw(std::span<const Copy> copies, std::string_view doubt) {
   if (copies.empty()) return;
+  std::vector<HoldEnd> new_ends;
   for (const Copy& copy : copies) {
     const Slot sensor = offers[copy.offer].sensor;
     const std::string& name = table_.sensors()[sensor].name;
     add_doubtful(name, doubt);
     if (copy.ends_hold)
-      hold_ends.push_back({sensor, arrival_, copy.offer, HoldEnd::Kind::unstamped, arrival_});
+      new_ends.push_back({sensor, arrival_, copy.offer, HoldEnd::Kind::unstamped, arrival_});
     if (!copy.is_harmless && loss_count++ == 0)
       first_loss = fmt::format("{}: {}: {}", name, to_string(Verdict::duplicate), doubt);
   }
@@ -231,7 +232,8 @@ void Batch::withdraw(std::span<const Copy> copies, std::string_view doubt) {
     place -= std::ranges::lower_bound(copies, place, {}, &Copy::offer) - copies.begin();
   };
   std::erase_if(offers, [&](const Offer& offer) { return is_copy(&offer - offers.data()); });
-  std::ranges::stable_sort(hold_ends, {}, &HoldEnd::earlier_offers);
+  std::ranges::merge(std::exchange(hold_ends, {}), new_ends, std::back_inserter(hold_ends), {},
+                     &HoldEnd::earlier_offers, &HoldEnd::earlier_offers);
   for (HoldEnd& end : hold_ends) move_up(end.earlier_offers);
   for (std::vector<std::size_t>* const places : {&offers_in_assumed_zones_, &offers_with_ages_}) {
     std::erase_if(*places, is_copy);
