@@ -46,6 +46,9 @@ A client that closes a socket with its answer unread resets the connection. One 
 | 204 for every retry | After a crash the first answer may have been read, and the reading is then a new one. |
 | 204 once, and only if the first success is known to be lost | Chosen. The writer then holds one success for one counted reading. |
 
+The first version took any reset for that knowledge. A model that audited it sent a steady value through HAProxy, which resets by habit: of 12 readings 6 got 204, and 3 counted.
+Now a reset within 250 ms of the answer shows that it was seen. A later one proves a loss only if the kernel showed the answer unread in a local client's socket, and otherwise gives 400.
+
 TLS's closing alert would itself cause a reset, since most clients close without reading it. So it is left out behind a watched answer.
 
 **Cost.** A request of 100,000 untimed lines takes 65 to 111 ms, against 29 to 31. One of 1,000 takes 2.4 to 2.8 ms, against 2.1 to 3.0, and one line 1.3 to 1.8, against 1.3 to 1.7.
@@ -75,7 +78,8 @@ In each row both histories bring the gateway the same bytes at the same times. T
 | --- | --- |
 | A device publishes 21 twice. | It resends one 21. The broker passes on neither its DUP nor its packet id. |
 | A writer reads its answer, and writes 21 again. | A proxy read the answer and lost it, or the writer retries after 5 minutes. |
-| A writer resets its connection with the answer unread, and retries. | It read the answer, resets by habit, and measures 21 again. That reading gets 204 and does not count. |
+| A writer sees its answer, and resets at once. | It gives up within 250 ms of the answer's arrival, and retries. |
+| A local writer leaves its answer unread for 250 ms, resets, and retries. | It reads it and resets between two looks, 50 ms apart, and measures 21 again. That reading gets 204 and does not count. |
 | A new gateway gets a new message behind the answer to its ping. | The broker has loaded an old queue, sets no DUP, and has no subscription ids or stamps them as it sends. |
 | A new gateway finds an unread backlog at its only broker. | A bridge has copied it from a broker that an earlier gateway read. |
 | Birth (0), then data (1). | A birth with other aliases of the same types was lost between them, with no notice. |

@@ -10,7 +10,8 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, make_certificate, now_ms
 from harness import Cluster, wait_until
-from site_steps import await_round, campus_of, end, put
+from mqtt_peers import reset
+from site_steps import await_round, campus_of, end, pause, put
 from test_mqtt_hold_ways import is_held
 from test_mqtt_moves import held, paused
 from test_mqtt_sessions import values
@@ -43,6 +44,7 @@ def ask(gateway: Gateway, *bodies: str) -> socket.socket:
 
 def await_answer(connection: socket.socket) -> socket.socket:
     assert select.select([connection], [], [], 30)[0]
+    pause(0.6)  # It lies unread.
     return connection
 
 
@@ -61,9 +63,9 @@ def test_a_retry_counts_once_and_the_next_equal_reading_counts(cleanup: ExitStac
     else:
         await_answer(ask(gateway, LINE, *["witness value=2"] * (loss == "pipelined"))).close()
     wait_until(lambda: values(site, "x"), "the first attempt to count")
-    for _ in "retry", "new":
+    for status in 400 if loss == "pipelined" else 204, 204:
         await_round(site, 2)
-        assert gateway.write(LINE) == 204
+        assert gateway.write(LINE) == status
     assert counted(site, gateway) == {"x": [21, 21]}
 
 
@@ -120,6 +122,19 @@ def test_a_steady_value_whose_answers_are_read_always_counts(cleanup: ExitStack,
         end(gateway)
         gateway.start()
     assert counted(site, gateway.ready()) == {"x": [21] * 8}
+
+
+@pytest.mark.parametrize("idle_s", [0, 0.6])
+def test_a_writer_that_resets_after_reading_loses_nothing(cleanup: ExitStack, site: Cluster,
+                                                          idle_s: float) -> None:
+    gateway = serve(cleanup, site)
+    for _ in range(3):
+        connection = ask(gateway, LINE)
+        assert b" 204 " in connection.recv(1000)
+        pause(idle_s)
+        reset(connection)
+        await_round(site, 2)
+    assert counted(site, gateway) == {"x": [21] * 3}
 
 
 def test_a_retry_keeps_a_hold_unless_it_may_be_a_change(cleanup: ExitStack, clusters: Clusters) -> None:

@@ -1,19 +1,60 @@
 #include "io/http/answer_watch.h"
 
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
+#include <optional>
 #include <thread>
 
+#include "io/net/descriptor.h"
 #include "io/net/event_loop.h"
 
 namespace grove {
 namespace {
 
+constexpr int size_of_fin = 1;
+// A client that hangs up this soon after an answer does so because it has seen it.
+constexpr Micros reaction_time = 250 * millisecond;
+
+// The bytes that wait at the other end, if that is an IPv4 socket of this machine.
+std::optional<std::uint32_t> unread_at_peer(int socket) {
+  sockaddr_in own{};
+  sockaddr_in peer{};
+  socklen_t size = sizeof own;
+  if (getsockname(socket, reinterpret_cast<sockaddr*>(&own), &size) != 0 || own.sin_family != AF_INET ||
+      getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) != 0)
+    return std::nullopt;
+  struct {
+    nlmsghdr head;
+    inet_diag_req_v2 body;
+  } request{};
+  request.head = {
+      .nlmsg_len = sizeof request, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST};
+  request.body = {.sdiag_family = AF_INET, .sdiag_protocol = IPPROTO_TCP};
+  request.body.id = {peer.sin_port,
+                     own.sin_port,
+                     {peer.sin_addr.s_addr},
+                     {own.sin_addr.s_addr},
+                     0,
+                     {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
+  struct {
+    nlmsghdr head;
+    inet_diag_msg body;
+  } reply{};
+  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  if (send(kernel.get(), &request, sizeof request, 0) < 0 ||
+      recv(kernel.get(), &reply, sizeof reply, MSG_DONTWAIT) < 0 ||
+      reply.head.nlmsg_type != SOCK_DIAG_BY_FAMILY || reply.body.id.idiag_dport != own.sin_port)
+    return std::nullopt;
+  return reply.body.idiag_rqueue;
+}
+
 bool is_acknowledged(int socket) {
-  constexpr int size_of_fin = 1;
   int open_bytes = 0;
   return ioctl(socket, SIOCOUTQ, &open_bytes) == 0 && open_bytes <= size_of_fin;
 }
@@ -42,20 +83,34 @@ void WatchedAnswers::note_sent(Micros now) {
   answers_.back().watch->set_socket(socket_);
 }
 
-void WatchedAnswers::end(bool were_read, Micros sent_before) {
+void WatchedAnswers::end(Outcome outcome, Micros sent_before) {
   while (!answers_.empty() && answers_.front().sent_at < sent_before) {
     const std::shared_ptr<AnswerWatch> watch = std::move(answers_.front().watch);
     answers_.pop_front();
     watch->set_socket(-1);
-    watch->on_end(were_read);
+    watch->on_end(outcome);
   }
 }
 
 // No event of a socket tells of an acknowledgment.
-bool WatchedAnswers::await_arrival(Micros deadline) const {
+AnswerWatch::Outcome WatchedAnswers::await_arrival(Micros deadline) const {
   while (!is_acknowledged(socket_) && !is_closed(socket_) && EventLoop::now() < deadline)
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
-  return is_acknowledged(socket_);
+  return is_acknowledged(socket_) ? Outcome::read : Outcome::unread;
+}
+
+void WatchedAnswers::look_at_client() {
+  const std::optional<std::uint32_t> unread = unread_at_peer(socket_);
+  answers_.back().was_seen_unread = unread.value_or(0) > size_of_fin;
+  if (unread && !answers_.back().was_seen_unread && is_acknowledged(socket_)) end(Outcome::read);
+}
+
+AnswerWatch::Outcome WatchedAnswers::after_reset(Micros now) const {
+  if (empty()) return Outcome::read;
+  const Answer& last = answers_.back();
+  if (last.sent_at != 0 && now - last.sent_at < reaction_time) return Outcome::read;
+  return answers_.size() == 1 && (last.sent_at == 0 || last.was_seen_unread) ? Outcome::unread
+                                                                             : Outcome::unknown;
 }
 
 }  // namespace grove

@@ -9,12 +9,13 @@
 
 namespace grove {
 
-// Tells a handler what became of its answer, as far as TCP shows it. A client that closes its socket with an
-// answer unread, or before that comes, resets the connection. Thread-safe.
+// Tells a handler what became of its answer, as far as TCP shows it. Thread-safe.
 class AnswerWatch {
  public:
+  enum class Outcome : std::uint8_t { read, unread, unknown };
+
   // The connection's thread calls this once.
-  std::function<void(bool was_read)> on_end;
+  std::function<void(Outcome)> on_end;
 
   // Whether the client's machine has the answer, and the connection still stands. False after on_end.
   bool has_arrived() const;
@@ -31,6 +32,8 @@ class AnswerWatch {
 // The watched answers of one connection, for its thread.
 class WatchedAnswers {
  public:
+  using Outcome = AnswerWatch::Outcome;
+
   // The socket must outlive it.
   explicit WatchedAnswers(int socket) : socket_(socket) {}
 
@@ -39,14 +42,19 @@ class WatchedAnswers {
   // Of the last one.
   void note_sent(Micros now);
   // For those that were sent before that time.
-  void end(bool were_read, Micros sent_before = never);
-  // Waits for the client's machine to acknowledge all of them. False if it does not, or resets.
-  bool await_arrival(Micros deadline) const;
+  void end(Outcome outcome, Micros sent_before = never);
+  // They pass for read if the client's machine acknowledges all of them by then.
+  Outcome await_arrival(Micros deadline) const;
+  // Ends them if the client is on this machine, and has read them.
+  void look_at_client();
+  // A client resets a connection if it closes it with an answer unread. But some, such as HAProxy, always do.
+  Outcome after_reset(Micros now) const;
 
  private:
   struct Answer {
     std::shared_ptr<AnswerWatch> watch;
     Micros sent_at = 0;
+    bool was_seen_unread = false;
   };
 
   int socket_;

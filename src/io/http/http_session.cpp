@@ -14,6 +14,7 @@ namespace {
 
 constexpr Micros evicted = never - 1;
 constexpr Micros acknowledgment_time = second;
+constexpr Micros look_period = 50 * millisecond;
 
 // Otherwise `wildcards` holds nothing of use.
 bool path_fits(std::string_view pattern, std::string_view path, std::vector<std::string>& wildcards) {
@@ -55,33 +56,41 @@ HttpSession::HttpSession(Descriptor socket, Shared& shared)
 
 void HttpSession::run() { watched_.end(serve_all()); }
 
-bool HttpSession::serve_all() try {
+AnswerWatch::Outcome HttpSession::serve_all() try {
   if (secrets_->tls) SSL_set_accept_state(&socket_.start_tls(*secrets_->tls));
   bool goes_on = true;
   for (Micros patience = limits_.stall; goes_on && await_request(patience); patience = limits_.idle) {
     goes_on = serve_next();
     idle_since_ = EventLoop::now();
   }
-  if (watched_.empty() && goes_on) return true;
+  if (watched_.empty() && goes_on) return AnswerWatch::Outcome::read;
   if (watched_.empty()) socket_.end_tls();
-  return socket_.linger(EventLoop::now() + limits_.stall) &&
-         (watched_.empty() || watched_.await_arrival(EventLoop::now() + acknowledgment_time));
+  shutdown(descriptor(), SHUT_WR);
+  watch_answers();
+  if (!socket_.linger(EventLoop::now() + limits_.stall)) return watched_.after_reset(EventLoop::now());
+  return watched_.await_arrival(watched_.empty() ? 0 : EventLoop::now() + acknowledgment_time);
 } catch (const ConnectionLost& error) {
   // Anyone who reaches the port can cause this, at any rate.
   spdlog::debug("an HTTP connection ended: {}", error.what());
-  return false;
+  return watched_.after_reset(EventLoop::now());
 } catch (const std::exception& error) {
   spdlog::error("an HTTP connection failed: {}", error.what());
-  return false;
+  return AnswerWatch::Outcome::unknown;
 }
 
-// A client has read an answer if it asks again, or keeps the connection for long.
+// Until the client's next sign. One that keeps the connection for long has read them.
+void HttpSession::watch_answers() {
+  const Micros deadline = EventLoop::now() + limits_.stall;
+  while (!watched_.empty() && !reader_.has_unread_bytes() &&
+         !socket_.has_input(EventLoop::now() + look_period))
+    EventLoop::now() < deadline ? watched_.look_at_client() : watched_.end(watched_.await_arrival(0));
+}
+
 bool HttpSession::await_request(Micros patience) {
   const Micros now = EventLoop::now();
-  if (!watched_.empty() && !reader_.has_unread_bytes() && !socket_.has_input(now + limits_.stall))
-    watched_.end(watched_.await_arrival(now));
+  watch_answers();
   if (!reader_.await_message(now + patience)) return false;
-  watched_.end(true, has_asked_ahead_ ? now - limits_.stall : never);
+  watched_.end(AnswerWatch::Outcome::read, has_asked_ahead_ ? now - limits_.stall : never);
   return true;
 }
 

@@ -48,8 +48,9 @@ class HttpSession {
   void stop();
 
  private:
-  // Returns whether the client seems to have read its last answers.
-  bool serve_all();
+  // Returns what has become of the last watched answers.
+  AnswerWatch::Outcome serve_all();
+  void watch_answers();
   bool await_request(Micros patience);
   // Returns whether the connection can take another request.
   bool serve_next();

@@ -186,11 +186,7 @@ bool HttpSocket::linger(Micros deadline) {
   ssize_t size = 0;
   while (is_ready(POLLIN, deadline) && (size = recv(socket_.get(), dropped.data(), dropped.size(), 0)) > 0) {
   }
-  // A read passes over a reset that comes behind the end of the stream.
-  int error = 0;
-  socklen_t error_size = sizeof error;
-  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &error_size);
-  return size >= 0 && error == 0;
+  return size >= 0;
 }
 
 }  // namespace grove

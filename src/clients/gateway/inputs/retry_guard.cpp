@@ -65,8 +65,9 @@ std::optional<Refusals> RetryGuard::take(Batch& batch, HttpResponse& response) {
   try {
     Refusals refusals = intake_.take(batch, batch.arrival(), make_notes);
     const Fate if_unread = refusals.undecided.empty() ? Fate::success_lost : Fate::unknown;
-    watch->on_end = [this, begun = *write, if_unread](bool was_read) {
-      end(begun, was_read ? Fate::answered : if_unread);
+    watch->on_end = [this, begun = *write, if_unread](AnswerWatch::Outcome outcome) {
+      if (outcome == AnswerWatch::Outcome::read) return end(begun, Fate::answered);
+      end(begun, outcome == AnswerWatch::Outcome::unread ? if_unread : Fate::unknown);
     };
     response.watch = watch;
     return refusals;
