@@ -251,7 +251,7 @@ inline constexpr Micros longest_naming_debt = 500 * millisecond;
 
 // A survey crosses a slow link up to this much later, so that control keeps to fast ones.
 inline constexpr Micros longest_ask_delay = 30 * millisecond;
-// Up to this size one whole survey costs less time than the two local ones that a failure may need.
+// Up to this size a whole survey is as quick as local ones, and it renews the control tree.
 inline constexpr std::size_t most_nodes_surveyed_whole = 1000;
 // A local survey that leaves doubts is repeated this often at most, before orders are given.
 inline constexpr unsigned most_local_repeats = 2;

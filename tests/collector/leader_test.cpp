@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/collector/orders.h"
 #include "protocol/ledger/sensors_digest.h"
 #include "support/collector_rig.h"
 #include "support/partials.h"
@@ -99,6 +100,37 @@ TEST_F(LeaderTest, ARepeatedPartialIsRefusedAndDisturbsNothingElse) {
   EXPECT_GE(refusal.rounds.first_missing(), 2);
   EXPECT_EQ(ledger.frontier(0), 1);
   EXPECT_THAT(rig.transport.take<Survey>(relay), IsEmpty());
+}
+
+TEST_F(LeaderTest, ALogThatFallsBehindIsOverloadAndStillGrantsLeases) {
+  report(most, {0, 1});
+  commits = false;
+  Round next = 1;
+  for (int entry = 0; entry < 14; ++entry) {
+    Bytes frames;
+    for (int count = 0; count < 700; ++count, next += max_partial_rounds) {
+      Bytes body;
+      ByteWriter out(body);
+      encode(out, Route{});
+      encoder.encode(out, testing::uniform_partial(most, {next, next + max_partial_rounds},
+                                                   incarnations[most.end_id()]));
+      std::ranges::copy(testing::frame(MessageType::partial, body), std::back_inserter(frames));
+    }
+    hear(frames);
+    if (entry == 6) hear(request(few));
+    rig.commit_one();
+    pass(250 * millisecond);
+  }
+  ASSERT_LT(ledger.frontier(0), next);
+  EXPECT_TRUE(rig.transport.take<Credit>(relay).back().is_loaded);
+  EXPECT_THAT(rig.transport.take<Reply>(relay), SizeIs(1));
+  EXPECT_THAT(rig.transport.take<Survey>(relay), IsEmpty());
+}
+
+TEST(Allowance, LastsASecondAtAHundredRoundsASecondOfManySeries) {
+  Campus campus;
+  while (campus.series.size() < 200'000) campus.series.push_back({});
+  EXPECT_GE(most_window_rounds(campus), 100);
 }
 
 TEST_F(LeaderTest, ALeaseLapsesOnlyOnceItsRelayHasLetGoOfIt) {

@@ -237,6 +237,16 @@ TEST_F(RelayTest, ASourceWhoseRoundIsRefusedHearsOnlyWhatANewGrantSays) {
   EXPECT_THAT(transport.take<Request>(parent), SizeIs(1));
 }
 
+TEST_F(RelayTest, OverloadExplainsALongWaitForAnAckButNoEndlessOne) {
+  give_orders({left});
+  hear(parent, Credit{.serial = 2, .window = 64, .is_loaded = true});
+  hear_round(left, 0);
+  pass(30 * second);
+  EXPECT_THAT(transport.take<Alarm>(parent), IsEmpty());
+  pass(90 * second);
+  EXPECT_EQ(transport.take<Alarm>(parent).at(0).cause, Alarm::Cause::stalled);
+}
+
 TEST_F(RelayTest, ImpossibleEarlyCreditClosesOnlyItsSender) {
   hear(left, Credit{2, no_round});
   give_orders({right});

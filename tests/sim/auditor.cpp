@@ -13,6 +13,18 @@ void demand(bool holds, std::string_view promise, Round round, SensorId sensor =
   if (!holds) throw Violation(fmt::format("{} (round {}, sensor {})", promise, round, sensor));
 }
 
+constexpr LogIndex entries_per_reload = 32;
+
+Ledger reloaded(const Ledger& ledger) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  ledger.save(out);
+  ByteReader in(bytes);
+  Ledger copy;
+  copy.load(in);
+  return copy;
+}
+
 std::size_t digest_of(const Ledger& ledger) {
   std::size_t digest = ledger.final_below();
   boost::hash_combine(digest, ledger.campus()->version);
@@ -62,6 +74,9 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   note_majority(proposed_at);
   check_finality(ledger.final_below());
   if (ledger.campus()) check_completeness(ledger);
+  if (ledger.campus() && applied.index % entries_per_reload == 0)
+    demand(reloaded(ledger).complete_below() == ledger.complete_below(),
+           "a restart would change what is complete", final_below_);
   note_majority(proposed_at);
 }
 

@@ -17,3 +17,4 @@ plant_bug(doubt_taken_for_saved protocol/relay/forwarder.cpp
 
 change_line(local_surveys protocol/collector/epochs.cpp "> most_nodes_surveyed_whole" "> 0")
 add_variant(locality_with_local_surveys local_surveys)
+add_test(NAME sim_locality_with_local_surveys COMMAND sim_locality_with_local_surveys 1 143)

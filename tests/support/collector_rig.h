@@ -25,6 +25,10 @@ class CollectorRig final : public ReplicatedLog, public CollectorHost {
   void commit() {
     for (const Bytes& entry : std::exchange(proposed, {})) collector.apply(++last_index_, entry);
   }
+  void commit_one() {
+    collector.apply(++last_index_, proposed.at(0));
+    proposed.erase(proposed.begin());
+  }
 
   std::uint64_t leading_term() const override { return term; }
   bool has_room() const override { return true; }

@@ -8,6 +8,8 @@ namespace {
 // Each costs time for every sensor or reading, and a leader that is busy for long passes for dead.
 constexpr std::size_t target_entry_sensors = std::size_t{1} << 14;
 constexpr std::size_t target_entry_supplements = std::size_t{1} << 16;
+// A binding lease is also held against all the others, of which so many cost as much as a sensor.
+constexpr std::size_t leases_per_sensor = 8;
 
 bool has_retired(const SensorSet& sensors, const Campus& campus) {
   bool found = false;
@@ -183,7 +185,8 @@ void Questions::answer_the_rest(Micros now) {
   for (std::size_t left = requests_.size(); left > 0 && sensors < target_entry_sensors; --left) {
     Request request = std::move(requests_.front());
     requests_.pop_front();
-    const std::size_t size = request.attach.sensors.size() + 1;
+    const std::size_t others = request.binding ? feed_.ahead().leases().active().size() : 0;
+    const std::size_t size = request.attach.sensors.size() + others / leases_per_sensor + 1;
     if (try_to_answer(request, now)) {
       sensors += size;
     } else {

@@ -123,12 +123,13 @@ void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
   const bool repeated = link.peer_epoch == survey.epoch;
   link.peer_epoch = survey.epoch;
   link.has_alarmed = false;
+  if (repeated) return;
   if (survey.epoch > epoch() && self_ != collector_node) {
     if (must_move(link, survey, now)) moved_ = survey.epoch;
     return moved_ == survey.epoch || link.id == parent_ ? begin_epoch(survey, link.id, now)
                                                         : decline_survey(link, survey);
   }
-  if (survey.epoch != epoch() || repeated) return;
+  if (survey.epoch != epoch()) return;
   routes_.forget(link.id);
 
   // Our own survey tells the neighbour that we are not its child.

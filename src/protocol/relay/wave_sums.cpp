@@ -9,23 +9,29 @@ void WaveSums::begin(const Partial& carrier, Round shift) {
   extremes_.clear();
 }
 
-std::size_t WaveSums::first_cell_of(SeriesId series) {
-  auto column = std::ranges::lower_bound(columns_, series, {}, &Column::series);
-  if (column == columns_.end() || column->series != series) {
-    column = columns_.insert(column, {series, records_.size()});
-    records_.resize(records_.size() + rounds_.size());
+// New columns are merged in all at once, since a piece may bring thousands.
+void WaveSums::find_first_cells(const Cover& cover) {
+  const auto known = std::ssize(columns_);
+  first_cells_.clear();
+  for (const CoverSeries& part : cover.series) {
+    const auto end = columns_.begin() + known;
+    auto column = std::ranges::lower_bound(columns_.begin(), end, part.series, {}, &Column::series);
+    if (column == end || column->series != part.series) {
+      column = columns_.insert(columns_.end(), {part.series, records_.size()});
+      records_.resize(records_.size() + rounds_.size());
+    }
+    first_cells_.push_back(column->first_cell);
   }
-  return column->first_cell;
+  std::ranges::inplace_merge(columns_, columns_.begin() + known, {}, &Column::series);
 }
 
 void WaveSums::add(const Partial& piece, Round first) {
   const RoundRange common{std::max({first, piece.rounds.first, rounds_.first}),
                           std::min(piece.rounds.end, rounds_.end)};
   if (common.empty()) return;
-  first_cells_.clear();
+  find_first_cells(*piece.cover);
   // Offsets count from the piece's first round, which may be before the wave's.
-  for (const CoverSeries& part : piece.cover->series)
-    first_cells_.push_back(first_cell_of(part.series) + piece.rounds.first - rounds_.first);
+  for (std::size_t& cell : first_cells_) cell += piece.rounds.first - rounds_.first;
   for_each_record(piece, common, [&](std::size_t series, std::uint32_t offset, const Record& record) {
     Record& total = records_[first_cells_[series] + offset];
     total = {total.count + record.count, total.sum + record.sum, total.sum_squares + record.sum_squares};

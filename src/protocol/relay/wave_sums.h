@@ -22,7 +22,7 @@ class WaveSums {
     std::size_t first_cell = 0;
   };
 
-  std::size_t first_cell_of(SeriesId series);
+  void find_first_cells(const Cover& cover);
 
   Round shift_ = 0;
   RoundRange rounds_;
