@@ -127,7 +127,7 @@ void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
   if (survey.epoch > epoch() && self_ != collector_node) {
     if (must_move(link, survey, now)) moved_ = survey.epoch;
     return moved_ == survey.epoch || link.id == parent_ ? begin_epoch(survey, link.id, now)
-                                                        : decline_survey(link, survey);
+                                                        : decline_survey(link, survey, now);
   }
   if (survey.epoch != epoch()) return;
   routes_.forget(link.id);
@@ -154,11 +154,15 @@ bool Mesh::must_move(const MeshLink& from, const Survey& survey, Micros now) {
 }
 
 // The neighbour only needs to hear that the link works.
-void Mesh::decline_survey(MeshLink& link, const Survey& survey) {
+void Mesh::decline_survey(MeshLink& link, const Survey& survey, Micros now) {
   link.channel->send(survey);
   routes_.forget(link.id);
-  if (link.state.is_outside()) raise(Cause::link_returned, link.neighbour.id);
-  admit(link);
+  if (!link.state.is_outside()) return;
+  raise(Cause::link_returned, link.neighbour.id);
+  if (!survey.local->sender_was_orphan) return admit(link);
+  // If its echo is lost, what it holds will be sent again, and no report of ours would warn of this link.
+  link.state.on(Event::touched);
+  end_session(link, Event::lost, /*tells_neighbour=*/true, now);
 }
 
 // The neighbour takes the link for live when it hears this.
@@ -203,7 +207,10 @@ void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micro
   if (restarts || orphaned_at_ != never) use_meter_.repeat();
   survey_ = survey;
   if (self_ == collector_node) survey_.release = release();
-  if (survey_.local) survey_.local->sender_has_moved = moved_ == epoch();
+  if (survey_.local) {
+    survey_.local->sender_has_moved = moved_ == epoch();
+    survey_.local->sender_was_orphan = !restarts && orphaned_at_ != never;
+  }
   parent_ = parent;
   if (parent) former_parents_.insert(*parent);
   if (parent) routes_.forget(*parent);

@@ -107,7 +107,7 @@ class Mesh {
   bool is_of_this_epoch(const MeshLink& link) const;
   bool must_move(const MeshLink& from, const Survey& survey, Micros now);
   bool must_ask(const MeshLink& link) const;
-  void decline_survey(MeshLink& link, const Survey& survey);
+  void decline_survey(MeshLink& link, const Survey& survey, Micros now);
   void pass_survey(MeshLink& link);
   void on_echo(MeshLink& link, Echo echo);
   void on_alarm(MeshLink& link, const Alarm& alarm, Micros now);

@@ -176,7 +176,8 @@ struct LocalScope {
   RoundSet to_visit;
   RoundSet cut_off;  // Members that may not know yet that they have lost their place.
   bool sender_has_moved = false;
-  GROVE_FIELDS(to_visit, cut_off, sender_has_moved)
+  bool sender_was_orphan = false;  // And it keeps what it holds.
+  GROVE_FIELDS(to_visit, cut_off, sender_has_moved, sender_was_orphan)
 };
 
 // In a whole survey every relay moves: it takes the neighbour from which it first hears it for its control
