@@ -22,7 +22,13 @@ void WaveSums::find_first_cells(const Cover& cover) {
     }
     first_cells_.push_back(column->first_cell);
   }
-  std::ranges::inplace_merge(columns_, columns_.begin() + known, {}, &Column::series);
+  const auto added = columns_.begin() + known;
+  if (added == columns_.end()) return;
+  const auto later = std::ranges::lower_bound(columns_.begin(), added, added->series, {}, &Column::series);
+  merged_.resize(static_cast<std::size_t>(columns_.end() - later));
+  std::ranges::merge(later, added, added, columns_.end(), merged_.begin(), {}, &Column::series,
+                     &Column::series);
+  std::ranges::copy(merged_, later);
 }
 
 void WaveSums::add(const Partial& piece, Round first) {

@@ -27,6 +27,7 @@ class WaveSums {
   Round shift_ = 0;
   RoundRange rounds_;
   std::vector<Column> columns_;  // In increasing order of series.
+  std::vector<Column> merged_;   // Kept only for its memory.
   std::vector<Record> records_;
   std::vector<Extremes> extremes_;
   std::vector<std::size_t> first_cells_;
