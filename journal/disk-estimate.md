@@ -49,5 +49,7 @@ in 500 series, with rounds of 1 s.
 
 Two guesses were wrong. Describing a series was put at 8 bytes, which fitted 200,000 series and doubled the figure for 800,000: chapters are shorter than was thought, and
 descriptions cheaper. And the made-up loggers never showed the last cause. Only real gateways did, at 11 times the first upper figure.
+A third guess was that readings spread evenly over a round, so that 10 s made a sixth of them late for one of 60 s. With 200 sensors that all read in its last second,
+a gateway wrote 23.4 MB a day against an upper figure of 4.4. Every reading now counts as late.
 
 The plan also said nothing of the archive, which with rounds of a minute grows faster than the log. It now gives that too.

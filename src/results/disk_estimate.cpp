@@ -152,7 +152,8 @@ DiskEstimate estimate_disk(const Campus& campus, const Plan& plan) {
   }
   if (campus.round_period > longest_round_with_waves) {
     const auto sensors = static_cast<double>(std::ranges::count(campus.sensors, false, &Sensor::retired));
-    estimate.untidy += rounds * sensors * std::min(1.0, DiskEstimate::lateness / period) * supplement_bytes;
+    // Devices that all read just before the round ends are all late.
+    estimate.untidy += rounds * sensors * supplement_bytes;
   }
   if (campus.retention != 0) estimate.archived = summaries_bytes_per_day(campus, 60 * second);
   return estimate;
