@@ -65,6 +65,7 @@ Those are the medians of three alternating runs on a busy machine, and nothing w
 | An old retained will at QoS 0 | another QoS, or a queued copy | It is no news, like one at QoS 1, and the status names the sensor. |
 
 The last row is the one place where doubt keeps a value, since the fault script requires it. An unretained will at QoS 0 is lost in an absence just the same.
+It goes only for a value that was held before the absence: the audit showed a device that returned and died within one.
 To clear or mark the retained will would decide it, but other subscribers would hear that.
 
 A wrong step: once restarted ids no longer passed for a loss, a true second death at RabbitMQ passed for a fetched will. Found by reading. Only the connection's first subscription ids

@@ -78,6 +78,22 @@ def test_an_old_will_at_qos_0_spares_a_newer_hold_and_a_queued_one_does_not(
     await_problem(site.cluster, "ahu past an old retained will", is_there=not dies_again)
 
 
+def test_a_return_and_a_second_death_in_one_absence_leave_no_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = held_site(cleanup, clusters, "ahu")
+    mapping = tmp_path / "site.json"
+    mapping.write_text(json.dumps({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}}))
+    site.start("--mqtt", broker.url, "--mapping", mapping)
+    broker.publish("gone/ahu", "lost", options=["--retain", "-q", 0])
+    stop(site.gateway)
+    broker.publish("site/ahu", 21)
+    broker.publish("gone/ahu", "online", "lost", options=["--retain", "-q", 0])
+    site.gateway.start()
+    site.gateway.ready()
+    assert not is_held(site, broker, "ahu")
+
+
 def test_a_last_reading_is_held_again_once_each_will_is_taken_back(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:

@@ -86,9 +86,11 @@ void BrokerReader::restore(const Admission& admission) {
 
 // Nothing is repeated while a broker is away, so the repeats end where the absence began.
 void BrokerReader::note_holds(const Admission& admission) {
+  held_at_connection_.clear();
   for (const auto& [segment, lease] : admission.spool.leases()) {
     for (const auto& [sensor, timeline] : lease.holds().values()) {
       const std::string& name = admission.campus().sensors[sensor].name;
+      if (timeline.is_live()) held_at_connection_.insert(name);
       if (!timeline.is_live() || wills_.source_of(name) != sparkplug::topic_prefix) continue;
       const auto [at, steps] = timeline.present();
       const Round unknown_from = std::max(timeline.repeats().end(), at.round + 1);
@@ -228,8 +230,14 @@ void BrokerReader::Burst::on_new_session() {
 void BrokerReader::Burst::on_old_state(std::string_view topic, std::string_view payload) {
   Batch if_new(*table, batch.arrival());
   reader_.wills_.take(topic, trim_payload(payload), if_new);
-  for (const Batch::HoldEnd& end : if_new.hold_ends)
-    reader_.held_past_wills_.add(table->sensors()[end.sensor], steady_now_);
+  const std::size_t first_end = batch.hold_ends.size();
+  for (const Batch::HoldEnd& end : if_new.hold_ends) {
+    const GatewaySensor& sensor = table->sensors()[end.sensor];
+    // Nothing shows whether a value in the backlog came before or after the will.
+    reader_.held_at_connection_.contains(sensor.name) ? reader_.held_past_wills_.add(sensor, steady_now_)
+                                                      : batch.end_hold(end.sensor, batch.arrival());
+  }
+  doubt_ends_from(first_end);
 }
 
 void BrokerReader::Burst::doubt_ends_from(std::size_t first_end) {

@@ -145,6 +145,7 @@ class BrokerReader {
   Wills orphans_;  // Held sensors whose queue this gateway does not read.
   Strays strays_;
   Returns returns_;
+  absl::flat_hash_set<std::string> held_at_connection_;
   DoubtedHolds ended_in_doubt_;
   DoubtedHolds held_past_wills_;
   std::weak_ptr<const SensorTable> table_;  // Of the last burst.
