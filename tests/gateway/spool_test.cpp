@@ -275,7 +275,7 @@ TEST_F(SpoolTest, Format1OpensWhole) {
     EXPECT_THAT(lease().row_readings(), ElementsAre(FieldsAre(208, 3, 800, false, Amendment::none),
                                                     FieldsAre(328, 2, 4400, false, Amendment::none)));
     EXPECT_FALSE(add(208, 3));
-    EXPECT_TRUE(read_text_file(file).starts_with("grove spool 6\n"));
+    EXPECT_TRUE(read_text_file(file).starts_with("grove spool 7\n"));
   }
 }
 

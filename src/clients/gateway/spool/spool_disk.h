@@ -11,7 +11,7 @@
 
 namespace grove::gateway {
 
-inline constexpr unsigned spool_format = 6;
+inline constexpr unsigned spool_format = 7;
 
 // Names one page of a lease's filled cells.
 struct PageKey {
