@@ -106,12 +106,13 @@ class StreamSource(Source):
     def __init__(self, cleanup: ExitStack, site: Cluster) -> None:
         super().__init__(cleanup, site)
         self.verdict_file = site.dir.with_name("verdicts.csv")
+        self.note_file = site.dir.with_name("notes.txt")
 
     def start(self) -> None:
-        with self.verdict_file.open("a") as verdicts:
+        with self.verdict_file.open("a") as verdicts, self.note_file.open("w") as notes:
             self.process = self.cleanup.enter_context(subprocess.Popen(
                 [GROVE, "send", "-", "--dir", self.site.dir], stdin=subprocess.PIPE, stdout=verdicts,
-                bufsize=0))
+                stderr=notes, bufsize=0))
         self.cleanup.callback(self.process.kill)
         self.write("round," + ",".join(KINDS))
 
@@ -120,7 +121,14 @@ class StreamSource(Source):
         self.process.stdin.write(f"{line}\n".encode())
 
     def offer(self, round_number: int) -> None:
-        self.write(str(round_number) + ",1" * len(KINDS))
+        row = str(round_number) + ",1" * len(KINDS)
+        try:
+            self.write(row)
+        except BrokenPipeError:
+            self.process.wait()
+            assert 'changed the hold_s of "hold", so start the command again' in self.note_file.read_text()
+            self.start()
+            self.write(row)
 
     def crash(self) -> None:
         self.process.kill()
