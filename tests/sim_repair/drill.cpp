@@ -121,8 +121,11 @@ std::uint64_t Drill::epochs() const {
 
 std::uint64_t Drill::restarts() const {
   std::uint64_t count = 0;
-  for (const ReplicaNode& replica : world.replicas)
-    count += replica.host.up() ? replica.collector().leader_status().restarts : 0;
+  for (const ReplicaNode& replica : world.replicas) {
+    if (!replica.host.up()) continue;
+    const auto status = replica.collector().leader_status();
+    count += status.restarts + status.refused_partials;  // Such a partial makes its sources start again.
+  }
   return count;
 }
 
