@@ -15,3 +15,14 @@ Release 0.4.0 (da1ef8c) and 39d74ef, which is 0.7.0 but for its last mends, ran 
 | | p99 to saved | 1,130 ms in each | 1,130 ms in each |
 
 Loggers on full links, senders' row digests and held values were not compared. [Held values with extremes](bugs/many-held-sensors-with-extremes.md) have a limit.
+
+## From 0.7.0 to 5752d63
+
+Local surveys, slices and the rest, in turns with d6dac6b, three runs each of `grove bench --rate max --values room --warm-up 5 --seconds 8`. No result was wrong.
+The host took up to 275 processor-seconds from a run, and least from the last, which explains the spread. Kestrel's median is 3% lower, and that is not settled.
+
+| campus | share of the bound, 0.7.0 | 5752d63 | p99 to saved, 0.7.0 | 5752d63 |
+| --- | --- | --- | --- | --- |
+| kestrel | 321, 336, 323% | 313, 306, 322% | 315, 483, 508 ms | 385, 664, 303 ms |
+| kestrel-floors | 190, 214, 230% | 211, 217, 298% | 565, 463, 418 ms | 451, 459, 328 ms |
+| kestrel-thin-tenants | 344, 343, 346% | 348, 346, 348% | 942, 918, 926 ms | 918, 909, 909 ms |

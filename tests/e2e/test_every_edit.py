@@ -125,7 +125,7 @@ class StreamSource(Source):
         try:
             self.write(row)
         except BrokenPipeError:
-            self.process.wait()
+            assert self.process.wait(timeout=60) == 1
             assert 'changed the hold_s of "hold", so start the command again' in self.note_file.read_text()
             self.start()
             self.write(row)
@@ -136,6 +136,7 @@ class StreamSource(Source):
 
     def finish(self) -> set[Cell]:
         self.process.communicate(timeout=60)
+        assert self.process.returncode >= 0, self.note_file.read_text()
         rows = (line.split(",") for line in self.verdict_file.read_text().splitlines())
         return {(int(row[0]), row[1]) for row in rows if row[-1] == "saved"}
 

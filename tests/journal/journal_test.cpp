@@ -72,6 +72,7 @@ TEST(Journal, AnOldDiskAndAFormerMemberDoNotReviveTheirRoster) {
   SiteHost& former = *rig.site.serving();
   std::map<std::string, MemoryDisk> old;
   for (SiteHost& one : rig.site.hosts) old[one.name()] = one.disk;
+  const Revision revision = rig.primary().copy().roster().revision;
   former.host.set_paused(true);
   rig.pass(10 * second);
   rig.commit();
@@ -84,6 +85,7 @@ TEST(Journal, AnOldDiskAndAFormerMemberDoNotReviveTheirRoster) {
   survivor.start();
   former.start();
   rig.pass(60 * second);
+  for (SiteHost* one : {&former, &survivor}) EXPECT_EQ(one->journal()->copy().roster().revision, revision);
   EXPECT_EQ(rig.site.serving(), nullptr);
 }
 
