@@ -1,6 +1,6 @@
 # Fails the build if a file of src/ includes a layer that comes after its own.
 cmake_minimum_required(VERSION 3.25)
-set(layers base model planner protocol io store results nodes clients gateway admin lab cli)
+set(layers base model planner protocol io store results nodes clients gateway admin lab cli upgrade)
 
 cmake_path(GET CMAKE_CURRENT_LIST_DIR PARENT_PATH root)
 file(GLOB_RECURSE files RELATIVE ${root}/src ${root}/src/*.h ${root}/src/*.cpp)

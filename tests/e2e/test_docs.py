@@ -29,7 +29,7 @@ def code_blocks(page: str, language: str) -> list[str]:
 def test_every_command_has_help_with_an_example_and_a_version() -> None:
     version = re.search(r'version = "(.*)"', (ROOT / "clients/python/pyproject.toml").read_text())
     assert version
-    programs = [["grove"], ["grove-relay"], ["grove-collector"]]
+    programs = [["grove"], ["grove-relay"], ["grove-collector"], ["grove-upgrade"]]
     for program, *words in programs + [["grove", command] for command in commands()]:
         def printed(option: str) -> str:
             return subprocess.check_output([GROVE.with_name(program), *words, option], text=True)

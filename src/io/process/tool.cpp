@@ -27,6 +27,11 @@ Descriptor memory_file(const std::string& content) {
 
 }  // namespace
 
+std::filesystem::path program_path(const char* program) {
+  static const std::filesystem::path folder = std::filesystem::read_symlink("/proc/self/exe").parent_path();
+  return folder / program;
+}
+
 pid_t spawn(const std::vector<std::string>& arguments, const Descriptor& input, const Descriptor& output) {
   std::vector<char*> words;
   words.reserve(arguments.size() + 1);
@@ -58,6 +63,12 @@ pid_t spawn(const std::vector<std::string>& arguments, const Descriptor& input, 
   return pid;
 }
 
+bool wait_for_success(pid_t child) {
+  int status = 0;
+  while (::waitpid(child, &status, 0) < 0 && errno == EINTR) continue;
+  return status == 0;
+}
+
 std::vector<std::string> run_tools(const std::vector<ToolCall>& calls) {
   std::vector<std::pair<pid_t, Descriptor>> started;
   for (const ToolCall& call : calls) {
@@ -68,10 +79,9 @@ std::vector<std::string> run_tools(const std::vector<ToolCall>& calls) {
   std::vector<std::string> outputs;
   std::string failure;
   for (const auto& [pid, output] : started) {
-    int status = 0;
-    while (::waitpid(pid, &status, 0) < 0 && errno == EINTR) continue;
+    const bool succeeded = wait_for_success(pid);
     outputs.push_back(read_text_file(fmt::format("/proc/self/fd/{}", output.get())));
-    if (status == 0) continue;
+    if (succeeded) continue;
     failure = fmt::format("`{}` failed: {}", fmt::join(calls[outputs.size() - 1].arguments, " "),
                           outputs.back().substr(0, max_quoted_bytes));
   }

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -9,8 +10,14 @@
 
 namespace grove {
 
+// Grove's programs are installed side by side.
+std::filesystem::path program_path(const char* program);
+
 // Starts a program in a session of its own, so Ctrl-C does not reach it, with no other descriptor open.
 pid_t spawn(const std::vector<std::string>& arguments, const Descriptor& input, const Descriptor& output);
+
+// Waits until a child has ended.
+bool wait_for_success(pid_t child);
 
 struct ToolCall {
   std::vector<std::string> arguments;

@@ -50,11 +50,6 @@ bool every_thread_stopped(pid_t pid) {
   return true;
 }
 
-fs::path path_of(const char* program) {
-  static const fs::path folder = fs::read_symlink("/proc/self/exe").parent_path();
-  return folder / program;
-}
-
 // A process gets its command line a moment after it starts.
 NodeHandle once_named(NodeHandle node) {
   while (!node.running() && !node.wait_for_exit(0)) std::this_thread::sleep_for(brief_pause);
@@ -106,13 +101,13 @@ NodeHandle start_node(Peer::Role role, const NodeFiles& files) {
   const Descriptor output(::open(files.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!output) throw UserError(fmt::format("cannot write {}: {}", files.log.string(), std::strerror(errno)));
   const char* program = role == Peer::Role::relay ? relay_program : replica_program;
-  return once_named({spawn({path_of(program), files.settings}, input, output), files.settings});
+  return once_named({spawn({program_path(program), files.settings}, input, output), files.settings});
 }
 
-bool can_start_relays_together() { return fs::exists(path_of(forking_program)); }
+bool can_start_relays_together() { return fs::exists(program_path(forking_program)); }
 
 std::vector<NodeHandle> start_relays(std::span<const NodeFiles> relays) {
-  ToolCall call{{path_of(forking_program)}};
+  ToolCall call{{program_path(forking_program)}};
   for (const NodeFiles& files : relays)
     call.arguments.insert(call.arguments.end(), {files.settings, files.log});
   std::istringstream pids(run_tools({call})[0]);

@@ -7,14 +7,14 @@ constexpr std::uint32_t rate_span_s = 3;
 
 }  // namespace
 
-void Activity::begin_entry(Micros unix_time, const Ledger& ledger) {
+void Activity::begin_entry(Micros unix_time, std::size_t sensor_count,
+                           const std::function<Round(SensorId)>& frontier) {
   const auto entry_s = static_cast<std::uint32_t>(unix_time / second);
   if (entry_s == present_s_) return;
   if (present_s_ == 0) present_s_ = entry_s;
-  const std::size_t count = ledger.campus() ? ledger.campus()->sensors.size() : 0;
-  histories_.resize(count, {.added_s = present_s_, .moved_s = present_s_});
-  for (SensorId sensor = 0; sensor < count; ++sensor) {
-    History& history = histories_[sensor] = history_of(sensor, ledger.frontier(sensor));
+  histories_.resize(sensor_count, {.added_s = present_s_, .moved_s = present_s_});
+  for (SensorId sensor = 0; sensor < sensor_count; ++sensor) {
+    History& history = histories_[sensor] = history_of(sensor, frontier(sensor));
     // A new leader's clock may be behind, and a time in the future would hide a silence.
     for (std::uint32_t* time_s : {&history.added_s, &history.moved_s, &history.heard_s})
       *time_s = std::min(*time_s, entry_s);

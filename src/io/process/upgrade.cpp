@@ -1,0 +1,29 @@
+#include "io/process/upgrade.h"
+
+#include <fcntl.h>
+
+#include "base/errors.h"
+#include "io/process/tool.h"
+
+namespace grove {
+namespace {
+
+namespace fs = std::filesystem;
+
+void convert(const fs::path& folder, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), {program_path("grove-upgrade"), absolute(folder)});
+  const pid_t converter = spawn(arguments, Descriptor(::open("/dev/null", O_RDONLY | O_CLOEXEC)),
+                                Descriptor(::dup(STDERR_FILENO)));
+  if (!wait_for_success(converter))
+    throw UserError(folder.string() + " is of an earlier release, and was not converted");
+}
+
+}  // namespace
+
+void upgrade_replica(const fs::path& data_dir, bool has_peers) {
+  const bool may_be_old = exists(data_dir / "log") && !exists(data_dir / "blocks");
+  if (!may_be_old && !exists(data_dir / upgrade_folder_name)) return;
+  has_peers ? convert(data_dir, {"--has-peers"}) : convert(data_dir, {});
+}
+
+}  // namespace grove

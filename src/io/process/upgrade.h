@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+
+// Only the program grove-upgrade reads what earlier releases stored.
+namespace grove {
+
+// It is in a folder whose conversion has not ended.
+inline constexpr std::string_view upgrade_folder_name = "upgrading";
+// A file in a data directory, with the index of the last entry that was converted.
+inline constexpr std::string_view converted_mark_name = "converted";
+
+// Runs that program if the data directory or the backup may need it, and waits. Throws UserError.
+void upgrade_replica(const std::filesystem::path& data_dir, bool has_peers);
+
+}  // namespace grove

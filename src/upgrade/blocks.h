@@ -1,0 +1,11 @@
+#pragma once
+
+#include "upgrade/log_survey.h"
+
+namespace grove::upgrade {
+
+// Fills an empty folder with the results that an old data directory has in its log and its archive.
+void write_blocks(const std::filesystem::path& data_dir, const OldLog& log, LogSurvey& survey,
+                  const std::filesystem::path& folder);
+
+}  // namespace grove::upgrade

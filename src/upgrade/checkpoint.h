@@ -1,0 +1,10 @@
+#pragma once
+
+#include "upgrade/log_survey.h"
+
+namespace grove::upgrade {
+
+// The collector's state at the end of an old log, as replicas store it now.
+Bytes first_checkpoint(const LogSurvey& survey);
+
+}  // namespace grove::upgrade

@@ -1,0 +1,1 @@
+grove_module(old_log grove_moments grove_campus)

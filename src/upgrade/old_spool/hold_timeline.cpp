@@ -1,0 +1,309 @@
+#include "upgrade/old_spool/hold_timeline.h"
+
+namespace grove::old {
+namespace {
+
+// A sender's retry may come after its rounds are sealed, and must not end the hold again.
+constexpr std::size_t kept_closed_faults = 16;
+
+}  // namespace
+
+HoldTimeline::HoldTimeline(const HeldValue& former) {
+  for (const HeldValue::Report& report : former.reports()) {
+    const Round own = report.at.round;
+    put(own, {report.at.offset, report.steps, report.end, std::max(report.next, own + 1), Origin::reported,
+              report.is_answered});
+    if (report.next > own) open_from_ = std::max(open_from_, report.next);
+    state_ = State::live;
+    present_at_ = report.at;
+    present_steps_ = report.steps;
+  }
+}
+
+HoldTimeline::Reports::iterator HoldTimeline::owner_of(Round round) {
+  const auto later = reports_.upper_bound(round);
+  return later == reports_.begin() ? reports_.end() : std::prev(later);
+}
+
+Round HoldTimeline::end_of_own(Reports::const_iterator report) const {
+  return ++report == reports_.end() ? no_round : report->first;
+}
+
+Round HoldTimeline::next_repeat() const {
+  if (due_.empty()) return no_round;
+  // A late report may have taken over rounds that this one had passed.
+  const auto report = reports_.find(*due_.begin());
+  return std::min(report->second.next, end_of_own(report));
+}
+
+HoldTimeline::Outcome HoldTimeline::add(const Value& value) {
+  const bool is_new_state = is_present(value);
+  const Outcome outcome = place(value, is_new_state);
+  if (!is_new_state) return outcome;
+  const bool is_last = outcome <= Outcome::replaces && reports_.rbegin()->first == value.at.round;
+  // A value that is good again, with the time of its last change, gets a whole hold from that news on.
+  Value lasting = value;
+  if (state_ == State::renewed && value.at.round < ended_in_ &&
+      (value.at <= present_at_ || (!faults_.empty() && value.at <= faults_.rbegin()->second)))
+    lasting.stale_from += ended_in_ - value.at.round;
+  if (!is_last || reports_.rbegin()->second.end < lasting.stale_from) carry(lasting);
+  displaced_steps_ = value.at == present_at_ ? present_steps_ : no_reading;
+  present_at_ = value.at;
+  present_steps_ = value.steps;
+  // It has outlasted these faults. One that comes with such a stamp now is news, and ends it on arrival.
+  while (is_resumed() && !faults_.empty() && faults_.rbegin()->second >= value.at) {
+    present_at_ = std::max(present_at_, faults_.rbegin()->second);
+    faults_.erase(std::prev(faults_.end()));
+  }
+  state_ = State::live;
+  return outcome;
+}
+
+bool HoldTimeline::is_present(const Value& value) {
+  if (state_ == State::restarted || is_resumed()) return true;
+  if (value.at == present_at_)
+    return value.steps != present_steps_ && (state_ == State::live || value.steps != displaced_steps_);
+  const auto owner = owner_of(value.at.round);
+  const bool has_report =
+      owner != reports_.end() && owner->first == value.at.round && owner->second.origin == Origin::reported;
+  if (has_report && owner->second.offset == value.at.offset) return false;
+  if (value.at > present_at_) return true;
+  // A device that returns with its clock behind. In a round that has had no report, this is no retry.
+  return is_dead() && value.at.round >= open_from_ && !has_report &&
+         (owner == reports_.end() || owner->second.origin != Origin::dense);
+}
+
+HoldTimeline::Outcome HoldTimeline::place(const Value& value, bool is_present) {
+  const Round own = value.at.round;
+  Outcome outcome = Outcome::held;
+  if (const auto owner = owner_of(own); owner != reports_.end()) {
+    const Report& other = owner->second;
+    if (other.origin == Origin::dense) return Outcome::duplicate;
+    if (owner->first == own && other.origin == Origin::reported) {
+      const bool is_newer = value.at.offset > other.offset ||
+                            (value.at.offset == other.offset && is_present && value.steps != other.steps);
+      if (!is_newer) return Outcome::duplicate;
+      if (!other.is_answered) outcome = Outcome::replaces;
+    }
+  }
+  Round end = value.stale_from;
+  if (!is_present || is_resumed()) {
+    const auto fault = faults_.upper_bound(value.at);
+    if (fault != faults_.end()) end = std::min(end, std::max(fault->first.round, own + 1));
+    // Within a run, the next bad value may have come at once.
+    if (is_known_fault(value.at) && (is_present || value.at < std::prev(fault)->second))
+      end = std::min(end, own + 1);
+  }
+  const auto later = reports_.upper_bound(own);
+  if (later != reports_.end() && std::min(end, later->first) <= open_from_) return Outcome::closed;
+  if (end <= open_from_) return Outcome::closed;
+  put(own, {value.at.offset, value.steps, end, own + 1});
+  return outcome;
+}
+
+// Reports from before the device's clock went back keep their own rounds, and the value gets the others.
+void HoldTimeline::carry(const Value& value) {
+  for (Round round = std::max({value.at.round + 1, ended_in_, open_from_}); round < value.stale_from;) {
+    const auto owner = owner_of(round);
+    const Origin origin = owner == reports_.end() ? Origin::carried : owner->second.origin;
+    if (origin == Origin::dense) {
+      round = end_of_own(owner);
+    } else if (origin == Origin::reported && owner->first == round) {
+      ++round;
+    } else {
+      put(round, {0, value.steps, value.stale_from, round, Origin::carried, true});
+      round = end_of_own(reports_.find(round));
+    }
+  }
+}
+
+void HoldTimeline::put(Round round, const Report& report) {
+  reports_.insert_or_assign(round, report);
+  if (!report.is_answered) waiting_.insert(round);
+  due_.insert(round);
+}
+
+bool HoldTimeline::is_known_fault(Moment at) const {
+  const auto later = faults_.upper_bound(at);
+  return later != faults_.begin() && at <= std::prev(later)->second;
+}
+
+// The last end takes the present value's place, so that what is stamped before it is a backlog.
+void HoldTimeline::expect_history() {
+  if (state_ == State::live) return;
+  const bool has_stamp = !faults_.empty() && faults_.rbegin()->second.round >= ended_in_;
+  const Moment ended = has_stamp ? faults_.rbegin()->second : Moment{ended_in_, never};
+  if (!has_stamp) faults_.emplace(ended, ended);
+  state_ = State::ended;
+  if (ended <= present_at_) return;
+  present_at_ = ended;
+  present_steps_ = displaced_steps_ = no_reading;
+}
+
+void HoldTimeline::expect_current(Round from, State state) {
+  if (state_ == State::live) return;
+  state_ = state;
+  ended_in_ = std::max(ended_in_, from);
+}
+
+void HoldTimeline::end(const End& end) {
+  if (end.kind == End::Kind::before_history) return expect_history();
+  if (end.kind == End::Kind::before_current)
+    return expect_current(std::min(end.at.round, end.arrival), State::renewed);
+  if (end.kind == End::Kind::before_repeat) {
+    if (state_ == State::suspended && end.at == present_at_) expect_current(end.arrival, State::resumed);
+    return;
+  }
+  const bool has_stamp = end.kind == End::Kind::stamped || end.kind == End::Kind::past;
+  if (has_stamp && is_known_fault(end.at)) return;
+  if (end.kind == End::Kind::past) {
+    faults_.emplace(end.at, end.at);
+    auto owner = owner_of(end.at.round);
+    if (owner != reports_.end() && Moment{owner->first, owner->second.offset} <= end.at)
+      cut(owner, std::max(end.at.round, end.earliest));
+    return;
+  }
+  // A stamp that is not after the present value's cannot be the time of its end.
+  const bool is_in_order = has_stamp && end.at > present_at_;
+  const Round round = is_in_order ? end.at.round : end.arrival;
+  cut_all(std::max(round, end.earliest));
+  ended_in_ = std::min(round, end.arrival);
+  if (is_in_order) {
+    const auto later = faults_.upper_bound(end.at);
+    const bool goes_on = later != faults_.begin() && std::prev(later)->first > present_at_;
+    faults_[goes_on ? std::prev(later)->first : end.at] = end.at;
+  }
+  if (end.kind == End::Kind::restart) faults_.clear();
+  if (end.kind == End::Kind::repeated && (state_ == State::live || state_ == State::suspended)) {
+    state_ = State::suspended;
+  } else if (end.kind == End::Kind::restart) {
+    state_ = State::restarted;
+  } else if (state_ != State::restarted) {
+    state_ = has_stamp && !is_dead() ? State::ended : State::dead;
+  }
+}
+
+void HoldTimeline::cut_all(Round round) {
+  auto report = owner_of(round);
+  for (report = report == reports_.end() ? reports_.begin() : report; report != reports_.end(); ++report)
+    cut(report, round);
+}
+
+void HoldTimeline::cut(Reports::iterator report, Round round) {
+  auto& [own, held] = *report;
+  round = std::max(round, held.origin == Origin::carried ? own : own + 1);
+  if (held.origin == Origin::dense || round >= held.end) return;
+  held.end = round;
+  held.next = std::min(held.next, round);
+  due_.insert(own);
+}
+
+void HoldTimeline::close_before(Round round) {
+  open_from_ = std::max(open_from_, round);
+  repeats_.forget_below(open_from_);
+  while (!reports_.empty() && end_of_own(reports_.begin()) <= open_from_ &&
+         reports_.begin()->second.is_answered) {
+    due_.erase(reports_.begin()->first);
+    reports_.erase(reports_.begin());
+  }
+  while (faults_.size() > kept_closed_faults &&
+         std::next(faults_.begin(), kept_closed_faults)->second.round < open_from_)
+    faults_.erase(faults_.begin());
+}
+
+HoldTimeline::Settled HoldTimeline::settle(Round round, std::uint64_t steps, bool is_repeat, Cells& cells) {
+  const std::optional<std::uint64_t> former = repeats_.at(round);
+  if (!former) return cells.add(round, steps, is_repeat) ? Settled::counted : Settled::not_counted;
+  if (former == steps && (is_repeat || steps == no_reading)) return Settled::not_counted;
+  if (!cells.can_amend(round)) return Settled::later;
+  cells.amend(round, *former, steps, is_repeat);
+  return Settled::counted;
+}
+
+Round HoldTimeline::count_reports(Round end, Cells& cells) {
+  for (Round round = next_report(); round < end; round = next_report()) {
+    const auto report = reports_.find(round);
+    const Settled settled = settle(round, report->second.steps, false, cells);
+    if (settled == Settled::later) return round;
+    report->second.is_answered = settled == Settled::counted;
+    repeats_.erase(round);
+    waiting_.erase(waiting_.begin());
+    if (report != reports_.begin()) compact(std::prev(report));
+    compact(report);
+  }
+  return end;
+}
+
+Round HoldTimeline::repeat(Round end, Cells& cells) {
+  end = std::min(end, next_report());
+  while (!due_.empty() && next_repeat() < end) {
+    const auto report = reports_.find(*due_.begin());
+    if (!repeat_one(report, end, cells)) return std::min(end, report->second.next);
+    if (!std::exchange(report->second.is_answered, true)) cells.lose(report->first);
+    due_.erase(due_.begin());
+    compact(report);
+  }
+  return end;
+}
+
+// False if it has more to do.
+bool HoldTimeline::repeat_one(Reports::iterator place, Round end, Cells& cells) {
+  Report& report = place->second;
+  const Round own_end = end_of_own(place);
+  for (Round& round = report.next = std::max(report.next, open_from_);; ++round) {
+    const bool is_over = round >= report.end;
+    if (is_over) round = repeats_.first_from(round);
+    if (round >= own_end) return true;
+    if (round >= end) return false;
+    const std::uint64_t steps = is_over ? no_reading : report.steps;
+    const Settled settled = settle(round, steps, report.is_answered, cells);
+    if (settled == Settled::later) return false;
+    if (settled == Settled::not_counted) continue;
+    repeats_.set(round, steps);
+    report.is_answered |= !is_over;
+  }
+}
+
+void HoldTimeline::compact(Reports::iterator report) {
+  auto& [own, held] = *report;
+  if (held.origin != Origin::reported || !held.is_answered || end_of_own(report) != own + 1) return;
+  held = {.end = own, .next = own, .origin = Origin::dense, .is_answered = true};
+  due_.erase(own);
+  if (std::next(report)->second.origin == Origin::dense) reports_.erase(std::next(report));
+  if (report != reports_.begin() && std::prev(report)->second.origin == Origin::dense) reports_.erase(report);
+}
+
+std::vector<std::pair<Round, std::uint64_t>> HoldTimeline::unanswered() const {
+  std::vector<std::pair<Round, std::uint64_t>> found;
+  for (const auto& [round, report] : reports_) {
+    if (!report.is_answered) found.emplace_back(round, report.steps);
+  }
+  return found;
+}
+
+void decode(ByteReader& in, HoldTimeline& timeline) {
+  using Origin = HoldTimeline::Origin;
+  timeline = {};
+  Round round = 0;
+  for (std::size_t left = in.count(); left > 0; --left) {
+    round += in.number(no_round - 2 - round);
+    const std::uint64_t flags = in.number(static_cast<unsigned>(Origin::last) << 3 | 7U);
+    const HoldTimeline::Report report{decoded<Micros>(in),
+                                      in.number(),
+                                      round + in.number(),
+                                      (flags & 2) != 0 ? round + in.number() : no_round,
+                                      static_cast<Origin>(flags >> 3),
+                                      (flags & 1) != 0};
+    timeline.reports_.emplace_hint(timeline.reports_.end(), round, report);
+    if ((flags & 4) != 0) timeline.waiting_.insert(round);
+    if ((flags & 2) != 0) timeline.due_.insert(round);
+  }
+  decode(in, timeline.repeats_);
+  for (std::size_t left = in.count(); left > 0; --left) {
+    const auto first = decoded<HoldTimeline::Moment>(in);
+    timeline.faults_.emplace(first, decoded<HoldTimeline::Moment>(in));
+  }
+  std::apply([&](auto&... field) { (decode(in, field), ...); }, HoldTimeline::plain_fields(timeline));
+}
+
+}  // namespace grove::old
