@@ -61,6 +61,7 @@ void Catalog::append(const Entry& entry, const std::shared_ptr<const Timeline>& 
   view_.waiting_since =
       std::min(view_.waiting_since, entry.unix_time);  // A new leader's clock may be behind.
   view_.applied = entry.index;
+  view_.snapshot = entry.snapshot;
   view_.written_unix = entry.unix_time;
   view_.final_below = entry.final_below;
   view_.present_end = entry.present_end;

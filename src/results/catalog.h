@@ -27,6 +27,7 @@ class Catalog {
     Round final_below = 0;
     Round present_end = 0;
     Micros unix_time = 0;
+    std::shared_ptr<const store::Snapshot> snapshot;
   };
 
   explicit Catalog(IndexFile& file);

@@ -10,6 +10,7 @@
 #include "protocol/collector/collector_host.h"
 #include "protocol/ledger/ledger.h"
 #include "results/accepted_partials.h"
+#include "results/entry_cells.h"
 #include "results/history_exchange.h"
 #include "results/rate_meter.h"
 
@@ -31,6 +32,11 @@ std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger) {
   timeline.namesakes = ledger.namesakes();
   timeline.set_stand_ins(ledger.stand_ins().rounds());
   return std::make_shared<Timeline>(std::move(timeline));
+}
+
+std::unique_ptr<store::Folder> make_folder(const std::filesystem::path& path) {
+  create_directories(path);
+  return store::disk_folder(path);
 }
 
 // A round that moves on, and how many rounds with readings it passes a second.
@@ -71,6 +77,7 @@ struct ResultStore::Parts {
   void restore(View state) {
     const std::lock_guard lock(upkeep_mutex);
     restored = true;
+    state.snapshot = std::make_shared<store::Snapshot>(blocks.snapshot());
     timeline = state.timeline;
     stand_ins_revision.reset();
     finality.start_at(state.final_below);
@@ -135,6 +142,7 @@ struct ResultStore::Parts {
     if (!catalog.view().timeline) return false;
     measure_progress(catalog.view());
     catalog.save();
+    if (blocks.flush() || blocks.compact()) return true;
     try {
       if (summaries.step(catalog.view()) || enforce_retention(catalog.view())) return true;
     } catch (const DamagedEntry& damage) {
@@ -199,6 +207,8 @@ struct ResultStore::Parts {
   const LogReader& log;
   const bool has_peers;
   const std::chrono::microseconds upkeep_period;
+  const std::unique_ptr<store::Folder> block_folder = make_folder(folder / "blocks");
+  store::Store blocks{*block_folder};
   IndexFile file;
   Archive archive;
   Catalog catalog{file};
@@ -265,9 +275,13 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
     // Sources go on skipping while their sensors are away, and readers should not look through that.
     if (has_reading(partial) || !partial.waves.empty()) unite(parts.accepted, partial.rounds);
   });
-  parts.catalog.append({applied.index, applied.opens_chapter, parts.accepted, applied.rejected,
-                        ledger.final_below(), ledger.present(), entry.unix_time},
-                       parts.timeline);
+  while (!parts.blocks.append(store_entry(applied.index, entry.unix_time, ledger),
+                              [&](store::Batch& batch) { add_entry(batch, applied, entry); }))
+    parts.blocks.flush();
+  parts.catalog.append(
+      {applied.index, applied.opens_chapter, parts.accepted, applied.rejected, ledger.final_below(),
+       ledger.present(), entry.unix_time, std::make_shared<store::Snapshot>(parts.blocks.snapshot())},
+      parts.timeline);
   for (const Command& command : entry.commands) {
     const auto* const expire = std::get_if<Expire>(&command);
     if (expire != nullptr && expire->by_operator) ++parts.expiries_applied;
@@ -297,6 +311,14 @@ RoundSet ResultStore::occupied(RoundRange rounds) const {
 }
 
 LogIndex ResultStore::indexed_through() const { return parts_->catalog.indexed_through(); }
+
+LogIndex ResultStore::flushed() const { return parts_->blocks.flushed(); }
+
+View ResultStore::view() const { return parts_->catalog.view(); }
+
+View ResultStore::wait_for_final(Round round, Micros timeout) const {
+  return parts_->catalog.wait_for_final(round, timeout);
+}
 
 void ResultStore::drop_final_before(Micros unix_time) { parts_->retained_from = unix_time; }
 

@@ -43,12 +43,17 @@ class ResultStore {
   // The index on disk covers the log up to here, and trails it by about a second. A restart must replay
   // from a checkpoint at or before this entry, or from the oldest one kept if there is no such checkpoint.
   LogIndex indexed_through() const;
+  // The same for the blocks.
+  LogIndex flushed() const;
   // Results that were final at this Unix time may go. None does before the first call.
   void drop_final_before(Micros unix_time);
   // Retention lets the log drop the entries before this one. 0 while results are kept for ever.
   LogIndex droppable_before() const;
 
   // For any thread.
+  View view() const;
+  // Returns early once final_below has passed `round`.
+  View wait_for_final(Round round, Micros timeout) const;
   // Those of these rounds that may have a reading. Where the index does not reach, any may.
   RoundSet occupied(RoundRange rounds) const;
   const RoundReader& reader() const;

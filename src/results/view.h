@@ -12,6 +12,10 @@
 
 namespace grove {
 
+namespace store {
+class Snapshot;
+}
+
 // The results as of one log entry. Reads through one view agree with each other.
 struct View {
   LogIndex applied = 0;
@@ -24,7 +28,8 @@ struct View {
   std::shared_ptr<const Timeline> timeline;  // Null until the log has a campus.
   // By series, as of this entry or a recent one: no reading can be added before that round.
   std::shared_ptr<const std::vector<Round>> complete_below;
-  Pace* pace = nullptr;  // Of the reader, if it is a client's.
+  std::shared_ptr<const store::Snapshot> snapshot;  // The sums. Null without a timeline.
+  Pace* pace = nullptr;                             // Of the reader, if it is a client's.
 
   // Reads call it between short pieces of work, under no lock. Throws Cancelled.
   void step() const {

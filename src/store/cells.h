@@ -13,6 +13,17 @@ namespace grove::store {
 using Slot = Round;
 using SlotRange = RoundRange;
 
+// The top bits of an id name its family. Family 0 has the readings, and callers may keep other counts in
+// families 1 and 2.
+inline constexpr unsigned family_shift = 30;
+inline constexpr std::size_t family_count = 4;
+constexpr SeriesId in_family(std::size_t family, SeriesId number) {
+  return static_cast<SeriesId>(family << family_shift) | number;
+}
+constexpr std::size_t family_of(SeriesId series) { return series >> family_shift; }
+// WITHDRAWALS: what is taken out of a series again. Reads subtract it.
+inline constexpr std::size_t withdrawn_family = 2;
+
 // A series that the store keeps by itself: the count of all readings, which shows where there are any.
 inline constexpr SeriesId all_series = std::numeric_limits<SeriesId>::max();
 inline constexpr std::size_t max_bands = 256;

@@ -86,14 +86,12 @@ std::vector<BlockInfo> write_blocks(Folder& folder, const Tail& tail, LogIndex a
     writers.emplace_back(manifest, scope, partition_slots(manifest, level, retention, tuning), tuning);
   }
   std::array<Run, max_levels> runs;
-  const auto add = [&](SeriesId series) {
+  for (const SeriesId series : tail.series()) {
     for (std::size_t level = 0; level < levels.count(); ++level) {
       level == 0 ? tail.read(series, runs[0]) : roll_up(levels, level, runs[level - 1], runs[level]);
       writers[level].add(series, runs[level]);
     }
-  };
-  for (SeriesId series = 0; series < tail.series_end(); ++series) add(series);
-  add(all_series);
+  }
 
   std::vector<BlockInfo> published;
   for (LevelWriter& writer : writers) writer.publish(folder, published);

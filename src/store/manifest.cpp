@@ -6,6 +6,8 @@ namespace grove::store {
 namespace {
 
 constexpr std::string_view magic = "grove manifest\n";
+// Thinning the milestones delays retention by at most this share of its period.
+constexpr Micros milestone_gaps_per_age = 32;
 
 void check_blocks(const Manifest& manifest) {
   const std::size_t level_count = Levels(manifest.clock).count();
@@ -32,6 +34,28 @@ Bytes encode_manifest(const Manifest& manifest) {
   encode(out, manifest);
   append_checksum(bytes, 0);
   return bytes;
+}
+
+void Manifest::add_milestone(Milestone newest) {
+  if (!milestones.empty() && newest.present <= milestones.back().present) return;
+  milestones.push_back(newest);
+  std::vector<Milestone> kept;
+  for (const Milestone next : milestones) {
+    // The middle one of three may go, unless the clock went back, which only it may show.
+    if (kept.size() >= 2 && kept.back().unix_time <= next.unix_time &&
+        next.unix_time - kept[kept.size() - 2].unix_time <=
+            (newest.unix_time - next.unix_time) / milestone_gaps_per_age)
+      kept.pop_back();
+    kept.push_back(next);
+  }
+  milestones = std::move(kept);
+}
+
+// It stops at the first later time, so a clock that was set back makes no round look old.
+Round Manifest::present_before(Micros unix_time) const {
+  const auto later =
+      std::ranges::find_if(milestones, [&](Milestone one) { return one.unix_time >= unix_time; });
+  return later == milestones.begin() ? 0 : std::prev(later)->present;
 }
 
 bool Manifest::has_dropped(const BlockScope& scope) const {

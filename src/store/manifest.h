@@ -8,20 +8,35 @@ namespace grove::store {
 
 inline constexpr const char* manifest_name = "manifest";
 
+// The campus had passed the rounds before `present` by this time.
+struct Milestone {
+  Micros unix_time = 0;
+  Round present = 0;
+
+  GROVE_FIELDS(unix_time, present)
+};
+
 // What a store has on disk. Every change is one replacement of it.
 struct Manifest {
   RoundClock clock;
-  LogIndex flushed = 0;     // The blocks hold each entry up to this one once, and no later one.
-  Micros flushed_unix = 0;  // When that entry was written.
-  SeriesId series_end = 0;  // No series from it on has had a cell.
+  LogIndex flushed = 0;       // The blocks hold each entry up to this one once, and no later one.
+  Micros flushed_unix = 0;    // When that entry was written.
+  SeriesId series_end = 0;    // No series from it on has had a cell.
+  std::uint8_t families = 0;  // A bit for each that has had a cell.
+  // The horizon of rounds. Some before it may be kept, to fill a slot or to stand in for minutes.
+  Round first_round = 0;
   // By level: retention has dropped the rounds before it. It never falls, and is no higher at a coarser
   // level.
   std::vector<Round> kept_from = std::vector<Round>(max_levels);
-  std::vector<BlockInfo> blocks;  // In order of their scopes' keys.
+  std::vector<BlockInfo> blocks;      // In order of their scopes' keys.
+  std::vector<Milestone> milestones;  // Of some flushes, in order. They thin out with age.
 
+  void add_milestone(Milestone newest);
+  // A round that the campus had reached before this time.
+  Round present_before(Micros unix_time) const;
   // Whether retention has dropped the whole partition.
   bool has_dropped(const BlockScope& scope) const;
-  GROVE_FIELDS(clock, flushed, flushed_unix, series_end, kept_from, blocks)
+  GROVE_FIELDS(clock, flushed, flushed_unix, series_end, families, first_round, kept_from, blocks, milestones)
 };
 
 // For the disk, or for a peer.

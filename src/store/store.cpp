@@ -7,12 +7,19 @@
 #include "store/flush.h"
 
 namespace grove::store {
+namespace {
+
+// Retention goes by the times of flushes.
+constexpr Micros tails_per_retention = 8;
+
+}  // namespace
 
 void Batch::add(SeriesId series, Round round, const Cell& cell) {
   GROVE_ASSERT(series != all_series);
   if (cell.sums.count == 0) return;
+  series = in_family(family_, series);  // WITHDRAWALS
   tail_.add(series, round, cell);
-  counts_[round] += cell.sums.count;
+  if (family_of(series) == 0) counts_[round] += cell.sums.count;
 }
 
 void Batch::finish() {
@@ -50,20 +57,34 @@ bool Store::append(const Entry& entry, absl::FunctionRef<void(Batch&)> fill) noe
     return false;
   }
   if (entry.clock.fields() != std::as_const(last_).clock.fields()) {
-    GROVE_ASSERT(blocks_->manifest.series_end == 0 && tail_.bytes() == 0);
+    GROVE_ASSERT(blocks_->manifest.families == 0 && tail_.bytes() == 0);
     GROVE_ASSERT(std::ranges::all_of(sealed_, [](const SealedTail& one) { return one.tail.bytes() == 0; }));
   }
   if (last_.index <= cut_ && cut_ < entry.index) seal_tail();
+  if (entry.unix_time - last_.unix_time >= tail_period()) seal_tail();
   Batch batch(tail_);
   fill(batch);
   batch.finish();
   last_ = entry;
   last_.unix_time = std::max<Micros>(entry.unix_time, 0);
   // Both depend only on the log, and the second brings replicas back in step if they ever cut differently.
-  if (tail_.bytes() >= tuning_.tail_bytes ||
-      last_.unix_time / tuning_.tail_period != sealed_unix_ / tuning_.tail_period)
+  if (tail_.bytes() >= tuning_.tail_bytes || last_.unix_time / tail_period() != sealed_unix_ / tail_period())
     seal_tail();
   return true;
+}
+
+bool Store::has_room() const {
+  const std::lock_guard lock(state_mutex_);
+  return sealed_.size() < max_sealed_tails;
+}
+
+Micros Store::tail_period() const {
+  return std::min(tuning_.tail_period, std::max(last_.retention.rounds / tails_per_retention, second));
+}
+
+LogIndex Store::sealed() const {
+  const std::lock_guard lock(state_mutex_);
+  return sealed_through();
 }
 
 LogIndex Store::sealed_through() const {
@@ -79,6 +100,11 @@ void Store::seal_tail() {
 void Store::seal() {
   const std::lock_guard lock(state_mutex_);
   seal_tail();
+}
+
+void Store::seal_if_idle(Micros unix_time) {
+  const std::lock_guard lock(state_mutex_);
+  if (unix_time - last_.unix_time >= tail_period()) seal_tail();
 }
 
 Snapshot Store::snapshot() const {
@@ -151,6 +177,9 @@ bool Store::flush() {
     manifest.flushed = sealed.last.index;
     manifest.flushed_unix = sealed.last.unix_time;
     manifest.series_end = std::max(manifest.series_end, sealed.tail.series_end());
+    for (std::size_t family = 0; family < family_count; ++family)
+      manifest.families |= sealed.tail.series_end(family) == 0 ? 0 : 1 << family;
+    manifest.add_milestone({sealed.last.unix_time, sealed.last.present});
   };
   Manifest planned = blocks()->manifest;
   const LogIndex after = planned.flushed;
@@ -193,8 +222,13 @@ void Store::expire(const Horizon& horizon) {
   };
   // Until a cell is flushed, the manifest's clock may not be the lasting one.
   const auto set = blocks();
-  if (set->manifest.series_end == 0 || kept_from(set->manifest) == set->manifest.kept_from) return;
-  commit([&](Manifest& manifest) { manifest.kept_from = kept_from(manifest); });
+  const Manifest& before = set->manifest;
+  if (before.series_end == 0) return;
+  if (kept_from(before) == before.kept_from && horizon.rounds <= before.first_round) return;
+  commit([&](Manifest& manifest) {
+    manifest.kept_from = kept_from(manifest);
+    manifest.first_round = std::max(manifest.first_round, horizon.rounds);
+  });
 }
 
 void Store::scrub(Step step) const {

@@ -16,6 +16,7 @@ struct Entry {
   Micros unix_time = 0;
   RoundClock clock;  // It cannot change once the store has a cell.
   Retention retention;
+  Round present = 0;  // The campus has passed the rounds before it, so their retention has begun.
 };
 
 // Takes one entry's cells, in any order. Several for the same series and round add up.
@@ -23,6 +24,12 @@ class Batch {
  public:
   // A cell with a count of 0 is ignored.
   void add(SeriesId series, Round round, const Cell& cell);
+  // WITHDRAWALS: the cells that `fill` adds are taken out instead. They have no extremes.
+  void withdraw(absl::FunctionRef<void()> fill) {
+    family_ = withdrawn_family;
+    fill();
+    family_ = 0;
+  }
 
  private:
   friend class Store;
@@ -30,6 +37,7 @@ class Batch {
   void finish();
 
   Tail& tail_;
+  std::size_t family_ = 0;  // WITHDRAWALS
   absl::flat_hash_map<Round, std::uint64_t> counts_;
 };
 
@@ -49,8 +57,14 @@ class Store {
   // Entries come in rising order, and one that the store has is ignored. `fill` must not throw. Returns
   // false, with nothing taken, while flushes are too far behind: then the same entry must come next.
   [[nodiscard]] bool append(const Entry& entry, absl::FunctionRef<void(Batch&)> fill) noexcept;
-  // Makes all that was appended due for a flush. Replicas leave that to append(), so that their files match.
+  // Whether append() would take another entry.
+  bool has_room() const;
+  // Makes all that was appended due for a flush.
   void seal();
+  // Does so only if an entry of this time would, so that replicas' files still match.
+  void seal_if_idle(Micros unix_time);
+  // The entries up to this one are flushed, or due to be.
+  LogIndex sealed() const;
   Snapshot snapshot() const;
   // The store needs no entry up to this one again.
   LogIndex flushed() const;
@@ -96,6 +110,7 @@ class Store {
   // These need state_mutex_.
   void seal_tail();
   LogIndex sealed_through() const;
+  Micros tail_period() const;
 
   Folder& folder_;
   const Tuning tuning_;

@@ -13,8 +13,8 @@ struct HighWords {
   std::uint64_t carry;
 };
 
-// That of all_series is 0.
-std::size_t list_of(SeriesId series) { return SeriesId{series + 1}; }
+// Within its family, in which all_series is alone.
+SeriesId number_of(SeriesId series) { return series == all_series ? 0 : series % in_family(1, 0); }
 
 template <class Part>
 void put(std::uint64_t*& place, const Part& part) {
@@ -45,29 +45,34 @@ struct Tail::Record {
   Word squares;
 };
 
+void Tail::Family::renew(std::size_t least_size) {
+  const std::size_t size = newest ? newest->size() : 0;
+  auto fresh = std::make_shared<std::vector<std::atomic<Link>>>(std::max(size, least_size));
+  for (std::size_t i = 0; i < size; ++i) (*fresh)[i].store((*newest)[i], std::memory_order_relaxed);
+  newest = std::move(fresh);
+}
+
 // Copies keep the arrays that they have. New words need new links too, or those would lead a copy past its
 // words.
-void Tail::make_room(std::size_t list, std::size_t words) {
-  const bool is_full = size_ + words > capacity_;
-  if (is_full) {
+void Tail::make_room(SeriesId series, std::size_t words) {
+  if (size_ + words > capacity_) {
     capacity_ = std::max(expected_words_ + expected_words_ / 8, 2 * (size_ + words));
     GROVE_ASSERT(capacity_ < std::numeric_limits<Link>::max());
     auto larger = std::make_unique_for_overwrite<Word[]>(capacity_);
     std::copy_n(words_.get(), size_, larger.get());
     words_ = std::move(larger);
+    for (Family& family : families_) family.renew(0);
   }
-  if (const std::size_t lists = newest_ ? newest_->size() : 0; is_full || list >= lists) {
-    auto larger = std::make_shared<std::vector<std::atomic<Link>>>(std::max(lists, 2 * list + 1));
-    for (std::size_t i = 0; i < lists; ++i) (*larger)[i].store((*newest_)[i], std::memory_order_relaxed);
-    newest_ = std::move(larger);
-  }
+  Family& family = families_[family_of(series)];
+  if (number_of(series) >= family.newest->size()) family.renew(2 * std::size_t{number_of(series)} + 1);
 }
 
 void Tail::add(SeriesId series, Round round, const Cell& cell) {
   GROVE_ASSERT(round < no_round && cell.bands.size() <= max_bands);
   constexpr std::size_t most_words = (sizeof(Record) + sizeof(HighWords) + sizeof(Extremes)) / sizeof(Word);
-  make_room(list_of(series), most_words + cell.bands.size());
-  std::atomic<Link>& newest = (*newest_)[list_of(series)];
+  make_room(series, most_words + cell.bands.size());
+  Family& family = families_[family_of(series)];
+  std::atomic<Link>& newest = (*family.newest)[number_of(series)];
   const Link previous = newest.load(std::memory_order_relaxed);
   const Sums& sums = cell.sums;
   const HighWords high{static_cast<Word>(sums.sum >> 64), static_cast<Word>(sums.sum_squares >> 64),
@@ -88,7 +93,7 @@ void Tail::add(SeriesId series, Round round, const Cell& cell) {
   place = std::ranges::copy(cell.bands, place).out;
   newest.store(static_cast<Link>(size_ + 1), std::memory_order_release);
   size_ = place - words_.get();
-  series_end_ = std::max<SeriesId>(series_end_, list_of(series));
+  family.end = std::max(family.end, number_of(series) + 1);
   rounds_ = hull(rounds_, {round, round + 1});
 }
 
@@ -108,10 +113,22 @@ Cell Tail::cell_at(Link link) const {
 }
 
 Tail::Link Tail::newest(SeriesId series) const {
-  if (size_ == 0 || list_of(series) > series_end_) return 0;
-  Link link = (*newest_)[list_of(series)].load(std::memory_order_acquire);
+  const Family& family = families_[family_of(series)];
+  if (number_of(series) >= family.end) return 0;
+  Link link = (*family.newest)[number_of(series)].load(std::memory_order_acquire);
   while (link > size_) link = record_at(link).previous;
   return link;
+}
+
+std::vector<SeriesId> Tail::series() const {
+  std::vector<SeriesId> found;
+  for (std::size_t family = 0; family < family_of(all_series); ++family) {
+    for (SeriesId number = 0; number < series_end(family); ++number) {
+      if (newest(in_family(family, number)) != 0) found.push_back(in_family(family, number));
+    }
+  }
+  if (newest(all_series) != 0) found.push_back(all_series);
+  return found;
 }
 
 void Tail::for_each(SeriesId series, RoundRange rounds,

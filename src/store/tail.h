@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <optional>
@@ -22,8 +23,10 @@ class Tail {
 
   std::size_t bytes() const { return size_ * sizeof(Word); }
   RoundRange rounds() const { return rounds_; }
-  // No series from it on has a cell, but for all_series.
-  SeriesId series_end() const { return series_end_; }
+  // No series of the family from this number on has a cell.
+  SeriesId series_end(std::size_t family = 0) const { return families_[family].end; }
+  // Those that have a cell, in order.
+  std::vector<SeriesId> series() const;
 
   // The last to be added comes first. A round may come several times, and its cells add up.
   void for_each(SeriesId series, RoundRange rounds, absl::FunctionRef<void(Round, const Cell&)> visit) const;
@@ -36,7 +39,15 @@ class Tail {
   using Link = std::uint32_t;  // One more than the index of a record's first word, or 0 for none.
   struct Record;
 
-  void make_room(std::size_t list, std::size_t words);
+  struct Family {
+    void renew(std::size_t least_size);
+
+    std::shared_ptr<std::vector<std::atomic<Link>>>
+        newest;  // By number. A copy may find links past its size.
+    SeriesId end = 0;
+  };
+
+  void make_room(SeriesId series, std::size_t words);
   Link newest(SeriesId series) const;
   Record record_at(Link link) const;
   Cell cell_at(Link link) const;
@@ -45,8 +56,7 @@ class Tail {
   std::shared_ptr<Word[]> words_;  // Those below size_ never change.
   std::size_t size_ = 0;
   std::size_t capacity_ = 0;
-  std::shared_ptr<std::vector<std::atomic<Link>>> newest_;  // By list. A copy may find links past its size.
-  SeriesId series_end_ = 0;
+  std::array<Family, family_count> families_;
   RoundRange rounds_;
 };
 

@@ -56,7 +56,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       collector_(first_campus_, transport_, consensus_, *this),
       housekeeping_(loop, [this] { keep_house(); }) {
   consensus_.on_aside(std::bind_front(&ResultStore::on_peer_message, &results_));
-  consensus_.start(collector_, results_.indexed_through());
+  consensus_.start(collector_, std::min(results_.indexed_through(), results_.flushed()));
   transport_.on_note(log_line);
   transport_.drive(*this);
   scrubber_.set_applied(consensus_.applied_index());

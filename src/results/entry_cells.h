@@ -1,0 +1,17 @@
+#pragma once
+
+#include "store/store.h"
+
+namespace grove {
+
+class Ledger;
+struct AppliedEntry;
+struct LogEntry;
+
+// Adds what an entry adds to the results.
+void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry& entry);
+
+// What the store must know of an entry that the ledger has applied.
+store::Entry store_entry(LogIndex index, Micros unix_time, const Ledger& ledger);
+
+}  // namespace grove
