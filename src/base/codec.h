@@ -1,7 +1,10 @@
 #pragma once
 
 #include <bit>
+#include <map>
 #include <optional>
+#include <set>
+#include <variant>
 #include <string>
 #include <tuple>
 #include <type_traits>
@@ -92,6 +95,65 @@ template <class T>
 void decode(ByteReader& in, std::optional<T>& item) {
   item.reset();
   if (in.number<bool>()) decode(in, item.emplace());
+}
+
+template <class Key, class Value>
+void encode(ByteWriter& out, const std::map<Key, Value>& items) {
+  out.number(items.size());
+  for (const auto& [key, value] : items) {
+    encode(out, key);
+    encode(out, value);
+  }
+}
+
+template <class Key, class Value>
+void decode(ByteReader& in, std::map<Key, Value>& items) {
+  items.clear();
+  for (std::size_t left = in.count(); left > 0; --left) {
+    Key key{};
+    decode(in, key);
+    decode(in, items[key]);
+  }
+}
+
+template <class T>
+void encode(ByteWriter& out, const std::set<T>& items) {
+  encode(out, std::vector(items.begin(), items.end()));
+}
+
+template <class T>
+void decode(ByteReader& in, std::set<T>& items) {
+  std::vector<T> list;
+  decode(in, list);
+  items = {list.begin(), list.end()};
+}
+
+template <class... Kinds>
+void encode(ByteWriter& out, const std::variant<Kinds...>& item) {
+  out.number(item.index());
+  std::visit([&](const auto& content) { encode(out, content); }, item);
+}
+
+// Calls decode_content(Kind&) for the kind that is stored.
+template <class... Kinds, class Decode>
+void decode_with(ByteReader& in, std::variant<Kinds...>& item, Decode decode_content) {
+  std::size_t index = in.number(sizeof...(Kinds) - 1);
+  ((index-- == 0 ? decode_content(item.template emplace<Kinds>()) : void()), ...);
+}
+
+template <class... Kinds>
+void decode(ByteReader& in, std::variant<Kinds...>& item) {
+  decode_with(in, item, [&](auto& content) { decode(in, content); });
+}
+
+template <class... Fields>
+void encode_all(ByteWriter& out, const Fields&... fields) {
+  (encode(out, fields), ...);
+}
+
+template <class... Fields>
+void decode_all(ByteReader& in, Fields&... fields) {
+  (decode(in, fields), ...);
 }
 
 // A message's last field, which takes no room while it is absent.

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "base/round_clock.h"
-#include "model/moments/claim.h"
 #include "model/moments/extremes.h"
 #include "model/moments/round_set.h"
 #include "model/moments/sensor_set.h"
@@ -63,13 +62,6 @@ inline void decode(ByteReader& in, Dating& dating) {
   dating.run = (flags & 4) != 0 ? decoded<RunId>(in) : 0;
 }
 
-// Goes with the goodbye of a binding lease, so that the next one can keep its unsealed rounds open.
-struct Bequest {
-  std::uint64_t heir = 0;  // The token that the same source will ask with next, if any.
-  Bytes note;              // For the next holder alone to read. Without one, the lease just ends.
-
-  GROVE_FIELDS(heir, note)
-};
 
 enum class LeaseState : std::uint8_t {
   active,
@@ -99,7 +91,7 @@ struct Seal {
 // What the log holds of a binding lease beside its rounds.
 struct BindingState {
   Seal seal;
-  std::uint64_t supplements = 0;  // How many readings have been added to rounds that were already sent.
+  std::uint64_t supplements = 0;  // The number of the next reading or repeat that it takes.
   Micros unix_time = 0;           // By the leader's clock.
   std::uint32_t campus_version = 0;
 
@@ -156,19 +148,9 @@ struct Grant {
   // Rounds past the starts that an earlier source spoke for, having left holes before them.
   Trailing<RoundSet> reported;
   Trailing<BindingState> binding;
-  // The note of the lease that this one took the seal of, unless the source is resuming.
-  Trailing<Bytes> inheritance;
-  Trailing<ClaimAnswer> claim_answer;
+  Trailing<bool> has_all_rows;  // A gateway's lease is left with only supplements to send.
 
-  void answer_claim(const ClaimAnswer& answer) {
-    if (!reported) reported.emplace();
-    if (!binding) binding.emplace();
-    if (!inheritance) inheritance.emplace();
-    claim_answer = answer;
-  }
-
-  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, reported, binding,
-               inheritance, claim_answer)
+  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, reported, binding, has_all_rows)
 };
 
 }  // namespace grove

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "model/moments/claim.h"
+#include "base/units.h"
 
 namespace grove {
+
+// Nothing is sealed by a clock that has leapt ahead until that has lasted, for this long at most.
+inline constexpr Micros max_settling_time = 600 * second;
 
 // How long a leap of the clock must last before rounds are closed by it. Drift and delays are soon made up
 // for. The harm of a wrong leap grows with its length, so the wait does too, unless a time server vouches.

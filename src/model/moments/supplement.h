@@ -4,53 +4,46 @@
 
 #include "model/moments/lease.h"
 #include "model/moments/partial.h"
+#include "model/moments/source_sensor.h"
 
 namespace grove {
 
 inline constexpr std::size_t max_supplement_readings = 1 << 14;
+// A sensor with more unsealed repeats has its oldest settled early, so no gateway changes those.
+inline constexpr std::size_t max_open_repeats = 4096;
 
-// The cells of these sensors in these rounds.
-struct RepeatCells {
-  struct Value {
-    SensorId sensor = 0;
-    std::uint64_t steps = 0;
-
-    GROVE_FIELDS(sensor, steps)
-  };
-
+// A sensor's held value counts in these rounds, whatever was said of them before. With no_reading none does.
+// It is only a preview until its lease's seal passes. Its cells are then written, once.
+struct Repeat {
+  SensorId sensor = 0;
   RoundRange rounds;
-  SensorSet sensors;
-  std::vector<Value> new_values;  // The other sensors have the value of their last provisional repeat.
+  std::uint64_t steps = no_reading;
 
-  GROVE_FIELDS(rounds, sensors, new_values)
+  bool operator==(const Repeat&) const = default;
 };
 
-// Readings that the holder of a binding lease adds to rounds which it has already sent, and its seal after
-// them. It numbers these readings, and the log takes a supplement only if `first` is the next number, so
-// each counts once. Only the holder knows which of its cells are empty.
-//
-// It can also withdraw a repeat of a held value that the log holds, and put the true value in its place.
-// Extremes cannot be taken back, so neither such a repeat nor its withdrawal has them.
-struct Supplement {
-  SegmentId segment = 0;    // From the source's certificate, not from the source.
-  std::uint64_t token = 0;  // 0 in the leader's own, which only confirms provisional repeats.
-  std::uint64_t first = 0;
-  Seal seal;
-  std::vector<Partial> partials;  // Without skips. Those that are withdrawn come last.
-  // Which of those are such repeats, of metrics with extremes.
-  std::vector<RepeatCells> provisional_repeats;
-  std::vector<RepeatCells> withdrawn_repeats;
+void encode(ByteWriter& out, const std::vector<Repeat>& repeats);
+void decode(ByteReader& in, std::vector<Repeat>& repeats);
 
-  // Both drop the extremes. Call them in this order.
-  void add_provisional(std::vector<Partial> more);
-  void withdraw(std::vector<Partial> more);
-  // With those that are withdrawn.
+// What the holder of a binding lease adds outside its rows, and its seal after that. It numbers its readings
+// and repeats, and the log takes a supplement only if `first` is the next number, so each counts once. Only
+// the holder knows which of its cells are empty.
+struct Supplement {
+  SegmentId segment = 0;  // From the source's certificate, not from the source.
+  std::uint64_t token = 0;
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
+  Seal seal;
+  std::vector<Partial> partials;  // Without skips.
+  std::vector<Repeat> repeats;    // In the order in which they were said.
+  Round repeated_below = 0;       // Repeats count only in the rounds before this, or before the seal.
+  // It passes over numbers that the holder has forgotten, so earlier repeats count no further.
+  bool has_gap = false;
+
   std::uint64_t reading_count() const;
 };
 
 void encode(ByteWriter& out, const Supplement& supplement);
 void decode(ByteReader& in, Supplement& supplement);
-// It names no repeats.
-Supplement decode_supplement_before_format_5(ByteReader& in);
 
 }  // namespace grove

@@ -44,8 +44,7 @@ Micros Collector::poll(Micros now) {
                                             first_campus_->version > own->version &&
                                             has_new_ways(*own, *first_campus_))
       leader_->await_edit(first_campus_->version);
-    if (const RoundRange doubted = leader_->ahead().strays().doubted(); !doubted.empty())
-      leader_->submit(FoundStrays{host_.occupied(doubted)});
+    
   }
   Micros wake = mesh_.tend(now);
   if (leader_) wake = std::min(wake, leader_->poll(now));
@@ -67,12 +66,11 @@ void Collector::on_message(MeshLink& link, MessageType type, ByteReader& in, Mic
 }
 
 void Collector::apply(LogIndex index, ByteView bytes) {
-  const LogEntry entry = reader_.read(bytes, ledger_.campus().get());
+  const LogEntry entry = reader_.read(bytes);
   AppliedEntry applied{index, entry.opens_chapter};
   std::vector<Ledger::Outcome> outcomes;
   activity_.begin_entry(entry.unix_time, ledger_);
   activity_.note_term(entry.term, entry.unix_time);
-  ledger_.begin_entry(entry.format_version);
   ledger_.enter_term(entry.term, entry.unix_time);
   for (const Command& command : entry.commands) {
     outcomes.push_back(ledger_.apply(command, entry.unix_time));
@@ -109,8 +107,8 @@ Bytes Collector::checkpoint() const {
 void Collector::restore(LogIndex index, ByteView checkpoint) {
   ByteReader in(checkpoint);
   leader_.reset();
-  const std::uint64_t format_version = ledger_.load_checkpoint(in);
-  reader_.load(in, format_version);
+  ledger_.load_checkpoint(in);
+  reader_.load(in);
   activity_.load(in);
   detours_ = {};
   detours_.on_plan(ledger_.plan());
@@ -130,8 +128,11 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
     throw UserError(
         "round_ms cannot change once a deployment has started, since it fixes every round's time");
   }
-  for (const auto& [token, lease] : leader_->ahead().leases().active()) {
-    if (lease.binding) require_segment_stays(*next_version, present.segments[lease.segment].name);
+  const Leases& leases = leader_->ahead().leases();
+  for (const Leases::ByToken* some : {&leases.active(), &leases.off_track()}) {
+    for (const auto& [token, lease] : *some) {
+      if (lease.binding) require_segment_stays(*next_version, present.segments[lease.segment].name);
+    }
   }
   if (replaces) leader_->drop_waiting_edits();
   leader_->submit(SetCampus{std::move(next_version)}, std::move(withdrawal));

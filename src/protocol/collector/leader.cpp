@@ -130,7 +130,7 @@ Micros Leader::feed_log(Micros now) {
   if (now < feed_.next_entry()) return feed_.next_entry();
   feed_arrivals(now);
   questions_.answer_supplements();
-  if (now >= next_repeat_check_) confirm_closed_repeats(now);
+ questions_.answer_reports();
   const bool knows_all = epochs_.state() == Epochs::State::ordered && arrivals_before_orders_ == 0;
   const bool judges_grace = knows_all && arrivals_.empty();
   if (judges_grace && now >= next_grace_check_) check_grace(now);
@@ -142,17 +142,11 @@ Micros Leader::feed_log(Micros now) {
   if (knows_all || knows_askers) questions_.answer_the_rest(now);
   if (epochs_.state() == Epochs::State::surveying) questions_.pass_edits_that_end_no_lease();
   feed_.propose(now);
-  const bool has_repeats = ahead().provisional_repeats().first_round() != no_round;
   // Refused partials make no entry whose commit would wake the leader.
-  return std::min({judges_grace ? next_grace_check_ : never, has_repeats ? next_repeat_check_ : never,
+  return std::min({judges_grace ? next_grace_check_ : never, 
                    inquiries_due, feed_.is_idle() && !arrivals_.empty() ? now : never});
 }
 
-void Leader::confirm_closed_repeats(Micros now) {
-  Supplement confirmation = ahead().confirmation_of_closed_repeats();
-  next_repeat_check_ = now + (confirmation.partials.empty() ? repeat_check_gap : entry_gap);
-  if (!confirmation.partials.empty()) feed_.add(std::move(confirmation));
-}
 
 // Judged with all that is proposed, so that a source whose return is on its way into the log is not expired.
 void Leader::check_grace(Micros now) {

@@ -89,7 +89,6 @@ class Leader final : private Epochs::Listener {
   void refuse(const Feedback::Origin& origin);
   void feed_arrivals(Micros now);
   Micros feed_log(Micros now);
-  void confirm_closed_repeats(Micros now);
   void check_grace(Micros now);
   Micros follow_sources(Micros now);
   Micros barrier_patience() const;
@@ -116,7 +115,6 @@ class Leader final : private Epochs::Listener {
   Micros log_moved_at_ = 0;
   Micros next_floor_ = 0;
   Micros next_grace_check_ = 0;
-  Micros next_repeat_check_ = 0;
 };
 
 }  // namespace grove

@@ -18,7 +18,6 @@ class LogFeed {
 
   LogFeed(std::uint64_t term, const Ledger& committed, ReplicatedLog& log, CollectorHost& host)
       : term_(term), log_(log), host_(host), ahead_(committed) {
-    ahead_.begin_entry(entry_format_version);
   }
 
   // With all that has been proposed or queued. Only a filter: the log decides, and every answer comes from

@@ -8,8 +8,7 @@ namespace {
 // Each costs time for every sensor or reading, and a leader that is busy for long passes for dead.
 constexpr std::size_t target_entry_sensors = std::size_t{1} << 14;
 constexpr std::size_t target_entry_supplements = std::size_t{1} << 16;
-// A binding lease is also held against all the others, of which so many cost as much as a sensor.
-constexpr std::size_t leases_per_sensor = 8;
+
 
 bool has_retired(const SensorSet& sensors, const Campus& campus) {
   bool found = false;
@@ -26,12 +25,14 @@ void Questions::send(const Answer& answer) {
 
 void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
   require_format(
-      requests_.size() + supplements_.size() + inquiries_.size() + early_drains_.size() < max_sensor_ids,
+      requests_.size() + supplements_.size() + reports_.size() + inquiries_.size() + early_drains_.size() < max_sensor_ids,
       "more questions than there can be sources");
   switch (type) {
     case MessageType::request:
       return on_request(decoded<Request>(in));
-    case MessageType::inquiry:
+    case MessageType::gateway_request:
+ return reports_.push_back(decoded<GatewayRequest>(in));
+ case MessageType::inquiry:
       return inquiries_.push_back({decoded<Inquiry>(in), now});
     case MessageType::drained:
       // It may overtake the end of the survey.
@@ -46,7 +47,7 @@ void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
   require_format(supplement.token != 0, "a supplement has no lease");
   const Lease* lease = committed_.leases().find(supplement.token);
   // One with no news only asks how things stand, which needs no entry.
-  if (lease != nullptr && supplement.partials.empty() && supplement.seal <= lease->seal)
+  if (lease != nullptr && supplement.end == supplement.first && supplement.seal <= lease->seal && supplement.repeated_below <= lease->repeated_below)
     return answer_supplement(request.ticket, supplement.token);
   supplements_.push_back(std::move(request));
 }
@@ -91,9 +92,8 @@ void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token) {
   SupplementReply reply{ticket};
   if (const Lease* lease = committed_.leases().find(token)) {
     reply.answer = {lease->binds(), lease->binding_state(*committed_.campus(), host_.unix_time())};
-    if (lease->succession.is_recalled()) reply.answer.is_recalled = true;
     if (has_retired(lease->sensors, *committed_.campus())) {
-      reply.answer.is_recalled = lease->succession.is_recalled();
+      reply.answer.unused = false;
       reply.answer.is_outdated = true;
     }
   }
@@ -104,12 +104,36 @@ void Questions::answer_supplements() {
   for (std::uint64_t readings = 0; readings < target_entry_supplements && !supplements_.empty();
        supplements_.pop_front()) {
     auto& [ticket, supplement] = supplements_.front();
-    readings += supplement.reading_count() + 1;
+    readings += supplement.reading_count() + supplement.repeats.size() + 1;
     LogFeed::Answer answer = [this, ticket = ticket, token = supplement.token](Ledger::Outcome&) {
       answer_supplement(ticket, token);
     };
     feed_.add(std::move(supplement), std::move(answer));
   }
+}
+
+void Questions::answer_reports() {
+  for (std::size_t sensors = 0; sensors < target_entry_sensors && !reports_.empty(); reports_.pop_front()) {
+    GatewayRequest& request = reports_.front();
+    const auto* const of_seats = std::get_if<SeatReport>(&request.report.content);
+    sensors += 1 + (of_seats != nullptr ? of_seats->wanted.size() : 0);
+    answer(std::move(request.report), [this, ticket = request.ticket, number = request.number](GatewayAnswer given) {
+      send(GatewayReply{ticket, number, std::move(given)});
+    });
+  }
+}
+
+void Questions::answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer) {
+  const Ledger& ahead = feed_.ahead();
+  if (!ahead.campus()) return;
+  const auto give = [this, on_answer = std::move(on_answer)](GatewayAnswer given) {
+    given.news.unix_time = host_.unix_time();
+    given.news.unsettled_leap = host_.unsettled_leap();
+    on_answer(std::move(given));
+  };
+  if (std::optional<GatewayAnswer> known = ahead.peek(report, host_.unix_time()))
+    return feed_.after_commit([give, known = std::move(*known)] { give(known); });
+  feed_.add(std::move(report), [give](Ledger::Outcome& outcome) { give(std::get<GatewayAnswer>(std::move(outcome))); });
 }
 
 bool Questions::have_passed(const std::set<std::uint64_t>& tokens, Micros now) {
@@ -122,8 +146,8 @@ bool Questions::have_passed(const std::set<std::uint64_t>& tokens, Micros now) {
 std::set<std::uint64_t> Questions::ended_by(const Command& command) const {
   const Leases& leases = feed_.ahead().leases();
   if (const auto* expire = std::get_if<Expire>(&command)) return leases.holders_of(expire->sensors);
-  if (std::holds_alternative<FoundStrays>(command)) return {};
-  const std::vector<Sensor>& sensors = std::get<SetCampus>(command).campus->sensors;
+  if (!std::holds_alternative<SetCampus>(command)) return {};
+ const std::vector<Sensor>& sensors = std::get<SetCampus>(command).campus->sensors;
   SensorSet retired;
   for (SensorId id = 0; id < sensors.size(); ++id) {
     if (sensors[id].retired() && leases.binder_of(id) == nullptr) retired.append(id);
@@ -185,8 +209,7 @@ void Questions::answer_the_rest(Micros now) {
   for (std::size_t left = requests_.size(); left > 0 && sensors < target_entry_sensors; --left) {
     Request request = std::move(requests_.front());
     requests_.pop_front();
-    const std::size_t others = request.binding ? feed_.ahead().leases().active().size() : 0;
-    const std::size_t size = request.attach.sensors.size() + others / leases_per_sensor + 1;
+    const std::size_t size = request.attach.sensors.size() + 1;
     if (try_to_answer(request, now)) {
       sensors += size;
     } else {
@@ -220,16 +243,17 @@ bool Questions::try_to_answer(Request& request, Micros now) {
   const AttachSource command{request.segment,
                              request.attach,
                              request.binding,
-                             request.bequest.value_or(Bequest{}),
+                             
                              request.knows_taken_rounds,
                              request.dating,
-                             request.binding ? std::optional<Claim>(request.claim) : std::nullopt};
+                             request.binding ? std::optional<Pass>(request.pass) : std::nullopt};
   const std::set<std::uint64_t> disturbed =
-      ahead.leases().disturbed_by(command, *ahead.campus(), ahead.roll_call());
+      ahead.disturbed_by(command);
   if (disturbed.contains(token) ? !barrier_.has_passed(token, relay, now) : !have_passed(disturbed, now))
     return false;
-  if (!request.gap.empty()) {
-    // The answer is to the request as it was made, so that it names every late round since its start.
+  const bool was_held = command.pass && !ahead.may_deliver(command);
+ if (!request.gap.empty()) {
+ // The answer is to the request as it was made, so that it names every late round since its start.
     AttachSource past_gap = command;
     past_gap.attach.offered = {request.gap.end, request.gap.end};
     feed_.add(std::move(past_gap));
@@ -237,8 +261,7 @@ bool Questions::try_to_answer(Request& request, Micros now) {
   feed_.add(command, [this, ticket = request.ticket, token, run = request.dating.run,
                       first = request.attach.offered.first](Ledger::Outcome& outcome) {
     Reply reply{ticket, {}, std::get<Grant>(std::move(outcome))};
-    if (auto& told = reply.grant.claim_answer; told && told->remarks)
-      told->remarks->unsettled_leap = host_.unsettled_leap();
+    
     const auto lease = committed_.leases().active().find(token);
     if (lease != committed_.leases().active().end())
       reply.held = committed_.frontiers().rounds_of(lease->second.first_starter);
@@ -248,7 +271,7 @@ bool Questions::try_to_answer(Request& request, Micros now) {
   });
   for (const std::uint64_t each : disturbed) barrier_.on_ended(each);
   if (const Lease* lease = ahead.leases().find(token);
-      lease != nullptr && lease->state == LeaseState::active && lease->segment == request.segment)
+      lease != nullptr && lease->has_track() && lease->segment == request.segment && !was_held)
     barrier_.on_granted(token, relay);
   grace_.on_attach(ahead, command.attach, now);
   return true;

@@ -23,6 +23,8 @@ class Questions {
 
   // Throws MalformedInput.
   void on_message(MessageType type, ByteReader& in, Micros now);
+  // The answer comes from the log as it is after this call, unless the leader is deposed or resets first.
+  void answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer);
   // An edit of the campus or a retirement.
   void add(WaitingCommand waiting) {
     drop_withdrawn();
@@ -39,6 +41,7 @@ class Questions {
 
   // These put into the log what may go there now.
   void answer_supplements();
+ void answer_reports();
   void pass_edits_that_end_no_lease();
   // These three need the findings, and all partials that came before those to be in the log.
   // An inquiry waits at the barrier for `patience` at most. Returns when the next one's is over.
@@ -78,7 +81,8 @@ class Questions {
   std::deque<Request> requests_;
   std::set<std::uint64_t> with_gaps_;  // The tokens of those requests that name a gap.
   std::deque<SupplementRequest> supplements_;
-  std::deque<WaitingInquiry> inquiries_;
+  std::deque<GatewayRequest> reports_;
+ std::deque<WaitingInquiry> inquiries_;
   std::vector<Drained> early_drains_;
   std::vector<std::pair<Ticket, std::uint64_t>> answered_in_survey_;  // Supplements, with their tokens.
 };

@@ -1,1 +1,1 @@
-grove_module(ledger grove_moments grove_campus grove_readings)
+grove_module(ledger grove_campus grove_seats)

@@ -21,7 +21,7 @@ std::vector<Cohorts::Cohort> Cohorts::cut(SensorRange sensors, const Rules& rule
   std::vector<Cohort> cohorts;
   std::vector<Completeness::Stake> stakes;
   for (SensorId first = sensors.first, id = first; id < sensors.end; ++id) {
-    if (const auto stake = rules.stake_of(id)) stakes.push_back(*stake);
+    stakes.push_back(rules.stake_of(id));
     if (id + 1 < sensors.end && rules.are_alike(id, id + 1)) continue;
     cohorts.push_back({{std::exchange(first, id + 1), id + 1}, completeness_.add(std::exchange(stakes, {}))});
   }

@@ -17,8 +17,7 @@ class Cohorts {
   };
   struct Rules {
     std::function<bool(SensorId, SensorId)> are_alike;
-    // Nothing for a sensor that the completeness is to leave out.
-    std::function<std::optional<Completeness::Stake>(SensorId)> stake_of;
+    std::function<Completeness::Stake(SensorId)> stake_of;
   };
 
   void update(const Frontiers& frontiers, const Rules& rules);

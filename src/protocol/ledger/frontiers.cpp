@@ -34,10 +34,10 @@ const Frontiers::Resolution& Frontiers::resolve(const CoverRef& cover) const {
   RoundRange valid{0, no_round};
   auto last = counts.end();
   cover->sensors.for_each([&](SensorId id) {
-    if (last == counts.end() || last->first != seats_[id].track)
-      last = counts.try_emplace(seats_[id].track).first;
+    if (last == counts.end() || last->first != places_[id].track)
+      last = counts.try_emplace(places_[id].track).first;
     ++last->second;
-    valid.first = std::max(valid.first, seats_[id].start);
+    valid.first = std::max(valid.first, places_[id].start);
   });
   if (counts.contains(no_track)) return resolution;
   std::uint64_t incarnation_sum = 0;
@@ -53,12 +53,12 @@ const Frontiers::Resolution& Frontiers::resolve(const CoverRef& cover) const {
   return resolution;
 }
 
-bool Frontiers::take(const Partial& partial, bool in_order) {
+bool Frontiers::take(const Partial& partial) {
   const Resolution& resolution = resolve(partial.cover);
   const RoundRange rounds = partial.rounds;
   if (rounds.first < resolution.valid.first || rounds.end > resolution.valid.end) return false;
   const auto conflicts = [&](TrackId track) {
-    return in_order ? track_frontiers_[track] != rounds.first : tracks_[track].rounds.overlaps(rounds);
+    return  tracks_[track].rounds.overlaps(rounds);
   };
   if (std::ranges::any_of(resolution.tracks, conflicts)) return false;
   for (const TrackId track : resolution.tracks) add_rounds(track, rounds);
@@ -99,7 +99,7 @@ void Frontiers::touch_all_pages() {
 }
 
 void Frontiers::grow(std::size_t sensor_count, Round first_round, bool expected) {
-  seats_.resize(sensor_count, {.start = first_round, .expected = expected});
+  places_.resize(sensor_count, {.start = first_round, .expected = expected});
   touch_all_pages();
   forget_caches();
 }
@@ -113,7 +113,7 @@ RoundSet Frontiers::pass_on_holes(const SensorSet& sensors, bool wanted) {
   });
   sensors.for_each([&](SensorId id) {
     const auto own = past_holes_.extract(id);
-    if (own && !wanted) edit(id).start = std::max(seats_[id].start, own.mapped().end());
+    if (own && !wanted) edit(id).start = std::max(places_[id].start, own.mapped().end());
   });
   idle_.reset();
   return wanted ? common : RoundSet();
@@ -128,11 +128,11 @@ void Frontiers::bring_back(SensorId sensor, Round round) {
 void Frontiers::open(const SensorSet& sensors, std::uint64_t incarnation, const RoundSet& reported) {
   sensors.for_each([&](SensorId id) {
     GROVE_ASSERT(!leased(id) && !past_holes_.contains(id));
-    edit(id) = {std::max(seats_[id].start, final_below_)};
+    edit(id) = {std::max(places_[id].start, final_below_)};
   });
   add_track(sensors, incarnation);
   for (const RoundRange rounds : reported.ranges())
-    add_rounds(seats_[sensors.ranges().front().first].track, rounds);
+    add_rounds(places_[sensors.ranges().front().first].track, rounds);
 }
 
 void Frontiers::add_track(const SensorSet& sensors, std::uint64_t incarnation) {
@@ -146,7 +146,7 @@ void Frontiers::add_track(const SensorSet& sensors, std::uint64_t incarnation) {
   Track& track = tracks_[id] = {.incarnation = incarnation};
   sensors.for_each([&](SensorId sensor) {
     edit(sensor).track = id;
-    track.starts.push_back(seats_[sensor].start);
+    track.starts.push_back(places_[sensor].start);
   });
   std::ranges::sort(track.starts);
   track_frontiers_[id] = 0;
@@ -155,7 +155,7 @@ void Frontiers::add_track(const SensorSet& sensors, std::uint64_t incarnation) {
 }
 
 void Frontiers::close(const SensorSet& sensors) {
-  const TrackId id = seats_[sensors.ranges().front().first].track;
+  const TrackId id = places_[sensors.ranges().front().first].track;
   GROVE_ASSERT(id != no_track && tracks_[id].starts.size() == sensors.size());
   RoundSet past_holes;
   for (const RoundRange rounds : tracks_[id].rounds.ranges()) {
@@ -173,13 +173,13 @@ void Frontiers::close(const SensorSet& sensors) {
 
 void Frontiers::reincarnate(SensorId sensor, std::uint64_t incarnation) {
   GROVE_ASSERT(leased(sensor));
-  tracks_[seats_[sensor].track].incarnation = incarnation;
+  tracks_[places_[sensor].track].incarnation = incarnation;
   forget_caches();
 }
 
 void Frontiers::skip_to(SensorId sensor, Round round) {
   GROVE_ASSERT(leased(sensor));
-  add_rounds(seats_[sensor].track, {0, round});
+  add_rounds(places_[sensor].track, {0, round});
 }
 
 void Frontiers::set_expected(SensorId sensor, bool expected) {
@@ -197,11 +197,11 @@ void Frontiers::forget_caches() {
 const Frontiers::Idle& Frontiers::idle() const {
   if (idle_) return *idle_;
   Idle& idle = idle_.emplace(Idle{});
-  for (const Seat& seat : seats_) {
-    if (seat.track != no_track) continue;
-    if (seat.expected) idle.lowest_expected = std::min(idle.lowest_expected, seat.start);
-    if (idle.counts.empty() || idle.counts.back().first != seat.start)
-      idle.counts.emplace_back(seat.start, 0);
+  for (const Place& place : places_) {
+    if (place.track != no_track) continue;
+    if (place.expected) idle.lowest_expected = std::min(idle.lowest_expected, place.start);
+    if (idle.counts.empty() || idle.counts.back().first != place.start)
+      idle.counts.emplace_back(place.start, 0);
     ++idle.counts.back().second;
   }
   return idle;
@@ -237,10 +237,10 @@ Round Frontiers::reached_by(std::size_t sensor_count, const SensorSet& left_out)
 
 void Frontiers::save(ByteWriter& out) const {
   StoredFrontiers stored{.final_below = final_below_, .taken_end = taken_end_};
-  for (const Seat& seat : seats_) {
-    stored.frontier.push_back(seat.start);
-    stored.incarnation.push_back(seat.track == no_track ? 0 : tracks_[seat.track].incarnation);
-    stored.expected.push_back(seat.expected ? 1 : 0);
+  for (const Place& place : places_) {
+    stored.frontier.push_back(place.start);
+    stored.incarnation.push_back(place.track == no_track ? 0 : tracks_[place.track].incarnation);
+    stored.expected.push_back(place.expected ? 1 : 0);
   }
   encode(out, stored);
   std::map<std::uint64_t, const RoundSet*> by_incarnation;
@@ -255,8 +255,7 @@ void Frontiers::save(ByteWriter& out) const {
   }
 }
 
-// Format 1 has no holes, so each sensor's frontier serves as its start.
-void Frontiers::load(ByteReader& in, std::uint64_t format_version) {
+void Frontiers::load(ByteReader& in) {
   GROVE_ASSERT(size() == 0);
   const auto stored = decoded<StoredFrontiers>(in);
   const std::size_t sensor_count = stored.frontier.size();
@@ -270,17 +269,17 @@ void Frontiers::load(ByteReader& in, std::uint64_t format_version) {
   for (SensorId sensor = 0; sensor < sensor_count; ++sensor) {
     require_format(stored.incarnation[sensor] == 0 || stored.expected[sensor] != 0,
                    "a checkpoint has a leased sensor that is not expected");
-    seats_.push_back({stored.frontier[sensor], no_track, stored.expected[sensor] != 0});
+    places_.push_back({stored.frontier[sensor], no_track, stored.expected[sensor] != 0});
     if (stored.incarnation[sensor] != 0) leases[stored.incarnation[sensor]].append(sensor);
   }
   touch_all_pages();
   for (const auto& [incarnation, sensors] : leases) {
     add_track(sensors, incarnation);
-    const RoundSet rounds = format_version >= 2 ? decoded<RoundSet>(in) : RoundSet();
+    const auto rounds = decoded<RoundSet>(in);
     for (const RoundRange range : rounds.ranges())
       add_rounds(static_cast<TrackId>(tracks_.size() - 1), range);
   }
-  for (std::size_t left = format_version >= 2 ? in.count() : 0; left > 0; --left) {
+  for (std::size_t left = in.count(); left > 0; --left) {
     const auto sensor = decoded<SensorId>(in);
     require_format(sensor < size() && !leased(sensor),
                    "a checkpoint has holes of a sensor that cannot have any");
@@ -291,10 +290,10 @@ void Frontiers::load(ByteReader& in, std::uint64_t format_version) {
 }
 
 bool Frontiers::is_lease(const SensorSet& sensors, std::uint64_t incarnation) const {
-  const TrackId id = seats_[sensors.ranges().front().first].track;
+  const TrackId id = places_[sensors.ranges().front().first].track;
   bool is_whole =
       id != no_track && tracks_[id].incarnation == incarnation && tracks_[id].starts.size() == sensors.size();
-  sensors.for_each([&](SensorId sensor) { is_whole &= seats_[sensor].track == id; });
+  sensors.for_each([&](SensorId sensor) { is_whole &= places_[sensor].track == id; });
   return is_whole;
 }
 

@@ -18,8 +18,8 @@ class Frontiers {
  public:
   static constexpr SensorId page_sensors = 256;
 
-  // False, with nothing changed, if the partial conflicts. Log entries of format 1 were taken `in_order`.
-  bool take(const Partial& partial, bool in_order = false);
+  // False, with nothing changed, if the partial conflicts. 
+  bool take(const Partial& partial);
   // Which of `rounds` the log holds for the cover. Nothing if its sensors differ in that, or one is fenced.
   std::optional<RoundSet> held_of(const CoverRef& cover, const RoundSet& rounds) const;
 
@@ -29,7 +29,7 @@ class Frontiers {
   // have the same, and returns the rounds past those. Otherwise the holes stay empty, as skips.
   RoundSet pass_on_holes(const SensorSet& sensors, bool wanted);
   // A sensor that has no lease will start no earlier than this.
-  void postpone(SensorId sensor, Round round) { edit(sensor).start = std::max(seats_[sensor].start, round); }
+  void postpone(SensorId sensor, Round round) { edit(sensor).start = std::max(places_[sensor].start, round); }
   // The opposite. Here alone a sensor gets rounds a second time: Strays says which cells must stay empty.
   void bring_back(SensorId sensor, Round round);
   // Leases sensors that have no lease, each from its frontier or the first open round on. They are expected.
@@ -47,22 +47,22 @@ class Frontiers {
   // A supplement has put readings into these rounds.
   void note_taken(RoundRange rounds) { taken_end_ = std::max(taken_end_, rounds.end); }
 
-  std::size_t size() const { return seats_.size(); }
+  std::size_t size() const { return places_.size(); }
   // For each page of sensors. It rises when the lease, the start or the expectation of any of them changes.
   const std::vector<std::uint64_t>& page_versions() const { return page_versions_; }
   // Whether they share those three.
-  bool are_alike(SensorId one, SensorId other) const { return seats_[one] == seats_[other]; }
+  bool are_alike(SensorId one, SensorId other) const { return places_[one] == places_[other]; }
   Round frontier(SensorId sensor) const {
-    const Seat& seat = seats_[sensor];
-    return seat.track == no_track ? seat.start
-           : seat.start <= track_frontiers_[seat.track]
-               ? track_frontiers_[seat.track]
-               : tracks_[seat.track].rounds.first_missing(seat.start);
+    const Place& place = places_[sensor];
+    return place.track == no_track ? place.start
+           : place.start <= track_frontiers_[place.track]
+               ? track_frontiers_[place.track]
+               : tracks_[place.track].rounds.first_missing(place.start);
   }
   // All that the lease of this sensor has reported or skipped, and the rounds before its start.
-  const RoundSet& rounds_of(SensorId sensor) const { return tracks_.at(seats_[sensor].track).rounds; }
-  bool expected(SensorId sensor) const { return seats_[sensor].expected; }
-  bool leased(SensorId sensor) const { return seats_[sensor].track != no_track; }
+  const RoundSet& rounds_of(SensorId sensor) const { return tracks_.at(places_[sensor].track).rounds; }
+  bool expected(SensorId sensor) const { return places_[sensor].expected; }
+  bool leased(SensorId sensor) const { return places_[sensor].track != no_track; }
   bool is_lease(const SensorSet& sensors, std::uint64_t incarnation) const;
   // Every expected sensor has reported or skipped the rounds before this.
   Round spoken_below() const;
@@ -74,18 +74,18 @@ class Frontiers {
   Round highest() const { return std::max(taken_end_, final_below_); }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in, std::uint64_t format_version);
+  void load(ByteReader& in);
 
  private:
   using TrackId = std::uint32_t;
   static constexpr TrackId no_track = ~TrackId{0};
 
-  struct Seat {
+  struct Place {
     Round start = 0;  // Earlier leases spoke for the rounds before it.
     TrackId track = no_track;
     bool expected = true;
 
-    bool operator==(const Seat&) const = default;
+    bool operator==(const Place&) const = default;
   };
   // An active lease.
   struct Track {
@@ -105,9 +105,9 @@ class Frontiers {
     std::vector<std::pair<Round, std::size_t>> counts;
   };
 
-  Seat& edit(SensorId sensor) {
+  Place& edit(SensorId sensor) {
     ++page_versions_[sensor / page_sensors];
-    return seats_[sensor];
+    return places_[sensor];
   }
   void touch_all_pages();
   const Resolution& resolve(const CoverRef& cover) const;
@@ -116,7 +116,7 @@ class Frontiers {
   void add_rounds(TrackId track, RoundRange rounds);
   void forget_caches();
 
-  std::vector<Seat> seats_;
+  std::vector<Place> places_;
   std::vector<std::uint64_t> page_versions_;
   std::map<SensorId, RoundSet> past_holes_;  // What sensors without a lease have past their frontiers.
   std::vector<Track> tracks_;

@@ -1,74 +1,19 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 #include <utility>
 #include <vector>
 
-#include "protocol/ledger/format_3_claim.h"
-#include "protocol/ledger/former_ids.h"
-#include "protocol/ledger/frontiers.h"
+#include "protocol/ledger/lease.h"
 #include "protocol/ledger/log_entry.h"
-#include "protocol/ledger/roll_call.h"
-#include "protocol/ledger/stints.h"
+#include "protocol/ledger/namesakes.h"
 #include "protocol/ledger/strays.h"
-#include "protocol/ledger/succession.h"
 
 namespace grove {
 
-struct Lease {
-  std::uint64_t token = 0;
-  std::uint64_t incarnation = 0;
-  SegmentId segment = 0;
-  SensorSet sensors;
-  std::vector<LeaseRun> runs;
-  // The lease's sensors move together once they have started, so the first to start shows where it stands.
-  SensorId first_starter = 0;
-  std::vector<RoundRange> late;  // Rounds that became final without it, or that it lacked when it ended.
-  LeaseState state = LeaseState::active;
-  Round end_frontier = 0;   // Once it is not active.
-  Micros changed_unix = 0;  // When it ended. While it is active, when its Format3Claim was granted, or 0.
-
-  RoundSet reported;          // As in a Grant.
-  bool is_end_known = false;  // Its source has asked since it ended for good.
-  Stints stints;
-
-  // Its holder acknowledges readings to others, so only a goodbye or the operator ends it.
-  bool binding = false;
-  Seal seal;
-  std::uint64_t supplements = 0;
-  Succession succession;
-  // The last holder's note, until this one has moved its seal. Once it has ended, its own if nobody took
-  // that.
-  Bytes inheritance;
-  std::vector<Legacy> legacies;  // Likewise until it has moved its seal.
-  Legacy left;  // Once it has ended: its note, and those of its ids whose next lease has yet to get that.
-  HistoryId history = 0;     // The last in which it was granted, taken up again, or shown to be over.
-  bool is_outlived = false;  // The last of those. Its holder knows nothing of the bequest.
-  std::uint64_t untouched_since = 0;  // As in a ClaimAnswer.
-  bool is_gateways = false;           // Its holder has asked with a Claim, in an entry of format 5 or later.
-
-  bool binds() const { return binding && state == LeaseState::active; }
-  // All that it has reported or skipped.
-  RoundSet passed(const Frontiers& frontiers) const {
-    return state == LeaseState::active ? frontiers.rounds_of(first_starter) : RoundSet({0, end_frontier});
-  }
-  // A restore has brought it back, and no gateway has said yet whether it still stands.
-  bool awaits_holder(const RollCall& roll_call) const { return binds() && history != roll_call.history(); }
-  // For the status, where gateways look for theirs.
-  std::uint64_t public_number(const RollCall& roll_call) const {
-    return awaits_holder(roll_call) || is_outlived ? 0 : incarnation;
-  }
-  BindingState binding_state(const Campus& campus, Micros unix_time) const {
-    return {seal, supplements, unix_time, campus.version};
-  }
-  // Those of checkpoint format 1.
-  GROVE_FIELDS(token, incarnation, segment, sensors, runs, first_starter, late, state, end_frontier,
-               changed_unix)
-};
-
-// Who may speak for each sensor, and what became of those who once did.
+// Who may speak for each sensor, and what became of those who once did. The SeatBook decides which leases
+// gateways get.
 class Leases {
  public:
   using ByToken = std::map<std::uint64_t, Lease>;
@@ -76,50 +21,56 @@ class Leases {
   // What a change of leases reads and moves.
   struct Context {
     const Campus& campus;
+    const Namesakes& namesakes;
     Frontiers& frontiers;
     Strays& strays;
-    const RollCall& roll_call;
     Micros unix_time = 0;
     Round present_round = 0;
-    std::uint64_t format_version = entry_format_version;
     // A sensor that stands past `credible_until` begins its next lease at `open_from`.
     Round credible_until = no_round;
     Round open_from = 0;
-    // For the sensors of a new binding lease: how far their rows may have been published as complete.
-    std::map<SensorId, Round> complete_below;
   };
 
-  Grant attach(const AttachSource& request, const Context& context);
-  using MayFill = std::function<bool(const Lease&, SensorId, RoundRange)>;
+  // For a source that is no gateway. `is_seated` says that a gateway has one of its sensors.
+  Grant attach(const AttachSource& request, bool is_seated, const Context& context);
   // False if the supplement is not the lease's next, or reaches outside what the lease may still fill.
-  bool take(const Supplement& supplement, Frontiers& frontiers, const MayFill& may_fill);
-  // Ends the lease that holds this sensor, if any does.
+  bool take(const Supplement& supplement, Frontiers& frontiers);
+  // Ends the lease that holds this sensor, unless that is a gateway's.
   void end_holder_of(SensorId sensor, LeaseState reason, const Context& context);
-  // Ends the bequeathed leases that nobody will take over.
-  void release_unwanted(const Context& context);
-  void end_roll_call(const Context& context);
   // Drops the records that no source can need any more.
   void forget_old(const Context& context);
 
+  // These are for the SeatBook, and are in seated_leases.cpp.
+  // Takes the sensor from any ordinary source. Returns the seat that a gateway could have in its place.
+  Seat make_way(SensorId sensor, const Context& context);
+  const Lease& seat(const SeatedLease& terms, JournalId journal, SegmentId segment, const Context& context);
+  void set_ends(const SeatedLease& terms);
+  // It gets the track of its sensors if it has rows left, so no earlier lease of theirs may have any.
+  Grant attach_seated(const Attach& attach, const Context& context);
+  void unseat(std::uint64_t token, LeaseState reason, const Context& context);
+
+  // Those that have a track.
   const ByToken& active() const { return active_; }
+  // Gateways' leases that wait for their track, or have sent all their rows.
+  const ByToken& off_track() const { return off_track_; }
   const Lease* find(std::uint64_t token) const;
-  // The active lease that has this sensor, or null. The second gives it only if it is binding.
+  // The lease that has this sensor's track, or null. The second gives it only if it is binding.
   const Lease* active_holder_of(SensorId sensor) const;
   const Lease* binder_of(SensorId sensor) const;
-  // The same, or the one that has ended, unless it is forgotten.
+  // The same, or the one that had it last, unless it is forgotten.
   const Lease* last_holder_of(SensorId sensor) const {
     return was_ever_leased(sensor) ? find(holder_[sensor]) : nullptr;
   }
-  // The tokens of the active leases that have any of these sensors.
+  // Whether a binding source that is no gateway has the sensor, under any of its ids.
+  bool is_bound_by_sender(SensorId sensor, const Namesakes& namesakes) const;
+  // The tokens of the leases that have any of these sensors' tracks.
   std::set<std::uint64_t> holders_of(const SensorSet& sensors) const;
-  // Those that the request would end, or take up from where the log stands.
+  // Those that the request of a source that is no gateway would end, or take up from where the log stands.
   std::set<std::uint64_t> disturbed_by(const AttachSource& request, const Campus& campus,
-                                       const RollCall& roll_call) const;
-  bool knows_a_gateway() const;
-  // Those that have left a note for some sensors, and ended less than `span` before or after that time.
-  std::vector<const Lease*> with_legacies_around(Micros unix_time, Micros span) const;
-  // The first round that a supplement may still reach, or no_round.
+                                       const Namesakes& namesakes) const;
+  // The first round that a supplement of a lease with a track may still reach, or no_round.
   Round lowest_trailing_seal() const { return trailing_seals_.empty() ? no_round : *trailing_seals_.begin(); }
+
   // The active leases again, in a form that is quick to walk hundreds of times a second.
   struct Mover {
     SensorId first_starter = 0;
@@ -131,74 +82,36 @@ class Leases {
   Round spoken_end(SensorId sensor, const Frontiers& frontiers) const;
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in, const Frontiers& frontiers, std::uint64_t format_version);
+  void load(ByteReader& in, const Frontiers& frontiers);
 
  private:
   Lease* find(std::uint64_t token) { return const_cast<Lease*>(std::as_const(*this).find(token)); }
   void set_seal(Lease& lease, Seal seal);
-  void release(Lease& lease, const Context& context);
-  Bytes take_last_word(const AttachSource& request);
-  // Call it before the lease ends.
-  void keep_legacy(Lease& lease, bool has_successor, const Context& context);
-  // Call these two once the predecessors have ended, and before the sensors are claimed.
-  Round first_round_left_to(const SensorSet& sensors, const Campus& campus) const;
-  std::vector<Legacy> take_legacies(const AttachSource& request, ByteView inheritance,
-                                    const Context& context);
-  std::uint64_t rival_of(const AttachSource& request) const;
-  // The incarnation of a predecessor that has said goodbye and waits for its standbys, or 0.
-  std::uint64_t bequest_for(const AttachSource& request) const;
-  SensorSet blocked_in(SegmentId segment, const Campus& campus) const;
-  SensorSet senders_sensors_in(SegmentId segment) const;
-  Grant answer(const AttachSource& request, const Context& context);
-  bool awaits_roll_call(const AttachSource& request, const Context& context) const;
-
-  // These are in leases_claims.cpp.
-  void end_outlived(const AttachSource& request, const Claim& claim, const Context& context);
-  std::set<std::uint64_t> predecessors_of(const AttachSource& request) const;
-  std::optional<LeaseState> line_up(const AttachSource& request, const Context& context);
-  bool must_wait(const AttachSource& request, const Campus& campus, const RollCall& roll_call) const;
-  bool is_bound_under_former_id(const AttachSource& request, const Campus& campus) const;
-  std::uint64_t last_ended_for(const AttachSource& request, const Campus& campus) const;
-  std::uint64_t untouched_since(const AttachSource& request, const Context& context) const;
-  std::optional<LoggedLease> logged_for(const Lease& lease, const AttachSource& request,
-                                        const Context& context) const;
-  std::set<SensorId> superseded_among(const SensorSet& sensors, const Campus& campus) const;
-
-  // These are in leases_format_3.cpp.
-  bool is_outlived(const Lease& lease, const Format3Claim& claim) const;
-  bool has_former_lease(const AttachSource& request, const Format3Claim& claim) const;
-  std::set<std::uint64_t> predecessors_of(const AttachSource& request, const Format3Claim& claim,
-                                          const Campus& campus) const;
-  std::optional<LeaseState> line_up(const AttachSource& request, const Format3Claim& claim,
-                                    const Context& context);
-  bool must_wait(const AttachSource& request, const Format3Claim& claim, const Campus& campus) const;
-  bool may_wait_for(SegmentId waiter, SegmentId awaited, const Campus& campus) const;
-
-  void start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
-                              const Context& context);
-  bool has_gone_on_since(SensorId former, SensorId sensor) const;
-  void take_from_later_ids(const AttachSource& request, const Context& context);
+  bool any_bound(const SensorSet& sensors, const Namesakes& namesakes) const;
+  void start_after_namesakes(SensorId sensor, const Context& context);
   void bar(const AttachSource& request, LeaseState reason, const Context& context);
-  void withdraw(const AttachSource& request, const Context& context);
-  void leave_line(const AttachSource& request, std::uint64_t heir, const Context& context);
-  void say_goodbye(Lease& lease, const Bequest& bequest, const Context& context);
-  Lease& take_over(const AttachSource& request, const Context& context);
-  // A gateway may have acknowledged readings for the `continued` sensors already, so those are not brought
-  // back.
-  Lease& claim(const AttachSource& request, const Context& context, const std::set<SensorId>& continued = {});
+  Lease& claim(const AttachSource& request, const Context& context);
+  void go_on(Lease& lease, const AttachSource& request, const Context& context);
   void begin_stint(Lease& lease, RunId run, Frontiers& frontiers);
   void resume(Lease& lease, const Context& context);
   void end(Lease& lease, LeaseState reason, const Context& context);
+  void take_track(Lease& lease, const Context& context);
+  void leave_track(Lease& lease, Frontiers& frontiers);
 
   // Leases move between these by node, so references to them stay valid.
   ByToken active_;
+  ByToken off_track_;
   ByToken ended_;
   std::vector<std::uint64_t> holder_;    // By sensor: the token that last claimed it.
   std::multiset<Round> trailing_seals_;  // Of the active leases.
-  // The end and the token of each lease whose `left` has sensors, and of some others. Not stored.
-  std::set<std::pair<Micros, std::uint64_t>> with_legacies_;
   std::uint64_t last_incarnation_ = 0;
   mutable std::vector<Mover> movers_;  // Emptied by any change.
 };
+
+// Whether these are sensors of the segment, and mean what their source takes them for.
+bool are_of_segment(const SensorSet& sensors, std::uint64_t digest, SegmentId segment, const Campus& campus);
+LeaseRun run_of(SensorId sensor, const Seat& seat, const Campus& campus);
+// If the sensor has no lease and has leapt too far ahead, it will speak from the present again.
+void bring_back_if_astray(SensorId sensor, const Leases::Context& context);
 
 }  // namespace grove

@@ -1,16 +1,12 @@
 #include "protocol/ledger/ledger.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/assert.h"
-#include "protocol/ledger/earlier_rounds.h"
 
 namespace grove {
 namespace {
 
-// How long a moved sensor's open rounds wait between its old lease and its new one, which may never come.
-constexpr Micros move_patience = 10 * second;
 
 // Readers index the campus with what a plan holds, and follow its paths.
 bool fits(const SetPlan& command, const Campus& campus) {
@@ -34,12 +30,6 @@ bool fits(const SetPlan& command, const Campus& campus) {
 
 }  // namespace
 
-void Ledger::begin_entry(std::uint64_t format_version) {
-  format_version_ = format_version;
-  // Replicas have checkpoints of different ages, so they may use only what an old checkpoint holds.
-  if (format_version >= 3 && !notes_strays_) strays_.doubt({present(), readings_end_});
-  notes_strays_ = format_version >= 3;
-}
 
 void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   doubted_leap_ = 0;
@@ -50,9 +40,9 @@ void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
     return;
   }
   roll_call_.begin(history, unix_time);
-  restored_readings_end_ = readings_end_;
-  may_lack_edits_ = format_version_ >= 5;
-  if (leases_.knows_a_gateway()) roll_call_.hold_rounds(present());
+  may_lack_edits_ = true;
+  seats_.begin_history();
+  if (!journals_.all().empty() || !campus()->gateways.empty()) roll_call_.hold_rounds(present());
 }
 
 Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
@@ -62,73 +52,32 @@ Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
 
 void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (!campus()) return;
-  const bool was_open = roll_call_.is_open();
   roll_call_.advance(unix_time);
-  if (was_open && !roll_call_.is_open()) {
-    leases_.end_roll_call(context(unix_time));
-    stand_ins_.follow_leases(stand_in_context());
-  }
-  if (format_version_ < 5) unnamed_repeats_end_ = readings_end_;
-  if (format_version_ == 1) present_.trust(std::max(highest(), spoken_below()));
-  std::erase_if(moves_, [&](const FormerId& ids) { return leases_.was_ever_leased(ids.sensor); });
-  moves_open_from_ = first_round_of_moves(unix_time);
-  frontiers_.finalize(
-      present_.limit(closed_below_all(), frontiers_, strays_, outlook(unix_time - doubted_leap_)));
+  seats_.expire(unix_time);
+  frontiers_.finalize(present_.limit(closed_below_all(unix_time), frontiers_, strays_, outlook(unix_time - doubted_leap_)));
   if (!opened_chapter) return;
   leases_.forget_old(context(unix_time));
   strays_.forget_below(final_below());
-  std::erase_if(closed_before_lease_, [&](const auto& each) { return each.second <= final_below(); });
+  seats_.forget_below(final_below());
 }
 
 bool Ledger::has_overdue_finality(Micros unix_time, Micros doubted_leap) const {
   return roll_call_.is_due(unix_time) ||
-         (moves_open_from_ != no_round && first_round_of_moves(unix_time) > moves_open_from_) ||
-         Present(present_).limit(closed_below_all(), frontiers_, strays_, outlook(unix_time - doubted_leap)) >
-             final_below();
+         Present(present_).limit(closed_below_all(unix_time), frontiers_, strays_, outlook(unix_time - doubted_leap)) > final_below();
 }
 
-Round Ledger::closed_below_all() const {
-  return roll_call_.holds_rounds() ? final_below() : std::min(sealed_below_all(), repeats_.first_round());
+Round Ledger::closed_below_all(Micros unix_time) const {
+  if (roll_call_.holds_rounds()) return final_below();
+  return std::min({spoken_below(), leases_.lowest_trailing_seal(), seats_.first_open_round(final_below(), unix_time)});
 }
 
-Round Ledger::sealed_below_all() const {
-  return std::min({spoken_below(), leases_.lowest_trailing_seal(), moves_open_from_});
-}
 
-Round Ledger::first_round_of_moves(Micros unix_time) const {
-  Round first = no_round;
-  for (const auto& [sensor, former] : moves_) {
-    const Lease* const last = leases_.last_holder_of(former);
-    if (last != nullptr && last->left.sensors.contains(former) && !leases_.was_ever_leased(sensor) &&
-        std::abs(unix_time - last->changed_unix) < move_patience)
-      first = std::min(first, last->seal.below);
-  }
-  if (format_version_ < 6) return first;
-  for (const Lease* const last : leases_.with_legacies_around(unix_time, move_patience)) {
-    last->left.sensors.for_each([&](SensorId id) {
-      if (last->seal.below < first && has_left_behind(*last, id)) first = last->seal.below;
-    });
-  }
-  return first;
-}
 
-// The sensor has had no lease since this one. A successor has taken only others, or an edit has given it an
-// id that no standby had asked for.
-bool Ledger::has_left_behind(const Lease& lease, SensorId sensor) const {
-  if (!lease.is_gateways || leases_.last_holder_of(sensor) != &lease) return false;
-  bool awaits_lease = !campus()->sensors[sensor].retired();
-  namesakes_->for_each(sensor, [&](SensorId id) {
-    awaits_lease |= !campus()->sensors[id].retired() && !leases_.was_ever_leased(id);
-  });
-  return awaits_lease;
-}
 
 Present::Outlook Ledger::outlook(Micros unix_time) const {
-  const Micros lead = format_version_ >= 4 ? std::min(campus()->grace, max_credible_lead) : campus()->grace;
-  const Round slack = format_version_ == 1 ? no_round : static_cast<Round>(lead / clock_.period) + 1;
-  static const SensorSet nobody;
+  const Round slack = static_cast<Round>(std::min(campus()->grace, max_credible_lead) / clock_.period) + 1;
   const std::size_t in_service = campus()->sensors.size() - retired_.size();
-  return {clock_.round_at(unix_time), slack, in_service / 2 + 1, format_version_ >= 4 ? retired_ : nobody};
+  return {clock_.round_at(unix_time), slack, in_service / 2 + 1, retired_};
 }
 
 bool Ledger::has_series_of(const Partial& partial) const {
@@ -143,7 +92,7 @@ bool Ledger::offer(const Partial& partial, Micros unix_time) {
   GROVE_ASSERT(campus() != nullptr);
   const auto is_too_late = [&](const Partial& wave) { return has_reading_before(wave, final_below()); };
   if (!has_series_of(partial) || std::ranges::any_of(partial.waves, is_too_late) ||
-      !frontiers_.take(partial, format_version_ == 1))
+      !frontiers_.take(partial))
     return false;
   note_taken(partial, unix_time);
   for (const Partial& wave : partial.waves) note_taken(wave, unix_time);
@@ -151,10 +100,15 @@ bool Ledger::offer(const Partial& partial, Micros unix_time) {
 }
 
 void Ledger::note_taken(const Partial& partial, Micros unix_time) {
-  present_.on_taken(partial.rounds, outlook(unix_time - doubted_leap_));
-  if (partial.rounds.end > readings_end_ && has_reading(partial)) readings_end_ = partial.rounds.end;
-  if (notes_strays_ && partial.rounds.end > present() && has_reading(partial))
-    strays_.note(partial.rounds, present());
+  // Looking for a reading costs time, and matters only at the front.
+  note_taken(partial.rounds, partial.rounds.end > std::min(readings_end_, present()) && has_reading(partial), unix_time);
+}
+
+void Ledger::note_taken(RoundRange rounds, bool has_reading, Micros unix_time) {
+  present_.on_taken(rounds, outlook(unix_time - doubted_leap_));
+  if (!has_reading) return;
+  readings_end_ = std::max(readings_end_, rounds.end);
+  if (rounds.end > present()) strays_.note(rounds, present());
 }
 
 Round Ledger::closed_below(SensorId sensor) const {
@@ -164,140 +118,51 @@ Round Ledger::closed_below(SensorId sensor) const {
                                                                   : std::max(frontier(sensor), final_below());
 }
 
-Round Ledger::closed_below(const Lease& lease) const {
-  return std::min(frontier(lease.first_starter), lease.seal.trails ? lease.seal.below : no_round);
-}
 
-Round Ledger::closed_to_heirs_below(SensorId sensor) const {
-  const auto open_in = [&](SensorId id) {
-    const Lease* const lease = leases_.last_holder_of(id);
-    if (lease == nullptr || !lease->binding) return no_round;
-    return lease->binds()                     ? closed_below(*lease)
-           : lease->left.sensors.contains(id) ? lease->seal.below
-                                              : no_round;
-  };
-  const Sensor& own = campus()->sensors[sensor];
-  const Round end = amendable_end(sensor);
-  if (end <= final_below() || leased(sensor)) return no_round;
-  Round open = no_round;
-  Round sealed_since = 0;  // By the ids so far, whose seals bind the later ones. They come in order.
-  bool goes_on = !own.retired();
-  bool was_claimed = leases_.was_ever_leased(sensor);
-  namesakes_->for_each(sensor, [&](SensorId id) {
-    if (id < sensor) return;
-    goes_on |= campus()->sensors[id].added_in == own.retired_in;
-    was_claimed |= leases_.was_ever_leased(id);
-    open = std::min(open, std::max(open_in(id), sealed_since));
-    if (const Lease* const last = leases_.last_holder_of(id);
-        last != nullptr && last->binding && !last->binds())
-      sealed_since = std::max(sealed_since, last->seal.below);
-  });
-  open = std::min(open, open_in(sensor));
-  // A gateway may have parked readings of an id that it never got, for whichever it gets. An heir may even
-  // get one that has been removed.
-  if (!was_claimed && own.retired()) {
-    open = service_of(own, effective_rounds_).first;
-    goes_on = true;
-  }
-  if (const Lease* const last = leases_.last_holder_of(sensor); last != nullptr && last->binding)
-    open = std::max(open, last->seal.below);
-  return goes_on && open < end ? open : no_round;
-}
 
-Round Ledger::closed_to_late_readings_below(SensorId sensor) const {
-  const Lease* const binder = leases_.binder_of(sensor);
-  // A seal that does not trail yet may begin to, from where the lease stands.
-  const Round open = binder != nullptr ? closed_below(*binder) : closed_to_heirs_below(sensor);
-  return std::max(open, closed_before_lease(sensor));
-}
 
-Round Ledger::closed_before_lease(SensorId sensor) const {
-  const auto found = closed_before_lease_.find(sensor);
-  return found == closed_before_lease_.end() ? 0 : found->second;
-}
 
-std::map<SensorId, Round> Ledger::completeness_of(const SensorSet& sensors) const {
-  std::map<SensorId, Round> rounds;
-  if (sensors.empty() || sensors.end_id() > frontiers_.size()) return rounds;
-  const Round published = format_version_ >= 6 ? first_editable_round() : present();
-  const auto note = [&](SensorId id) {
-    const bool reports = leased(id) || !campus()->sensors[id].retired();
-    rounds[id] = std::min({reports ? frontier(id) : no_round, closed_to_late_readings_below(id), published});
-  };
-  sensors.for_each([&](SensorId sensor) {
-    note(sensor);
-    namesakes_->for_each(sensor, [&](SensorId id) {
-      if (id < sensor) note(id);
-    });
-  });
-  return rounds;
-}
 
-void Ledger::keep_complete(const std::map<SensorId, Round>& before, const Lease& lease) {
-  // After a restore a gateway brings readings and notes that the log has not foreseen.
-  const bool may_reopen = roll_call_.is_open() || lease.untouched_since != 0;
-  for (auto [id, round] : before) {
-    if (lease.sensors.contains(id)) round = std::min(round, frontier(id));
-    closed_before_lease_.erase(id);
-    if (!may_reopen && round > std::max(closed_below(lease), final_below())) closed_before_lease_[id] = round;
-  }
-}
 
 bool Ledger::are_alike(SensorId one, SensorId other) const {
   const auto traits = [&](SensorId id) {
-    const Lease* const last = leases_.last_holder_of(id);
-    return std::tuple(campus()->sensors[id].segment, outdated_.contains(id), leases_.was_ever_leased(id),
-                      last, last != nullptr && last->left.sensors.contains(id), closed_before_lease(id));
+    return std::tuple(campus()->sensors[id].segment, campus()->sensors[id].retired(), leases_.was_ever_leased(id), leases_.last_holder_of(id));
   };
   return frontiers_.are_alike(one, other) && traits(one) == traits(other);
 }
 
 Cohorts& Ledger::cohorts() const {
-  const auto stake_of = [this](SensorId id) -> std::optional<Completeness::Stake> {
-    if (outdated_.contains(id)) return std::nullopt;
-    return {{campus()->sensors[id].series, added_at(id)}};
-  };
+  const auto stake_of = [this](SensorId id) { return Completeness::Stake{campus()->sensors[id].series, added_at(id)}; };
   cohorts_.update(frontiers_, {std::bind_front(&Ledger::are_alike, this), stake_of});
   return cohorts_;
 }
 
 void Ledger::for_each_cohort(const std::function<void(SensorRange)>& visit) const {
-  cohorts().for_each([&](const Cohorts::Cohort& cohort) {
-    if (!outdated_.contains(cohort.sensors.first)) return visit(cohort.sensors);
-    for (SensorId id = cohort.sensors.first; id < cohort.sensors.end; ++id) visit({id, id + 1});
-  });
+  cohorts().for_each([&](const Cohorts::Cohort& cohort) { visit(cohort.sensors); });
 }
 
 Round Ledger::added_at(SensorId sensor) const {
   const std::uint32_t version = campus()->sensors[sensor].added_in;
-  return version > 1 ? effective_round(version) : 0;
+  if (version <= 1) return 0;
+  // An edit that is applied again after a restore may be dated later than the first time.
+  const Lease* const binder = leases_.binder_of(sensor);
+  const Round seated_from = binder != nullptr && binder->seating ? binder->seating->seats.find(sensor)->rounds.first : no_round;
+  return std::min(effective_round(version), seated_from);
 }
 
 std::vector<Round> Ledger::complete_below() const {
-  const auto seal_of = [&](SensorId id) {
-    const bool reports = leased(id) || !campus()->sensors[id].retired();
-    return std::min(reports ? frontier(id) : no_round, closed_to_late_readings_below(id));
-  };
   Completeness& completeness = cohorts().completeness();
-  cohorts_.for_each(
-      [&](const Cohorts::Cohort& each) { completeness.set_seal(each.source, seal_of(each.sensors.first)); });
+  cohorts_.for_each([&](const Cohorts::Cohort& each) {
+    const SensorId id = each.sensors.first;
+    const Lease* const binder = leases_.binder_of(id);
+    const bool reports = leased(id) || !campus()->sensors[id].retired();
+    completeness.set_seal(each.source, binder != nullptr ? closed_below(*binder) : reports ? frontier(id) : no_round);
+  });
   std::vector<Round> rounds = completeness.complete_below();
-
-  const std::vector<Sensor>& sensors = campus()->sensors;
-  const auto lower = [&](SensorId id, Round round) {
-    Round& of_series = rounds[sensors[id].series];
-    of_series = std::min(of_series, std::max(round, added_at(id)));
-  };
-  outdated_.for_each([&](SensorId id) { lower(id, seal_of(id)); });
-  for (const auto& [first_repeat, id] : repeats_.first_rounds()) {
-    for (std::optional<SensorId> owner = id; owner;) {
-      lower(*owner, first_repeat);
-      const bool is_before = first_repeat < service_of(sensors[*owner], effective_rounds_).first;
-      owner = is_before ? namesakes_->former_of(*owner) : std::nullopt;
-    }
-  }
+  const std::vector<Round>& of_seats = seats_.complete_below(*campus());
   const Round editable = first_editable_round();
-  for (Round& round : rounds) round = std::min(std::max(round, final_below()), editable);
+  for (SeriesId series = 0; series < rounds.size(); ++series)
+    rounds[series] = std::min(std::max(std::min(rounds[series], of_seats[series]), final_below()), editable);
   return rounds;
 }
 
@@ -309,14 +174,7 @@ Round Ledger::first_editable_round() const {
     const SensorId id = cohort.first;
     if (round >= latest || frontier(id) <= round) return;
     const Lease* const last = leases_.last_holder_of(id);
-    Round open = no_round;
-    if (last != nullptr && last->binds()) {
-      open = closed_below(*last);
-    } else if (last != nullptr && last->binding &&
-               (retired_.contains(id) || last->left.sensors.contains(id))) {
-      open = last->seal.below;
-    }
-    round = std::max(round, std::min(std::max(open, closed_before_lease(id)), frontier(id)));
+    round = std::max(round, std::min(last != nullptr && last->binds() ? closed_below(*last) : no_round, frontier(id)));
   });
   return std::min(round, latest);
 }
@@ -324,130 +182,38 @@ Round Ledger::first_editable_round() const {
 // A gateway that leaves sends its early readings at once, which takes the present ahead of the clock.
 Round Ledger::first_round_of_new_sensors(Micros unix_time) const {
   const Round latest = std::min(present(), roll_call_.held_present());
-  if (format_version_ < 5) return latest;
   return std::clamp(clock_.round_at(unix_time) + 1, first_editable_round(), latest);
 }
 
 Leases::Context Ledger::context(Micros unix_time) {
   // Rounds before the present may have been published as complete.
-  return {*campus(),
-          frontiers_,
-          strays_,
-          roll_call_,
-          unix_time,
-          clock_.round_at(unix_time),
-          format_version_,
-          notes_strays_ ? std::max(present_.credible_until(outlook(unix_time - doubted_leap_)), present())
-                        : no_round,
-          present()};
+  const Round credible_until = std::max(present_.credible_until(outlook(unix_time - doubted_leap_)), present());
+  return {*campus(), *namesakes_, frontiers_, strays_, unix_time, clock_.round_at(unix_time), credible_until, present()};
 }
 
-bool Ledger::may_fill(const Lease& lease, SensorId sensor, RoundRange rounds) const {
-  if (lease.sensors.contains(sensor)) return true;
-  if (format_version_ < 5 || sensor >= frontiers_.size()) return false;
-  bool is_former = false;
-  namesakes_->for_each(sensor, [&](SensorId id) { is_former |= id > sensor && lease.sensors.contains(id); });
-  return is_former && rounds.end <= amendable_end(sensor);
-}
 
-Round Ledger::amendable_end(SensorId sensor) const {
-  return std::max(service_of(campus()->sensors[sensor], effective_rounds_).end, repeats_end(sensor));
-}
 
-Round Ledger::repeats_end(SensorId former) const {
-  const Sensor& sensor = campus()->sensors[former];
-  return sensor.retired() && sensor.hold > 0 && leases_.was_ever_leased(former)
-             ? leases_.spoken_end(former, frontiers_)
-             : 0;
-}
 
-std::vector<FormerHold> Ledger::former_holds_of(const SensorSet& sensors) const {
-  std::vector<FormerHold> holds;
-  sensors.for_each([&](SensorId sensor) {
-    std::uint32_t ids_back = 1;
-    for (auto former = namesakes_->former_of(sensor); former;
-         former = namesakes_->former_of(*former), ++ids_back) {
-      const Round end = repeats_end(*former);
-      if (end <= final_below()) continue;
-      SensorSet alone;
-      alone.append(*former);
-      const Metric& metric = campus()->metric_of(*former);
-      holds.push_back(
-          {sensor, ids_back, *former, end, campus()->sensors[*former].series, metric.steps,
-           metric.has_extremes,
-           EarlierRounds::of(alone, *campus(), *namesakes_, effective_rounds_, final_below()).places});
-    }
-  });
-  return holds;
-}
 
-bool Ledger::may_name_repeats(const Supplement& supplement) const {
-  const Lease* const lease = leases_.find(supplement.token);
-  const auto is_own = [&](const RepeatCells& cells) {
-    bool fits = true;
-    cells.sensors.for_each([&](SensorId id) {
-      fits &= lease != nullptr && may_fill(*lease, id, cells.rounds) && campus()->metric_of(id).has_extremes;
-    });
-    return fits && cells.rounds.first >= final_below() &&
-           std::ranges::all_of(cells.new_values, [&](const RepeatCells::Value& value) {
-             return cells.sensors.contains(value.sensor) &&
-                    value.steps <= campus()->metric_of(value.sensor).steps;
-           });
-  };
-  return std::ranges::all_of(supplement.provisional_repeats, is_own) &&
-         std::ranges::all_of(supplement.withdrawn_repeats, is_own);
-}
 
-Supplement Ledger::confirmation_of_closed_repeats() const {
-  if (repeats_.first_round() == no_round) return {};
-  return repeats_.confirmation(*campus(), [&](SensorId id) {
-    const Lease* const binder = leases_.binder_of(id);
-    if (binder != nullptr) return closed_below(*binder);
-    // The sensor's next lease may withdraw them, under whichever id. One that never comes holds up no round.
-    return std::max(closed_to_heirs_below(id), sealed_below_all());
-  });
-}
 
 bool Ledger::run(const Supplement& supplement, Micros unix_time) {
-  // Repeats that may be withdrawn have no extremes, whatever their metric.
-  const auto is_known = [&](const Partial& partial) {
-    return std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
-      if (part.series >= campus()->series.size()) return false;
-      const Metric& metric = campus()->metrics[campus()->series[part.series].metric];
-      return part.steps == metric.steps && (metric.has_extremes || !part.has_extremes);
-    });
+  const auto is_in_range = [&](const Repeat& repeat) {
+    return repeat.sensor < frontiers_.size() && (repeat.steps == no_reading || repeat.steps <= campus()->metric_of(repeat.sensor).steps);
   };
-  if (!std::ranges::all_of(supplement.partials, is_known)) return false;
-  const bool is_confirmation = supplement.token == 0 && format_version_ >= 5;
-  if (is_confirmation ? !repeats_.has_all_of(supplement)
-                      : !may_name_repeats(supplement) ||
-                            !leases_.take(supplement, frontiers_, std::bind_front(&Ledger::may_fill, this)))
+  const Lease* const lease = leases().find(supplement.token);
+  if (lease == nullptr) return false;
+  const Round repeated_from = std::max(lease->repeated_below, closed_below(*lease));
+  if (!std::ranges::all_of(supplement.partials, std::bind_front(&Ledger::has_series_of, this)) ||
+      !std::ranges::all_of(supplement.repeats, is_in_range) || !leases_.take(supplement, frontiers_))
     return false;
-  repeats_.follow(supplement);
-  if (format_version_ >= 5 && !is_confirmation) note_stand_ins(supplement);
+  if (lease->seating) seats_.follow_seal(*lease, seat_view());
   for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);
+  if (repeated_from < lease->repeated_below) note_taken({repeated_from, lease->repeated_below}, true, unix_time);
   return true;
 }
 
-void Ledger::note_stand_ins(const Supplement& supplement) {
-  for (const Partial& partial : supplement.partials) {
-    if (retired_.empty() || partial.is_withdrawn) continue;
-    partial.cover->sensors.for_each([&](SensorId id) {
-      if (!namesakes_->has_any(id)) return;
-      stand_ins_.follow_readings(id, partial.rounds, service_of(campus()->sensors[id], effective_rounds_),
-                                 *namesakes_);
-    });
-  }
-}
 
-void Ledger::note_stand_ins(const SensorSet& newly_leased) {
-  newly_leased.for_each([&](SensorId id) {
-    const Sensor& sensor = campus()->sensors[id];
-    if (!sensor.retired()) return;
-    stand_ins_.follow_retired(id, std::max(service_of(sensor, effective_rounds_).end, frontier(id)),
-                              stand_in_context());
-  });
-}
 
 // Only before the first lease: from then on some source counts rounds by the clock as it is.
 void Ledger::make_room_for(const Dating& dating) {
@@ -460,50 +226,36 @@ void Ledger::make_room_for(const Dating& dating) {
 }
 
 Grant Ledger::run(const AttachSource& request, Micros unix_time) {
-  if (request.claim && format_version_ >= 5) roll_call_.note_holder(*request.claim);
-  if (request.claim) roll_call_.hear(*request.claim, frontiers_.size(), present(), unix_time);
+  
   const Attach& attach = request.attach;
   make_room_for(request.dating);
   const Lease* before = leases().find(attach.token);
+  if (request.pass || (before != nullptr && before->seating)) {
+    return dated(may_deliver(request) ? seats_.attach(attach, seat_context(unix_time)) : Grant{LeaseState::held}, request.segment, unix_time);
+  }
   const bool is_new = before == nullptr;
   const bool was_active = !is_new && before->state == LeaseState::active;
   const bool skips = is_new || attach.offered.first > frontier(before->first_starter);
-  const bool may_bind = is_new && request.binding && format_version_ >= 5;
-  Leases::Context present_context = context(unix_time);
-  present_context.complete_below = completeness_of(may_bind ? attach.sensors : SensorSet());
-  Grant grant = leases_.attach(request, present_context);
-  if (const Lease* const lease = leases().find(attach.token); may_bind && lease != nullptr && lease->binds())
-    keep_complete(present_context.complete_below, *lease);
-  moves_open_from_ = first_round_of_moves(unix_time);
+  Grant grant = leases_.attach(request, is_new && seats_.has_any(attach.sensors, seat_view()), context(unix_time));
   stand_ins_.follow_leases(stand_in_context());
-  if (is_new && !grant.runs.empty() && format_version_ >= 5) note_stand_ins(attach.sensors);
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
     if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);
     if (request.dating.doubts_leap && skips &&
         attach.offered.first > present_.credible_until(outlook(unix_time - doubted_leap_)))
       strays_.doubt_leap(attach.sensors, attach.offered.first);
   }
-  if (grant.claim_answer) {
-    grant.claim_answer->readings_end = restored_readings_end_;
-    grant.claim_answer->remarks->founded_unix = founded_unix_;
-  }
-  if (grant.claim_answer && !grant.runs.empty()) {
-    EarlierRounds earlier =
-        EarlierRounds::of(attach.sensors, *campus(), *namesakes_, effective_rounds_, final_below());
-    grant.claim_answer->remarks->former_places = std::move(earlier.places);
-    grant.claim_answer->remarks->new_ids_from = std::move(earlier.closed_below);
-    grant.claim_answer->remarks->removals = std::move(earlier.removals);
-    grant.claim_answer->remarks->former_holds = former_holds_of(attach.sensors);
-    grant.claim_answer->remarks->unnamed_repeats_end = unnamed_repeats_end_;
-  }
+  return dated(std::move(grant), request.segment, unix_time);
+}
+
+Grant Ledger::dated(Grant grant, SegmentId segment, Micros unix_time) const {
   grant.clock = clock_;
   // Sources measure their horizon from it, and that must reach the clocks, which may be right.
   const Round clock_round = clock_.round_at(unix_time);
   const Round least = clock_round - std::min(clock_round, horizon_rounds / 2);
   grant.present_round = std::max({clock_.round_at(unix_time - doubted_leap_), least, present()});
-  if (request.segment < plan().home.size()) {
-    const std::vector<NodeId>& relays = campus()->segments[request.segment].relays;
-    const auto home = std::ranges::find(relays, plan().home[request.segment]);
+  if (segment < plan().home.size()) {
+    const std::vector<NodeId>& relays = campus()->segments[segment].relays;
+    const auto home = std::ranges::find(relays, plan().home[segment]);
     if (home != relays.end()) grant.home = static_cast<std::uint32_t>(home - relays.begin());
   }
   return grant;
@@ -511,11 +263,11 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
 
 bool Ledger::run(const Expire& command, Micros unix_time) {
   if (command.sensors.end_id() > frontiers_.size()) return false;
-  // It says nothing of the gateways that only the edit will let in.
-  if (command.by_operator && format_version_ < 5) stop_awaiting_edit(unix_time);
+  if (command.by_operator) retire_gateways(command.sensors, unix_time);
   command.sensors.for_each([&](SensorId sensor) {
-    const bool is_bound = leases_.binder_of(sensor) != nullptr;
-    if (is_bound && !command.by_operator) return;
+    const Lease* const binder = leases_.binder_of(sensor);
+    const bool is_bound = binder != nullptr;
+    if (is_bound && (!command.by_operator || binder->seating)) return;
     if (leased(sensor))
       leases_.end_holder_of(sensor, is_bound ? LeaseState::retired : LeaseState::lapsed, context(unix_time));
     frontiers_.set_expected(sensor, false);
@@ -529,7 +281,7 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   if (!campus()) {
     // By default whole periods since 1970, so that rounds of a minute or an hour start on the minute or hour.
     clock_ = {next.origin.value_or(unix_time - unix_time % next.round_period), next.round_period};
-    if (format_version_ >= 5) founded_unix_ = unix_time;
+    founded_unix_ = unix_time;
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }
@@ -538,9 +290,8 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   adopt(command);
   effective_rounds_.resize(next.version, first_round);
   // A floor is often added long before its gateway runs, and no result should wait for that.
-  const bool awaits_unclaimed = frontiers_.size() == 0 || format_version_ == 1;
+  const bool awaits_unclaimed = frontiers_.size() == 0 ;
   frontiers_.grow(next.sensors.size(), first_round, awaits_unclaimed);
-  leases_.release_unwanted(context(unix_time));
   for (SensorId sensor = 0; sensor < next.sensors.size(); ++sensor) {
     // Under a binding lease it counts until the holder has heard of the edit and said goodbye.
     if (!next.sensors[sensor].retired() || leases_.binder_of(sensor) != nullptr) continue;
@@ -549,9 +300,11 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   }
   stand_ins_.follow_leases(stand_in_context());
   retired_.for_each([&](SensorId id) {
-    if (format_version_ >= 5 && next.sensors[id].retired_in == next.version)
+    const Lease* const last = leases_.last_holder_of(id);
+    if (next.sensors[id].retired_in == next.version && !(last != nullptr && last->seating && last->binds()))
       stand_ins_.follow_retired(id, effective_rounds_.back(), stand_in_context());
   });
+  seats_.follow_edit(seat_context(unix_time));
   plan_ = {};
   return true;
 }
@@ -559,21 +312,11 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
 void Ledger::adopt(const SetCampus& command) {
   campus_ = command;
   namesakes_ = std::make_shared<const Namesakes>(*campus());
-  retired_ = outdated_ = {};
+  retired_ = {};
   cohorts_ = {};
   cohorts_.completeness().set_series_count(campus()->series.size());
-  moves_.clear();
-  const std::vector<Sensor>& sensors = campus()->sensors;
-  for (SensorId id = 0; id < sensors.size(); ++id) {
-    bool is_outdated = sensors[id].retired();
-    namesakes_->for_each(id, [&](SensorId other) { is_outdated |= other > id; });
-    if (is_outdated) outdated_.append(id);
-    if (!sensors[id].retired()) continue;
-    retired_.append(id);
-    namesakes_->for_each(id, [&](SensorId next) {
-      if (!sensors[next].retired() && sensors[next].segment != sensors[id].segment)
-        moves_.push_back({next, id});
-    });
+  for (SensorId id = 0; id < campus()->sensors.size(); ++id) {
+    if (campus()->sensors[id].retired()) retired_.append(id);
   }
 }
 
@@ -599,10 +342,6 @@ void Ledger::stop_awaiting_edit(Micros unix_time) {
   roll_call_.stop_awaiting_edit(unix_time);
 }
 
-bool Ledger::run(const FoundStrays& command, Micros /*unix_time*/) {
-  strays_.dispel_doubt(command.rounds);
-  return true;
-}
 
 void Ledger::save(ByteWriter& out) const {
   encode(out, campus() != nullptr);
@@ -612,70 +351,33 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, clock_);
   frontiers_.save(out);
   leases_.save(out);
-  encode(out, plan_);
-  encode(out, present_);
-  encode(out, readings_end_);
-  strays_.save(out);
-  encode(out, notes_strays_);
-  encode(out, roll_call_);
-  encode(out, restored_readings_end_);
-  repeats_.save(out);
+  encode_all(out, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_, journals_);
   stand_ins_.save(out);
-  encode(out, founded_unix_);
-  encode(out, may_lack_edits_);
-  roll_call_.save_since_format_5(out);
-  encode(out, unnamed_repeats_end_);
-  out.number(closed_before_lease_.size());
-  for (const auto& [sensor, round] : closed_before_lease_) {
-    encode(out, sensor);
-    encode(out, round);
-  }
+  seats_.save(out);
 }
 
-std::uint64_t Ledger::load_checkpoint(ByteReader& in) {
-  const std::uint64_t format_version = in.number();
-  require_format(format_version >= 1 && format_version <= checkpoint_format_version,
-                 "a checkpoint was written by a newer release of Grove");
-  load(in, format_version);
-  return format_version;
+void Ledger::load_checkpoint(ByteReader& in) {
+  require_format(in.number() == checkpoint_format_version, "a checkpoint was written by another release of Grove");
+  load(in);
 }
 
-void Ledger::load(ByteReader& in, std::uint64_t format_version) {
+void Ledger::load(ByteReader& in) {
   *this = {};
   if (!decoded<bool>(in)) return;
   adopt(decoded<SetCampus>(in));
   decode(in, effective_rounds_);
   decode(in, clock_);
-  frontiers_.load(in, format_version);
-  leases_.load(in, frontiers_, format_version);
-  decode(in, plan_);
-  if (format_version >= 2) decode(in, present_);
-  if (format_version == 1) present_.trust(highest());
-  readings_end_ = format_version >= 2 ? decoded<Round>(in) : highest();
-  if (format_version >= 3) strays_.load(in, format_version);
-  notes_strays_ = format_version >= 3 && decoded<bool>(in);
-  if (format_version >= 4) {
-    decode(in, roll_call_);
-    decode(in, restored_readings_end_);
-  }
-  if (format_version >= 5) {
-    repeats_.load(in, *campus());
-    stand_ins_.load(in, frontiers_.size());
-    decode(in, founded_unix_);
-    decode(in, may_lack_edits_);
-    roll_call_.load_since_format_5(in);
-  }
-  unnamed_repeats_end_ = format_version >= 5 ? decoded<Round>(in) : readings_end_;
-  for (std::size_t left = format_version >= 5 ? in.count() : 0; left > 0; --left) {
-    const auto sensor = decoded<SensorId>(in);
-    decode(in, closed_before_lease_[sensor]);
-  }
+  frontiers_.load(in);
+  leases_.load(in, frontiers_);
+  decode_all(in, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_, journals_);
+  stand_ins_.load(in, frontiers_.size());
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
                      (leaps.empty() || leaps.rbegin()->first < frontiers_.size()) &&
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
+  seats_.load(in, seat_view());
 }
 
 }  // namespace grove

@@ -9,23 +9,21 @@
 #include "protocol/ledger/leases.h"
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/present.h"
-#include "protocol/ledger/provisional_repeats.h"
+#include "protocol/ledger/journals.h"
 #include "protocol/ledger/stand_ins.h"
 
 namespace grove {
 
-inline constexpr std::uint64_t checkpoint_format_version = 5;
+inline constexpr std::uint64_t checkpoint_format_version = 8;
 
 // The replicated state: what each round holds, who is expected, and what is final. It is a pure function
 // of the log. It holds no sums: those stay in the log's accepted partials, so open rounds cost no memory.
 class Ledger {
  public:
-  // For an AttachSource its Grant, and otherwise whether the command was taken.
-  using Outcome = std::variant<bool, Grant>;
+  // A Grant or an answer for the commands that have one, and otherwise whether the command was taken.
+  using Outcome = std::variant<bool, Grant, GatewayAnswer>;
 
-  // An entry is applied by the rules of the release that wrote it, or a replay would differ.
-  void begin_entry(std::uint64_t format_version);
-  // Call it next. A term of a later history opens a roll call.
+  // Call it first for each entry. A term of a later history opens a roll call.
   void enter_term(std::uint64_t term, Micros unix_time);
   Outcome apply(const Command& command, Micros unix_time);
   // Call after an entry's last command. Rounds become final only here.
@@ -57,15 +55,21 @@ class Ledger {
   bool leased(SensorId sensor) const { return frontiers_.leased(sensor); }
   // No reading of the sensor, or under the active lease, can be added before this round.
   Round closed_below(SensorId sensor) const;
-  Round closed_below(const Lease& lease) const;
+  Round closed_below(const Lease& lease) const { return lease.closed_below(frontiers_); }
   // The same for each series.
   std::vector<Round> complete_below() const;
   // Cuts all sensors into runs that share their segment, leases and rounds, and visits those in order.
   void for_each_cohort(const std::function<void(SensorRange)>& visit) const;
   const Leases& leases() const { return leases_; }
-  const ProvisionalRepeats& provisional_repeats() const { return repeats_; }
-  // Of some that no gateway can withdraw any more. It has no partials if there is none.
-  Supplement confirmation_of_closed_repeats() const;
+  const SeatBook& seats() const { return seats_; }
+  SeatBook::View seat_view() const { return {*campus(), *namesakes_, frontiers_, leases_, roll_call_, effective_rounds_}; }
+  const Journals& journals() const { return journals_; }
+  // The answer to a report that would change nothing, and so needs no place in the log.
+  std::optional<GatewayAnswer> peek(const GatewayReport& report, Micros unix_time) const;
+  // For a request with a pass.
+ bool may_deliver(const AttachSource& request) const;
+ // The leases whose readings must not be on their way when this request is applied.
+  std::set<std::uint64_t> disturbed_by(const AttachSource& request) const;
   const RollCall& roll_call() const { return roll_call_; }
   const Strays& strays() const { return strays_; }
   const StandIns& stand_ins() const { return stand_ins_; }
@@ -79,51 +83,36 @@ class Ledger {
   const LinkRates& link_rates() const { return plan_.link_rates; }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in, std::uint64_t format_version = checkpoint_format_version);
+  void load(ByteReader& in);
   // From the start of a checkpoint, which gives its format.
-  std::uint64_t load_checkpoint(ByteReader& in);  // Returns its format.
+  void load_checkpoint(ByteReader& in);
 
  private:
   Leases::Context context(Micros unix_time);
+ SeatBook::Context seat_context(Micros unix_time) { return {seat_view(), leases_, context(unix_time), stand_ins_, roll_call_}; }
   Present::Outlook outlook(Micros unix_time) const;
   bool are_alike(SensorId one, SensorId other) const;
   Cohorts& cohorts() const;
   // A sensor has no reading from before it was added. Under a new id, those count in the old one's rows.
   Round added_at(SensorId sensor) const;
-  Round closed_below_all() const;
-  // The same, but for provisional repeats and a roll call.
-  Round sealed_below_all() const;
-  // The first round that a lease has just left open for a sensor that moves to another segment,
-  // or that no successor has taken yet.
-  Round first_round_of_moves(Micros unix_time) const;
-  bool has_left_behind(const Lease& lease, SensorId sensor) const;
+  Round closed_below_all(Micros unix_time) const;
   // No row from here on has been complete, so an edit may add a sensor to it. It never falls.
   Round first_editable_round() const;
   Round first_round_of_new_sensors(Micros unix_time) const;
   bool has_series_of(const Partial& partial) const;
-  // Whether the lease may supplement these cells: its own, or those of a former id.
-  bool may_fill(const Lease& lease, SensorId sensor, RoundRange rounds) const;
-  // Later ids may change its cells before this round. Its repeats go on until its gateway hears of the edit.
-  Round amendable_end(SensorId sensor) const;
-  // The end of the rounds in which a later id may withdraw this one's repeats.
-  Round repeats_end(SensorId former) const;
-  std::vector<FormerHold> former_holds_of(const SensorSet& sensors) const;
-  // Before this round, no gateway can add a reading of the sensor under a later id, or in a later lease.
-  Round closed_to_heirs_below(SensorId sensor) const;
-  // The same for any late reading, also under the sensor's present lease.
-  Round closed_to_late_readings_below(SensorId sensor) const;
-  Round closed_before_lease(SensorId sensor) const;
-  // For these ids and their former ones: how far results may have called their rows complete.
-  std::map<SensorId, Round> completeness_of(const SensorSet& sensors) const;
-  void keep_complete(const std::map<SensorId, Round>& before, const Lease& lease);
-  bool may_name_repeats(const Supplement& supplement) const;
+  Grant dated(Grant grant, SegmentId segment, Micros unix_time) const;
+  // These are in ledger_gateways.cpp.
+  bool is_current(const SeatReport& report, SegmentId segment) const;
+  GatewayAnswer answer(HostAnswer content, const HostReport& report, Micros unix_time) const;
+  GatewayAnswer answer(const SeatReport& report, SegmentId segment, Micros unix_time) const;
+  CollectorNews news(Micros unix_time) const;
+  void retire_gateways(const SensorSet& sensors, Micros unix_time);
   void note_taken(const Partial& partial, Micros unix_time);
-  void make_room_for(const Dating& dating);
+  void note_taken(RoundRange rounds, bool has_reading, Micros unix_time);
+ void make_room_for(const Dating& dating);
   StandIns::Context stand_in_context() const {
     return {*namesakes_, leases_, frontiers_, strays_, present()};
   }
-  void note_stand_ins(const Supplement& supplement);
-  void note_stand_ins(const SensorSet& newly_leased);
   void adopt(const SetCampus& command);
   void stop_awaiting_edit(Micros unix_time);
   bool run(const Supplement& supplement, Micros unix_time);
@@ -132,7 +121,8 @@ class Ledger {
   bool run(const Expire& command, Micros unix_time);
   bool run(const SetCampus& command, Micros unix_time);
   bool run(const SetPlan& command, Micros unix_time);
-  bool run(const FoundStrays& command, Micros unix_time);
+  GatewayAnswer run(const GatewayReport& report, Micros unix_time);
+ bool run(const KeepCopy& command, Micros unix_time);
   bool run(const DoubtClock& command, Micros unix_time);
   bool run(const AwaitEdit& command, Micros unix_time);
 
@@ -148,26 +138,15 @@ class Ledger {
   Round readings_end_ = 0;
   Strays strays_;
   RollCall roll_call_;
-  ProvisionalRepeats repeats_;
-  Round unnamed_repeats_end_ = 0;  // It lacks those of entries before format 5, which all precede this round.
   StandIns stand_ins_;
-  // A lease has one seal, which is that of the sensor that is furthest behind. It reopens no round that was
-  // closed when it began, so these ids take no late reading before these rounds, whatever a seal says.
-  std::map<SensorId, Round> closed_before_lease_;
-  Round restored_readings_end_ = no_round;  // When this history began, if an earlier one has.
-  bool may_lack_edits_ = false;  // The operator has neither applied a campus nor retired a source since then.
-  bool notes_strays_ = true;     // Not under entries before format 3.
+  SeatBook seats_;
+  Journals journals_;
+  bool may_lack_edits_ = false;  // The operator has applied no campus since the last restore.
 
   // Not stored.
   SensorSet retired_;
-  // The retired ids, and those that have later ones. Each depends on its namesakes, so none stands for
-  // another.
-  SensorSet outdated_;
   mutable Cohorts cohorts_;
-  std::vector<FormerId> moves_;  // Between segments. It may lack those whose new ids have had a lease.
-  Round moves_open_from_ = no_round;
   std::shared_ptr<const Namesakes> namesakes_;
-  std::uint64_t format_version_ = entry_format_version;
 };
 
 }  // namespace grove

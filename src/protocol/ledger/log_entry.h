@@ -9,11 +9,11 @@
 #include "model/moments/partial_codec.h"
 #include "model/moments/supplement.h"
 #include "planner/plan.h"
-#include "protocol/ledger/partial_format_1.h"
+#include "protocol/seats/reports.h"
 
 namespace grove {
 
-inline constexpr std::uint64_t entry_format_version = 7;
+inline constexpr std::uint64_t entry_format_version = 8;
 
 struct SetCampus {
   std::shared_ptr<const Campus> campus;
@@ -28,12 +28,11 @@ struct AttachSource {
   SegmentId segment = 0;  // From the source's certificate, not from the source.
   Attach attach;
   bool binding = false;
-  Bequest bequest;
   bool knows_taken_rounds = true;  // Those of a LeaseRun. An older source starts after them.
   Dating dating;
-  std::optional<Claim> claim;  // Only with `binding`.
+  std::optional<Pass> pass;  // From a gateway.
 
-  GROVE_FIELDS(segment, attach, binding, bequest, knows_taken_rounds, dating, claim)
+ GROVE_FIELDS(segment, attach, binding, knows_taken_rounds, dating, pass)
 };
 
 // These sensors are no longer expected until they return.
@@ -44,11 +43,12 @@ struct Expire {
   GROVE_FIELDS(sensors, by_operator)
 };
 
-// What the leader's index shows of the rounds that Strays doubts.
-struct FoundStrays {
-  RoundSet rounds;
+// A person's decision that a journal goes on with this host's copy, whatever that lacks.
+struct KeepCopy {
+  JournalId journal = 0;
+  journal::HostName host;
 
-  GROVE_FIELDS(rounds)
+  GROVE_FIELDS(journal, host)
 };
 
 // The leader's own files have a later campus than a restore has left, with other ways to the collector. So a
@@ -67,8 +67,7 @@ struct DoubtClock {
 };
 
 // The order is part of the stored format.
-using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, FoundStrays,
-                             AwaitEdit, DoubtClock>;
+using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, GatewayReport, AwaitEdit, DoubtClock, KeepCopy>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>
@@ -94,7 +93,6 @@ struct LogEntry {
   std::uint64_t term = 0;
   Micros unix_time = 0;  // By the leader's clock.
   std::vector<Command> commands;
-  std::uint64_t format_version = entry_format_version;
 };
 
 void encode(ByteWriter& out, const SetCampus& command);
@@ -125,14 +123,12 @@ class EntryWriter {
 // Decodes entries in order, from the start of any chapter. Throws MalformedInput.
 class EntryReader {
  public:
-  // `campus` is the one before the entry, if there is one, or any later version.
-  LogEntry read(ByteView bytes, const Campus* campus);
+  LogEntry read(ByteView bytes);
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in, std::uint64_t checkpoint_format);
+  void load(ByteReader& in);
 
  private:
-  Format1PartialDecoder format_1_partials_;
   PartialDecoder partials_;
 };
 

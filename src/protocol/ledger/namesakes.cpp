@@ -24,16 +24,5 @@ Namesakes::Namesakes(const Campus& campus) : steps_(campus.sensors.alike<SensorI
   });
 }
 
-std::uint32_t removed_in(SensorId sensor, const Campus& campus, const Namesakes& namesakes) {
-  std::uint32_t version = campus.sensors[sensor].retired_in;
-  std::set<SensorId> later;
-  namesakes.for_each(sensor, [&](SensorId id) {
-    if (id > sensor) later.insert(id);
-  });
-  for (const SensorId id : later) {
-    if (campus.sensors[id].added_in == version) version = campus.sensors[id].retired_in;
-  }
-  return version;
-}
 
 }  // namespace grove

@@ -32,6 +32,13 @@ class Namesakes {
     for (SensorId other = next(sensor); other != sensor; other = next(other)) visit(other);
   }
 
+ // The same, and for this one.
+  template <class Visit>
+  void for_all(SensorId sensor, Visit visit) const {
+    visit(sensor);
+    for_each(sensor, visit);
+  }
+
  private:
   // The ids of a sensor form a ring.
   SensorId next(SensorId sensor) const { return sensor + steps_[sensor]; }
@@ -42,7 +49,6 @@ class Namesakes {
 // The rounds in which each id stands in for its namesakes, in order of id.
 using StandInsBySensor = std::vector<std::pair<SensorId, std::shared_ptr<const RoundSet>>>;
 
-// The first campus version after this id's in which its sensor had no id in service, or 0.
-std::uint32_t removed_in(SensorId sensor, const Campus& campus, const Namesakes& namesakes);
+
 
 }  // namespace grove

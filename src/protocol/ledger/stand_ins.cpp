@@ -42,8 +42,18 @@ void StandIns::follow_leases(const Context& context) {
   });
 }
 
-void StandIns::follow_readings(SensorId sensor, RoundRange rounds, RoundRange service,
-                               const Namesakes& namesakes) {
+void StandIns::follow_seat(SensorId sensor, RoundRange rounds, RoundRange service, Round final_below,
+                           const Namesakes& namesakes) {
+  if (!namesakes.has_any(sensor) && service.first <= rounds.first && service.end == no_round) return;
+  const bool is_open = rounds.end == no_round;
+  // An earlier seat of the id may be heard of again, and says nothing of this one's rounds.
+  if (const auto open = open_seats_.find(sensor); !is_open && open != open_seats_.end() && open->second == rounds.first) {
+    remove(sensor, {std::max(rounds.end, final_below), no_round});
+    open_seats_.erase(open);
+  }
+  if (is_open) open_seats_[sensor] = rounds.first;
+  rounds.first = std::max(rounds.first, final_below);
+  if (rounds.empty()) return;
   namesakes.for_each(sensor, [&](SensorId other) { remove(other, rounds); });
   RoundSet(service).for_each_gap_in(rounds, [&](RoundRange outside) { add(sensor, outside); });
 }
@@ -90,7 +100,7 @@ void StandIns::save(ByteWriter& out) const {
     encode(out, sensor);
     encode(out, own.rounds);
   }
-  encode(out, std::vector(going_on_.begin(), going_on_.end()));
+  encode_all(out, going_on_, open_seats_);
 }
 
 void StandIns::load(ByteReader& in, std::size_t sensor_count) {
@@ -101,6 +111,7 @@ void StandIns::load(ByteReader& in, std::size_t sensor_count) {
   for (std::size_t left = in.count(); left > 0; --left)
     decode(in, rounds_[checked(decoded<SensorId>(in))].rounds);
   for (const SensorId sensor : decoded<std::vector<SensorId>>(in)) going_on_.insert(checked(sensor));
+  decode(in, open_seats_);
 }
 
 }  // namespace grove

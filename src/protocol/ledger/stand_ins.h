@@ -26,12 +26,12 @@ class StandIns {
     Round present = 0;
   };
 
-  // An id that is out of service from `first` on has just been retired, or leased again.
+  // An id that no gateway has is out of service from `first` on.
   void follow_retired(SensorId sensor, Round first, const Context& context);
   // Call it whenever leases may have ended or begun.
   void follow_leases(const Context& context);
-  // A supplement has readings of the sensor, whose id is in service in the rounds of `service`.
-  void follow_readings(SensorId sensor, RoundRange rounds, RoundRange service, const Namesakes& namesakes);
+  // A gateway has this id in these rounds, and no further. It is in service in those of `service`.
+  void follow_seat(SensorId sensor, RoundRange rounds, RoundRange service, Round final_below, const Namesakes& namesakes);
 
   // A copy that other threads may keep. Each late reading may add a range, so sensors that have not changed
   // share theirs with the last copy.
@@ -54,6 +54,7 @@ class StandIns {
 
   std::map<SensorId, Own> rounds_;
   std::set<SensorId> going_on_;  // Those whose rounds have no end yet.
+  std::map<SensorId, Round> open_seats_;  // Where each begins.
   std::uint64_t revision_ = 0;
 };
 

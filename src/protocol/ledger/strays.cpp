@@ -33,13 +33,9 @@ void Strays::note(RoundRange rounds, Round present) {
   add_bounded(rounds_, rounds);
 }
 
-void Strays::dispel_doubt(const RoundSet& with_readings) {
-  add_within(rounds_, with_readings, std::exchange(doubted_, {}));
-}
 
 void Strays::reopen(SensorId sensor, RoundRange rounds) {
   add_within(taken_[sensor], rounds_, rounds);
-  add_within(taken_[sensor], RoundSet(doubted_), rounds);
 }
 
 void Strays::pass_on(SensorId former, SensorId sensor) {
@@ -57,7 +53,6 @@ RoundSet Strays::taken_for(SensorId sensor, Round first) const {
 RoundSet Strays::may_have_readings(SensorId sensor, RoundRange rounds) const {
   RoundSet found = taken_for(sensor, rounds.first);
   add_within(found, rounds_, rounds);
-  add_within(found, RoundSet(doubted_), rounds);
   return found;
 }
 
@@ -75,27 +70,6 @@ void Strays::forget_leaps(const SensorSet& sensors) {
     doubted_leaps_.erase(doubted_leaps_.lower_bound(range.first), doubted_leaps_.lower_bound(range.end));
 }
 
-void Strays::save(ByteWriter& out) const {
-  encode(out, rounds_);
-  encode(out, doubted_);
-  out.number(taken_.size());
-  for (const auto& [sensor, rounds] : taken_) {
-    encode(out, sensor);
-    encode(out, rounds);
-  }
-  out.number(doubted_leaps_.size());
-  for (const auto& [sensor, to] : doubted_leaps_) {
-    encode(out, sensor);
-    encode(out, to);
-  }
-}
 
-void Strays::load(ByteReader& in, std::uint64_t format_version) {
-  decode(in, rounds_);
-  decode(in, doubted_);
-  for (std::size_t left = in.count(); left > 0; --left) decode(in, taken_[decoded<SensorId>(in)]);
-  if (format_version < 4) return;
-  for (std::size_t left = in.count(); left > 0; --left) decode(in, doubted_leaps_[decoded<SensorId>(in)]);
-}
 
 }  // namespace grove

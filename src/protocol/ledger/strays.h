@@ -14,10 +14,7 @@ class Strays {
  public:
   // For rounds that have a reading and reach past the present.
   void note(RoundRange rounds, Round present);
-  // Entries before format 3 kept no such record, so any of these rounds may have a reading.
-  void doubt(RoundRange rounds) { doubted_ = rounds.empty() ? RoundRange{} : rounds; }
-  RoundRange doubted() const { return doubted_; }
-  void dispel_doubt(const RoundSet& with_readings);
+  
 
   // The sensor is to speak again for these rounds, which must not begin before the present.
   void reopen(SensorId sensor, RoundRange rounds);
@@ -34,14 +31,15 @@ class Strays {
   void doubt_leap(const SensorSet& sensors, Round to);
   void forget_leaps(const SensorSet& sensors);
 
-  void save(ByteWriter& out) const;
-  void load(ByteReader& in, std::uint64_t format_version);
+  
 
  private:
   RoundSet rounds_;
-  RoundRange doubted_;
   std::map<SensorId, RoundSet> taken_;
   std::map<SensorId, Round> doubted_leaps_;
+
+ public:
+  GROVE_FIELDS(rounds_, taken_, doubted_leaps_)
 };
 
 }  // namespace grove

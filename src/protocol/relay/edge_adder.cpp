@@ -1,7 +1,6 @@
 #include "protocol/relay/edge_adder.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "model/moments/source_sensor.h"
@@ -14,25 +13,12 @@ namespace {
 // A sum across a vector's lanes costs as much as adding this many readings one by one.
 constexpr std::uint32_t least_for_vectors = 4;
 
-EdgeAdder::Place place_in(Round round, const EdgeAdder::Place& own, std::span<const FormerPlace> places) {
-  EdgeAdder::Place found = own;
-  for (const FormerPlace& place : places) {
-    if (own.sensor - place.first_sensor >= place.count || round >= place.before) continue;
-    found.sensor = place.first_former + (own.sensor - place.first_sensor);
-    found.series.series = place.series;
-  }
-  return found;
-}
 
 }  // namespace
 
 EdgeAdder::EdgeAdder(const SensorSet& sensors, const Grant& grant) : incarnation_(grant.incarnation) {
   sensors.for_each([&](SensorId id) { ids_.push_back(id); });
-  if (grant.claim_answer && grant.claim_answer->remarks) {
-    former_places_ = grant.claim_answer->remarks->former_places;
-    former_holds_ = grant.claim_answer->remarks->former_holds;
-  }
-  for (const FormerPlace& place : former_places_) formers_end_ = std::max(formers_end_, place.before);
+  
   std::uint32_t position = 0;
   for (const LeaseRun& lease : grant.runs) {
     require_format(lease.count > 0 && lease.count <= ids_.size() - position && lease.steps <= max_steps,
@@ -50,22 +36,6 @@ const EdgeAdder::Run& EdgeAdder::run_of(std::uint32_t position) const {
   return *(std::ranges::upper_bound(runs_, position, {}, &Run::first_position) - 1);
 }
 
-EdgeAdder::Place EdgeAdder::place_of(const LateReading& reading) const {
-  require_format(reading.position < ids_.size(), "a late reading is outside its lease");
-  const SensorId id = ids_[reading.position];
-  if (reading.withdraws() && RepeatSteps::is_former(reading.steps)) {
-    const auto [ids_back, value] = RepeatSteps::of(reading.steps);
-    const std::pair key(id, ids_back);
-    const auto hold = std::ranges::lower_bound(former_holds_, key, {}, &FormerHold::key);
-    require_format(hold != former_holds_.end() && hold->key() == key,
-                   "a withdrawal has an unknown former id");
-    return place_in(reading.round, {hold->former, {hold->series, 1, hold->steps, hold->has_extremes}, value},
-                    hold->places);
-  }
-  const LeaseRun& run = run_of(reading.position).lease;
-  const Place own{id, {run.series, 1, run.steps, run.has_extremes}, reading.steps};
-  return reading.round < formers_end_ ? place_in(reading.round, own, former_places_) : own;
-}
 
 void EdgeAdder::choose_cover(Round round) {
   SensorSet sensors;
@@ -235,7 +205,7 @@ std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) co
     return rest.first(std::ranges::upper_bound(rest, rest.front().round, {}, &LateReading::round) -
                       rest.begin());
   };
-  const auto id = [&](const LateReading& reading) { return place_of(reading).sensor; };
+  const auto id = &LateReading::position;
   std::vector<Partial> partials;
   while (!readings.empty()) {
     const std::span<const LateReading> first = first_round_of(readings);
@@ -252,15 +222,14 @@ std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) co
 }
 
 Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t per_round) const {
-  std::vector<SensorId> ids;
+  SensorSet sensors;
   std::vector<CoverSeries> series;
   for (const LateReading& reading : readings.first(per_round)) {
-    const Place place = place_of(reading);
-    ids.push_back(place.sensor);
-    series.push_back(place.series);
+    require_format(reading.position < ids_.size(), "a late reading is outside its lease");
+    const LeaseRun& run = run_of(reading.position).lease;
+    sensors.append(ids_[reading.position]);
+    series.push_back({run.series, 1, run.steps, run.has_extremes});
   }
-  SensorSet sensors;
-  for (const SensorId id : std::set(ids.begin(), ids.end())) sensors.append(id);
   Partial partial{{readings.front().round, readings.back().round + 1},
                   make_cover(std::move(sensors), 0, series)};
   std::vector<Record> sums(partial.cover->series.size() * partial.round_count());
@@ -270,7 +239,7 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
     const auto index =
         std::ranges::lower_bound(parts, series[place].series, {}, &CoverSeries::series) - parts.begin();
     for (std::uint32_t offset = 0; offset < partial.round_count(); ++offset) {
-      const std::uint64_t value = place_of(readings[offset * per_round + place]).value;
+      const std::uint64_t value = readings[offset * per_round + place].steps;
       require_format(value <= series[place].steps, "a reading is out of range");
       Record& cell = sums[index * partial.round_count() + offset];
       cell = {cell.count + 1, cell.sum + value, cell.sum_squares + Uint128{value} * value};

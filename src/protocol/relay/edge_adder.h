@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "model/moments/former_hold.h"
+#include "model/moments/lease.h"
 #include "model/moments/lease.h"
 #include "protocol/wire/late_readings.h"
 #include "protocol/wire/readings.h"
@@ -12,19 +12,13 @@ namespace grove {
 // Turns one source's raw readings into partials.
 class EdgeAdder {
  public:
-  // The id and the series under which a late reading counts, and its value there.
-  struct Place {
-    SensorId sensor = 0;
-    CoverSeries series;
-    std::uint64_t value = 0;
-  };
+  
 
   // Throws MalformedInput if the grant is not for these sensors.
   EdgeAdder(const SensorSet& sensors, const Grant& grant);
 
   const RowLayout& layout() const { return layout_; }
   std::uint32_t sensor_count() const { return static_cast<std::uint32_t>(ids_.size()); }
-  Place place_of(const LateReading& reading) const;
   // Record the rounds from rounds.first for as long as the cover stays the same, up to rounds.end.
   // Without single_skips it names only those that skip all of them. Throws MalformedInput for a value out of
   // range.
@@ -57,9 +51,6 @@ class EdgeAdder {
 
   std::vector<SensorId> ids_;
   std::vector<Run> runs_;
-  std::vector<FormerPlace> former_places_;
-  Round formers_end_ = 0;
-  std::vector<FormerHold> former_holds_;
   RowLayout layout_;
   std::uint64_t incarnation_;
 

@@ -84,7 +84,9 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
       return mesh_.send_up(decoded<Request>(in), now);
     case MessageType::supplement_request:
       return mesh_.send_up(decoded<SupplementRequest>(in), now);
-    case MessageType::trouble_news:
+    case MessageType::gateway_request:
+ return mesh_.send_up(decoded<GatewayRequest>(in), now);
+ case MessageType::trouble_news:
       return mesh_.send_up(decoded<TroubleNews>(in), now);
     case MessageType::segment_news:
       return mesh_.send_up(decoded<SegmentNews>(in), now);
@@ -120,7 +122,8 @@ void Relay::on_word_from_leader(MessageType type, ByteReader& in, Micros now) {
   if (ByteReader ahead = in; !tickets_.is_ours(decoded<Ticket>(ahead)) || !forwarder_->has_orders()) return;
   if (type == MessageType::reply) return sources_.on_reply(decoded<Reply>(in));
   if (type == MessageType::supplement_reply) return sources_.on_reply(decoded<SupplementReply>(in));
-  require_format(type == MessageType::finding, "a message that is not for a relay");
+  if (type == MessageType::gateway_reply) return sources_.on_reply(decoded<GatewayReply>(in));
+ require_format(type == MessageType::finding, "a message that is not for a relay");
   forwarder_->on_finding(decoded<Finding>(in), now);
 }
 

@@ -10,12 +10,14 @@ constexpr Micros hello_time = 10 * second;
 constexpr std::size_t sessions_per_sensor = 2;
 constexpr std::size_t spare_sessions = 16;
 // A write's worth of rows with a skip in every other cell, and one row of the widest readings.
-// A gateway's goodbye must fit with all its parts at their limits: 1 MiB of notes, 768 KiB of cells and
-// proofs, 1.5 MiB of held reports and bad values, and for each sensor its id, its start and a held value.
+// A gateway's report must fit too, with a seat for each sensor in each of its leases.
 constexpr std::size_t base_frame_bytes = std::size_t{4} << 20;
 constexpr std::size_t frame_bytes_per_sensor = 160;
 // A lease from before an edit of the campus may hold more sensors than its segment now has.
 constexpr std::size_t spare_hello_ranges = 4096;
+
+// No credit covers a gateway's reports, so each costs its line this time, and it may be in debt for a second.
+constexpr Micros report_cost = 50 * millisecond;
 
 // What it has no word for becomes a refusal that it knows.
 void reword_for_first_version(Grant& grant) {
@@ -71,7 +73,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
           type == MessageType::wave_readings) {
         readings.bytes += in.remaining();
         // Readings that crossed a Welcome are sent again.
-        if (!session.stream || in.number() != session.serial) return;
+        if (!session.stream || in.number() != session.serial || session.has_all_rows) return;
         session.mark = 0;
         readings.items += session.stream->take(type, in, *forwarder_, now);
         return;
@@ -83,7 +85,8 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
         return on_late_readings(session, decoded<LateReadings>(in), now);
       if (type == MessageType::trouble_news) return on_trouble_news(session, decoded<TroubleNews>(in), now);
       if (type == MessageType::refusing) return reporter_.on_refusing(session.segment, now);
-      require_format(type == MessageType::hello, "a message that is not a source's to send");
+      if (type == MessageType::gateway_request) return on_report(session, decoded<GatewayRequest>(in), now);
+ require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
     if (session.stream) samples_.add(session.stream->sampler().take());
@@ -110,8 +113,7 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
   require_format(
       hello.attach.sensors.ranges().size() <= segment_of(session).sensor_count + spare_hello_ranges,
       "a source names far more sensors than its segment has");
-  require_format(!hello.claim || hello.claim->pedigree.leases.size() <= Pedigree::max_leases,
-                 "a gateway names too many former leases");
+  require_format(!hello.pass || hello.version == protocol_version, "a gateway is of an earlier release, and keeps its readings until it is upgraded");
   // Readings that crossed a restart were dropped, and the leader would wait for them for ever.
   if (!hello.gap || !session.stream || !session.stream->has_all_before(hello.gap->first)) hello.gap.emplace();
   // The source has come back before its old connection was missed, which is now due to close.
@@ -129,8 +131,8 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
 void SourceSessions::on_mark(Session& session, const Mark& mark, Micros now) {
   session.mark = std::min(mark.round, no_round);
   set_mark(session);
-  if (!session.stream) return;
-  const Strain own = mark.strain.value_or(Strain{});
+  if (!session.stream || session.has_all_rows) return;
+ const Strain own = mark.strain.value_or(Strain{});
   forwarder_->set_source_strain(
       session.input(),
       {own.worst_queue_ms, own.worst_queue_ms, own.lag_ms, own.worst_queue_ms * millisecond >= full_queue},
@@ -141,14 +143,27 @@ void SourceSessions::on_late_readings(Session& session, const LateReadings& late
   if (!session.stream || late.generation != session.serial) return;
   require_format(!session.supplement, "late readings before the last were answered");
   session.stream->on_seal(late.seal);
+  auto more = late.of_gateway.value_or(LateReadings::OfGateway{late.readings.size()});
   session.supplement = {tickets_.ticket(tickets_.next_serial()),
-                        {session.segment, session.hello->attach.token, late.first, late.seal,
-                         session.stream->adder().add_up(late.readings)}};
-  session.supplement->supplement.add_provisional(session.stream->adder().add_up(late.provisional));
+                        {session.segment, session.hello->attach.token, late.first, late.first + more.numbers, late.seal,
+                         session.stream->adder().add_up(late.readings), std::move(more.repeats), more.repeated_below, more.has_gap}};
   session.stream->sampler().look_at(late.readings, now);
-  session.supplement->supplement.withdraw(session.stream->adder().add_up(late.withdrawn));
-  session.stream->repeats().list(late, session.stream->adder(), session.supplement->supplement);
   mesh_.send_up(*session.supplement, now);
+}
+
+void SourceSessions::on_report(Session& session, GatewayRequest request, Micros now) {
+  if (session.report_serial == 0) session.report_serial = tickets_.next_serial();
+  if (session.reports_paid_until > now + second) return;
+  session.reports_paid_until = std::max(session.reports_paid_until, now) + report_cost;
+  request.ticket = tickets_.ticket(session.report_serial);
+  request.report.segment = session.segment;
+  mesh_.send_up(request, now);
+}
+
+void SourceSessions::on_reply(const GatewayReply& reply) {
+  for (auto& [connection, session] : sessions_) {
+    if (session.report_serial == reply.ticket.serial) session.channel.send(reply);
+  }
 }
 
 // No credit covers it, so its size and its rate are bounded here.
@@ -168,14 +183,12 @@ void SourceSessions::on_trouble_news(Session& session, TroubleNews news, Micros 
 void SourceSessions::on_reply(const SupplementReply& reply) {
   for (auto& [connection, session] : sessions_) {
     if (!session.supplement || session.supplement->ticket.serial != reply.ticket.serial) continue;
-    const Supplement& sent = session.supplement->supplement;
-    if (session.stream && reply.answer.state.supplements != sent.first + sent.reading_count())
-      session.stream->repeats().forget_values();
+    
     session.supplement.reset();
     LateAnswer answer = reply.answer;
     if (session.hello->version < outdated_protocol_version) {
       answer.is_outdated.reset();
-      if (!answer.is_recalled.value_or(false)) answer.is_recalled.reset();
+      answer.unused.reset();
     }
     session.channel.send(answer);
   }
@@ -208,7 +221,7 @@ void SourceSessions::renew_ticket(ConnectionId connection, Session& session) {
 
 // Until its grant says where it stands, a source is taken to be with the others.
 void SourceSessions::set_mark(const Session& session) {
-  if (!forwarder_->has_orders() || session.serial == 0 || session.standing == Standing::refused) return;
+  if (!forwarder_->has_orders() || session.serial == 0 || session.standing == Standing::refused || session.has_all_rows) return;
   forwarder_->set_source_mark(
       session.input(),
       std::max(session.mark, session.stream ? session.stream->next_round() : forwarder_->credit().floor));
@@ -284,8 +297,7 @@ void SourceSessions::on_reply(Reply reply) {
   require_format(grant.frontier < no_round, "a grant out of range");
   const bool is_first_version = session->hello->version == first_protocol_version;
   if (is_first_version) reword_for_first_version(grant);
-  if (grant.claim_answer && session->hello->version < remarks_protocol_version)
-    grant.claim_answer->remarks.reset();
+  
   Attach& attach = session->hello->attach;
   attach.resuming |= !grant.runs.empty();
   if (grant.state == LeaseState::active) {
@@ -293,7 +305,8 @@ void SourceSessions::on_reply(Reply reply) {
         .on_welcome(forwarder_->window());
     session->standing = Standing::granted;
     session->mark = 0;
-    set_mark(*session);
+ session->has_all_rows = grant.has_all_rows.value_or(false);
+ session->has_all_rows ? forwarder_->remove_source(session->input()) : set_mark(*session);
   } else {
     session->standing = Standing::refused;
     forwarder_->remove_source(session->input());
@@ -360,10 +373,11 @@ Micros SourceSessions::poll(Micros now) {
   Micros wake = never;
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     auto& [connection, session] = *next++;
-    if (session.hello ? session.channel.dead(now) : now >= session.hello_due) {
+    const bool has_spoken = session.hello || session.report_serial != 0;
+ if (has_spoken ? session.channel.dead(now) : now >= session.hello_due) {
       close(connection);
       wake = now;  // The forwarder may have been waiting for it.
-    } else if (session.hello) {
+    } else if (has_spoken) {
       wake = std::min(wake, speak(session, no_route_at, now));
       wake = std::min(wake, session.channel.flush(now));
     } else {
@@ -376,7 +390,7 @@ Micros SourceSessions::poll(Micros now) {
 std::vector<Attendance> SourceSessions::attended_segments(Micros now) {
   std::map<SegmentId, std::uint32_t> counts;
   for (auto& [connection, session] : sessions_) {
-    if (session.stream && !session.channel.silent(now))
+    if (session.stream && !session.has_all_rows && !session.channel.silent(now))
       counts[session.segment] += static_cast<std::uint32_t>(session.hello->attach.sensors.size());
   }
   std::vector<Attendance> attended;
@@ -396,7 +410,7 @@ void SourceSessions::request_grant(Session& session, Micros now) {
   unanswered_.add(session.serial, session.segment, hello.attach);
   mesh_.send_up(Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
                         hello.binding.value_or(false), hello.version >= taken_rounds_protocol_version,
-                        hello.dating.value_or(Dating{}), hello.bequest, hello.claim},
+                        hello.dating.value_or(Dating{}), hello.pass},
                 now);
   session.standing = Standing::asked;
 }

@@ -38,7 +38,8 @@ class SourceSessions {
   void on_orders();
   void on_reply(Reply reply);
   void on_reply(const SupplementReply& reply);
-  void on_recall(std::uint64_t token);
+  void on_reply(const GatewayReply& reply);
+ void on_recall(std::uint64_t token);
   void on_saved(InputId input, RoundRange rounds);
   void on_refused(InputId input);
   Micros poll(Micros now);
@@ -65,6 +66,11 @@ class SourceSessions {
     bool told_no_route = false;
     std::optional<SupplementRequest> supplement;  // Until it is answered.
 
+    bool has_all_rows = false;  // As in its grant.
+    // A gateway's line for reports says no Hello, and has one ticket for them all.
+    std::uint64_t report_serial = 0;
+    Micros reports_paid_until = 0;
+
     InputId input() const { return first_source_input + serial; }
   };
 
@@ -72,7 +78,8 @@ class SourceSessions {
   void on_mark(Session& session, const Mark& mark, Micros now);
   void on_late_readings(Session& session, const LateReadings& late, Micros now);
   void on_trouble_news(Session& session, TroubleNews news, Micros now);
-  void renew_ticket(ConnectionId connection, Session& session);
+  void on_report(Session& session, GatewayRequest request, Micros now);
+ void renew_ticket(ConnectionId connection, Session& session);
   void drop_ticket(Session& session);
   void dismiss(Session& session);
   void set_mark(const Session& session);

@@ -2,7 +2,6 @@
 
 #include "protocol/relay/edge_adder.h"
 #include "protocol/relay/forwarder.h"
-#include "protocol/relay/repeat_lister.h"
 #include "protocol/relay/sensor_sampler.h"
 #include "protocol/relay/skip_namer.h"
 
@@ -28,7 +27,6 @@ class SourceStream {
   bool has_news(const Progress& told, const Forwarder& forwarder) const;
 
   const EdgeAdder& adder() const { return adder_; }
-  RepeatLister& repeats() { return repeats_; }
   SensorSampler& sampler() { return sampler_; }
   Round next_round() const { return next_round_; }
   bool has_all_before(Round round) const { return received_ == RoundSet({0, round}); }
@@ -51,7 +49,6 @@ class SourceStream {
   InputId input_;
   EdgeAdder adder_;
   SensorSampler sampler_;
-  RepeatLister repeats_;
   RowCoder coder_{adder_.layout()};
   WaveCoders wave_coders_;
   std::vector<WaveReadings>

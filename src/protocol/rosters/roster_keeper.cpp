@@ -32,9 +32,9 @@ void RosterKeeper::seek_newest(const RosterRequest& request, HistoryId history) 
   }
   const bool is_fresh = request.history == history && request.knows_roster;
   if (!is_fresh || request.roster.revision != roster_.revision) return;
-  agreed_.emplace(history, request.host);
+  agreed_[request.host] = history;
   const std::vector<HostName> members = roster_.names();
-  const auto has_agreed = [&](const HostName& host) { return agreed_.contains({history, host}); };
+  const auto has_agreed = [&](const HostName& host) { return agreed_.contains(host) && agreed_.at(host) == history; };
   if (std::ranges::all_of(members.empty() ? request.hosts : members, has_agreed))
     start_afresh(members, history);
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "protocol/rosters/roster.h"
 
@@ -26,7 +26,10 @@ class RosterKeeper {
 
   Roster roster_;
   // After a restore: those who have since said that they know of no later roster.
-  std::set<std::pair<HistoryId, HostName>> agreed_;
+  std::map<HostName, HistoryId> agreed_;
+
+ public:
+  GROVE_FIELDS(roster_, agreed_)
 };
 
 }  // namespace grove::journal

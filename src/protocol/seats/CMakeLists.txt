@@ -1,1 +1,1 @@
-grove_module(seats grove_rosters)
+grove_module(seats grove_moments grove_rosters)

@@ -58,25 +58,17 @@ void Source::leap_to(Round round) {
   if (next_round_ > from) leaps_.leap_from(from);
 }
 
-void Source::supplement(Round round, std::uint32_t position, std::uint64_t steps, LateReading::Kind kind) {
-  GROVE_ASSERT(supplements_ && on_supplement_verdicts_ && !leaving_ && round < next_round_);
-  GROVE_ASSERT(position < config_.sensors.size());
-  GROVE_ASSERT(steps <= config_.sensors[position].steps ||
-               (kind == LateReading::Kind::withdrawal && RepeatSteps::is_former(steps)));
-  supplements_->add({round, position, steps, kind});
+void Source::supplement(const Addition& addition) {
+  GROVE_ASSERT(supplements_ && on_supplement_verdicts_ && !leaving_ && addition.position < config_.sensors.size());
+  supplements_->add(addition);
 }
 
-void Source::seal(Round round) {
+void Source::seal(Round round, Round repeated_below) {
   GROVE_ASSERT(supplements_ && round < max_round);
   next_round_ = std::max(next_round_, round);
-  supplements_->seal(round);
+  supplements_->seal(round, repeated_below);
 }
 
-void Source::set_claim(const Claim& claim) {
-  if (claim_ == claim) return;
-  claim_ = claim;
-  next_hello_ = 0;
-}
 
 void Source::abandon(Micros now) {
   state_ = State::stopped;
@@ -149,8 +141,7 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
     const auto answer = decoded<LateAnswer>(in);
     require_format(supplements_ && supplements_->awaits_answer(), "an answer to nothing");
     if (!answer.active) return send_hello(Purpose::greeting);
-    supplements_->on_state(answer.state, now);
-    is_recalled_ = answer.is_recalled.value_or(false);
+    supplements_->on_state(answer.state, true, now);
     is_outdated_ |= answer.is_outdated.value_or(false);
   }
   if (grant_) settle();
@@ -165,24 +156,14 @@ void Source::on_welcome(Welcome welcome, Micros now) {
 
   const Grant& grant = welcome.grant;
   const LeaseState lease = grant.state;
-  claim_answer_ = grant.claim_answer.value_or(ClaimAnswer{});
-  rewind_ = compare_with(grant);
-  if (rewind_) {
-    state_ = State::stopped;
-    return;
-  }
-  // A standby still withdraws after an edit has outdated its request.
-  held_ = lease == LeaseState::held ||
-          (lease == LeaseState::not_allowed && bequest_ && !config_.token_was_granted);
+  held_ = lease == LeaseState::held;
   require_format(grant.runs.empty() || grant.binding.has_value() == supplements_.has_value(),
                  "a grant of another kind of lease");
   sender_.on_welcome(welcome, now);
   connection_.on_route();
   if (!grant.runs.empty()) {
-    if (supplements_) supplements_->on_state(*grant.binding, now);
-    if (grant.inheritance && !grant.inheritance->empty()) inheritance_ = *grant.inheritance;
-    if (claim_answer_.remarks && !claim_answer_.remarks->legacies.empty())
-      legacies_ = std::exchange(claim_answer_.remarks->legacies, {});
+    if (supplements_) supplements_->on_state(*grant.binding, false, now);
+    
     if (!grant_) passed_before_.add({0, grant.frontier});
     grant_ = std::move(welcome.grant);
     run_ends_.clear();
@@ -192,27 +173,14 @@ void Source::on_welcome(Welcome welcome, Micros now) {
   }
   if (lease == LeaseState::active || lease == LeaseState::lapsed) {
     state_ = lease == LeaseState::active ? State::sending : State::lapsed;
-  } else if (config_.binding && (held_ || (lease == LeaseState::forgotten && claim_ && !is_resuming()))) {
-    state_ = State::standing_by;
-    if (lease != LeaseState::not_allowed) put_off_at_ = now;
-    // The claim may have changed since the Hello.
-    next_hello_ = claim_ == asked_claim_ ? now + held_hello_gap : now;
+  } else if (config_.binding && held_) {
+ state_ = State::standing_by;
+ next_hello_ = now + held_hello_gap;
   } else {
     stop(lease == LeaseState::released && leaving_ ? std::nullopt : std::optional(refusal_for(lease)));
   }
 }
 
-// A Welcome comes from an entry that is later than all the source has heard, unless the log was restored.
-std::optional<Source::Rewind> Source::compare_with(const Grant& grant) const {
-  if (!claim_ || !is_resuming() || grant.state != LeaseState::active || !grant.binding) return std::nullopt;
-  const BindingState& state = *grant.binding;
-  const bool is_behind =
-      supplements_->is_ahead_of(state) || grant.frontier < std::max(settled_below(), config_.first_round);
-  const HistoryId known = grant_ && grant_->claim_answer ? grant_->claim_answer->history : claim_->history;
-  if (!is_behind && claim_answer_.history == known) return std::nullopt;
-  return Rewind{grant.frontier, state.seal.trails ? state.seal.below : grant.frontier, state.supplements,
-                grant.incarnation, is_behind};
-}
 
 void Source::settle() {
   if (supplements_) report(supplements_->take_saved(), Verdict::saved);
@@ -272,8 +240,7 @@ Micros Source::speak(Channel& channel, Micros now) {
     channel.expect_traffic(now);
   if (state_ == State::asking) return never;
   tell_of_refusals(channel, now);
-  // A lease that awaits a roll call has nothing to leave yet.
-  if (leaving_ && settled() && !(state_ == State::standing_by && is_resuming())) {
+  if (leaving_ && settled()) {
     // Empty rounds that it leapt over must still go, or the later ones would never be answered.
     if (!sender_.is_all_answered()) return sender_.send(channel, /*end=*/0, now);
     // Rounds that a goodbye skips would not become final on this source's account.
@@ -287,7 +254,7 @@ Micros Source::speak(Channel& channel, Micros now) {
   } else if (leaps_.stop() <= settled_below() ||
              (first_declined() <= settled_below() && skip_end() > settled_below())) {
     send_hello(Purpose::request);
-  } else if (const RoundRange gap = sender_.gap_ahead(send_end()); !gap.empty() || asks_again_) {
+  } else if (const RoundRange gap = sender_.gap_ahead(send_end()); !gap.empty() ) {
     send_hello(Purpose::request, sender_.is_all_answered() ? RoundRange{} : gap);
   } else {
     const Micros wake = send_supplements(channel, now);
@@ -307,7 +274,7 @@ void Source::tell_of_refusals(Channel& channel, Micros now) {
 
 Micros Source::send_supplements(Channel& channel, Micros now) {
   if (!supplements_) return never;
-  if (std::optional<LateReadings> message = supplements_->next_message(next_round_, now)) {
+  if (std::optional<LateReadings> message = supplements_->next_message(next_round_, config_.sensors, now)) {
     message->generation = sender_.generation();
     channel.send(*message);
     channel.expect_traffic(now);
@@ -326,14 +293,12 @@ void Source::send_hello(Purpose purpose, RoundRange gap_ahead) {
   dating_.run = config_.run;
   dating_.has_declined = first_declined() < attach.offered.first;
   Hello hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead, config_.binding.has_value()};
-  if (goodbye) hello.bequest = bequest_;
-  if (claim_ || dating_ != Dating{}) {
-    if (!hello.bequest) hello.bequest.emplace();
+  const bool has_pass = config_.binding && config_.binding->pass;
+  if (has_pass || dating_ != Dating{}) {
+    hello.unused.emplace();
     hello.dating = dating_;
   }
-  if (claim_) hello.claim = *claim_;
-  asked_claim_ = claim_;
-  asks_again_ = false;
+  if (has_pass) hello.pass = *config_.binding->pass;
   connection_.channel()->send(hello);
   state_ = State::asking;
 }

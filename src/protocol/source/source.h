@@ -46,11 +46,7 @@ class Source final : public Machine {
   void ask_for_history(Micros first, Micros last) { dating_ = {false, first, last}; }
   // Once all is settled, tells the collector not to wait for these sensors, and stops.
   void say_goodbye() { leaving_ = true; }
-  // The same for a binding source. If another waits for its sensors, its unsealed rounds pass to that one.
-  void say_goodbye(Bequest bequest) {
-    bequest_ = std::move(bequest);
-    say_goodbye();
-  }
+  
 
   // After an edit of its segment.
   void set_relays(const std::vector<Peer>& relays, Micros now) { connection_.set_relays(relays, now); }
@@ -76,45 +72,25 @@ class Source final : public Machine {
   // A Hello may skip what the lease lacks before this round.
   Round first_unanswered() const { return std::min(backlog_.next_row(0), next_round_); }
 
-  // For a gateway, from before its first poll. It also has the source compare histories at each Welcome.
-  void set_claim(const Claim& claim);
-  // When a Welcome last said that it has no lease and should ask again.
-  std::optional<Micros> put_off_at() const { return put_off_at_; }
-  // What the last Welcome said to its claim.
-  const ClaimAnswer& claim_answer() const { return claim_answer_; }
-  // For a new one, while it has its lease.
-  void ask_again() { asks_again_ = true; }
-  bool is_asking() const { return asks_again_ || state_ == State::asking; }
-  // The collector asks it to hand over to another gateway.
-  bool is_recalled() const { return is_recalled_; }
-  // Where the log stands, if it has begun another history since this token was granted. The source has then
-  // stopped, and given no more verdicts.
-  struct Rewind {
-    Round frontier = 0;
-    Round closed_below = 0;  // These rounds take no supplement.
-    std::uint64_t supplements = 0;
-    std::uint64_t incarnation = 0;
-    bool is_behind = false;  // It has lost something that it had answered.
-  };
-  const std::optional<Rewind>& rewind() const { return rewind_; }
+  
   // Stops at once, and gives no more verdicts. Another source may go on with the token.
   void abandon(Micros now);
 
-  // For a binding source. Adds a reading to a round that it has passed and not sealed, from
-  // start_of(position) on. The cell must be empty. A run that follows another gives the same readings the
-  // same numbers.
-  void supplement(Round round, std::uint32_t position, std::uint64_t steps,
-                  LateReading::Kind kind = LateReading::Kind::plain);
+  // For a gateway. Adds to rounds that it has not sealed, from start_of(position) on. A reading's cell must be
+  // empty. A run that follows another gives the same additions the same numbers.
+  void supplement(const Addition& addition);
   // For a binding source: nothing more will come before this round, so it may become final.
-  void seal(Round round);
+  void seal(Round round, Round repeated_below = 0);
+  // For a gateway: it has no row from this round on, not even an empty one.
+  void end_rows(Round round) {
+    rows_end_ = round;
+    supplements_->keep_trailing();
+  }
   // A binding lease has these sensors. If this source is binding too, it asks until that one has ended.
   bool held() const { return held_; }
   // These need an attached binding source. The first round that it may fill for this sensor:
   Round start_of(std::uint32_t position) const;
-  // The last holder's note, or nothing. Cells that it shows to be empty may be supplemented before their
-  // start, from committed_seal() on.
-  const Bytes& inheritance() const { return inheritance_; }
-  std::span<const Legacy> legacies() const { return legacies_; }
+  
   // It must not supplement the rounds that these list as taken, or put them into a wave.
   std::span<const LeaseRun> runs() const { return grant_->runs; }
   std::uint64_t incarnation() const { return grant_->incarnation; }
@@ -178,14 +154,13 @@ class Source final : public Machine {
 
   void handle(MessageType type, ByteReader& in, Micros now);
   void on_welcome(Welcome welcome, Micros now);
-  std::optional<Rewind> compare_with(const Grant& grant) const;
   Micros speak(Channel& channel, Micros now);
   enum class Purpose : std::uint8_t { greeting, request, goodbye };
   void send_hello(Purpose purpose, RoundRange gap_ahead = {});
   void tell_of_refusals(Channel& channel, Micros now);
   Micros send_supplements(Channel& channel, Micros now);
   Round skip_end() const {
-    return std::min({next_round_, leaps_.stop(), supplements_ ? supplements_->send_limit() : no_round});
+    return std::min({next_round_, rows_end_, leaps_.stop(), supplements_ ? supplements_->send_limit() : no_round});
   }
   // In a frame, a declined round would look like any other once the relays have added it up.
   Round send_end() const { return std::min(skip_end(), first_declined()); }
@@ -206,7 +181,8 @@ class Source final : public Machine {
   std::optional<SupplementQueue> supplements_;
   Shedder shedder_;
   Round next_round_;  // All before it is submitted or skipped.
-  DoubtedLeaps leaps_;
+  Round rows_end_ = no_round;
+ DoubtedLeaps leaps_;
   RoundSet declined_;                 // Those that the log has yet to pass.
   std::optional<Micros> refused_at_;  // If the relay has yet to hear of it.
   Micros next_refusing_ = 0;
@@ -216,25 +192,15 @@ class Source final : public Machine {
   State state_ = State::asking;
   std::uint64_t hello_serial_ = 0;
   Micros next_hello_ = 0;
-  bool asks_again_ = false;
   std::optional<Grant> grant_;
   RoundSet passed_before_;
   std::vector<Stint> stints_;
   std::vector<std::uint64_t> run_ends_;  // The position after each of its runs.
   Micros granted_at_ = 0;
   Micros now_ = 0;
-  Bytes inheritance_;
-  std::vector<Legacy> legacies_;
   bool held_ = false;  // By the last Welcome.
   bool leaving_ = false;
-  Trailing<Bequest> bequest_;
-  std::optional<Claim> claim_;
-  std::optional<Claim> asked_claim_;  // At the last Hello.
-  ClaimAnswer claim_answer_;
-  bool is_recalled_ = false;
   bool is_outdated_ = false;
-  std::optional<Micros> put_off_at_;
-  std::optional<Rewind> rewind_;
   std::optional<Verdict> stop_reason_;
 };
 

@@ -8,6 +8,8 @@
 #include "base/machine.h"
 #include "model/moments/source_sensor.h"
 
+#include "protocol/seats/seats.h"
+
 namespace grove {
 
 struct Campus;
@@ -18,6 +20,7 @@ struct Binding {
   std::uint64_t first_supplement = 0;  // The number of the first that this run will give.
   Round sealed_below = 0;              // No earlier run gave a higher seal.
   Micros lateness = 0;                 // As in a Seal.
+ std::optional<Pass> pass;  // Of a gateway.
 };
 
 struct SourceConfig {

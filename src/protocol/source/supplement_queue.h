@@ -8,11 +8,30 @@
 
 namespace grove {
 
-// A binding source's late readings and seals, until the log holds them.
+// One numbered part of a supplement.
+struct Addition {
+  enum class Kind : std::uint8_t {
+    reading,  // Of one round.
+    repeat,
+    nothing,  // It only takes up the number of one that the log can no longer take.
+  };
+
+  RoundRange rounds;
+  std::uint64_t steps = 0;
+  std::uint32_t position = 0;  // In the lease.
+  Kind kind = Kind::reading;
+
+  static Addition reading(Round round, std::uint32_t position, std::uint64_t steps) {
+    return {{round, round + 1}, steps, position};
+  }
+  bool is_reading() const { return kind == Kind::reading; }
+};
+
+// A binding source's additions and seals, until the log holds them.
 //
 // The log seals each round as it comes unless it has been told that the seal trails. So a round that may
 // still get a reading is sent only once the log is known to trail, with no older word to the contrary on its
-// way. A seal never overtakes the readings that were given before it.
+// way. A seal never overtakes the additions that were given before it.
 class SupplementQueue {
  public:
   struct Numbers {
@@ -21,54 +40,58 @@ class SupplementQueue {
   };
 
   explicit SupplementQueue(const Binding& binding)
-      : lateness_(binding.lateness),
-        first_(binding.first_supplement),
-        last_plain_seal_(binding.sealed_below) {}
+      : lateness_(binding.lateness), first_(binding.first_supplement), last_plain_seal_(binding.sealed_below) {}
 
-  void add(const LateReading& reading);
-  void seal(Round round);
+  void add(const Addition& addition);
+  // Both only rise. Repeats are settled by seals alone, so with any the seal always trails.
+  void seal(Round round, Round repeated_below = 0);
+  void keep_trailing() { trail_until_ = never; }
 
   // From a Welcome or an answer. Either way, nothing is on its way any more.
-  void on_state(const BindingState& state, Micros now);
-  // Whether the log lacks what it was known to hold.
-  bool is_ahead_of(const BindingState& state) const {
-    return state.supplements < std::max(first_, committed_.supplements) || state.seal < committed_.seal;
-  }
-  // These forget the readings that the log holds, or all of them, and return their numbers.
+  void on_state(const BindingState& state, bool is_answer, Micros now);
+  // These forget the additions that the log holds, or all of them, and return their numbers.
   Numbers take_saved();
   Numbers take_rest();
 
   // What to send now, if anything. The source has passed the rounds before `next_round`.
-  std::optional<LateReadings> next_message(Round next_round, Micros now);
+  std::optional<LateReadings> next_message(Round next_round, std::span<const SourceSensor> sensors, Micros now);
   Micros next_due() const { return awaits_answer_ ? never : next_due_; }
-
   // Rounds before this may be sent.
   Round send_limit() const;
-  Round sealed_below() const { return std::max(sealed_below_, committed_.seal.below); }
-  bool empty() const { return readings_.empty(); }
+
+  Round sealed_below() const { return std::max(given_.sealed, committed_.seal.below); }
+  bool empty() const { return additions_.empty() && repeated_below_ == given_.repeated; }
   bool awaits_answer() const { return awaits_answer_; }
   const BindingState& committed() const { return committed_; }
   Micros heard_at() const { return heard_at_; }
   Micros collector_time(Micros now) const { return committed_.unix_time + (now - heard_at_); }
 
  private:
-  struct PendingSeal {
-    std::uint64_t after = 0;  // The number of the first reading that was given later.
-    Round below = 0;
+  struct Limits {
+    Round sealed = 0;
+    Round repeated = 0;
+
+    bool operator==(const Limits&) const = default;
+  };
+  struct PendingLimits {
+    std::uint64_t after = 0;  // The number of the first addition that was given later.
+    Limits limits;
   };
 
-  std::uint64_t end() const { return first_ + readings_.size(); }
-  Round seal_after(std::uint64_t number) const;
+  std::uint64_t end() const { return first_ + additions_.size(); }
+  Limits limits_after(std::uint64_t number) const;
+  LateReadings message_of(std::size_t count, Round repeated_below, std::span<const SourceSensor> sensors) const;
 
   Micros lateness_;
-  Fifo<LateReading> readings_;
+  Fifo<Addition> additions_;
   std::uint64_t first_;
-  Fifo<PendingSeal> pending_seals_;
-  Round sealed_below_ = 0;
-  Round settled_seal_ = 0;  // The log holds every reading before it.
-  Round last_plain_seal_;   // The highest that may have told the log to stop trailing.
-
+  Fifo<PendingLimits> pending_;
+  Limits given_;
+  Limits settled_;         // The log holds every addition before these.
+  Round last_plain_seal_;  // The highest that may have told the log to stop trailing.
   BindingState committed_;
+  Round repeated_below_ = 0;  // As the log has it, at least.
+  PendingLimits sent_;
   Micros heard_at_ = 0;
   Micros sent_at_ = 0;
   Micros next_due_ = 0;

@@ -8,81 +8,56 @@
 namespace grove {
 
 struct LateReading {
-  enum class Kind : std::uint8_t {
-    plain,
-    withdrawal,   // The cell holds this value, and is to be empty again.
-    provisional,  // It stays out of its series' extremes, so that it can be withdrawn.
-  };
-
   Round round = 0;
   std::uint32_t position = 0;  // In the lease.
-  std::uint64_t steps = 0;     // In a withdrawal, packed RepeatSteps.
-  Kind kind = Kind::plain;
+  std::uint64_t steps = 0;
 
-  bool withdraws() const { return kind == Kind::withdrawal; }
   auto cell() const { return std::pair(round, position); }
 };
 
 // A supplement as its source sends it. Only one may be unanswered.
 struct LateReadings {
   static constexpr auto type = MessageType::late_readings;
+
+  // What only a gateway sends. The fields are as in a Supplement.
+  struct OfGateway {
+    std::uint64_t numbers = 0;  // How many it takes.
+    std::vector<Repeat> repeats;
+    Round repeated_below = 0;
+    bool has_gap = false;
+
+    GROVE_FIELDS(numbers, repeats, repeated_below, has_gap)
+  };
+
   std::uint64_t generation = 0;
   std::uint64_t first = 0;
   Seal seal;
   std::vector<LateReading> readings;  // In order of cells.
-  // Likewise. These two take no room while both are empty.
-  std::vector<LateReading> withdrawn;
-  std::vector<LateReading> provisional;
-
-  std::vector<LateReading>& of(LateReading::Kind kind) {
-    if (kind == LateReading::Kind::plain) return readings;
-    return kind == LateReading::Kind::withdrawal ? withdrawn : provisional;
-  }
+  Trailing<OfGateway> of_gateway;
 };
 
-inline void encode_cells(ByteWriter& out, const std::vector<LateReading>& readings) {
-  out.number(readings.size());
-  Round previous = 0;
-  for (const LateReading& reading : readings) {
-    out.number(reading.round - std::exchange(previous, reading.round));
-    out.number(reading.position);
-    out.number(reading.steps);
-  }
-}
-
-inline std::vector<LateReading> decode_cells(ByteReader& in, std::size_t most, LateReading::Kind kind) {
-  std::vector<LateReading> readings(in.number<std::size_t>(std::min(in.remaining(), most)));
-  Round round = 0;
-  for (LateReading& reading : readings) {
-    round += in.number(no_round - 1 - round);
-    reading = {round, in.number<std::uint32_t>(), in.number(), kind};
-  }
-  const auto disorder = std::ranges::adjacent_find(readings, std::greater_equal(), &LateReading::cell);
-  require_format(disorder == readings.end(), "late readings are out of order");
-  return readings;
-}
-
 inline void encode(ByteWriter& out, const LateReadings& message) {
-  encode(out, message.generation);
-  encode(out, message.first);
-  encode(out, message.seal);
-  encode_cells(out, message.readings);
-  if (message.withdrawn.empty() && message.provisional.empty()) return;
-  encode_cells(out, message.withdrawn);
-  encode_cells(out, message.provisional);
+  encode_all(out, message.generation, message.first, message.seal, message.readings.size());
+  Round previous = 0;
+  for (const LateReading& reading : message.readings)
+    encode_all(out, reading.round - std::exchange(previous, reading.round), reading.position, reading.steps);
+  encode(out, message.of_gateway);
 }
 
 inline void decode(ByteReader& in, LateReadings& message) {
-  decode(in, message.generation);
-  decode(in, message.first);
-  decode(in, message.seal);
-  std::size_t room = max_supplement_readings;
-  using enum LateReading::Kind;
-  for (const LateReading::Kind kind : {plain, withdrawal, provisional}) {
-    message.of(kind) = kind != plain && in.done() ? std::vector<LateReading>() : decode_cells(in, room, kind);
-    room -= message.of(kind).size();
+  decode_all(in, message.generation, message.first, message.seal);
+  message.readings.resize(in.number<std::size_t>(std::min(in.remaining(), max_supplement_readings)));
+  Round round = 0;
+  for (LateReading& reading : message.readings) {
+    round += in.number(no_round - 1 - round);
+    reading = {round, in.number<std::uint32_t>(), in.number()};
   }
-  require_format(message.seal.below < no_round, "a seal out of range");
+  decode(in, message.of_gateway);
+  const auto disorder = std::ranges::adjacent_find(message.readings, std::greater_equal(), &LateReading::cell);
+  require_format(disorder == message.readings.end(), "late readings are out of order");
+  const auto& more = message.of_gateway;
+  require_format(std::max({message.seal.below, message.first, more ? more->numbers : 0, more ? more->repeated_below : 0}) < no_round,
+                 "a supplement is out of range");
 }
 
 }  // namespace grove

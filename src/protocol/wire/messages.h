@@ -5,19 +5,19 @@
 
 #include "model/moments/round_set.h"
 #include "model/moments/supplement.h"
+#include "protocol/seats/reports.h"
 #include "protocol/tuning.h"
 #include "protocol/wire/trouble.h"
 
 namespace grove {
 
-inline constexpr std::uint32_t protocol_version = 5;
+inline constexpr std::uint32_t protocol_version = 6;
 // Of the messages between nodes, which must all have the same.
-inline constexpr std::uint32_t mesh_version = 6;
+inline constexpr std::uint32_t mesh_version = 7;
 // Relays still serve sources that were written for this one.
 inline constexpr std::uint32_t first_protocol_version = 1;
 inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
 inline constexpr std::uint32_t framing_protocol_version = 3;
-inline constexpr std::uint32_t remarks_protocol_version = 5;
 inline constexpr std::uint32_t outdated_protocol_version = 5;
 inline constexpr std::uint32_t lease_rounds_protocol_version = 5;
 
@@ -72,7 +72,10 @@ enum class MessageType : std::uint8_t {
   segment_news = 37,
   // From a relay to its source.
   lease_rounds = 38,
-  last = lease_rounds,
+  // Between a gateway and the leader, through its relay.
+  gateway_request = 39,
+  gateway_reply = 40,
+  last = gateway_reply,
 };
 
 // Asks for a Received at once.
@@ -95,10 +98,11 @@ struct Hello {
   Attach attach;
   Trailing<RoundRange> gap;  // Rounds that it skips, after readings that have no verdict yet.
   Trailing<bool> binding;    // Only after a gap, which may be empty.
-  Trailing<Bequest> bequest;
-  Trailing<Dating> dating;  // Only after a bequest, which may be empty.
-  Trailing<Claim> claim;    // Only after a dating.
-  GROVE_FIELDS(version, serial, attach, gap, binding, bequest, dating, claim)
+  Trailing<RoundRange> unused;  // Two zeros, which released libraries send.
+  Trailing<Dating> dating;
+  Trailing<Pass> pass;  // From a gateway, after a dating.
+
+  GROVE_FIELDS(version, serial, attach, gap, binding, unused, dating, pass)
 };
 
 // Before a Welcome, if the lease has reported or skipped rounds past the grant's frontier, or another run
@@ -153,9 +157,9 @@ struct LateAnswer {
   static constexpr auto type = MessageType::late_answer;
   bool active = false;  // If not, a Hello will tell what became of the lease.
   BindingState state;
-  Trailing<bool> is_recalled;  // It is to hand over to a gateway that a restore has left without a lease.
+  Trailing<bool> unused;  // False, for released libraries.
   Trailing<bool> is_outdated;  // An edit has retired some of the lease's ids.
-  GROVE_FIELDS(active, state, is_recalled, is_outdated)
+  GROVE_FIELDS(active, state, unused, is_outdated)
 };
 
 // The relay has no way to the collector, so the source should try another.
@@ -437,9 +441,9 @@ struct Request {
   bool binding = false;
   bool knows_taken_rounds = true;
   Dating dating;
-  Trailing<Bequest> bequest;
-  Trailing<Claim> claim;
-  GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, dating, bequest, claim)
+  Trailing<Pass> pass;
+
+ GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, dating, pass)
 };
 
 struct Reply {
@@ -483,6 +487,25 @@ struct SupplementReply {
   Ticket ticket;
   LateAnswer answer;
   GROVE_FIELDS(ticket, answer)
+};
+
+// The gateway repeats it until it is answered. Its relay fills in the ticket and the segment.
+struct GatewayRequest {
+  static constexpr auto type = MessageType::gateway_request;
+  Ticket ticket;
+  std::uint64_t number = 0;
+  GatewayReport report;
+
+  GROVE_FIELDS(ticket, number, report)
+};
+
+struct GatewayReply {
+  static constexpr auto type = MessageType::gateway_reply;
+  Ticket ticket;
+  std::uint64_t number = 0;
+  GatewayAnswer answer;
+
+  GROVE_FIELDS(ticket, number, answer)
 };
 
 struct CoverRounds {

@@ -1,0 +1,118 @@
+#include "protocol/ledger/journals.h"
+
+#include <cstdlib>
+
+
+namespace grove {
+namespace {
+
+using journal::HostEntry;
+
+// Hosts that start together must find each other before any has seats.
+constexpr Micros youth = 10 * second;
+
+Bytes bytes_of(const Journals::Entry& entry) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  encode(out, entry);
+  return bytes;
+}
+
+bool is_within_limits(const HostReport& report) {
+  const HostEntry& host = report.host;
+  return report.proposal != 0 && report.roster.wanted.size() <= Journals::max_hosts &&
+         std::max({report.gateway.size(), host.name.size(), host.segment.size(), host.address.size()}) <=
+             Journals::max_text_bytes;
+}
+
+void list_host(Journals::Entry& entry, const HostReport& report) {
+  std::vector<HostEntry>& hosts = entry.hosts;
+  const auto own = std::ranges::find(hosts, report.host.name, &HostEntry::name);
+  (own == hosts.end() ? hosts.emplace_back() : *own) = report.host;
+
+  const auto is_spare = [&](const HostEntry& host) { return !entry.keeper.roster().has(host.name); };
+  std::erase_if(hosts, [&](const HostEntry& host) { return is_spare(host) && std::ranges::count(report.gone, host.name) > 0; });
+  const auto oldest_spare = std::ranges::find_if(hosts, is_spare);
+  if (hosts.size() > Journals::max_hosts && oldest_spare != hosts.end()) hosts.erase(oldest_spare);
+}
+
+}  // namespace
+
+JournalId Journals::journal_for(const HostReport& report, SegmentId segment, const SeatBook& seats, HistoryId history,
+                                Micros unix_time) const {
+  if (!is_within_limits(report)) return 0;
+  const auto own = entries_.find(report.journal);
+  if (report.journal != 0 && own == entries_.end()) return history != 0 ? report.journal : 0;
+
+  const auto is_in_use = [&](JournalId id) {
+    return !seats.is_retired(id) && (seats.holds_rounds(id) || std::abs(unix_time - entries_.at(id).begun_unix) < youth);
+  };
+  if (own != entries_.end() && (!report.is_free || is_in_use(report.journal))) return report.journal;
+  for (const auto& [key, account] : seats.accounts_in(segment)) {
+    const Entry& other = entries_.at(key.journal);
+    if ((other.gateway == report.gateway || other.sensors_digest == report.sensors_digest) && is_in_use(key.journal))
+      return key.journal;
+  }
+  const bool can_go_on = own != entries_.end() && !seats.is_retired(report.journal) &&
+                         own->second.keeper.roster().has(report.host.name);
+  return can_go_on ? report.journal : report.proposal;
+}
+
+HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& report, const SeatBook& seats,
+                            HistoryId history) {
+  HostAnswer answer{journal, seats.is_retired(journal)};
+  if (journal == report.journal) {
+    const journal::Roster& roster = entry.keeper.roster();
+    // A person has given up its copies already, so the first member to return delivers what it can.
+    if (answer.is_retired && report.is_doubtful && !report.is_primary && roster.has(report.host.name) &&
+        roster.members.size() > 1)
+      entry.keeper.give_up_all_but(report.host.name, history);
+    answer.roster = entry.keeper.take(report.roster, history);
+    if (report.is_primary) std::tie(entry.gateway, entry.sensors_digest) = std::tie(report.gateway, report.sensors_digest);
+    if (report.is_primary && std::ranges::count(report.gone, report.host.name) > 0) entry.begun_unix = 0;
+  }
+  list_host(entry, report);
+  answer.hosts = entry.hosts;
+  return answer;
+}
+
+std::optional<HostAnswer> Journals::peek(const HostReport& report, SegmentId segment, const SeatBook& seats,
+                                         HistoryId history, Micros unix_time) const {
+  const JournalId journal = journal_for(report, segment, seats, history, unix_time);
+  if (journal == 0) return HostAnswer{};
+  const auto found = entries_.find(journal);
+  if (journal != report.journal || found == entries_.end() || !report.roster.wanted.empty()) return std::nullopt;
+  // How far a journal has come is not worth an entry of the log, since its leases show that.
+  HostReport calm = report;
+  calm.roster.committed = {};
+  Entry entry = found->second;
+  const HostAnswer answer = update(entry, journal, calm, seats, history);
+  return bytes_of(entry) == bytes_of(found->second) ? std::optional(answer) : std::nullopt;
+}
+
+HostAnswer Journals::take(const HostReport& report, SegmentId segment, SeatBook& seats, HistoryId history,
+                          Micros unix_time) {
+  const JournalId journal = journal_for(report, segment, seats, history, unix_time);
+  if (journal == 0) return {};
+  if (const auto former = entries_.find(report.journal); journal != report.journal && former != entries_.end())
+    std::erase_if(former->second.hosts, [&](const HostEntry& host) { return host.name == report.host.name; });
+  // One that a restore has taken out of the log is of an earlier history.
+  const journal::RosterKeeper keeper(journal == report.journal ? 0 : history);
+  const Entry fresh{report.gateway, report.sensors_digest, unix_time, {}, keeper};
+  seats.open_account({segment, journal});
+  return update(entries_.try_emplace(journal, fresh).first->second, journal, report, seats, history);
+}
+
+bool Journals::give_up_all_but(JournalId journal, const journal::HostName& host, HistoryId history) {
+  const auto found = entries_.find(journal);
+  if (found == entries_.end() || std::ranges::count(found->second.hosts, host, &HostEntry::name) == 0) return false;
+  found->second.keeper.give_up_all_but(host, history);
+  return true;
+}
+
+bool Journals::admits(JournalId journal, const Pass& pass) const {
+  const auto found = entries_.find(journal);
+  return found != entries_.end() && pass.roster >= found->second.keeper.roster().given_up_before;
+}
+
+}  // namespace grove

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/ledger/seat_book.h"
+#include "protocol/rosters/roster_keeper.h"
+
+namespace grove {
+
+// The gateways' journals: which hosts each has, and its roster. It tells a new host which one to join.
+class Journals {
+ public:
+  static constexpr std::size_t max_hosts = 8;
+  // Of a gateway's name, and of each part of a host's entry.
+  static constexpr std::size_t max_text_bytes = 256;
+
+  struct Entry {
+    std::string gateway;  // These two are as in its primary's last HostReport.
+    std::uint64_t sensors_digest = 0;
+    Micros begun_unix = 0;  // It is 0 once its last member has left.
+    std::vector<journal::HostEntry> hosts;
+    journal::RosterKeeper keeper;
+
+    GROVE_FIELDS(gateway, sensors_digest, begun_unix, hosts, keeper)
+  };
+
+  // Nothing if take() could change something.
+  std::optional<HostAnswer> peek(const HostReport& report, SegmentId segment, const SeatBook& seats, HistoryId history,
+                                 Micros unix_time) const;
+  HostAnswer take(const HostReport& report, SegmentId segment, SeatBook& seats, HistoryId history, Micros unix_time);
+  // False unless the journal has that host.
+  bool give_up_all_but(JournalId journal, const journal::HostName& host, HistoryId history);
+
+  const std::map<JournalId, Entry>& all() const { return entries_; }
+  // False if the pass is of a copy that a person has given up.
+  bool admits(JournalId journal, const Pass& pass) const;
+
+ private:
+  // 0 if it is of another log.
+  JournalId journal_for(const HostReport& report, SegmentId segment, const SeatBook& seats, HistoryId history,
+                        Micros unix_time) const;
+  static HostAnswer update(Entry& entry, JournalId journal, const HostReport& report, const SeatBook& seats,
+                           HistoryId history);
+
+  std::map<JournalId, Entry> entries_;
+
+ public:
+  GROVE_FIELDS(entries_)
+};
+
+}  // namespace grove

@@ -1,0 +1,82 @@
+
+#include "protocol/ledger/ledger.h"
+
+namespace grove {
+
+bool Ledger::may_deliver(const AttachSource& request) const {
+  const Lease* const lease = leases_.find(request.attach.token);
+  return request.pass && request.pass->history == roll_call_.history() && lease != nullptr && lease->binds() &&
+         lease->seating && lease->segment == request.segment && lease->sensors == request.attach.sensors &&
+         journals_.admits(lease->seating->journal, *request.pass) && seats_.has_turn(*lease, seat_view());
+}
+
+std::set<std::uint64_t> Ledger::disturbed_by(const AttachSource& request) const {
+  const Lease* const lease = leases_.find(request.attach.token);
+  if (may_deliver(request)) {
+    const bool takes_track = !lease->has_track() && lease->has_rows_left(frontiers_);
+    return takes_track ? leases_.holders_of(lease->sensors) : std::set{lease->token};
+  }
+  const bool is_held = lease != nullptr ? lease->seating.has_value() : seats_.has_any(request.attach.sensors, seat_view());
+  return request.pass || is_held ? std::set<std::uint64_t>() : leases_.disturbed_by(request, *campus(), *namesakes_);
+}
+
+CollectorNews Ledger::news(Micros unix_time) const {
+  return {roll_call_.history(), founded_unix_, clock_, campus()->version, unix_time, doubted_leap_};
+}
+
+bool Ledger::is_current(const SeatReport& report, SegmentId segment) const {
+  const auto account = seats_.accounts().find({segment, report.journal});
+  return report.pass.history == roll_call_.history() && journals_.admits(report.journal, report.pass) &&
+         (account == seats_.accounts().end() || report.serial >= account->second.serial);
+}
+
+GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micros unix_time) const {
+  if (report.is_doubtful && content.roster) content.open_leases = seats_.open_leases_of(content.journal, seat_view());
+  return {news(unix_time), std::move(content)};
+}
+
+GatewayAnswer Ledger::answer(const SeatReport& report, SegmentId segment, Micros unix_time) const {
+  if (is_current(report, segment)) return {news(unix_time), seats_.answer(report, segment, seat_view())};
+  const auto account = seats_.accounts().find({segment, report.journal});
+  return {news(unix_time), SeatAnswer{account == seats_.accounts().end() ? 0 : account->second.serial}};
+}
+
+std::optional<GatewayAnswer> Ledger::peek(const GatewayReport& report, Micros unix_time) const {
+  if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
+    const auto content = journals_.peek(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
+    return content ? std::optional(answer(*content, *of_host, unix_time)) : std::nullopt;
+  }
+  const auto& of_seats = std::get<SeatReport>(report.content);
+  if (is_current(of_seats, report.segment) && seats_.is_news(of_seats, report.segment, seat_view())) return std::nullopt;
+  return answer(of_seats, report.segment, unix_time);
+}
+
+GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
+  if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
+    if (roll_call_.is_open() && of_host->journal != 0 && !journals_.all().contains(of_host->journal))
+      roll_call_.hold_rounds(present());
+    return answer(journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time), *of_host, unix_time);
+  }
+  const auto& of_seats = std::get<SeatReport>(report.content);
+  if (is_current(of_seats, report.segment)) {
+    const SeatBook::Key key{report.segment, of_seats.journal};
+    seats_.open_account(key);
+    // A bootstrap has numbered the rounds anew.
+    if (!of_seats.leases.empty() && of_seats.origin_unix != clock_.origin_unix) seats_.retire(key, seat_context(unix_time));
+    seats_.take(of_seats, report.segment, seat_context(unix_time));
+  }
+  return answer(of_seats, report.segment, unix_time);
+}
+
+bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
+  return journals_.give_up_all_but(command.journal, command.host, roll_call_.history());
+}
+
+void Ledger::retire_gateways(const SensorSet& sensors, Micros unix_time) {
+  for (const SeatBook::Key key : seats_.accounts_for(sensors, seat_view())) {
+    if (journals_.all().at(key.journal).hosts.size() > 1) seats_.keep_open_for_successor(key, seat_context(unix_time));
+    seats_.retire(key, seat_context(unix_time));
+  }
+}
+
+}  // namespace grove

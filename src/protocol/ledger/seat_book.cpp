@@ -1,0 +1,203 @@
+#include "protocol/ledger/seat_book.h"
+
+#include <cstdlib>
+
+
+namespace grove {
+namespace {
+
+LeaseStanding standing_of(const Lease& lease, const Frontiers& frontiers) {
+  using enum LeaseStanding::State;
+  const auto state = lease.binds() ? open : lease.state == LeaseState::retired ? retired : delivered;
+  return {lease.token, state, lease.passed(frontiers), lease.supplements, lease.closed_below(frontiers)};
+}
+
+std::vector<SensorsFrom> removals_of(const SeatBook::Account& account, const SeatBook::View& view) {
+  std::vector<SensorsFrom> removals;
+  for (const std::uint64_t token : account.leases) {
+    std::map<Round, SensorSet> by_round;
+    view.leases.find(token)->seating->seats.for_each([&](SensorId id, const Seat& seat) {
+      const Sensor& sensor = view.campus.sensors[id];
+      if (seat.is_open() && sensor.retired()) by_round[service_of(sensor, view.version_starts).end].append(id);
+    });
+    for (auto& [round, sensors] : by_round) removals.push_back({std::move(sensors), round});
+  }
+  return removals;
+}
+
+// Whether its rows go on, for exactly these sensors.
+bool serves(const Lease& lease, const SensorSet& sensors) {
+  bool all_are_open = lease.seating->rows_end == no_round && lease.sensors == sensors;
+  lease.seating->seats.for_each([&](SensorId, const Seat& seat) { all_are_open &= seat.is_open(); });
+  return all_are_open;
+}
+
+}  // namespace
+
+std::vector<SeatBook::Holding> SeatBook::holdings_of(SensorId sensor, const View& view) const {
+  std::vector<Holding> found;
+  view.namesakes.for_all(sensor, [&](SensorId id) {
+    for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment)) {
+      for (const std::uint64_t token : account.leases) {
+        const Lease* const lease = view.leases.find(token);
+        if (const Seat* const seat = lease->seating->seats.find(id))
+          found.push_back({key, account, id, *seat, lease->seating->order, lease});
+      }
+      if (const Seat* const seat = account.offer ? account.offer->seats.find(id) : nullptr)
+        found.push_back({key, account, id, *seat, account.offer->order});
+    }
+  });
+  return found;
+}
+
+bool SeatBook::has_any(const SensorSet& sensors, const View& view) const {
+  if (accounts_.empty() || sensors.end_id() > view.campus.sensors.size()) return false;
+  bool found = false;
+  sensors.for_each([&](SensorId id) { found = found || !holdings_of(id, view).empty(); });
+  return found;
+}
+
+bool SeatBook::is_wanted_elsewhere(SensorId sensor, JournalId journal, const View& view) const {
+  bool found = false;
+  view.namesakes.for_all(sensor, [&](SensorId id) {
+    for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment))
+      found |= key.journal != journal && !is_retired(key.journal) && account.wanted.contains(id);
+  });
+  return found;
+}
+
+bool SeatBook::may_have(Key key, SensorId sensor, const View& view) const {
+  bool has_it = false;
+  for (const Holding& holding : holdings_of(sensor, view)) {
+    const bool is_own = holding.key.journal == key.journal;
+    if (!is_own && holding.seat.is_open()) return false;
+    has_it |= is_own && holding.id == sensor && holding.seat.is_open();
+  }
+  if (has_it) return true;
+  // After a restore, a gateway that has yet to be heard may have it.
+  const Account& account = accounts_.at(key);
+  const auto awaited = awaited_.lower_bound({key.segment, 0});
+  if (awaited != awaited_.end() && awaited->segment == key.segment) return false;
+  if (view.roll_call.holds_rounds() && account.serial == account.first_serial) return false;
+  return !view.campus.sensors[sensor].retired() && !view.leases.is_bound_by_sender(sensor, view.namesakes);
+}
+
+SensorSet SeatBook::sensors_to_offer(Key key, std::uint64_t wanted_digest, const View& view) const {
+  const Account& account = accounts_.at(key);
+  if (account.offer || account.has_waiting_lease || is_retired(key.journal) ||
+      !are_of_segment(account.wanted, wanted_digest, key.segment, view.campus))
+    return {};
+  SensorSet sensors;
+  account.wanted.for_each([&](SensorId id) {
+    if (may_have(key, id, view)) sensors.append(id);
+  });
+  return !account.leases.empty() && serves(*view.leases.find(account.leases.back()), sensors) ? SensorSet() : sensors;
+}
+
+bool SeatBook::is_news(const SeatReport& report, SegmentId segment, const View& view) const {
+  const auto found = accounts_.find({segment, report.journal});
+  if (found == accounts_.end()) return true;
+  const auto& [key, account] = *found;
+  return report.serial > account.serial || account.heard_in != view.roll_call.history() ||
+         account.has_waiting_lease || !sensors_to_offer(key, report.wanted_digest, view).empty();
+}
+
+SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const View& view) const {
+  const Account& account = accounts_.at({segment, report.journal});
+  SeatAnswer answer{account.serial, true, is_retired(report.journal), {}, account.offer, removals_of(account, view)};
+  for (const SeatedLease& named : report.leases) {
+    using enum LeaseStanding::State;
+    const Lease* const lease = view.leases.find(named.token);
+    if (lease == nullptr || !lease->seating || lease->seating->journal != report.journal) {
+      const auto state = account.is_retired ? retired : named.order <= account.last_learned ? delivered : waiting;
+      answer.leases.push_back({named.token, state});
+      continue;
+    }
+    answer.leases.push_back(standing_of(*lease, view.frontiers));
+    lease->sensors.for_each([&](SensorId id) {
+      answer.is_contested = answer.is_contested || is_wanted_elsewhere(id, report.journal, view);
+    });
+  }
+  if (report.wanted.end_id() > view.campus.sensors.size()) return answer;
+  report.wanted.for_each([&](SensorId id) {
+    const auto keeps_it = [&](const Holding& holding) {
+      return holding.key.journal != report.journal && holding.seat.is_open() &&
+             holding.account.wanted.contains(holding.id) && !view.campus.sensors[holding.id].retired();
+    };
+    if (view.campus.sensors[id].segment == segment &&
+        (std::ranges::any_of(holdings_of(id, view), keeps_it) || view.leases.is_bound_by_sender(id, view.namesakes)))
+      answer.held.append(id);
+  });
+  return answer;
+}
+
+std::vector<LeaseStanding> SeatBook::open_leases_of(JournalId journal, const View& view) const {
+  std::vector<LeaseStanding> standings;
+  for (const SegmentId segment : segments_of_.at(journal)) {
+    for (const std::uint64_t token : accounts_.at({segment, journal}).leases)
+      standings.push_back(standing_of(*view.leases.find(token), view.frontiers));
+  }
+  return standings;
+}
+
+bool SeatBook::holds_rounds(JournalId journal) const {
+  return std::ranges::any_of(segments_of_.at(journal),
+                             [&](SegmentId segment) { return accounts_.at({segment, journal}).holds_rounds(); });
+}
+
+std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, const View& view) const {
+  std::set<Key> keys;
+  sensors.for_each([&](SensorId id) {
+    for (const Holding& holding : holdings_of(id, view)) {
+      if (holding.id == id) keys.insert(holding.key);
+    }
+    for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment)) {
+      if (account.has_waiting_lease) keys.insert(key);
+    }
+  });
+  const auto is_heard = [&](Key key) { return accounts_.at(key).heard_in == view.roll_call.history(); };
+  if (!std::ranges::all_of(keys, is_heard)) std::erase_if(keys, is_heard);
+  return {keys.begin(), keys.end()};
+}
+
+bool SeatBook::has_turn(const Lease& lease, const View& view) const {
+  if (accounts_.at({lease.segment, lease.seating->journal}).heard_in != view.roll_call.history()) return false;
+  const auto goes_first = [&](std::uint64_t token) {
+    const Lease& other = *view.leases.find(token);
+    return other.seating->order < lease.seating->order && other.has_rows_left(view.frontiers) &&
+           other.sensors.overlaps(lease.sensors);
+  };
+  const auto has_one = [&](const auto& entry) { return std::ranges::any_of(entry.second.leases, goes_first); };
+  return !lease.has_rows_left(view.frontiers) || std::ranges::none_of(accounts_in(lease.segment), has_one);
+}
+
+Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
+  Round round = awaited_.empty() ? waits_.first_round() : final_below;
+  for (const Vacancy& vacancy : vacancies_) {
+    if (std::abs(unix_time - vacancy.since_unix) < vacancy_time) round = std::min(round, vacancy.first_round);
+  }
+  return round;
+}
+
+void SeatBook::save(ByteWriter& out) const {
+  encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_);
+}
+
+void SeatBook::load(ByteReader& in, const View& view) {
+  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_);
+  for (const auto& [key, account] : accounts_) {
+    segments_of_[key.journal].push_back(key.segment);
+    if (const std::optional<SeatOffer>& offer = account.offer) {
+      require_format(offer->seats.sensors().end_id() <= view.campus.sensors.size(),
+                     "a checkpoint has an offer outside its campus");
+      waits_.set(offer->order, offer->seats, 0, view.campus);
+    }
+    for (const std::uint64_t token : account.leases) {
+      const Lease* const lease = view.leases.find(token);
+      require_format(lease != nullptr && lease->binds() && lease->seating, "a checkpoint lacks a gateway's lease");
+      follow_seal(*lease, view);
+    }
+  }
+}
+
+}  // namespace grove

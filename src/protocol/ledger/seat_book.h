@@ -1,0 +1,152 @@
+#pragma once
+
+#include <map>
+#include <ranges>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "protocol/ledger/leases.h"
+#include "protocol/ledger/roll_call.h"
+#include "protocol/ledger/seat_waits.h"
+#include "protocol/ledger/stand_ins.h"
+#include "protocol/seats/reports.h"
+
+namespace grove {
+
+// The collector's record of seats: docs/dev/gateway.md. It offers them so that none overlap, and learns from
+// journals where they begin and end. A restore therefore forgets facts, and undoes none.
+class SeatBook {
+ public:
+  // One journal's part in one segment.
+  struct Key {
+    SegmentId segment = 0;
+    JournalId journal = 0;
+
+    auto operator<=>(const Key&) const = default;
+    GROVE_FIELDS(segment, journal)
+  };
+  struct Account {
+    std::uint64_t serial = 0;
+    HistoryId heard_in = 0;
+    std::uint64_t first_serial = 0;  // In that history.
+    SensorSet wanted;
+    std::optional<SeatOffer> offer;
+    std::vector<std::uint64_t> leases;  // The tokens of those that are open, in order.
+    Revision last_learned;              // No lease up to this one is new, even if it has been forgotten.
+    bool has_waiting_lease = false;     // As in a LeaseStanding.
+    bool is_retired = false;
+
+    bool holds_rounds() const { return offer || !leases.empty() || has_waiting_lease; }
+
+    GROVE_FIELDS(serial, heard_in, first_serial, wanted, offer, leases, last_learned, has_waiting_lease, is_retired)
+  };
+  struct View {
+    const Campus& campus;
+    const Namesakes& namesakes;
+    const Frontiers& frontiers;
+    const Leases& leases;
+    const RollCall& roll_call;
+    std::span<const Round> version_starts;
+  };
+  struct Context {
+    View view;
+    Leases& leases;
+    Leases::Context of_leases;
+    StandIns& stand_ins;
+    RollCall& roll_call;
+  };
+
+  // These are in seat_changes.cpp.
+  void open_account(Key key);
+  // The report must be of the present history and clock, and the journal's newest.
+  void take(const SeatReport& report, SegmentId segment, const Context& context);
+  // Gives up what the journal has yet to deliver there. It is offered nothing more, anywhere.
+  void retire(Key key, const Context& context);
+  // Keeps the account's open rounds open for a moment, for a gateway that is about to ask.
+  void keep_open_for_successor(Key key, const Context& context);
+  Grant attach(const Attach& attach, const Context& context);
+  void follow_seal(const Lease& lease, const View& view);
+  void follow_edit(const Context& context) const;
+  void begin_history();
+  void expire(Micros unix_time);
+  void forget_below(Round final_below);
+
+  // Whether take() could change anything.
+  bool is_news(const SeatReport& report, SegmentId segment, const View& view) const;
+  SeatAnswer answer(const SeatReport& report, SegmentId segment, const View& view) const;
+  std::vector<LeaseStanding> open_leases_of(JournalId journal, const View& view) const;
+
+  const std::map<Key, Account>& accounts() const { return accounts_; }
+  auto accounts_in(SegmentId segment) const {
+    return std::ranges::subrange(accounts_.lower_bound({segment, 0}), accounts_.upper_bound({segment, ~JournalId{0}}));
+  }
+  // Those that a retirement of these sensors is meant for. Any that a restore waits for go first, and alone.
+  std::vector<Key> accounts_for(const SensorSet& sensors, const View& view) const;
+  // Those that rounds wait for since a restore.
+  const std::set<Key>& awaited() const { return awaited_; }
+  bool holds_rounds(JournalId journal) const;
+  bool is_retired(JournalId journal) const { return retired_.contains(journal); }
+  // Whether a gateway has any of these sensors under any id, or has been offered it.
+  bool has_any(const SensorSet& sensors, const View& view) const;
+  // Whether the lease may go on in this history. Its rows follow those of its sensors' earlier leases.
+  bool has_turn(const Lease& lease, const View& view) const;
+
+  // No round from here on may become final.
+  Round first_open_round(Round final_below, Micros unix_time) const;
+  const std::vector<Round>& complete_below(const Campus& campus) const { return waits_.by_series(campus); }
+
+  void save(ByteWriter& out) const;
+  void load(ByteReader& in, const View& view);
+
+ private:
+  // A seat of a sensor, under any of its ids.
+  struct Holding {
+    Key key;
+    const Account& account;
+    SensorId id = 0;
+    const Seat& seat;
+    Revision order;
+    const Lease* lease = nullptr;  // Null if it is only offered.
+  };
+  // The open rounds of sensors that are between two gateways.
+  struct Vacancy {
+    SensorSet sensors;
+    Round first_round = 0;
+    Micros since_unix = 0;
+
+    GROVE_FIELDS(sensors, first_round, since_unix)
+  };
+  static constexpr Micros vacancy_time = 10 * second;
+
+  std::vector<Holding> holdings_of(SensorId sensor, const View& view) const;
+  bool is_wanted_elsewhere(SensorId sensor, JournalId journal, const View& view) const;
+  // Empty unless it is due an offer.
+  SensorSet sensors_to_offer(Key key, std::uint64_t wanted_digest, const View& view) const;
+  bool may_have(Key key, SensorId sensor, const View& view) const;
+
+  // False if the lease must wait.
+  bool learn(Key key, SeatedLease terms, const Context& context);
+  bool settle_overlaps(Key key, const SeatedLease& terms, const Context& context);
+  Round first_unused_round(SensorId sensor, RoundRange rounds, const Context& context);
+  void make_offer(Key key, const SensorSet& sensors, const Context& context);
+  void withdraw_offer(Account& account);
+  Seat free_seat(SensorId sensor, const Context& context);
+  void take_from_senders(SensorId sensor, const Context& context);
+  void end_lease(Key key, std::uint64_t token, LeaseState reason, const Context& context);
+  static void note_stand_ins(const Lease& lease, const Context& context);
+
+  std::map<Key, Account> accounts_;
+  std::set<JournalId> retired_;
+  std::set<Key> awaited_;
+  // By id: the rounds that ended seats and other sources may have filled. Only a restore needs them.
+  std::map<SensorId, RoundSet> used_;
+  std::vector<Vacancy> vacancies_;
+  std::uint64_t last_offer_ = 0;
+
+  // Not stored.
+  std::map<JournalId, std::vector<SegmentId>> segments_of_;
+  SeatWaits waits_;
+};
+
+}  // namespace grove

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/round_clock.h"
+#include "protocol/rosters/roster.h"
+#include "protocol/seats/seats.h"
+
+namespace grove {
+
+// What gateways tell the collector beside their readings, and its answers. Any may be lost, repeated or late.
+
+// From each host: which journal is it part of, and who else is?
+struct HostReport {
+  JournalId journal = 0;   // 0 if it has none.
+  JournalId proposal = 0;  // Random, for a journal that it may have to begin.
+  // Hosts that agree in either of these two are of one gateway.
+  std::string gateway;
+  std::uint64_t sensors_digest = 0;
+  journal::HostEntry host;
+  journal::RosterRequest roster;
+  bool is_primary = false;
+  bool is_free = false;      // Nothing depends on its copy, so it may be sent to another journal.
+  bool is_doubtful = false;  // It has been away, and wants to hear how far the log has its leases.
+  std::vector<journal::HostName> gone;  // Spares that are to be struck off, perhaps itself.
+
+  GROVE_FIELDS(journal, proposal, gateway, sensors_digest, host, roster, is_primary, is_free, is_doubtful, gone)
+};
+
+// From a primary: what its journal has committed about one segment.
+struct SeatReport {
+  JournalId journal = 0;
+  Pass pass;
+  std::uint64_t serial = 0;  // It rises with each change of what follows.
+  SensorSet wanted;
+  std::uint64_t wanted_digest = 0;
+  Micros origin_unix = 0;           // Of its leases' rounds.
+  std::vector<SeatedLease> leases;  // In order. Those that it has delivered in this history are left out.
+
+  GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases)
+};
+
+struct GatewayReport {
+  SegmentId segment = 0;  // From the sender's certificate or token, not from the sender.
+  std::variant<HostReport, SeatReport> content;
+
+  GROVE_FIELDS(segment, content)
+};
+
+// What the log has of a seated lease.
+struct LeaseStanding {
+  enum class State : std::uint8_t {
+    open,
+    delivered,
+    retired,
+    waiting,  // For an edit that a restore has undone, or for the gateway that had its sensors before.
+    last = waiting
+  };
+
+  std::uint64_t token = 0;
+  State state = State::waiting;
+  RoundSet rows;
+  std::uint64_t supplements = 0;
+  Round closed_below = 0;
+
+  GROVE_FIELDS(token, state, rows, supplements, closed_below)
+};
+
+struct HostAnswer {
+  JournalId journal = 0;  // 0 if the host's journal is of another log.
+  bool is_retired = false;
+  std::vector<journal::HostEntry> hosts;
+  std::optional<journal::RosterAnswer> roster;  // Unless it is sent to another journal.
+  std::vector<LeaseStanding> open_leases;       // If it was doubtful.
+
+  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases)
+};
+
+struct SensorsFrom {
+  SensorSet sensors;
+  Round round = 0;
+
+  GROVE_FIELDS(sensors, round)
+};
+
+struct SeatAnswer {
+  std::uint64_t serial = 0;  // The highest that the journal has reported.
+  bool is_taken = false;     // If not, the report was outdated, and the rest says nothing.
+  bool is_retired = false;
+  std::vector<LeaseStanding> leases;
+  // It stands until a report with a higher serial, and only a journal that is at this serial may adopt it.
+  std::optional<SeatOffer> offer;
+  std::vector<SensorsFrom> removals;  // The ids of its open seats that are out of service, and since when.
+  SensorSet held;                     // Those that it wants, and that another means to keep.
+  bool is_contested = false;          // Another gateway wants some of its sensors.
+
+  GROVE_FIELDS(serial, is_taken, is_retired, leases, offer, removals, held, is_contested)
+};
+
+// Part of every answer.
+struct CollectorNews {
+  HistoryId history = 0;
+  Micros founded_unix = 0;
+  RoundClock clock;
+  std::uint32_t campus_version = 0;
+  Micros unix_time = 0;
+  Micros unsettled_leap = 0;  // How much of that time the replicas cannot vouch for.
+
+  GROVE_FIELDS(history, founded_unix, clock, campus_version, unix_time, unsettled_leap)
+};
+
+struct GatewayAnswer {
+  CollectorNews news;
+  std::variant<HostAnswer, SeatAnswer> content;
+
+  GROVE_FIELDS(news, content)
+};
+
+}  // namespace grove

@@ -1,0 +1,72 @@
+#include "protocol/source/report_line.h"
+
+#include <algorithm>
+#include <utility>
+
+
+namespace grove {
+namespace {
+
+// Surveys and elections drop requests without a word.
+constexpr Micros shortest_pause = 500 * millisecond;
+constexpr Micros longest_pause = 2 * second;
+
+}  // namespace
+
+void ReportLine::ask(std::uint64_t number, GatewayReport report) {
+  Question& question = questions_.at(report.content.index());
+  question = {GatewayRequest{{}, number, std::move(report)}};
+}
+
+std::optional<ReportLine::Reply> ReportLine::take_reply() {
+  if (replies_.empty()) return std::nullopt;
+  Reply reply = std::move(replies_.front());
+  replies_.pop_front();
+  return reply;
+}
+
+void ReportLine::on_connected(ConnectionId connection, const Peer& /*peer*/, Micros /*now*/) {
+  connection_.on_connected(connection);
+}
+
+void ReportLine::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  if (!connection_.is_on(connection)) return;
+  connection_.channel()->receive(bytes, now, [&](MessageType type, ByteReader& in) { handle(type, in, now); });
+}
+
+void ReportLine::handle(MessageType type, ByteReader& in, Micros now) {
+  if (type == MessageType::no_route) return connection_.on_no_route(now);
+  require_format(type == MessageType::gateway_reply, "a message that is no answer to a report");
+  auto reply = decoded<GatewayReply>(in);
+  connection_.on_route();
+  unanswered_since_ = never;
+  Question& question = questions_.at(reply.answer.content.index());
+  if (question.request && question.request->number == reply.number) question = {};
+  replies_.push_back({reply.number, std::move(reply.answer)});
+}
+
+Micros ReportLine::poll(Micros now) {
+  const bool has_question = std::ranges::any_of(questions_, [](const Question& each) { return each.request.has_value(); });
+  unanswered_since_ = has_question ? std::min(unanswered_since_, now) : never;
+  if (!has_question && !stays_) {
+    connection_.close(now);
+    return never;
+  }
+  const bool is_new = connection_.tend({std::nullopt, true}, now);
+  Channel* const channel = connection_.channel();
+  Micros wake = connection_.next_due();
+  if (channel == nullptr) return wake;
+  for (Question& question : questions_) {
+    if (!question.request) continue;
+    if (is_new || now >= question.due) {
+      if (!channel->window_is_full()) channel->send(*question.request);
+      channel->expect_traffic(now);
+      question.pause = std::clamp(2 * question.pause, shortest_pause, longest_pause);
+      question.due = now + question.pause;
+    }
+    wake = std::min(wake, question.due);
+  }
+  return std::min(wake, channel->flush(now));
+}
+
+}  // namespace grove

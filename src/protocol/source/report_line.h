@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "protocol/source/relay_connection.h"
+
+namespace grove {
+
+// Takes a gateway's reports to the collector through one of a segment's relays. It is connected only while
+// one awaits its answer, which it asks for until it comes. Poll it after ask().
+class ReportLine final : public Machine {
+ public:
+  struct Reply {
+    std::uint64_t number = 0;
+    GatewayAnswer answer;
+  };
+
+  // It uses only the relays and the rate of `config`. Keeps the transport.
+  ReportLine(const SourceConfig& config, Transport& transport) : connection_(config, transport) {}
+
+  // It takes the place of an unanswered one of its kind. Its reply has the same number.
+  void ask(std::uint64_t number, GatewayReport report);
+  void withdraw_seat_report() { questions_.back() = {}; }
+  std::optional<Reply> take_reply();
+
+  // For the line that a host uses every few seconds.
+  void stay_connected(bool stays) { stays_ = stays; }
+  // Since when it has had to wait for an answer, or `never`.
+  Micros unanswered_since() const { return unanswered_since_; }
+
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
+  void on_closed(ConnectionId connection, Micros now) override { connection_.on_closed(connection, now); }
+  Micros poll(Micros now) override;
+
+ private:
+  struct Question {
+    std::optional<GatewayRequest> request;
+    Micros due = 0;
+    Micros pause = 0;
+  };
+
+  void handle(MessageType type, ByteReader& in, Micros now);
+
+  RelayConnection connection_;
+  std::array<Question, 2> questions_;  // By kind.
+  std::deque<Reply> replies_;
+  bool stays_ = false;
+  Micros unanswered_since_ = never;
+};
+
+}  // namespace grove
