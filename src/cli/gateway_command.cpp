@@ -6,6 +6,7 @@
 #include <csignal>
 #include <regex>
 
+#include "cli/bacnet_option.h"
 #include "cli/command.h"
 #include "clients/gateway/gateway.h"
 #include "io/deploy/files.h"
@@ -22,6 +23,8 @@ struct Options {
   gateway::MqttSettings mqtt;
   std::string influx_address;
   std::string metrics_address;
+  std::string bacnet_address;
+  std::string bbmd_address;
   std::optional<std::string> device_pattern;
   std::vector<std::string> mappings;
   std::vector<std::string> broker_urls;
@@ -67,6 +70,12 @@ gateway::MqttSettings mqtt_settings(Options options, const std::string& url) {
   return options.mqtt;
 }
 
+gateway::BacnetSettings bacnet_settings(const Options& options) {
+  gateway::BacnetSettings settings{bacnet_address(options.bacnet_address)};
+  if (!options.bbmd_address.empty()) settings.bbmd = bacnet_address(options.bbmd_address);
+  return settings;
+}
+
 bool names_one_segment(const gateway::SensorChoice& choice) {
   return choice.segments.size() == 1 && choice.segments.front().find_first_of("*?[") == std::string::npos;
 }
@@ -79,8 +88,10 @@ Reported default_reported(const Options& options) {
 
 void run(Options options) {
   gateway::GatewaySettings& settings = options.gateway;
-  if (options.broker_urls.empty() && options.influx_address.empty() && !settings.polls_modbus) {
-    throw UserError("a gateway needs an input: give --mqtt, --influx or --modbus");
+  if (!options.bacnet_address.empty()) settings.bacnet = bacnet_settings(options);
+  if (options.broker_urls.empty() && options.influx_address.empty() && !settings.polls_modbus &&
+      !settings.bacnet) {
+    throw UserError("a gateway needs an input: give --mqtt, --influx, --modbus or --bacnet");
   }
   // Gateways that share a segment differ in their sensors, and need a spool and an MQTT session each.
   std::string name = fmt::format("{}", fmt::join(settings.choice.segments, ","));
@@ -160,11 +171,20 @@ void add_http_options(CLI::App& command, Options& options) {
   certificate->needs(add("--key", options.http.server.key, "Its PEM key")->needs(certificate));
 }
 
+void add_bacnet_options(CLI::App& command, Options& options) {
+  CLI::Option* local =
+      command.add_option("--bacnet", options.bacnet_address,
+                         "Read the sensors that have a bacnet_object, from this local ADDRESS[:PORT]");
+  command
+      .add_option("--bbmd", options.bbmd_address, "Find and hear other subnets' devices through this BBMD")
+      ->needs(local);
+}
+
 const Command gateway_command([](CLI::App& grove) {
   const auto options = std::make_shared<Options>();
   gateway::GatewaySettings& settings = options->gateway;
   CLI::App& command =
-      *grove.add_subcommand("gateway", "Feed segments from MQTT, Modbus or InfluxDB line protocol");
+      *grove.add_subcommand("gateway", "Feed segments from MQTT, Modbus, BACnet or InfluxDB line protocol");
   command.add_option("segment", settings.choice.segments, "Segments' names, or patterns such as 'b07-*'")
       ->required();
   command.add_option("--dir", settings.deployment, "The deployment's directory")->required();
@@ -192,6 +212,7 @@ const Command gateway_command([](CLI::App& grove) {
           "Which verdicts to report, as JSON lines [all for one segment, unless under systemd]")
       ->check(CLI::IsMember(reported));
   command.add_flag("--modbus", settings.polls_modbus, "Poll the sensors that have a modbus_register");
+  add_bacnet_options(command, *options);
   add_mqtt_options(command, *options);
   add_http_options(command, *options);
   command.footer(

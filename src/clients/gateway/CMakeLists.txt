@@ -1,1 +1,1 @@
-grove_module(gateway grove_api grove_gateway_modbus grove_gateway_mqtt grove_process)
+grove_module(gateway grove_api grove_gateway_bacnet grove_gateway_modbus grove_gateway_mqtt grove_process)

@@ -107,10 +107,11 @@ class Gateway {
   Timer trouble_tick_{loop_, [this] { report_troubles(); }};
 
   const InputContext context_;
-  // These two run for one term of the ownership. The mutex is for the thread that reads their metrics.
+  // These run for one term of the ownership. The mutex is for the thread that reads their metrics.
   std::mutex inputs_mutex_;
   std::list<MqttInput> brokers_;
   std::optional<ModbusInput> modbus_;
+  std::optional<BacnetInput> bacnet_;
   std::optional<HttpInput> http_;
 };
 
@@ -229,6 +230,7 @@ void Gateway::adopt(const std::shared_ptr<const Campus>& campus) {
     intake_.request_write();
   });
   if (modbus_) modbus_->follow(*campus, sensors);
+  if (bacnet_) bacnet_->follow(*campus, sensors);
 }
 
 std::vector<SensorId> Gateway::ids_in_use() {
@@ -311,15 +313,17 @@ void Gateway::start_inputs() {
     broker.peers = std::move(peers[index]);
     brokers_.emplace_back(std::move(broker), context_, outbox_);
   }
-  if (!settings_.polls_modbus) return;
   const std::shared_ptr<const Campus> campus = edition().campus;
-  modbus_.emplace(context_).follow(*campus, settings_.choice.in(*campus));
+  if (settings_.polls_modbus) modbus_.emplace(context_).follow(*campus, settings_.choice.in(*campus));
+  if (settings_.bacnet)
+    bacnet_.emplace(*settings_.bacnet, context_).follow(*campus, settings_.choice.in(*campus));
 }
 
 void Gateway::stop_inputs() {
   const std::scoped_lock lock(inputs_mutex_);
   brokers_.clear();
   modbus_.reset();
+  bacnet_.reset();
 }
 
 void Gateway::stop_taking() {
@@ -416,6 +420,7 @@ std::string Gateway::metrics() {
   InputHealth inputs{.broker_connected = are_brokers_connected(), .unpublished_verdicts = outbox_.dropped()};
   for (const MqttInput& broker : brokers_) inputs.redelivered += broker.redelivered();
   if (modbus_) inputs.dead_modbus_devices = modbus_->dead_devices();
+  if (bacnet_) inputs.dead_bacnet_devices = bacnet_->dead_devices();
   const std::string name = fmt::format("{}", fmt::join(settings_.choice.segments, ","));
   return intake_.with_admission(
       [&](const Admission& admission) { return format_metrics(name, admission, inputs, Intake::now()); });

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "clients/gateway/bacnet/bacnet_input.h"
 #include "clients/gateway/inputs/http_input.h"
 #include "clients/gateway/leases/admission.h"
 #include "clients/gateway/mqtt/mqtt_input.h"
@@ -23,6 +24,7 @@ struct GatewaySettings {
   std::optional<HttpSettings> http;
   std::vector<MqttSettings> brokers;
   bool polls_modbus = false;
+  std::optional<BacnetSettings> bacnet;
 };
 
 // Runs until SIGTERM or SIGINT, which keep its leases for a restart, or until it has handed them over after

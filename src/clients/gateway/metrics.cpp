@@ -69,6 +69,7 @@ std::string format_metrics(const std::string& name, const Admission& admission, 
       "Acknowledged readings that went to undelivered.csv.");
   add("broker_connected", inputs.broker_connected, "1 while subscribed at every MQTT broker.");
   add("dead_modbus_devices", inputs.dead_modbus_devices, "Modbus devices that do not answer.");
+  add("dead_bacnet_devices", inputs.dead_bacnet_devices, "BACnet devices that do not answer.");
   add("redelivered_total", inputs.redelivered, "Messages that the broker sent again and that were left out.");
   add("unpublished_verdicts_total", inputs.unpublished_verdicts,
       "Verdicts that the broker was too slow for.");

@@ -12,6 +12,7 @@ struct InputHealth {
   std::uint64_t redelivered = 0;
   std::uint64_t unpublished_verdicts = 0;
   std::uint64_t dead_modbus_devices = 0;
+  std::uint64_t dead_bacnet_devices = 0;
 };
 
 // In Prometheus's text format. What is not counted by segment has `name` for that label.

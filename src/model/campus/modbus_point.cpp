@@ -1,32 +1,21 @@
 #include "model/campus/modbus_point.h"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-
 #include <array>
 #include <bit>
 #include <charconv>
-#include <cmath>
 #include <regex>
 
 #include "base/errors.h"
-#include "model/campus/json_value.h"
+#include "model/campus/point_settings.h"
 
 namespace grove {
 namespace {
 
+using namespace point_settings;
 using Kind = ModbusPoint::Kind;
 using Table = ModbusPoint::Table;
 
 constexpr std::uint32_t last_address = 65'535;
-
-std::optional<std::uint64_t> whole_number(std::string_view text, std::uint64_t most) {
-  const bool is_hex = text.starts_with("0x") || text.starts_with("0X");
-  std::uint64_t number = 0;
-  const auto result = std::from_chars(text.begin() + (is_hex ? 2 : 0), text.end(), number, is_hex ? 16 : 10);
-  const bool is_valid = result == std::from_chars_result{text.end(), std::errc{}} && number <= most;
-  return is_valid ? std::optional(number) : std::nullopt;
-}
 
 std::string in_lower_case(std::string text) {
   for (char& letter : text) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
@@ -115,13 +104,6 @@ bool read_scale(const std::string& text, ModbusPoint& point) {
   return point.scale.units != 0;
 }
 
-bool read_seconds(const std::string& text, double least, double most, Micros& duration) {
-  const std::optional<Decimal> number = parse_decimal(text);
-  if (!number || to_double(*number) < least || to_double(*number) > most) return false;
-  duration = std::llround(to_double(*number) * second);
-  return true;
-}
-
 bool read_period(const std::string& text, ModbusPoint& point) {
   return read_seconds(text, 0.001, 86'400, point.period);
 }
@@ -166,14 +148,8 @@ bool read_no_value(const std::string& text, ModbusPoint& point) {
   return true;
 }
 
-struct Setting {
-  std::string_view tag;
-  bool (*read)(const std::string&, ModbusPoint&);
-  std::string_view expected;
-};
-
 // In the order of reading: some depend on the type.
-constexpr auto settings = std::to_array<Setting>({
+constexpr auto settings = std::to_array<Setting<ModbusPoint>>({
     {"modbus_host", read_host, "HOST or HOST:PORT"},
     {"modbus_unit_id", read_unit_id, "from 0 to 247, or 255"},
     {"modbus_register", read_register,
@@ -199,20 +175,7 @@ std::optional<ModbusPoint> modbus_point_of(const Tags& own, const Tags& of_segme
     if (own.contains("modbus_host")) throw UserError("it has a modbus_host, but no modbus_register");
     return std::nullopt;
   }
-  Tags tags = own;
-  tags.insert(of_segment.begin(), of_segment.end());
-  for (const auto& [tag, text] : tags) {
-    if (!tag.starts_with("modbus_") || std::ranges::count(settings, tag, &Setting::tag) != 0) continue;
-    std::array<std::string_view, settings.size()> known;
-    std::ranges::transform(settings, known.begin(), &Setting::tag);
-    throw UserError(fmt::format("{} is none of {}", shown(tag), fmt::join(known, ", ")));
-  }
-  ModbusPoint point;
-  for (const auto& [tag, read, expected] : settings) {
-    const auto given = tags.find(std::string(tag));
-    if (given != tags.end() && !read(given->second, point))
-      throw UserError(fmt::format("{} is {}, but must be {}", tag, shown(given->second), expected));
-  }
+  ModbusPoint point = read_point(own, of_segment, "modbus_", settings);
   if (point.host.empty()) throw UserError("it has a modbus_register, but no modbus_host");
   if (point.is_in_register() && !has("modbus_type"))
     throw UserError("a register needs a modbus_type, such as int16 or float32");

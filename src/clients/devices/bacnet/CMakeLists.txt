@@ -1,0 +1,1 @@
+grove_module(bacnet grove_campus)

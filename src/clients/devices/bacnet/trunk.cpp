@@ -1,0 +1,33 @@
+#include "clients/devices/bacnet/trunk.h"
+
+namespace grove::bacnet {
+
+Trunk::Trunk(Agenda& agenda, std::function<void(const Address&)> on_turn)
+    : agenda_(agenda),
+      on_turn_(std::move(on_turn)),
+      alarm_(agenda, [this] { alarm_.set(std::min({give_turns(prompt_), give_turns(slow_)})); }) {}
+
+void Trunk::queue(const Address& device, bool is_prompt) {
+  (is_prompt ? prompt_ : slow_).waiting.push_back(device);
+  alarm_.set(agenda_.now());
+}
+
+void Trunk::leave(const Address& device) {
+  for (Lane* const lane : {&prompt_, &slow_}) {
+    std::erase(lane->waiting, device);
+    std::erase_if(lane->turns, [&](const Turn& turn) { return turn.device == device; });
+  }
+  alarm_.set(agenda_.now());
+}
+
+Micros Trunk::give_turns(Lane& lane) {
+  while (!lane.turns.empty() && lane.turns.front().end <= agenda_.now()) lane.turns.pop_front();
+  while (!lane.waiting.empty() && lane.turns.size() < lane.width) {
+    lane.turns.push_back({std::move(lane.waiting.front()), agenda_.now() + patience});
+    lane.waiting.pop_front();
+    on_turn_(lane.turns.back().device);
+  }
+  return lane.turns.empty() ? never : lane.turns.front().end;
+}
+
+}  // namespace grove::bacnet

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+
+#include "clients/devices/bacnet/agenda.h"
+#include "model/campus/bacnet_point.h"
+
+namespace grove::bacnet {
+
+// Gives turns to the devices of one network behind a router, whose queue is short and whose line is slow.
+// Prompt devices get two turns at a time. Those that are slow or dead share a third, and so delay only each
+// other. A turn ends with its answer, or after `patience`.
+class Trunk {
+ public:
+  static constexpr Micros patience = second;
+
+  Trunk(Agenda& agenda, std::function<void(const Address&)> on_turn);
+
+  void queue(const Address& device, bool is_prompt);
+  // Ends its turn, or its wait for one.
+  void leave(const Address& device);
+
+ private:
+  struct Turn {
+    Address device;
+    Micros end = 0;
+  };
+
+  struct Lane {
+    std::size_t width = 0;
+    std::deque<Address> waiting;
+    std::deque<Turn> turns;
+  };
+
+  // Returns when its first turn ends.
+  Micros give_turns(Lane& lane);
+
+  Agenda& agenda_;
+  std::function<void(const Address&)> on_turn_;
+  Lane prompt_{2};
+  Lane slow_{1};
+  Agenda::Alarm alarm_;
+};
+
+}  // namespace grove::bacnet

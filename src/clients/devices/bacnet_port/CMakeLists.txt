@@ -1,0 +1,1 @@
+grove_module(bacnet_port grove_bacnet grove_net)

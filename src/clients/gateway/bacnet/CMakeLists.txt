@@ -1,0 +1,1 @@
+grove_module(gateway_bacnet grove_gateway_inputs grove_bacnet_port)

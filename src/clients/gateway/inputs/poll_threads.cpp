@@ -1,0 +1,92 @@
+#include "clients/gateway/inputs/poll_threads.h"
+
+#include <spdlog/spdlog.h>
+
+namespace grove::gateway {
+namespace {
+
+constexpr std::chrono::milliseconds room_poll{100};
+// Polling pauses at this many, while the disk is stalled.
+constexpr std::size_t max_waiting_results = 100'000;
+// A smaller difference between the two clocks is taken for noise, which must not move a value's round.
+constexpr Micros least_clock_step = 100 * millisecond;
+
+}  // namespace
+
+PollThreads::PollThreads(InputContext context, EventLoop& loop, std::function<void(bool)> set_paused)
+    : context_(std::move(context)), loop_(loop), set_paused_(std::move(set_paused)) {
+  const auto start = [this](auto work) {
+    return std::jthread([this, work](const std::stop_token& stop) {
+      try {
+        work(stop);
+      } catch (...) {
+        context_.fail(std::current_exception());
+      }
+    });
+  };
+  polling_thread_ = start([this](const std::stop_token&) { loop_.run(); });
+  storing_thread_ = start([this](const std::stop_token& stop) { store_results(stop); });
+}
+
+void PollThreads::follow_room() {
+  std::unique_lock lock(mutex_);
+  const bool is_paused = !has_room_ || results_.size() >= max_waiting_results;
+  lock.unlock();
+  if (is_paused == is_paused_) return;
+  is_paused_ = is_paused;
+  set_paused_(is_paused);
+}
+
+Micros PollThreads::unix_time_of(Micros time) {
+  const Micros offset = unix_now() - EventLoop::now();
+  if (std::abs(offset - unix_offset_) >= least_clock_step) unix_offset_ = offset;
+  return time + unix_offset_;
+}
+
+void PollThreads::put(Result result) {
+  const std::scoped_lock lock(mutex_);
+  results_.push_back(std::move(result));
+  // Both wait for the end of the loop's turn: a poller is at work, and more results may come with this one.
+  if (results_.size() == 1) loop_.post([this] { results_came_.notify_one(); });
+  if (results_.size() == max_waiting_results) loop_.post([this] { follow_room(); });
+}
+
+void PollThreads::store_results(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const bool has_room = context_.intake.has_room();
+    if (has_room_.exchange(has_room) != has_room) loop_.post([this] { follow_room(); });
+    std::unique_lock lock(mutex_);
+    if (!results_came_.wait_for(lock, stop, room_poll, [&] { return has_room && !results_.empty(); }))
+      continue;
+    const std::vector<Result> results = std::exchange(results_, {});
+    lock.unlock();
+    if (results.size() >= max_waiting_results) loop_.post([this] { follow_room(); });
+    try {
+      store(results, stop);
+    } catch (const NotServing& reason) {
+      // Nobody was promised them, and the gateway may serve again.
+      spdlog::info("the last polled values were not stored: {}", reason.what());
+    }
+  }
+}
+
+void PollThreads::store(const std::vector<Result>& results, const std::stop_token& stop) {
+  const std::shared_ptr<const SensorTable> table = context_.table();
+  Batch batch(*table, unix_now());
+  for (const auto& [name, time, value] : results) {
+    const SensorTable::Name* const sensor = table->find_name(name);
+    if (sensor == nullptr) continue;  // An edit has just removed it.
+    if (!value) {
+      batch.end_hold(sensor->sensor, time);
+    } else if (value->refusal) {
+      batch.add_refused(sensor->sensor, {*value->refusal, value->text}, time);
+    } else {
+      SensorTable::Name measured = *sensor;
+      if (value->is_state) measured.unit_in_name = {};
+      batch.add_measured(measured, {value->text, value->unit, '.', value->factor}, time);
+    }
+  }
+  context_.intake.take(batch, batch.arrival(), {}, {}, stop);
+}
+
+}  // namespace grove::gateway
