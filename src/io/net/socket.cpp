@@ -49,6 +49,12 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
   setsockopt(socket.get(), level, option, &value, sizeof value);
 }
 
+std::string numeric_host(const SocketAddress& address) {
+  char host[NI_MAXHOST] = "";
+  getnameinfo(raw(address), address.size, host, sizeof host, nullptr, 0, NI_NUMERICHOST);
+  return host;
+}
+
 bool is_loopback(const SocketAddress& address) {
   if (address.storage.ss_family == AF_INET6)
     return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr);
@@ -142,6 +148,18 @@ void set_low_water_mark(const Descriptor& socket, std::size_t bytes) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
 }
 
+std::optional<std::string> local_host_towards(const Endpoint& endpoint) {
+  const SocketAddress far = resolve(endpoint).get().front();
+  if (is_loopback(far)) return std::nullopt;
+  const Descriptor probe(socket(far.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  SocketAddress near;
+  if (!probe || connect(probe.get(), raw(far), far.size) != 0 ||
+      getsockname(probe.get(), raw(near), &near.size) != 0) {
+    throw_errno("no way leads to " + endpoint.host);
+  }
+  return numeric_host(near);
+}
+
 std::uint16_t local_port(const Descriptor& socket) {
   SocketAddress address;
   getsockname(socket.get(), raw(address), &address.size);
@@ -150,11 +168,8 @@ std::uint16_t local_port(const Descriptor& socket) {
 
 std::string remote_host(const Descriptor& socket) {
   SocketAddress address;
-  char host[NI_MAXHOST];
-  const bool known =
-      getpeername(socket.get(), raw(address), &address.size) == 0 &&
-      getnameinfo(raw(address), address.size, host, sizeof host, nullptr, 0, NI_NUMERICHOST) == 0;
-  return known ? host : "an unknown address";
+  return getpeername(socket.get(), raw(address), &address.size) == 0 ? numeric_host(address)
+                                                                     : "an unknown address";
 }
 
 }  // namespace grove

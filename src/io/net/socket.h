@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <future>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,10 @@ Descriptor start_connecting(const SocketAddress& address, const std::filesystem:
 
 // The socket counts as readable only once it holds this many bytes, or has ended.
 void set_low_water_mark(const Descriptor& socket, std::size_t bytes);
+
+// This machine's address on the way to the endpoint, unless that is loopback. Sends nothing. Throws
+// UserError.
+std::optional<std::string> local_host_towards(const Endpoint& endpoint);
 
 std::uint16_t local_port(const Descriptor& socket);
 // For messages.

@@ -48,14 +48,16 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     if (const auto found = routes_.find(peer); found == routes_.end()) {
       connection.dial(peer, {}, {});
     } else {
-      // A slow name server gets one question at a time.
-      Route& route = found->second;
-      if (!route.address.valid() ||
-          route.address.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
-        route.address = resolve(route.endpoint);
-      }
-      connection.dial(peer, route.address, route.endpoint.network_namespace);
+      found->second.dial(connection, peer);
     }
+    return connection.id();
+  }
+
+  ConnectionId dial_at(const Peer& peer, const Endpoint& endpoint) {
+    Route& route = given_routes_[{endpoint.host, endpoint.port}];
+    route.endpoint = endpoint;
+    Connection& connection = add_connection();
+    route.dial(connection, peer);
     return connection.id();
   }
 
@@ -101,6 +103,13 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     Endpoint endpoint;
     std::shared_future<std::vector<SocketAddress>> address;
     std::string noted_failure;
+
+    void dial(Connection& connection, const Peer& peer) {
+      // A slow name server gets one question at a time.
+      if (!address.valid() || address.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
+        address = resolve(endpoint);
+      connection.dial(peer, address, endpoint.network_namespace);
+    }
   };
 
   Connection* find(ConnectionId id) {
@@ -233,6 +242,7 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
   std::vector<Connection*> strangers_;  // Oldest first.
   std::map<Peer, std::set<ConnectionId>> accepted_;
   std::map<Peer, Route> routes_;
+  std::map<std::pair<std::string, std::uint16_t>, Route> given_routes_;
   std::map<Peer, std::uint32_t> key_generations_;
   TlsContext context_;
   ConnectionId last_id_ = 0;
@@ -267,6 +277,10 @@ std::uint16_t TlsTransport::listening_port(std::size_t index) const {
 }
 
 ConnectionId TlsTransport::dial(const Peer& peer) { return state_->dial(peer); }
+
+ConnectionId TlsTransport::dial_at(const Peer& peer, const Endpoint& endpoint) {
+  return state_->dial_at(peer, endpoint);
+}
 
 void TlsTransport::send(ConnectionId connection, ByteView bytes) { state_->send(connection, bytes); }
 

@@ -43,6 +43,8 @@ class TlsTransport final : public Transport {
   std::uint16_t listening_port(std::size_t index = 0) const;
 
   ConnectionId dial(const Peer& peer) override;
+  // For a peer whose key several machines have.
+  ConnectionId dial_at(const Peer& peer, const Endpoint& endpoint);
   // What is sent to a connection until the end of the machine's poll leaves in one write.
   void send(ConnectionId connection, ByteView bytes) override;
   void close(ConnectionId connection) override;

@@ -4,11 +4,12 @@
 #include <set>
 #include <unordered_map>
 
+#include "protocol/rosters/host_entry.h"
 #include "protocol/seats/seat_table.h"
 
 namespace grove {
 
-using JournalId = std::uint32_t;
+using journal::JournalId;
 
 // The collector's record of seats. It offers them so that none overlap, and knows which rounds wait for each.
 // Only a journal decides where its seats begin and end, so a restore forgets facts and undoes none.

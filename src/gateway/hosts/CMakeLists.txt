@@ -1,0 +1,2 @@
+find_package(spdlog REQUIRED)
+grove_module(hosts grove_deploy grove_net grove_rosters spdlog::spdlog)

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+
+#include "io/net/tls_transport.h"
+#include "protocol/rosters/host_entry.h"
+
+namespace grove {
+struct Campus;
+}
+
+namespace grove::gateway {
+
+// The connections among a journal's hosts. To the machine, a host is Peer{Peer::Role::source, its name}.
+// Each end proves its segment by TLS, and then names the journal and both hosts in a greeting.
+// Use it on the loop's thread only.
+class HostNetwork final : public Transport, private Machine {
+ public:
+  // Listens on `given_address`, or else on `last_address` if it can, or else on a free port of the address
+  // that leads to the segment's relay. Either address may be empty. Throws UserError.
+  HostNetwork(EventLoop& loop, journal::HostName self, NetworkSettings of_a_segment,
+              const std::string& given_address, const std::string& last_address);
+
+  // What the others dial.
+  std::string address() const;
+  // Nobody else is let in, and nobody at all before the first call.
+  void set_hosts(journal::JournalId journal, std::vector<journal::HostEntry> others);
+  // Takes new keys, and shuts out those that the campus has replaced. If it throws, nothing has changed.
+  void reconfigure(NetworkSettings of_a_segment, const Campus& campus);
+  // As for a TlsTransport.
+  void drive(Machine& machine);
+  void wake() { tls_.wake(); }
+
+  ConnectionId dial(const Peer& peer) override;
+  void send(ConnectionId connection, ByteView bytes) override { tls_.send(connection, bytes); }
+  void close(ConnectionId connection) override;
+  void note_protocol_error(ConnectionId connection, std::string_view reason) override {
+    tls_.note_protocol_error(connection, reason);
+  }
+  Transit transit(ConnectionId connection) const override { return tls_.transit(connection); }
+
+ private:
+  struct Link {
+    bool is_dialled = false;
+    bool is_greeted = false;
+    journal::JournalId journal = 0;
+    journal::HostName host;  // Of an accepted one, only once it is greeted.
+    std::string segment;
+    Bytes greeting;
+    Micros greeting_due = never;
+
+    bool is_known_to_machine() const { return is_dialled || is_greeted; }
+  };
+
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
+  void on_closed(ConnectionId connection, Micros now) override;
+  Micros poll(Micros now) override;
+
+  void listen_on(const Endpoint& endpoint, NetworkSettings settings);
+  void greet(ConnectionId connection, const journal::HostName& host);
+  void take_greeting(Link& link) const;
+  bool is_listed(const Link& link) const;
+  void note(std::string_view line);
+
+  const journal::HostName self_;
+  TlsTransport tls_;
+  Endpoint listening_;
+  Machine* machine_ = nullptr;
+  journal::JournalId journal_ = 0;
+  std::vector<journal::HostEntry> others_;
+  std::map<ConnectionId, Link> links_;
+  std::map<std::string, Micros, std::less<>> noted_at_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "protocol/rosters/roster.h"
+
+namespace grove::journal {
+
+// Drawn at random by the collector.
+using JournalId = std::uint64_t;
+
+// What the hosts of a journal know of each other.
+struct HostEntry {
+  HostName name;
+  std::string segment;  // It proves itself with this segment's key.
+  std::string address;  // HOST:PORT or [IPV6]:PORT.
+
+  bool operator==(const HostEntry&) const = default;
+  GROVE_FIELDS(name, segment, address)
+};
+
+}  // namespace grove::journal

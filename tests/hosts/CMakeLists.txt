@@ -1,0 +1,1 @@
+grove_test(hosts grove_hosts)
