@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-#include "clients/gateway/leases/hold_delay.h"
+#include "gateway/admission/hold_delay.h"
 #include "model/readings/hold_timeline.h"
 
 namespace grove {

@@ -4,10 +4,10 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <variant>
 #include <string>
 #include <tuple>
 #include <type_traits>
+#include <variant>
 #include <vector>
 
 #include "base/bytes.h"

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/collector/orders.h"
-#include "protocol/ledger/sensors_digest.h"
+#include "protocol/seats/sensors_digest.h"
 #include "support/collector_rig.h"
 #include "support/partials.h"
 

@@ -1,9 +1,9 @@
-#include "clients/gateway/leases/admission.h"
+#include "gateway/admission/admission.h"
 
 #include <gmock/gmock.h>
 
 #include "campus/two_floors.h"
-#include "clients/gateway/inputs/errand.h"
+#include "gateway/host/errand.h"
 #include "support/memory_spool_disk.h"
 
 namespace grove::gateway {

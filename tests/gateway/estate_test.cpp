@@ -1,4 +1,4 @@
-#include "clients/gateway/leases/estate.h"
+#include "gateway/admission/estate.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -6,7 +6,7 @@
 #include <random>
 
 #include "campus/two_floors.h"
-#include "clients/gateway/leases/recent_readings.h"
+#include "gateway/admission/recent_readings.h"
 #include "model/campus/campus.h"
 #include "support/memory_spool_disk.h"
 

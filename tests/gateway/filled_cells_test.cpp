@@ -1,4 +1,4 @@
-#include "clients/gateway/spool/filled_cells.h"
+#include "gateway/spool/filled_cells.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "campus/two_floors.h"
-#include "clients/gateway/leases/admission.h"
+#include "gateway/admission/admission.h"
 #include "support/memory_spool_disk.h"
 
 namespace grove::gateway {

@@ -1,4 +1,4 @@
-#include "clients/gateway/leases/hold_keeper.h"
+#include "gateway/admission/hold_keeper.h"
 
 #include <gmock/gmock.h>
 

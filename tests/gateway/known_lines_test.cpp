@@ -1,11 +1,11 @@
-#include "clients/gateway/payloads/known_lines.h"
+#include "gateway/payloads/known_lines.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "clients/gateway/payloads/line_protocol.h"
+#include "gateway/payloads/line_protocol.h"
 #include "model/campus/campus_file.h"
 
 namespace grove::gateway {

@@ -1,4 +1,4 @@
-#include "clients/gateway/leases/ownership.h"
+#include "gateway/admission/ownership.h"
 
 #include <gmock/gmock.h>
 

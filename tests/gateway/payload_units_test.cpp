@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "clients/gateway/mqtt/mqtt_message.h"
+#include "gateway/mqtt/mqtt_message.h"
 #include "model/campus/campus_file.h"
 
 namespace grove::gateway {

@@ -1,4 +1,4 @@
-#include "clients/gateway/leases/recent_readings.h"
+#include "gateway/admission/recent_readings.h"
 
 #include <gmock/gmock.h>
 

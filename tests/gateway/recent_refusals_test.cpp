@@ -1,4 +1,4 @@
-#include "clients/gateway/leases/recent_refusals.h"
+#include "gateway/admission/recent_refusals.h"
 
 #include <gmock/gmock.h>
 

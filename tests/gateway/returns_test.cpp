@@ -1,4 +1,4 @@
-#include "clients/gateway/mqtt/returns.h"
+#include "gateway/mqtt/returns.h"
 
 #include <gtest/gtest.h>
 

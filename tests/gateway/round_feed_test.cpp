@@ -1,4 +1,4 @@
-#include "clients/gateway/leases/round_feed.h"
+#include "gateway/admission/round_feed.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "clients/gateway/leases/sealer.h"
+#include "gateway/admission/sealer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "clients/gateway/payloads/sensor_runs.h"
+#include "gateway/payloads/sensor_runs.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
 #include "campus/two_floors.h"
-#include "clients/gateway/leases/admission.h"
+#include "gateway/admission/admission.h"
 #include "model/campus/campus_file.h"
 #include "support/memory_spool_disk.h"
 

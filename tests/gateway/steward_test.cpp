@@ -1,4 +1,4 @@
-#include "clients/gateway/leases/steward.h"
+#include "gateway/admission/steward.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "clients/gateway/inputs/unanswered_writes.h"
+#include "gateway/inputs/unanswered_writes.h"
 
 #include <gmock/gmock.h>
 

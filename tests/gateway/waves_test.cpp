@@ -4,8 +4,8 @@
 #include <random>
 
 #include "campus/two_floors.h"
-#include "clients/gateway/leases/thrift.h"
-#include "clients/gateway/spool/spool.h"
+#include "gateway/admission/thrift.h"
+#include "gateway/spool/spool.h"
 #include "model/campus/campus.h"
 #include "protocol/source/source_config.h"
 #include "protocol/wire/readings.h"

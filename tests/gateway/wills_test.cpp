@@ -1,4 +1,4 @@
-#include "clients/gateway/mqtt/wills.h"
+#include "gateway/mqtt/wills.h"
 
 #include <gmock/gmock.h>
 

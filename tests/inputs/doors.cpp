@@ -9,9 +9,9 @@
 #include <sstream>
 
 #include "base/errors.h"
-#include "clients/gateway/mqtt/mqtt_message.h"
-#include "clients/gateway/payloads/line_protocol.h"
 #include "clients/send/survey.h"
+#include "gateway/mqtt/mqtt_message.h"
+#include "gateway/payloads/line_protocol.h"
 #include "model/campus/campus_file.h"
 #include "support/temporary_folder.h"
 

@@ -7,7 +7,7 @@
 #include "io/net/event_loop.h"
 #include "protocol/collector/collector_host.h"
 #include "protocol/ledger/ledger.h"
-#include "protocol/ledger/sensors_digest.h"
+#include "protocol/seats/sensors_digest.h"
 #include "results/listing.h"
 #include "results/result_store.h"
 

@@ -17,18 +17,18 @@ plant_bug(binding_lease_lapses protocol/collector/grace.cpp
 plant_bug(supplement_doubled protocol/ledger/leases.cpp
           "supplement.first != lease->supplements" "false"
           "a sensor counts twice")
-plant_bug(filled_cells_forgotten clients/gateway/spool/spool.cpp
+plant_bug(filled_cells_forgotten gateway/spool/spool.cpp
           "lease.fill(reading);  //" "//"
           ${surplus})
-plant_bug(inherited_cells_forgotten clients/gateway/leases/admission_leases.cpp
+plant_bug(inherited_cells_forgotten gateway/admission/admission_leases.cpp
           "spool.add_cells(lease, page.number, page.cells);" "static_cast<void>(page);"
           ${surplus})
-plant_bug(row_sent_before_sync clients/gateway/leases/round_feed.cpp
+plant_bug(row_sent_before_sync gateway/admission/round_feed.cpp
           "passed_below = durable.progress.passed_below" "passed_below = lease.progress().passed_below"
           "the collector has had more from this spool")
 
 # One owner.
-plant_bug(retired_gateway_serves clients/gateway/leases/ownership.cpp
+plant_bug(retired_gateway_serves gateway/admission/ownership.cpp
           "if (!is_confirmed) return Finding::unconfirmed;" "if (!is_confirmed) return Finding::complete;"
           "a reading is in no result")
 plant_bug(redelivery_counted clients/devices/mqtt/receipts.cpp
@@ -36,10 +36,10 @@ plant_bug(redelivery_counted clients/devices/mqtt/receipts.cpp
           "a reading without a time counts twice")
 
 # Restores and edits.
-plant_bug(restored_lease_not_replaced clients/gateway/leases/uplink.cpp
+plant_bug(restored_lease_not_replaced gateway/host/uplink.cpp
           "if (starts_over)" "if (false)"
           "a reading is in no result")
-plant_bug(former_leases_not_named clients/gateway/leases/admission_restores.cpp
+plant_bug(former_leases_not_named gateway/admission/admission_restores.cpp
           "claim.pedigree = terms.lineage.pedigree;" ""
           "no progress")
 plant_bug(moved_sensor_starts_afresh protocol/ledger/leases.cpp
@@ -47,10 +47,10 @@ plant_bug(moved_sensor_starts_afresh protocol/ledger/leases.cpp
           "a new id gets its former id's rounds")
 
 # Held values.
-plant_bug(repeat_keeps_its_round clients/gateway/spool/spooled_holds.cpp
+plant_bug(repeat_keeps_its_round gateway/spool/spooled_holds.cpp
           "if (owner_ == nullptr) return;" "return;"
           "a wrong value is held")
-plant_bug(will_ignored clients/gateway/mqtt/wills.cpp
+plant_bug(will_ignored gateway/mqtt/wills.cpp
           "end_holds_under(will.silenced_by(topic), batch);" ""
           "a wrong value is held")
 
@@ -60,9 +60,9 @@ plant_bug(read_by_any_birth clients/devices/sparkplug/host.cpp
           ${surplus})
 
 # Late readings.
-plant_bug(late_reading_travels_twice clients/gateway/spool/spooled_lease.cpp
+plant_bug(late_reading_travels_twice gateway/spool/spooled_lease.cpp
           "rows_.drop_late(matches);" ""
           ${surplus})
-plant_bug(seal_passes_late_reading clients/gateway/leases/round_feed.cpp
+plant_bug(seal_passes_late_reading gateway/admission/round_feed.cpp
           "std::min(progress.sealed_below, lease.rows().oldest_late_round())" "progress.sealed_below"
           "a final round changes|[^ ]+ sees a protocol error: a wave reaches a sealed round")

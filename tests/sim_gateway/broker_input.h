@@ -1,7 +1,7 @@
 #pragma once
 
-#include "clients/gateway/inputs/errand.h"
-#include "clients/gateway/mqtt/broker_reader.h"
+#include "gateway/host/errand.h"
+#include "gateway/mqtt/broker_reader.h"
 #include "sim_gateway/broker_node.h"
 
 namespace grove::sim {

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "clients/gateway/payloads/line_protocol.h"
+#include "gateway/payloads/line_protocol.h"
 #include "model/campus/slice.h"
 #include "sim_gateway/tally.h"
 

@@ -4,9 +4,9 @@
 #include <map>
 #include <optional>
 
-#include "clients/gateway/leases/steward.h"
-#include "clients/gateway/leases/uplink.h"
-#include "clients/gateway/sensor_choice.h"
+#include "gateway/admission/steward.h"
+#include "gateway/host/sensor_choice.h"
+#include "gateway/host/uplink.h"
 #include "sim/world.h"
 #include "sim_gateway/broker_input.h"
 #include "support/memory_spool_disk.h"

@@ -9,7 +9,7 @@
 #include "admin/bundle/rollout.h"
 #include "admin/provision/site_files.h"
 #include "base/parallel.h"
-#include "clients/gateway/sensor_choice.h"
+#include "gateway/host/sensor_choice.h"
 #include "io/deploy/files.h"
 #include "model/campus/restored_ids.h"
 

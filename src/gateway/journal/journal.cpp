@@ -20,6 +20,25 @@ bool Journal::is_serving() const {
   return primary_ && primary_->is_established() && copy_.roster().allows_service();
 }
 
+std::optional<HostName> Journal::primary() const {
+  return follower_ ? std::optional(followed_) : std::nullopt;
+}
+
+std::vector<HostName> Journal::absent_hosts() const {
+  std::vector<HostName> hosts;
+  for (const auto& [host, other] : others_) {
+    if (!other.status()) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+bool Journal::all_have_room() const {
+  return has_room_ && std::ranges::all_of(others_, [&](const auto& entry) {
+           const auto& [host, other] = entry;
+           return !copy_.roster().has(host) || !other.status() || other.status()->stance.has_room;
+         });
+}
+
 Position Journal::append(Bytes content) {
   GROVE_ASSERT(is_serving() && !content.empty());
   return primary_->append(std::move(content));
@@ -116,6 +135,8 @@ void Journal::take_invite(OtherHost& sender, const Invite& invite, Micros now) {
   if (!standing_.knows_roster()) return;
   if (invite.term.roster != copy_.roster().revision || invite.term < copy_.promised()) return;
   step_down();
+  ++followings_;
+  followed_ = sender.peer().name;
   follower_.emplace(copy_, sender, invite, now);
 }
 
@@ -216,6 +237,12 @@ std::vector<HostName> Journal::wanted_change(Micros now) {
   if (roster.members.empty() && standing_.knows_roster()) return first_members(now);
   if (!primary_) return {};
   std::vector<HostName> wanted = choice_->wanted(roster, *primary_, others_, now);
+  // A record that is committed under this roster shows that each member has all.
+  if (leaves_to_absent_ && wanted == std::vector{self_.name} && roster.members.size() == 2 &&
+      copy_.committed().term.roster == roster.revision && absent_hosts().size() == others_.size()) {
+    wanted = roster.names();
+    std::erase(wanted, self_.name);
+  }
   const bool can_begin_service = !roster.allows_service() && primary_->is_established();
   if (wanted == roster.names() && !can_begin_service) wanted.clear();
   return wanted;

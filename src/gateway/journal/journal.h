@@ -36,6 +36,14 @@ class Journal final : public Machine {
   // It follows a primary, and has caught up.
   bool is_standing_by() const { return follower_ && follower_->has_caught_up(); }
   bool is_member() const { return copy_.roster().has(self_.name); }
+  bool is_current() const { return standing_.is_current(); }
+  // The host that it follows.
+  std::optional<HostName> primary() const;
+  // It rises whenever another host may have changed this copy.
+  std::uint64_t followings() const { return followings_; }
+  std::vector<HostName> absent_hosts() const;
+  // On the disks of this host and of the other members.
+  bool all_have_room() const;
   // If not, senders must wait. A record that will let old ones be forgotten needs only is_serving().
   bool can_append() const { return is_serving() && has_room_ && primary_->has_room(); }
 
@@ -45,6 +53,10 @@ class Journal final : public Machine {
   void forget_before(LogIndex index);
   // Gives way to another host, if there is one, until it is no member.
   void leave() { is_leaving_ = true; }
+  // The same, even if the other member is away just now, provided that it has all. Append nothing more.
+  void hand_over() { is_leaving_ = leaves_to_absent_ = true; }
+  // This copy is no old one. If it is the only member's, it then needs to ask nobody.
+  void trust_disk() { standing_.trust_disk(); }
   void set_others(const std::vector<Peer>& others, Micros now);
   void hear(const RosterAnswer& answer);
 
@@ -80,6 +92,9 @@ class Journal final : public Machine {
   Standing standing_;
   HistoryId history_ = 0;
   bool is_leaving_ = false;
+  bool leaves_to_absent_ = false;
+  std::uint64_t followings_ = 0;
+  HostName followed_;
   bool has_room_ = false;
   Micros scrub_at_ = 0;
 

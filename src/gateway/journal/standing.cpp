@@ -11,10 +11,13 @@ void Standing::on_roster(const Roster& later) {
 
 void Standing::review(Micros running_for) {
   const Roster& roster = copy_.roster();
+  // No later roster can be in use without its only member.
+  const bool is_alone_and_sure = is_disk_trusted_ && roster.members.size() == 1 && roster.has(self_);
   knows_roster_ |= has_heard_all();
+  knows_roster_ |= is_alone_and_sure;
   const bool has_never_served = !roster.allows_service() && roster.given_up_before == Revision{};
   // Only the keeper or a spare can tell an only member that its disk is old.
-  const bool has_asked = roster.members.size() > 1 ||
+  const bool has_asked = is_alone_and_sure || roster.members.size() > 1 ||
                          (has_heard_keeper_ && (has_heard_all() || running_for >= max_time_to_join));
   if (!is_current_ && knows_roster_ && roster.has(self_))
     is_current_ = has_asked && (has_never_served || is_furthest());

@@ -19,6 +19,7 @@ class Standing {
   std::uint64_t question() const { return question_; }
 
   void on_connected() { ++question_; }
+  void trust_disk() { is_disk_trusted_ = true; }
   // Before the copy takes it.
   void on_roster(const Roster& later);
   void on_keepers_answer(bool names_newest_roster) {
@@ -38,6 +39,7 @@ class Standing {
   const Copy& copy_;
   const OtherHosts& others_;
   bool has_heard_keeper_ = false;
+  bool is_disk_trusted_ = false;
   bool knows_roster_ = false;
   bool is_current_ = false;
   std::uint64_t question_ = 0;

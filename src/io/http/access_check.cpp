@@ -83,10 +83,11 @@ void AccessCheck::admit(const HttpRequest& request, Access access,
   };
   if (presents(admin_tokens_)) return;
   if (std::ranges::any_of(admin_tokens_, std::bind_front(is_signed_site_token, token_of(request)))) {
-    if (access == Access::site) return;
+    if (access == Access::site || access == Access::gateway) return;
     throw HttpError(403, "a gateway's token reads only its own part of the campus: use the read token");
   }
-  if (access == Access::admin) throw HttpError(401, "this request needs the admin token");
+  if (access == Access::admin || access == Access::gateway)
+    throw HttpError(401, "this request needs the admin token");
   if (!read_tokens_.empty() && !presents(read_tokens_)) throw HttpError(401, "the token is missing or wrong");
 }
 

@@ -7,22 +7,6 @@ static void decode(ByteReader& in, Verdict& verdict) {
   verdict = in.number<Verdict>(static_cast<std::uint64_t>(Verdict::held));
 }
 
-template <class Key, class Value>
-static void encode(ByteWriter& out, const std::map<Key, Value>& entries) {
-  out.number(entries.size());
-  for (const auto& [key, value] : entries) {
-    encode(out, key);
-    encode(out, value);
-  }
-}
-template <class Key, class Value>
-static void decode(ByteReader& in, std::map<Key, Value>& entries) {
-  for (std::size_t left = in.count(); left > 0; --left) {
-    Value& value = entries[decoded<Key>(in)];
-    decode(in, value);
-  }
-}
-
 }  // namespace grove
 
 namespace grove::check {

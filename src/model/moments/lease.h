@@ -62,7 +62,6 @@ inline void decode(ByteReader& in, Dating& dating) {
   dating.run = (flags & 4) != 0 ? decoded<RunId>(in) : 0;
 }
 
-
 enum class LeaseState : std::uint8_t {
   active,
   lapsed,  // It used up its grace. It resumes once it offers a round past where it stood.
@@ -150,7 +149,8 @@ struct Grant {
   Trailing<BindingState> binding;
   Trailing<bool> has_all_rows;  // A gateway's lease is left with only supplements to send.
 
-  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, reported, binding, has_all_rows)
+  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, reported, binding,
+               has_all_rows)
 };
 
 }  // namespace grove

@@ -1,6 +1,6 @@
 #include "model/readings/hold_timeline.h"
 
-#include "model/moments/former_hold.h"
+#include <ranges>
 
 namespace grove {
 namespace {
@@ -10,18 +10,6 @@ constexpr std::size_t kept_closed_faults = 16;
 
 }  // namespace
 
-HoldTimeline::HoldTimeline(const HeldValue& former) {
-  for (const HeldValue::Report& report : former.reports()) {
-    const Round own = report.at.round;
-    put(own, {report.at.offset, report.steps, report.end, std::max(report.next, own + 1), Origin::reported,
-              report.is_answered});
-    if (report.next > own) open_from_ = std::max(open_from_, report.next);
-    state_ = State::live;
-    present_at_ = report.at;
-    present_steps_ = report.steps;
-  }
-}
-
 HoldTimeline::Reports::iterator HoldTimeline::owner_of(Round round) {
   const auto later = reports_.upper_bound(round);
   return later == reports_.begin() ? reports_.end() : std::prev(later);
@@ -29,13 +17,6 @@ HoldTimeline::Reports::iterator HoldTimeline::owner_of(Round round) {
 
 Round HoldTimeline::end_of_own(Reports::const_iterator report) const {
   return ++report == reports_.end() ? no_round : report->first;
-}
-
-Round HoldTimeline::next_repeat() const {
-  if (due_.empty()) return no_round;
-  // A late report may have taken over rounds that this one had passed.
-  const auto report = reports_.find(*due_.begin());
-  return std::min(report->second.next, end_of_own(report));
 }
 
 HoldTimeline::Outcome HoldTimeline::add(const Value& value) {
@@ -99,7 +80,7 @@ HoldTimeline::Outcome HoldTimeline::place(const Value& value, bool is_present) {
   const auto later = reports_.upper_bound(own);
   if (later != reports_.end() && std::min(end, later->first) <= open_from_) return Outcome::closed;
   if (end <= open_from_) return Outcome::closed;
-  put(own, {value.at.offset, value.steps, end, own + 1});
+  put(own, {value.at.offset, value.steps, end});
   return outcome;
 }
 
@@ -113,7 +94,7 @@ void HoldTimeline::carry(const Value& value) {
     } else if (origin == Origin::reported && owner->first == round) {
       ++round;
     } else {
-      put(round, {0, value.steps, value.stale_from, round, Origin::carried, true});
+      put(round, {0, value.steps, value.stale_from, Origin::carried, true});
       round = end_of_own(reports_.find(round));
     }
   }
@@ -122,7 +103,7 @@ void HoldTimeline::carry(const Value& value) {
 void HoldTimeline::put(Round round, const Report& report) {
   reports_.insert_or_assign(round, report);
   if (!report.is_answered) waiting_.insert(round);
-  due_.insert(round);
+  unanswered_.erase(round);
 }
 
 bool HoldTimeline::is_known_fault(Moment at) const {
@@ -196,16 +177,12 @@ void HoldTimeline::cut(Reports::iterator report, Round round) {
   round = std::max(round, held.origin == Origin::carried ? own : own + 1);
   if (held.origin == Origin::dense || round >= held.end) return;
   held.end = round;
-  held.next = std::min(held.next, round);
-  due_.insert(own);
 }
 
 void HoldTimeline::close_before(Round round) {
   open_from_ = std::max(open_from_, round);
-  repeats_.forget_below(open_from_);
   while (!reports_.empty() && end_of_own(reports_.begin()) <= open_from_ &&
          reports_.begin()->second.is_answered) {
-    due_.erase(reports_.begin()->first);
     reports_.erase(reports_.begin());
   }
   while (faults_.size() > kept_closed_faults &&
@@ -213,88 +190,66 @@ void HoldTimeline::close_before(Round round) {
     faults_.erase(faults_.begin());
 }
 
-HoldTimeline::Settled HoldTimeline::settle(Round round, std::uint64_t steps, bool is_repeat, Cells& cells) {
-  const std::optional<std::uint64_t> former = repeats_.at(round);
-  if (!former) return cells.add(round, steps, is_repeat) ? Settled::counted : Settled::not_counted;
-  if (former == steps && (is_repeat || steps == no_reading)) return Settled::not_counted;
-  if (!cells.can_amend(round)) return Settled::later;
-  cells.amend(round, *former, steps, is_repeat);
-  return Settled::counted;
+void HoldTimeline::count_report(bool has_cell) {
+  require_format(!waiting_.empty(), "no report waits");
+  const auto report = reports_.find(waiting_.extract(waiting_.begin()).value());
+  report->second.is_answered = has_cell;
+  if (!has_cell) unanswered_.insert(report->first);
+  if (report != reports_.begin()) compact(std::prev(report));
+  compact(report);
 }
 
-Round HoldTimeline::count_reports(Round end, Cells& cells) {
-  for (Round round = next_report(); round < end; round = next_report()) {
-    const auto report = reports_.find(round);
-    const Settled settled = settle(round, report->second.steps, false, cells);
-    if (settled == Settled::later) return round;
-    report->second.is_answered = settled == Settled::counted;
-    repeats_.erase(round);
-    waiting_.erase(waiting_.begin());
-    if (report != reports_.begin()) compact(std::prev(report));
-    compact(report);
-  }
-  return end;
+void HoldTimeline::answer(Round report) {
+  require_format(unanswered_.erase(report) == 1, "a report has had its verdict");
+  reports_.at(report).is_answered = true;
 }
 
-Round HoldTimeline::repeat(Round end, Cells& cells) {
-  end = std::min(end, next_report());
-  while (!due_.empty() && next_repeat() < end) {
-    const auto report = reports_.find(*due_.begin());
-    if (!repeat_one(report, end, cells)) return std::min(end, report->second.next);
-    if (!std::exchange(report->second.is_answered, true)) cells.lose(report->first);
-    due_.erase(due_.begin());
-    compact(report);
-  }
-  return end;
+RoundRange HoldTimeline::repeats_of(Reports::const_iterator report) const {
+  const auto& [own, held] = *report;
+  return {std::max(held.origin == Origin::carried ? own : own + 1, open_from_),
+          std::min(held.end, end_of_own(report))};
 }
 
-// False if it has more to do.
-bool HoldTimeline::repeat_one(Reports::iterator place, Round end, Cells& cells) {
-  Report& report = place->second;
-  const Round own_end = end_of_own(place);
-  for (Round& round = report.next = std::max(report.next, open_from_);; ++round) {
-    const bool is_over = round >= report.end;
-    if (is_over) round = repeats_.first_from(round);
-    if (round >= own_end) return true;
-    if (round >= end) return false;
-    const std::uint64_t steps = is_over ? no_reading : report.steps;
-    const Settled settled = settle(round, steps, report.is_answered, cells);
-    if (settled == Settled::later) return false;
-    if (settled == Settled::not_counted) continue;
-    repeats_.set(round, steps);
-    report.is_answered |= !is_over;
+void HoldTimeline::for_each_run(RoundRange rounds,
+                                const std::function<void(RoundRange, std::uint64_t)>& visit) const {
+  Round next = std::max(rounds.first, open_from_);
+  const auto visit_until = [&](Round end, std::uint64_t steps) {
+    end = std::min(end, rounds.end);
+    if (next < end) visit({std::exchange(next, end), end}, steps);
+  };
+  auto report = reports_.upper_bound(next);
+  if (report != reports_.begin()) --report;
+  for (; report != reports_.end() && next < rounds.end; ++report) {
+    const auto& [own, held] = *report;
+    visit_until(own, no_reading);
+    next = std::max(next, held.origin == Origin::dense ? end_of_own(report) : repeats_of(report).first);
+    visit_until(repeats_of(report).end, held.steps);
   }
+  visit_until(no_round, no_reading);
+}
+
+Round HoldTimeline::reports_end() const {
+  for (const auto& [own, report] : reports_ | std::views::reverse) {
+    if (report.origin != Origin::carried) return own + 1;
+  }
+  return 0;
+}
+
+Round HoldTimeline::values_end() const {
+  return reports_.empty() ? 0 : std::max(reports_.rbegin()->first + 1, reports_.rbegin()->second.end);
 }
 
 void HoldTimeline::compact(Reports::iterator report) {
   auto& [own, held] = *report;
   if (held.origin != Origin::reported || !held.is_answered || end_of_own(report) != own + 1) return;
-  held = {.end = own, .next = own, .origin = Origin::dense, .is_answered = true};
-  due_.erase(own);
+  held = {.end = own, .origin = Origin::dense, .is_answered = true};
   if (std::next(report)->second.origin == Origin::dense) reports_.erase(std::next(report));
   if (report != reports_.begin() && std::prev(report)->second.origin == Origin::dense) reports_.erase(report);
-}
-
-std::vector<std::pair<Round, std::uint64_t>> HoldTimeline::unanswered() const {
-  std::vector<std::pair<Round, std::uint64_t>> found;
-  for (const auto& [round, report] : reports_) {
-    if (!report.is_answered) found.emplace_back(round, report.steps);
-  }
-  return found;
 }
 
 Round HoldTimeline::last_report_before(Round end) const {
   const auto later = reports_.lower_bound(end);
   return later == reports_.begin() ? 0 : std::prev(later)->first;
-}
-
-RoundRange HoldTimeline::unknown_from(Round round) const {
-  if (state_ == State::restarted) return {};
-  if (!is_dead() && !reports_.empty() && round < reports_.begin()->first)
-    return {round, reports_.begin()->first};
-  if (state_ == State::live) return {};
-  const Round after_reports = reports_.empty() ? 0 : reports_.rbegin()->first + 1;
-  return {std::max({round, open_from_, repeats_.end(), after_reports}), no_round};
 }
 
 std::optional<HoldTimeline::End::Kind> HoldTimeline::end_by_lost(Moment at) const {
@@ -306,60 +261,18 @@ std::optional<HoldTimeline::End::Kind> HoldTimeline::end_by_lost(Moment at) cons
   return is_repeated ? std::optional(End::Kind::past) : std::nullopt;
 }
 
-Round HoldTimeline::start_of_last(std::size_t reports) const {
-  if (reports >= size()) return 0;
-  return std::next(reports_.begin(), static_cast<std::ptrdiff_t>(size() - reports))->first;
-}
-
-Round HoldTimeline::start_of_last_faults(std::size_t faults) const {
-  if (faults >= faults_.size()) return 0;
-  return std::prev(faults_.end(), static_cast<std::ptrdiff_t>(faults) + 1)->second.round + 1;
-}
-
-void HoldTimeline::keep_from(Round round, std::size_t faults) {
-  close_before(round);
-  while (faults_.size() > faults) faults_.erase(faults_.begin());
-}
-
-void HoldTimeline::renumber(std::uint32_t ids_on, const std::function<Round(std::uint32_t)>& end_of) {
-  Round closed_below = 0;
-  repeats_.change_steps([&](Round end, std::uint64_t packed) {
-    RepeatSteps repeat = RepeatSteps::of(packed);
-    repeat.ids_back += ids_on;
-    if (repeat.ids_back > RepeatSteps::max_ids_back || end > end_of(repeat.ids_back)) closed_below = end;
-    return repeat.packed();
-  });
-  close_before(closed_below);
-}
-
-void HoldTimeline::convert(const std::function<std::uint64_t(std::uint64_t)>& new_steps) {
-  for (auto& [round, report] : reports_) {
-    if (report.origin == Origin::dense || report.steps == no_reading) continue;
-    report.steps = new_steps(report.steps);
-    if (report.steps != no_reading) continue;
-    const Round end = std::min(report.end, report.next);
-    report = {.offset = report.offset, .end = end, .next = end, .origin = report.origin, .is_answered = true};
-    waiting_.erase(round);
-  }
-  for (std::uint64_t* steps : {&present_steps_, &displaced_steps_}) {
-    if (*steps != no_reading) *steps = new_steps(*steps);
-  }
-}
-
 void encode(ByteWriter& out, const HoldTimeline& timeline) {
   out.number(timeline.reports_.size());
   Round previous = 0;
   for (const auto& [round, report] : timeline.reports_) {
-    const bool is_due = timeline.due_.contains(round);
+    const bool is_unanswered = timeline.unanswered_.contains(round);
     out.number(round - std::exchange(previous, round));
     out.number(static_cast<unsigned>(report.origin) << 3 | (timeline.waiting_.contains(round) ? 4U : 0U) |
-               (is_due ? 2U : 0U) | (report.is_answered ? 1U : 0U));
+               (is_unanswered ? 2U : 0U) | (report.is_answered ? 1U : 0U));
     encode(out, report.offset);
     out.number(report.steps);
     out.number(report.end - round);
-    if (is_due) out.number(report.next - round);
   }
-  encode(out, timeline.repeats_);
   out.number(timeline.faults_.size());
   for (const auto& [first, last] : timeline.faults_) {
     encode(out, first);
@@ -375,17 +288,13 @@ void decode(ByteReader& in, HoldTimeline& timeline) {
   for (std::size_t left = in.count(); left > 0; --left) {
     round += in.number(no_round - 2 - round);
     const std::uint64_t flags = in.number(static_cast<unsigned>(Origin::last) << 3 | 7U);
-    const HoldTimeline::Report report{decoded<Micros>(in),
-                                      in.number(),
-                                      round + in.number(),
-                                      (flags & 2) != 0 ? round + in.number() : no_round,
-                                      static_cast<Origin>(flags >> 3),
-                                      (flags & 1) != 0};
+    const HoldTimeline::Report report{decoded<Micros>(in), in.number(), round + in.number(),
+
+                                      static_cast<Origin>(flags >> 3), (flags & 1) != 0};
     timeline.reports_.emplace_hint(timeline.reports_.end(), round, report);
     if ((flags & 4) != 0) timeline.waiting_.insert(round);
-    if ((flags & 2) != 0) timeline.due_.insert(round);
+    if ((flags & 2) != 0) timeline.unanswered_.insert(round);
   }
-  decode(in, timeline.repeats_);
   for (std::size_t left = in.count(); left > 0; --left) {
     const auto first = decoded<HoldTimeline::Moment>(in);
     timeline.faults_.emplace(first, decoded<HoldTimeline::Moment>(in));

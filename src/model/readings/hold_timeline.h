@@ -4,17 +4,16 @@
 #include <map>
 #include <set>
 
+#include "model/moments/source_sensor.h"
 #include "model/readings/held_value.h"
-#include "model/readings/repeat_runs.h"
 
 namespace grove {
 
 // The open rounds of one sensor with `hold_s`, whose reports may come late and in any order.
 //
 // Each report owns the rounds from its own up to the next report's. Its own round gets its value for good.
-// The others get repeats of it until it is stale or ended. A repeat is a guess that no report of that round
-// will come, so the timeline remembers it, and amends the cell when the guess proves wrong. Once nothing is
-// due, the cells therefore depend on the reports and not on when they were counted.
+// The others get repeats of it until it is stale or ended. So the cells depend on the reports, and not on
+// when they were counted.
 //
 // Stamps choose a value's round. Whether a value or an end is the sensor's present state follows from the
 // order of arrival, except for what is recognizably a retry or a backlog.
@@ -61,75 +60,43 @@ class HoldTimeline {
     closed,     // It stands for no round that the timeline still has.
   };
 
-  // The sensor's cells. `is_repeat` says that the value has counted before.
-  class Cells {
-   public:
-    virtual ~Cells() = default;
-
-    // False if the cell is filled or sealed.
-    virtual bool add(Round round, std::uint64_t steps, bool is_repeat) = 0;
-    // If not, the timeline stops at this round for now.
-    virtual bool can_amend(Round round) = 0;
-    // For a cell that has had a repeat. Either value may be no_reading.
-    virtual void amend(Round round, std::uint64_t former, std::uint64_t steps, bool is_repeat) = 0;
-    // The report of this round has found no cell.
-    virtual void lose(Round round) = 0;
-  };
-
-  HoldTimeline() = default;
-  // The rounds that `former` has filled stay as they are.
-  explicit HoldTimeline(const HeldValue& former);
-
   Outcome add(const Value& value);
   void end(const End& end);
   // Forgets the rounds before this one. Reports that wait still get their turn.
   void close_before(Round round);
-  // These rounds' cells have lost their repeats, so there is nothing to withdraw.
-  void lose_repeats(RoundRange rounds) { repeats_.blank(rounds); }
-  // The same for cells that are as if they had never been filled.
-  void forget_repeats(RoundRange rounds) { repeats_.erase(rounds); }
 
-  // Counts reports in their own rounds, before `end`. Returns the round that it got to.
-  Round count_reports(Round end, Cells& cells);
-  // Repeats values and amends wrong repeats, likewise. It stops at a report that waits.
-  Round repeat(Round end, Cells& cells);
-  // The first round in which each of those has something to do, or no_round.
+  // The first report that has yet to be offered its own round, or no_round.
   Round next_report() const { return waiting_.empty() ? no_round : *waiting_.begin(); }
-  Round next_repeat() const;
+  // That one has had its turn.
+  void count_report(bool has_cell);
+  // The first that has got no cell then, and no verdict since, or no_round.
+  Round next_unanswered() const { return unanswered_.empty() ? no_round : *unanswered_.begin(); }
+  void answer(Round report);
+  std::uint64_t value_of(Round report) const { return reports_.at(report).steps; }
+  // The open rounds that repeat it.
+  RoundRange repeats_of(Round report) const { return repeats_of(reports_.find(report)); }
+  // Calls visit(RoundRange, steps or no_reading) for all of these rounds that are open and no report's own.
+  void for_each_run(RoundRange rounds, const std::function<void(RoundRange, std::uint64_t)>& visit) const;
+  // The ends of the last report's own round, and of the last round that has any value.
+  Round reports_end() const;
+  Round values_end() const;
 
   // How many reports have yet to be offered their own rounds.
   std::size_t waiting_reports() const { return waiting_.size(); }
   bool waits_for(Round round) const { return waiting_.contains(round); }
-  // The rounds and values of the reports that have neither counted nor been lost.
-  std::vector<std::pair<Round, std::uint64_t>> unanswered() const;
+
   // Whether the present value has not been ended, though it may be stale.
   bool is_live() const { return state_ == State::live; }
   // The time and the steps of that value. Requires is_live().
   std::pair<Moment, std::uint64_t> present() const { return {present_at_, present_steps_}; }
   // The round of the last report before `end`, or 0.
   Round last_report_before(Round end) const;
-  // The rounds from this one on in which the sensor may have had readings without a hold. Such a reading
-  // outdates a value of this round, but the timeline knows nothing of it.
-  RoundRange unknown_from(Round round) const;
+
   // How a value of this time that cannot be kept ends the one before it. Nothing if it is a retry, or if
   // there is no hold left to end.
   std::optional<End::Kind> end_by_lost(Moment at) const;
-  const RepeatRuns& repeats() const { return repeats_; }
-  // Its memory is in proportion to this. A run of rounds that each have a report counts as one.
-  std::size_t size() const { return reports_.size(); }
-  // The round to close before, so that no more than this many reports stay. Requires at least 1.
-  Round start_of_last(std::size_t reports) const;
-  std::size_t fault_count() const { return faults_.size(); }
-  // The round to close before, so that no more than this many runs of bad values matter.
-  Round start_of_last_faults(std::size_t faults) const;
-  // Closes the rounds before this one, and forgets all but the last runs of bad values.
-  void keep_from(Round round, std::size_t faults);
+
   Round open_from() const { return open_from_; }
-  // For the id that is `ids_on` later. `end_of` says up to which round that can withdraw the repeats of the
-  // id which is so many before it. Other repeats close their rounds.
-  void renumber(std::uint32_t ids_on, const std::function<Round(std::uint32_t)>& end_of);
-  // For another scale, after renumber(). A value that becomes no_reading gets no more repeats.
-  void convert(const std::function<std::uint64_t(std::uint64_t)>& new_steps);
 
   friend void encode(ByteWriter& out, const HoldTimeline& timeline);
   friend void decode(ByteReader& in, HoldTimeline& timeline);
@@ -155,16 +122,15 @@ class HoldTimeline {
   struct Report {
     Micros offset = 0;
     std::uint64_t steps = 0;
-    Round end = 0;   // It is stale or ended from here on.
-    Round next = 0;  // Its cells before this are right.
+    Round end = 0;  // It is stale or ended from here on.
     Origin origin = Origin::reported;
     bool is_answered = false;  // It has counted once, or is known never to.
   };
   using Reports = std::map<Round, Report>;
-  enum class Settled : std::uint8_t { counted, not_counted, later };
 
   Reports::iterator owner_of(Round round);
   Round end_of_own(Reports::const_iterator report) const;
+  RoundRange repeats_of(Reports::const_iterator report) const;
   bool is_dead() const { return state_ == State::dead || state_ == State::suspended; }
   bool is_resumed() const { return state_ == State::resumed || state_ == State::renewed; }
   bool is_present(const Value& value);
@@ -173,11 +139,9 @@ class HoldTimeline {
   Outcome place(const Value& value, bool is_present);
   void carry(const Value& value);
   void put(Round round, const Report& report);
-  void cut(Reports::iterator report, Round round);
+  static void cut(Reports::iterator report, Round round);
   void cut_all(Round round);
   bool is_known_fault(Moment at) const;
-  Settled settle(Round round, std::uint64_t steps, bool is_repeat, Cells& cells);
-  bool repeat_one(Reports::iterator place, Round end, Cells& cells);
   void compact(Reports::iterator report);
   static auto plain_fields(auto& self) {
     return std::tie(self.open_from_, self.state_, self.present_at_, self.present_steps_,
@@ -186,8 +150,7 @@ class HoldTimeline {
 
   Reports reports_;
   std::set<Round> waiting_;  // Reports that have yet to be offered their own rounds.
-  std::set<Round> due_;      // Reports whose other rounds may not be right yet.
-  RepeatRuns repeats_;
+  std::set<Round> unanswered_;
   std::map<Moment, Moment> faults_;  // The first and last stamps of each run of bad values.
   Round open_from_ = 0;
 

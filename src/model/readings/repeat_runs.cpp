@@ -1,104 +1,51 @@
 #include "model/readings/repeat_runs.h"
 
-#include <algorithm>
 #include <utility>
-
-#include "model/moments/former_hold.h"
 
 namespace grove {
 
-std::optional<std::uint64_t> RepeatRuns::at(Round round) const {
-  if (round >= end()) return std::nullopt;
-  const auto later = runs_.upper_bound(round);
-  if (later == runs_.begin() || std::prev(later)->second.end <= round) return std::nullopt;
-  return std::prev(later)->second.steps;
-}
-
-void RepeatRuns::set(Round round, std::uint64_t steps) {
-  erase(round);
-  const auto later = round >= end() ? runs_.end() : runs_.upper_bound(round);
-  Run* const earlier = later == runs_.begin() ? nullptr : &std::prev(later)->second;
-  if (earlier != nullptr && earlier->end == round && earlier->steps == steps) {
-    ++earlier->end;
-  } else {
-    runs_.emplace_hint(later, round, Run{round + 1, steps});
-  }
-}
-
-void RepeatRuns::erase(Round round) {
-  if (!at(round)) return;
-  const auto place = std::prev(runs_.upper_bound(round));
-  if (place->second.end > round + 1) runs_.emplace_hint(std::next(place), round + 1, place->second);
-  place->second.end = round;
-  if (place->first == round) runs_.erase(place);
+std::uint64_t RepeatRuns::at(Round round) const {
+  const auto run = runs_.upper_bound(round);
+  return run != runs_.end() && run->second.first <= round ? run->second.steps : no_reading;
 }
 
 void RepeatRuns::split_at(Round round) {
-  if (!at(round)) return;
-  const auto place = std::prev(runs_.upper_bound(round));
-  if (place->first == round) return;
-  runs_.emplace_hint(std::next(place), round, place->second);
-  place->second.end = round;
+  const auto run = runs_.upper_bound(round);
+  if (run != runs_.end() && run->second.first < round)
+    runs_.emplace_hint(run, round, Run{std::exchange(run->second.first, round), run->second.steps});
 }
 
-void RepeatRuns::erase(RoundRange rounds) {
+void RepeatRuns::join_at(Round round) {
+  const auto earlier = runs_.find(round);
+  if (earlier == runs_.end() || at(round) != earlier->second.steps) return;
+  std::next(earlier)->second.first = earlier->second.first;
+  runs_.erase(earlier);
+}
+
+void RepeatRuns::set(RoundRange rounds, std::uint64_t steps) {
   if (rounds.empty()) return;
   split_at(rounds.first);
   split_at(rounds.end);
-  runs_.erase(runs_.lower_bound(rounds.first), runs_.lower_bound(rounds.end));
+  runs_.erase(runs_.upper_bound(rounds.first), runs_.upper_bound(rounds.end));
+  if (steps == no_reading) return;
+  runs_[rounds.end] = {rounds.first, steps};
+  join_at(rounds.first);
+  join_at(rounds.end);
 }
 
-void RepeatRuns::blank(RoundRange rounds) {
-  if (rounds.empty()) return;
-  split_at(rounds.first);
-  split_at(rounds.end);
-  for (auto run = runs_.lower_bound(rounds.first); run != runs_.lower_bound(rounds.end); ++run)
-    run->second.steps = no_reading;
-}
-
-void RepeatRuns::forget_below(Round round) {
-  while (!runs_.empty() && runs_.begin()->first < round) {
-    auto run = runs_.extract(runs_.begin());
-    run.key() = round;
-    if (run.mapped().end > round) runs_.insert(runs_.begin(), std::move(run));
-  }
-}
-
-void RepeatRuns::change_steps(const std::function<std::uint64_t(Round, std::uint64_t)>& change) {
-  for (auto& [first, run] : runs_) {
-    if (run.steps != no_reading) run.steps = change(run.end, run.steps);
-  }
-}
-
-bool RepeatRuns::has_former() const {
-  return std::ranges::any_of(runs_, [](const auto& run) { return RepeatSteps::is_former(run.second.steps); });
-}
-
-Round RepeatRuns::first_from(Round round) const {
-  if (at(round)) return round;
-  const auto later = runs_.upper_bound(round);
-  return later == runs_.end() ? no_round : later->first;
-}
-
-void encode(ByteWriter& out, const RepeatRuns& repeats) {
-  out.number(repeats.runs_.size());
-  Round previous = 0;
-  for (const auto& [first, run] : repeats.runs_) {
-    const Round start = std::exchange(previous, run.end);
-    encode(out, RoundRange{first - start, run.end - start});
-    out.number(run.steps);
-  }
-}
-
-void decode(ByteReader& in, RepeatRuns& repeats) {
-  repeats.runs_.clear();
-  for (std::size_t left = in.count(); left > 0; --left) {
-    const Round start = repeats.end();
-    const auto rounds = decoded<RoundRange>(in);
-    require_format(!rounds.empty() && rounds.end < no_round - start, "a run of repeats is out of range");
-    repeats.runs_.emplace_hint(repeats.runs_.end(), start + rounds.first,
-                               RepeatRuns::Run{start + rounds.end, in.number()});
-  }
+RoundRange RepeatRuns::differing(RoundRange rounds, std::uint64_t steps) const {
+  RoundRange found;
+  Round next = rounds.first;
+  const auto compare_until = [&](Round end, std::uint64_t value) {
+    if (next < end && value != steps) found = {found.empty() ? next : found.first, end};
+    next = end;
+  };
+  for_each(rounds, [&](RoundRange run, std::uint64_t value) {
+    compare_until(run.first, no_reading);
+    compare_until(run.end, value);
+  });
+  compare_until(rounds.end, no_reading);
+  return found;
 }
 
 }  // namespace grove

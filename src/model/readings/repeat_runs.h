@@ -1,46 +1,57 @@
 #pragma once
 
-#include <functional>
+#include <algorithm>
 #include <map>
-#include <optional>
 
 #include "base/codec.h"
 #include "model/moments/source_sensor.h"
 
 namespace grove {
 
-// The cells of one sensor that were given a repeat of a held value, and what each holds now.
+// The value that one sensor repeats in each round, as runs of rounds.
 class RepeatRuns {
  public:
-  // Nothing for a cell that has had no repeat, and no_reading for one whose repeat was withdrawn.
-  std::optional<std::uint64_t> at(Round round) const;
-  void set(Round round, std::uint64_t steps);
-  void erase(Round round);
-  void erase(RoundRange rounds);
-  // The repeats of these rounds are as good as withdrawn.
-  void blank(RoundRange rounds);
-  void forget_below(Round round);
-  // Gives each run that is not withdrawn the steps that `change` returns for its end and its steps.
-  void change_steps(const std::function<std::uint64_t(Round, std::uint64_t)>& change);
-  // Whether one was given under a former id, as in RepeatSteps.
-  bool has_former() const;
+  // It is no_reading if the round has none.
+  std::uint64_t at(Round round) const;
+  // Replaces what these rounds had. With no_reading they have none.
+  void set(RoundRange rounds, std::uint64_t steps);
+  void forget_below(Round round) { set({0, round}, no_reading); }
 
-  // The first cell from `round` on that has had a repeat, or no_round.
-  Round first_from(Round round) const;
-  Round end() const { return runs_.empty() ? 0 : runs_.rbegin()->second.end; }
+  // Calls visit(RoundRange, steps) for the part of each run that is within these rounds, in order.
+  template <class Visit>
+  void for_each(RoundRange rounds, Visit visit) const {
+    if (rounds.empty()) return;
+    for (auto run = runs_.upper_bound(rounds.first); run != runs_.end() && run->second.first < rounds.end;
+         ++run)
+      visit(RoundRange{std::max(run->second.first, rounds.first), std::min(run->first, rounds.end)},
+            run->second.steps);
+  }
+  // The shortest range that has each of these rounds whose value is another.
+  RoundRange differing(RoundRange rounds, std::uint64_t steps) const;
 
-  friend void encode(ByteWriter& out, const RepeatRuns& repeats);
-  friend void decode(ByteReader& in, RepeatRuns& repeats);
+  bool empty() const { return runs_.empty(); }
+  std::size_t size() const { return runs_.size(); }
+  Round end() const { return runs_.empty() ? 0 : runs_.rbegin()->first; }
+  // The end of the first so many runs. Requires from 1 to size().
+  Round end_of_first(std::size_t count) const {
+    return std::next(runs_.begin(), static_cast<std::ptrdiff_t>(count) - 1)->first;
+  }
 
  private:
   struct Run {
-    Round end = 0;
+    Round first = 0;
     std::uint64_t steps = 0;
+
+    GROVE_FIELDS(first, steps)
   };
 
   void split_at(Round round);
+  void join_at(Round round);
 
-  std::map<Round, Run> runs_;  // By first round. They do not overlap.
+  std::map<Round, Run> runs_;  // By their ends. They do not overlap, and those that touch differ.
+
+ public:
+  GROVE_FIELDS(runs_)
 };
 
 }  // namespace grove

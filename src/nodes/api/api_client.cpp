@@ -93,9 +93,14 @@ Campus ApiClient::campus() { return decode_numbered(caller_->fetch({"/v1/campus"
 
 void ApiClient::found_log() { caller_->fetch({"/v1/found", {}, ""}); }
 
-json ApiClient::leases(const std::vector<SegmentId>& segments) {
-  return json::parse(
-      caller_->fetch({"/v1/leases", {{"segments", fmt::to_string(fmt::join(segments, ","))}}}));
+GatewayAnswer ApiClient::report_host(SegmentId segment, const HostReport& report) {
+  Bytes body;
+  ByteWriter out(body);
+  encode(out, report);
+  const std::string answer =
+      caller_->fetch({"/v1/hosts", {{"segment", std::to_string(segment)}}, std::string(as_text(body))});
+  ByteReader in(as_bytes(answer));
+  return decoded<GatewayAnswer>(in);
 }
 
 void ApiClient::apply(const Campus& next_version) {

@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "io/http/url.h"
 #include "model/campus/campus.h"
+#include "protocol/seats/reports.h"
 #include "results/totals.h"
 
 namespace grove {
@@ -47,8 +48,7 @@ class ApiClient {
   std::string sensors(const QueryParameters& query);
   // The numbered campus, which gives series ids their meaning. A site's token gets its slice.
   Campus campus();
-  // GET /v1/leases, which only the leader answers.
-  nlohmann::json leases(const std::vector<SegmentId>& segments);
+  GatewayAnswer report_host(SegmentId segment, const HostReport& report);
   // Lets empty replicas begin a log. It does nothing to one that they have.
   void found_log();
   // Returns once `next_version`, from apply_edit, is committed.

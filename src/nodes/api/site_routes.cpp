@@ -16,22 +16,8 @@
 namespace grove {
 namespace {
 
-// However many gateways ask, the event loop lists the leases no more often.
-constexpr Micros max_age_of_leases = 100 * millisecond;
-
-SegmentIds asked_segments(const HttpRequest& request) {
-  allow_only(request, {"segments"});
-  const std::optional<SiteScope> scope = scope_of_site_token(token_of(request));
-  const std::string list(request.param("segments"));
-  SegmentIds ids;
-  for (const auto word : absl::StrSplit(list, ',', absl::SkipEmpty())) {
-    SegmentId id = 0;
-    if (!absl::SimpleAtoi(word, &id)) throw UserError("segments must be ids with commas between them");
-    if (scope && !scope->keys.contains(id)) throw HttpError(403, "this token is for another site's segments");
-    ids.insert(id);
-  }
-  return ids;
-}
+// A reset or an election drops the answer.
+constexpr std::chrono::seconds answer_patience{2};
 
 }  // namespace
 
@@ -47,42 +33,40 @@ void SiteRoutes::campus(const Backend& backend, const HttpRequest& request, Http
   response.set_content(encode_numbered(edition->slicer.slice(*segments)), routes::binary_type);
 }
 
-void SiteRoutes::leases(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
-  const SegmentIds segments = asked_segments(request);
-  const std::shared_ptr<const Leases> all = recent_leases(backend);
-  if (!all->are_the_leaders) throw HttpError(503, "this replica is not the leader");
-  nlohmann::json list = nlohmann::json::array();
-  for (const SegmentId id : segments) {
-    for (auto [next, end] = all->numbers.equal_range(id); next != end; ++next)
-      list.push_back({{"segment", id}, {"number", next->second}});
+void SiteRoutes::hosts(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
+  allow_only(request, {"segment"});
+  GatewayReport report;
+  if (!absl::SimpleAtoi(std::string(request.param("segment")), &report.segment))
+    throw UserError("segment must be an id");
+  if (const std::optional<SiteScope> scope = scope_of_site_token(token_of(request))) {
+    const std::optional<SegmentIds> own =
+        scope->segments(edition_of(backend.current_view().timeline->campus)->slicer);
+    if (!own || !own->contains(report.segment)) throw HttpError(403, "this token is not for that segment");
   }
-  const nlohmann::json answer{{"unix_us", EventLoop::unix_time()}, {"leases", std::move(list)}};
-  response.set_content(answer.dump(), routes::json_type);
+  try {
+    ByteReader in(as_bytes(request.body));
+    report.content = decoded<HostReport>(in);
+  } catch (const MalformedInput& error) {
+    throw UserError(error.what());
+  }
+  const auto answered = std::make_shared<std::promise<GatewayAnswer>>();
+  std::future<GatewayAnswer> answer = answered->get_future();
+  const bool leads = backend.on_loop([report, answered](Collector& collector, const ReplicaStatus&) {
+    return collector.answer(report,
+                            [answered](GatewayAnswer given) { answered->set_value(std::move(given)); });
+  });
+  if (!leads || answer.wait_for(answer_patience) != std::future_status::ready)
+    throw HttpError(503, "this replica is not the leader");
+  Bytes body;
+  ByteWriter out(body);
+  encode(out, answer.get());
+  response.set_content(std::string(as_text(body)), routes::binary_type);
 }
 
 auto SiteRoutes::edition_of(const std::shared_ptr<const Campus>& campus) -> std::shared_ptr<const Edition> {
   const std::scoped_lock lock(edition_mutex_);
   if (!edition_ || edition_->campus != campus) edition_ = std::make_shared<const Edition>(campus);
   return edition_;
-}
-
-auto SiteRoutes::recent_leases(const Backend& backend) -> std::shared_ptr<const Leases> {
-  const std::scoped_lock lock(leases_mutex_);
-  if (leases_ && EventLoop::now() - leases_->gathered_at < max_age_of_leases) return leases_;
-  leases_ = backend.on_loop([](Collector& collector, const ReplicaStatus& replica) {
-    const Ledger& ledger = collector.ledger();
-    auto found = std::make_shared<Leases>();
-    found->are_the_leaders = replica.role == "leader" && ledger.campus() != nullptr;
-    found->gathered_at = EventLoop::now();
-    if (!found->are_the_leaders) return found;
-    for (const auto& [token, lease] : ledger.leases().active()) {
-      if (!lease.binding || lease.sensors.empty()) continue;
-      const SegmentId segment = ledger.campus()->sensors[lease.sensors.ranges().front().first].segment;
-      found->numbers.emplace(segment, lease.public_number(ledger.roll_call()));
-    }
-    return found;
-  });
-  return leases_;
 }
 
 }  // namespace grove

@@ -11,8 +11,10 @@ namespace grove {
 // grow with the others.
 class SiteRoutes {
  public:
+  static constexpr std::size_t max_report_bytes = std::size_t{16} << 10;
+
   void campus(const Backend& backend, const HttpRequest& request, HttpResponse& response);
-  void leases(const Backend& backend, const HttpRequest& request, HttpResponse& response);
+  void hosts(const Backend& backend, const HttpRequest& request, HttpResponse& response);
 
  private:
   struct Edition {
@@ -22,19 +24,10 @@ class SiteRoutes {
     Slicer slicer;
   };
 
-  struct Leases {
-    std::multimap<SegmentId, std::uint64_t> numbers;
-    bool are_the_leaders = false;
-    Micros gathered_at = 0;
-  };
-
   std::shared_ptr<const Edition> edition_of(const std::shared_ptr<const Campus>& campus);
-  std::shared_ptr<const Leases> recent_leases(const Backend& backend);
 
   std::mutex edition_mutex_;
   std::shared_ptr<const Edition> edition_;
-  std::mutex leases_mutex_;
-  std::shared_ptr<const Leases> leases_;
 };
 
 }  // namespace grove

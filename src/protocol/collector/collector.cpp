@@ -44,7 +44,6 @@ Micros Collector::poll(Micros now) {
                                             first_campus_->version > own->version &&
                                             has_new_ways(*own, *first_campus_))
       leader_->await_edit(first_campus_->version);
-    
   }
   Micros wake = mesh_.tend(now);
   if (leader_) wake = std::min(wake, leader_->poll(now));
@@ -170,6 +169,12 @@ std::vector<Collector::SignOfLife> Collector::signs_of_life(const SensorSet& sen
     signs.push_back({lease.segment, board.heard_at(token), lease.incarnation, lease.sensors});
   }
   return signs;
+}
+
+bool Collector::answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer) {
+  const bool can = leads() && log_.has_room();
+  if (can) leader_->answer(std::move(report), std::move(on_answer));
+  return can;
 }
 
 std::vector<UseNews> Collector::link_use() const {

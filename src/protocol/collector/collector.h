@@ -33,6 +33,10 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   bool propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal = {});
   bool propose_expiry(const SensorSet& sensors, std::stop_token withdrawal = {});
 
+  // For a report that has not come through a relay. False unless this replica leads. The answer may never
+  // come.
+  bool answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer);
+
   struct SignOfLife {
     SegmentId segment = 0;
     std::optional<Micros> heard_at;  // If that was lately.

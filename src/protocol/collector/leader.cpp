@@ -130,7 +130,7 @@ Micros Leader::feed_log(Micros now) {
   if (now < feed_.next_entry()) return feed_.next_entry();
   feed_arrivals(now);
   questions_.answer_supplements();
- questions_.answer_reports();
+  questions_.answer_reports();
   const bool knows_all = epochs_.state() == Epochs::State::ordered && arrivals_before_orders_ == 0;
   const bool judges_grace = knows_all && arrivals_.empty();
   if (judges_grace && now >= next_grace_check_) check_grace(now);
@@ -143,10 +143,9 @@ Micros Leader::feed_log(Micros now) {
   if (epochs_.state() == Epochs::State::surveying) questions_.pass_edits_that_end_no_lease();
   feed_.propose(now);
   // Refused partials make no entry whose commit would wake the leader.
-  return std::min({judges_grace ? next_grace_check_ : never, 
-                   inquiries_due, feed_.is_idle() && !arrivals_.empty() ? now : never});
+  return std::min({judges_grace ? next_grace_check_ : never, inquiries_due,
+                   feed_.is_idle() && !arrivals_.empty() ? now : never});
 }
-
 
 // Judged with all that is proposed, so that a source whose return is on its way into the log is not expired.
 void Leader::check_grace(Micros now) {

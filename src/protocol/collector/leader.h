@@ -56,6 +56,9 @@ class Leader final : private Epochs::Listener {
   // and the disks have room, unless it is withdrawn before.
   void submit(Command command, std::stop_token withdrawal = {});
   // Those that wait are in no log, and nobody has been told that they hold.
+  void answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer) {
+    questions_.answer(std::move(report), std::move(on_answer));
+  }
   void drop_waiting_edits() { questions_.drop_edits(); }
   // In the term's first entry, before any round can become final.
   void await_edit(std::uint32_t known_version) { feed_.add(AwaitEdit{known_version}); }

@@ -17,8 +17,7 @@ class LogFeed {
   using Waiter = std::variant<std::monostate, Feedback::Origin, Answer>;
 
   LogFeed(std::uint64_t term, const Ledger& committed, ReplicatedLog& log, CollectorHost& host)
-      : term_(term), log_(log), host_(host), ahead_(committed) {
-  }
+      : term_(term), log_(log), host_(host), ahead_(committed) {}
 
   // With all that has been proposed or queued. Only a filter: the log decides, and every answer comes from
   // it.

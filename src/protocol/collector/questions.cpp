@@ -9,7 +9,6 @@ namespace {
 constexpr std::size_t target_entry_sensors = std::size_t{1} << 14;
 constexpr std::size_t target_entry_supplements = std::size_t{1} << 16;
 
-
 bool has_retired(const SensorSet& sensors, const Campus& campus) {
   bool found = false;
   if (campus.version > 1) sensors.for_each([&](SensorId id) { found |= campus.sensors[id].retired(); });
@@ -25,14 +24,15 @@ void Questions::send(const Answer& answer) {
 
 void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
   require_format(
-      requests_.size() + supplements_.size() + reports_.size() + inquiries_.size() + early_drains_.size() < max_sensor_ids,
+      requests_.size() + supplements_.size() + reports_.size() + inquiries_.size() + early_drains_.size() <
+          max_sensor_ids,
       "more questions than there can be sources");
   switch (type) {
     case MessageType::request:
       return on_request(decoded<Request>(in));
     case MessageType::gateway_request:
- return reports_.push_back(decoded<GatewayRequest>(in));
- case MessageType::inquiry:
+      return reports_.push_back(decoded<GatewayRequest>(in));
+    case MessageType::inquiry:
       return inquiries_.push_back({decoded<Inquiry>(in), now});
     case MessageType::drained:
       // It may overtake the end of the survey.
@@ -47,7 +47,8 @@ void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
   require_format(supplement.token != 0, "a supplement has no lease");
   const Lease* lease = committed_.leases().find(supplement.token);
   // One with no news only asks how things stand, which needs no entry.
-  if (lease != nullptr && supplement.end == supplement.first && supplement.seal <= lease->seal && supplement.repeated_below <= lease->repeated_below)
+  if (lease != nullptr && supplement.end == supplement.first && supplement.seal <= lease->seal &&
+      supplement.repeated_below <= lease->repeated_below)
     return answer_supplement(request.ticket, supplement.token);
   supplements_.push_back(std::move(request));
 }
@@ -117,9 +118,10 @@ void Questions::answer_reports() {
     GatewayRequest& request = reports_.front();
     const auto* const of_seats = std::get_if<SeatReport>(&request.report.content);
     sensors += 1 + (of_seats != nullptr ? of_seats->wanted.size() : 0);
-    answer(std::move(request.report), [this, ticket = request.ticket, number = request.number](GatewayAnswer given) {
-      send(GatewayReply{ticket, number, std::move(given)});
-    });
+    answer(std::move(request.report),
+           [this, ticket = request.ticket, number = request.number](GatewayAnswer given) {
+             send(GatewayReply{ticket, number, std::move(given)});
+           });
   }
 }
 
@@ -133,7 +135,8 @@ void Questions::answer(GatewayReport report, std::function<void(GatewayAnswer)> 
   };
   if (std::optional<GatewayAnswer> known = ahead.peek(report, host_.unix_time()))
     return feed_.after_commit([give, known = std::move(*known)] { give(known); });
-  feed_.add(std::move(report), [give](Ledger::Outcome& outcome) { give(std::get<GatewayAnswer>(std::move(outcome))); });
+  feed_.add(std::move(report),
+            [give](Ledger::Outcome& outcome) { give(std::get<GatewayAnswer>(std::move(outcome))); });
 }
 
 bool Questions::have_passed(const std::set<std::uint64_t>& tokens, Micros now) {
@@ -147,7 +150,7 @@ std::set<std::uint64_t> Questions::ended_by(const Command& command) const {
   const Leases& leases = feed_.ahead().leases();
   if (const auto* expire = std::get_if<Expire>(&command)) return leases.holders_of(expire->sensors);
   if (!std::holds_alternative<SetCampus>(command)) return {};
- const std::vector<Sensor>& sensors = std::get<SetCampus>(command).campus->sensors;
+  const std::vector<Sensor>& sensors = std::get<SetCampus>(command).campus->sensors;
   SensorSet retired;
   for (SensorId id = 0; id < sensors.size(); ++id) {
     if (sensors[id].retired() && leases.binder_of(id) == nullptr) retired.append(id);
@@ -243,17 +246,16 @@ bool Questions::try_to_answer(Request& request, Micros now) {
   const AttachSource command{request.segment,
                              request.attach,
                              request.binding,
-                             
+
                              request.knows_taken_rounds,
                              request.dating,
                              request.binding ? std::optional<Pass>(request.pass) : std::nullopt};
-  const std::set<std::uint64_t> disturbed =
-      ahead.disturbed_by(command);
+  const std::set<std::uint64_t> disturbed = ahead.disturbed_by(command);
   if (disturbed.contains(token) ? !barrier_.has_passed(token, relay, now) : !have_passed(disturbed, now))
     return false;
   const bool was_held = command.pass && !ahead.may_deliver(command);
- if (!request.gap.empty()) {
- // The answer is to the request as it was made, so that it names every late round since its start.
+  if (!request.gap.empty()) {
+    // The answer is to the request as it was made, so that it names every late round since its start.
     AttachSource past_gap = command;
     past_gap.attach.offered = {request.gap.end, request.gap.end};
     feed_.add(std::move(past_gap));
@@ -261,7 +263,7 @@ bool Questions::try_to_answer(Request& request, Micros now) {
   feed_.add(command, [this, ticket = request.ticket, token, run = request.dating.run,
                       first = request.attach.offered.first](Ledger::Outcome& outcome) {
     Reply reply{ticket, {}, std::get<Grant>(std::move(outcome))};
-    
+
     const auto lease = committed_.leases().active().find(token);
     if (lease != committed_.leases().active().end())
       reply.held = committed_.frontiers().rounds_of(lease->second.first_starter);

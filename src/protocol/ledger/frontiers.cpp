@@ -57,9 +57,7 @@ bool Frontiers::take(const Partial& partial) {
   const Resolution& resolution = resolve(partial.cover);
   const RoundRange rounds = partial.rounds;
   if (rounds.first < resolution.valid.first || rounds.end > resolution.valid.end) return false;
-  const auto conflicts = [&](TrackId track) {
-    return  tracks_[track].rounds.overlaps(rounds);
-  };
+  const auto conflicts = [&](TrackId track) { return tracks_[track].rounds.overlaps(rounds); };
   if (std::ranges::any_of(resolution.tracks, conflicts)) return false;
   for (const TrackId track : resolution.tracks) add_rounds(track, rounds);
   note_taken(rounds);

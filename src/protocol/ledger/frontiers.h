@@ -18,7 +18,7 @@ class Frontiers {
  public:
   static constexpr SensorId page_sensors = 256;
 
-  // False, with nothing changed, if the partial conflicts. 
+  // False, with nothing changed, if the partial conflicts.
   bool take(const Partial& partial);
   // Which of `rounds` the log holds for the cover. Nothing if its sensors differ in that, or one is fenced.
   std::optional<RoundSet> held_of(const CoverRef& cover, const RoundSet& rounds) const;

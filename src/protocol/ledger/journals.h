@@ -13,8 +13,6 @@ namespace grove {
 class Journals {
  public:
   static constexpr std::size_t max_hosts = 8;
-  // Of a gateway's name, and of each part of a host's entry.
-  static constexpr std::size_t max_text_bytes = 256;
 
   struct Entry {
     std::string gateway;  // These two are as in its primary's last HostReport.
@@ -27,9 +25,10 @@ class Journals {
   };
 
   // Nothing if take() could change something.
-  std::optional<HostAnswer> peek(const HostReport& report, SegmentId segment, const SeatBook& seats, HistoryId history,
-                                 Micros unix_time) const;
-  HostAnswer take(const HostReport& report, SegmentId segment, SeatBook& seats, HistoryId history, Micros unix_time);
+  std::optional<HostAnswer> peek(const HostReport& report, SegmentId segment, const SeatBook& seats,
+                                 HistoryId history, Micros unix_time) const;
+  HostAnswer take(const HostReport& report, SegmentId segment, SeatBook& seats, HistoryId history,
+                  Micros unix_time);
   // False unless the journal has that host.
   bool give_up_all_but(JournalId journal, const journal::HostName& host, HistoryId history);
 

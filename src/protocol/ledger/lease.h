@@ -53,10 +53,14 @@ struct Lease {
   bool has_track() const { return state == LeaseState::active && (!seating || seating->has_track); }
   // All that it has reported or skipped.
   RoundSet passed(const Frontiers& frontiers) const {
-    return has_track() ? frontiers.rounds_of(first_starter) : seating ? seating->rows : RoundSet({0, end_frontier});
+    return has_track() ? frontiers.rounds_of(first_starter)
+           : seating   ? seating->rows
+                       : RoundSet({0, end_frontier});
   }
   Round frontier(const Frontiers& frontiers) const {
-    return has_track() ? frontiers.frontier(first_starter) : seating ? seating->rows.first_missing() : end_frontier;
+    return has_track() ? frontiers.frontier(first_starter)
+           : seating   ? seating->rows.first_missing()
+                       : end_frontier;
   }
   // It can add nothing before this round.
   Round closed_below(const Frontiers& frontiers) const {
@@ -64,7 +68,9 @@ struct Lease {
     if (!seal.trails) return next_row;
     return has_rows_left(frontiers) ? std::min(next_row, seal.below) : seal.below;
   }
-  bool has_rows_left(const Frontiers& frontiers) const { return !seating || frontier(frontiers) < seating->rows_end; }
+  bool has_rows_left(const Frontiers& frontiers) const {
+    return !seating || frontier(frontiers) < seating->rows_end;
+  }
   BindingState binding_state(const Campus& campus, Micros unix_time) const {
     return {seal, supplements, unix_time, campus.version};
   }
@@ -79,8 +85,9 @@ struct Lease {
     }
   }
 
-  GROVE_FIELDS(token, incarnation, segment, sensors, runs, first_starter, late, state, end_frontier, changed_unix,
-               reported, is_end_known, stints, binding, seal, supplements, repeated_below, supplements_end, seating)
+  GROVE_FIELDS(token, incarnation, segment, sensors, runs, first_starter, late, state, end_frontier,
+               changed_unix, reported, is_end_known, stints, binding, seal, supplements, repeated_below,
+               supplements_end, seating)
 };
 
 }  // namespace grove

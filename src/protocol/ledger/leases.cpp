@@ -4,7 +4,7 @@
 
 #include "base/assert.h"
 #include "protocol/ledger/declined_rounds.h"
-#include "protocol/ledger/sensors_digest.h"
+#include "protocol/seats/sensors_digest.h"
 
 namespace grove {
 namespace {
@@ -16,17 +16,17 @@ constexpr Micros min_horizon = second * 3600;
 
 bool may_claim(const Campus& campus, const AttachSource& request) {
   const Attach& attach = request.attach;
-  bool allowed = attach.token != 0 && are_of_segment(attach.sensors, attach.sensors_digest, request.segment, campus);
+  bool allowed =
+      attach.token != 0 && are_of_segment(attach.sensors, attach.sensors_digest, request.segment, campus);
   attach.sensors.for_each([&](SensorId id) { allowed = allowed && !campus.sensors[id].retired(); });
   return allowed;
 }
-
 
 // The log is cut only from its start, so a reading keeps all that follows it until its own round is dropped.
 // A minority may therefore leap no further than results are kept, and one wrong clock cannot fill the disks.
 Round horizon_of(const Attach& attach, const Leases::Context& context) {
   const Campus& campus = context.campus;
-  if (campus.retention == 0 ) return horizon_rounds;
+  if (campus.retention == 0) return horizon_rounds;
   std::size_t in_service = 0;
   for (const Segment& segment : campus.segments) in_service += segment.sensors.size();
   if (attach.sensors.size() > in_service / 2) return horizon_rounds;
@@ -44,11 +44,9 @@ LeaseRun first_run_of(SensorId sensor, const AttachSource& request, const Leases
 
 // A retired sensor's next id may have started already.
 bool is_astray(SensorId sensor, const Leases::Context& context) {
-  return context.frontiers.frontier(sensor) > context.credible_until && !context.campus.sensors[sensor].retired();
+  return context.frontiers.frontier(sensor) > context.credible_until &&
+         !context.campus.sensors[sensor].retired();
 }
-
-
-
 
 Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& frontiers) {
   Grant grant{lease.state, lease.frontier(frontiers), {}, lease.runs, lease.incarnation};
@@ -92,13 +90,16 @@ Grant Leases::attach(const AttachSource& request, bool is_seated, const Context&
     return {LeaseState::released};
   }
   if (lease == nullptr && attach.resuming) return {LeaseState::forgotten};
-  const bool allowed = lease != nullptr ? lease->segment == request.segment && lease->sensors == attach.sensors
-                                        : may_claim(context.campus, request);
+  const bool allowed = lease != nullptr
+                           ? lease->segment == request.segment && lease->sensors == attach.sensors
+                           : may_claim(context.campus, request);
   if (!allowed) return {LeaseState::not_allowed};
 
   const Round own_frontier = lease != nullptr ? lease->frontier(frontiers) : 0;
   const bool binding = request.binding || (lease != nullptr && lease->binding);
-  const bool too_far = !binding && attach.offered.first > std::max({context.present_round, frontiers.highest(), own_frontier}) + horizon_of(attach, context);
+  const bool too_far = !binding && attach.offered.first >
+                                       std::max({context.present_round, frontiers.highest(), own_frontier}) +
+                                           horizon_of(attach, context);
   if (lease == nullptr) {
     if (is_seated || any_bound(attach.sensors, context.namesakes)) {
       if (!request.binding) bar(request, LeaseState::held, context);
@@ -126,7 +127,8 @@ void Leases::go_on(Lease& lease, const AttachSource& request, const Context& con
   if (lease.state == LeaseState::lapsed && has_news && !attach.goodbye) resume(lease, context);
   if (lease.state == LeaseState::active) {
     if (request.binding && !std::exchange(lease.binding, true)) lease.seal = {lease.frontier(frontiers)};
-    if (request.dating.has_declined) add_skipped(lease.late, frontiers.rounds_of(lease.first_starter), attach.offered.first);
+    if (request.dating.has_declined)
+      add_skipped(lease.late, frontiers.rounds_of(lease.first_starter), attach.offered.first);
     frontiers.skip_to(lease.first_starter, attach.offered.first);
   }
   if (attach.goodbye) end(lease, LeaseState::released, context);
@@ -147,8 +149,6 @@ bool Leases::any_bound(const SensorSet& sensors, const Namesakes& namesakes) con
   return found;
 }
 
-
-
 // The SeatBook sees to the ids that gateways still have.
 void Leases::start_after_namesakes(SensorId sensor, const Context& context) {
   const Lease* const own = last_holder_of(sensor);
@@ -156,14 +156,14 @@ void Leases::start_after_namesakes(SensorId sensor, const Context& context) {
     const Lease* const last = last_holder_of(other);
     if (!was_ever_leased(other) || (last != nullptr && last->binds())) return;
     // Once is enough, and a second time would undo its return from a leap.
-    if (was_ever_leased(sensor) && (last == nullptr || (own != nullptr && own->incarnation > last->incarnation))) return;
+    if (was_ever_leased(sensor) &&
+        (last == nullptr || (own != nullptr && own->incarnation > last->incarnation)))
+      return;
     end_holder_of(sensor, LeaseState::fenced, context);
     context.strays.pass_on(other, sensor);
     context.frontiers.postpone(sensor, spoken_end(other, context.frontiers));
   });
 }
-
-
 
 Round Leases::spoken_end(SensorId sensor, const Frontiers& frontiers) const {
   const Lease* const lease = find(holder_[sensor]);
@@ -182,13 +182,6 @@ void Leases::bar(const AttachSource& request, LeaseState reason, const Context& 
                           .changed_unix = context.unix_time};
 }
 
-
-
-
-
-
-
-
 bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
   Lease* const lease = find(supplement.token);
   if (lease == nullptr || !lease->binds() || lease->segment != supplement.segment) return false;
@@ -198,13 +191,15 @@ bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
   const Round closed_below = lease->seal.trails ? lease->seal.below : lease->frontier(frontiers);
   const auto may_fill = [&](SensorId sensor, RoundRange rounds) {
     const Seat* const seat = lease->seating ? lease->seating->seats.find(sensor) : nullptr;
-    return seat != nullptr && rounds.first >= std::max(closed_below, seat->rounds.first) && rounds.end <= seat->rounds.end;
+    return seat != nullptr && rounds.first >= std::max(closed_below, seat->rounds.first) &&
+           rounds.end <= seat->rounds.end;
   };
   bool is_inside = true;
   for (const Partial& partial : supplement.partials)
     partial.cover->sensors.for_each([&](SensorId id) { is_inside &= may_fill(id, partial.rounds); });
   // A repeat may be from before its seat had an end. A later one then cuts it short.
-  for (const Repeat& repeat : supplement.repeats) is_inside &= may_fill(repeat.sensor, {repeat.rounds.first, 0});
+  for (const Repeat& repeat : supplement.repeats)
+    is_inside &= may_fill(repeat.sensor, {repeat.rounds.first, 0});
   if (!is_inside) return false;
 
   lease->supplements = supplement.end;
@@ -249,16 +244,18 @@ std::set<std::uint64_t> Leases::holders_of(const SensorSet& sensors) const {
   return tokens;
 }
 
-std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const Campus& campus, const Namesakes& namesakes) const {
+std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const Campus& campus,
+                                             const Namesakes& namesakes) const {
   const Attach& attach = request.attach;
   if (const Lease* lease = find(attach.token)) {
     const bool is_own = lease->segment == request.segment && lease->state == LeaseState::active;
     return is_own ? std::set{attach.token} : std::set<std::uint64_t>{};
   }
-  if (attach.goodbye || attach.resuming || !may_claim(campus, request) || any_bound(attach.sensors, namesakes)) return {};
+  if (attach.goodbye || attach.resuming || !may_claim(campus, request) ||
+      any_bound(attach.sensors, namesakes))
+    return {};
   return holders_of(attach.sensors);
 }
-
 
 Lease& Leases::claim(const AttachSource& request, const Context& context) {
   const Attach& attach = request.attach;
@@ -363,9 +360,9 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers) {
     if (lease.seal.trails && lease.has_track()) trailing_seals_.insert(lease.seal.below);
     require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),
                    "a checkpoint has a lease outside its campus");
-    require_format(
-        lease.binds() || lease.seating || (!lease.seal.trails && !(lease.binding && lease.state == LeaseState::lapsed)),
-        "a checkpoint has a binding lease in an impossible state");
+    require_format(lease.binds() || lease.seating ||
+                       (!lease.seal.trails && !(lease.binding && lease.state == LeaseState::lapsed)),
+                   "a checkpoint has a binding lease in an impossible state");
     require_format(!lease.has_track() || frontiers.is_lease(lease.sensors, lease.incarnation),
                    "a checkpoint's leases do not match its sensors");
     ByToken& leases = lease.has_track() ? active_ : lease.binds() ? off_track_ : ended_;

@@ -7,7 +7,6 @@
 namespace grove {
 namespace {
 
-
 // Readers index the campus with what a plan holds, and follow its paths.
 bool fits(const SetPlan& command, const Campus& campus) {
   const auto are_nodes = [&](const std::vector<NodeId>& nodes, std::size_t count) {
@@ -29,7 +28,6 @@ bool fits(const SetPlan& command, const Campus& campus) {
 }
 
 }  // namespace
-
 
 void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   doubted_leap_ = 0;
@@ -54,7 +52,8 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (!campus()) return;
   roll_call_.advance(unix_time);
   seats_.expire(unix_time);
-  frontiers_.finalize(present_.limit(closed_below_all(unix_time), frontiers_, strays_, outlook(unix_time - doubted_leap_)));
+  frontiers_.finalize(
+      present_.limit(closed_below_all(unix_time), frontiers_, strays_, outlook(unix_time - doubted_leap_)));
   if (!opened_chapter) return;
   leases_.forget_old(context(unix_time));
   strays_.forget_below(final_below());
@@ -63,16 +62,15 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
 
 bool Ledger::has_overdue_finality(Micros unix_time, Micros doubted_leap) const {
   return roll_call_.is_due(unix_time) ||
-         Present(present_).limit(closed_below_all(unix_time), frontiers_, strays_, outlook(unix_time - doubted_leap)) > final_below();
+         Present(present_).limit(closed_below_all(unix_time), frontiers_, strays_,
+                                 outlook(unix_time - doubted_leap)) > final_below();
 }
 
 Round Ledger::closed_below_all(Micros unix_time) const {
   if (roll_call_.holds_rounds()) return final_below();
-  return std::min({spoken_below(), leases_.lowest_trailing_seal(), seats_.first_open_round(final_below(), unix_time)});
+  return std::min(
+      {spoken_below(), leases_.lowest_trailing_seal(), seats_.first_open_round(final_below(), unix_time)});
 }
-
-
-
 
 Present::Outlook Ledger::outlook(Micros unix_time) const {
   const Round slack = static_cast<Round>(std::min(campus()->grace, max_credible_lead) / clock_.period) + 1;
@@ -91,8 +89,7 @@ bool Ledger::has_series_of(const Partial& partial) const {
 bool Ledger::offer(const Partial& partial, Micros unix_time) {
   GROVE_ASSERT(campus() != nullptr);
   const auto is_too_late = [&](const Partial& wave) { return has_reading_before(wave, final_below()); };
-  if (!has_series_of(partial) || std::ranges::any_of(partial.waves, is_too_late) ||
-      !frontiers_.take(partial))
+  if (!has_series_of(partial) || std::ranges::any_of(partial.waves, is_too_late) || !frontiers_.take(partial))
     return false;
   note_taken(partial, unix_time);
   for (const Partial& wave : partial.waves) note_taken(wave, unix_time);
@@ -101,7 +98,8 @@ bool Ledger::offer(const Partial& partial, Micros unix_time) {
 
 void Ledger::note_taken(const Partial& partial, Micros unix_time) {
   // Looking for a reading costs time, and matters only at the front.
-  note_taken(partial.rounds, partial.rounds.end > std::min(readings_end_, present()) && has_reading(partial), unix_time);
+  note_taken(partial.rounds, partial.rounds.end > std::min(readings_end_, present()) && has_reading(partial),
+             unix_time);
 }
 
 void Ledger::note_taken(RoundRange rounds, bool has_reading, Micros unix_time) {
@@ -118,21 +116,18 @@ Round Ledger::closed_below(SensorId sensor) const {
                                                                   : std::max(frontier(sensor), final_below());
 }
 
-
-
-
-
-
-
 bool Ledger::are_alike(SensorId one, SensorId other) const {
   const auto traits = [&](SensorId id) {
-    return std::tuple(campus()->sensors[id].segment, campus()->sensors[id].retired(), leases_.was_ever_leased(id), leases_.last_holder_of(id));
+    return std::tuple(campus()->sensors[id].segment, campus()->sensors[id].retired(),
+                      leases_.was_ever_leased(id), leases_.last_holder_of(id));
   };
   return frontiers_.are_alike(one, other) && traits(one) == traits(other);
 }
 
 Cohorts& Ledger::cohorts() const {
-  const auto stake_of = [this](SensorId id) { return Completeness::Stake{campus()->sensors[id].series, added_at(id)}; };
+  const auto stake_of = [this](SensorId id) {
+    return Completeness::Stake{campus()->sensors[id].series, added_at(id)};
+  };
   cohorts_.update(frontiers_, {std::bind_front(&Ledger::are_alike, this), stake_of});
   return cohorts_;
 }
@@ -146,7 +141,8 @@ Round Ledger::added_at(SensorId sensor) const {
   if (version <= 1) return 0;
   // An edit that is applied again after a restore may be dated later than the first time.
   const Lease* const binder = leases_.binder_of(sensor);
-  const Round seated_from = binder != nullptr && binder->seating ? binder->seating->seats.find(sensor)->rounds.first : no_round;
+  const Round seated_from =
+      binder != nullptr && binder->seating ? binder->seating->seats.find(sensor)->rounds.first : no_round;
   return std::min(effective_round(version), seated_from);
 }
 
@@ -156,7 +152,9 @@ std::vector<Round> Ledger::complete_below() const {
     const SensorId id = each.sensors.first;
     const Lease* const binder = leases_.binder_of(id);
     const bool reports = leased(id) || !campus()->sensors[id].retired();
-    completeness.set_seal(each.source, binder != nullptr ? closed_below(*binder) : reports ? frontier(id) : no_round);
+    completeness.set_seal(each.source, binder != nullptr ? closed_below(*binder)
+                                       : reports         ? frontier(id)
+                                                         : no_round);
   });
   std::vector<Round> rounds = completeness.complete_below();
   const std::vector<Round>& of_seats = seats_.complete_below(*campus());
@@ -174,7 +172,8 @@ Round Ledger::first_editable_round() const {
     const SensorId id = cohort.first;
     if (round >= latest || frontier(id) <= round) return;
     const Lease* const last = leases_.last_holder_of(id);
-    round = std::max(round, std::min(last != nullptr && last->binds() ? closed_below(*last) : no_round, frontier(id)));
+    round = std::max(
+        round, std::min(last != nullptr && last->binds() ? closed_below(*last) : no_round, frontier(id)));
   });
   return std::min(round, latest);
 }
@@ -187,19 +186,16 @@ Round Ledger::first_round_of_new_sensors(Micros unix_time) const {
 
 Leases::Context Ledger::context(Micros unix_time) {
   // Rounds before the present may have been published as complete.
-  const Round credible_until = std::max(present_.credible_until(outlook(unix_time - doubted_leap_)), present());
-  return {*campus(), *namesakes_, frontiers_, strays_, unix_time, clock_.round_at(unix_time), credible_until, present()};
+  const Round credible_until =
+      std::max(present_.credible_until(outlook(unix_time - doubted_leap_)), present());
+  return {*campus(),      *namesakes_, frontiers_, strays_, unix_time, clock_.round_at(unix_time),
+          credible_until, present()};
 }
-
-
-
-
-
-
 
 bool Ledger::run(const Supplement& supplement, Micros unix_time) {
   const auto is_in_range = [&](const Repeat& repeat) {
-    return repeat.sensor < frontiers_.size() && (repeat.steps == no_reading || repeat.steps <= campus()->metric_of(repeat.sensor).steps);
+    return repeat.sensor < frontiers_.size() &&
+           (repeat.steps == no_reading || repeat.steps <= campus()->metric_of(repeat.sensor).steps);
   };
   const Lease* const lease = leases().find(supplement.token);
   if (lease == nullptr) return false;
@@ -209,11 +205,10 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
     return false;
   if (lease->seating) seats_.follow_seal(*lease, seat_view());
   for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);
-  if (repeated_from < lease->repeated_below) note_taken({repeated_from, lease->repeated_below}, true, unix_time);
+  if (repeated_from < lease->repeated_below)
+    note_taken({repeated_from, lease->repeated_below}, true, unix_time);
   return true;
 }
-
-
 
 // Only before the first lease: from then on some source counts rounds by the clock as it is.
 void Ledger::make_room_for(const Dating& dating) {
@@ -226,17 +221,19 @@ void Ledger::make_room_for(const Dating& dating) {
 }
 
 Grant Ledger::run(const AttachSource& request, Micros unix_time) {
-  
   const Attach& attach = request.attach;
   make_room_for(request.dating);
   const Lease* before = leases().find(attach.token);
   if (request.pass || (before != nullptr && before->seating)) {
-    return dated(may_deliver(request) ? seats_.attach(attach, seat_context(unix_time)) : Grant{LeaseState::held}, request.segment, unix_time);
+    return dated(
+        may_deliver(request) ? seats_.attach(attach, seat_context(unix_time)) : Grant{LeaseState::held},
+        request.segment, unix_time);
   }
   const bool is_new = before == nullptr;
   const bool was_active = !is_new && before->state == LeaseState::active;
   const bool skips = is_new || attach.offered.first > frontier(before->first_starter);
-  Grant grant = leases_.attach(request, is_new && seats_.has_any(attach.sensors, seat_view()), context(unix_time));
+  Grant grant =
+      leases_.attach(request, is_new && seats_.has_any(attach.sensors, seat_view()), context(unix_time));
   stand_ins_.follow_leases(stand_in_context());
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
     if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);
@@ -290,7 +287,7 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   adopt(command);
   effective_rounds_.resize(next.version, first_round);
   // A floor is often added long before its gateway runs, and no result should wait for that.
-  const bool awaits_unclaimed = frontiers_.size() == 0 ;
+  const bool awaits_unclaimed = frontiers_.size() == 0;
   frontiers_.grow(next.sensors.size(), first_round, awaits_unclaimed);
   for (SensorId sensor = 0; sensor < next.sensors.size(); ++sensor) {
     // Under a binding lease it counts until the holder has heard of the edit and said goodbye.
@@ -342,7 +339,6 @@ void Ledger::stop_awaiting_edit(Micros unix_time) {
   roll_call_.stop_awaiting_edit(unix_time);
 }
 
-
 void Ledger::save(ByteWriter& out) const {
   encode(out, campus() != nullptr);
   if (!campus()) return;
@@ -351,13 +347,15 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, clock_);
   frontiers_.save(out);
   leases_.save(out);
-  encode_all(out, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_, journals_);
+  encode_all(out, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
+             journals_);
   stand_ins_.save(out);
   seats_.save(out);
 }
 
 void Ledger::load_checkpoint(ByteReader& in) {
-  require_format(in.number() == checkpoint_format_version, "a checkpoint was written by another release of Grove");
+  require_format(in.number() == checkpoint_format_version,
+                 "a checkpoint was written by another release of Grove");
   load(in);
 }
 
@@ -369,7 +367,8 @@ void Ledger::load(ByteReader& in) {
   decode(in, clock_);
   frontiers_.load(in);
   leases_.load(in, frontiers_);
-  decode_all(in, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_, journals_);
+  decode_all(in, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
+             journals_);
   stand_ins_.load(in, frontiers_.size());
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "protocol/ledger/cohorts.h"
+#include "protocol/ledger/journals.h"
 #include "protocol/ledger/leases.h"
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/present.h"
-#include "protocol/ledger/journals.h"
 #include "protocol/ledger/stand_ins.h"
 
 namespace grove {
@@ -62,13 +62,15 @@ class Ledger {
   void for_each_cohort(const std::function<void(SensorRange)>& visit) const;
   const Leases& leases() const { return leases_; }
   const SeatBook& seats() const { return seats_; }
-  SeatBook::View seat_view() const { return {*campus(), *namesakes_, frontiers_, leases_, roll_call_, effective_rounds_}; }
+  SeatBook::View seat_view() const {
+    return {*campus(), *namesakes_, frontiers_, leases_, roll_call_, effective_rounds_};
+  }
   const Journals& journals() const { return journals_; }
   // The answer to a report that would change nothing, and so needs no place in the log.
   std::optional<GatewayAnswer> peek(const GatewayReport& report, Micros unix_time) const;
   // For a request with a pass.
- bool may_deliver(const AttachSource& request) const;
- // The leases whose readings must not be on their way when this request is applied.
+  bool may_deliver(const AttachSource& request) const;
+  // The leases whose readings must not be on their way when this request is applied.
   std::set<std::uint64_t> disturbed_by(const AttachSource& request) const;
   const RollCall& roll_call() const { return roll_call_; }
   const Strays& strays() const { return strays_; }
@@ -89,7 +91,9 @@ class Ledger {
 
  private:
   Leases::Context context(Micros unix_time);
- SeatBook::Context seat_context(Micros unix_time) { return {seat_view(), leases_, context(unix_time), stand_ins_, roll_call_}; }
+  SeatBook::Context seat_context(Micros unix_time) {
+    return {seat_view(), leases_, context(unix_time), stand_ins_, roll_call_};
+  }
   Present::Outlook outlook(Micros unix_time) const;
   bool are_alike(SensorId one, SensorId other) const;
   Cohorts& cohorts() const;
@@ -109,7 +113,7 @@ class Ledger {
   void retire_gateways(const SensorSet& sensors, Micros unix_time);
   void note_taken(const Partial& partial, Micros unix_time);
   void note_taken(RoundRange rounds, bool has_reading, Micros unix_time);
- void make_room_for(const Dating& dating);
+  void make_room_for(const Dating& dating);
   StandIns::Context stand_in_context() const {
     return {*namesakes_, leases_, frontiers_, strays_, present()};
   }
@@ -122,7 +126,7 @@ class Ledger {
   bool run(const SetCampus& command, Micros unix_time);
   bool run(const SetPlan& command, Micros unix_time);
   GatewayAnswer run(const GatewayReport& report, Micros unix_time);
- bool run(const KeepCopy& command, Micros unix_time);
+  bool run(const KeepCopy& command, Micros unix_time);
   bool run(const DoubtClock& command, Micros unix_time);
   bool run(const AwaitEdit& command, Micros unix_time);
 

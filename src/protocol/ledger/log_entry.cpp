@@ -84,8 +84,8 @@ LogEntry EntryReader::read(ByteView bytes) {
 void EntryReader::save(ByteWriter& out) const { partials_.save(out); }
 
 void EntryReader::load(ByteReader& in) {
- *this = {};
- partials_.load(in, true);
+  *this = {};
+  partials_.load(in, true);
 }
 
 }  // namespace grove

@@ -32,7 +32,7 @@ struct AttachSource {
   Dating dating;
   std::optional<Pass> pass;  // From a gateway.
 
- GROVE_FIELDS(segment, attach, binding, knows_taken_rounds, dating, pass)
+  GROVE_FIELDS(segment, attach, binding, knows_taken_rounds, dating, pass)
 };
 
 // These sensors are no longer expected until they return.
@@ -67,7 +67,8 @@ struct DoubtClock {
 };
 
 // The order is part of the stored format.
-using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, GatewayReport, AwaitEdit, DoubtClock, KeepCopy>;
+using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, GatewayReport,
+                             AwaitEdit, DoubtClock, KeepCopy>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>

@@ -24,5 +24,4 @@ Namesakes::Namesakes(const Campus& campus) : steps_(campus.sensors.alike<SensorI
   });
 }
 
-
 }  // namespace grove

@@ -32,7 +32,7 @@ class Namesakes {
     for (SensorId other = next(sensor); other != sensor; other = next(other)) visit(other);
   }
 
- // The same, and for this one.
+  // The same, and for this one.
   template <class Visit>
   void for_all(SensorId sensor, Visit visit) const {
     visit(sensor);
@@ -48,7 +48,5 @@ class Namesakes {
 
 // The rounds in which each id stands in for its namesakes, in order of id.
 using StandInsBySensor = std::vector<std::pair<SensorId, std::shared_ptr<const RoundSet>>>;
-
-
 
 }  // namespace grove

@@ -2,14 +2,18 @@
 
 #include <cstdlib>
 
-
 namespace grove {
 namespace {
 
 LeaseStanding standing_of(const Lease& lease, const Frontiers& frontiers) {
   using enum LeaseStanding::State;
   const auto state = lease.binds() ? open : lease.state == LeaseState::retired ? retired : delivered;
-  return {lease.token, state, lease.passed(frontiers), lease.supplements, lease.closed_below(frontiers)};
+  return {lease.token,
+          state,
+          lease.passed(frontiers),
+          lease.supplements,
+          lease.closed_below(frontiers),
+          lease.seating->seats.find(lease.first_starter)->rounds.first};
 }
 
 std::vector<SensorsFrom> removals_of(const SeatBook::Account& account, const SeatBook::View& view) {
@@ -18,7 +22,8 @@ std::vector<SensorsFrom> removals_of(const SeatBook::Account& account, const Sea
     std::map<Round, SensorSet> by_round;
     view.leases.find(token)->seating->seats.for_each([&](SensorId id, const Seat& seat) {
       const Sensor& sensor = view.campus.sensors[id];
-      if (seat.is_open() && sensor.retired()) by_round[service_of(sensor, view.version_starts).end].append(id);
+      if (seat.is_open() && sensor.retired())
+        by_round[service_of(sensor, view.version_starts).end].append(id);
     });
     for (auto& [round, sensors] : by_round) removals.push_back({std::move(sensors), round});
   }
@@ -91,7 +96,8 @@ SensorSet SeatBook::sensors_to_offer(Key key, std::uint64_t wanted_digest, const
   account.wanted.for_each([&](SensorId id) {
     if (may_have(key, id, view)) sensors.append(id);
   });
-  return !account.leases.empty() && serves(*view.leases.find(account.leases.back()), sensors) ? SensorSet() : sensors;
+  return !account.leases.empty() && serves(*view.leases.find(account.leases.back()), sensors) ? SensorSet()
+                                                                                              : sensors;
 }
 
 bool SeatBook::is_news(const SeatReport& report, SegmentId segment, const View& view) const {
@@ -104,12 +110,15 @@ bool SeatBook::is_news(const SeatReport& report, SegmentId segment, const View& 
 
 SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const View& view) const {
   const Account& account = accounts_.at({segment, report.journal});
-  SeatAnswer answer{account.serial, true, is_retired(report.journal), {}, account.offer, removals_of(account, view)};
+  SeatAnswer answer{
+      account.serial, true, is_retired(report.journal), {}, account.offer, removals_of(account, view)};
   for (const SeatedLease& named : report.leases) {
     using enum LeaseStanding::State;
     const Lease* const lease = view.leases.find(named.token);
     if (lease == nullptr || !lease->seating || lease->seating->journal != report.journal) {
-      const auto state = account.is_retired ? retired : named.order <= account.last_learned ? delivered : waiting;
+      const auto state = account.is_retired                    ? retired
+                         : named.order <= account.last_learned ? delivered
+                                                               : waiting;
       answer.leases.push_back({named.token, state});
       continue;
     }
@@ -124,8 +133,8 @@ SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const V
       return holding.key.journal != report.journal && holding.seat.is_open() &&
              holding.account.wanted.contains(holding.id) && !view.campus.sensors[holding.id].retired();
     };
-    if (view.campus.sensors[id].segment == segment &&
-        (std::ranges::any_of(holdings_of(id, view), keeps_it) || view.leases.is_bound_by_sender(id, view.namesakes)))
+    if (view.campus.sensors[id].segment == segment && (std::ranges::any_of(holdings_of(id, view), keeps_it) ||
+                                                       view.leases.is_bound_by_sender(id, view.namesakes)))
       answer.held.append(id);
   });
   return answer;
@@ -141,8 +150,9 @@ std::vector<LeaseStanding> SeatBook::open_leases_of(JournalId journal, const Vie
 }
 
 bool SeatBook::holds_rounds(JournalId journal) const {
-  return std::ranges::any_of(segments_of_.at(journal),
-                             [&](SegmentId segment) { return accounts_.at({segment, journal}).holds_rounds(); });
+  return std::ranges::any_of(segments_of_.at(journal), [&](SegmentId segment) {
+    return accounts_.at({segment, journal}).holds_rounds();
+  });
 }
 
 std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, const View& view) const {
@@ -161,13 +171,16 @@ std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, cons
 }
 
 bool SeatBook::has_turn(const Lease& lease, const View& view) const {
-  if (accounts_.at({lease.segment, lease.seating->journal}).heard_in != view.roll_call.history()) return false;
+  if (accounts_.at({lease.segment, lease.seating->journal}).heard_in != view.roll_call.history())
+    return false;
   const auto goes_first = [&](std::uint64_t token) {
     const Lease& other = *view.leases.find(token);
     return other.seating->order < lease.seating->order && other.has_rows_left(view.frontiers) &&
            other.sensors.overlaps(lease.sensors);
   };
-  const auto has_one = [&](const auto& entry) { return std::ranges::any_of(entry.second.leases, goes_first); };
+  const auto has_one = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.leases, goes_first);
+  };
   return !lease.has_rows_left(view.frontiers) || std::ranges::none_of(accounts_in(lease.segment), has_one);
 }
 
@@ -194,7 +207,8 @@ void SeatBook::load(ByteReader& in, const View& view) {
     }
     for (const std::uint64_t token : account.leases) {
       const Lease* const lease = view.leases.find(token);
-      require_format(lease != nullptr && lease->binds() && lease->seating, "a checkpoint lacks a gateway's lease");
+      require_format(lease != nullptr && lease->binds() && lease->seating,
+                     "a checkpoint lacks a gateway's lease");
       follow_seal(*lease, view);
     }
   }

@@ -39,7 +39,8 @@ class SeatBook {
 
     bool holds_rounds() const { return offer || !leases.empty() || has_waiting_lease; }
 
-    GROVE_FIELDS(serial, heard_in, first_serial, wanted, offer, leases, last_learned, has_waiting_lease, is_retired)
+    GROVE_FIELDS(serial, heard_in, first_serial, wanted, offer, leases, last_learned, has_waiting_lease,
+                 is_retired)
   };
   struct View {
     const Campus& campus;
@@ -79,7 +80,8 @@ class SeatBook {
 
   const std::map<Key, Account>& accounts() const { return accounts_; }
   auto accounts_in(SegmentId segment) const {
-    return std::ranges::subrange(accounts_.lower_bound({segment, 0}), accounts_.upper_bound({segment, ~JournalId{0}}));
+    return std::ranges::subrange(accounts_.lower_bound({segment, 0}),
+                                 accounts_.upper_bound({segment, ~JournalId{0}}));
   }
   // Those that a retirement of these sensors is meant for. Any that a restore waits for go first, and alone.
   std::vector<Key> accounts_for(const SensorSet& sensors, const View& view) const;

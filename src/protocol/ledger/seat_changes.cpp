@@ -50,7 +50,8 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
   awaited_.erase(key);
   if (account.has_waiting_lease && segment < view.campus.segments.size()) awaited_.insert(key);
 
-  if (account.offer && (is_later || account.offer->order.history != account.heard_in)) withdraw_offer(account);
+  if (account.offer && (is_later || account.offer->order.history != account.heard_in))
+    withdraw_offer(account);
   if (const SensorSet sensors = sensors_to_offer(key, report.wanted_digest, view); !sensors.empty())
     make_offer(key, sensors, context);
 }
@@ -79,7 +80,7 @@ bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
     });
   }
   withdraw_offer(account);
- const Lease& lease = context.leases.seat(terms, key.journal, key.segment, context.of_leases);
+  const Lease& lease = context.leases.seat(terms, key.journal, key.segment, context.of_leases);
   account.leases.push_back(terms.token);
   account.last_learned = terms.order;
   follow_seal(lease, view);
@@ -132,7 +133,8 @@ void SeatBook::make_offer(Key key, const SensorSet& sensors, const Context& cont
   accounts_.at(key).offer = std::move(offer);
   std::erase_if(vacancies_, [&](const Vacancy& vacancy) {
     bool is_filled = true;
-    vacancy.sensors.for_each([&](SensorId id) { is_filled = is_filled && !holdings_of(id, context.view).empty(); });
+    vacancy.sensors.for_each(
+        [&](SensorId id) { is_filled = is_filled && !holdings_of(id, context.view).empty(); });
     return is_filled;
   });
 }
@@ -143,7 +145,8 @@ Seat SeatBook::free_seat(SensorId sensor, const Context& context) {
   take_from_senders(sensor, context);
   const std::vector<Holding> holdings = holdings_of(sensor, view);
   Seat seat{{view.frontiers.final_below(), no_round}};
-  if (std::ranges::count(holdings, sensor, &Holding::id) == 0) seat = context.leases.make_way(sensor, context.of_leases);
+  if (std::ranges::count(holdings, sensor, &Holding::id) == 0)
+    seat = context.leases.make_way(sensor, context.of_leases);
   Round& first = seat.rounds.first;
   for (const Holding& earlier : holdings) {
     if (!earlier.seat.is_open()) first = std::max(first, earlier.seat.rounds.end);
@@ -169,7 +172,8 @@ void SeatBook::end_lease(Key key, std::uint64_t token, LeaseState reason, const 
 
   lease.seating->seats.for_each([&](SensorId id, const Seat& seat) {
     const Round end = std::min(seat.rounds.end, std::max(lease.seating->rows.end(), lease.supplements_end));
-    if (end > std::max(seat.rounds.first, view.frontiers.final_below())) used_[id].add({seat.rounds.first, end});
+    if (end > std::max(seat.rounds.first, view.frontiers.final_below()))
+      used_[id].add({seat.rounds.first, end});
     bool has_taker = is_wanted_elsewhere(id, key.journal, view);
     view.namesakes.for_each(id, [&](SensorId next) {
       has_taker |= !view.campus.sensors[next].retired() && !view.leases.was_ever_leased(next);
@@ -182,8 +186,10 @@ void SeatBook::end_lease(Key key, std::uint64_t token, LeaseState reason, const 
 void SeatBook::retire(Key key, const Context& context) {
   Account& account = accounts_.at(key);
   withdraw_offer(account);
-  for (const std::uint64_t token : std::vector(account.leases)) end_lease(key, token, LeaseState::retired, context);
-  if (std::exchange(account.has_waiting_lease, false)) context.roll_call.stop_awaiting_edit(context.of_leases.unix_time);
+  for (const std::uint64_t token : std::vector(account.leases))
+    end_lease(key, token, LeaseState::retired, context);
+  if (std::exchange(account.has_waiting_lease, false))
+    context.roll_call.stop_awaiting_edit(context.of_leases.unix_time);
   account.is_retired = true;
   retired_.insert(key.journal);
   awaited_.erase(key);
@@ -236,7 +242,8 @@ void SeatBook::begin_history() {
 }
 
 void SeatBook::expire(Micros unix_time) {
-  std::erase_if(vacancies_, [&](const Vacancy& each) { return std::abs(unix_time - each.since_unix) >= vacancy_time; });
+  std::erase_if(vacancies_,
+                [&](const Vacancy& each) { return std::abs(unix_time - each.since_unix) >= vacancy_time; });
 }
 
 void SeatBook::forget_below(Round final_below) {

@@ -1,7 +1,5 @@
 #include "protocol/ledger/seat_waits.h"
 
-
-
 namespace grove {
 
 void SeatWaits::set(Revision order, const Seats& seats, Round closed_below, const Campus& campus) {

@@ -15,7 +15,8 @@ Seat Leases::make_way(SensorId sensor, const Context& context) {
   return {{first, no_round}, context.strays.taken_for(sensor, first)};
 }
 
-const Lease& Leases::seat(const SeatedLease& terms, JournalId journal, SegmentId segment, const Context& context) {
+const Lease& Leases::seat(const SeatedLease& terms, JournalId journal, SegmentId segment,
+                          const Context& context) {
   Lease& lease = off_track_[terms.token] = {terms.token, ++last_incarnation_, segment, terms.seats.sensors()};
   Round first_start = no_round;
   holder_.resize(context.campus.sensors.size());

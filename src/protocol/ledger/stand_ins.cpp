@@ -47,7 +47,8 @@ void StandIns::follow_seat(SensorId sensor, RoundRange rounds, RoundRange servic
   if (!namesakes.has_any(sensor) && service.first <= rounds.first && service.end == no_round) return;
   const bool is_open = rounds.end == no_round;
   // An earlier seat of the id may be heard of again, and says nothing of this one's rounds.
-  if (const auto open = open_seats_.find(sensor); !is_open && open != open_seats_.end() && open->second == rounds.first) {
+  if (const auto open = open_seats_.find(sensor);
+      !is_open && open != open_seats_.end() && open->second == rounds.first) {
     remove(sensor, {std::max(rounds.end, final_below), no_round});
     open_seats_.erase(open);
   }

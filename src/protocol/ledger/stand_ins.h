@@ -31,7 +31,8 @@ class StandIns {
   // Call it whenever leases may have ended or begun.
   void follow_leases(const Context& context);
   // A gateway has this id in these rounds, and no further. It is in service in those of `service`.
-  void follow_seat(SensorId sensor, RoundRange rounds, RoundRange service, Round final_below, const Namesakes& namesakes);
+  void follow_seat(SensorId sensor, RoundRange rounds, RoundRange service, Round final_below,
+                   const Namesakes& namesakes);
 
   // A copy that other threads may keep. Each late reading may add a range, so sensors that have not changed
   // share theirs with the last copy.
@@ -53,7 +54,7 @@ class StandIns {
   void remove(SensorId sensor, RoundRange rounds);
 
   std::map<SensorId, Own> rounds_;
-  std::set<SensorId> going_on_;  // Those whose rounds have no end yet.
+  std::set<SensorId> going_on_;           // Those whose rounds have no end yet.
   std::map<SensorId, Round> open_seats_;  // Where each begins.
   std::uint64_t revision_ = 0;
 };

@@ -33,10 +33,7 @@ void Strays::note(RoundRange rounds, Round present) {
   add_bounded(rounds_, rounds);
 }
 
-
-void Strays::reopen(SensorId sensor, RoundRange rounds) {
-  add_within(taken_[sensor], rounds_, rounds);
-}
+void Strays::reopen(SensorId sensor, RoundRange rounds) { add_within(taken_[sensor], rounds_, rounds); }
 
 void Strays::pass_on(SensorId former, SensorId sensor) {
   if (const auto found = taken_.find(former); found != taken_.end())
@@ -69,7 +66,5 @@ void Strays::forget_leaps(const SensorSet& sensors) {
   for (const SensorRange range : sensors.ranges())
     doubted_leaps_.erase(doubted_leaps_.lower_bound(range.first), doubted_leaps_.lower_bound(range.end));
 }
-
-
 
 }  // namespace grove

@@ -14,7 +14,6 @@ class Strays {
  public:
   // For rounds that have a reading and reach past the present.
   void note(RoundRange rounds, Round present);
-  
 
   // The sensor is to speak again for these rounds, which must not begin before the present.
   void reopen(SensorId sensor, RoundRange rounds);
@@ -30,8 +29,6 @@ class Strays {
   const std::map<SensorId, Round>& doubted_leaps() const { return doubted_leaps_; }
   void doubt_leap(const SensorSet& sensors, Round to);
   void forget_leaps(const SensorSet& sensors);
-
-  
 
  private:
   RoundSet rounds_;

@@ -13,12 +13,11 @@ namespace {
 // A sum across a vector's lanes costs as much as adding this many readings one by one.
 constexpr std::uint32_t least_for_vectors = 4;
 
-
 }  // namespace
 
 EdgeAdder::EdgeAdder(const SensorSet& sensors, const Grant& grant) : incarnation_(grant.incarnation) {
   sensors.for_each([&](SensorId id) { ids_.push_back(id); });
-  
+
   std::uint32_t position = 0;
   for (const LeaseRun& lease : grant.runs) {
     require_format(lease.count > 0 && lease.count <= ids_.size() - position && lease.steps <= max_steps,
@@ -35,7 +34,6 @@ EdgeAdder::EdgeAdder(const SensorSet& sensors, const Grant& grant) : incarnation
 const EdgeAdder::Run& EdgeAdder::run_of(std::uint32_t position) const {
   return *(std::ranges::upper_bound(runs_, position, {}, &Run::first_position) - 1);
 }
-
 
 void EdgeAdder::choose_cover(Round round) {
   SensorSet sensors;
@@ -244,7 +242,8 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
       Record& cell = sums[index * partial.round_count() + offset];
       cell = {cell.count + 1, cell.sum + value, cell.sum_squares + Uint128{value} * value};
       if (series[place].has_extremes)
-        extremes[index * partial.round_count() + offset].merge(Extremes::of(value, ids[place]));
+        extremes[index * partial.round_count() + offset].merge(
+            Extremes::of(value, ids_[readings[place].position]));
     }
   }
   pack_records(partial, [&](std::size_t index, std::uint32_t offset) {

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "model/moments/lease.h"
-#include "model/moments/lease.h"
 #include "protocol/wire/late_readings.h"
 #include "protocol/wire/readings.h"
 
@@ -12,8 +11,6 @@ namespace grove {
 // Turns one source's raw readings into partials.
 class EdgeAdder {
  public:
-  
-
   // Throws MalformedInput if the grant is not for these sensors.
   EdgeAdder(const SensorSet& sensors, const Grant& grant);
 

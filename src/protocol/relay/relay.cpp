@@ -85,8 +85,8 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
     case MessageType::supplement_request:
       return mesh_.send_up(decoded<SupplementRequest>(in), now);
     case MessageType::gateway_request:
- return mesh_.send_up(decoded<GatewayRequest>(in), now);
- case MessageType::trouble_news:
+      return mesh_.send_up(decoded<GatewayRequest>(in), now);
+    case MessageType::trouble_news:
       return mesh_.send_up(decoded<TroubleNews>(in), now);
     case MessageType::segment_news:
       return mesh_.send_up(decoded<SegmentNews>(in), now);
@@ -123,7 +123,7 @@ void Relay::on_word_from_leader(MessageType type, ByteReader& in, Micros now) {
   if (type == MessageType::reply) return sources_.on_reply(decoded<Reply>(in));
   if (type == MessageType::supplement_reply) return sources_.on_reply(decoded<SupplementReply>(in));
   if (type == MessageType::gateway_reply) return sources_.on_reply(decoded<GatewayReply>(in));
- require_format(type == MessageType::finding, "a message that is not for a relay");
+  require_format(type == MessageType::finding, "a message that is not for a relay");
   forwarder_->on_finding(decoded<Finding>(in), now);
 }
 

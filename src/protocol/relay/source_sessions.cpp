@@ -86,7 +86,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
       if (type == MessageType::trouble_news) return on_trouble_news(session, decoded<TroubleNews>(in), now);
       if (type == MessageType::refusing) return reporter_.on_refusing(session.segment, now);
       if (type == MessageType::gateway_request) return on_report(session, decoded<GatewayRequest>(in), now);
- require_format(type == MessageType::hello, "a message that is not a source's to send");
+      require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
     if (session.stream) samples_.add(session.stream->sampler().take());
@@ -113,7 +113,8 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
   require_format(
       hello.attach.sensors.ranges().size() <= segment_of(session).sensor_count + spare_hello_ranges,
       "a source names far more sensors than its segment has");
-  require_format(!hello.pass || hello.version == protocol_version, "a gateway is of an earlier release, and keeps its readings until it is upgraded");
+  require_format(!hello.pass || hello.version == protocol_version,
+                 "a gateway is of an earlier release, and keeps its readings until it is upgraded");
   // Readings that crossed a restart were dropped, and the leader would wait for them for ever.
   if (!hello.gap || !session.stream || !session.stream->has_all_before(hello.gap->first)) hello.gap.emplace();
   // The source has come back before its old connection was missed, which is now due to close.
@@ -132,7 +133,7 @@ void SourceSessions::on_mark(Session& session, const Mark& mark, Micros now) {
   session.mark = std::min(mark.round, no_round);
   set_mark(session);
   if (!session.stream || session.has_all_rows) return;
- const Strain own = mark.strain.value_or(Strain{});
+  const Strain own = mark.strain.value_or(Strain{});
   forwarder_->set_source_strain(
       session.input(),
       {own.worst_queue_ms, own.worst_queue_ms, own.lag_ms, own.worst_queue_ms * millisecond >= full_queue},
@@ -145,8 +146,9 @@ void SourceSessions::on_late_readings(Session& session, const LateReadings& late
   session.stream->on_seal(late.seal);
   auto more = late.of_gateway.value_or(LateReadings::OfGateway{late.readings.size()});
   session.supplement = {tickets_.ticket(tickets_.next_serial()),
-                        {session.segment, session.hello->attach.token, late.first, late.first + more.numbers, late.seal,
-                         session.stream->adder().add_up(late.readings), std::move(more.repeats), more.repeated_below, more.has_gap}};
+                        {session.segment, session.hello->attach.token, late.first, late.first + more.numbers,
+                         late.seal, session.stream->adder().add_up(late.readings), std::move(more.repeats),
+                         more.repeated_below, more.has_gap}};
   session.stream->sampler().look_at(late.readings, now);
   mesh_.send_up(*session.supplement, now);
 }
@@ -183,7 +185,7 @@ void SourceSessions::on_trouble_news(Session& session, TroubleNews news, Micros 
 void SourceSessions::on_reply(const SupplementReply& reply) {
   for (auto& [connection, session] : sessions_) {
     if (!session.supplement || session.supplement->ticket.serial != reply.ticket.serial) continue;
-    
+
     session.supplement.reset();
     LateAnswer answer = reply.answer;
     if (session.hello->version < outdated_protocol_version) {
@@ -221,7 +223,9 @@ void SourceSessions::renew_ticket(ConnectionId connection, Session& session) {
 
 // Until its grant says where it stands, a source is taken to be with the others.
 void SourceSessions::set_mark(const Session& session) {
-  if (!forwarder_->has_orders() || session.serial == 0 || session.standing == Standing::refused || session.has_all_rows) return;
+  if (!forwarder_->has_orders() || session.serial == 0 || session.standing == Standing::refused ||
+      session.has_all_rows)
+    return;
   forwarder_->set_source_mark(
       session.input(),
       std::max(session.mark, session.stream ? session.stream->next_round() : forwarder_->credit().floor));
@@ -297,7 +301,7 @@ void SourceSessions::on_reply(Reply reply) {
   require_format(grant.frontier < no_round, "a grant out of range");
   const bool is_first_version = session->hello->version == first_protocol_version;
   if (is_first_version) reword_for_first_version(grant);
-  
+
   Attach& attach = session->hello->attach;
   attach.resuming |= !grant.runs.empty();
   if (grant.state == LeaseState::active) {
@@ -305,8 +309,8 @@ void SourceSessions::on_reply(Reply reply) {
         .on_welcome(forwarder_->window());
     session->standing = Standing::granted;
     session->mark = 0;
- session->has_all_rows = grant.has_all_rows.value_or(false);
- session->has_all_rows ? forwarder_->remove_source(session->input()) : set_mark(*session);
+    session->has_all_rows = grant.has_all_rows.value_or(false);
+    session->has_all_rows ? forwarder_->remove_source(session->input()) : set_mark(*session);
   } else {
     session->standing = Standing::refused;
     forwarder_->remove_source(session->input());
@@ -374,7 +378,7 @@ Micros SourceSessions::poll(Micros now) {
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     auto& [connection, session] = *next++;
     const bool has_spoken = session.hello || session.report_serial != 0;
- if (has_spoken ? session.channel.dead(now) : now >= session.hello_due) {
+    if (has_spoken ? session.channel.dead(now) : now >= session.hello_due) {
       close(connection);
       wake = now;  // The forwarder may have been waiting for it.
     } else if (has_spoken) {

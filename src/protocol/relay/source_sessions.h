@@ -39,7 +39,7 @@ class SourceSessions {
   void on_reply(Reply reply);
   void on_reply(const SupplementReply& reply);
   void on_reply(const GatewayReply& reply);
- void on_recall(std::uint64_t token);
+  void on_recall(std::uint64_t token);
   void on_saved(InputId input, RoundRange rounds);
   void on_refused(InputId input);
   Micros poll(Micros now);
@@ -79,7 +79,7 @@ class SourceSessions {
   void on_late_readings(Session& session, const LateReadings& late, Micros now);
   void on_trouble_news(Session& session, TroubleNews news, Micros now);
   void on_report(Session& session, GatewayRequest request, Micros now);
- void renew_ticket(ConnectionId connection, Session& session);
+  void renew_ticket(ConnectionId connection, Session& session);
   void drop_ticket(Session& session);
   void dismiss(Session& session);
   void set_mark(const Session& session);

@@ -13,6 +13,9 @@ namespace grove {
 
 // What gateways tell the collector beside their readings, and its answers. Any may be lost, repeated or late.
 
+// Of a gateway's name, and of each part of a host's entry.
+inline constexpr std::size_t max_report_text_bytes = 256;
+
 // From each host: which journal is it part of, and who else is?
 struct HostReport {
   JournalId journal = 0;   // 0 if it has none.
@@ -23,11 +26,12 @@ struct HostReport {
   journal::HostEntry host;
   journal::RosterRequest roster;
   bool is_primary = false;
-  bool is_free = false;      // Nothing depends on its copy, so it may be sent to another journal.
-  bool is_doubtful = false;  // It has been away, and wants to hear how far the log has its leases.
+  bool is_free = false;                 // Nothing depends on its copy, so it may be sent to another journal.
+  bool is_doubtful = false;             // It has been away, and wants to hear how far the log has its leases.
   std::vector<journal::HostName> gone;  // Spares that are to be struck off, perhaps itself.
 
-  GROVE_FIELDS(journal, proposal, gateway, sensors_digest, host, roster, is_primary, is_free, is_doubtful, gone)
+  GROVE_FIELDS(journal, proposal, gateway, sensors_digest, host, roster, is_primary, is_free, is_doubtful,
+               gone)
 };
 
 // From a primary: what its journal has committed about one segment.
@@ -65,8 +69,9 @@ struct LeaseStanding {
   RoundSet rows;
   std::uint64_t supplements = 0;
   Round closed_below = 0;
+  Round first_round = 0;  // After a restore, the log may take none of its earlier rounds.
 
-  GROVE_FIELDS(token, state, rows, supplements, closed_below)
+  GROVE_FIELDS(token, state, rows, supplements, closed_below, first_round)
 };
 
 struct HostAnswer {

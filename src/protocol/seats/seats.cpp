@@ -1,7 +1,5 @@
 #include "protocol/seats/seats.h"
 
-
-
 namespace grove {
 
 void Seats::append(SensorId sensor, const Seat& seat) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-
 namespace grove {
 namespace {
 
@@ -18,20 +17,14 @@ void ReportLine::ask(std::uint64_t number, GatewayReport report) {
   question = {GatewayRequest{{}, number, std::move(report)}};
 }
 
-std::optional<ReportLine::Reply> ReportLine::take_reply() {
-  if (replies_.empty()) return std::nullopt;
-  Reply reply = std::move(replies_.front());
-  replies_.pop_front();
-  return reply;
-}
-
 void ReportLine::on_connected(ConnectionId connection, const Peer& /*peer*/, Micros /*now*/) {
   connection_.on_connected(connection);
 }
 
 void ReportLine::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   if (!connection_.is_on(connection)) return;
-  connection_.channel()->receive(bytes, now, [&](MessageType type, ByteReader& in) { handle(type, in, now); });
+  connection_.channel()->receive(bytes, now,
+                                 [&](MessageType type, ByteReader& in) { handle(type, in, now); });
 }
 
 void ReportLine::handle(MessageType type, ByteReader& in, Micros now) {
@@ -46,7 +39,8 @@ void ReportLine::handle(MessageType type, ByteReader& in, Micros now) {
 }
 
 Micros ReportLine::poll(Micros now) {
-  const bool has_question = std::ranges::any_of(questions_, [](const Question& each) { return each.request.has_value(); });
+  const bool has_question =
+      std::ranges::any_of(questions_, [](const Question& each) { return each.request.has_value(); });
   unanswered_since_ = has_question ? std::min(unanswered_since_, now) : never;
   if (!has_question && !stays_) {
     connection_.close(now);

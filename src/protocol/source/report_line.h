@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "protocol/source/relay_connection.h"
 
@@ -21,8 +21,11 @@ class ReportLine final : public Machine {
 
   // It takes the place of an unanswered one of its kind. Its reply has the same number.
   void ask(std::uint64_t number, GatewayReport report);
-  void withdraw_seat_report() { questions_.back() = {}; }
-  std::optional<Reply> take_reply();
+  template <class Kind>
+  void withdraw() {
+    questions_.at(std::is_same_v<Kind, SeatReport> ? 1 : 0) = {};
+  }
+  std::vector<Reply> take_replies() { return std::exchange(replies_, {}); }
 
   // For the line that a host uses every few seconds.
   void stay_connected(bool stays) { stays_ = stays; }
@@ -45,7 +48,7 @@ class ReportLine final : public Machine {
 
   RelayConnection connection_;
   std::array<Question, 2> questions_;  // By kind.
-  std::deque<Reply> replies_;
+  std::vector<Reply> replies_;
   bool stays_ = false;
   Micros unanswered_since_ = never;
 };

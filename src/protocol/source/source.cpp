@@ -59,7 +59,8 @@ void Source::leap_to(Round round) {
 }
 
 void Source::supplement(const Addition& addition) {
-  GROVE_ASSERT(supplements_ && on_supplement_verdicts_ && !leaving_ && addition.position < config_.sensors.size());
+  GROVE_ASSERT(supplements_ && on_supplement_verdicts_ && !leaving_ &&
+               addition.position < config_.sensors.size());
   supplements_->add(addition);
 }
 
@@ -68,7 +69,6 @@ void Source::seal(Round round, Round repeated_below) {
   next_round_ = std::max(next_round_, round);
   supplements_->seal(round, repeated_below);
 }
-
 
 void Source::abandon(Micros now) {
   state_ = State::stopped;
@@ -163,7 +163,7 @@ void Source::on_welcome(Welcome welcome, Micros now) {
   connection_.on_route();
   if (!grant.runs.empty()) {
     if (supplements_) supplements_->on_state(*grant.binding, false, now);
-    
+
     if (!grant_) passed_before_.add({0, grant.frontier});
     grant_ = std::move(welcome.grant);
     run_ends_.clear();
@@ -174,13 +174,12 @@ void Source::on_welcome(Welcome welcome, Micros now) {
   if (lease == LeaseState::active || lease == LeaseState::lapsed) {
     state_ = lease == LeaseState::active ? State::sending : State::lapsed;
   } else if (config_.binding && held_) {
- state_ = State::standing_by;
- next_hello_ = now + held_hello_gap;
+    state_ = State::standing_by;
+    next_hello_ = now + held_hello_gap;
   } else {
     stop(lease == LeaseState::released && leaving_ ? std::nullopt : std::optional(refusal_for(lease)));
   }
 }
-
 
 void Source::settle() {
   if (supplements_) report(supplements_->take_saved(), Verdict::saved);
@@ -254,7 +253,7 @@ Micros Source::speak(Channel& channel, Micros now) {
   } else if (leaps_.stop() <= settled_below() ||
              (first_declined() <= settled_below() && skip_end() > settled_below())) {
     send_hello(Purpose::request);
-  } else if (const RoundRange gap = sender_.gap_ahead(send_end()); !gap.empty() ) {
+  } else if (const RoundRange gap = sender_.gap_ahead(send_end()); !gap.empty()) {
     send_hello(Purpose::request, sender_.is_all_answered() ? RoundRange{} : gap);
   } else {
     const Micros wake = send_supplements(channel, now);

@@ -46,7 +46,6 @@ class Source final : public Machine {
   void ask_for_history(Micros first, Micros last) { dating_ = {false, first, last}; }
   // Once all is settled, tells the collector not to wait for these sensors, and stops.
   void say_goodbye() { leaving_ = true; }
-  
 
   // After an edit of its segment.
   void set_relays(const std::vector<Peer>& relays, Micros now) { connection_.set_relays(relays, now); }
@@ -72,12 +71,11 @@ class Source final : public Machine {
   // A Hello may skip what the lease lacks before this round.
   Round first_unanswered() const { return std::min(backlog_.next_row(0), next_round_); }
 
-  
   // Stops at once, and gives no more verdicts. Another source may go on with the token.
   void abandon(Micros now);
 
-  // For a gateway. Adds to rounds that it has not sealed, from start_of(position) on. A reading's cell must be
-  // empty. A run that follows another gives the same additions the same numbers.
+  // For a gateway. Adds to rounds that it has not sealed, from start_of(position) on. A reading's cell must
+  // be empty. A run that follows another gives the same additions the same numbers.
   void supplement(const Addition& addition);
   // For a binding source: nothing more will come before this round, so it may become final.
   void seal(Round round, Round repeated_below = 0);
@@ -90,7 +88,7 @@ class Source final : public Machine {
   bool held() const { return held_; }
   // These need an attached binding source. The first round that it may fill for this sensor:
   Round start_of(std::uint32_t position) const;
-  
+
   // It must not supplement the rounds that these list as taken, or put them into a wave.
   std::span<const LeaseRun> runs() const { return grant_->runs; }
   std::uint64_t incarnation() const { return grant_->incarnation; }
@@ -160,7 +158,8 @@ class Source final : public Machine {
   void tell_of_refusals(Channel& channel, Micros now);
   Micros send_supplements(Channel& channel, Micros now);
   Round skip_end() const {
-    return std::min({next_round_, rows_end_, leaps_.stop(), supplements_ ? supplements_->send_limit() : no_round});
+    return std::min(
+        {next_round_, rows_end_, leaps_.stop(), supplements_ ? supplements_->send_limit() : no_round});
   }
   // In a frame, a declined round would look like any other once the relays have added it up.
   Round send_end() const { return std::min(skip_end(), first_declined()); }
@@ -182,7 +181,7 @@ class Source final : public Machine {
   Shedder shedder_;
   Round next_round_;  // All before it is submitted or skipped.
   Round rows_end_ = no_round;
- DoubtedLeaps leaps_;
+  DoubtedLeaps leaps_;
   RoundSet declined_;                 // Those that the log has yet to pass.
   std::optional<Micros> refused_at_;  // If the relay has yet to hear of it.
   Micros next_refusing_ = 0;

@@ -1,8 +1,8 @@
 #include "protocol/source/source_config.h"
 
 #include "model/campus/campus.h"
-#include "protocol/ledger/sensors_digest.h"
 #include "protocol/rows/row_layout.h"
+#include "protocol/seats/sensors_digest.h"
 
 namespace grove {
 namespace {

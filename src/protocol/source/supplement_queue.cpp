@@ -13,7 +13,7 @@ constexpr std::size_t min_batch_size = 64;
 }  // namespace
 
 void SupplementQueue::add(const Addition& addition) {
-  GROVE_ASSERT(addition.kind == Addition::Kind::nothing || addition.rounds.first >= given_.sealed);
+  GROVE_ASSERT(addition.kind == Addition::Kind::receipt || addition.rounds.first >= given_.sealed);
   additions_.push(addition);
 }
 
@@ -38,10 +38,11 @@ SupplementQueue::Limits SupplementQueue::limits_after(std::uint64_t number) cons
 
 void SupplementQueue::on_state(const BindingState& state, bool is_answer, Micros now) {
   if (std::exchange(awaits_answer_, false) && !additions_.empty()) {
-    batch_size_ = std::clamp(now - sent_at_ < supplement_time ? batch_size_ * 2 : batch_size_ / 2, min_batch_size,
-                             max_supplement_readings);
+    batch_size_ = std::clamp(now - sent_at_ < supplement_time ? batch_size_ * 2 : batch_size_ / 2,
+                             min_batch_size, max_supplement_readings);
   }
-  if (is_answer && state.supplements == sent_.after) repeated_below_ = std::max(repeated_below_, sent_.limits.repeated);
+  if (is_answer && state.supplements == sent_.after)
+    repeated_below_ = std::max(repeated_below_, sent_.limits.repeated);
   // A leader that has been deposed may answer an enquiry from older state.
   committed_ = {std::max(committed_.seal, state.seal), std::max(committed_.supplements, state.supplements),
                 state.unix_time, std::max(committed_.campus_version, state.campus_version)};
@@ -52,7 +53,8 @@ SupplementQueue::Numbers SupplementQueue::take_saved() {
   const Numbers saved{first_, std::clamp(committed_.supplements, first_, end())};
   additions_.pop(saved.end - saved.first);
   first_ = saved.end;
-  for (; !pending_.empty() && pending_.front().after <= first_; pending_.pop()) settled_ = pending_.front().limits;
+  for (; !pending_.empty() && pending_.front().after <= first_; pending_.pop())
+    settled_ = pending_.front().limits;
   return saved;
 }
 
@@ -69,8 +71,10 @@ Round SupplementQueue::send_limit() const {
   return given_.repeated > 0 ? seal.below : std::max(settled_.sealed, seal.below);
 }
 
-std::optional<LateReadings> SupplementQueue::next_message(Round next_round, std::span<const SourceSensor> sensors, Micros now) {
-  if (next_round > sealed_below() || !additions_.empty()) trail_until_ = std::max(trail_until_, now + lone_seal_gap);
+std::optional<LateReadings> SupplementQueue::next_message(Round next_round,
+                                                          std::span<const SourceSensor> sensors, Micros now) {
+  if (next_round > sealed_below() || !additions_.empty())
+    trail_until_ = std::max(trail_until_, now + lone_seal_gap);
   if (awaits_answer_) return std::nullopt;
   const std::size_t count = std::min(additions_.size(), batch_size_);
   const Limits limits = limits_after(first_ + count);
@@ -91,13 +95,15 @@ std::optional<LateReadings> SupplementQueue::next_message(Round next_round, std:
   return message;
 }
 
-LateReadings SupplementQueue::message_of(std::size_t count, Round repeated_below, std::span<const SourceSensor> sensors) const {
+LateReadings SupplementQueue::message_of(std::size_t count, Round repeated_below,
+                                         std::span<const SourceSensor> sensors) const {
   const std::uint64_t first = std::min(first_, committed_.supplements);
   LateReadings message{0, first};
   LateReadings::OfGateway more{first_ + count - first, {}, repeated_below, first < first_};
   for (const Addition& each : additions_.items().first(count)) {
     if (each.is_reading()) message.readings.push_back({each.rounds.first, each.position, each.steps});
-    if (each.kind == Addition::Kind::repeat) more.repeats.push_back({sensors[each.position].id, each.rounds, each.steps});
+    if (each.kind == Addition::Kind::repeat)
+      more.repeats.push_back({sensors[each.position].id, each.rounds, each.steps});
   }
   std::ranges::sort(message.readings, {}, &LateReading::cell);
   if (more.numbers > 0 || repeated_below > 0) message.of_gateway = std::move(more);

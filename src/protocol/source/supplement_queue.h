@@ -13,7 +13,8 @@ struct Addition {
   enum class Kind : std::uint8_t {
     reading,  // Of one round.
     repeat,
-    nothing,  // It only takes up the number of one that the log can no longer take.
+    receipt,  // It adds nothing. Its answer is the verdict of a value that an earlier repeat has brought.
+    last = receipt
   };
 
   RoundRange rounds;
@@ -24,6 +25,7 @@ struct Addition {
   static Addition reading(Round round, std::uint32_t position, std::uint64_t steps) {
     return {{round, round + 1}, steps, position};
   }
+  bool has_verdict() const { return kind != Kind::repeat; }
   bool is_reading() const { return kind == Kind::reading; }
 };
 
@@ -40,7 +42,9 @@ class SupplementQueue {
   };
 
   explicit SupplementQueue(const Binding& binding)
-      : lateness_(binding.lateness), first_(binding.first_supplement), last_plain_seal_(binding.sealed_below) {}
+      : lateness_(binding.lateness),
+        first_(binding.first_supplement),
+        last_plain_seal_(binding.sealed_below) {}
 
   void add(const Addition& addition);
   // Both only rise. Repeats are settled by seals alone, so with any the seal always trails.
@@ -54,7 +58,8 @@ class SupplementQueue {
   Numbers take_rest();
 
   // What to send now, if anything. The source has passed the rounds before `next_round`.
-  std::optional<LateReadings> next_message(Round next_round, std::span<const SourceSensor> sensors, Micros now);
+  std::optional<LateReadings> next_message(Round next_round, std::span<const SourceSensor> sensors,
+                                           Micros now);
   Micros next_due() const { return awaits_answer_ ? never : next_due_; }
   // Rounds before this may be sent.
   Round send_limit() const;
@@ -80,7 +85,8 @@ class SupplementQueue {
 
   std::uint64_t end() const { return first_ + additions_.size(); }
   Limits limits_after(std::uint64_t number) const;
-  LateReadings message_of(std::size_t count, Round repeated_below, std::span<const SourceSensor> sensors) const;
+  LateReadings message_of(std::size_t count, Round repeated_below,
+                          std::span<const SourceSensor> sensors) const;
 
   Micros lateness_;
   Fifo<Addition> additions_;

@@ -1,1 +1,1 @@
-grove_module(wire grove_rows)
+grove_module(wire grove_rows grove_seats)

@@ -53,10 +53,12 @@ inline void decode(ByteReader& in, LateReadings& message) {
     reading = {round, in.number<std::uint32_t>(), in.number()};
   }
   decode(in, message.of_gateway);
-  const auto disorder = std::ranges::adjacent_find(message.readings, std::greater_equal(), &LateReading::cell);
+  const auto disorder =
+      std::ranges::adjacent_find(message.readings, std::greater_equal(), &LateReading::cell);
   require_format(disorder == message.readings.end(), "late readings are out of order");
   const auto& more = message.of_gateway;
-  require_format(std::max({message.seal.below, message.first, more ? more->numbers : 0, more ? more->repeated_below : 0}) < no_round,
+  require_format(std::max({message.seal.below, message.first, more ? more->numbers : 0,
+                           more ? more->repeated_below : 0}) < no_round,
                  "a supplement is out of range");
 }
 

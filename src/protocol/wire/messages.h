@@ -96,8 +96,8 @@ struct Hello {
   std::uint32_t version = protocol_version;
   std::uint64_t serial = 0;
   Attach attach;
-  Trailing<RoundRange> gap;  // Rounds that it skips, after readings that have no verdict yet.
-  Trailing<bool> binding;    // Only after a gap, which may be empty.
+  Trailing<RoundRange> gap;     // Rounds that it skips, after readings that have no verdict yet.
+  Trailing<bool> binding;       // Only after a gap, which may be empty.
   Trailing<RoundRange> unused;  // Two zeros, which released libraries send.
   Trailing<Dating> dating;
   Trailing<Pass> pass;  // From a gateway, after a dating.
@@ -157,7 +157,7 @@ struct LateAnswer {
   static constexpr auto type = MessageType::late_answer;
   bool active = false;  // If not, a Hello will tell what became of the lease.
   BindingState state;
-  Trailing<bool> unused;  // False, for released libraries.
+  Trailing<bool> unused;       // False, for released libraries.
   Trailing<bool> is_outdated;  // An edit has retired some of the lease's ids.
   GROVE_FIELDS(active, state, unused, is_outdated)
 };
@@ -443,7 +443,7 @@ struct Request {
   Dating dating;
   Trailing<Pass> pass;
 
- GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, dating, pass)
+  GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, dating, pass)
 };
 
 struct Reply {

@@ -1,1 +1,0 @@
-grove_module(gateway_inputs grove_gateway_leases grove_http)

@@ -1,0 +1,1 @@
+grove_module(gateway_admission grove_gateway_payloads grove_gateway_spool)

@@ -1,0 +1,143 @@
+#include "gateway/admission/admission.h"
+
+#include "base/assert.h"
+#include "gateway/admission/scales.h"
+
+namespace grove::gateway {
+
+Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts, std::uint64_t own_term,
+                     Instant now)
+    : settings(std::move(given)),
+      term(own_term),
+      spool(std::move(folded)),
+      sealer(settings.lateness),
+      report(verdicts),
+      holds(spool, sealer, report),
+      seats(spool, holds, sealer, report) {
+  ways_.restore(spool.notes(HoldWays::note_key));
+  recent_.restore(spool.notes(RecentReadings::note_key));
+  std::optional<Micros> served_at;
+  spool.for_each_lease([&](const SpooledLease& lease) {
+    if (lease.terms().is_closed) return;
+    const LeaseProgress& progress = lease.progress();
+    served_at = std::max(served_at.value_or(0),
+                         std::min(clock().start_of(progress.passed_below),
+                                  clock().start_of(progress.sealed_below) + settings.lateness));
+  });
+  if (!served_at) return;
+  sealer.await_senders(now);
+  sealer.resume(served_at, now);
+}
+
+void Admission::serve(const std::shared_ptr<const Campus>& next, std::span<const SensorId> sensors,
+                      Instant now) {
+  GROVE_ASSERT(std::ranges::is_sorted(sensors));
+  if (next != spool.campus()) spool.set_campus(next);
+  report.set_campus(next);
+  seats.want(sensors, now);
+}
+
+void Admission::await_senders(Instant now) {
+  if (spool.collector()) sealer.await_senders(now);
+}
+
+bool Admission::is_at_limit() const {
+  return spool.reading_count() >= settings.max_spooled_readings ||
+         spool.size_bytes() >= settings.max_spooled_bytes;
+}
+
+// Each segment is sure of its share, so one that is stalled cannot crowd the others out.
+bool Admission::is_full(SegmentId segment) const {
+  const auto account = spool.accounts().find(segment);
+  if (!is_at_limit() || account == spool.accounts().end()) return false;
+  std::size_t readings = 0;
+  std::size_t bytes = 0;
+  for (const SpooledLease& lease : account->second.leases) {
+    readings += lease.reading_count();
+    bytes += lease.size_bytes();
+  }
+  const auto is_over = [&](std::size_t all, std::size_t own, std::size_t limit) {
+    return all >= limit && (spool.accounts().size() == 1 || own * spool.accounts().size() >= limit);
+  };
+  return is_over(spool.reading_count(), readings, settings.max_spooled_readings) ||
+         is_over(spool.size_bytes(), bytes, settings.max_spooled_bytes);
+}
+
+std::optional<std::set<SegmentId>> Admission::stalled_segments(Instant now) const {
+  std::set<SegmentId> stalled;
+  bool one_flows = !is_at_limit();
+  if (one_flows) return stalled;
+  for (const auto& [segment, heard] : seats.all_heard()) {
+    const Micros silence = now.steady - heard.in_touch_at;
+    if (!is_full(segment)) {
+      one_flows |= silence < stall_time / 2;
+    } else if (silence < stall_time) {
+      return std::nullopt;
+    } else {
+      stalled.insert(segment);
+    }
+  }
+  return one_flows && !stalled.empty() ? std::optional(stalled) : std::nullopt;
+}
+
+bool Admission::has_room(Instant now, Sender sender) {
+  if (overfilled_by_broker_ && !is_full(*overfilled_by_broker_)) overfilled_by_broker_.reset();
+  if (stalled_segments(now) && !(sender == Sender::broker && overfilled_by_broker_)) return true;
+  await_senders(now);
+  return false;
+}
+
+bool Admission::is_awaited(SensorId sensor, Instant now) const {
+  if (campus().sensors[sensor].retired() || seats.has_seat(sensor)) return false;
+  const auto found = seats.all_heard().find(campus().sensors[sensor].segment);
+  if (found == seats.all_heard().end() || found->second.lacks_seats_since == never) return false;
+  // Under its former id it counts all the same.
+  const Micros patience = seats.has_open_seat(spool.number_of(sensor)) ? stall_time / 5 : stall_time;
+  return now.steady - found->second.lacks_seats_since < patience && !found->second.held.contains(sensor);
+}
+
+bool Admission::can_admit(const Batch& batch, Instant now) {
+  const auto waits = [&](const Batch::Offer& offer) {
+    return is_awaited(batch.table().id_of(offer.sensor), now);
+  };
+  if (!seats.expects_seats() || std::ranges::none_of(batch.offers, waits)) return true;
+  await_senders(now);
+  return false;
+}
+
+bool Admission::leaves_with_sender(const Batch& batch) {
+  const auto lacks_seat = [&](const Batch::Offer& offer) {
+    const SensorId id = batch.table().id_of(offer.sensor);
+    const SensorNumber number = spool.number_of(id);
+    return seats.is_wanted(number) && spool.seats_of(number).empty() &&
+           !seats.heard(campus().sensors[id].segment).held.contains(id);
+  };
+  return batch.can_be_resent && seats.expects_seats() && !batch.offers.empty() &&
+         std::ranges::all_of(batch.offers, lacks_seat);
+}
+
+std::optional<Batch::Offer> Admission::present_value(SensorId sensor) const {
+  const auto found = spool.holds().find(spool.number_of(sensor));
+  if (found == spool.holds().end() || !found->second.timeline.is_live()) return std::nullopt;
+  const auto [at, held] = found->second.timeline.present();
+  const Metric& metric = campus().metrics[found->second.metric_of(held)];
+  const ParsedValue value = rescaled(HeldSensor::steps_of(held), metric, campus().metric_of(sensor));
+  if (value.refusal) return std::nullopt;
+  return Batch::Offer{.value = value, .unix_time = clock().start_of(at.round) + at.offset};
+}
+
+void Admission::for_each_present_value(
+    const std::function<void(SensorId, const Batch::Offer&, Micros)>& visit) const {
+  for (const auto& [number, held] : spool.holds()) {
+    if (spool.seats_of(number).empty()) continue;
+    const Spool::SeatRef seat = spool.seats_of(number).back();
+    const std::optional<Batch::Offer> value = present_value(seat.id());
+    if (!value) continue;
+    const Round repeated_below =
+        std::min(seat.lease->progress().repeated_below, seat.lease->repeats_of(seat.position).end());
+    visit(seat.id(), *value,
+          clock().start_of(std::max(repeated_below, clock().round_at(value->unix_time) + 1)));
+  }
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "gateway/admission/hold_ways.h"
+#include "gateway/admission/recent_readings.h"
+#include "gateway/admission/seat_keeper.h"
+#include "gateway/payloads/sensor_runs.h"
+
+namespace grove::gateway {
+
+struct IntakeSettings {
+  std::size_t max_spooled_readings = std::numeric_limits<std::size_t>::max();
+  std::size_t max_spooled_bytes = std::size_t{512} << 20;
+  Micros lateness = 300 * second;
+  Micros max_ahead = 60 * second;
+  Reported reported = Reported::all;
+  std::vector<std::string> sessions;  // The names of its sessions at brokers.
+};
+
+struct Refusals {
+  std::uint64_t count = 0;  // Proven retries are left out.
+  std::string first;
+  std::vector<std::size_t> offers;  // Their places in the batch.
+  std::uint64_t kept_count = 0;     // Of those, held values that may yet count. Their verdicts come later.
+  // The places of those, and of a broker's held values that a newer one may yet take all rounds from.
+  std::vector<std::size_t> undecided;
+};
+
+enum class Sender : std::uint8_t {
+  hears_refusals,
+  broker,  // It drops what is refused without a word to the publisher, and keeps what is not read.
+};
+
+// Decides which readings a primary accepts. It does no I/O and is not thread-safe.
+//
+// An accepted reading cannot be refused later, because it goes into an empty cell of one of the journal's
+// seats, at or after the seal. No other source can fill that cell, and its round waits for the seal.
+class Admission {
+ public:
+  // How long senders wait for a seat, or for room in a segment that gets no answers.
+  static constexpr Micros stall_time = 10 * second;
+
+  // Keeps the report. `term` tells it from this process's earlier ones. Serves no sensor until serve().
+  Admission(IntakeSettings settings, Spool spool, VerdictReport& report, std::uint64_t term, Instant now);
+  Admission(const Admission&) = delete;
+
+  // Moves to these sensors, in increasing order, of this campus. It must have the ids of all leases.
+  void serve(const std::shared_ptr<const Campus>& campus, std::span<const SensorId> sensors, Instant now);
+  const Campus& campus() const { return *spool.campus(); }
+
+  // False if the sender should wait. While it is true, readings of stalled segments may be refused, but not a
+  // broker's.
+  bool has_room(Instant now, Sender sender = Sender::hears_refusals);
+  // False if a sensor of the batch is about to get its seat. A full spool still takes what was on its way.
+  bool can_admit(const Batch& batch, Instant now);
+  // True if no sensor of the batch has a seat yet, and its sender can keep it.
+  bool leaves_with_sender(const Batch& batch);
+  // The batch is acknowledged once the spool's needed writes have ended. Its runs only make this faster.
+  Refusals admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {},
+                 Sender sender = Sender::hears_refusals);
+  // Senders have been turned away until now, so their rounds stay open.
+  void await_senders(Instant now);
+
+  // The sensor's held value, without a slot. Nothing if it has ended.
+  std::optional<Batch::Offer> present_value(SensorId sensor) const;
+  // Calls visit(SensorId, const Batch::Offer&, Micros) for each, with the time until which it has been
+  // repeated.
+  void for_each_present_value(const std::function<void(SensorId, const Batch::Offer&, Micros)>& visit) const;
+  const HoldWays& ways() const { return ways_; }
+  // Whether it has its share of a full spool.
+  bool is_full(SegmentId segment) const;
+
+  const IntakeSettings settings;
+  const std::uint64_t term;
+  Spool spool;
+  Sealer sealer;
+  VerdictReport& report;
+  HoldKeeper holds;
+  SeatKeeper seats;
+
+ private:
+  struct Rejection {
+    const Batch::Offer* offer = nullptr;
+    Verdict verdict = Verdict::duplicate;
+    bool may_be_retry = false;
+    bool is_kept = false;  // It gets no success, and its verdict later.
+  };
+  // One batch on its way in.
+  struct Judging {
+    const Batch& batch;
+    Sender sender;
+    Instant now;
+    Micros horizon = 0;
+    Micros overdue_before = 0;
+    std::set<SegmentId> refused_segments;
+    std::vector<Rejection> rejections;
+    std::vector<std::uint64_t> possible_retries;
+    std::vector<std::size_t> undecided;
+    std::set<std::pair<Slot, Micros>> times;  // Of its offers, once they are needed.
+    Micros newest_overdue = 0;
+    Micros oldest = never;
+    Micros newest_stamp = 0;
+  };
+
+  bool is_at_limit() const;
+  // The full segments, if each is stalled and another flows. Senders need not wait for those.
+  std::optional<std::set<SegmentId>> stalled_segments(Instant now) const;
+  bool is_awaited(SensorId sensor, Instant now) const;
+
+  // These are in admission_batches.cpp.
+  std::size_t store_run(Judging& judging, const SensorRuns::Run& run);
+  void judge(Judging& judging, std::uint32_t place);
+  void judge_held(Judging& judging, std::uint32_t place);
+  std::optional<Verdict> accept(Judging& judging, const Batch::Offer& offer);
+  std::optional<Verdict> store(SensorId sensor, Round round, std::uint64_t steps);
+  void note_accepted(Judging& judging, SensorId sensor, Micros time, std::uint64_t steps,
+                     bool is_sure = true);
+  void reject(Judging& judging, const Batch::Offer& offer, Verdict verdict, bool is_kept = false);
+  Refusals refuse(const Judging& judging);
+  std::uint64_t proof_of(SensorId sensor, Micros time, std::uint64_t steps) const;
+  bool lacks_own_round(const Judging& judging, const Batch::Offer& offer);
+  bool is_overtaken(Judging& judging, const Batch::Offer& offer) const;
+  void end_hold(const Judging& judging, const Batch::HoldEnd& end);
+  const RoundClock& clock() const { return spool.collector()->clock; }
+
+  std::optional<SegmentId> overfilled_by_broker_;
+  RecentReadings recent_;
+  HoldWays ways_;
+};
+
+}  // namespace grove::gateway

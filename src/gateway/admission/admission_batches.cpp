@@ -1,0 +1,267 @@
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "gateway/admission/admission.h"
+#include "gateway/admission/scales.h"
+
+namespace grove::gateway {
+
+Refusals Admission::admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs,
+                          Sender sender) {
+  report.add_refusals(batch, spool.collector() ? clock() : RoundClock{.origin_unix = never});
+  Judging judging{batch, sender, now, sealer.latest_present(now) + settings.max_ahead,
+                  sealer.overdue_before(now)};
+  if (sender != Sender::broker)
+    judging.refused_segments = stalled_segments(now).value_or(std::set<SegmentId>());
+
+  // The offers that are judged one at a time.
+  std::vector<std::uint32_t> places(runs.empty() ? batch.offers.size() : 0);
+  std::iota(places.begin(), places.end(), 0);
+  for (const SensorRuns::Run& run : runs)
+    std::ranges::copy(run.places.subspan(store_run(judging, run)), std::back_inserter(places));
+  if (!runs.empty()) std::ranges::sort(places);
+
+  auto next_end = batch.hold_ends.begin();
+  const auto end_holds_before = [&](std::size_t offer) {
+    for (; next_end != batch.hold_ends.end() && next_end->earlier_offers <= offer; ++next_end)
+      end_hold(judging, *next_end);
+  };
+  for (const std::uint32_t place : places) {
+    end_holds_before(place);
+    batch.table().is_held(batch.offers[place].sensor) ? judge_held(judging, place) : judge(judging, place);
+  }
+  end_holds_before(batch.offers.size());
+
+  for (std::size_t index = 0; sender == Sender::broker && is_at_limit() && index < batch.offers.size();
+       ++index) {
+    const SegmentId segment = campus().sensors[batch.table().id_of(batch.offers[index].sensor)].segment;
+    if (is_full(segment)) overfilled_by_broker_ = segment;
+  }
+  Refusals refusals = refuse(judging);
+  if (spool.collector()) spool.place_all(clock().round_at(sealer.ended_before(now)));
+  for (const std::optional<InputNote>& note : {ways_.take_note(), recent_.end_batch(now.steady)}) {
+    if (note) spool.add_note(*note);
+  }
+  sealer.note_taken(judging.newest_overdue, now);
+  sealer.note_oldest_taken(judging.oldest, now);
+  sealer.note_newest_stamp(judging.newest_stamp, now);
+  report.flush();
+  return refusals;
+}
+
+// Stores the run's first readings, as far as nothing speaks against them, and returns how many those are.
+std::size_t Admission::store_run(Judging& judging, const SensorRuns::Run& run) {
+  const SensorId sensor = judging.batch.table().id_of(run.sensor);
+  const SensorNumber number = spool.number_of(sensor);
+  if (judging.batch.table().is_held(run.sensor) || !seats.has_seat(sensor) || !seats.is_wanted(number) ||
+      holds.timeline_of(number) != nullptr || !judging.refused_segments.empty())
+    return 0;
+  const Spool::SeatRef seat = spool.seats_of(number).back();
+  const RoundClock rounds = clock();
+  std::size_t count = 0;
+  for (std::size_t end = 0; count < run.times.size() && run.times[count] >= rounds.origin_unix; count = end) {
+    const Round first = rounds.round_at(run.times[count]);
+    for (Micros start = rounds.start_of(first);
+         end < run.times.size() && run.times[end] <= judging.horizon && run.times[end] >= start &&
+         run.times[end] - start < rounds.period;
+         start += rounds.period)
+      ++end;
+    if (end == count || first < seat.lease->open_rounds(seat.position).first ||
+        !spool.add_run(seat, first, run.steps.subspan(count, end - count)))
+      break;
+  }
+  for (std::size_t index = 0; index < count; ++index)
+    note_accepted(judging, sensor, run.times[index], run.steps[index]);
+  return count;
+}
+
+void Admission::judge(Judging& judging, std::uint32_t place) {
+  const Batch::Offer& offer = judging.batch.offers[place];
+  if (const std::optional<Verdict> refusal = accept(judging, offer)) return reject(judging, offer, *refusal);
+  note_accepted(judging, judging.batch.table().id_of(offer.sensor), offer.unix_time, offer.value.steps);
+}
+
+void Admission::judge_held(Judging& judging, std::uint32_t place) {
+  const Batch& batch = judging.batch;
+  const Batch::Offer& offer = batch.offers[place];
+  const SensorId sensor = batch.table().id_of(offer.sensor);
+  const std::string& name = batch.table().sensors()[offer.sensor].name;
+  const bool has_way = !settings.sessions.empty();
+  if (has_way) ways_.note_offer(name, batch.session);
+  // A bridge's copy comes at once. A later equal value is a device's that has failed over.
+  const std::optional<Batch::Offer> before =
+      has_way && judging.sender == Sender::broker ? present_value(sensor) : std::nullopt;
+  const bool may_be_bridged = before && before->value.steps == offer.value.steps &&
+                              batch.arrival() - before->unix_time < HoldWays::bridge_time;
+
+  const bool is_in_doubt = lacks_own_round(judging, offer);
+  const std::optional<Verdict> refusal = accept(judging, offer);
+  if (has_way && !may_be_bridged && (!refusal || before)) {
+    const std::optional<Batch::Offer> present = present_value(sensor);
+    if (present && present->unix_time == offer.unix_time && present->value.steps == offer.value.steps)
+      ways_.note_present(name, batch.session);
+  }
+  if (!refusal) {
+    note_accepted(judging, sensor, offer.unix_time, offer.value.steps, !(is_in_doubt && batch.can_be_resent));
+    if (is_in_doubt && batch.can_be_resent) reject(judging, offer, Verdict::duplicate, true);
+    if (is_in_doubt && judging.sender == Sender::broker) judging.undecided.push_back(place);
+    return;
+  }
+  // The sender will drop this value, which has shown that the one before it is no longer true.
+  if (const auto kind = *refusal == Verdict::overloaded
+                            ? holds.end_by_refused(spool.number_of(sensor), offer.unix_time)
+                            : std::nullopt)
+    end_hold(judging, {offer.sensor, offer.unix_time, 0, *kind, batch.arrival()});
+  if (*refusal == Verdict::beyond_horizon && batch.has_no_offer_from(offer.sensor, place + 1))
+    end_hold(judging, {offer.sensor, batch.arrival(), 0, Batch::HoldEnd::Kind::unstamped, batch.arrival()});
+  reject(judging, offer, *refusal);
+}
+
+std::optional<Verdict> Admission::accept(Judging& judging, const Batch::Offer& offer) {
+  const SensorTable& table = judging.batch.table();
+  const SensorId sensor = table.id_of(offer.sensor);
+  const SensorNumber number = spool.number_of(sensor);
+  if (offer.unix_time > judging.horizon) return Verdict::beyond_horizon;
+  if (!seats.is_wanted(number)) [[unlikely]]
+    return Verdict::unknown_sensor;
+  if (!seats.has_open_seat(number) || !judging.refused_segments.empty()) [[unlikely]] {
+    const SegmentId segment = campus().sensors[sensor].segment;
+    if (!seats.has_open_seat(number))
+      return seats.heard(segment).held.contains(sensor) ? Verdict::held : Verdict::overloaded;
+    if (judging.refused_segments.contains(segment)) return Verdict::overloaded;
+  }
+  if (offer.unix_time < clock().origin_unix) return Verdict::late;
+  const Round round = clock().round_at(offer.unix_time);
+  const HoldTimeline* const timeline = holds.timeline_of(number);
+  // An edit may have taken the hold away while its values still stand.
+  if (table.is_held(offer.sensor) || (timeline != nullptr && round < timeline->values_end())) {
+    if (is_overtaken(judging, offer)) return Verdict::late;
+    const HoldKeeper::Taken taken = holds.take(sensor, campus().sensors[sensor].hold, offer, judging.now);
+    if (!taken.is_plain) return taken.refusal;
+  } else if (timeline != nullptr && round >= spool.holds().at(number).held_from) {
+    spool.hold(number, timeline->values_end() <= holds.open_from(number)
+                           ? HeldSensor::Event(HeldSensor::Dropped{})
+                           : HeldSensor::Begun{round + 1});
+  }
+  return store(sensor, round, offer.value.steps);
+}
+
+std::optional<Verdict> Admission::store(SensorId sensor, Round round, std::uint64_t steps) {
+  const Spool::SeatRef* const seat = spool.seat_for(spool.number_of(sensor), round);
+  if (seat == nullptr) return Verdict::late;
+  const auto [lease, position] = *seat;
+  if (round < lease->progress().sealed_below)
+    return lease->is_filled(round, position) ? Verdict::duplicate : Verdict::late;
+  if (!lease->repeats().empty() && lease->repeats_of(position).at(round) != no_reading)
+    return Verdict::duplicate;
+  if (seat->id() != sensor) [[unlikely]] {
+    const ParsedValue value = rescaled(steps, campus().metric_of(sensor), campus().metric_of(seat->id()));
+    if (value.refusal) return value.refusal;
+    steps = value.steps;
+  }
+  return spool.add(*seat, round, steps) ? std::nullopt : std::optional(Verdict::duplicate);
+}
+
+// Such a value counts only in later rounds, which a newer one may take. A timely one that follows another
+// value of its round is not meant: of those only one can stand, whenever they come.
+bool Admission::lacks_own_round(const Judging& judging, const Batch::Offer& offer) {
+  const SensorId sensor = judging.batch.table().id_of(offer.sensor);
+  const SensorNumber number = spool.number_of(sensor);
+  if (!seats.has_open_seat(number)) return false;
+  const Round round = clock().round_at(offer.unix_time);
+  const Spool::SeatRef* const seat = spool.seat_for(number, round);
+  if (seat == nullptr || seat->seat().taken.contains(round) ||
+      rescaled(offer.value.steps, campus().metric_of(sensor), campus().metric_of(seat->id())).refusal)
+    return true;
+  if (round >= seat->lease->progress().sealed_below) return round < holds.open_from(number);
+  return offer.unix_time < judging.overdue_before || !seat->lease->is_filled(round, seat->position);
+}
+
+// A value whose own round is closed stands for the open ones, unless a newer one of its batch takes those.
+bool Admission::is_overtaken(Judging& judging, const Batch::Offer& offer) const {
+  const Round open_from = holds.open_from(spool.number_of(judging.batch.table().id_of(offer.sensor)));
+  if (clock().round_at(offer.unix_time) >= open_from) return false;
+  if (judging.times.empty()) {
+    for (const Batch::Offer& each : judging.batch.offers) judging.times.emplace(each.sensor, each.unix_time);
+  }
+  const auto next = judging.times.upper_bound({offer.sensor, offer.unix_time});
+  return next != judging.times.end() && next->first == offer.sensor &&
+         clock().round_at(next->second) <= open_from;
+}
+
+void Admission::end_hold(const Judging& judging, const Batch::HoldEnd& end) {
+  const GatewaySensor& sensor = judging.batch.table().sensors()[end.sensor];
+  if (const auto way = end.is_for_lost_session ? ways_.way_of(sensor.name) : std::nullopt;
+      way && way != judging.batch.session &&
+      (way->empty() || std::ranges::count(settings.sessions, *way) > 0))
+    return;
+  holds.end(spool.number_of(sensor.id), end, judging.horizon, judging.now);
+}
+
+// It is in the scale of the reading's seat, which no edit changes.
+std::uint64_t Admission::proof_of(SensorId sensor, Micros time, std::uint64_t steps) const {
+  const SensorNumber number = spool.number_of(sensor);
+  const Spool::SeatRef* const seat =
+      number == sensor || !spool.collector() ? nullptr : spool.seat_for(number, clock().round_at(time));
+  if (seat != nullptr && seat->id() != sensor) {
+    const ParsedValue value = rescaled(steps, campus().metric_of(sensor), campus().metric_of(seat->id()));
+    steps = value.refusal ? no_reading : value.steps;
+  }
+  return RecentReadings::digest_of(number, time, steps);
+}
+
+inline void Admission::note_accepted(Judging& judging, SensorId sensor, Micros time, std::uint64_t steps,
+                                     bool is_sure) {
+  if (time != judging.batch.arrival()) {
+    if (is_sure) recent_.add(proof_of(sensor, time, steps));
+    judging.newest_stamp = std::max(judging.newest_stamp, time);
+  }
+  judging.oldest = std::min(judging.oldest, time);
+  if (time >= judging.overdue_before) return;
+  judging.newest_overdue = std::max(judging.newest_overdue, time);
+  sealer.note_overdue(spool.number_of(sensor), time, judging.now);
+}
+
+void Admission::reject(Judging& judging, const Batch::Offer& offer, Verdict verdict, bool is_kept) {
+  const bool may_be_retry = offer.unix_time != judging.batch.arrival() &&
+                            (verdict == Verdict::duplicate || verdict == Verdict::late);
+  judging.rejections.push_back({&offer, verdict, may_be_retry, is_kept});
+  if (may_be_retry)
+    judging.possible_retries.push_back(
+        proof_of(judging.batch.table().id_of(offer.sensor), offer.unix_time, offer.value.steps));
+}
+
+Refusals Admission::refuse(const Judging& judging) {
+  const Batch& batch = judging.batch;
+  const std::vector<bool> proofs = recent_.prove(judging.possible_retries);
+  Refusals refusals{.undecided = judging.undecided};
+  auto proof = proofs.begin();
+  for (const auto& [offer, verdict, may_be_retry, is_kept] : judging.rejections) {
+    const GatewaySensor& sensor = batch.table().sensors()[offer->sensor];
+    std::optional<Round> round;
+    if (spool.collector() && offer->unix_time >= clock().origin_unix)
+      round = clock().round_at(offer->unix_time);
+    if (may_be_retry && *proof++) {
+      if (!is_kept) report.add(round, sensor.id, Verdict::duplicate);
+      continue;
+    }
+    refusals.offers.push_back(offer - batch.offers.data());
+    if (is_kept) {
+      refusals.undecided.push_back(refusals.offers.back());
+      ++refusals.kept_count;
+      if (refusals.count++ == 0)
+        refusals.first = sensor.name + ": its own round is closed, so it is kept and gets its verdict later";
+      continue;
+    }
+    const std::string cause = verdict == Verdict::duplicate ? "an earlier reading stands in its round"
+                                                            : batch.cause_of(*offer, verdict);
+    report.add(round, sensor.id, verdict, cause);
+    if (refusals.count++ == 0)
+      refusals.first =
+          fmt::format("{}: {}{}{}", sensor.name, to_string(verdict), cause.empty() ? "" : ": ", cause);
+  }
+  return refusals;
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,276 @@
+#include "gateway/admission/hold_keeper.h"
+
+#include "gateway/admission/scales.h"
+#include "model/moments/supplement.h"
+
+namespace grove::gateway {
+namespace {
+
+using End = HoldTimeline::End;
+
+HoldTimeline::Moment moment_of(const RoundClock& clock, Micros unix_time) {
+  return {clock.round_at(unix_time), std::max<Micros>(unix_time - clock.origin_unix, 0) % clock.period};
+}
+
+RoundRange within(RoundRange rounds, RoundRange limits) {
+  return {std::max(rounds.first, limits.first), std::min(rounds.end, limits.end)};
+}
+
+}  // namespace
+
+HoldKeeper::HoldKeeper(Spool& spool, const Sealer& sealer, VerdictReport& report)
+    : spool_(spool), sealer_(sealer), report_(report) {
+  for (const auto& [sensor, held] : spool.holds()) note_change(sensor, 0);
+}
+
+const HoldTimeline* HoldKeeper::timeline_of(SensorNumber sensor) const {
+  const auto found = spool_.holds().find(sensor);
+  return found == spool_.holds().end() ? nullptr : &found->second.timeline;
+}
+
+Round HoldKeeper::open_from(SensorNumber sensor) const {
+  const HoldTimeline* const timeline = timeline_of(sensor);
+  Round round = 0;
+  for (const auto& [lease, position] : spool_.seats_of(sensor)) {
+    const RoundRange open = lease->open_rounds(position);
+    round = std::min(open.first, open.end);
+    if (!open.empty()) break;
+  }
+  return std::max(round, timeline != nullptr ? timeline->open_from() : 0);
+}
+
+Round HoldKeeper::taken_end(SensorNumber sensor) const {
+  const HoldTimeline* const timeline = timeline_of(sensor);
+  Round end = timeline != nullptr ? timeline->reports_end() : 0;
+  for (const auto& [lease, position] : spool_.seats_of(sensor)) {
+    const RoundRange open = lease->open_rounds(position);
+    end = std::max({end, lease->filled_end(position), std::min(open.first, open.end)});
+  }
+  return end;
+}
+
+const HoldTimeline& HoldKeeper::prepare(SensorNumber sensor) {
+  if (timeline_of(sensor) == nullptr) {
+    Round filled_end = 0;
+    for (const auto& [lease, position] : spool_.seats_of(sensor))
+      filled_end = std::max(filled_end, lease->filled_end(position));
+    spool_.hold(sensor, HeldSensor::Begun{filled_end});
+  }
+  const HoldTimeline& timeline = *timeline_of(sensor);
+  if (const Round round = open_from(sensor); round > timeline.open_from())
+    spool_.hold(sensor, HeldSensor::Closed{round});
+  return timeline;
+}
+
+void HoldKeeper::note_change(SensorNumber sensor, Round from) {
+  Chore& chore = chores_[sensor];
+  chore.changed = {std::min(chore.changed.first, from), no_round};
+  schedule(sensor, chore, 0);
+}
+
+void HoldKeeper::schedule(SensorNumber sensor, Chore& chore, Round due) {
+  if (chore.due == due) return;
+  due_.erase({std::exchange(chore.due, due), sensor});
+  if (due != no_round) due_.emplace(due, sensor);
+}
+
+HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now) {
+  const SensorNumber number = spool_.number_of(sensor);
+  const HoldTimeline& timeline = prepare(number);
+  const HeldValue::Report held = HeldValue::report(moment_of(clock(), offer.unix_time), offer.value.steps,
+                                                   std::max<Micros>(hold, 1), clock().period);
+  const Round round = held.at.round;
+  // A reading without a hold has outdated it.
+  if (round < spool_.holds().at(number).held_from) return {.is_plain = true};
+  const Spool::SeatRef* const seat = spool_.seat_for(number, round);
+  if (hold == 0 &&
+      (timeline.waits_for(round) || (seat != nullptr && seat->lease->is_filled(round, seat->position))))
+    return {false, Verdict::duplicate};
+
+  const Campus& campus = *spool_.campus();
+  const HeldSensor::Value value{{held.at, held.steps, held.end},
+                                campus.series[campus.sensors[sensor].series].metric};
+  const HoldTimeline::Outcome outcome = spool_.hold(number, value);
+  note_change(number, round);
+  if (outcome == HoldTimeline::Outcome::duplicate) return {false, Verdict::duplicate};
+  if (outcome == HoldTimeline::Outcome::closed) return {.is_plain = true};
+  if (outcome == HoldTimeline::Outcome::replaces) report_replaced(round, sensor);
+  const bool is_surprise = seat != nullptr && round < seat->lease->progress().repeated_below &&
+                           seat->lease->repeats_of(seat->position).at(round) != no_reading;
+  chores_[number].delay.note(sealer_.present(now) - offer.unix_time, is_surprise, now.steady);
+  return {};
+}
+
+void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now) {
+  if (spool_.seats_of(sensor).empty()) return;
+  // A time from a wrong clock says nothing.
+  const bool is_unstamped = end.kind == End::Kind::stamped && end.unix_time > horizon;
+  // On a slow link the collector's time is old, and a birth would end values that are only just before it.
+  const bool is_timely_birth = end.kind == End::Kind::restart && end.arrival <= horizon;
+  const Micros arrival = is_timely_birth ? end.arrival : std::min(end.arrival, sealer_.latest_arrival(now));
+  const End event{is_unstamped ? End::Kind::unstamped : end.kind, moment_of(clock(), end.unix_time),
+                  clock().round_at(arrival)};
+  const HoldTimeline* const timeline = timeline_of(sensor);
+  if (event.only_announces() && (timeline == nullptr || timeline->is_live())) return;
+  prepare(sensor);
+  spool_.hold(sensor, event);
+  note_change(sensor, std::min(event.at.round, event.arrival));
+}
+
+std::optional<End::Kind> HoldKeeper::end_by_refused(SensorNumber sensor, Micros unix_time) const {
+  const HoldTimeline* const timeline = timeline_of(sensor);
+  return timeline == nullptr ? std::nullopt : timeline->end_by_lost(moment_of(clock(), unix_time));
+}
+
+void HoldKeeper::stop(SensorNumber sensor, Instant now) {
+  const Round round = clock().round_at(sealer_.present(now));
+  if (timeline_of(sensor)->is_live())
+    spool_.hold(sensor, End{.kind = End::Kind::unstamped, .arrival = round});
+  note_change(sensor, round);
+}
+
+Micros HoldKeeper::tend(Instant now) {
+  if (!behind_backlog_.empty() && !sealer_.awaits_backlog(now)) {
+    for (const SensorNumber sensor : std::exchange(behind_backlog_, {})) note_change(sensor, no_round);
+  }
+  if (due_.empty()) return never;
+  const Micros ended_before = sealer_.ended_before(now);
+  const Round ended = clock().round_at(ended_before);
+  while (!due_.empty() && due_.begin()->first <= ended) review(due_.begin()->second, ended, false, now);
+  return due_.empty() ? never : now.steady + clock().start_of(due_.begin()->first) - ended_before;
+}
+
+void HoldKeeper::follow_seats(SensorNumber sensor, bool is_leaving, Instant now) {
+  if (timeline_of(sensor) == nullptr) return;
+  note_change(sensor, 0);
+  review(sensor, is_leaving ? no_round : clock().round_at(sealer_.ended_before(now)), is_leaving, now);
+}
+
+void HoldKeeper::review(SensorNumber sensor, Round ended, bool is_leaving, Instant now) {
+  Chore& chore = chores_[sensor];
+  if (spool_.seats_of(sensor).empty() || timeline_of(sensor) == nullptr) {
+    schedule(sensor, chore, no_round);
+    chores_.erase(sensor);
+    spool_.hold(sensor, HeldSensor::Dropped{});
+    return;
+  }
+  const HoldTimeline& timeline = prepare(sensor);
+  // The rest of a backlog may bring a newer value for the last report's round.
+  const Round reports_end =
+      !is_leaving && sealer_.awaits_backlog(now) ? timeline.last_report_before(ended) : ended;
+  count_reports(sensor, chore, reports_end);
+  const Round next_report = timeline.next_report();
+  if (next_report < ended) behind_backlog_.insert(sensor);
+  Round due = next_report < ended || next_report == no_round ? no_round : next_report + 1;
+
+  // A sensor that reports in every round is not repeated until it fails to, so its values travel in rows.
+  const Micros overdue_after = sealer_.present(now) - sealer_.overdue_before(now) - second;
+  const Round patience =
+      std::max<Micros>(std::min(chore.delay.delay(now.steady), overdue_after), 0) / clock().period;
+  const Round next_is_missed = chore.reports_before + 1 + patience;
+  chore.is_dense &= ended < next_is_missed;
+  if (chore.is_dense) due = std::min(due, next_is_missed);
+  const Round withheld_from = chore.is_dense ? chore.reports_before : no_round;
+
+  // What follows a report that waits is told along with it, unless previews may pass it meanwhile.
+  retell(sensor, {chore.changed.first, next_report < ended ? no_round : next_report},
+         std::min(withheld_from, next_report));
+  chore.changed.first = std::min(withheld_from, next_report);
+  bound_repeats(sensor);
+  schedule(sensor, chore, std::min(due, answer_reports(sensor, ended)));
+}
+
+void HoldKeeper::count_reports(SensorNumber sensor, Chore& chore, Round end) {
+  const HoldTimeline& timeline = *timeline_of(sensor);
+  for (Round round = 0; (round = timeline.next_report()) < end;) {
+    const bool has_cell = count_report(sensor, round, timeline.value_of(round));
+    spool_.hold(sensor, HeldSensor::Counted{has_cell});
+    if (round < chore.reports_before) continue;
+    chore.is_dense = has_cell && round == chore.reports_before;
+    chore.reports_before = round + 1;
+  }
+}
+
+// In the place of a repeat it goes as one, so that no preview shows both or neither.
+bool HoldKeeper::count_report(SensorNumber sensor, Round round, std::uint64_t held) {
+  const Spool::SeatRef* const seat = spool_.seat_for(sensor, round);
+  if (seat == nullptr || round < seat->lease->progress().sealed_below) return false;
+  const auto [lease, position] = *seat;
+  const std::uint64_t steps = steps_in(*seat, sensor, held);
+  if (steps == no_reading || lease->is_filled(round, position)) return false;
+  if (lease->repeats_of(position).at(round) == no_reading) return spool_.add(*seat, round, steps);
+  spool_.fill(*seat, round);
+  tell(*seat, {round, std::max(round + 1, timeline_of(sensor)->repeats_of(round).end)}, steps);
+  spool_.add(*lease, {{round, round + 1}, steps, position, Addition::Kind::receipt});
+  return true;
+}
+
+void HoldKeeper::retell(SensorNumber sensor, RoundRange rounds, Round withheld_from) {
+  for (const Spool::SeatRef seat : spool_.seats_of(sensor)) {
+    const RoundRange open = within(rounds, seat.lease->open_rounds(seat.position));
+    timeline_of(sensor)->for_each_run(open, [&](RoundRange run, std::uint64_t held) {
+      tell(seat, within(run, {0, withheld_from}), steps_in(seat, sensor, held));
+      tell(seat, within(run, {withheld_from, no_round}), no_reading);
+    });
+    const RoundRange past_end =
+        seat.lease->repeats_of(seat.position).differing({seat.seat().rounds.end, no_round}, no_reading);
+    if (!past_end.empty())
+      spool_.add(*seat.lease, {past_end, no_reading, seat.position, Addition::Kind::repeat});
+  }
+}
+
+void HoldKeeper::tell(Spool::SeatRef seat, RoundRange rounds, std::uint64_t steps) {
+  rounds = within(rounds, seat.lease->open_rounds(seat.position));
+  if (rounds.empty()) return;
+  seat.seat().taken.for_each_gap_in(rounds, [&](RoundRange free) {
+    const RoundRange wrong = seat.lease->repeats_of(seat.position).differing(free, steps);
+    if (!wrong.empty()) spool_.add(*seat.lease, {wrong, steps, seat.position, Addition::Kind::repeat});
+  });
+}
+
+// A report that has found its own round taken is saved in the first that repeats it.
+Round HoldKeeper::answer_reports(SensorNumber sensor, Round ended) {
+  const HoldTimeline& timeline = *timeline_of(sensor);
+  for (Round own = 0; (own = timeline.next_unanswered()) != no_round;
+       spool_.hold(sensor, HeldSensor::Answered{own})) {
+    const RoundRange rounds = timeline.repeats_of(own);
+    if (!rounds.empty() && rounds.first >= ended) return rounds.first + 1;
+    const Spool::SeatRef* const seat = rounds.empty() ? nullptr : spool_.seat_for(sensor, rounds.first);
+    const std::uint64_t steps =
+        seat == nullptr ? no_reading : seat->lease->repeats_of(seat->position).at(rounds.first);
+    if (steps == no_reading) {
+      report_replaced(own, spool_.seats_of(sensor).back().id());
+    } else {
+      spool_.add(*seat->lease,
+                 {{rounds.first, rounds.first + 1}, steps, seat->position, Addition::Kind::receipt});
+    }
+  }
+  return no_round;
+}
+
+// With a long lateness the oldest repeats stand sooner, which bounds the memory here and at the collector.
+void HoldKeeper::bound_repeats(SensorNumber sensor) {
+  constexpr std::size_t most = max_open_repeats / 2;
+  for (const Spool::SeatRef seat : spool_.seats_of(sensor)) {
+    const RepeatRuns& runs = seat.lease->repeats_of(seat.position);
+    if (runs.size() <= most) continue;
+    const Round below =
+        std::min(runs.end_of_first(runs.size() - most * 7 / 8), timeline_of(sensor)->next_report());
+    spool_.settle_early(seat, below);
+    spool_.hold(sensor, HeldSensor::Closed{below});
+  }
+}
+
+std::uint64_t HoldKeeper::steps_in(Spool::SeatRef seat, SensorNumber sensor, std::uint64_t held) const {
+  if (held == no_reading) return no_reading;
+  const Campus& campus = *spool_.campus();
+  const Metric& metric = campus.metrics[spool_.holds().at(sensor).metric_of(held)];
+  const ParsedValue value = rescaled(HeldSensor::steps_of(held), metric, campus.metric_of(seat.id()));
+  return value.refusal ? no_reading : value.steps;
+}
+
+void HoldKeeper::report_replaced(Round round, SensorId sensor) {
+  report_.add(round, sensor, Verdict::duplicate, "another value of the sensor stands in each of its rounds");
+}
+
+}  // namespace grove::gateway

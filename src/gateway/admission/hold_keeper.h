@@ -1,0 +1,83 @@
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "gateway/admission/hold_delay.h"
+#include "gateway/admission/sealer.h"
+#include "gateway/admission/verdict_report.h"
+#include "gateway/spool/spool.h"
+
+namespace grove::gateway {
+
+// Turns the values of sensors with `hold_s` into readings and repeats. It does no I/O.
+//
+// The timeline says what each open round holds. This keeps the repeats that the collector has been told equal
+// to that. They are only previews until a seal passes, so nothing that has been counted is ever taken back.
+class HoldKeeper {
+ public:
+  // What became of a value.
+  struct Taken {
+    bool is_plain = false;  // It is to be treated as a reading of a sensor without a hold.
+    std::optional<Verdict> refusal;
+  };
+
+  // Keeps the references.
+  HoldKeeper(Spool& spool, const Sealer& sealer, VerdictReport& report);
+
+  // Null if the sensor has none.
+  const HoldTimeline* timeline_of(SensorNumber sensor) const;
+  // No value can change the rounds before this.
+  Round open_from(SensorNumber sensor) const;
+  // The round after the last that has a reading or a value of the sensor, or that is sealed.
+  Round taken_end(SensorNumber sensor) const;
+
+  // The sensor must have a seat. `hold` may be 0, for one whose earlier values may still stand.
+  Taken take(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now);
+  // The sensor is dead or bad. `horizon` is the latest time that a reading may have.
+  void end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now);
+  // How a value that is refused ends the hold of the one before it, if it does.
+  std::optional<Batch::HoldEnd::Kind> end_by_refused(SensorNumber sensor, Micros unix_time) const;
+  // Nothing more will be heard of the sensor's value, or it has no `hold_s` any more.
+  void stop(SensorNumber sensor, Instant now);
+
+  // Does all that is due. Call it with the same time before anything is sealed. Returns when it is next due.
+  Micros tend(Instant now);
+  bool is_due() const { return !due_.empty() && due_.begin()->first == 0; }
+  // For a sensor whose seats have changed. If it is leaving, even its early values are counted.
+  void follow_seats(SensorNumber sensor, bool is_leaving, Instant now);
+
+ private:
+  // None of this is stored, since a new primary looks at every sensor.
+  struct Chore {
+    Round due = no_round;
+    RoundRange changed{0, no_round};  // The repeats of other rounds are as they were told.
+    Round reports_before = 0;         // The end of the last report that was counted.
+    bool is_dense = false;            // That one followed another at once.
+    HoldDelay delay;
+  };
+
+  const RoundClock& clock() const { return spool_.collector()->clock; }
+  const HoldTimeline& prepare(SensorNumber sensor);
+  void note_change(SensorNumber sensor, Round from);
+  void schedule(SensorNumber sensor, Chore& chore, Round due);
+  void review(SensorNumber sensor, Round ended, bool is_leaving, Instant now);
+  void count_reports(SensorNumber sensor, Chore& chore, Round end);
+  bool count_report(SensorNumber sensor, Round round, std::uint64_t held);
+  void retell(SensorNumber sensor, RoundRange rounds, Round withheld_from);
+  void tell(Spool::SeatRef seat, RoundRange rounds, std::uint64_t steps);
+  // Returns the round in which the next one is due.
+  Round answer_reports(SensorNumber sensor, Round ended);
+  void bound_repeats(SensorNumber sensor);
+  std::uint64_t steps_in(Spool::SeatRef seat, SensorNumber sensor, std::uint64_t held) const;
+  void report_replaced(Round round, SensorId sensor);
+
+  Spool& spool_;
+  const Sealer& sealer_;
+  VerdictReport& report_;
+  std::unordered_map<SensorNumber, Chore> chores_;
+  std::set<std::pair<Round, SensorNumber>> due_;
+  std::set<SensorNumber> behind_backlog_;
+};
+
+}  // namespace grove::gateway

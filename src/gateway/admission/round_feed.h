@@ -1,0 +1,92 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/admission/thrift.h"
+#include "gateway/spool/spool.h"
+#include "protocol/source/source.h"
+#include "protocol/wire/standing_queue.h"
+
+namespace grove::gateway {
+
+// Hears the verdicts of a lease's readings, just before the spool forgets them.
+class FeedListener {
+ public:
+  virtual ~FeedListener() = default;
+
+  virtual void on_answered(const SpooledLease& lease, const RowStore::Slice& readings, Verdict verdict) = 0;
+  virtual void on_answered(const SpooledLease& lease, std::span<const Addition> additions,
+                           Verdict verdict) = 0;
+};
+
+// What the clocks and the held values allow. Each is about the rounds before it.
+struct RoundLimits {
+  Round ended = 0;
+  Round quiet = 0;            // These may be passed even if they are empty.
+  Round sealable = 0;         // These are overdue.
+  Round complete = no_round;  // These may be sealed as soon as they are full.
+  Round repeated = 0;         // Their repeats may be shown.
+};
+
+// The way of one lease's readings to the collector: it passes and seals rounds, gives its Source what the
+// spool has made durable, and takes the verdicts back. A new one goes on from the spool. It does no I/O.
+//
+// A late reading counts once because the spool puts it into one row, durably and before that row is passed,
+// and the log takes each row of a lease once. It is in its round's final result because no seal that the
+// collector hears passes it before that row's verdict.
+class RoundFeed {
+ public:
+  // Keeps the spool, the listener and the transport.
+  RoundFeed(const SpooledLease& lease, Spool& spool, const Pass& pass, Micros lateness,
+            FeedListener& listener, Transport& transport);
+  RoundFeed(const RoundFeed&) = delete;
+  RoundFeed& operator=(const RoundFeed&) = delete;
+  ~RoundFeed() = default;
+
+  Source& source() { return source_; }
+  const Source& source() const { return source_; }
+
+  bool has_verdicts() const { return !row_verdicts_.empty() || !supplement_verdicts_.empty(); }
+  void take_verdicts(SpooledLease& lease);
+  // Requires an attached source. Returns the value of limits.ended at which it next has something to do, or
+  // no_round. Call it at least once a second anyway.
+  Round pass_and_seal(SpooledLease& lease, const RoundLimits& limits, Micros now);
+  void feed_source(SpooledLease& lease);
+  // These two need an attached source. The first shows that the spool is an old one.
+  bool is_behind_log(const SpooledLease& lease) const;
+  bool has_delivered_all(const SpooledLease& lease) const;
+
+ private:
+  struct SupplementRun {
+    std::uint64_t end = 0;
+    Verdict verdict = Verdict::saved;
+  };
+
+  Round limit_by_credit(const SpooledLease& lease, Round settled, Round due) const;
+  Round first_unfilled_round(SpooledLease& lease);
+  Round promise(const SpooledLease& lease, const LeaseProgress& progress, Round ended, Micros now);
+  void note_starts(const SpooledLease& lease);
+  bool is_barred(std::uint32_t position, Round round) const {
+    return !starts_.empty() && round < starts_[position];
+  }
+  void report(const SpooledLease& lease, std::span<const Addition> additions, Verdict verdict, bool is_news);
+  void submit_rows(const SpooledLease& lease, RoundRange rows);
+
+  Spool& spool_;
+  FeedListener& listener_;
+  std::vector<VerdictRun> row_verdicts_;
+  std::vector<SupplementRun> supplement_verdicts_;
+  Source source_;
+  Round fed_below_;
+  std::uint64_t fed_supplements_;
+  std::vector<Round> filled_below_;  // By position. Each sensor has filled its unsealed rounds before this.
+  std::uint32_t least_filled_ = 0;   // The position of the lowest of those.
+  // By position, if a restored log takes some sensor only from later on than its seat begins.
+  std::vector<Round> starts_;
+  std::optional<Round> barred_below_;  // The latest of those, once the source has been attached.
+  Thrift thrift_;
+  ReadyTimes supplement_times_;
+  std::optional<Micros> promised_at_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,323 @@
+#include "gateway/admission/seat_keeper.h"
+
+#include "protocol/seats/sensors_digest.h"
+
+namespace grove::gateway {
+namespace {
+
+using State = LeaseStanding::State;
+
+constexpr Micros longest_silence = 30 * second;
+
+}  // namespace
+
+void SeatKeeper::want(std::span<const SensorId> sensors, Instant now) {
+  const Campus& campus = *spool_.campus();
+  wanted_ = campus.sensors.alike<std::uint8_t>();
+  std::map<SegmentId, SensorSet> by_segment;
+  for (const auto& [segment, account] : spool_.accounts()) by_segment[segment];
+  for (const SensorId id : sensors) {
+    by_segment[campus.sensors[id].segment].append(id);
+    const SensorNumber number = spool_.number_of(id);
+    wanted_[number] = 1;
+    if (campus.sensors[id].hold == 0 && holds_.timeline_of(number) != nullptr) holds_.stop(number, now);
+  }
+  for (const auto& [number, held] : spool_.holds()) {
+    if (!is_wanted(number)) holds_.stop(number, now);
+  }
+  for (const auto& [segment, wanted] : by_segment) {
+    spool_.set_wanted(segment, wanted);
+    if (!heard_.contains(segment)) heard_[segment].in_touch_at = now.steady;
+    review_lack(segment, now);
+  }
+}
+
+void SeatKeeper::review_lack(SegmentId segment, Instant now) {
+  Heard& heard = heard_[segment];
+  bool lacks = false;
+  spool_.accounts().at(segment).wanted.for_each(
+      [&](SensorId id) { lacks |= !has_seat(id) && !heard.held.contains(id); });
+  heard.lacks_seats_since = lacks ? std::min(heard.lacks_seats_since, now.steady) : never;
+  lacking_.erase(segment);
+  if (lacks) lacking_.insert(segment);
+}
+
+bool SeatKeeper::has_open_seat(SensorNumber sensor) const {
+  const std::span<const Spool::SeatRef> seats = spool_.seats_of(sensor);
+  return !seats.empty() && seats.back().seat().is_open();
+}
+
+bool SeatKeeper::has_seat(SensorId sensor) const {
+  const SensorNumber number = spool_.number_of(sensor);
+  return has_open_seat(number) && spool_.seats_of(number).back().id() == sensor;
+}
+
+bool SeatKeeper::has_any_seat() const {
+  return std::ranges::any_of(spool_.accounts(), [](const auto& each) {
+    return std::ranges::any_of(each.second.leases,
+                               [](const SpooledLease& lease) { return lease.span().end == no_round; });
+  });
+}
+
+bool SeatKeeper::hear(const CollectorNews& news) {
+  const std::optional<Spool::Collector>& known = spool_.collector();
+  const bool is_other_log = known && known->founded_unix != news.founded_unix;
+  if (news.history < history_ || (is_other_log && news.history == 0)) return false;
+  if (std::exchange(history_, news.history) != news.history) {
+    for (auto& [segment, heard] : heard_) {
+      heard.serial = 0;
+      heard.leases.clear();
+    }
+  }
+  news_ = news;
+  if (!is_other_log) return true;
+  // A log that has begun with nothing gets only what was never delivered.
+  std::vector<std::uint64_t> delivered;
+  bool has_others = false;
+  spool_.for_each_lease([&](const SpooledLease& lease) {
+    const bool is_spent = lease.terms().delivered_in && !lease.has_cargo();
+    if (is_spent) delivered.push_back(lease.token());
+    has_others |= !is_spent;
+  });
+  for (const std::uint64_t token : delivered) spool_.forget(*spool_.find(token));
+  if (!has_others) spool_.set_collector({news.founded_unix, news.clock});
+  return true;
+}
+
+bool SeatKeeper::is_undelivered(const SpooledLease& lease) const {
+  const LeaseTerms& terms = lease.terms();
+  return !terms.is_given_up && (!terms.delivered_in || (history_ && terms.delivered_in != history_));
+}
+
+bool SeatKeeper::has_delivered_all(Micros now) const {
+  return std::ranges::all_of(spool_.accounts(), [&](const auto& each) {
+    const auto& [segment, account] = each;
+    const Heard& heard = heard_.at(segment);
+    return (heard.serial == account.serial || now - heard.in_touch_at > longest_silence) &&
+           account.durable_serial == account.serial &&
+           std::ranges::none_of(account.leases, std::bind_front(&SeatKeeper::is_undelivered, this));
+  });
+}
+
+bool SeatKeeper::has_compared_all() const {
+  bool has = history_.has_value();
+  spool_.for_each_lease([&](const SpooledLease& lease) {
+    has = has && (!lease.terms().delivered_in || !is_undelivered(lease));
+  });
+  return has;
+}
+
+std::optional<SeatReport> SeatKeeper::report(SegmentId segment) const {
+  const Spool::Account& account = spool_.accounts().at(segment);
+  if (account.durable_serial != account.serial) return std::nullopt;
+  SeatReport report{0,
+                    {history_.value_or(0)},
+                    account.serial,
+                    account.wanted,
+                    sensors_digest(*spool_.campus(), account.wanted),
+                    spool_.collector() ? spool_.collector()->clock.origin_unix : 0};
+  for (const SpooledLease& lease : account.leases) {
+    if (is_undelivered(lease)) report.leases.push_back(lease.terms().lease);
+  }
+  return report;
+}
+
+void SeatKeeper::check(const LeaseStanding& standing) const {
+  const SpooledLease* const lease = spool_.find(standing.token);
+  if (lease == nullptr || standing.state != State::open) return;
+  const LeaseProgress& own = lease->progress();
+  if (standing.supplements > lease->additions_end() ||
+      standing.rows.end() > std::max(own.passed_below, standing.first_round) ||
+      standing.closed_below > std::max({own.sealed_below, own.passed_below, standing.first_round}))
+    throw OldSpool();
+}
+
+void SeatKeeper::hear(SegmentId segment, const SeatAnswer& answer, std::uint64_t new_token, Instant now) {
+  const Spool::Account& account = spool_.accounts().at(segment);
+  Heard& heard = heard_[segment];
+  heard.in_touch_at = now.steady;
+  if (answer.serial > account.serial) throw OldSpool();
+  if (!answer.is_taken || answer.serial != account.serial) return;
+  heard.serial = answer.serial;
+  heard.held = answer.held;
+  heard.is_contested = answer.is_contested;
+  for (const LeaseStanding& standing : answer.leases) {
+    if (SpooledLease* const lease = spool_.find(standing.token)) compare(*lease, standing, now);
+  }
+  end_unwanted(segment, answer, now);
+  if (answer.offer) adopt(segment, *answer.offer, new_token, now);
+  review_lack(segment, now);
+}
+
+void SeatKeeper::compare(SpooledLease& lease, const LeaseStanding& standing, Instant now) {
+  check(standing);
+  LeaseStanding& known = heard_[lease.terms().segment].leases[lease.token()];
+  const bool was_open = known.state == State::open;
+  if (!was_open || standing.state != State::open) known = standing;
+  if (standing.state == State::retired && !lease.lacks_cargo()) return give_up(lease, standing, now);
+  if (standing.state == State::delivered) {
+    if (!lease.terms().is_closed) throw OldSpool();
+    LeaseProgress progress = lease.progress();
+    progress.passed_below = lease.rows_end();
+    progress.answered = {progress.passed_below, lease.additions_end()};
+    spool_.advance(lease, progress);
+    return mark_delivered(lease);
+  }
+  // Later answers may be older than what has been delivered meanwhile.
+  if (standing.state != State::open || was_open || spool_.collector()->founded_unix != news_->founded_unix)
+    return;
+  LeaseProgress progress = lease.progress();
+  const CargoMark logged{standing.rows.first_missing(), standing.supplements};
+  if (logged.has_reached(progress.answered)) return;
+  progress.answered = {std::min(logged.row, progress.answered.row),
+                       std::min(logged.addition, progress.answered.addition)};
+  progress.promised_below = std::min(progress.promised_below, standing.closed_below);
+  spool_.advance(lease, progress);
+}
+
+void SeatKeeper::give_up(SpooledLease& lease, const LeaseStanding& standing, Instant now) {
+  for (std::uint32_t position = 0; position < lease.sensors().size() && !lease.terms().is_closed; ++position)
+    holds_.follow_seats(spool_.number_of(lease.sensors()[position]), true, now);
+  spool_.place(lease);
+  LeaseProgress progress = lease.progress();
+  const CargoMark saved{
+      std::clamp(standing.rows.first_missing(), progress.answered.row, progress.passed_below),
+      std::clamp(standing.supplements, progress.answered.addition, lease.additions_end())};
+  const auto report = [&](RoundRange rows, std::span<const Addition> additions, Verdict verdict) {
+    lease.rows().for_each(rows, [&](const RowStore::Slice& slice) { report_.add(lease, slice, verdict); });
+    report_.add(lease, additions, verdict);
+  };
+  report({0, saved.row}, lease.additions().first(saved.addition - progress.answered.addition),
+         Verdict::saved);
+  progress.answered = saved;
+  spool_.advance(lease, progress);
+  lease.rows().skim([&](const RowStore::Slice& slice) { report_.add(lease, slice, Verdict::retired); });
+  report({}, lease.additions(), Verdict::retired);
+  spool_.give_up_cargo(lease);
+
+  end_seats(
+      lease, [&](std::uint32_t position) { return lease.open_rounds(position).first; },
+      progress.passed_below);
+  LeaseTerms terms = lease.terms();
+  terms.is_closed = terms.is_given_up = true;
+  terms.delivered_in = history_;
+  spool_.set_terms(terms);
+  for (const SensorId id : lease.sensors()) holds_.follow_seats(spool_.number_of(id), false, now);
+}
+
+// As early as can be, so that a gateway that takes the sensor over refuses as little as can be.
+void SeatKeeper::end_unwanted(SegmentId segment, const SeatAnswer& answer, Instant now) {
+  for (SpooledLease& lease : spool_.leases_in(segment)) {
+    std::map<std::uint32_t, Round> ends;
+    for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
+      const SensorId id = lease.sensors()[position];
+      const SensorNumber number = spool_.number_of(id);
+      if (!lease.seats()[position].is_open() || is_wanted(number)) continue;
+      holds_.follow_seats(number, true, now);
+      Round repeats_end = lease.repeats_of(position).end();
+      for (const auto& [sensors, round] : answer.removals) {
+        if (sensors.contains(id)) repeats_end = std::min(repeats_end, round);
+      }
+      ends[position] = std::max(holds_.taken_end(number), repeats_end);
+    }
+    if (ends.empty()) continue;
+    end_seats(
+        lease, [&](std::uint32_t position) { return ends.contains(position) ? ends[position] : no_round; },
+        no_round);
+    for (const auto& [position, end] : ends)
+      holds_.follow_seats(spool_.number_of(lease.sensors()[position]), true, now);
+  }
+}
+
+// Each sensor's new seat begins where its last one ends, past all that it has taken.
+void SeatKeeper::adopt(SegmentId segment, const SeatOffer& offer, std::uint64_t token, Instant now) {
+  if (!spool_.collector()) spool_.set_collector({news_->founded_unix, news_->clock});
+  std::list<SpooledLease>& leases = spool_.leases_in(segment);
+  SpooledLease* const last =
+      leases.empty() || leases.back().rows_end() != no_round ? nullptr : &leases.back();
+  const Round rows_end = last != nullptr ? next_row(*last, now) : 0;
+
+  SeatedLease next{token, offer.order, sensors_digest(*spool_.campus(), offer.seats.sensors())};
+  std::map<std::uint64_t, std::map<std::uint32_t, Round>> ends;  // By token and position.
+  if (last != nullptr) ends[last->token()];
+  offer.seats.for_each([&](SensorId id, Seat seat) {
+    const SensorNumber number = spool_.number_of(id);
+    Round& first = seat.rounds.first;
+    first = std::max(first, holds_.taken_end(number));
+    for (const Spool::SeatRef& earlier : spool_.seats_of(number)) {
+      if (earlier.lease == last && earlier.id() == id) first = std::max(first, rows_end);
+      if (earlier.seat().is_open()) {
+        ends[earlier.lease->token()][earlier.position] = first;
+      } else {
+        first = std::max(first, earlier.seat().rounds.end);
+      }
+    }
+    next.seats.append(id, seat);
+  });
+  for (auto& [own_token, own] : ends) {
+    SpooledLease& lease = *spool_.find(own_token);
+    end_seats(
+        lease,
+        [&own = own](std::uint32_t position) { return own.contains(position) ? own[position] : no_round; },
+        &lease == last ? rows_end : no_round);
+  }
+  spool_.set_terms({segment, next});
+  next.seats.for_each(
+      [&](SensorId id, const Seat&) { holds_.follow_seats(spool_.number_of(id), false, now); });
+}
+
+void SeatKeeper::end_seats(SpooledLease& lease, const std::function<Round(std::uint32_t)>& end_of,
+                           Round rows_end) {
+  LeaseTerms terms = lease.terms();
+  terms.lease.seats = {};
+  terms.lease.rows_end = std::min(terms.lease.rows_end, rows_end);
+  for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
+    Seat seat = lease.seats()[position];
+    if (seat.is_open()) seat.rounds.end = std::max(seat.rounds.first, end_of(position));
+    terms.lease.seats.append(lease.sensors()[position], seat);
+  }
+  spool_.set_terms(terms);
+}
+
+Round SeatKeeper::next_row(const SpooledLease& lease, Instant now) const {
+  return std::max(lease.progress().passed_below,
+                  spool_.collector()->clock.round_at(sealer_.ended_before(now)));
+}
+
+void SeatKeeper::tend(SpooledLease& lease, Instant now) {
+  const SegmentId segment = lease.terms().segment;
+  // Until the collector knows where a seat ends, only the seat itself keeps the sensor's next one from
+  // overlapping.
+  if (lease.terms().is_closed || lease.span().end == no_round ||
+      heard_[segment].serial != spool_.accounts().at(segment).serial)
+    return;
+  for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
+    if (lease.open_rounds(position).empty() || !is_wanted(spool_.number_of(lease.sensors()[position])))
+      continue;
+    if (lease.rows_end() == no_round) end_seats(lease, {}, next_row(lease, now));
+    return;
+  }
+  close(lease, now);
+}
+
+void SeatKeeper::close(SpooledLease& lease, Instant now) {
+  for (const SensorId id : lease.sensors())
+    holds_.follow_seats(spool_.number_of(id), !is_wanted(spool_.number_of(id)), now);
+  if (lease.rows_end() == no_round) end_seats(lease, {}, next_row(lease, now));
+  LeaseProgress progress = lease.progress();
+  progress.repeated_below = std::max(progress.repeated_below, lease.repeats_end());
+  spool_.advance(lease, progress);
+  LeaseTerms terms = lease.terms();
+  terms.is_closed = true;
+  spool_.set_terms(terms);
+  for (const SensorId id : lease.sensors()) holds_.follow_seats(spool_.number_of(id), false, now);
+}
+
+void SeatKeeper::mark_delivered(SpooledLease& lease) {
+  LeaseTerms terms = lease.terms();
+  terms.delivered_in = history_;
+  spool_.set_terms(terms);
+  heard_[terms.segment].leases.erase(lease.token());
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "gateway/admission/hold_keeper.h"
+#include "protocol/seats/reports.h"
+
+namespace grove::gateway {
+
+// The journal's side of seats: docs/dev/gateway.md. It adopts offers, ends seats, and compares each lease
+// with the log before it is delivered. It does no I/O.
+class SeatKeeper {
+ public:
+  // What this primary has heard about one segment. None of it is stored.
+  struct Heard {
+    std::uint64_t serial = 0;  // Of the last report that was taken in the present history.
+    std::map<std::uint64_t, LeaseStanding> leases;
+    SensorSet held;  // These two are as in a SeatAnswer.
+    bool is_contested = false;
+    // Since when some sensor has lacked a seat under its present id, or `never`.
+    Micros lacks_seats_since = never;
+    Micros in_touch_at = 0;
+  };
+
+  // Keeps the references.
+  SeatKeeper(Spool& spool, HoldKeeper& holds, const Sealer& sealer, VerdictReport& report)
+      : spool_(spool), holds_(holds), sealer_(sealer), report_(report) {}
+
+  // In increasing order, of the spool's campus.
+  void want(std::span<const SensorId> sensors, Instant now);
+  bool is_wanted(SensorNumber sensor) const { return wanted_[sensor] != 0; }
+  // Whether its readings go to a seat of this very id.
+  bool has_seat(SensorId sensor) const;
+  bool has_open_seat(SensorNumber sensor) const;
+  bool has_any_seat() const;
+  // Some sensor is about to get one, or may be.
+  bool expects_seats() const { return !lacking_.empty(); }
+  Heard& heard(SegmentId segment) { return heard_[segment]; }
+  const std::map<SegmentId, Heard>& all_heard() const { return heard_; }
+
+  // False for an answer from an earlier history, or from another log.
+  bool hear(const CollectorNews& news);
+  // Whether the log has to hear of it.
+  bool is_undelivered(const SpooledLease& lease) const;
+  // The log has all that it should, and knows it.
+  // A segment that has long been silent is not waited for, if all that it lacks is that word.
+  bool has_delivered_all(Micros now) const;
+  // It has heard the present log, which needs no lease again that was over.
+  bool has_compared_all() const;
+  // The log's.
+  const std::optional<HistoryId>& history() const { return history_; }
+
+  // Without its journal and roster. Nothing while the account has changes that are not committed.
+  std::optional<SeatReport> report(SegmentId segment) const;
+  // Throws OldSpool. `new_token` must be random, and not 0.
+  void hear(SegmentId segment, const SeatAnswer& answer, std::uint64_t new_token, Instant now);
+  // Throws OldSpool if the log has more of the lease than the spool knows of.
+  void check(const LeaseStanding& standing) const;
+
+  // Closes the lease once it can get no more readings.
+  void tend(SpooledLease& lease, Instant now);
+  void mark_delivered(SpooledLease& lease);
+
+ private:
+  void compare(SpooledLease& lease, const LeaseStanding& standing, Instant now);
+  void give_up(SpooledLease& lease, const LeaseStanding& standing, Instant now);
+  void end_unwanted(SegmentId segment, const SeatAnswer& answer, Instant now);
+  void adopt(SegmentId segment, const SeatOffer& offer, std::uint64_t token, Instant now);
+  // `end_of` gives the end for the seat at a position, or no_round if it is to stay open.
+  void end_seats(SpooledLease& lease, const std::function<Round(std::uint32_t)>& end_of, Round rows_end);
+  void close(SpooledLease& lease, Instant now);
+  Round next_row(const SpooledLease& lease, Instant now) const;
+  void review_lack(SegmentId segment, Instant now);
+
+  Spool& spool_;
+  HoldKeeper& holds_;
+  const Sealer& sealer_;
+  VerdictReport& report_;
+  IdTable<std::uint8_t> wanted_;  // By number.
+  std::map<SegmentId, Heard> heard_;
+  std::set<SegmentId> lacking_;
+  std::optional<HistoryId> history_;
+  std::optional<CollectorNews> news_;
+};
+
+// The journal's only copy has gone back in time, so its cells and rows cannot be trusted.
+class OldSpool : public UserError {
+ public:
+  OldSpool()
+      : UserError(
+            "this spool is older than what the collector has had from it. Put back the newest copy. If that "
+            "is "
+            "lost, give it up with `grove retire`, and start with an empty folder") {}
+};
+
+}  // namespace grove::gateway

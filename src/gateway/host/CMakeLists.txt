@@ -1,0 +1,1 @@
+grove_module(gateway_host grove_gateway_admission grove_journal)

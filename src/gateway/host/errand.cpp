@@ -1,0 +1,34 @@
+#include "gateway/host/errand.h"
+
+namespace grove::gateway {
+
+Errand::Need Errand::advance(Instant now) {
+  Admission& admission = host_.admission();
+  if (!term_) term_ = admission.term;
+  const Phase phase = host_.phase(now);
+  if (!host_.leads() || admission.term != term_ || phase == Phase::retired) throw NotServing();
+  began_at_ = std::min(began_at_, now.steady);
+  if (batch_.can_be_resent && now.steady - began_at_ > patience && phase != Phase::serving)
+    throw NotServing("this gateway reaches neither its second copy nor the collector");
+
+  if (!writes_needed_) {
+    const Micros unix_time = std::exchange(arrival_, std::nullopt).value_or(now.unix_time);
+    if (!batch_.offers.empty()) {
+      if (phase == Phase::handing_over) throw NotServing();
+      if (phase == Phase::confirming || !admission.can_admit(batch_, now)) return Need::turn;
+      if (admission.leaves_with_sender(batch_))
+        throw NotServing("this gateway has no lease for these sensors yet");
+    }
+    refusals_ = admission.admit(batch_, {now.steady, unix_time}, runs_.all(), sender_);
+    for (const InputNote& note : make_notes_ ? make_notes_(refusals_) : std::vector<InputNote>())
+      admission.spool.add_note(note);
+    writes_needed_ = admission.spool.writes_needed();
+    host_.request_write();
+    if (admission.holds.is_due()) host_.wake_holds();
+  }
+  if (admission.spool.writes_ended() < *writes_needed_) return Need::write;
+  // The process may have been frozen, and retired meanwhile.
+  return phase == Phase::confirming ? Need::turn : Need::nothing;
+}
+
+}  // namespace grove::gateway

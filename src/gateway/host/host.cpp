@@ -1,0 +1,306 @@
+#include "gateway/host/host.h"
+
+#include <fmt/format.h>
+
+#include "gateway/admission/input_notes.h"
+#include "gateway/host/journal_campus.h"
+#include "protocol/brief_absence.h"
+#include "protocol/seats/sensors_digest.h"
+
+namespace grove::gateway {
+namespace {
+
+// Senders wait for their answers through a change of the roster, and are turned away only after this.
+constexpr Micros longest_pause = 4 * second;
+// Each lease hears from the collector more often than this.
+constexpr Micros touch_time = enquiry_gap + second;
+constexpr Micros spare_memory = 60 * second;
+constexpr Micros farewell_time = 2 * second;
+
+}  // namespace
+
+std::string_view to_string(Phase phase) {
+  static constexpr std::array names{"standby", "confirming", "serving", "handing_over", "retired"};
+  return names.at(static_cast<std::size_t>(phase));
+}
+
+Host::Host(HostSettings given, HostRecord record, std::shared_ptr<const Campus> campus, Micros absence,
+           Surroundings surroundings, Instant now)
+    : settings(std::move(given)),
+      around(std::move(surroundings)),
+      report(settings.intake.reported, around.verdict_lines),
+      membership(std::move(record)),
+      campus_(std::move(campus)),
+      proposal_(around.random()),
+      has_fresh_copy_(absence < brief_absence),
+      admission_(std::make_unique<Admission>(settings.intake, Spool(), report, 0, now)),
+      followed_at_(now.steady) {
+  admission_->serve(campus_, {}, now);
+  membership.doubt(now.steady, absence);
+  serve(now);
+}
+
+Phase Host::phase(Instant now) {
+  membership.note_running(now);
+  if (was_retired_) return Phase::retired;
+  if (is_leaving_) return Phase::handing_over;
+  if (!leads_) return role_.is_member && !role_.is_following ? Phase::confirming : Phase::standby;
+  if (!admission_->seats.has_any_seat()) return Phase::standby;
+  const bool may_write = role_.can_write || now.steady - could_write_at_ < longest_pause;
+  return may_write && membership.allows_service(role_.members > 1, now.steady) ? Phase::serving
+                                                                               : Phase::confirming;
+}
+
+std::string Host::describe(Instant now) {
+  switch (phase(now)) {
+    case Phase::serving:
+      return role_.members > 1 ? "serving, with a second copy" : "serving";
+    case Phase::handing_over:
+      return "handing over: no more readings are taken";
+    case Phase::retired:
+      return "this gateway has been retired: no more readings are taken";
+    case Phase::confirming:
+      return role_.members > 1 && !role_.is_current
+                 ? "confirming: readings are taken once the other copy has answered, since this one may be "
+                   "old"
+                 : "confirming: readings are taken once the collector or the other copy has answered";
+    case Phase::standby:
+      break;
+  }
+  if (role_.has_caught_up && (role_.is_member || role_.members > 1))
+    return role_.is_member ? "standing by, as the second copy" : "standing by, as a spare";
+  const auto is_held = [](const auto& each) { return !each.second.held.empty(); };
+  if (leads_ && std::ranges::any_of(admission_->seats.all_heard(), is_held))
+    return "standing by, since another gateway or a binding sender has the sensors";
+  const bool is_orphan =
+      !leads_ && membership.record().journal != 0 && now.steady - followed_at_ > Membership::asking_time;
+  return is_orphan && role_.members > 0
+             ? "standing by for a gateway that does not answer, with no copy of its readings"
+             : "";
+}
+
+bool Host::has_room(Instant now, std::optional<std::uint64_t> term) {
+  if (phase(now) != Phase::serving || (term && term != admission_->term)) return false;
+  if (!role_.has_room) admission_->await_senders(now);
+  return role_.has_room && admission_->has_room(now, term ? Sender::broker : Sender::hears_refusals);
+}
+
+bool Host::is_in_touch(bool everywhere, Micros now) const {
+  for (const auto& [segment, heard] : admission_->seats.all_heard()) {
+    if (!admission_->spool.accounts().at(segment).wanted.empty() &&
+        (now - heard.in_touch_at < touch_time) != everywhere)
+      return !everywhere;
+  }
+  return everywhere;
+}
+
+bool Host::may_be_retired(Micros now) const {
+  return role_.members < 2 && !membership.has_lately_heard(now) &&
+         !(admission_->seats.history() && is_in_touch(false, now));
+}
+
+void Host::follow(std::shared_ptr<const Campus> campus, Instant now) {
+  campus_ = leads_ ? campus_for(admission_->spool, std::move(campus)) : std::move(campus);
+  serve(now);
+}
+
+void Host::serve(Instant now) {
+  const std::vector<SensorId> sensors = settings.choice.in(*campus_);
+  SensorSet set;
+  for (const SensorId id : sensors) set.append(id);
+  sensors_digest_ = sensors_digest(*campus_, set);
+  if (leads_) admission_->serve(campus_, is_closing_ ? std::span<const SensorId>() : sensors, now);
+  list_segments();
+  request_write();
+}
+
+void Host::list_segments() {
+  std::set<SegmentId> before = std::exchange(segments_, {});
+  for (const SegmentId id : SegmentIndex(*campus_).matching(settings.choice.segments)) segments_.insert(id);
+  for (const auto& [segment, account] : admission_->spool.accounts()) {
+    if (leads_ &&
+        (!account.leases.empty() || account.serial != account.durable_serial || before.contains(segment)))
+      segments_.insert(segment);
+  }
+  std::erase_if(segments_, [&](SegmentId id) { return campus_->segments[id].relays.empty(); });
+  if (!segments_.empty() && !segments_.contains(asking_segment_)) asking_segment_ = *segments_.begin();
+  std::ranges::for_each(segments_, around.wake_uplink);
+}
+
+void Host::set_address(std::string segment, std::string address) {
+  entry_ = {{}, std::move(segment), std::move(address)};
+}
+
+void Host::set_role(Role role, Micros now) {
+  role_ = std::move(role);
+  if (role_.can_write) could_write_at_ = now;
+  if (role_.is_following || role_.is_member || role_.members == 0) followed_at_ = now;
+  std::erase_if(absent_since_,
+                [&](const auto& each) { return std::ranges::count(role_.absent, each.first) == 0; });
+  for (const journal::HostName& host : role_.absent) absent_since_.try_emplace(host, now);
+}
+
+void Host::lead(Spool spool, Instant now) {
+  if (const std::shared_ptr<const Campus>& own = spool.campus()) {
+    try {
+      campus_ = own->version > campus_->version ? with_segments_of(*own, *campus_) : campus_;
+      campus_ = campus_for(spool, campus_);
+    } catch (const UserError& error) {
+      around.note(error.what());
+      campus_ = own;
+    }
+  }
+  admission_ =
+      std::make_unique<Admission>(settings.intake, std::move(spool), report, admission_->term + 1, now);
+  leads_ = true;
+  serve(now);
+  take_over_sessions(admission_->spool, membership.record().name, settings.intake.sessions);
+  if (news_) hear(news_->first, news_->second);
+  review(now);
+}
+
+void Host::step_down() {
+  if (std::exchange(leads_, false)) list_segments();
+}
+
+void Host::request_write() const {
+  if (leads_ && admission_->spool.writes_needed() > admission_->spool.writes_ended()) around.wake_scribe();
+}
+
+void Host::note_campus_version(std::uint32_t version) {
+  if (version > campus_->version ||
+      (std::exchange(told_version_, version) != version && version != campus_->version))
+    around.request_campus();
+}
+
+bool Host::hear(const CollectorNews& news, Instant now) {
+  if (leads_) {
+    const std::optional<HistoryId> history = admission_->seats.history();
+    if (!admission_->seats.hear(news)) return false;
+    admission_->sealer.note_collector_time(news.unix_time, now, news.unsettled_leap);
+    if (history != news.history) std::ranges::for_each(segments_, around.wake_uplink);
+  }
+  news_ = {news, now};
+  note_campus_version(news.campus_version);
+  return true;
+}
+
+void Host::hear(std::uint64_t number, const GatewayAnswer& answer, Instant now) {
+  const JournalId journal = membership.record().journal;
+  if (!hear(answer.news, now) || !membership.hear(number, std::get<HostAnswer>(answer.content), now.steady))
+    return;
+  if (membership.record().journal != journal) {
+    step_down();
+    set_role({}, now.steady);
+    proposal_ = around.random();
+    is_closing_ = false;
+  }
+  around.wake_scribe();
+  review(now);
+}
+
+// A log that is ahead of this spool may have had that from the other member, which this one is about to hear
+// of.
+void Host::unless_deposed(const std::function<void()>& compare) const try {
+  compare();
+} catch (const OldSpool&) {
+  if (role_.members == 1) throw;
+}
+
+void Host::hear_seats(SegmentId segment, const GatewayAnswer& answer, Instant now) {
+  if (!hear(answer.news, now)) return;
+  const auto& seats = std::get<SeatAnswer>(answer.content);
+  if (seats.is_retired) {
+    was_retired_ |= !seats.leases.empty();
+    if (!membership.is_retired()) membership.doubt(now.steady, never);
+  }
+  if (!seats.held.empty()) note_rival(admission_->spool);
+  unless_deposed([&] { admission_->seats.hear(segment, seats, around.random(), now); });
+}
+
+void Host::review(Instant now) {
+  membership.note_running(now);
+  if (leads_) review_primary(now);
+  finished_at_ = has_finished(now) ? std::min(finished_at_, now.steady) : never;
+  review_question(now);
+}
+
+void Host::review_primary(Instant now) {
+  Admission& admission = *admission_;
+  for (const LeaseStanding& standing : membership.take_open_leases())
+    unless_deposed([&] { admission.seats.check(standing); });
+  if (membership.is_retired()) {
+    admission.spool.for_each_lease(
+        [&](const SpooledLease& lease) { was_retired_ |= admission.seats.is_undelivered(lease); });
+  }
+  const bool is_alone = role_.members == 1 && role_.absent.size() == membership.record().others.size();
+  if (!is_closing_ && (was_retired_ || (is_leaving_ && is_alone))) {
+    is_closing_ = true;
+    note_rival(admission.spool);
+    serve(now);
+  }
+  if (phase(now) == Phase::confirming) admission.await_senders(now);
+  follow_clock_lead(admission.spool, admission.sealer, membership.record().name, now);
+  request_write();
+}
+
+bool Host::is_free(Instant now) const {
+  if (is_leaving_ || was_retired_) return false;
+  if (leads_) return admission_->seats.has_delivered_all(now.steady) && admission_->seats.history();
+  return now.steady - followed_at_ > Membership::asking_time;
+}
+
+void Host::review_question(Instant now) {
+  HostReport own{.proposal = proposal_,
+                 .gateway = settings.gateway.size() <= max_report_text_bytes ? settings.gateway : "",
+                 .sensors_digest = sensors_digest_,
+                 .host = entry_,
+                 .is_primary = leads_,
+                 .is_free = is_free(now)};
+  for (const auto& [host, since] : absent_since_) {
+    if (leads_ && now.steady - since > spare_memory) own.gone.push_back(host);
+  }
+  const bool says_goodbye = finished_at_ != never;
+  if (says_goodbye) own.gone.push_back(membership.record().name);
+  const bool is_urgent = own.is_free || says_goodbye || (leads_ && !is_in_touch(true, now.steady));
+  bool is_new = membership.review(std::move(own), is_urgent, now.steady);
+
+  if (!segments_.empty() && now.steady - std::max(asking_since_, membership.unanswered_since()) >= second) {
+    around.wake_uplink(asking_segment_);
+    const auto next = segments_.upper_bound(asking_segment_);
+    asking_segment_ = next == segments_.end() ? *segments_.begin() : *next;
+    asking_since_ = now.steady;
+    is_new = true;
+  }
+  if (is_new) around.wake_uplink(asking_segment_);
+}
+
+bool Host::withdraw(Instant now) {
+  bool has_lease = false;
+  admission_->spool.for_each_lease(
+      [&](const SpooledLease& lease) { has_lease |= admission_->seats.is_undelivered(lease); });
+  if (!leads_ || has_lease) return false;
+  is_leaving_ = is_closing_ = true;
+  serve(now);
+  return true;
+}
+
+bool Host::has_finished(Instant now) const {
+  if (!is_leaving_ && !was_retired_) return false;
+  return leads_ ? is_closing_ && admission_->seats.has_delivered_all(now.steady) : !role_.is_member;
+}
+
+bool Host::has_left(Instant now) const {
+  return finished_at_ != never &&
+         (now.steady - finished_at_ >= farewell_time || membership.has_said_goodbye());
+}
+
+bool Host::has_successor(Micros now) {
+  if (!leads_ || role_.absent.size() < membership.record().others.size()) return true;
+  if (std::exchange(polls_seats_until_, now + 2 * second) <= now)
+    std::ranges::for_each(segments_, around.wake_uplink);
+  return std::ranges::any_of(admission_->seats.all_heard(),
+                             [](const auto& each) { return each.second.is_contested; });
+}
+
+}  // namespace grove::gateway

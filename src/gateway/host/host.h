@@ -1,0 +1,150 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "gateway/admission/admission.h"
+#include "gateway/host/membership.h"
+#include "gateway/host/sensor_choice.h"
+
+namespace grove::gateway {
+
+enum class Phase : std::uint8_t { standby, confirming, serving, handing_over, retired };
+std::string_view to_string(Phase phase);
+
+struct HostSettings {
+  std::string gateway;  // Its name. Hosts that share it keep one journal.
+  SensorChoice choice;
+  IntakeSettings intake;
+};
+
+// What the host needs from the process or the simulator around it. None may call back.
+struct Surroundings {
+  std::function<std::uint64_t()> random;  // Never 0.
+  std::function<void(const std::string&)> note;
+  VerdictReport::Output verdict_lines;
+  // The collector's campus is, or may be, newer than the host's.
+  std::function<void()> request_campus;
+  // The scribe, or this segment's uplink, must be polled soon.
+  std::function<void()> wake_scribe;
+  std::function<void(SegmentId)> wake_uplink;
+};
+
+// One `grove gateway` process: where its inputs, its uplinks and its scribe meet. It has a live admission
+// only while it is its journal's primary. It does no I/O and is not thread-safe.
+class Host {
+ public:
+  // Its part in the journal, as the scribe last saw it.
+  struct Role {
+    Revision roster;
+    std::size_t members = 0;
+    bool is_member = false;
+    bool is_current = false;
+    bool is_following = false;
+    bool has_caught_up = false;
+    bool can_write = false;
+    bool has_room = true;                      // On every member's disk.
+    std::vector<journal::HostName> absent;     // The other hosts that it has no connection to.
+    std::optional<journal::HostName> primary;  // If it follows one.
+  };
+
+  // `absence` is how long ago this copy last served, or `never`.
+  Host(HostSettings settings, HostRecord record, std::shared_ptr<const Campus> campus, Micros absence,
+       Surroundings around, Instant now);
+
+  // It stays the same object only until the host next becomes the primary, which gives it a new term.
+  Admission& admission() { return *admission_; }
+  const Admission& admission() const { return *admission_; }
+  bool leads() const { return leads_; }
+  const Role& role() const { return role_; }
+  Phase phase(Instant now);
+  // Why it takes no readings, or else what it does, for the log.
+  std::string describe(Instant now);
+  // False if senders should wait. A broker's input gives the term in which it began.
+  bool has_room(Instant now, std::optional<std::uint64_t> term = {});
+  // Neither a relay nor the API has lately said that it has not been retired.
+  bool may_be_retired(Micros now) const;
+
+  // The journal's while it leads, and otherwise the newest that it has been given.
+  const std::shared_ptr<const Campus>& campus() const { return campus_; }
+  // Throws UserError if that numbers the journal's sensors differently.
+  void follow(std::shared_ptr<const Campus> campus, Instant now);
+  // Those that need an uplink.
+  const std::set<SegmentId>& segments() const { return segments_; }
+  void set_address(std::string segment, std::string address);
+
+  // Call it several times a second.
+  void review(Instant now);
+
+  // It gives way to another host, or else delivers all and ends its seats. Stop the inputs first.
+  void hand_over() { is_leaving_ = true; }
+  bool is_leaving() const { return is_leaving_; }
+  // For a stop. An offer that came after it had gone would hold up every round. False if it has any seat.
+  bool withdraw(Instant now);
+  bool has_left(Instant now) const;
+  // Another host or gateway is there to take its sensors. Ask once a second until one is.
+  bool has_successor(Micros now);
+  bool polls_seats(Micros now) const { return now < polls_seats_until_; }
+
+  // For the scribe.
+  void set_role(Role role, Micros now);
+  void lead(Spool spool, Instant now);
+  void step_down();
+  // Its copy is no old one, since it served a moment ago.
+  bool has_fresh_copy() const { return has_fresh_copy_; }
+
+  // For the uplinks. The host's own questions go through one of them at a time.
+  SegmentId asking_segment() const { return asking_segment_; }
+  bool asks_through(SegmentId segment) const { return segment == asking_segment_; }
+  // These throw OldSpool.
+  void hear(std::uint64_t number, const GatewayAnswer& answer, Instant now);
+  void hear_seats(SegmentId segment, const GatewayAnswer& answer, Instant now);
+  void note_campus_version(std::uint32_t version);
+  void request_write() const;
+  // That same uplink tends the held values.
+  void wake_holds() const { around.wake_uplink(asking_segment_); }
+
+  const HostSettings settings;
+  const Surroundings around;
+  VerdictReport report;
+  Membership membership;
+  std::uint64_t undelivered_count = 0;
+
+ private:
+  bool hear(const CollectorNews& news, Instant now);
+  void unless_deposed(const std::function<void()>& compare) const;
+  void serve(Instant now);
+  void list_segments();
+  void review_primary(Instant now);
+  void review_question(Instant now);
+  bool is_free(Instant now) const;
+  bool is_in_touch(bool everywhere, Micros now) const;
+  bool has_finished(Instant now) const;
+
+  std::shared_ptr<const Campus> campus_;
+  std::set<SegmentId> segments_;
+  std::uint64_t sensors_digest_ = 0;
+  journal::HostEntry entry_;
+  JournalId proposal_;
+  const bool has_fresh_copy_;
+
+  std::unique_ptr<Admission> admission_;
+  bool leads_ = false;
+  Role role_;
+  Micros could_write_at_ = 0;
+  Micros followed_at_;
+  std::map<journal::HostName, Micros> absent_since_;
+
+  std::optional<std::pair<CollectorNews, Instant>> news_;
+  std::uint32_t told_version_ = 0;
+  SegmentId asking_segment_ = 0;
+  Micros asking_since_ = 0;
+  Micros polls_seats_until_ = 0;
+
+  bool is_leaving_ = false;
+  bool is_closing_ = false;   // It wants no sensors any more.
+  bool was_retired_ = false;  // With leases, in this run.
+  Micros finished_at_ = never;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/spool/spool.h"
+
+namespace grove::gateway {
+
+// The same slice, with the segments that only `other` has. The collector tells a machine nothing of a segment
+// whose key it lacks.
+std::shared_ptr<const Campus> with_segments_of(const Campus& campus, const Campus& other);
+
+// What the journal is to have of this version: the segments of its leases too. It is the journal's own if
+// that is the same. Throws UserError if it numbers their sensors differently.
+std::shared_ptr<const Campus> campus_for(const Spool& spool, std::shared_ptr<const Campus> next);
+
+}  // namespace grove::gateway

@@ -1,0 +1,86 @@
+#include "gateway/host/membership.h"
+
+#include <algorithm>
+
+#include "protocol/brief_absence.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr Micros urgent_gap = 500 * millisecond;
+constexpr Micros freeze_time = 3 * second;
+
+}  // namespace
+
+void Membership::doubt(Micros now, Micros absence) {
+  doubt_ = {last_number_ + 1, now, absence >= brief_absence || (doubt_ && doubt_->was_long)};
+  is_due_ = true;
+}
+
+void Membership::note_running(Instant now) {
+  const Instant before = std::exchange(ran_at_, now).value_or(now);
+  const Micros gap = std::max(now.steady - before.steady, now.unix_time - before.unix_time);
+  if (gap >= freeze_time) doubt(now.steady, gap);
+}
+
+bool Membership::allows_service(bool has_second_copy, Micros now) const {
+  if (is_retired_) return false;
+  return !doubt_ || (now - doubt_->since >= asking_time && (has_second_copy || !doubt_->was_long));
+}
+
+void Membership::ask(const journal::RosterRequest& request) {
+  request_ = request;
+  is_due_ = true;
+}
+
+bool Membership::review(HostReport own, bool is_urgent, Micros now) {
+  own.is_free |= record_.journal == 0;
+  if (!own.is_free) free_since_ = 0;
+  if (goodbye_number_ == 0 && std::ranges::count(own.gone, record_.name) > 0) {
+    goodbye_number_ = last_number_ + 1;
+    is_due_ = true;
+  }
+  is_urgent |= doubt_ || record_.journal == 0;
+  if (!std::exchange(is_due_, false) && !(is_urgent && now - asked_at_ >= urgent_gap)) return false;
+
+  own.journal = record_.journal;
+  own.host.name = record_.name;
+  own.roster = request_;
+  own.is_doubtful = doubt_.has_value();
+  question_ = {++last_number_, std::move(own)};
+  if (question_->report.is_free && free_since_ == 0) free_since_ = last_number_;
+  asked_at_ = now;
+  unanswered_since_ = std::min(unanswered_since_, now);
+  return true;
+}
+
+bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now) {
+  if (number <= last_answered_) return false;
+  last_answered_ = number;
+  if (number == last_number_) question_.reset();
+  unanswered_since_ = question_ ? now : never;
+  is_unknown_ = answer.journal == 0;
+  if (is_unknown_) return true;
+
+  if (answer.journal != record_.journal) {
+    if (free_since_ == 0 || number < free_since_) return true;
+    // Answers that are still on their way are about the journal that it has left.
+    last_answered_ = last_number_;
+    record_.journal = answer.journal;
+    request_ = {};
+    answers_.clear();
+    doubt(now, never);
+  }
+  heard_at_ = now;
+  is_retired_ = answer.is_retired;
+  record_.others = answer.hosts;
+  std::erase_if(record_.others, [&](const journal::HostEntry& host) { return host.name == record_.name; });
+  if (answer.roster) answers_.push_back(*answer.roster);
+  if (doubt_ && number >= doubt_->first_number) {
+    doubt_.reset();
+    open_leases_ = answer.open_leases;
+  }
+  return true;
+}
+
+}  // namespace grove::gateway

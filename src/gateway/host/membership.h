@@ -1,0 +1,92 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "gateway/admission/sealer.h"
+#include "protocol/seats/reports.h"
+
+namespace grove::gateway {
+
+// What a host keeps beside its copy of the journal.
+struct HostRecord {
+  journal::HostName name;
+  JournalId journal = 0;
+  std::vector<journal::HostEntry> others;
+
+  bool operator==(const HostRecord&) const = default;
+  GROVE_FIELDS(name, journal, others)
+};
+
+// What one host asks the collector about its journal, and how far it may go on without an answer.
+class Membership {
+ public:
+  // How long a host in doubt waits for an answer that it can do without.
+  static constexpr Micros asking_time = 2 * second;
+
+  struct Question {
+    std::uint64_t number = 0;
+    HostReport report;
+  };
+
+  explicit Membership(HostRecord record) : record_(std::move(record)) {}
+
+  const HostRecord& record() const { return record_; }
+  bool is_retired() const { return is_retired_; }
+  // Its journal is of another log than the collector's.
+  bool is_unknown() const { return is_unknown_; }
+
+  // It has been away for so long, or `never` if that is not known. A retirement may have fitted into that.
+  void doubt(Micros now, Micros absence = 0);
+  // Call it often. A gap shows that the process or its machine was frozen.
+  void note_running(Instant now);
+  // With a second copy, a person would have had to give up both.
+  bool allows_service(bool has_second_copy, Micros now) const;
+  bool has_lately_heard(Micros now) const { return heard_at_ && now - *heard_at_ < asking_time; }
+
+  // For the journal.
+  void ask(const journal::RosterRequest& request);
+  std::vector<journal::RosterAnswer> take_answers() { return std::exchange(answers_, {}); }
+
+  // Makes a new question if one is due. `own` has all that only the host knows. With `is_urgent` one is due
+  // twice a second. True if it has made one.
+  bool review(HostReport own, bool is_urgent, Micros now);
+  // Nothing once it is answered.
+  const std::optional<Question>& question() const { return question_; }
+  Micros unanswered_since() const { return unanswered_since_; }
+  // False if it is older than another answer.
+  bool hear(std::uint64_t number, const HostAnswer& answer, Micros now);
+  // What the log had of its leases when its last doubt ended.
+  std::vector<LeaseStanding> take_open_leases() { return std::exchange(open_leases_, {}); }
+  // A question that names it as gone has been answered.
+  bool has_said_goodbye() const { return goodbye_number_ != 0 && last_answered_ >= goodbye_number_; }
+
+ private:
+  struct Doubt {
+    std::uint64_t first_number = 0;  // Of the questions whose answers end it.
+    Micros since = 0;
+    bool was_long = false;
+  };
+
+  HostRecord record_;
+  bool is_retired_ = false;
+  bool is_unknown_ = false;
+  std::uint64_t goodbye_number_ = 0;
+  std::optional<Doubt> doubt_;
+  std::optional<Instant> ran_at_;
+
+  journal::RosterRequest request_;
+  bool is_due_ = true;
+  std::vector<journal::RosterAnswer> answers_;
+  std::vector<LeaseStanding> open_leases_;
+
+  std::optional<Question> question_;
+  std::uint64_t last_number_ = 0;
+  std::uint64_t last_answered_ = 0;
+  std::uint64_t free_since_ = 0;  // The number from which every question has said that it is free, or 0.
+  Micros asked_at_ = 0;
+  Micros unanswered_since_ = never;
+  std::optional<Micros> heard_at_;
+};
+
+}  // namespace grove::gateway

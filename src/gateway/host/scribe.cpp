@@ -1,0 +1,231 @@
+#include "gateway/host/scribe.h"
+
+namespace grove::gateway {
+namespace {
+
+// The other hosts hear nothing of this one meanwhile.
+constexpr std::size_t read_bytes_per_poll = std::size_t{2} << 20;
+constexpr Micros full_disk_keeping = 240 * second;
+
+std::vector<Peer> peers_of(const HostRecord& record) {
+  std::vector<Peer> peers;
+  peers.reserve(record.others.size());
+  for (const journal::HostEntry& host : record.others) peers.push_back({Peer::Role::source, host.name});
+  return peers;
+}
+
+}  // namespace
+
+Scribe::Scribe(HostRecord record, journal::Run run, JournalLimits limits, Transport& transport,
+               HostDisk& disk, OnHosts on_hosts)
+    : run_(run),
+      limits_(limits),
+      transport_(transport),
+      disk_(disk),
+      on_hosts_(std::move(on_hosts)),
+      record_(std::move(record)) {
+  follow_record();
+}
+
+void Scribe::follow_record() {
+  if (record_.journal == 0) return;
+  on_hosts_(record_);
+  if (journal_) return journal_->set_others(peers_of(record_), 0);
+  const Peer self{Peer::Role::source, record_.name};
+  journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_}, transport_, disk_.copy(),
+                   [this](const journal::RosterRequest& request) { request_ = request; });
+}
+
+void Scribe::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  journal_ ? journal_->on_connected(connection, peer, now) : transport_.close(connection);
+}
+
+void Scribe::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  if (journal_) journal_->on_bytes(connection, bytes, now);
+}
+
+void Scribe::on_closed(ConnectionId connection, Micros now) {
+  if (journal_) journal_->on_closed(connection, now);
+}
+
+Micros Scribe::work(Micros now) {
+  if (next_record_) {
+    if (next_record_->journal != record_.journal && journal_) {
+      journal_->set_others({}, now);
+      journal_.reset();
+      request_.reset();
+      review_office();
+    }
+    is_first_journal_ &= next_record_->journal == record_.journal;
+    disk_.save(record_ = *std::exchange(next_record_, std::nullopt));
+    follow_record();
+  }
+  if (!journal_) return never;
+  for (const journal::RosterAnswer& answer : std::exchange(answers_, {})) journal_->hear(answer);
+  if (undelivered_.size() > 0) disk_.keep(std::exchange(undelivered_, {}), *campus_);
+  review_office();
+  if (office_) append(*office_);
+  const Micros wake = journal_->poll(now);
+
+  review_office();
+  if (!office_ && journal_->is_serving()) {
+    office_.emplace(last_snapshot_index(journal_->copy()));
+    followings_ = journal_->followings();
+  }
+  if (!office_) return wake;
+  if (office_->reader) read(*office_);
+  const bool has_more = (office_->reader && !office_->reader->is_at_end(journal_->copy())) ||
+                        (!office_->unwritten.empty() && journal_->can_append());
+  return has_more ? now : wake;
+}
+
+// A primary keeps its spool from one of its terms to the next, since those commit all that it has written.
+void Scribe::review_office() {
+  if (!office_ || (journal_ && journal_->followings() == followings_ && journal_->is_current())) return;
+  office_.reset();
+  has_lost_office_ = true;
+}
+
+void Scribe::append(Office& office) {
+  // Only a write can tell that old records may go, so a full disk gives its reserve for those that are left.
+  while (!office.unwritten.empty() &&
+         (journal_->can_append() || (journal_->is_serving() && !journal_->all_have_room()))) {
+    office.last_written = journal_->append(std::move(office.unwritten.front()));
+    if (office.unwritten.size() == office.snapshot_records)
+      office.snapshots.note_place(office.last_written->index);
+    office.unwritten.pop_front();
+  }
+}
+
+void Scribe::read(Office& office) {
+  const journal::Copy& copy = journal_->copy();
+  PassageReader& reader = *office.reader;
+  for (const std::size_t limit = reader.read_bytes() + read_bytes_per_poll;
+       !reader.is_at_end(copy) && reader.read_bytes() < limit;) {
+    const std::optional<Passage> passage = reader.read(copy);
+    if (!passage) continue;
+    if (office.cargo) {
+      if (!passage->is_snapshot) office.cargo->read(passage->content);
+    } else if (passage->is_snapshot) {
+      ByteReader in(passage->content);
+      decode(in, office.snapshots);
+      office.snapshots.note_place(reader.begun_at());
+      office.snapshots.note_size(passage->content.size());
+      office.folded.emplace().load(in);
+    } else {
+      office.snapshots.note_changes(passage->content.size());
+      office.folded->replay(passage->content);
+    }
+  }
+  if (reader.is_at_end(copy) && !office.cargo) begin_reading_cargo(office, *office.folded);
+}
+
+void Scribe::begin_reading_cargo(Office& office, const Spool& spool) const {
+  office.cargo = spool.cargo_reader();
+  office.reader.emplace(
+      std::max(office.snapshots.start_for(*office.cargo), journal_->copy().outline().first_index()));
+}
+
+Host::Role Scribe::role() const {
+  const journal::Roster& roster = journal_->copy().roster();
+  return {.roster = roster.revision,
+          .members = roster.members.size(),
+          .is_member = journal_->is_member(),
+          .is_current = journal_->is_current(),
+          .is_following = journal_->primary().has_value(),
+          .has_caught_up = journal_->is_standing_by(),
+          .can_write = journal_->is_serving(),
+          .has_room = journal_->all_have_room(),
+          .absent = journal_->absent_hosts(),
+          .primary = journal_->primary()};
+}
+
+bool Scribe::exchange(Host& host, Instant now) {
+  review_office();
+  if (std::exchange(has_lost_office_, false)) host.step_down();
+  Membership& membership = host.membership;
+  if (membership.record() != record_) next_record_ = membership.record();
+  if (!journal_ || membership.record().journal != record_.journal) return next_record_.has_value();
+
+  std::ranges::move(membership.take_answers(), std::back_inserter(answers_));
+  if (host.is_leaving()) journal_->hand_over();
+  if (host.has_fresh_copy() && is_first_journal_) journal_->trust_disk();
+  host.set_role(role(), now.steady);
+  if (request_) {
+    membership.ask(*std::exchange(request_, std::nullopt));
+    host.review(now);
+  }
+  const bool has_work = next_record_ || !answers_.empty();
+  if (!office_) return has_work;
+
+  Office& office = *office_;
+  if (office.folded) {
+    if (!office.cargo || !office.reader->is_at_end(journal_->copy())) return has_work;
+    office.folded->take_cargo(*std::exchange(office.cargo, std::nullopt));
+    office.reader.reset();
+    host.lead(*std::exchange(office.folded, std::nullopt), now);
+  }
+  return (end_write(office, host, now) && begin_write(office, host, now)) || has_work;
+}
+
+bool Scribe::end_write(Office& office, Host& host, Instant now) {
+  if (!office.is_writing) return true;
+  if (!office.unwritten.empty() || !journal_->copy().is_committed(*office.last_written)) return false;
+  office.is_writing = false;
+  Spool& spool = host.admission().spool;
+  std::ranges::for_each(spool.end_write(), host.around.wake_uplink);
+
+  // A log that has not been heard may have been restored, and need all.
+  if (office.ends_in_snapshot || office.cargo || spool.lacks_cargo() || !journal_->is_serving() ||
+      !host.admission().seats.has_compared_all())
+    return true;
+  const std::optional<LogIndex> first = office.snapshots.forget(spool, present_limits(), now.unix_time);
+  if (first) journal_->forget_before(*first);
+  return true;
+}
+
+JournalLimits Scribe::present_limits() const {
+  return journal_->all_have_room() ? limits_ : JournalLimits{full_disk_keeping, 0, limits_.slack_bytes};
+}
+
+bool Scribe::begin_write(Office& office, Host& host, Instant now) {
+  Spool& spool = host.admission().spool;
+  if (spool.lacks_cargo() && !office.cargo) {
+    begin_reading_cargo(office, spool);
+    return true;
+  }
+  const bool has_cargo = office.cargo && office.reader->is_at_end(journal_->copy());
+  if (spool.writes_needed() == spool.writes_ended() && !has_cargo) return false;
+
+  Spool::Write write = spool.begin_write();
+  if (has_cargo) {
+    office.cargo->read(write.changes);
+    spool.take_cargo(*std::exchange(office.cargo, std::nullopt));
+    office.reader.reset();
+    std::ranges::for_each(host.segments(), host.around.wake_uplink);
+  }
+  undelivered_ = std::move(write.undelivered);
+  host.undelivered_count += undelivered_.size();
+  campus_ = spool.campus();
+  const LogIndex snapshot_index = office.snapshots.last_index();
+  office.snapshots.note_changes(write.changes.size());
+  cut_into_records({false, std::move(write.changes)}, snapshot_index, office.unwritten);
+  office.is_writing = true;
+  office.snapshot_records = 0;
+  office.ends_in_snapshot = office.snapshots.is_due(present_limits(), now.unix_time);
+  if (!office.ends_in_snapshot) return true;
+
+  spool.tidy();
+  office.snapshots.add(spool, now.unix_time);
+  Passage snapshot{true};
+  ByteWriter out(snapshot.content);
+  encode(out, office.snapshots);
+  spool.save(out);
+  office.snapshots.note_size(snapshot.content.size());
+  const std::size_t earlier = office.unwritten.size();
+  cut_into_records(snapshot, snapshot_index, office.unwritten);
+  office.snapshot_records = office.unwritten.size() - earlier;
+  return true;
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,88 @@
+#pragma once
+
+#include "gateway/host/host.h"
+#include "gateway/host/passages.h"
+#include "gateway/host/snapshots.h"
+#include "gateway/journal/journal.h"
+
+namespace grove::gateway {
+
+// Where a host keeps what outlasts it. A failure throws, and the process must then end.
+class HostDisk {
+ public:
+  virtual ~HostDisk() = default;
+  // It is durable on return. If it names another journal than the last, the copy is empty from then on.
+  virtual void save(const HostRecord& record) = 0;
+  // Valid until the journal changes.
+  virtual journal::JournalDisk& copy() = 0;
+  virtual void keep(const UndeliveredReadings& readings, const Campus& campus) = 0;
+};
+
+// Keeps a host's spool in its journal. It folds the journal when the host becomes the primary, and then
+// commits the spool's changes, one write at a time.
+//
+// A poll is exchange(), work() and exchange() again. Only work() waits for the disk, and it does not use the
+// host, so that may be locked for the other two alone. Poll again at once while exchange() returns true.
+class Scribe {
+ public:
+  // Tells the transport who may connect.
+  using OnHosts = std::function<void(const HostRecord&)>;
+
+  // Keeps the references. `record` is the disk's.
+  Scribe(HostRecord record, journal::Run run, JournalLimits limits, Transport& transport, HostDisk& disk,
+         OnHosts on_hosts);
+
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now);
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now);
+  void on_closed(ConnectionId connection, Micros now);
+  bool exchange(Host& host, Instant now);
+  Micros work(Micros now);
+
+ private:
+  // What lasts while this host's records are the journal's last.
+  struct Office {
+    explicit Office(LogIndex first) : reader(first) {}
+
+    std::optional<Spool> folded{std::in_place};  // Until the host has it.
+    Snapshots snapshots;
+    std::optional<PassageReader> reader;  // Of the state, or of cargo.
+    std::optional<CargoReader> cargo;
+
+    std::deque<Bytes> unwritten;
+    std::size_t snapshot_records = 0;  // The last of those.
+    std::optional<journal::Position> last_written;
+    bool is_writing = false;
+    bool ends_in_snapshot = false;
+  };
+
+  void follow_record();
+  void read(Office& office);
+  void begin_reading_cargo(Office& office, const Spool& spool) const;
+  void append(Office& office);
+  void review_office();
+  Host::Role role() const;
+  bool end_write(Office& office, Host& host, Instant now);
+  bool begin_write(Office& office, Host& host, Instant now);
+  JournalLimits present_limits() const;
+
+  const journal::Run run_;
+  const JournalLimits limits_;
+  Transport& transport_;
+  HostDisk& disk_;
+  const OnHosts on_hosts_;
+
+  HostRecord record_;
+  std::optional<HostRecord> next_record_;
+  std::optional<journal::Journal> journal_;
+  std::optional<journal::RosterRequest> request_;
+  std::vector<journal::RosterAnswer> answers_;
+  bool is_first_journal_ = true;
+
+  std::optional<Office> office_;
+  std::uint64_t followings_ = 0;  // The journal's count when the office began.
+  bool has_lost_office_ = false;
+  UndeliveredReadings undelivered_;
+  std::shared_ptr<const Campus> campus_;  // Theirs.
+};
+
+}  // namespace grove::gateway

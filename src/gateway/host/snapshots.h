@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "gateway/journal/copy.h"
+#include "gateway/spool/spool.h"
+
+namespace grove::gateway {
+
+struct JournalLimits {
+  // Delivered readings are kept for a restore, within both of these.
+  Micros kept_for = 24 * (3600 * second);
+  std::uint64_t kept_bytes = std::uint64_t{256} << 20;
+  // A snapshot comes once the changes since the last have outgrown twice its size by this.
+  std::uint64_t slack_bytes = std::uint64_t{4} << 20;
+};
+
+// The snapshots that the journal still has. They tell where cargo begins, and what can be forgotten. Each
+// snapshot stores this list, with itself as the last.
+class Snapshots {
+ public:
+  // Of the last, or 0.
+  LogIndex last_index() const { return list_.empty() ? 0 : list_.back().index; }
+  bool is_due(const JournalLimits& limits, Micros unix_time) const;
+
+  void note_changes(std::size_t bytes) { bytes_ += bytes + record_overhead; }
+  void add(const Spool& spool, Micros unix_time);
+  // Of the one that was added last.
+  void note_place(LogIndex index) { list_.back().index = index; }
+  void note_size(std::size_t bytes) { bytes_ += list_.back().size = bytes; }
+
+  // The reader wants nothing of the changes before this record.
+  LogIndex start_for(const CargoReader& reader) const;
+  // Drops what is delivered and past the limits, here and from the spool. Returns the first record that is
+  // still needed, if that has changed. The last snapshot must be committed, and so must a change after it.
+  std::optional<LogIndex> forget(Spool& spool, const JournalLimits& limits, Micros unix_time);
+
+ private:
+  static constexpr std::size_t record_overhead = 48;
+
+  struct Snapshot {
+    LogIndex index = 0;
+    Micros unix_time = 0;
+    std::uint64_t bytes_before = 0;
+    std::uint64_t size = 0;
+    std::map<std::uint64_t, CargoMark> cargo_ends;  // By token: of all cargo that precedes it.
+    std::vector<std::uint64_t> delivered;           // The tokens of the leases that were over.
+
+    GROVE_FIELDS(index, unix_time, bytes_before, size, cargo_ends, delivered)
+  };
+
+  std::vector<Snapshot> list_;
+  std::uint64_t bytes_ = 0;  // That have ever been written.
+
+ public:
+  GROVE_FIELDS(list_, bytes_)
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,51 @@
+#include "gateway/host/steward.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace grove::gateway {
+
+Steward::Steps Steward::review(Host& host, Brokers brokers, Instant now) {
+  host.review(now);
+  Admission& admission = host.admission();
+  const bool serves = host.phase(now) == Phase::serving;
+  if (host.leads()) {
+    if (serves && !inputs_term_) admission.sealer.await_brokers_anew();
+    admission.sealer.note_broker(brokers.one_is_away, admission.campus().outage, now);
+    await_stalled_journal(admission, now);
+  }
+  Steps steps{.stop_inputs = inputs_term_ && (!host.leads() || inputs_term_ != admission.term)};
+  if (steps.stop_inputs) inputs_term_.reset();
+
+  const bool is_retired = host.phase(now) == Phase::retired;
+  if (order_ == Order::await_successor && host.has_successor(now.steady)) order_ = Order::leave_brokers;
+  steps.leave_brokers = order_ == Order::leave_brokers;
+  steps.hand_over = (steps.leave_brokers && (brokers.all_are_left || steps.stop_inputs)) ||
+                    (is_retired && order_ < Order::hand_over);
+  if (steps.hand_over) order_ = Order::hand_over;
+  steps.start_inputs = order_ < Order::leave_brokers && serves && !inputs_term_;
+  if (steps.start_inputs) inputs_term_ = admission.term;
+  return steps;
+}
+
+// Senders wait for their answers meanwhile, and keep all that follows.
+void Steward::await_stalled_journal(Admission& admission, Instant now) {
+  const Spool& spool = admission.spool;
+  const bool has_written = std::exchange(writes_ended_, spool.writes_ended()) != spool.writes_ended();
+  if (has_written || spool.writes_needed() == spool.writes_ended()) writing_since_.reset();
+  if (spool.writes_needed() > spool.writes_ended() && !writing_since_) writing_since_ = now.steady;
+  if (!writing_since_) return;
+  const Micros taken = now.steady - *writing_since_;
+  if (taken >= Sealer::backlog_pause / 2) admission.sealer.prolong_wait(now);
+  // A shorter write makes no punctual reading late, and a slow disk would renew the wait for ever.
+  const Micros stall =
+      std::clamp(admission.settings.lateness / 2, Sealer::backlog_pause / 2, Sealer::flush_patience);
+  if (taken >= stall) admission.sealer.await_senders(now);
+}
+
+void Steward::ask_for_handover(bool awaits_successor) {
+  order_ = std::max(order_,
+                    order_ == Order::run && awaits_successor ? Order::await_successor : Order::leave_brokers);
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/admission/round_feed.h"
+#include "gateway/host/host.h"
+#include "protocol/source/report_line.h"
+
+namespace grove::gateway {
+
+// A host's connections to one segment's relays: a line for reports, and a feed for each lease that the log
+// lacks some of. It does no I/O.
+class Uplink {
+ public:
+  // Keeps the host and the transport, and does not use them yet.
+  Uplink(SegmentId segment, const Campus& campus, Host& host, Transport& transport);
+
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now);
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now);
+  void on_closed(ConnectionId connection, Micros now);
+  // The two halves of a poll. Only the first uses the host. It throws OldSpool.
+  Micros exchange(Instant now);
+  Micros transmit(Micros now);
+
+  bool awaits_relay() const;
+  // As for a Source. Poll it afterwards.
+  bool tell_troubles(const std::vector<Trouble>& troubles);
+
+ private:
+  struct Session final : FeedListener {
+    Session(const SpooledLease& lease, Host& host, Transport& transport);
+
+    void on_answered(const SpooledLease& lease, const RowStore::Slice& readings, Verdict verdict) override;
+    void on_answered(const SpooledLease& lease, std::span<const Addition> additions,
+                     Verdict verdict) override;
+
+    Admission& admission;  // Only while its term lasts.
+    RoundFeed feed;
+    Micros heard_at = 0;
+  };
+
+  void take_replies(Instant now);
+  Micros ask_for_seats(Instant now);
+  Micros tend_leases(Instant now);
+  Micros tend(SpooledLease& lease, Session& session, Instant now);
+  Micros pass_and_seal(SpooledLease& lease, RoundFeed& feed, Instant now);
+  void drop_session(std::uint64_t token, Micros now);
+  void drop_sessions(Micros now);
+
+  const SegmentId segment_;
+  Host& host_;
+  Transport& transport_;
+  ReportLine line_;
+  std::uint64_t host_question_ = 0;
+
+  // These are of one term and one history.
+  std::pair<std::uint64_t, std::optional<HistoryId>> era_;
+  std::map<std::uint64_t, Session> sessions_;  // By token.
+  std::uint64_t last_number_ = 0;              // Of its reports on seats.
+  std::optional<std::uint64_t> asked_serial_;  // While that one is unanswered.
+  std::uint64_t told_serial_ = 0;
+  Micros next_report_ = 0;
+};
+
+}  // namespace grove::gateway

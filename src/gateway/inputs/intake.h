@@ -1,0 +1,74 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <stop_token>
+
+#include "gateway/host/errand.h"
+
+namespace grove::gateway {
+
+// Where the threads of the inputs, the uplinks and the journal meet their host. A write holds all that was
+// changed while the last was under way, so many senders share a sync. Thread-safe.
+class Intake {
+ public:
+  // Keeps the reference.
+  explicit Intake(Host& host) : host_(host) {}
+
+  // For the inputs.
+  // False while the spool is full, and while the gateway does not serve. `term` is as for an Errand.
+  bool has_room(std::optional<std::uint64_t> term = {});
+  // Call after has_room(), or with no offers. On return each reading is committed or has been refused, and so
+  // are the notes. It waits for a new sensor's seat, and while the gateway is in doubt. If it throws,
+  // acknowledge nothing. `stop` ends that wait, which may need the very thread that asks to stop.
+  Refusals take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes = {},
+                std::optional<std::uint64_t> term = {}, const std::stop_token& stop = {});
+  // Another gateway may have taken over, so take nothing more until the collector has denied that.
+  void doubt();
+
+  static Instant now();
+  // What the work changes in the spool is written soon.
+  template <class Work>
+  auto with_host(const Work& work) {
+    const Turn turn(*this);
+    return work(host_);
+  }
+  template <class Work>
+  auto with_admission(const Work& work) {
+    return with_host([&](Host& host) { return work(host.admission()); });
+  }
+
+  // For the gateway.
+  // The inputs' names are those of this term's campus.
+  void open(std::uint64_t term);
+  // A write may have ended.
+  void notify() { written_.notify_all(); }
+  // There is no room from now on, and a take() that waits for long throws.
+  void stop_taking();
+  // Returns once all changes are committed, or if that takes long.
+  void flush();
+
+ private:
+  class Turn {
+   public:
+    explicit Turn(Intake& intake)
+        : host_(intake.host_), lock_(intake.mutex_), needed_(host_.admission().spool.writes_needed()) {}
+    Turn(const Turn&) = delete;
+    ~Turn() {
+      if (host_.admission().spool.writes_needed() != needed_) host_.request_write();
+    }
+
+   private:
+    Host& host_;
+    std::scoped_lock<std::mutex> lock_;
+    std::uint64_t needed_;
+  };
+
+  Host& host_;
+  std::mutex mutex_;
+  std::condition_variable written_;
+  std::uint64_t open_term_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace grove::gateway

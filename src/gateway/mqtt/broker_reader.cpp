@@ -1,0 +1,428 @@
+#include "gateway/mqtt/broker_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "clients/devices/mqtt/topics.h"
+#include "gateway/admission/input_notes.h"
+#include "gateway/mqtt/mqtt_message.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr auto strays_key_prefix = "strays ";
+constexpr std::string_view own_root = "grove/";
+
+mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
+  mqtt::SubscriberSettings settings{
+      {broker.client_id, broker.user, broker.password}, broker.filters, broker.retained_repeats};
+  for (const Mapping::Will& will : mappings.wills()) settings.state_filters.push_back(will.topic);
+  // A gateway needs every message of its sensors. Another member of the group would get some, and Mosquitto
+  // forgets such a subscription when it restarts.
+  for (std::vector<std::string>* const filters : {&settings.filters, &settings.state_filters}) {
+    for (std::string& filter : *filters) {
+      mqtt::check_filter(filter);
+      filter = std::string(mqtt::without_share(filter));
+    }
+  }
+  return settings;
+}
+
+}  // namespace
+
+TopicNames MqttSettings::names_in(std::string_view filter, std::string_view topic) const {
+  if (!topics_name_segments || !topic.starts_with(own_root)) return {device_of_topic(filter, topic)};
+  std::string_view levels = topic.substr(own_root.size());
+  return {device_of_topic("grove/SEGMENT/#", topic), mqtt::take_level(levels)};
+}
+
+BrokerReader::BrokerReader(MqttSettings settings, const Mappings& mappings, std::uint64_t seed)
+    : settings_(std::move(settings)),
+      address_(fmt::format("{}:{}", settings_.broker.host, settings_.broker.port)),
+      note_key_(session_name(settings_.broker)),
+      subscriber_(subscriber_settings(settings_.broker, mappings), seed) {
+  mqtt::check_topic(settings_.verdict_topic);
+  sparkplug_.host.set_peers(settings_.peers);
+}
+
+void BrokerReader::restore(const Admission& admission) {
+  const auto notes = [&](const std::string& prefix) {
+    std::vector<Bytes> stored = admission.spool.notes(prefix + note_key_);
+    std::erase(stored, Bytes());  // It stands for those that the admission has cleared.
+    return stored;
+  };
+  term_ = admission.term;
+  subscriber_.restore(notes(""), {});
+  const KeptClientId id = kept_client_id(admission.spool, settings_.broker);
+  subscriber_.set_client_id(id.used);
+  // Brokers may be bridged, and an earlier gateway may have read only the others.
+  if (id.had_other_session || admission.settings.sessions.size() > 1) subscriber_.note_other_session();
+  if (const std::vector<Bytes> stored = notes(served_key_prefix); !stored.empty()) {
+    ByteReader in(stored.back());
+    served_ = decoded<Served>(in);
+    if (!in.done()) decode(in, noted_newcomers_);
+    served_->had_rival = !notes(rivalled_key_prefix).empty();
+    newcomers_.restore(*served_, noted_newcomers_);
+  }
+  if (!served_ || served_->segments.empty()) newcomers_.begin(admission);
+  subscriber_.set_round(admission.campus().round_period);
+  sparkplug_.host.restore(notes(sparkplug_key_prefix));
+  wills_.restore(notes(wills_key_prefix), admission.campus());
+  orphans_.restore(notes(orphans_key_prefix), admission.campus());
+  strays_.restore(notes(strays_key_prefix));
+  admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros) {
+    const std::string& name = admission.campus().sensors[sensor].name;
+    if (!wills_.knows_source(name)) return;
+    strays_.recall_own(name, value);
+    returns_.note_held(name, {value.unix_time, value.value.steps});
+  });
+  absent_ = absent_sessions_of(admission);
+  detours_.restore(admission.spool, note_key_, absent_.left_out);
+}
+
+// Nothing is repeated while a broker is away, so the repeats end where the absence began.
+void BrokerReader::note_holds(const Admission& admission) {
+  held_at_connection_.clear();
+  admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros repeated_until) {
+    const std::string& name = admission.campus().sensors[sensor].name;
+    held_at_connection_.insert(name);
+    if (wills_.source_of(name) == sparkplug::topic_prefix)
+      sparkplug_.note_held(name, value.value.steps, repeated_until);
+  });
+}
+
+void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
+  subscriber_.connect(now, out, may_be_retired);
+  sparkplug_.host.connect(now, subscriber_.is_told_of_starts());
+  if (mark_ == EditMark::set) mark_ = EditMark::owed;
+}
+
+void BrokerReader::follow_edit(const Admission& admission) {
+  if (!newcomers_.find_leased(admission) && mark_ != EditMark::owed) return;
+  subscriber_.set_mark();
+  if (mark_ == EditMark::owed) mark_ = EditMark::set;
+}
+
+std::vector<Trouble> BrokerReader::doubts(const Admission& admission, Micros now) {
+  const std::shared_ptr<const SensorTable> table = table_.lock();
+  if (!table) return {};
+  const auto is_held = [&](const std::string& name) {
+    const std::optional<Slot> sensor = table->held_sensor(name);
+    return sensor && admission.present_value(table->id_of(*sensor));
+  };
+  const auto is_ended = [&](const std::string& name) { return table->held_sensor(name) && !is_held(name); };
+  std::vector<Trouble> troubles;
+  const auto add = [&](const char* kind, const std::vector<std::string>& names, const char* what,
+                       const char* why) {
+    if (names.empty()) return;
+    const std::string more = names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "";
+    troubles.push_back({kind, names.size(), fmt::format("{} {:.40}{}{}", what, names.front(), more, why)});
+  };
+  add("doubted_births", sparkplug_.host.doubted(now), "awaits a Sparkplug birth of",
+      ", and meanwhile counts no value that is in doubt; the node must answer requests for a rebirth");
+  add("doubted_holds", ended_in_doubt_.review(now, is_ended), "counts nothing for",
+      " until a new value comes, since it cannot tell whether the last one still holds");
+  add("old_wills", held_past_wills_.review(now, is_held), "holds the value of",
+      " past an old retained will at QoS 0, which would hide a second death; publish wills at QoS 1");
+  return troubles;
+}
+
+BrokerReader::Burst::Burst(BrokerReader& reader, std::shared_ptr<const SensorTable> sensors, Instant now)
+    : table(std::move(sensors)), batch(*table, now.unix_time), reader_(reader), steady_now_(now.steady) {
+  batch.session = reader.note_key_;
+  reader.returns_.begin(now.unix_time);
+  reader.newcomers_.follow(table);
+  batch.newcomers = &reader.newcomers_.slots();
+  if (std::exchange(reader.table_, table).lock() == table) return;
+  if (reader.served_ && table->has_own_moves(*reader.served_)) reader.mark_ = EditMark::owed;
+  std::exchange(reader.orphans_, {}).end_all_holds(batch);
+  clears_orphans_ = !batch.hold_ends.empty();
+  doubt_ends_from(0);
+  reader.strays_.end_holds(batch);
+}
+
+std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
+  has_room_ = has_room;
+  reader_.subscriber_.set_clock_offset(batch.arrival() - steady_now_);
+  return reader_.subscriber_.receive(input, has_room, steady_now_, *this);
+}
+
+void BrokerReader::Burst::tend(Bytes& out) {
+  for (const std::string& node : reader_.sparkplug_.tend({table, batch, steady_now_})) {
+    mqtt::write_publish(out, sparkplug::command_topic(node),
+                        sparkplug::rebirth_request(batch.arrival() / millisecond));
+  }
+}
+
+void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
+  if (message.topic == reader_.settings_.verdict_topic) return;  // A shared filter brings back our own.
+  const std::uint64_t earlier_faults = faults();
+  if (message.doubt.cause.empty() || message.doubt.is_unseen) {
+    first_doubted_end_.reset();
+  } else if (!first_doubted_end_) {
+    first_doubted_end_ = batch.hold_ends.size();
+  }
+  if (!message.topic.starts_with(sparkplug::topic_prefix)) {
+    const std::size_t earlier_ends = batch.hold_ends.size();
+    const std::size_t earlier_offers = batch.offers.size();
+    parse(message);
+    for (const Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(earlier_ends)) {
+      has_buried_offer_ =
+          has_buried_offer_ ||
+          (message.doubt.cause.empty() && std::ranges::any_of(batch.offers, [&](const Batch::Offer& offer) {
+             return offer.sensor == end.sensor && offer.unix_time == batch.arrival();
+           }));
+    }
+    follow_returns(message, faults() > earlier_faults, earlier_ends, earlier_offers);
+    if (message.may_equal_last || message.doubt.may_be_redelivered || detours_for(message) != nullptr)
+      mark_as_repeats(message, earlier_ends, earlier_offers);
+  } else if (message.doubt.cause.empty() ||
+             (message.doubt.is_others_resend && reader_.sparkplug_.host.can_follow(message.topic))) {
+    batch.provenance = {.doubt = message.doubt.cause, .detours = detours_for(message)};
+    const std::size_t earlier_offers = batch.offers.size();
+    reader_.sparkplug_.read(
+        {message.topic, message.payload, message.is_at_qos_0, message.is_too_large, message.is_live},
+        {table, batch, steady_now_});
+    reader_.wills_.note_source(sparkplug::topic_prefix, batch, earlier_offers);
+    has_sparkplug_offers_ = has_sparkplug_offers_ || batch.offers.size() > earlier_offers;
+    batch.provenance = {};
+  } else {
+    // A copy would upset its node's sequence.
+    if (message.doubt.is_unseen)
+      reader_.sparkplug_.pass_over({message.topic, message.payload}, {table, batch, steady_now_});
+    batch.add_doubtful(message.topic, message.doubt.cause);
+  }
+  if (message.doubt.ends_repetition && first_doubted_end_) batch.hold_ends.resize(*first_doubted_end_);
+  messages_.push_back({message.number, batch.offers.size(),
+                       faults() > earlier_faults ? mqtt::Reply::refused : mqtt::Reply::success});
+}
+
+void BrokerReader::Burst::on_warning(const std::string& warning) {
+  spdlog::warn("the broker {}: {}", reader_.address_, warning);
+}
+
+void BrokerReader::Burst::on_loss(const std::string& how) {
+  spdlog::warn("the broker {} {}", reader_.address_, how);
+  loss = how;
+  reader_.sparkplug_.note_loss({table, batch, steady_now_});
+}
+
+// The moved sensors' holds have ended at the other gateway, and a birth starts them again.
+void BrokerReader::Burst::on_mark() {
+  if (reader_.mark_ == EditMark::set) reader_.mark_ = EditMark::passed;
+  if (reader_.newcomers_.pass_mark()) reader_.sparkplug_.ask_all({table, batch, steady_now_});
+}
+
+void BrokerReader::Burst::on_new_session() {
+  const std::size_t first_end = batch.hold_ends.size();
+  reader_.wills_.end_all_holds(batch);
+  doubt_ends_from(first_end);
+}
+
+void BrokerReader::Burst::on_old_state(std::string_view topic, std::string_view payload) {
+  Batch if_new(*table, batch.arrival());
+  reader_.wills_.take(topic, trim_payload(payload), if_new);
+  const std::size_t first_end = batch.hold_ends.size();
+  for (const Batch::HoldEnd& end : if_new.hold_ends) {
+    const GatewaySensor& sensor = table->sensors()[end.sensor];
+    // Nothing shows whether a value in the backlog came before or after the will.
+    reader_.held_at_connection_.contains(sensor.name) ? reader_.held_past_wills_.add(sensor, steady_now_)
+                                                      : batch.end_hold(end.sensor, batch.arrival());
+  }
+  doubt_ends_from(first_end);
+}
+
+void BrokerReader::Burst::doubt_ends_from(std::size_t first_end) {
+  for (const Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(first_end))
+    reader_.ended_in_doubt_.add(table->sensors()[end.sensor], steady_now_);
+}
+
+void BrokerReader::Burst::follow_returns(const mqtt::Subscriber::Message& message, bool is_faulty,
+                                         std::size_t first_end, std::size_t first_offer) {
+  Returns& returns = reader_.returns_;
+  const bool tells_of_life = !is_faulty && batch.offers.size() == first_offer;
+  if (tells_of_life && message.doubt.cause.empty() && is_sign_of_life(message.payload))
+    returns.note_online(message.topic);
+  for (const Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(first_end)) {
+    const std::string& name = table->sensors()[end.sensor].name;
+    tells_of_life ? returns.note_death(name, message.topic) : returns.forget(name);
+  }
+  for (std::size_t place = first_offer; place < batch.offers.size(); ++place) {
+    const Batch::Offer& offer = batch.offers[place];
+    if (!table->is_held(offer.sensor)) continue;
+    const GatewaySensor& sensor = table->sensors()[offer.sensor];
+    const Returns::Kind kind = returns.take(sensor.name, {offer.unix_time, offer.value.steps});
+    if (kind == Returns::Kind::returned)
+      batch.announce(place, Batch::HoldEnd::Kind::restart, batch.arrival());
+    kind == Returns::Kind::doubtful ? reader_.ended_in_doubt_.add(sensor, steady_now_)
+                                    : reader_.ended_in_doubt_.remove(sensor.name);
+    if (is_faulty) returns.forget(sensor.name);  // A bad value may follow it in the message.
+  }
+}
+
+void BrokerReader::Burst::on_possible_loss() { reader_.sparkplug_.note_loss({table, batch, steady_now_}); }
+
+// A field that names no sensor, such as a battery level, is no fault of a message that has readings.
+std::uint64_t BrokerReader::Burst::faults() const {
+  return std::reduce(batch.refused_counts.begin(), batch.refused_counts.end(), batch.loss_count) -
+         batch.refused_counts[static_cast<std::size_t>(Verdict::unknown_sensor)];
+}
+
+void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
+  const TopicNames names = reader_.settings_.names_in(message.filter, message.topic);
+  const std::string& device = names.device;
+  const std::string_view payload = trim_payload(message.payload);
+  const Wills::Kind will =
+      message.is_too_large ? Wills::Kind::none : reader_.wills_.take(message.topic, payload, batch);
+  if (will != Wills::Kind::none && !may_hold_readings(message.topic)) return;
+
+  batch.provenance = {names.segment, message.doubt.cause};
+  batch.provenance.detours = detours_for(message);
+  const std::size_t first_offer = batch.offers.size();
+  if (reader_.served_ && reader_.mark_ != EditMark::passed) batch.provenance.before_edit = &*reader_.served_;
+  if (reader_.served_ && !message.is_live && !reader_.subscriber_.has_read_backlog())
+    batch.provenance.served = &*reader_.served_;
+  if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload)) ||
+      matches(batch.mappings().for_topic(message.topic).ignore_topics, message.topic)) {
+    const auto earlier_ends = std::ssize(batch.hold_ends);
+    if (!take_availability(message.topic, device, payload, batch) && will == Wills::Kind::none)
+      pass_over_topic(message.topic, device, batch);
+    // A name may begin with that of another device. Where a value's topic is known, the will has decided.
+    const auto is_decided = [&](const Batch::HoldEnd& end) {
+      return will == Wills::Kind::death && reader_.wills_.knows_source(table->sensors()[end.sensor].name);
+    };
+    batch.hold_ends.erase(
+        std::remove_if(batch.hold_ends.begin() + earlier_ends, batch.hold_ends.end(), is_decided),
+        batch.hold_ends.end());
+  } else if (message.is_too_large) {
+    refuse_unreadable(device, "it is larger than 1 MiB", batch);
+  } else {
+    const std::size_t first_refusal = batch.refusals.size();
+    parse_payload(message.topic, device, message.payload, batch);
+    reader_.wills_.note_source(message.topic, batch, first_offer);
+    if (message.doubt.may_be_news) end_holds_of_doubted(first_refusal);
+  }
+  const std::string_view segment = std::exchange(batch.provenance, {}).segment;
+  note_strays(segment, first_offer);
+}
+
+// A device does not change its topic at the moment at which the gateway reads an edit. If it is behind, it
+// may still end the value that it has sent. If it is ahead, the edit does that.
+void BrokerReader::Burst::note_strays(std::string_view segment, std::size_t first_offer) {
+  for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
+    if (table->is_held(offer.sensor)) reader_.strays_.note_own(table->sensors()[offer.sensor].name, offer);
+  }
+  for (const auto& [sensor, offer] : std::exchange(batch.out_of_reach, {})) {
+    const std::string& name = table->sensors()[sensor].name;
+    if (reader_.wills_.source_of(name).starts_with(fmt::format("{}{}/", own_root, segment))) {
+      batch.end_hold(sensor, batch.arrival());
+    } else if (!offer || !reader_.strays_.take_repeat(name, segment, *offer, batch.arrival())) {
+      reader_.strays_.note(name, segment, batch.arrival());
+    }
+  }
+}
+
+// A will and the value behind it may both come again, and must then leave that value held.
+void BrokerReader::Burst::mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
+                                          std::size_t first_offer) {
+  using enum Batch::HoldEnd::Kind;
+  for (Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(first_end)) {
+    if (end.kind == unstamped) end.kind = repeated;
+  }
+  // A bridge publishes a dead device's retained value again.
+  if (message.is_retained && !message.doubt.may_be_redelivered) return;
+  for (std::size_t offer = first_offer; offer < batch.offers.size(); ++offer) {
+    const Micros time = batch.offers[offer].unix_time;
+    if (time != batch.arrival()) batch.announce(offer, before_repeat, time);
+  }
+}
+
+// Their states are no longer known.
+void BrokerReader::Burst::end_holds_of_doubted(std::size_t first_refusal) {
+  const std::size_t first_end = batch.hold_ends.size();
+  for (const Batch::Refusal& refusal : std::span(batch.refusals).subspan(first_refusal)) {
+    const SensorTable::Name* const name = table->find_name(refusal.name);
+    if (name != nullptr && refusal.cause == batch.provenance.doubt)
+      batch.end_hold(name->sensor, batch.arrival());
+  }
+  doubt_ends_from(first_end);
+}
+
+bool BrokerReader::Burst::may_hold_readings(std::string_view topic) const {
+  return std::ranges::any_of(reader_.settings_.broker.filters, [&](const std::string& filter) {
+    return mqtt::matches(mqtt::without_share(filter), topic);
+  });
+}
+
+void BrokerReader::Burst::tell_refusals(const Refusals& refusals) {
+  if (messages_.empty()) return;
+  const auto message_of = [&](std::size_t offer) {
+    return std::ranges::upper_bound(messages_, offer, {}, &Parsed::end_offer);
+  };
+  for (const std::size_t offer : refusals.offers) message_of(offer)->reply = mqtt::Reply::refused;
+  for (const std::size_t offer : refusals.undecided) message_of(offer)->reply = mqtt::Reply::undecided;
+  for (const Parsed& message : messages_) {
+    if (message.reply != mqtt::Reply::success) reader_.subscriber_.refuse(message.number, message.reply);
+  }
+}
+
+bool BrokerReader::Burst::has_new_sensors() const {
+  return has_room_ && reader_.subscriber_.has_read_backlog() && reader_.mark_ == EditMark::passed &&
+         (reader_.served_ != table->served() ||
+          !std::ranges::equal(reader_.noted_newcomers_, reader_.newcomers_.names()));
+}
+
+const std::set<std::string>* BrokerReader::Burst::detours_for(
+    const mqtt::Subscriber::Message& message) const {
+  const bool may_have_waited = !message.is_live && !reader_.subscriber_.has_emptied_queue();
+  return may_have_waited && !reader_.detours_.own().empty() ? &reader_.detours_.own() : nullptr;
+}
+
+bool BrokerReader::Burst::ends_detours() const {
+  return has_room_ && !reader_.detours_.own().empty() && reader_.subscriber_.has_emptied_queue();
+}
+
+bool BrokerReader::Burst::needs_storing() const {
+  if (is_last_) return reader_.subscriber_.knows_session() || !batch.hold_ends.empty();
+  return !messages_.empty() || !batch.hold_ends.empty() || has_new_sensors() || ends_detours() ||
+         reader_.subscriber_.has_note() || reader_.sparkplug_.host.has_note();
+}
+
+std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals) {
+  tell_refusals(refusals);
+  std::vector<InputNote> notes;
+  if (std::optional<mqtt::Subscriber::Note> note = is_last_ && reader_.subscriber_.knows_session()
+                                                       ? reader_.subscriber_.take_last_note()
+                                                       : reader_.subscriber_.take_note())
+    notes.push_back({reader_.note_key_, note->replaces, std::move(note->bytes)});
+  if (is_last_ || reader_.sparkplug_.host.has_note()) {
+    sparkplug::Host::Note note = reader_.sparkplug_.host.take_note(is_last_);
+    notes.push_back({sparkplug_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});
+  }
+  if (has_new_sensors()) {
+    if (reader_.served_ && reader_.served_->had_rival)
+      notes.push_back({rivalled_key_prefix + reader_.note_key_, true, {}});
+    reader_.served_ = table->served();
+    ByteWriter out(notes.emplace_back(served_key_prefix + reader_.note_key_, true).bytes);
+    encode(out, *reader_.served_);
+    reader_.noted_newcomers_.assign(reader_.newcomers_.names().begin(), reader_.newcomers_.names().end());
+    encode(out, reader_.noted_newcomers_);
+  }
+  if (reader_.strays_.has_note())
+    notes.push_back({strays_key_prefix + reader_.note_key_, true, reader_.strays_.take_note()});
+  if (clears_orphans_) notes.push_back({orphans_key_prefix + reader_.note_key_, true, {}});
+  if (!batch.offers.empty())
+    std::ranges::move(std::exchange(reader_.absent_.notes, {}), std::back_inserter(notes));
+  if (has_sparkplug_offers_)
+    std::ranges::move(std::exchange(reader_.absent_.notes_for_sparkplug, {}), std::back_inserter(notes));
+  reader_.detours_.note(batch, notes);
+  if (ends_detours()) reader_.detours_.end_own(notes);
+  if (reader_.wills_.has_note()) {
+    Wills::Note note = reader_.wills_.take_note();
+    notes.push_back({wills_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});
+  }
+  return notes;
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,161 @@
+#pragma once
+
+#include <string>
+
+#include "gateway/admission/admission.h"
+#include "gateway/mqtt/broker_connection.h"
+#include "gateway/mqtt/detours.h"
+#include "gateway/mqtt/doubted_holds.h"
+#include "gateway/mqtt/kept_session.h"
+#include "gateway/mqtt/newcomers.h"
+#include "gateway/mqtt/returns.h"
+#include "gateway/mqtt/sparkplug_reader.h"
+#include "gateway/mqtt/strays.h"
+#include "gateway/mqtt/wills.h"
+#include "protocol/wire/trouble.h"
+
+namespace grove::gateway {
+
+struct TopicNames {
+  std::string device;
+  std::string_view segment;  // Empty if the topic names none.
+};
+
+struct MqttSettings {
+  BrokerSettings broker;
+  std::string verdict_topic;
+  bool topics_name_segments = false;  // As in grove/SEGMENT/DEVICE, whichever filter matched.
+  sparkplug::Peers peers;
+
+  // The topic must match the filter.
+  TopicNames names_in(std::string_view filter, std::string_view topic) const;
+};
+
+// Turns the bytes of one broker's session into batches, and into the notes that must be stored with them. It
+// does no I/O. In each turn the caller fills a burst, stores it if it needs that, and only then acknowledges.
+class BrokerReader {
+ public:
+  // The messages that share one sync.
+  class Burst final : public mqtt::Subscriber::Listener {
+   public:
+    Burst(BrokerReader& reader, std::shared_ptr<const SensorTable> sensors, Instant now);
+
+    // As Subscriber::receive(). If it throws, the burst must still be stored.
+    std::size_t receive(ByteView input, bool has_room);
+    // Buries Sparkplug nodes that stay silent, and asks for the rebirths that are due.
+    void tend(Bytes& out);
+    // The broker is left for good, so the notes are merged for a successor.
+    void make_last() { is_last_ = true; }
+
+    bool needs_storing() const;
+    // Call it once the batch has been admitted.
+    std::vector<InputNote> take_notes(const Refusals& refusals);
+
+    const std::shared_ptr<const SensorTable> table;
+    Batch batch;
+    std::string loss;  // How the broker has lost messages, if it has.
+
+   private:
+    struct Parsed {
+      std::size_t number = 0;
+      std::size_t end_offer = 0;
+      mqtt::Reply reply = mqtt::Reply::success;
+    };
+
+    void on_message(const mqtt::Subscriber::Message& message) override;
+    // One batch describes only so many refusals.
+    bool is_full() const override {
+      return has_buried_offer_ || batch.refusals.size() >= Batch::max_described / 2;
+    }
+    void on_warning(const std::string& warning) override;
+    void on_loss(const std::string& how) override;
+    void on_possible_loss() override;
+    void on_mark() override;
+    void on_new_session() override;
+    void on_old_state(std::string_view topic, std::string_view payload) override;
+
+    std::uint64_t faults() const;
+    bool has_new_sensors() const;
+    const std::set<std::string>* detours_for(const mqtt::Subscriber::Message& message) const;
+    bool ends_detours() const;
+    void parse(const mqtt::Subscriber::Message& message);
+    void mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
+                         std::size_t first_offer);
+    void follow_returns(const mqtt::Subscriber::Message& message, bool is_faulty, std::size_t first_end,
+                        std::size_t first_offer);
+    void doubt_ends_from(std::size_t first_end);
+    void note_strays(std::string_view segment, std::size_t first_offer);
+    void end_holds_of_doubted(std::size_t first_refusal);
+    bool may_hold_readings(std::string_view topic) const;
+    void tell_refusals(const Refusals& refusals);
+
+    BrokerReader& reader_;
+    Micros steady_now_;
+    std::vector<Parsed> messages_;
+    bool is_last_ = false;
+    bool has_room_ = false;
+    bool clears_orphans_ = false;
+    bool has_sparkplug_offers_ = false;
+    // Values without times share the burst's, so one after that end would pass for a retry.
+    bool has_buried_offer_ = false;
+    std::optional<std::size_t>
+        first_doubted_end_;  // Among the batch's, in the present run of doubted messages.
+  };
+
+  // Throws UserError if a topic is not valid. `seed` should differ between runs.
+  BrokerReader(MqttSettings settings, const Mappings& mappings, std::uint64_t seed);
+  // Reads the notes, which hold for the ownership's present term. Throws MalformedInput.
+  void restore(const Admission& admission);
+
+  // Call it before each connect().
+  void note_holds(const Admission& admission);
+  // As Subscriber::connect().
+  void connect(Micros now, Bytes& out, bool may_be_retired = false);
+  // If so, call follow_edit() between two bursts.
+  bool is_behind_edit() const {
+    return (!newcomers_.slots().empty() || mark_ == EditMark::owed) && !subscriber_.awaits_mark();
+  }
+  void follow_edit(const Admission& admission);
+  // As Subscriber::acknowledge().
+  void acknowledge(Micros now, Bytes& out) { subscriber_.acknowledge(now, out); }
+  // As Subscriber::disconnect().
+  void disconnect(Bytes& out) { subscriber_.disconnect(out); }
+  // The broker has hung up after that, and all that it sent has been received.
+  void note_clean_leave() { sparkplug_.host.note_clean_leave(); }
+  bool needs_tending() const { return sparkplug_.host.needs_tending(); }
+
+  // The devices that it is in doubt about. Call it between two bursts.
+  std::vector<Trouble> doubts(const Admission& admission, Micros now);
+
+  std::uint64_t term() const { return term_; }
+  const mqtt::Subscriber& subscriber() const { return subscriber_; }
+  const MqttSettings& settings() const { return settings_; }
+  const std::string& address() const { return address_; }
+
+ private:
+  // Behind which the queue has nothing from before the edit that the present table has brought.
+  enum class EditMark : std::uint8_t { owed, set, passed };
+
+  MqttSettings settings_;
+  std::string address_;
+  std::string note_key_;
+  mqtt::Subscriber subscriber_;
+  SparkplugReader sparkplug_;
+  Wills wills_;
+  Wills orphans_;  // Held sensors whose queue this gateway does not read.
+  Strays strays_;
+  Returns returns_;
+  absl::flat_hash_set<std::string> held_at_connection_;
+  DoubtedHolds ended_in_doubt_;
+  DoubtedHolds held_past_wills_;
+  std::weak_ptr<const SensorTable> table_;  // Of the last burst.
+  AbsentSessions absent_;
+  Detours detours_;
+  std::optional<Served> served_;  // When the broker last had no backlog for this session.
+  EditMark mark_ = EditMark::passed;
+  Newcomers newcomers_;
+  std::vector<std::string> noted_newcomers_;
+  std::uint64_t term_ = 0;
+};
+
+}  // namespace grove::gateway

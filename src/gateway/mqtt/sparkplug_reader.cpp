@@ -1,0 +1,200 @@
+#include "gateway/mqtt/sparkplug_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "clients/devices/mqtt/topics.h"
+#include "model/campus/names.h"
+
+namespace grove::gateway {
+namespace {
+
+std::string with_dots(std::string_view path) {
+  std::string name(path);
+  std::ranges::replace(name, '/', '.');
+  return name;
+}
+
+// A mapping for other devices' topics says nothing about Sparkplug.
+const Mapping& mapping_of(std::string_view publisher, const Mappings& mappings) {
+  const std::size_t slash = publisher.find('/');
+  const bool is_device = publisher.find('/', slash + 1) != std::string_view::npos;
+  const std::string topic = fmt::format("{}{}/{}DATA{}", sparkplug::topic_prefix, publisher.substr(0, slash),
+                                        is_device ? 'D' : 'N', publisher.substr(slash));
+  const Mapping& mapping = mappings.for_topic(topic);
+  const auto is_match = [&](const std::string& filter) { return mqtt::matches(filter, topic); };
+  return mapping.topics.empty() || std::ranges::any_of(mapping.topics, is_match) ? mapping
+                                                                                 : mappings.conventions();
+}
+
+// The specification's 192 is good as in classic OPC, which other codes are then judged by.
+std::string_view in_words(std::string_view quality) {
+  if (quality == "0") return "bad";
+  return quality == "500" ? "stale" : quality;
+}
+
+std::optional<Micros> time_of(std::optional<std::uint64_t> unix_ms, Micros arrival) {
+  if (!unix_ms) return std::nullopt;
+  return time_of_line(static_cast<std::int64_t>(*unix_ms), any_precision, arrival).unix_time;
+}
+
+}  // namespace
+
+sparkplug::Host::Now SparkplugReader::aim_at(const Target& target) {
+  batch_ = &target.batch;
+  if (table_ != target.table) {
+    table_ = target.table;
+    publisher_.clear();
+    name_stems_.clear();
+    table_->for_each_name([&](std::string_view name) {
+      for (std::size_t end = name.size(); end != std::string_view::npos; end = name.rfind('.')) {
+        name = name.substr(0, end);
+        if (!name_stems_.emplace(name).second) break;
+      }
+    });
+  }
+  return {target.steady_now, batch_->arrival()};
+}
+
+void SparkplugReader::read(const sparkplug::Host::Message& message, const Target& target) try {
+  Batch& batch = target.batch;
+  const std::size_t earlier_offers = batch.offers.size();
+  const std::uint64_t earlier_losses = batch.loss_count;
+  host.receive(message, aim_at(target), *this);
+  // The batch took each metric for a message, and this one is lost only if all were.
+  if (batch.offers.size() > earlier_offers) batch.loss_count = earlier_losses;
+} catch (const MalformedInput& error) {
+  target.batch.add_malformed(message.topic, error.what());
+}
+
+void SparkplugReader::pass_over(const sparkplug::Host::Message& message, const Target& target) try {
+  host.pass_over(message, aim_at(target), *this);
+} catch (const MalformedInput& error) {
+  target.batch.add_malformed(message.topic, error.what());
+}
+
+void SparkplugReader::note_loss(const Target& target) {
+  aim_at(target);
+  host.note_loss(*this);
+}
+
+void SparkplugReader::ask_all(const Target& target) {
+  aim_at(target);
+  host.ask_all(*this);
+}
+
+std::vector<std::string> SparkplugReader::tend(const Target& target) {
+  return host.tend(aim_at(target), *this);
+}
+
+bool SparkplugReader::has_sensors_under(std::string_view publisher) {
+  const std::string name = with_dots(publisher);
+  return name_stems_.contains(name) || (!is_ascii(name) && name_stems_.contains(normalized(name)));
+}
+
+void SparkplugReader::name_metric(std::string_view publisher, std::string_view metric) {
+  if (publisher != publisher_) {
+    publisher_ = publisher;
+    mapping_ = &mapping_of(publisher, table_->mappings());
+    device_ = with_dots(publisher);
+  }
+  field_ = with_dots(metric);
+}
+
+std::optional<Slot> SparkplugReader::find_sensor() {
+  const std::optional<std::string_view> name = mapping_->field_name(field_);
+  if (!name || matches(mapping_->ignore, field_)) return std::nullopt;
+  const Mapping::Rule* const rule = mapping_->rule_for(*name);
+  std::string storage;
+  const auto match = table_->match(table_->find_name(device_), device_,
+                                   rule != nullptr && !rule->as.empty() ? rule->as : *name, storage);
+  return match ? std::optional(match->sensor) : std::nullopt;
+}
+
+void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const sparkplug::Value& value) {
+  name_metric(origin.publisher, value.name);
+  if (const std::optional<Slot> sensor = value.problem.empty() ? std::nullopt : find_sensor())
+    return batch_->add_refused(*sensor, {Verdict::not_a_number, std::string(value.problem)},
+                               batch_->arrival());
+  std::optional<std::uint64_t> unix_ms = value.unix_ms;
+  const std::size_t first_end = batch_->hold_ends.size();
+  if (!value.is_historical) {
+    // A birth says that a state still holds, however long ago it began.
+    const std::optional<Slot> sensor = origin.is_birth ? find_sensor() : std::nullopt;
+    if (!unix_ms || (sensor && table_->sensors()[*sensor].hold > 0)) unix_ms = origin.sent_unix_ms;
+    if (sensor) batch_->restart_hold(*sensor);
+  }
+  if (unix_ms) {
+    message_.time = time_of_line(static_cast<std::int64_t>(*unix_ms), any_precision, batch_->arrival());
+  } else {
+    message_.time =
+        value.is_historical ? DeviceTime{.problem = "is missing, though it is historical"} : DeviceTime{};
+  }
+  if (!value.is_historical && !origin.is_birth) keep_after_birth(origin);
+  message_.device = device_;
+  const std::string_view key = std::string_view(field_).substr(field_.rfind('.') + 1);
+  message_.fields.assign(1, {field_, key, value.text});
+  if (!value.unit.empty()) message_.fields.push_back({"unit", "unit", value.unit, 0, true});
+  if (!value.quality.empty())
+    message_.fields.push_back({"quality", "quality", in_words(value.quality), 0, true});
+  const std::size_t earlier_ends = batch_->hold_ends.size();
+  const std::size_t earlier_offers = batch_->offers.size();
+  batch_->add(message_, *mapping_);
+  if (!value.is_historical && !before_absence_.empty()) check_absence(origin, first_end, earlier_offers);
+  using enum Batch::HoldEnd::Kind;
+  if (value.is_historical) {
+    if (!message_.time.problem.empty()) batch_->hold_ends.resize(earlier_ends);  // It is of some past.
+    for (Batch::HoldEnd& end : std::span(batch_->hold_ends).subspan(earlier_ends)) end.kind = past;
+  }
+  if (batch_->offers.size() > earlier_offers && (value.is_historical || !origin.is_birth)) {
+    const Micros sent = time_of(origin.sent_unix_ms, batch_->arrival()).value_or(batch_->arrival());
+    batch_->announce(earlier_offers, value.is_historical ? before_history : before_current, sent);
+  }
+}
+
+// A birth with another value shows that a change was lost, at any time in the absence.
+void SparkplugReader::check_absence(const sparkplug::Host::Origin& origin, std::size_t first_end,
+                                    std::size_t first_offer) {
+  const std::optional<Slot> sensor = find_sensor();
+  if (!sensor) return;
+  const auto before = before_absence_.extract(table_->sensors()[*sensor].name);
+  if (!before || !origin.follows_deafness || !table_->is_held(*sensor)) return;
+  if (batch_->offers.size() > first_offer && batch_->offers.back().value.steps == before.mapped().steps)
+    return;
+  batch_->hold_ends.insert(
+      batch_->hold_ends.begin() + static_cast<std::ptrdiff_t>(first_end),
+      {*sensor, before.mapped().unix_time, first_offer, Batch::HoldEnd::Kind::past, batch_->arrival()});
+}
+
+// A held value of a birth has the node's time, while a change may have that of a device whose clock is
+// behind.
+void SparkplugReader::keep_after_birth(const sparkplug::Host::Origin& origin) {
+  std::optional<Micros>& time = message_.time.unix_time;
+  if (!time || !origin.born_unix_ms || origin.sent_unix_ms < origin.born_unix_ms) return;
+  const std::optional<Micros> born = time_of(origin.born_unix_ms, batch_->arrival());
+  if (!born || *time >= *born) return;
+  const std::optional<Slot> sensor = find_sensor();
+  if (sensor && table_->is_held(*sensor)) time = *born + 1;
+}
+
+void SparkplugReader::on_dead(std::string_view publisher, std::string_view metric,
+                              std::optional<Micros> unix_time) {
+  name_metric(publisher, metric);
+  if (const std::optional<Slot> sensor = find_sensor())
+    batch_->end_hold(*sensor, unix_time.value_or(batch_->arrival()));
+}
+
+void SparkplugReader::on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) {
+  on_unread(publisher, unix_time);
+}
+
+bool SparkplugReader::on_unread(std::string_view publisher, std::optional<Micros> unix_time) {
+  return batch_->end_holds_of(with_dots(publisher), unix_time.value_or(batch_->arrival()));
+}
+
+void SparkplugReader::on_refused(std::string_view publisher, std::string_view cause) {
+  batch_->add_malformed(publisher, cause);
+}
+
+void SparkplugReader::on_warning(const std::string& warning) { spdlog::warn("{}", warning); }
+
+}  // namespace grove::gateway

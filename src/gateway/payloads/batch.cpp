@@ -1,0 +1,382 @@
+#include "gateway/payloads/batch.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+namespace grove::gateway {
+namespace {
+
+constexpr std::size_t few_annotations = 8;
+
+std::optional<Batch::Offer> offer_if_good(const ReadingContext& reading, const Mapping::Rule* rule,
+                                          Micros arrival) {
+  Batch::Offer offer{.sensor = reading.match.sensor};
+  bool zone_is_assumed = false;
+  Measurement measurement;
+  if (reading.check_quantity() || (!reading.annotations.empty() && reading.check_quality()) ||
+      reading.find_time(arrival, offer.unix_time, zone_is_assumed) ||
+      reading.find_steps(rule, measurement, offer.value.steps))
+    return std::nullopt;
+  return offer;
+}
+
+}  // namespace
+
+void Batch::add(const Message& message, const Mapping& mapping) {
+  derivations_.clear();
+  if (!annotations_.read(message, mapping, table_)) {
+    return add_malformed(message.device, "one object has more than 1,000 times, units and flags");
+  }
+  const std::size_t earlier_offers = offers.size();
+  const SensorTable::Name* const device = table_.find_name(message.device);
+  const std::vector<NamedUnit>& units = units_of_measurement(message, mapping);
+  const bool has_many_annotations = annotations_.all().size() > few_annotations;
+  if (has_many_annotations) read_sensors_.clear();
+  unmatched_.clear();
+  bool names_a_sensor = false;
+  bool has_ignored = false;
+  has_refused_in_message_ = false;
+  for (const Message::Field& field : message.fields) {
+    if (field.is_tag) continue;
+    std::optional<std::string_view> name = mapping.field_name(field.path);
+    if (!name || matches(mapping.ignore, field.path)) {
+      has_ignored = true;
+      continue;
+    }
+    const Mapping::Rule* const rule = mapping.rule_for(*name);
+    if (rule != nullptr && !rule->as.empty()) name = rule->as;
+    if (const std::optional<SensorTable::Match> match = table_.match(device, message.device, *name, name_)) {
+      names_a_sensor = true;
+      if (has_many_annotations && repeats_a_sensor(field, match->sensor)) continue;
+      add_reading({message, field, annotations_, mapping, *match, units, table_}, rule);
+    } else if (!annotations_.has(field)) {
+      refuse(name_for(message, *name), {Verdict::unknown_sensor});
+      unmatched_.emplace_back(&field, *name);
+    }
+  }
+  if (!unmatched_.empty() || message.fields.size() != last_field_count_)
+    note_unused(message, mapping, names_a_sensor);
+  if (offers.size() > earlier_offers) return;
+  if (!has_refused_in_message_) {
+    if (!has_ignored) add_malformed(message.device, "it has no value, or only a time, a unit or a state");
+  } else if (loss_count++ == 0) {
+    first_loss = fmt::format("{}: {}", telling_refusal_.name, telling_refusal_.verdict);
+    if (!telling_refusal_.cause.empty()) first_loss += ": " + telling_refusal_.cause;
+  }
+}
+
+// Each reading is compared with each annotation, so a short message must not hold the same one many times.
+bool Batch::repeats_a_sensor(const Message::Field& field, Slot sensor) {
+  if (read_sensors_.emplace(field.object, sensor).second) return false;
+  refuse(table_.sensors()[sensor].name, {Verdict::duplicate});
+  return true;
+}
+
+std::string_view Batch::name_for(const Message& message, std::string_view field) {
+  return SensorTable::full_name(message.device.substr(0, max_name_bytes), field, name_);
+}
+
+void Batch::note_unused(const Message& message, const Mapping& mapping, bool names_a_sensor) {
+  UnusedFields& unused = table_.unused_fields();
+  if (!names_a_sensor) {
+    for (const auto& [field, name] : unmatched_) unused.note_sensor(name_for(message, name));
+    return;
+  }
+  for (const auto& [field, name] : unmatched_)
+    unused.note_field(message, *field, name_for(message, name), arrival_);
+  // Lines come in long runs of one shape, and need not each pay for this.
+  if (std::exchange(last_field_count_, message.fields.size()) == message.fields.size()) return;
+  const auto note = [&](const Message::Field& field) {
+    const bool names_device =
+        !field.text.empty() &&
+        message.device.substr(0, max_name_bytes).find(field.text) != std::string_view::npos;
+    const bool is_reading = !field.is_tag && table_.match(nullptr, message.device, field.path, name_);
+    if (!names_device && !is_reading && !matches(mapping.ignore, field.path) &&
+        mapping.field_name(field.path))
+      unused.note_field(message, field, "", arrival_);
+  };
+  for (const Message::Field& field : message.fields) {
+    if (field.is_tag && !message.measurement.empty() && !annotations_.has(field)) note(field);
+  }
+  for (const Annotation& annotation : annotations_.all()) {
+    const bool may_matter = !annotation.subject.empty() || annotation.quality == Quality::unclear;
+    if (may_matter && !annotation.is_used) note(*annotation.field);
+  }
+}
+
+void Batch::add(const Sample& sample) {
+  sample_.device = sample.device;
+  sample_.time = {sample.unix_time};
+  sample_.fields.assign(1, {sample.field, sample.field, sample.value});
+  add(sample_, mappings().conventions());
+}
+
+void Batch::add_measured(const SensorTable::Name& sensor, Measurement measurement, Micros unix_time) {
+  measurement.calibration = sensor.calibration;
+  const bool has_unit =
+      !measurement.unit.empty() || (sensor.calibration != nullptr && !sensor.calibration->unit.empty());
+  if (const NamedUnit named = as_name_of_device(sensor.unit_in_name); !has_unit && named.unit != nullptr) {
+    const bool is_scaled = measurement.factor != Decimal{1, 0} || sensor.has_own_factor();
+    if (named.has_factor && !is_scaled) {
+      return add_refused(
+          sensor.sensor,
+          {Verdict::wrong_unit, R"(its name may state a factor; give the sensor its "scale" or "unit")"},
+          unix_time);
+    }
+    // A factor with no unit may be there to convert from that one, or only to place the point.
+    if (!sensor.metric->is_in(named.unit) && (!named.is_sure() || is_scaled)) {
+      return add_refused(
+          sensor.sensor,
+          {Verdict::wrong_unit,
+           fmt::format(
+               R"(the unit {} may be what its name says; give the sensor its "unit" in the campus file)",
+               named.spelling())},
+          unix_time);
+    }
+    measurement.unit = named.spelling();
+  }
+  const ParsedValue value = sensor.metric->parse(measurement);
+  if (!value.refusal) return offers.push_back({sensor.sensor, value, unix_time});
+  const bool has_wrong_unit = value.refusal == Verdict::wrong_unit;
+  add_refused(sensor.sensor,
+              {*value.refusal, has_wrong_unit ? sensor.metric->describe_wrong_unit(measurement) : ""},
+              unix_time);
+}
+
+void Batch::add_refused(Slot sensor, Objection objection, Micros unix_time) {
+  end_hold(sensor, unix_time);
+  refuse(table_.sensors()[sensor].name, std::move(objection), unix_time);
+}
+
+// A value that is stale or has a bad time has still shown that the one before it is no longer true.
+void Batch::end_hold_by_objection(const ReadingContext& reading, Verdict verdict, Micros unix_time) {
+  const std::size_t earlier_ends = hold_ends.size();
+  end_hold(reading.match.sensor, verdict == Verdict::stale ? unix_time : arrival_);
+  for (HoldEnd& end : std::span(hold_ends).subspan(earlier_ends)) {
+    end.keeps_place = verdict != Verdict::stale;
+    if (end.kind == HoldEnd::Kind::unstamped) end.stated_time = reading.time_in_fields(arrival_);
+  }
+}
+
+void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule) {
+  Offer offer{.sensor = reading.match.sensor};
+  const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };
+  if (!is_in_reach(offer.sensor)) {
+    if (table_.is_held(offer.sensor))
+      out_of_reach.push_back({offer.sensor, offer_if_good(reading, rule, arrival_)});
+    return refuse(name(),
+                  {Verdict::unknown_sensor, fmt::format("it is no sensor of the segment {}",
+                                                        provenance.segment.substr(0, max_name_bytes))});
+  }
+  if (auto objection = reading.check_quantity()) return refuse(name(), std::move(*objection));
+  bool zone_is_assumed = false;
+  if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed)) {
+    end_hold_by_objection(reading, objection->verdict, offer.unix_time);
+    return refuse(name(), std::move(*objection));
+  }
+  const auto refuse_value = [&](Objection objection) {
+    end_hold(offer.sensor, offer.unix_time);
+    refuse(name(), std::move(objection), offer.unix_time);
+  };
+  if (!annotations_.empty()) {
+    if (auto objection = reading.check_quality()) return refuse_value(std::move(*objection));
+  }
+  Measurement measurement;
+  if (auto objection = reading.find_steps(rule, measurement, offer.value.steps)) {
+    return refuse_value(std::move(*objection));
+  }
+  if (!provenance.doubt.empty() && !reading.has_own_time(arrival_))
+    return refuse(name(), {Verdict::duplicate, std::string(provenance.doubt)});
+  if (may_have_counted_elsewhere(offer.sensor) && !reading.has_own_time(arrival_)) {
+    end_hold(offer.sensor, arrival_);
+    return refuse(name(), {Verdict::duplicate, "the gateway that had this sensor may have counted it"});
+  }
+  if (provenance.detours != nullptr && provenance.detours->contains(name()) &&
+      !reading.has_own_time(arrival_)) {
+    end_hold(offer.sensor, arrival_);
+    return refuse(name(), {Verdict::duplicate, "another broker may have brought it before"});
+  }
+  if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
+  if (offer.unix_time != arrival_ && !reading.has_own_time(arrival_))
+    offers_with_ages_.push_back(offers.size());
+  offers.push_back(offer);
+  derivations_.push_back({&reading.field, offer.sensor, reading.match.metric, measurement});
+}
+
+std::vector<std::size_t> Batch::untimed_offers() const {
+  std::vector<std::size_t> places;
+  for (std::size_t place = 0; place < offers.size(); ++place) {
+    if (offers[place].unix_time == arrival_ || std::ranges::binary_search(offers_with_ages_, place))
+      places.push_back(place);
+  }
+  return places;
+}
+
+void Batch::withdraw(std::span<const Copy> copies, std::string_view doubt) {
+  if (copies.empty()) return;
+  std::vector<HoldEnd> new_ends;
+  for (const Copy& copy : copies) {
+    const Slot sensor = offers[copy.offer].sensor;
+    const std::string& name = table_.sensors()[sensor].name;
+    add_doubtful(name, doubt);
+    if (copy.ends_hold)
+      new_ends.push_back({sensor, arrival_, copy.offer, HoldEnd::Kind::unstamped, arrival_});
+    if (!copy.is_harmless && loss_count++ == 0)
+      first_loss = fmt::format("{}: {}: {}", name, to_string(Verdict::duplicate), doubt);
+  }
+  const auto is_copy = [&](std::size_t place) {
+    return std::ranges::binary_search(copies, place, {}, &Copy::offer);
+  };
+  const auto move_up = [&](std::size_t& place) {
+    place -= std::ranges::lower_bound(copies, place, {}, &Copy::offer) - copies.begin();
+  };
+  std::erase_if(offers, [&](const Offer& offer) { return is_copy(&offer - offers.data()); });
+  std::ranges::merge(std::exchange(hold_ends, {}), new_ends, std::back_inserter(hold_ends), {},
+                     &HoldEnd::earlier_offers, &HoldEnd::earlier_offers);
+  for (HoldEnd& end : hold_ends) move_up(end.earlier_offers);
+  for (std::vector<std::size_t>* const places : {&offers_in_assumed_zones_, &offers_with_ages_}) {
+    std::erase_if(*places, is_copy);
+    std::ranges::for_each(*places, move_up);
+  }
+  last_offers_.clear();
+  indexed_offers_ = 0;
+}
+
+bool Batch::can_reuse_derivations() const {
+  return !annotations_.has_time() && std::ranges::all_of(derivations_, [&](const Derivation& one) {
+    return annotations_.is_mere_number(*one.field);
+  });
+}
+
+bool Batch::is_in_reach(Slot sensor) const {
+  return provenance.segment.empty() || provenance.segment == table_.sensors()[sensor].segment ||
+         (provenance.before_edit != nullptr &&
+          table_.has_left(sensor, provenance.segment, *provenance.before_edit));
+}
+
+// A topic that names the sensor's new segment has not reached it in the old one.
+bool Batch::may_have_counted_elsewhere(Slot sensor) const {
+  return (provenance.served != nullptr && table_.was_elsewhere(sensor, *provenance.served)) ||
+         (newcomers != nullptr && provenance.segment.empty() &&
+          std::ranges::binary_search(*newcomers, sensor));
+}
+
+void Batch::end_hold(Slot sensor, Micros unix_time) {
+  if (table_.sensors()[sensor].hold == 0) return;
+  if (!is_in_reach(sensor)) return out_of_reach.push_back({sensor, std::nullopt});
+  const HoldEnd::Kind kind = unix_time == arrival_ ? HoldEnd::Kind::unstamped : HoldEnd::Kind::stamped;
+  hold_ends.push_back({sensor, unix_time, offers.size(), kind, arrival_});
+}
+
+void Batch::restart_hold(Slot sensor) {
+  if (table_.sensors()[sensor].hold > 0 && is_in_reach(sensor))
+    hold_ends.push_back({sensor, arrival_, offers.size(), HoldEnd::Kind::restart, arrival_});
+}
+
+void Batch::announce(std::size_t offer, HoldEnd::Kind kind, Micros unix_time) {
+  const Slot sensor = offers[offer].sensor;
+  if (!table_.is_held(sensor)) return;
+  hold_ends.insert(std::ranges::upper_bound(hold_ends, offer, {}, &HoldEnd::earlier_offers),
+                   {sensor, unix_time, offer, kind, arrival_});
+}
+
+void Batch::order_hold_ends_by_time(std::size_t first_offer, std::size_t first_end) {
+  // The value behind a wrong time takes over anyway, and in a retry it could not revive the hold.
+  const auto is_needless = [&](const HoldEnd& end) {
+    return end.keeps_place && !has_no_offer_from(end.sensor, end.earlier_offers);
+  };
+  hold_ends.erase(std::remove_if(hold_ends.begin() + static_cast<std::ptrdiff_t>(first_end), hold_ends.end(),
+                                 is_needless),
+                  hold_ends.end());
+  const std::span<HoldEnd> ends = std::span(hold_ends).subspan(first_end);
+  if (ends.empty()) return;
+  std::map<Slot, std::size_t> newest_offers;
+  for (const HoldEnd& end : ends) newest_offers.emplace(end.sensor, offers.size());
+  for (std::size_t index = first_offer; index < offers.size(); ++index) {
+    const auto newest = newest_offers.find(offers[index].sensor);
+    if (newest == newest_offers.end()) continue;
+    if (newest->second == offers.size() || offers[index].unix_time >= offers[newest->second].unix_time)
+      newest->second = index;
+  }
+  for (HoldEnd& end : ends) {
+    if (end.keeps_place) continue;
+    const std::size_t newest = newest_offers.at(end.sensor);
+    if (newest < offers.size() && offers[newest].unix_time != arrival_ && end.stated_time &&
+        std::pair(offers[newest].unix_time, newest) >= std::pair(*end.stated_time, end.earlier_offers))
+      end.unix_time = *end.stated_time;
+    // Of two with one time, the second line is the later.
+    if (newest < offers.size() &&
+        std::pair(offers[newest].unix_time, newest) >= std::pair(end.unix_time, end.earlier_offers)) {
+      if (end.unix_time == offers[newest].unix_time) continue;
+      end.kind = HoldEnd::Kind::past;
+    }
+    end.earlier_offers = offers.size();
+  }
+  std::ranges::sort(ends, {},
+                    [](const HoldEnd& end) { return std::pair(end.earlier_offers, end.unix_time); });
+}
+
+bool Batch::has_no_offer_from(Slot sensor, std::size_t first) const {
+  for (; indexed_offers_ < offers.size(); ++indexed_offers_) {
+    if (table_.is_held(offers[indexed_offers_].sensor))
+      last_offers_[offers[indexed_offers_].sensor] = indexed_offers_;
+  }
+  const auto last = last_offers_.find(sensor);
+  return last == last_offers_.end() || last->second < first;
+}
+
+bool Batch::end_holds_of(std::string_view device, Micros unix_time) {
+  const std::vector<Slot> sensors = table_.held_sensors_of(device);
+  for (const Slot sensor : sensors) end_hold(sensor, unix_time);
+  return !sensors.empty();
+}
+
+void Batch::end_holds_by_message(std::string_view device, const Mapping& mapping) {
+  const std::size_t earlier_ends = hold_ends.size();
+  end_holds_of(device, arrival_);
+  for (HoldEnd& end : std::span(hold_ends).subspan(earlier_ends))
+    end.stated_time = time_of_message(annotations_, mapping, arrival_);
+}
+
+std::string Batch::cause_of(const Offer& offer, Verdict refusal) const {
+  const bool is_about_time = refusal == Verdict::late || refusal == Verdict::beyond_horizon;
+  const auto number = static_cast<std::size_t>(&offer - offers.data());
+  if (!is_about_time || !std::ranges::binary_search(offers_in_assumed_zones_, number)) return "";
+  return describe_other_zone(offer.unix_time, arrival_);
+}
+
+void Batch::refuse(std::string_view name, Objection objection, std::optional<Micros> time) {
+  ++refused_counts[static_cast<std::size_t>(objection.verdict)];
+  name = name.substr(0, max_name_bytes);
+  const bool is_first = !std::exchange(has_refused_in_message_, true);
+  if (loss_count == 0 && (is_first || objection.verdict != Verdict::unknown_sensor)) {
+    telling_refusal_.name = name;
+    telling_refusal_.verdict = to_string(objection.verdict);
+    telling_refusal_.cause = objection.cause;
+  }
+  if (refusals.size() == max_described) return;
+  refusals.push_back({std::string(name), to_string(objection.verdict), std::move(objection.cause), time});
+}
+
+void Batch::add_malformed(std::string_view where, std::string_view cause) {
+  ++malformed_count;
+  where = where.substr(0, max_name_bytes);
+  if (loss_count++ == 0) first_loss = fmt::format("{}: {}", where, cause);
+  if (refusals.size() < max_described)
+    refusals.push_back({std::string(where), malformed_verdict, std::string(cause)});
+}
+
+const std::vector<NamedUnit>& Batch::units_of_measurement(const Message& message, const Mapping& mapping) {
+  // A measurement that names the device is read as that name.
+  const bool may_hold_unit =
+      message.measurement.data() != message.device.data() && !(mapping.unit && mapping.unit->empty());
+  const std::string_view measurement = may_hold_unit ? message.measurement : "";
+  if (measurement != last_measurement_) {
+    last_measurement_ = measurement;
+    last_measurement_units_ = recall<units_in_measurement>(measurement);
+  }
+  return last_measurement_units_;
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "gateway/payloads/mapping.h"
+#include "gateway/payloads/metric_reader.h"
+#include "gateway/payloads/text.h"
+#include "gateway/payloads/unused_fields.h"
+#include "model/campus/campus.h"
+#include "model/readings/named_unit.h"
+
+namespace grove::gateway {
+
+// A sensor's place in the gateway's list.
+using Slot = std::uint32_t;
+
+struct GatewaySensor {
+  std::string name;
+  std::string metric;
+  SensorId id = 0;
+  Micros hold = 0;  // 0 if its values are not held.
+  std::shared_ptr<const Calibration> calibration;
+  std::string segment;
+};
+
+// What a gateway serves.
+struct Served {
+  std::uint32_t campus_version = 0;
+  std::vector<std::string> segments;  // Sorted.
+  bool had_rival = false;             // Another gateway has since served one of the segments that it has now.
+
+  bool operator==(const Served&) const = default;
+  GROVE_FIELDS(campus_version, segments)
+};
+
+// A gateway's sensors, by the names that devices use.
+class SensorTable {
+ public:
+  // `aliases` gives the sensor for each other name. Those of sensors that are not listed are left out.
+  SensorTable(const Campus& campus, std::span<const SensorId> sensors,
+              const std::map<std::string, std::string>& aliases = {}, Mappings mappings = {});
+
+  const std::vector<GatewaySensor>& sensors() const { return sensors_; }
+
+  // The same as in sensors(), but packed, for what is done to each reading.
+  SensorId id_of(Slot sensor) const { return briefs_[sensor].id; }
+  bool is_held(Slot sensor) const { return briefs_[sensor].is_held; }
+
+  const Served& served() const { return served_; }
+  // Whether the sensor has since been in a segment that others may have served at that time.
+  bool was_elsewhere(Slot sensor, const Served& since) const;
+  // Likewise, and it has moved on from there.
+  bool has_moved_in(Slot sensor, const Served& since) const;
+  // Whether it has since moved out of this segment, which others did not serve.
+  bool has_left(Slot sensor, std::string_view segment, const Served& since) const;
+  // Whether that is so for any sensor.
+  bool has_own_moves(const Served& since) const;
+
+  const Mappings& mappings() const { return mappings_; }
+
+  // Each edit of the campus starts it afresh.
+  UnusedFields& unused_fields() const { return unused_fields_; }
+
+  // A sensor's own name, or an alias.
+  struct Name {
+    Slot sensor = 0;
+    const MetricReader* metric = nullptr;
+    NamedUnit unit_in_name;
+    const Calibration* calibration = nullptr;
+
+    // If so, that may be what converts the unit of its name.
+    bool has_own_factor() const {
+      return calibration != nullptr &&
+             (calibration->scale != Decimal{1, 0} || calibration->offset.units != 0);
+    }
+  };
+
+  struct Match : Name {
+    bool is_by_field = false;  // The name ends in the field's, as opposed to the device's.
+  };
+
+  // In any Unicode form. Null if there is none.
+  const Name* find_name(std::string_view name) const;
+  void for_each_name(const auto& visit) const {
+    for (const auto& [spelling, name] : names_) visit(spelling);
+  }
+  // The sensor DEVICE, if the field is `value` or that sensor's metric, and otherwise DEVICE.FIELD. A field
+  // that ends in .value is also tried without that. `as_device` is find_name(device).
+  std::optional<Match> match(const Name* as_device, std::string_view device, std::string_view field,
+                             std::string& storage) const;
+
+  // The sensor with a hold whose own name this is.
+  std::optional<Slot> held_sensor(const std::string& name) const;
+  // The sensors with a hold that are named DEVICE or DEVICE.FIELD.
+  std::vector<Slot> held_sensors_of(std::string_view device) const;
+
+  // May view `storage`.
+  static std::string_view full_name(std::string_view device, std::string_view field, std::string& storage);
+
+ private:
+  struct Brief {
+    SensorId id = 0;
+    bool is_held = false;
+  };
+
+  struct FormerHome {
+    std::string segment;
+    std::uint32_t left_in = 0;  // The campus version that gave the sensor its next id.
+  };
+
+  bool was_others(const std::string& segment, const Served& then) const;
+  void add_name(const std::string& spelling, Name name);
+
+  std::vector<GatewaySensor> sensors_;
+  std::vector<Brief> briefs_;
+  Served served_;
+  absl::flat_hash_map<std::string, std::uint32_t> filled_in_;  // The version of each segment's first sensor.
+  std::multimap<Slot, FormerHome> former_homes_;
+  std::map<std::string, MetricReader> metrics_;
+  // The hash table holds little, so that it stays in the processor's cache.
+  std::deque<std::pair<std::string, Name>> names_;
+  absl::flat_hash_map<absl::string_view, const Name*> by_name_;
+  std::map<std::string, Slot> held_by_name_;
+  absl::flat_hash_map<std::string, Slot> held_by_own_name_;
+  Mappings mappings_;
+  std::size_t max_name_bytes_ = 0;  // In any Unicode form.
+  mutable UnusedFields unused_fields_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,1 @@
+grove_module(gateway grove_api grove_gateway_bacnet grove_gateway_modbus grove_gateway_mqtt grove_hosts grove_journal_files grove_process)

@@ -1,0 +1,47 @@
+#include "gateway/process/api_asker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/net/event_loop.h"
+#include "nodes/api/api_client.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr std::chrono::milliseconds api_patience{0};  // Each replica is asked once.
+constexpr std::chrono::milliseconds look_period{250};
+// A relay that is in reach mostly answers within this.
+constexpr Micros relay_patience = 250 * millisecond;
+
+}  // namespace
+
+ApiAsker::ApiAsker(Deployment deployment, Intake& intake, std::function<void(std::exception_ptr)> on_failure)
+    : deployment_(std::move(deployment)),
+      intake_(intake),
+      on_failure_(std::move(on_failure)),
+      thread_([this](const std::stop_token& stop) {
+        std::mutex mutex;
+        std::unique_lock lock(mutex);
+        while (!std::condition_variable_any().wait_for(lock, stop, look_period,
+                                                       [&] { return stop.stop_requested(); }))
+          ask();
+      }) {}
+
+void ApiAsker::ask() try {
+  std::optional<Membership::Question> question;
+  const SegmentId segment = intake_.with_host([&](const Host& host) {
+    if (EventLoop::now() - host.membership.unanswered_since() >= relay_patience)
+      question = host.membership.question();
+    return host.asking_segment();
+  });
+  if (!question) return;
+  const GatewayAnswer answer =
+      ApiClient(api_addresses(deployment_), api_patience).report_host(segment, question->report);
+  intake_.with_host([&](Host& host) { host.hear(question->number, answer, Intake::now()); });
+} catch (const OldSpool&) {
+  on_failure_(std::current_exception());
+} catch (const std::exception& error) {
+  spdlog::debug("the collector's API does not answer: {}", error.what());
+}
+
+}  // namespace grove::gateway

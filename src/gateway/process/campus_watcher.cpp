@@ -1,0 +1,109 @@
+#include "gateway/process/campus_watcher.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <utility>
+
+#include "base/errors.h"
+#include "gateway/host/journal_campus.h"
+#include "io/deploy/files.h"
+#include "model/campus/restored_ids.h"
+#include "nodes/api/api_client.h"
+
+namespace grove::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::seconds look_period{1};
+constexpr std::chrono::seconds api_patience{2};
+
+// A restore takes the collector's version back, and edits from an old directory count up from there.
+bool follows_restore(const Campus& next, const Campus& own) {
+  return keeps_ids(own, next) && encode_numbered(next) != encode_numbered(own);
+}
+
+// An id is never dropped or brought back, so such a campus cannot be the backup's.
+bool adds_or_retires_ids(const Campus& next, const Campus& own) {
+  bool retires = false;
+  own.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    retires |= !sensor.retired() && next.sensors.stores(id) && next.sensors[id].retired();
+  });
+  return retires || !keeps_ids(next, own);
+}
+
+}  // namespace
+
+CampusWatcher::CampusWatcher(Deployment deployment, const fs::path& spool_folder,
+                             std::vector<std::string> segments)
+    : deployment_(std::move(deployment)),
+      fetched_file_(spool_folder / numbered_campus_name),
+      segments_(std::move(segments)) {}
+
+Campus CampusWatcher::newest() const {
+  Campus campus = deployment_.campus();
+  if (!fs::exists(fetched_file_)) return campus;
+  const Campus fetched = decode_numbered(read_text_file(fetched_file_));
+  return fetched.version > campus.version ? *with_segments_of(fetched, cut(campus)) : campus;
+}
+
+Campus CampusWatcher::cut(const Campus& campus, const Campus* earlier) const {
+  const Slicer slicer(campus);
+  SegmentIds segments = slicer.segments().matching(segments_);
+  if (earlier != nullptr) segments.merge(own_segments(*earlier));
+  return slicer.slice(segments);
+}
+
+void CampusWatcher::start(Gateway gateway) {
+  gateway_ = std::move(gateway);
+  thread_ = std::jthread([this](const std::stop_token& stop) { watch(stop); });
+}
+
+void CampusWatcher::watch(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::string last_error;
+  while (!std::condition_variable_any().wait_for(lock, stop, look_period,
+                                                 [&] { return stop.stop_requested(); })) {
+    try {
+      look();
+    } catch (const std::exception& error) {
+      if (std::exchange(last_error, error.what()) != error.what())
+        spdlog::warn("cannot get the newest campus, and goes on with version {}: {}",
+                     gateway_.campus()->version, error.what());
+    }
+  }
+}
+
+void CampusWatcher::look() {
+  const std::shared_ptr<const Campus> own = gateway_.campus();
+  bool is_requested = is_requested_.exchange(false);
+  const fs::file_time_type written_at = fs::last_write_time(deployment_.numbered_campus_file());
+  if (std::exchange(written_at_, written_at) != written_at) {
+    auto written = std::make_shared<const Campus>(cut(deployment_.campus(), own.get()));
+    ::malloc_trim(0);  // A lab's directory has the whole campus.
+    installed_.clear();
+    if (written->version > own->version) return gateway_.follow(std::move(written));
+    // Only the collector can tell a restore from a directory that is behind.
+    const bool is_news = !fs::exists(fetched_file_) || fs::last_write_time(fetched_file_) < written_at;
+    if (is_news && follows_restore(*written, *own)) installed_ = encode_numbered(*written);
+    is_requested |= !installed_.empty();
+  }
+  if (!is_requested) return;
+
+  const auto next = std::make_shared<const Campus>(
+      cut(ApiClient(api_addresses(deployment_), api_patience).campus(), own.get()));
+  const std::string stored = encode_numbered(*next);
+  // The backup's own campus would bring back scales that have been corrected since.
+  const bool is_edit_after_restore =
+      follows_restore(*next, *own) && (adds_or_retires_ids(*next, *own) || stored == installed_);
+  if (next->version <= own->version && !is_edit_after_restore) return;
+  gateway_.follow(next);
+  installed_.clear();
+  // A restart needs it to find its relays.
+  replace_file(fetched_file_, stored, Sync::yes);
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <thread>
+
+#include "io/deploy/deployment.h"
+#include "model/campus/slice.h"
+
+namespace grove::gateway {
+
+// Finds later versions of the campus, on a thread of its own: in the deployment's directory, where
+// `grove apply` writes them, and on request at the collector's API. It offers the gateway's slice of each.
+class CampusWatcher {
+ public:
+  // Both are called on the watcher's thread. The second may throw UserError.
+  struct Gateway {
+    std::function<std::shared_ptr<const Campus>()> campus;
+    std::function<void(std::shared_ptr<const Campus>)> follow;
+  };
+
+  // `segments` are names and patterns.
+  CampusWatcher(Deployment deployment, const std::filesystem::path& spool_folder,
+                std::vector<std::string> segments);
+
+  // The deployment's campus, or a newer one that an earlier run has fetched. It is not cut.
+  Campus newest() const;
+  // It also keeps the segments of `earlier`, since the journal may have leases there.
+  Campus cut(const Campus& campus, const Campus* earlier = nullptr) const;
+
+  void start(Gateway gateway);
+  void stop() { thread_ = {}; }
+  // Thread-safe.
+  void request() { is_requested_ = true; }
+
+ private:
+  void watch(const std::stop_token& stop);
+  void look();
+
+  Deployment deployment_;
+  std::filesystem::path fetched_file_;
+  std::vector<std::string> segments_;
+  Gateway gateway_;
+  std::filesystem::file_time_type written_at_;
+  std::string
+      installed_;  // The directory's campus, if it came after the one in use and has no higher version.
+  std::atomic<bool> is_requested_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace grove::gateway

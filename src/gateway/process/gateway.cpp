@@ -1,0 +1,430 @@
+#include "gateway/process/gateway.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <list>
+#include <random>
+
+#include "gateway/admission/arrears.h"
+#include "gateway/admission/recent_refusals.h"
+#include "gateway/host/steward.h"
+#include "gateway/modbus/modbus_input.h"
+#include "gateway/payloads/aliases.h"
+#include "gateway/process/api_asker.h"
+#include "gateway/process/campus_watcher.h"
+#include "gateway/process/journal_thread.h"
+#include "gateway/process/metrics.h"
+#include "gateway/process/segment_links.h"
+#include "gateway/process/service_mark.h"
+#include "gateway/process/spool_folder.h"
+#include "io/deploy/node_address.h"
+#include "io/net/line_printer.h"
+#include "io/process/error_log.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr Micros tick = 100 * millisecond;
+constexpr Micros summary_period = 60 * second;
+constexpr Micros link_retry_pause = 2 * second;
+constexpr Micros withdrawal_patience = 2 * second;
+constexpr Micros notable_clock_error = 2 * second;
+
+std::string log_unprinted_verdicts(std::uint64_t count) {
+  spdlog::warn("{} verdicts were not printed, since their reader fell behind", count);
+  return {};
+}
+
+// The process: it wires the inputs, the intake and the links together, and runs the loop that drives the
+// links.
+class Gateway {
+ public:
+  explicit Gateway(const GatewaySettings& settings);
+  Gateway(const Gateway&) = delete;
+  ~Gateway();
+
+  void run();
+
+ private:
+  using Order = Steward::Order;
+
+  // A version of the campus, and the names by which inputs find its sensors.
+  struct Edition {
+    std::shared_ptr<const Campus> campus;
+    std::shared_ptr<const SensorTable> table;
+  };
+
+  Edition edition() const;
+  Surroundings surroundings();
+  void wake_links();
+  void follow_campus();
+  void renew_links();
+  std::pair<std::string, NetworkSettings> first_key(const Campus& campus);
+  bool are_brokers_connected() const {
+    return !brokers_.empty() && std::ranges::all_of(brokers_, &MqttInput::connected);
+  }
+  void review();
+  void start_inputs();
+  void stop_inputs();
+  void stop_taking();
+  bool is_dismissed() const { return is_regular_file(deployment_.dismissal_mark(settings_.spool_folder)); }
+  void ask_for_handover();
+  void hand_over();
+  void run_until(Micros deadline, const std::function<bool(Host&)>& is_done);
+  std::string metrics();
+  void log_summary();
+  void report_troubles();
+
+  const GatewaySettings& settings_;
+  const Deployment deployment_;
+  EventLoop loop_;
+  Steward steward_;
+  CampusWatcher watcher_;
+  mutable std::mutex edition_mutex_;
+  Edition edition_;
+  Aliases aliases_;
+  VerdictOutbox outbox_;
+  LinePrinter printer_{STDOUT_FILENO, log_unprinted_verdicts};
+  SpoolFolder folder_;
+  ServiceMark service_{settings_.spool_folder};
+  std::set<SegmentId> woken_;  // Under the intake's lock.
+  Host host_;                  // Only through the intake.
+  Intake intake_{host_};
+  std::optional<JournalThread> journal_;
+  std::optional<ApiAsker> api_asker_;
+  SegmentLinks links_;
+  std::set<SegmentId> linked_segments_;
+  std::string link_problem_;
+  std::string described_;
+  VerdictCounts summarized_;
+  RecentRefusals refusals_;
+  Timer link_retry_{loop_, [this] { renew_links(); }};
+  Timer tick_{loop_, [this] { review(); }};
+  Timer summary_{loop_, [this] { log_summary(); }};
+  Timer trouble_tick_{loop_, [this] { report_troubles(); }};
+
+  const InputContext context_;
+  // These run for one term of the ownership. The mutex is for the thread that reads their metrics.
+  std::mutex inputs_mutex_;
+  std::list<MqttInput> brokers_;
+  std::optional<ModbusInput> modbus_;
+  std::optional<BacnetInput> bacnet_;
+  std::optional<HttpInput> http_;
+};
+
+std::uint64_t random_id() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 62)(random);
+}
+
+Campus checked_campus(const CampusWatcher& watcher, const GatewaySettings& settings) {
+  const Campus campus = watcher.newest();
+  settings.choice.check(campus);
+  // Only the whole campus can tell a misspelt sensor from another site's.
+  if (!settings.aliases_file.empty()) read_aliases(settings.aliases_file, campus);
+  return watcher.cut(campus);
+}
+
+Aliases aliases_for(const Campus& campus, const GatewaySettings& settings) {
+  return settings.aliases_file.empty() ? Aliases{} : read_aliases(settings.aliases_file, campus);
+}
+
+IntakeSettings intake_settings(const GatewaySettings& settings) {
+  IntakeSettings intake = settings.intake;
+  for (const MqttSettings& broker : settings.brokers) intake.sessions.push_back(session_name(broker.broker));
+  return intake;
+}
+
+void rethrow_unless_stopped(const std::exception_ptr& input_error) try {
+  std::rethrow_exception(input_error);
+} catch (const NotServing& reason) {
+  spdlog::info("an input's last readings were not acknowledged: {}", reason.what());
+}
+
+Gateway::Gateway(const GatewaySettings& settings)
+    : settings_(settings),
+      deployment_(settings.deployment),
+      watcher_(deployment_, settings.spool_folder, settings.choice.segments),
+      edition_{std::make_shared<const Campus>(checked_campus(watcher_, settings))},
+      aliases_(aliases_for(*edition_.campus, settings)),
+      folder_(settings.spool_folder, settings.spool_was_moved, fmt::format("{:016x}", random_id())),
+      host_({settings.name, settings.choice, intake_settings(settings)}, folder_.record(), edition_.campus,
+            service_.absence(), surroundings(), Intake::now()),
+      links_(loop_, deployment_, intake_, [this] { watcher_.request(); }),
+      context_{[this] { return edition().table; }, intake_,
+               [this](const std::exception_ptr& error) {
+                 loop_.post([error] { rethrow_unless_stopped(error); });
+               }} {
+  for (const int signal : {SIGINT, SIGTERM}) {
+    loop_.on_signal(signal, [this] {
+      steward_.stop();
+      stop_taking();
+    });
+  }
+  loop_.on_signal(SIGHUP, [this] { renew_links(); });
+  loop_.on_signal(SIGUSR1, [this] { ask_for_handover(); });
+  const auto [segment, network] = first_key(*edition_.campus);
+  journal_.emplace(intake_, folder_, network, settings.copy_address, random_id(), JournalLimits{});
+  // A campus that it has fetched may have a segment whose key comes only with the next bundle.
+  if (edition_.campus->version <= deployment_.campus().version) links_.follow_host();
+  follow_campus();
+  // A standby should hear of a bad setting now, and not when it takes over.
+  start_inputs();
+  stop_inputs();
+  journal_->start(context_.fail);
+  api_asker_.emplace(deployment_, intake_, context_.fail);
+  watcher_.start({[this] { return intake_.with_host([](const Host& host) { return host.campus(); }); },
+                  [this](const std::shared_ptr<const Campus>& campus) {
+                    intake_.with_host([&](Host& host) { host.follow(campus, Intake::now()); });
+                    loop_.post([this] { review(); });
+                  }});
+  is_dismissed() ? ask_for_handover() : review();
+  summary_.set(EventLoop::now() + summary_period);
+  report_troubles();
+}
+
+Gateway::~Gateway() {
+  // A take() that waits would keep its input from ending.
+  intake_.stop_taking();
+  watcher_.stop();
+}
+
+Gateway::Edition Gateway::edition() const {
+  const std::scoped_lock lock(edition_mutex_);
+  return edition_;
+}
+
+Surroundings Gateway::surroundings() {
+  const bool publishes = !settings_.brokers.empty() && !settings_.brokers.front().verdict_topic.empty();
+  return {.random = random_id,
+          .note = [](const std::string& text) { spdlog::warn("{}", text); },
+          .verdict_lines =
+              [this, publishes](std::string_view lines) {
+                printer_.print(lines);
+                if (publishes) outbox_.put(lines);
+              },
+          .request_campus = [this] { watcher_.request(); },
+          .wake_scribe = [this] { journal_->wake(); },
+          .wake_uplink =
+              [this](SegmentId segment) {
+                if (woken_.empty()) loop_.post([this] { wake_links(); });
+                woken_.insert(segment);
+              }};
+}
+
+void Gateway::wake_links() {
+  const bool serves = intake_.with_host([&](Host& host) {
+    for (const SegmentId segment : std::exchange(woken_, {})) links_.wake(segment);
+    return host.phase(Intake::now()) == Phase::serving;
+  });
+  // The inputs need not wait for the tick.
+  if (serves && !steward_.runs_inputs()) tick_.set(EventLoop::now());
+}
+
+// It shows the other hosts this key.
+std::pair<std::string, NetworkSettings> Gateway::first_key(const Campus& campus) {
+  const std::set<SegmentId> segments = SegmentIndex(campus).matching(settings_.choice.segments);
+  const auto has_key = [&](SegmentId id) {
+    const Segment& segment = campus.segments[id];
+    return !segment.relays.empty() && exists(deployment_.settings_file({Peer::Role::source, segment.name}));
+  };
+  const auto found = std::ranges::find_if(segments, has_key);
+  const SegmentId id = found != segments.end() ? *found : *segments.begin();
+  return {campus.segments[id].name, source_network_in(campus, id, deployment_)};
+}
+
+void Gateway::follow_campus() {
+  std::shared_ptr<const Campus> campus;
+  bool needs_links = false;
+  const std::uint64_t term = intake_.with_host([&](const Host& host) {
+    campus = host.campus();
+    needs_links = linked_segments_ != host.segments();
+    if (needs_links) linked_segments_ = host.segments();
+    return host.admission().term;
+  });
+  if (const Edition last = edition(); campus != last.campus || !last.table) {
+    try {
+      if (last.table) aliases_ = aliases_for(*campus, settings_);
+    } catch (const UserError& error) {
+      spdlog::warn("the aliases stay as they were: {}", error.what());
+    }
+    const std::vector<SensorId> sensors = settings_.choice.in(*campus);
+    auto table = std::make_shared<const SensorTable>(*campus, sensors, aliases_, settings_.mappings);
+    {
+      const std::scoped_lock lock(edition_mutex_);
+      edition_ = {campus, std::move(table)};
+    }
+    if (campus->version != last.campus->version)
+      spdlog::info("the campus is now at version {}", campus->version);
+    if (modbus_) modbus_->follow(*campus, sensors);
+    if (bacnet_) bacnet_->follow(*campus, sensors);
+    needs_links = true;
+  }
+  intake_.open(term);
+  if (needs_links) renew_links();
+}
+
+void Gateway::renew_links() try {
+  const std::shared_ptr<const Campus> campus = edition().campus;
+  auto [segment, network] = first_key(*campus);
+  journal_->reconfigure(std::move(network), campus);
+  intake_.with_host([&, &segment = segment](Host& host) { host.set_address(segment, journal_->address()); });
+  links_.follow_host();
+} catch (const UserError& error) {
+  if (std::exchange(link_problem_, error.what()) != error.what())
+    spdlog::error("a segment has no link until this is mended: {}", error.what());
+  link_retry_.set(EventLoop::now() + link_retry_pause);
+}
+
+void Gateway::review() {
+  tick_.set(EventLoop::now() + tick);
+  printer_.catch_up();
+  catch_up_log();
+  const Steward::Brokers brokers{.one_is_away = brokers_.size() < settings_.brokers.size() ||
+                                                !std::ranges::all_of(brokers_, &MqttInput::is_caught_up),
+                                 .all_are_left = std::ranges::all_of(brokers_, &MqttInput::has_left)};
+  follow_campus();
+  std::string description;
+  Phase phase{};
+  const Steward::Steps steps = intake_.with_host([&](Host& host) {
+    const Instant now = Intake::now();
+    const Steward::Steps found = steward_.review(host, brokers, now);
+    description = host.describe(now);
+    phase = host.phase(now);
+    return found;
+  });
+  if (!description.empty() && std::exchange(described_, description) != description)
+    spdlog::info("{}", description);
+  if (phase == Phase::serving) service_.renew();
+  if (phase == Phase::retired) service_.erase();
+  if (steps.stop_inputs) stop_inputs();
+  if (steps.leave_brokers) std::ranges::for_each(brokers_, &MqttInput::leave);
+  if (steps.hand_over) hand_over();
+  if (steps.start_inputs) start_inputs();
+}
+
+void Gateway::start_inputs() {
+  const std::scoped_lock lock(inputs_mutex_);
+  std::vector<sparkplug::Peers> peers = sparkplug::Peers::among(settings_.brokers.size());
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    MqttSettings broker = settings_.brokers[index];
+    broker.peers = std::move(peers[index]);
+    brokers_.emplace_back(std::move(broker), context_, outbox_);
+  }
+  const std::shared_ptr<const Campus> campus = edition().campus;
+  if (settings_.polls_modbus) modbus_.emplace(context_).follow(*campus, settings_.choice.in(*campus));
+  if (settings_.bacnet)
+    bacnet_.emplace(*settings_.bacnet, context_).follow(*campus, settings_.choice.in(*campus));
+}
+
+void Gateway::stop_inputs() {
+  const std::scoped_lock lock(inputs_mutex_);
+  brokers_.clear();
+  modbus_.reset();
+  bacnet_.reset();
+}
+
+void Gateway::stop_taking() {
+  MqttInput::stop_all(brokers_);
+  intake_.stop_taking();
+  http_.reset();
+  stop_inputs();
+}
+
+void Gateway::ask_for_handover() {
+  // A lab runs none of the campus's gateways.
+  const std::shared_ptr<const Campus> campus = edition().campus;
+  const auto is_named = [&](SensorId sensor) { return names_gateway_for(*campus, sensor); };
+  steward_.ask_for_handover(is_dismissed() && !deployment_.is_lab() &&
+                            std::ranges::any_of(settings_.choice.in(*campus), is_named));
+  review();
+  if (steward_.order() == Order::await_successor)
+    spdlog::warn(
+        "the handover begins once the gateway that the campus names is running. Another SIGUSR1 begins it "
+        "now");
+}
+
+void Gateway::hand_over() {
+  stop_taking();
+  intake_.with_host(std::mem_fn(&Host::hand_over));
+  tick_.set(EventLoop::now());
+}
+
+void Gateway::run_until(Micros deadline, const std::function<bool(Host&)>& is_done) {
+  while (EventLoop::now() < deadline && !intake_.with_host(is_done)) loop_.run_once(deadline);
+}
+
+void Gateway::run() {
+  // Senders are better kept waiting than turned away, for the moment that a restart takes to confirm.
+  run_until(EventLoop::now() + Membership::asking_time + tick, [&](const Host&) {
+    return steward_.order() != Order::run || steward_.runs_inputs() || described_.starts_with("standing by");
+  });
+  if (settings_.http && steward_.order() == Order::run) {
+    http_.emplace(*settings_.http, context_, [this] { return metrics(); });
+    spdlog::info("listening on {}", http_->url());
+  }
+  while (steward_.order() < Order::hand_over) loop_.run_once(never);
+  const auto has_left = [](const Host& host) { return host.has_left(Intake::now()); };
+  run_until(never, [&](const Host& host) { return steward_.order() == Order::stop || has_left(host); });
+  if (intake_.with_host([](Host& host) { return host.withdraw(Intake::now()); }))
+    run_until(EventLoop::now() + withdrawal_patience, has_left);
+  intake_.flush();
+  log_summary();
+}
+
+std::string Gateway::metrics() {
+  const std::scoped_lock lock(inputs_mutex_);
+  InputHealth inputs{.broker_connected = are_brokers_connected(), .unpublished_verdicts = outbox_.dropped()};
+  for (const MqttInput& broker : brokers_) inputs.redelivered += broker.redelivered();
+  if (modbus_) inputs.dead_modbus_devices = modbus_->dead_devices();
+  if (bacnet_) inputs.dead_bacnet_devices = bacnet_->dead_devices();
+  const std::string name = fmt::format("{}", fmt::join(settings_.choice.segments, ","));
+  return intake_.with_host([&](Host& host) { return format_metrics(name, host, inputs, Intake::now()); });
+}
+
+void Gateway::report_troubles() {
+  std::vector<Trouble> troubles = intake_.with_admission([&](Admission& admission) {
+    std::vector<Trouble> found = refusals_.troubles(admission.report, EventLoop::now());
+    if (std::optional<Trouble> arrears = arrears_of(admission.spool, admission.sealer.present(Intake::now())))
+      found.push_back(std::move(*arrears));
+    if (std::optional<Trouble> doubt = arrears_of(admission.sealer.doubt(Intake::now())))
+      found.push_back(std::move(*doubt));
+    const auto is_full = [&](const auto& each) { return admission.is_full(each.first); };
+    if (const std::size_t full = std::ranges::count_if(admission.spool.accounts(), is_full))
+      found.push_back({"full_segments", full, "has a full spool, so its senders must wait"});
+    return found;
+  });
+  for (const MqttInput& broker : brokers_) std::ranges::move(broker.troubles(), std::back_inserter(troubles));
+  links_.tell_troubles(troubles);
+  trouble_tick_.set(EventLoop::now() + Trouble::repeat_period);
+}
+
+void Gateway::log_summary() {
+  intake_.with_admission([&](const Admission& admission) {
+    const std::string summary = format_summary(admission, summarized_);
+    summarized_ = admission.report.counts();
+    if (!summary.empty()) spdlog::info("since the last summary: {}", summary);
+    const Instant now = Intake::now();
+    if (const Micros error = now.unix_time - admission.sealer.present(now);
+        std::abs(error) > notable_clock_error) {
+      spdlog::warn("this machine's clock is {} s {} the collector's", std::abs(error) / second,
+                   error > 0 ? "ahead of" : "behind");
+    }
+  });
+  summary_.set(EventLoop::now() + summary_period);
+}
+
+}  // namespace
+
+void run_gateway(const GatewaySettings& settings) try {
+  raise_descriptor_limit();
+  Gateway(settings).run();
+} catch (const MalformedInput& error) {
+  throw UserError(fmt::format("the spool {} is damaged: {}", settings.spool_folder.string(), error.what()));
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,65 @@
+#include "gateway/process/journal_thread.h"
+
+#include <spdlog/spdlog.h>
+
+namespace grove::gateway {
+
+JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, NetworkSettings of_a_segment,
+                             const std::string& address, journal::Run run, JournalLimits limits)
+    : intake_(intake),
+      network_(loop_, folder.record().name, std::move(of_a_segment), address, folder.address()),
+      address_(network_.address()),
+      scribe_(folder.record(), run, limits, network_, folder,
+              [this](const HostRecord& record) { network_.set_hosts(record.journal, record.others); }) {
+  folder.save_address(address_);
+  network_.drive(*this);
+}
+
+JournalThread::~JournalThread() {
+  is_stopped_ = true;
+  loop_.post([] {});
+}
+
+void JournalThread::start(std::function<void(std::exception_ptr)> on_failure) {
+  thread_ = std::jthread([this, on_failure = std::move(on_failure)] {
+    try {
+      while (!is_stopped_) loop_.run_once(never);
+    } catch (...) {
+      on_failure(std::current_exception());
+    }
+  });
+}
+
+void JournalThread::wake() {
+  if (!is_woken_.exchange(true)) loop_.post([this] { network_.wake(); });
+}
+
+void JournalThread::reconfigure(NetworkSettings of_a_segment, std::shared_ptr<const Campus> campus) {
+  loop_.post([this, settings = std::move(of_a_segment), campus = std::move(campus)] {
+    try {
+      network_.reconfigure(settings, *campus);
+    } catch (const UserError& error) {
+      spdlog::warn("the keys for the second copy stay as they were: {}", error.what());
+    }
+  });
+}
+
+Micros JournalThread::poll(Micros now) {
+  exchange();
+  const Micros wake = scribe_.work(now);
+  return exchange() ? now : wake;
+}
+
+bool JournalThread::exchange() {
+  const std::uint64_t before = writes_ended_;
+  const bool has_work = intake_.with_host([&](Host& host) {
+    is_woken_ = false;
+    const bool has_more = scribe_.exchange(host, Intake::now());
+    writes_ended_ = host.admission().spool.writes_ended();
+    return has_more;
+  });
+  if (writes_ended_ != before) intake_.notify();
+  return has_work;
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "gateway/hosts/host_network.h"
+#include "gateway/inputs/intake.h"
+#include "gateway/process/spool_folder.h"
+
+namespace grove::gateway {
+
+// Runs the scribe and the connections to the other hosts on a thread of their own, since they wait for the
+// disk.
+class JournalThread final : private Machine {
+ public:
+  // Keeps the references. It listens at once, and throws UserError if it cannot.
+  JournalThread(Intake& intake, SpoolFolder& folder, NetworkSettings of_a_segment, const std::string& address,
+                journal::Run run, JournalLimits limits);
+  JournalThread(const JournalThread&) = delete;
+  ~JournalThread() override;
+
+  const std::string& address() const { return address_; }
+  // These are for any thread. The journal ends after a failure.
+  void start(std::function<void(std::exception_ptr)> on_failure);
+  void wake();
+  void reconfigure(NetworkSettings of_a_segment, std::shared_ptr<const Campus> campus);
+
+ private:
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
+    scribe_.on_connected(connection, peer, now);
+  }
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override {
+    scribe_.on_bytes(connection, bytes, now);
+  }
+  void on_closed(ConnectionId connection, Micros now) override { scribe_.on_closed(connection, now); }
+  Micros poll(Micros now) override;
+  bool exchange();
+
+  Intake& intake_;
+  EventLoop loop_;
+  HostNetwork network_;
+  const std::string address_;
+  Scribe scribe_;
+  std::atomic<bool> is_woken_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  std::uint64_t writes_ended_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace grove::gateway

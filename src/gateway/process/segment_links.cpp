@@ -1,0 +1,113 @@
+#include "gateway/process/segment_links.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "io/deploy/node_address.h"
+
+namespace grove::gateway {
+namespace {
+
+// Each look fetches the whole campus, so they get rarer in a long outage.
+constexpr Micros shortest_look_gap = 5 * second;
+constexpr Micros longest_look_gap = 60 * second;
+constexpr Micros address_patience = 5 * second;
+
+}  // namespace
+
+SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Campus& campus, Host& host)
+    : links(links),
+      intake(links.intake_),
+      name(campus.segments[id].name),
+      relays(campus.segments[id].relays),
+      mbps(campus.segments[id].mbps),
+      transport(links.loop_, source_network_in(campus, id, links.deployment_)),
+      uplink(id, campus, host, transport) {
+  transport.on_note([this, last = std::string()](std::string_view line) mutable {
+    if (std::exchange(last, line) != line) spdlog::warn("{}: {}", name, line);
+  });
+  transport.drive(*this);
+}
+
+Micros SegmentLinks::Link::poll(Micros now) {
+  const Micros wake = intake.with_host([&](Host&) { return uplink.exchange(Intake::now()); });
+  return std::min({wake, uplink.transmit(now), look_for_edit(now), try_other_addresses(now)});
+}
+
+void SegmentLinks::Link::set_network(NetworkSettings network, const Campus& campus) {
+  std::optional<NetworkSettings> stated =
+      links.deployment_.is_lab() ? std::nullopt : with_stated_addresses(network, campus);
+  networks = {std::move(network)};
+  if (stated) networks.push_back(std::move(*stated));
+  transport.reconfigure(networks[turn % networks.size()]);
+}
+
+// A relay is at its old address until its bundle is installed. A gateway that is leaving the segment never
+// gets settings with the new one.
+Micros SegmentLinks::Link::try_other_addresses(Micros now) {
+  if (networks.size() < 2 || !uplink.awaits_relay()) return next_turn = never;
+  if (next_turn == never) next_turn = now + address_patience;
+  if (now < next_turn) return next_turn;
+  try {
+    transport.reconfigure(networks[++turn % networks.size()]);
+  } catch (const UserError& error) {
+    spdlog::warn("{}: {}", name, error.what());
+  }
+  return next_turn = now + address_patience;
+}
+
+// News of an edit comes through a relay, unless the edit has taken the segment from all that it knows.
+Micros SegmentLinks::Link::look_for_edit(Micros now) {
+  if (!uplink.awaits_relay()) return next_look = unserved_since = never;
+  unserved_since = std::min(unserved_since, now);
+  if (now >= next_look) {
+    links.request_campus_();
+    next_look = never;
+  }
+  if (next_look == never)
+    next_look = now + std::clamp((now - unserved_since) / 2, shortest_look_gap, longest_look_gap);
+  return next_look;
+}
+
+void SegmentLinks::follow_host() {
+  std::shared_ptr<const Campus> kept;
+  std::set<SegmentId> needed;
+  Host& host = *intake_.with_host([&](Host& own) {
+    std::tie(kept, needed) = std::tie(own.campus(), own.segments());
+    return &own;
+  });
+  const Campus& campus = *kept;
+  std::erase_if(links_, [&](const auto& entry) {
+    const auto& [id, link] = entry;
+    return !needed.contains(id) || campus.segments[id].relays != link.relays ||
+           campus.segments[id].mbps != link.mbps;
+  });
+  std::exception_ptr failure;
+  for (const SegmentId id : needed) {
+    try {
+      Link& link = links_.try_emplace(id, *this, id, campus, host).first->second;
+      link.set_network(source_network_in(campus, id, deployment_), campus);
+      link.transport.wake();
+    } catch (const UserError&) {
+      failure = std::current_exception();
+    }
+  }
+  if (failure) std::rethrow_exception(failure);
+}
+
+void SegmentLinks::wake(SegmentId segment) {
+  if (const auto link = links_.find(segment); link != links_.end()) link->second.transport.wake();
+}
+
+void SegmentLinks::tell_troubles(const std::vector<Trouble>& troubles) {
+  std::vector<Trouble> untold = troubles;
+  for (auto& [segment, link] : links_) {
+    if (!link.uplink.tell_troubles(untold)) continue;
+    untold.clear();
+    link.transport.wake();
+  }
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,154 @@
+#include "gateway/process/spool_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <boost/crc.hpp>
+#include <fstream>
+
+#include "io/deploy/files.h"
+#include "io/tabular/cell_text.h"
+#include "io/tabular/time_parser.h"
+#include "io/tabular/title.h"
+#include "model/campus/value_parser.h"
+
+namespace grove::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+using storage::File;
+
+constexpr std::uint64_t spool_format = 8;
+
+File locked(const fs::path& folder) {
+  const bool is_new = fs::create_directories(folder);
+  File lock(folder, File::Mode::read);
+  if (!lock.try_lock())
+    throw UserError(fmt::format("another gateway is using the spool {}", folder.string()));
+  for (fs::path above = folder; is_new && above.has_relative_path();) {
+    above = above.parent_path();
+    if (::access(above.c_str(), R_OK | W_OK) == 0) storage::sync_folder(above);
+  }
+  return lock;
+}
+
+// Stays the same through renames and reboots, and differs for a copy.
+std::string identity_of(const fs::path& folder) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw UserError(
+        fmt::format("cannot examine {}: {}", folder.string(), std::generic_category().message(errno)));
+  }
+  std::string machine;
+  std::ifstream("/etc/machine-id") >> machine;
+  return fmt::format("machine {} inode {} made {}.{}\n", machine, status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
+}
+
+std::uint32_t checksum_of(ByteView bytes) {
+  boost::crc_32_type checksum;
+  checksum.process_bytes(bytes.data(), bytes.size());
+  return checksum.checksum();
+}
+
+// Two hosts with one name could each pass for the only copy.
+void refuse_copy(const fs::path& folder, bool was_moved) {
+  const fs::path file = folder / "identity";
+  const std::string identity = identity_of(folder);
+  if (!was_moved && fs::exists(file) && read_text_file(file) != identity) {
+    throw UserError(
+        fmt::format("the spool {} is a copy. If its gateway has stopped for good and this is its latest "
+                    "state, start once "
+                    "with --moved-spool. For a second gateway, start with an empty folder",
+                    folder.string()));
+  }
+  replace_file(file, identity, Sync::yes);
+}
+
+}  // namespace
+
+SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, const journal::HostName& new_name)
+    : folder_(fs::absolute(folder)), lock_(locked(folder_)), record_{new_name} {
+  refuse_copy(folder_, was_moved);
+  if (!fs::exists(folder_ / "host")) {
+    if (fs::exists(folder_ / "spool"))
+      throw UserError(
+          fmt::format("the spool {} is of an earlier release: run `grove upgrade`", folder_.string()));
+    require_format(!fs::exists(folder_ / "journal"), "its file `host` is missing");
+    return;
+  }
+  const std::string stored = read_text_file(folder_ / "host");
+  ByteReader file(as_bytes(stored));
+  require_format(file.number() == spool_format, "it was written by a newer release of Grove");
+  const ByteView content = file.blob();
+  require_format(file.number() == checksum_of(content), "its file `host` has a wrong checksum");
+  ByteReader in(content);
+  decode_all(in, record_, address_);
+}
+
+void SpoolFolder::save_address(const std::string& address) {
+  if (std::exchange(address_, address) != address) save(record_);
+}
+
+void SpoolFolder::save(const HostRecord& record) {
+  if (record.journal != record_.journal && fs::exists(folder_ / "journal")) {
+    // It may have the last copy of what a retirement has given up.
+    copy_.reset();
+    fs::remove_all(folder_ / "former-journal");
+    fs::rename(folder_ / "journal", folder_ / "former-journal");
+    storage::sync_folder(folder_);
+  }
+  record_ = record;
+  Bytes content;
+  ByteWriter out(content);
+  encode_all(out, record_, address_);
+  Bytes stored;
+  ByteWriter file(stored);
+  encode_all(file, spool_format, content, checksum_of(content));
+  replace_file(folder_ / "host", as_text(stored), Sync::yes);
+}
+
+journal::JournalDisk& SpoolFolder::copy() { return copy_ ? *copy_ : copy_.emplace(folder_ / "journal"); }
+
+// In pieces, since the file may be far larger than the memory.
+void SpoolFolder::keep(const UndeliveredReadings& readings, const Campus& campus) {
+  constexpr std::size_t piece_bytes = std::size_t{1} << 20;
+  const fs::path file = folder_ / "undelivered.csv";
+  const fs::path draft = folder_ / "undelivered.csv.new";
+  File out(draft, File::Mode::create_or_update);
+  out.resize(0);
+  std::string text;
+  const auto flush = [&] { out.write_at(out.size(), as_bytes(std::exchange(text, {}))); };
+  // The fourth title keeps `grove send` from calibrating again. A file of an earlier release lacks it.
+  const std::string title = fmt::format("round,sensor,value,{}", calibrated_unit_title);
+  bool has_times = true;  // A file of an earlier release goes on without.
+  if (fs::exists(file)) {
+    constexpr std::string_view former_title = "round,sensor,value\n";
+    const File earlier(file, File::Mode::read);
+    Bytes piece(piece_bytes);
+    for (std::uint64_t offset = 0; offset < earlier.size(); offset += piece_bytes) {
+      text = as_text(ByteView(piece).first(earlier.read_at(offset, piece)));
+      if (offset == 0 && text.starts_with(former_title)) text.replace(0, former_title.size(), title + '\n');
+      if (offset == 0) has_times = text.starts_with(title + ",time");
+      flush();
+    }
+  }
+  if (out.size() == 0) text = title + ",time\n";
+  readings.for_each([&](const Undelivered& reading) {
+    const Metric& metric = campus.metric_of(reading.sensor);
+    text += fmt::format("{},{},{},{}{}\n", reading.round, csv_cell(campus.sensors[reading.sensor].name),
+                        to_string(value_of(metric, reading.steps)), csv_cell(metric.unit),
+                        has_times ? "," + format_time(reading.unix_time) : "");
+    if (text.size() >= piece_bytes) flush();
+  });
+  flush();
+  out.sync();
+  fs::rename(draft, file);
+  storage::sync_folder(folder_);
+  spdlog::error("{} acknowledged readings can no longer be delivered, and are kept in {}", readings.size(),
+                file.string());
+}
+
+}  // namespace grove::gateway

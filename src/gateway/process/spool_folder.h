@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "gateway/host/scribe.h"
+#include "gateway/journal_files/journal_files.h"
+#include "io/storage/file.h"
+
+namespace grove::gateway {
+
+// A host's folder: docs/dev/formats.md. Failures throw UserError.
+class SpoolFolder final : public HostDisk {
+ public:
+  // Makes the folder if need be, and locks it. It refuses a copy of another, unless that `was_moved`.
+  SpoolFolder(const std::filesystem::path& folder, bool was_moved, const journal::HostName& new_name);
+
+  const HostRecord& record() const { return record_; }
+  // Where the host last listened for the others, or "".
+  const std::string& address() const { return address_; }
+  void save_address(const std::string& address);
+
+  void save(const HostRecord& record) override;
+  journal::JournalDisk& copy() override;
+  void keep(const UndeliveredReadings& readings, const Campus& campus) override;
+
+ private:
+  std::filesystem::path folder_;
+  storage::File lock_;
+  HostRecord record_;
+  std::string address_;
+  std::optional<journal::JournalFiles> copy_;
+};
+
+}  // namespace grove::gateway

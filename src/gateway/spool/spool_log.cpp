@@ -1,0 +1,174 @@
+
+#include "base/assert.h"
+#include "gateway/spool/spool.h"
+
+namespace grove::gateway {
+namespace {
+
+std::shared_ptr<const Campus> read_campus(ByteReader& in) {
+  return std::make_shared<const Campus>(decode_numbered(as_text(in.blob())));
+}
+
+}  // namespace
+
+void Spool::log_cargo(SpooledLease& lease) {
+  place(lease);
+  lease.cargo_.rows.store_new(
+      [&](Round start, ByteView strips) { log(Change::strips, lease.token(), start, RawBytes{strips}); });
+  if (const std::size_t count = std::exchange(lease.unlogged_additions_, 0); count > 0)
+    log(Change::additions, lease.token(), lease.additions_end() - count,
+        AdditionList{lease.additions().last(count)});
+}
+
+Spool::Write Spool::begin_write() {
+  GROVE_ASSERT(writes_begun_ == writes_ended_);
+  unplaced_.clear();
+  for (const std::uint64_t token : std::exchange(changed_, {})) {
+    SpooledLease* const lease = find(token);
+    if (lease == nullptr) continue;
+    log_cargo(*lease);
+    lease->changed_ = false;
+    leases_being_written_.emplace_back(token, lease->current());
+  }
+  for (const SegmentId segment : std::exchange(changed_accounts_, {}))
+    serials_being_written_.emplace_back(segment, accounts_.at(segment).serial);
+  needs_write_ = false;
+  ++writes_begun_;
+  return {std::exchange(undelivered_, {}), std::exchange(changes_, {})};
+}
+
+std::set<SegmentId> Spool::end_write() {
+  ++writes_ended_;
+  std::set<SegmentId> segments;
+  for (const auto& [token, durable] : std::exchange(leases_being_written_, {})) {
+    SpooledLease* const lease = find(token);
+    if (lease == nullptr) continue;
+    lease->durable_ = durable;
+    segments.insert(lease->terms().segment);
+  }
+  for (const auto& [segment, serial] : std::exchange(serials_being_written_, {})) {
+    accounts_.at(segment).durable_serial = serial;
+    segments.insert(segment);
+  }
+  return segments;
+}
+
+void Spool::tidy() {
+  for (const auto& [token, lease] : by_token_) lease->tidy();
+}
+
+void Spool::save(ByteWriter& out) const {
+  GROVE_ASSERT(changes_.empty() && changed_.empty());
+  encode_all(out, encode_numbered(*campus_), collector_, holds_, notes_, accounts_.size());
+  for (const auto& [segment, account] : accounts_) {
+    out.number(account.leases.size());
+    for (const SpooledLease& lease : account.leases) {
+      encode(out, lease.terms());
+      lease.save(out);
+    }
+    encode_all(out, segment, account.serial, account.wanted);
+  }
+}
+
+void Spool::load(ByteReader& in) {
+  is_replaying_ = true;
+  set_campus(read_campus(in));
+  decode_all(in, collector_, holds_, notes_);
+  for (const auto& [sensor, held] : holds_) waiting_reports_ += held.timeline.waiting_reports();
+  for (std::size_t accounts = in.count(); accounts > 0; --accounts) {
+    for (std::size_t leases = in.count(); leases > 0; --leases) replay_terms(in).load(in);
+    Account& account = accounts_[decoded<SegmentId>(in)];
+    decode_all(in, account.serial, account.wanted);
+    account.durable_serial = account.serial;
+  }
+  end_replay();
+}
+
+void Spool::replay(ByteView changes) {
+  is_replaying_ = true;
+  for_each_change(changes, [&](Change kind, ByteReader& in) { replay(kind, in); });
+  end_replay();
+}
+
+void Spool::end_replay() {
+  begin_write();
+  end_write();
+  is_replaying_ = false;
+}
+
+SpooledLease& Spool::replay_terms(ByteReader& in) {
+  const auto terms = decoded<LeaseTerms>(in);
+  bool is_known = campus_ && collector_ && !terms.lease.seats.empty();
+  terms.lease.seats.for_each(
+      [&](SensorId id, const Seat&) { is_known = is_known && campus_->sensors.stores(id); });
+  require_format(is_known, "a lease is outside its campus");
+  SpooledLease& lease = set_terms(terms);
+  lease.lacks_cargo_ = true;
+  lacking_.insert(lease.token());
+  return lease;
+}
+
+void Spool::replay(Change kind, ByteReader& in) {
+  if (kind == Change::campus) return set_campus(read_campus(in));
+  if (kind == Change::collector) return set_collector(decoded<Collector>(in));
+  if (kind == Change::note) return add_note({in.text(), decoded<bool>(in), decoded<Bytes>(in)});
+  const std::uint64_t key = in.number();
+  if (kind == Change::wanted) {
+    set_wanted(static_cast<SegmentId>(key), decoded<SensorSet>(in));
+  } else if (kind == Change::hold) {
+    hold(static_cast<SensorNumber>(key), decoded<HeldSensor::Event>(in));
+  } else if (kind == Change::terms) {
+    replay_terms(in);
+  } else {
+    SpooledLease* const lease = find(key);
+    require_format(lease != nullptr && (kind < Change::filled || !lease->terms().is_closed),
+                   "a change has no open lease");
+    replay(kind, *lease, in);
+  }
+}
+
+void Spool::replay(Change kind, SpooledLease& lease, ByteReader& in) {
+  if (kind == Change::progress) return advance(lease, decoded<LeaseProgress>(in));
+  if (kind == Change::forgotten) return forget(lease);
+  const std::size_t sensor_count = lease.sensors().size();
+  if (kind == Change::strips) {
+    const Round start = in.number();
+    RowStore().add_stored(start, in.rest(), sensor_count, [&](const RowStore::Slice& slice) {
+      const Round first = slice.start - slice.strip.shift;
+      for (RowMask rows = slice.rows; rows != 0;) {
+        const int from = std::countr_zero(rows);
+        const Round to = from + std::countr_one(rows >> from);
+        lease.filled_.fill_all({first + from, first + to}, slice.strip.position);
+        rows &= ~mask_of({0, to}, 0);
+      }
+    });
+  } else if (kind == Change::additions) {
+    require_format(in.number() == lease.additions_end(), "additions are out of order");
+    for_each_addition(in, sensor_count, [&](const Addition& addition) { lease.apply(addition); });
+  } else {
+    const SeatRef seat{&lease, in.number<std::uint32_t>(sensor_count - 1)};
+    kind == Change::filled ? fill(seat, in.number(no_round)) : settle_early(seat, in.number(no_round));
+  }
+}
+
+CargoReader Spool::cargo_reader() const {
+  CargoReader reader;
+  for (const std::uint64_t token : lacking_) {
+    const SpooledLease& lease = *find(token);
+    reader.want(token, lease.delivered_below(), lease.sensors().size());
+  }
+  return reader;
+}
+
+void Spool::take_cargo(CargoReader reader) {
+  for (auto& [token, wish] : reader.wishes()) {
+    SpooledLease* const lease = find(token);
+    // Another restore may have come meanwhile.
+    if (lease == nullptr || !lease->delivered_below().has_reached(wish.from)) continue;
+    lease->take_cargo(std::move(wish.found));
+    lacking_.erase(token);
+    recount(*lease);
+  }
+}
+
+}  // namespace grove::gateway
