@@ -171,6 +171,31 @@ TEST(Journal, ALeavingPrimaryHandsOverAndEndsAsNoMember) {
   EXPECT_THAT(rig.site.hosts[0].journal()->copy().roster().names(), ElementsAre("0b"));
 }
 
+TEST(Journal, AReserveLeadsOnlyWhileTheOtherIsAway) {
+  Rig rig(2);
+  SiteHost& reserve = rig.site.hosts[0];
+  SiteHost& other = rig.site.hosts[1];
+  reserve.kill();
+  reserve.is_reserve = true;
+  reserve.start();
+  rig.pass(10 * second);
+  ASSERT_EQ(rig.site.serving(), &other);
+  other.cut_power();
+  rig.pass(10 * second);
+  ASSERT_EQ(rig.site.serving(), &reserve);
+  const journal::Position position = rig.commit();
+
+  other.disk = {};
+  other.start();
+  rig.pass(10 * second);
+  ASSERT_EQ(rig.site.serving(), &other);
+  EXPECT_TRUE(rig.primary().copy().is_committed(position));
+  other.is_uplink_cut = true;
+  rig.pass(120 * second);
+  EXPECT_EQ(rig.site.serving(), &other);
+  EXPECT_TRUE(reserve.journal()->is_member());
+}
+
 TEST(Journal, APrimaryGivesWayIfOnlyItsOwnUplinkIsOut) {
   Rig rig(2);
   auto& hosts = rig.site.hosts;

@@ -17,6 +17,7 @@ class JournalScenario : public Surroundings {
   JournalScenario(std::uint64_t seed, bool verbose) : Surroundings(seed), verbose_(verbose) {
     sites_.emplace_back(*this, 0, random.pick({2, 3, 3, 4}));
     sites_.emplace_back(*this, 1, random.pick({1, 2}));
+    for (Site& site : sites_) site.hosts.front().is_reserve = seed % 3 == 0;
     for (SensorNumber sensor = 0; sensor < sensor_count; ++sensor)
       collector.edit(sensor, sensor % 2, random.below(PlainCollector::series_count));
   }

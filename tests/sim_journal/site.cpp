@@ -15,7 +15,8 @@ SiteHost::SiteHost(Surroundings& around, Site& site, const std::string& name)
 
 void SiteHost::start() {
   if (host.up()) return host.set_paused(false);
-  journal::JournalConfig config{.self = host.identity(), .run = around_.random.bits()};
+  journal::JournalConfig config{
+      .self = host.identity(), .run = around_.random.bits(), .is_reserve = is_reserve};
   for (const SiteHost& other : site_.hosts) {
     if (&other != this) config.others.push_back(other.host.identity());
   }

@@ -48,6 +48,7 @@ class SiteHost final : public Machine {
   std::vector<MemoryDisk> old_disks{1};
   bool is_uplink_cut = false;
   bool is_leaving = false;
+  bool is_reserve = false;
   bool has_chores = true;  // It seals, delivers, and forgets old records.
 
  private:

@@ -11,6 +11,7 @@ class Follower {
   // Promises the term, and says so. Keeps the references.
   Follower(Copy& copy, OtherHost& primary, const Invite& invite, Micros now);
 
+  const HostName& primary() const { return primary_.peer().name; }
   // False once the connection has ended, or the primary has left the term.
   bool has_primary() const;
   // It has synced all that the primary had at its invitation.

@@ -8,6 +8,7 @@ namespace grove::journal {
 Journal::Journal(const JournalConfig& config, Transport& transport, JournalDisk& disk, AskKeeper ask_keeper)
     : self_(config.self),
       run_(config.run),
+      is_reserve_(config.is_reserve),
       transport_(transport),
       disk_(disk),
       ask_keeper_(std::move(ask_keeper)),
@@ -160,6 +161,7 @@ bool Journal::should_lead() const {
     if (!other.status() || !other.status()->stance.is_current || !copy_.roster().has(host)) return false;
     const Stance& stance = other.status()->stance;
     if (stance.would_be_member() != (has_room_ && !is_leaving_)) return stance.would_be_member();
+    if (stance.is_reserve != is_reserve_) return is_reserve_;
     const bool is_cut_off = keeper_.uplink() == Uplink::out;
     if (is_cut_off && stance.uplink == Uplink::works) return true;
     // Of two primaries, the one with the later term invites the other.
@@ -202,6 +204,7 @@ void Journal::tell_others(Micros now) {
                               .is_primary = primary_.has_value(),
                               .is_following = follower_.has_value(),
                               .is_leaving = is_leaving_,
+                              .is_reserve = is_reserve_,
                               .has_room = has_room_,
                               .uplink = keeper_.uplink()},
                    .roster = copy_.roster(),

@@ -13,6 +13,7 @@ struct JournalConfig {
   Peer self;
   std::vector<Peer> others;  // Every other host that may hold a copy. Names are distinct.
   Run run = 0;
+  bool is_reserve = false;  // It leads only while no other kind of member can.
 };
 
 // One host's part in a gateway's journal: docs/dev/journal.md. It chooses whether to lead or follow.
@@ -35,6 +36,9 @@ class Journal final : public Machine {
   bool is_serving() const;
   // It follows a primary, and has caught up.
   bool is_standing_by() const { return follower_ && follower_->has_caught_up(); }
+  std::optional<HostName> followed_host() const {
+    return follower_ ? std::optional(follower_->primary()) : std::nullopt;
+  }
   bool is_member() const { return copy_.roster().has(self_.name); }
   // If not, senders must wait. A record that will let old ones be forgotten needs only is_serving().
   bool can_append() const { return is_serving() && has_room_ && primary_->has_room(); }
@@ -72,6 +76,7 @@ class Journal final : public Machine {
 
   const Peer self_;
   const Run run_;
+  const bool is_reserve_;
   Transport& transport_;
   JournalDisk& disk_;
   const AskKeeper ask_keeper_;

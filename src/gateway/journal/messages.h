@@ -18,13 +18,14 @@ struct Stance {
   bool is_primary = false;
   bool is_following = false;
   bool is_leaving = false;
+  bool is_reserve = false;
   bool has_room = false;
   Uplink uplink = Uplink::unsure;
 
   bool would_be_member() const { return has_room && !is_leaving; }
   bool operator==(const Stance&) const = default;
-  GROVE_FIELDS(history, promised, knows_roster, is_current, is_primary, is_following, is_leaving, has_room,
-               uplink)
+  GROVE_FIELDS(history, promised, knows_roster, is_current, is_primary, is_following, is_leaving, is_reserve,
+               has_room, uplink)
 };
 
 // The first message on a connection, and its sign of life.
