@@ -98,7 +98,7 @@ const Command command([](CLI::App& grove) {
       "import", "Make or update a campus file from lists of points, links and machines in CSV");
   app.add_option("points,--points", options->points_file,
                  "A row for each sensor: sensor, metric, relay, and for each metric min, max, resolution. "
-                 "Optional: period, unit, scale, offset, error_codes, count, segment, backup, mbps. "
+                 "Optional: period, unit, scale, offset, error_codes, bands, count, segment, backup, mbps. "
                  "Other columns become tags")
       ->required();
   app.add_option("links,--links", options->links_file,

@@ -24,8 +24,9 @@ double record_bits(const Campus& campus, const Series& series) {
   const Uint128 count = series.sensor_count;
   const Uint128 steps = campus.metrics[series.metric].steps;
   const double extremes = campus.metrics[series.metric].has_extremes ? 2 * whole_byte_bits(steps) : 0;
+  const auto edges = static_cast<double>(campus.metrics[series.metric].bands.size());
   return whole_byte_bits(count) + whole_byte_bits(count * steps) + whole_byte_bits(count * steps * steps) +
-         extremes;
+         extremes + edges * whole_byte_bits(count);
 }
 
 Network::Network(const Campus& campus, const LinkRates& rates) {

@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "campus/two_floors.h"
 #include "campus/user_error.h"
+#include "model/campus/campus_file.h"
 #include "model/campus/lookup.h"
 
 namespace grove {
@@ -44,6 +45,30 @@ TEST(Edit, AChangedRangeIsANewMetricButNewErrorCodesAreNot) {
   const Campus coded = edited(first, "125", R"(125, "error_codes": [85])");
   EXPECT_EQ(coded.sensors.size(), first.sensors.size());
   EXPECT_EQ(coded.metric_of(0).error_codes.size(), 1U);
+}
+
+Campus with_bands(const std::vector<Decimal>& bands) {
+  CampusFile file = read_campus_file(two_floors);
+  file.metrics[0] = {
+      .name = file.metrics[0].name, .min = {-10}, .max = {403, 1}, .resolution = {5, 1}, .bands = bands};
+  return parse_campus(to_json(file));
+}
+
+TEST(Bands, BeginAtTheFirstReadingThatIsNotBelowTheirEdge) {
+  const Campus campus = decode_numbered(encode_numbered(with_bands({{-999, 2}, {20}, {2001, 2}, {40}})));
+  EXPECT_THAT(campus.metrics[0].band_edges, testing::ElementsAre(1, 60, 61, 100));
+}
+
+TEST(Bands, EachMustBeAbleToHaveAReading) {
+  for (const std::vector<Decimal>& bands : std::vector<std::vector<Decimal>>{
+           {{-10}}, {{402, 1}}, {{24}, {20}}, {{201, 1}, {202, 1}}, std::vector<Decimal>(64)})
+    EXPECT_THAT(user_error_of([&] { with_bands(bands); }), testing::HasSubstr("\"bands\""));
+}
+
+TEST(Edit, OtherBandsAreANewMetric) {
+  const Campus campus = with_bands({{20}, {24}});
+  EXPECT_EQ(apply_edit(campus, with_bands({{20}, {24}})).metrics.size(), campus.metrics.size());
+  EXPECT_EQ(apply_edit(campus, with_bands({{20}, {25}})).metrics.size(), campus.metrics.size() + 1);
 }
 
 TEST(Edit, RelaysAndSegmentsKeepTheirIdsWhateverTheOrder) {

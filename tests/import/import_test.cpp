@@ -47,6 +47,14 @@ TEST(Import, RefusesErrorCodesThatCanBeReadInTwoWays) {
   EXPECT_THAT(campus.metrics[0].error_codes, ElementsAre(Decimal{-999, 1}));
 }
 
+TEST(Import, TakesAMetricsBandsFromOneOfItsRows) {
+  const std::string list =
+      "sensor;metric;relay;floor;min;max;resolution;Bands\nx;t;f1;1;0;40;0,1;\ny;t;f1;1;;;;19,5 24\n";
+  EXPECT_THAT(imported(list, links).metrics[0].bands, ElementsAre(Decimal{195, 1}, Decimal{24}));
+  EXPECT_THAT(user_error_of([&] { imported(replaced(list, "19,5 24", "24 19"), links); }),
+              HasSubstr("the edge 19"));
+}
+
 TEST(Import, RefusesAnOffsetInAnotherUnit) {
   const std::string list =
       "sensor,metric,relay,floor,min,max,resolution,unit,offset (°F)\nx,t,f1,1,0,9,0.1,°C,1.8\n";

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <numeric>
 #include <random>
 
+#include "model/moments/running_record.h"
 #include "support/partials.h"
 #include "support/summed_readings.h"
 
@@ -143,6 +145,58 @@ TEST_F(PartialCodec, TheSizeOfExtremesFollowsTheSpread) {
   };
   EXPECT_LT(bits_of_extremes([&](SensorId id, Round) { return room(id); }), 24);
   EXPECT_LT(bits_of_extremes([&](SensorId, Round) { return random() % 16'501; }), 44);
+}
+
+// Series 0 has no bands, and the others have 2 and 64.
+Partial partial_with_bands(RoundRange rounds, std::uint32_t sensors_each, const ValueOf& value_of) {
+  std::vector<std::vector<std::uint64_t>> edges{{}, {50}, std::vector<std::uint64_t>(63)};
+  std::iota(edges[2].begin(), edges[2].end(), 20);
+  std::vector<CoverSeries> series;
+  std::vector<RunningRecord> records(edges.size() * rounds.size());
+  for (SeriesId id = 0; id < edges.size(); ++id) {
+    series.push_back({id, sensors_each, 100, id == 1, band_count(edges[id])});
+    for (SensorId sensor = id * sensors_each; sensor < (id + 1) * sensors_each; ++sensor) {
+      for (Round offset = 0; offset < rounds.size(); ++offset) {
+        if (const std::uint64_t value = value_of(sensor, offset); value != no_reading)
+          records[id * rounds.size() + offset].add(sensor, value, edges[id]);
+      }
+    }
+  }
+  Partial partial{.rounds = rounds,
+                  .cover = make_cover(sensor_range(0, 3 * sensors_each), 0, series),
+                  .names_all = false};
+  pack_running_records(partial, [&](std::size_t index, std::uint32_t offset) -> const RunningRecord& {
+    return records[index * rounds.size() + offset];
+  });
+  return partial;
+}
+
+TEST_F(PartialCodec, BandCountsComeBackWholeAndInSlices) {
+  for (int left = 500; left > 0 && !HasFailure(); --left) {
+    const RoundRange rounds{next_round, next_round += 2 + random() % 9};
+    const Partial whole =
+        partial_with_bands(rounds, 1 + random() % (left % 2 == 0 ? 2 : 300), any_values(100));
+    for (const Partial& partial : {whole, slice(whole, {rounds.first + 1, rounds.end})})
+      EXPECT_EQ(decode_one(decoder, encode_one(encoder, partial)).band_counts, partial.band_counts);
+  }
+}
+
+TEST_F(PartialCodec, BandsWithMoreReadingsThanTheirRecordAreRefused) {
+  Partial partial = partial_with_bands({0, 1}, 5, [](SensorId, Round) { return 7; });
+  partial.band_counts[0] = 6;
+  EXPECT_THROW(decode_one(decoder, encode_one(encoder, partial)), MalformedInput);
+}
+
+TEST(RunningRecord, AReadingLeavesAsItCame) {
+  const std::vector<std::uint64_t> edges{10, 20};
+  RunningRecord running;
+  for (const SensorId sensor : {9, 10, 19, 20}) running.add(sensor, sensor, edges);
+  EXPECT_EQ(running.band_counts, (std::vector<std::uint32_t>{1, 2, 1}));
+  EXPECT_TRUE(running.remove(10, 10, edges));
+  EXPECT_TRUE(running.extremes == (Extremes{9, 20, 9, 20}));
+  EXPECT_FALSE(running.remove(20, 20, edges));
+  EXPECT_TRUE(running.record == (Record{2, 28, 442}));
+  EXPECT_EQ(running.band_counts, (std::vector<std::uint32_t>{1, 1, 0}));
 }
 
 TEST_F(PartialCodec, HoldsTheLargestSumsOfAMillionSensors) {

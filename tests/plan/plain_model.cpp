@@ -25,8 +25,9 @@ double record_bits(const Campus& campus, SeriesId series) {
   const double count = campus.series[series].sensor_count;
   const auto steps = static_cast<double>(campus.metrics[campus.series[series].metric].steps);
   const bool has_extremes = campus.metrics[campus.series[series].metric].has_extremes;
-  return (has_extremes ? 2 * bits_to_hold(steps) : 0) + bits_to_hold(count) + bits_to_hold(count * steps) +
-         bits_to_hold(count * steps * steps);
+  const auto edges = static_cast<double>(campus.metrics[campus.series[series].metric].bands.size());
+  return (has_extremes ? 2 * bits_to_hold(steps) : 0) + (1 + edges) * bits_to_hold(count) +
+         bits_to_hold(count * steps) + bits_to_hold(count * steps * steps);
 }
 
 std::map<Direction, double> bits_per_s(const Campus& campus, const LinkRates& rates) {

@@ -362,6 +362,13 @@ void Auditor::add_sums(const Partial& partial) {
                           .result[partial.cover->series[series].series]
                           .extremes.merge(more);
                     });
+  for_each_bands(partial, partial.rounds, [&](std::size_t series, std::uint32_t offset, auto counts) {
+    auto& bands = record_of(partial.rounds.first + offset).result[partial.cover->series[series].series].bands;
+    for (std::size_t band = 0; band < counts.size(); ++band) {
+      if ((partial.is_withdrawn ? bands[band] -= counts[band] : bands[band] += counts[band]) == 0)
+        bands.erase(band);
+    }
+  });
   taken_end_ = std::max(taken_end_, partial.rounds.end);
   note_credible(partial.rounds);
 }
@@ -449,8 +456,7 @@ void Auditor::on_verdict(std::uint64_t token, Round round, SensorId sensor, std:
          "a saved reading is not committed", round, sensor);
   record.cells[sensor] = Cell::acknowledged;
   Totals& saved = record.saved[campus_->sensors[sensor].series];
-  saved = {saved.count + 1, saved.sum + value, saved.sum_squares + Uint128{value} * value, saved.extremes};
-  if (campus_->metric_of(sensor).has_extremes) saved.extremes.merge(Extremes::of(value, sensor));
+  saved.add(campus_->metric_of(sensor), sensor, value);
   const Totals& result = record.result[campus_->sensors[sensor].series];
   demand(saved.count <= result.count && saved.sum <= result.sum && saved.sum_squares <= result.sum_squares,
          "a saved reading is not committed", round, sensor);
@@ -464,6 +470,15 @@ void Auditor::check_results(const std::function<bool(SeriesId)>& is_left_out) co
              "a result is not made of the saved readings", round);
     }
   }
+}
+
+void Auditor::Totals::add(const Metric& metric, SensorId sensor, std::uint64_t steps) {
+  ++count;
+  sum += steps;
+  sum_squares += Uint128{steps} * steps;
+  if (metric.has_extremes) extremes.merge(Extremes::of(steps, sensor));
+  if (!metric.bands.empty())
+    ++bands[std::ranges::count_if(metric.band_edges, [&](std::uint64_t edge) { return edge <= steps; })];
 }
 
 Auditor::Totals Auditor::result(Round round, SeriesId series) const {

@@ -19,6 +19,9 @@ class Auditor {
     Uint128 sum = 0;
     Uint128 sum_squares = 0;
     Extremes extremes;
+    std::map<std::size_t, std::uint64_t> bands;  // Those that have a reading.
+
+    void add(const Metric& metric, SensorId sensor, std::uint64_t steps);
     bool operator==(const Totals&) const = default;
   };
   // Of the readings that missed their rows.

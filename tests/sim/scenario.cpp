@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "lab/generate/generator.h"
+#include "model/campus/value_parser.h"
 #include "planner/bound.h"
 #include "sim/faults.h"
 
@@ -77,6 +78,18 @@ void demand_calm_progress(World& world) {
   }
 }
 
+constexpr std::uint64_t first_seed_with_bands = 1'000'000'000;
+
+void add_bands(CampusFile& file, Random& random) {
+  const Campus campus = build_campus(file);
+  for (std::size_t index = 0; index < file.metrics.size(); ++index) {
+    const Metric& metric = campus.metrics[index];
+    for (std::uint64_t edge = 0;
+         (edge += 1 + random.below(metric.steps / random.pick({1, 1, 8}) + 1)) <= metric.steps;)
+      file.metrics[index].bands.push_back(value_of(metric, edge));
+  }
+}
+
 }  // namespace
 
 CampusFile random_campus(Random& random) {
@@ -118,7 +131,8 @@ void add_clients(World& world, std::uint64_t end_tick) {
 
 std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
-  const CampusFile file = random_campus(choices);
+  CampusFile file = random_campus(choices);
+  if (seed >= first_seed_with_bands) add_bands(file, choices);
   const std::uint32_t replica_count = choices.pick({1, 3, 3, 3, 4});
   World world(choices.bits(), build_campus(file), replica_count, choices.pick({50, 500, 3000}));
   Random& random = world.random;

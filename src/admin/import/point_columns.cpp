@@ -48,6 +48,7 @@ PointColumns::PointColumns(Cells header)
       sensor_unit(find_column(header, {"sensor_unit", "device_unit"})),
       scale(find_column(header, {"scale", "multiplier"})),
       offset(find_column(header, {"offset"})),
+      bands(find_column(header, {"bands"})),
       modbus_register(find_column(header, {"modbus_register"})) {}
 
 std::string PointColumns::missing() const {
@@ -55,8 +56,8 @@ std::string PointColumns::missing() const {
 }
 
 bool PointColumns::has(Column column) const {
-  const std::array all{sensor, metric, relay,      count,       segment, backup,      rate,  unit,
-                       min,    max,    resolution, error_codes, period,  sensor_unit, scale, offset};
+  const std::array all{sensor, metric,     relay,       count,  segment,     backup, rate,   unit, min,
+                       max,    resolution, error_codes, period, sensor_unit, scale,  offset, bands};
   return std::ranges::find(all, column) != all.end();
 }
 

@@ -34,7 +34,7 @@ struct MetricRows {
   Stated<std::string> unit;  // Of its limits.
   Stated<std::string> first_unit;
   Stated<Decimal> min, max, resolution;
-  Stated<std::vector<Decimal>> error_codes;
+  Stated<std::vector<Decimal>> error_codes, bands;
 };
 
 struct SegmentRows {
@@ -132,6 +132,7 @@ class PointList {
   void describe(Listed& listed) const {
     for (const auto& [field, column] : {std::pair{"metrics.unit", columns_.unit},
                                         {"metrics.error_codes", columns_.error_codes},
+                                        {"metrics.bands", columns_.bands},
                                         {"segments.mbps", columns_.rate},
                                         {"sensors.hold_s", columns_.period},
                                         {"sensors.scale", columns_.scale},
@@ -254,11 +255,13 @@ class PointList {
     state(metric.max, columns_.max, metric.name, number);
     state(metric.resolution, columns_.resolution, metric.name, number);
     state(metric.error_codes, columns_.error_codes, metric.name,
-          std::bind_front(&PointList::read_error_codes, this));
+          std::bind_front(&PointList::read_numbers, this, "error codes"));
+    state(metric.bands, columns_.bands, metric.name,
+          std::bind_front(&PointList::read_numbers, this, "bands"));
     return metric.name;
   }
 
-  std::vector<Decimal> read_error_codes(std::size_t column) {
+  std::vector<Decimal> read_numbers(std::string_view what, std::size_t column) {
     std::vector<Decimal> codes;
     for (std::string_view code : split_list(cell(column), " ;|")) {
       if (code.ends_with(',')) code.remove_suffix(1);
@@ -268,9 +271,9 @@ class PointList {
       const bool may_be_thousands =
           !codes.empty() && code.size() == 3 && code[0] == '0' && absl::ascii_isdigit(code[1]);
       if (may_be_two || may_be_thousands) {
-        table_.fail(row_, fmt::format("the error codes {} can be read in two ways: put spaces between codes "
+        table_.fail(row_, fmt::format("the {} {} can be read in two ways: put spaces between numbers "
                                       "and none within one, or give --decimal-mark",
-                                      shown(cell(column))));
+                                      what, shown(cell(column))));
       }
       codes.push_back(table_.number(row_, column, code));
     }
@@ -332,7 +335,8 @@ class PointList {
   // From its rows or from a title such as "min (°F)". Limits are not converted, since few would stay exact.
   std::string unit_of(const MetricRows& metric) const {
     std::string unit = metric.unit.value.value_or("");
-    for (const Column column : {columns_.min, columns_.max, columns_.resolution, columns_.error_codes}) {
+    for (const Column column :
+         {columns_.min, columns_.max, columns_.resolution, columns_.error_codes, columns_.bands}) {
       const std::string_view stated = split_title(table_.cell(0, column)).unit;
       if (find_unit(stated) == nullptr) continue;
       if (unit.empty()) unit = stated;
@@ -354,11 +358,13 @@ class PointList {
   }
 
   CampusFile::MetricEntry finish(const MetricRows& metric) const {
+    const std::vector<Decimal> bands = metric.bands.value.value_or(std::vector<Decimal>{});
     try {
       if (!metric.min.value || !metric.max.value || !metric.resolution.value) {
         throw UserError(R"(one of its rows must fill the columns "min", "max" and "resolution")");
       }
-      count_steps(*metric.min.value, *metric.max.value, *metric.resolution.value);
+      const std::uint64_t steps = count_steps(*metric.min.value, *metric.max.value, *metric.resolution.value);
+      band_edges_of(bands, *metric.min.value, *metric.resolution.value, steps);
     } catch (const UserError& error) {
       table_.fail(metric.first_row, fmt::format("metric {}: {}", shown(metric.name), error.what()));
     }
@@ -367,7 +373,10 @@ class PointList {
             *metric.min.value,
             *metric.max.value,
             *metric.resolution.value,
-            metric.error_codes.value.value_or(std::vector<Decimal>{})};
+            metric.error_codes.value.value_or(std::vector<Decimal>{}),
+            std::nullopt,
+            false,
+            bands};
   }
 
   CampusFile::SegmentEntry finish(SegmentRows& rows) const {

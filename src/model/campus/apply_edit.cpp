@@ -65,8 +65,11 @@ Campus respelt(Campus campus, UnicodeForms& forms) {
 
 // All that stored results depend on. Error codes only filter new readings, so they change in place.
 auto definition_of(const Metric& metric) {
+  std::vector<std::string> bands;
+  bands.reserve(metric.bands.size());
+  for (const Decimal edge : metric.bands) bands.push_back(to_string(edge));
   return std::tuple(metric.name, metric.unit, to_string(metric.min), to_string(metric.resolution),
-                    metric.steps, metric.has_extremes);
+                    metric.steps, metric.has_extremes, bands);
 }
 
 // The lasting names of the other sensors in service, if a newcomer or a retired id has them too.

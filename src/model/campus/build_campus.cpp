@@ -167,7 +167,8 @@ class CampusBuilder {
     try {
       const std::uint64_t steps = count_steps(entry.min, entry.max, entry.resolution);
       campus_.metrics.push_back({entry.name, entry.unit, entry.min, entry.resolution, steps,
-                                 entry.error_codes, entry.max, entry.has_extremes});
+                                 entry.error_codes, entry.max, entry.has_extremes, entry.bands,
+                                 band_edges_of(entry.bands, entry.min, entry.resolution, steps)});
     } catch (const UserError& error) {
       subject.fail(error.what());
     }

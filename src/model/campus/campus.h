@@ -26,8 +26,10 @@ struct Metric {
   Decimal resolution;
   std::uint64_t steps = 0;  // A reading is a whole number from 0 to steps.
   std::vector<Decimal> error_codes;
-  Decimal max;                // As the file gives it: less than one step above the highest reading.
-  bool has_extremes = false;  // "extremes"
+  Decimal max;                 // As the file gives it: less than one step above the highest reading.
+  bool has_extremes = false;   // "extremes"
+  std::vector<Decimal> bands;  // The edges between them, as the file gives them.
+  std::vector<std::uint64_t> band_edges;  // For each of those, the least reading that is not below it.
 };
 
 struct Series {
@@ -131,6 +133,9 @@ struct Campus {
   }
   const Metric& metric_of(SensorId sensor) const { return metrics[series[sensors[sensor].series].metric]; }
   bool has_extremes() const { return std::ranges::any_of(metrics, &Metric::has_extremes); }
+  bool has_bands() const {
+    return std::ranges::any_of(metrics, [](const Metric& metric) { return !metric.bands.empty(); });
+  }
 };
 
 // Reads a campus file as users write it. Throws UserError naming the entry and the cause.

@@ -22,6 +22,7 @@ struct CampusFile {
     std::vector<Decimal> error_codes;
     std::optional<Micros> hold;
     bool has_extremes = false;
+    std::vector<Decimal> bands;
   };
   struct LinkEntry {
     std::string a;

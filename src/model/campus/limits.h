@@ -18,6 +18,7 @@ inline constexpr std::size_t max_links = 1'000'000;
 inline constexpr std::size_t max_segments = 1'000'000;
 inline constexpr std::size_t max_metrics = 10'000;
 inline constexpr std::size_t max_error_codes = 256;
+inline constexpr std::size_t max_band_edges = 63;
 inline constexpr std::size_t max_tags = 64;
 
 // With max_sensors below 2^22, a series' sum of squares stays below 2^128.

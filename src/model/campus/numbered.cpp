@@ -14,7 +14,8 @@
 namespace grove {
 namespace {
 
-constexpr std::uint64_t format_version = 4;
+constexpr std::uint64_t format_version = 8;
+constexpr std::uint64_t last_format_without_bands = 4;
 constexpr std::uint64_t slice_format = 7;
 
 // Sensors that are alike but for a number at the end of their names, which counts up, are stored once.
@@ -75,6 +76,8 @@ class Encoder : ByteWriter {
     if (format < 4) return;
     put(campus.lasting_names.size());
     for (const auto& [id, name] : campus.lasting_names) put_all(id, name);
+    if (format < 8) return;
+    for (const Metric& metric : campus.metrics) put(metric.bands);
   }
 
  private:
@@ -137,7 +140,7 @@ class Decoder : ByteReader {
 
   Campus campus() && {
     const std::uint64_t format = number();
-    require_format(format >= 1 && format <= format_version,
+    require_format((format >= 1 && format <= last_format_without_bands) || format == format_version,
                    "the stored campus has an unknown format version");
     campus_.name = text();
     campus_.version = number<std::uint32_t>();
@@ -167,6 +170,7 @@ class Decoder : ByteReader {
     }
     if (format >= 3) add_calibrations();
     if (format >= 4) add_lasting_names();
+    if (format >= 8) add_bands();
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
     require_format(campus_.round_period >= min_round_period, "the stored round period is too short");
@@ -224,6 +228,15 @@ class Decoder : ByteReader {
       const SensorId id = id_in(campus_.sensors);
       campus_.lasting_names[id] = text();
     }
+  }
+
+  void add_bands() try {
+    for (Metric& metric : campus_.metrics) {
+      metric.bands = list(max_band_edges, [&] { return decimal(); });
+      metric.band_edges = band_edges_of(metric.bands, metric.min, metric.resolution, metric.steps);
+    }
+  } catch (const UserError& error) {
+    throw MalformedInput(error.what());
   }
 
   std::vector<std::string> texts() {
@@ -328,7 +341,8 @@ PackedSlice decode_slice(ByteReader& in) {
 // Programs of 0.3.0 read format 2. They must stop at a calibration, since they would not apply it.
 std::string encode_numbered(const Campus& campus) {
   if (campus.is_slice()) return encode_slice(packed(campus));
-  if (!campus.lasting_names.empty()) return encode_in(format_version, campus);
+  if (campus.has_bands()) return encode_in(format_version, campus);
+  if (!campus.lasting_names.empty()) return encode_in(last_format_without_bands, campus);
   return encode_in(std::ranges::any_of(campus.sensors, is_calibrated) ? 3 : 2, campus);
 }
 

@@ -97,4 +97,29 @@ std::uint64_t count_steps(Decimal min, Decimal max, Decimal resolution) {
   return static_cast<std::uint64_t>(steps);
 }
 
+std::vector<std::uint64_t> band_edges_of(const std::vector<Decimal>& bands, Decimal min, Decimal resolution,
+                                         std::uint64_t steps) {
+  if (bands.size() > max_band_edges)
+    throw UserError(
+        fmt::format("\"bands\" has {} edges, past the limit of {}", bands.size(), max_band_edges));
+  std::vector<std::uint64_t> edges;
+  for (const Decimal edge : bands) {
+    const auto refusal = [&](std::string_view cause) {
+      return UserError(fmt::format("the edge {} of \"bands\" {}", to_string(edge), cause));
+    };
+    const std::uint32_t scale = std::max({min.scale, edge.scale, resolution.scale});
+    const auto low = units_at(min, scale);
+    const auto value = units_at(edge, scale);
+    const auto step = units_at(resolution, scale);
+    if (!low || !value || !step) throw refusal("has too many digits");
+    if (*value <= *low) throw refusal("must be above \"min\"");
+    const Int128 first = (*value - *low + *step - 1) / *step;
+    if (first > Int128{steps}) throw refusal("is above the highest reading");
+    if (!edges.empty() && first <= Int128{edges.back()})
+      throw refusal("must be above the one before it, with room for a reading between them");
+    edges.push_back(static_cast<std::uint64_t>(first));
+  }
+  return edges;
+}
+
 }  // namespace grove

@@ -46,5 +46,9 @@ void require_storable(const Campus& campus);
 // The steps from a metric's min to its max. Throws UserError, without naming the metric, if its range is
 // wrong.
 std::uint64_t count_steps(Decimal min, Decimal max, Decimal resolution);
+// Metric::band_edges, for a range that has so many steps. Throws UserError unless each band can have a
+// reading.
+std::vector<std::uint64_t> band_edges_of(const std::vector<Decimal>& bands, Decimal min, Decimal resolution,
+                                         std::uint64_t steps);
 
 }  // namespace grove

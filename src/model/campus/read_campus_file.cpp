@@ -31,8 +31,8 @@ struct Level {
 const Level campus_level{"the campus",
                          {"name", "origin", "round_ms", "grace_s", "outage_s", "retention_s", "metrics",
                           "group_by", "collector", "relays", "links", "segments", "addresses", "gateways"}};
-const Level metric_level{"a metric",
-                         {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s", "extremes"}};
+const Level metric_level{
+    "a metric", {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s", "extremes", "bands"}};
 const Level link_level{"a link", {"a", "b", "mbps"}};
 const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
 const Level gateway_level{"a gateway", {"name", "host", "segments", "options"}};
@@ -197,7 +197,8 @@ CampusFile::MetricEntry read_metric(const Entry& entry) {
           entry.number("resolution"),
           entry.has("error_codes") ? entry.numbers("error_codes") : std::vector<Decimal>{},
           entry.duration("hold_s", 6),
-          entry.flag("extremes")};
+          entry.flag("extremes"),
+          entry.has("bands") ? entry.numbers("bands") : std::vector<Decimal>{}};
 }
 
 CampusFile::LinkEntry read_link(const Entry& entry) {

@@ -15,7 +15,8 @@ bool is_prefix(const IdTable<Entry>& earlier, const IdTable<Entry>& later, IsSam
 }
 
 auto scale_of(const Metric& metric) {
-  return std::tuple(metric.name, to_string(metric.min), to_string(metric.resolution), metric.steps);
+  return std::tuple(metric.name, to_string(metric.min), to_string(metric.resolution), metric.steps,
+                    metric.band_edges);
 }
 
 }  // namespace

@@ -47,13 +47,17 @@ std::string write_hold(std::optional<Micros> hold) {
   return hold ? ", \"hold_s\": " + in_unit(*hold, 6) : "";
 }
 
+std::string write_numbers(std::string_view key, const std::vector<Decimal>& numbers) {
+  if (numbers.empty()) return "";
+  return fmt::format(R"(, "{}": [{}])", key, join(numbers, ", ", [](Decimal one) { return to_string(one); }));
+}
+
 std::string write_metric(const CampusFile::MetricEntry& metric) {
-  const std::string codes = join(metric.error_codes, ", ", [](Decimal code) { return to_string(code); });
-  return fmt::format(R"({{"name": {}, "unit": {}, "min": {}, "max": {}, "resolution": {}{}{}{}}})",
-                     json_string(metric.name), json_string(metric.unit), to_string(metric.min),
-                     to_string(metric.max), to_string(metric.resolution),
-                     codes.empty() ? "" : fmt::format(R"(, "error_codes": [{}])", codes),
-                     write_hold(metric.hold), metric.has_extremes ? R"(, "extremes": true)" : "");
+  return fmt::format(
+      R"({{"name": {}, "unit": {}, "min": {}, "max": {}, "resolution": {}{}{}{}{}}})",
+      json_string(metric.name), json_string(metric.unit), to_string(metric.min), to_string(metric.max),
+      to_string(metric.resolution), write_numbers("error_codes", metric.error_codes), write_hold(metric.hold),
+      metric.has_extremes ? R"(, "extremes": true)" : "", write_numbers("bands", metric.bands));
 }
 
 std::string write_link(const CampusFile::LinkEntry& link) {

@@ -35,6 +35,8 @@ CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vecto
   cover.shapes.reserve(cover.series.size());
   for (const CoverSeries& part : cover.series) {
     if (part.has_extremes) cover.with_extremes.push_back(static_cast<std::uint32_t>(cover.shapes.size()));
+    if (part.band_count > 0) cover.with_bands.push_back(static_cast<std::uint32_t>(cover.shapes.size()));
+    cover.bands_per_round += part.band_count;
     const RecordShape& shape = cover.shapes.emplace_back(shape_of(part, cover.bytes_per_round));
     cover.bits_per_round += shape.count_bits + shape.sum_bits + shape.square_bits;
     cover.bytes_per_round += shape.bytes;
@@ -105,7 +107,7 @@ void encode(ByteWriter& out, const Cover& cover) {
   for (const CoverSeries& part : cover.series) {
     out.number(part.series - previous);
     out.number(part.count);
-    out.number(flagged_steps(part));
+    out.number(part.packed_metric());
     previous = part.series;
   }
 }
@@ -119,7 +121,7 @@ CoverRef decode_cover(ByteReader& in) {
   for (CoverSeries& part : series) {
     id += in.number<SeriesId>(max_sensor_ids - id);
     part = {id, in.number<std::uint32_t>()};
-    set_flagged_steps(part, in.number());
+    part.unpack_metric(in.number());
   }
   return make_checked_cover(std::move(sensors), incarnation_sum, std::move(series));
 }

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "model/moments/bands.h"
 #include "model/moments/bits.h"
 #include "model/moments/extremes.h"
 #include "model/moments/sensor_set.h"
@@ -18,6 +19,21 @@ struct CoverSeries {
   std::uint32_t count = 0;
   std::uint64_t steps = 0;
   bool has_extremes = false;
+  std::uint8_t band_count = 0;
+
+  // `metric` is a Metric or a LeaseRun.
+  static CoverSeries of(SeriesId series, std::uint32_t count, const auto& metric) {
+    return {series, count, metric.steps, metric.has_extremes, grove::band_count(metric.band_edges)};
+  }
+
+  // All that it has of its metric, as one number.
+  std::uint64_t packed_metric() const {
+    return flagged_steps(*this) | std::uint64_t{band_count} << band_count_shift;
+  }
+  void unpack_metric(std::uint64_t packed) {
+    band_count = static_cast<std::uint8_t>(packed >> band_count_shift);
+    set_flagged_steps(*this, packed % (std::uint64_t{1} << band_count_shift));
+  }
 
   bool operator==(const CoverSeries&) const = default;
 };
@@ -46,9 +62,14 @@ struct Cover {
   // Set by make_cover.
   std::vector<RecordShape> shapes;           // For each of the series.
   std::vector<std::uint32_t> with_extremes;  // The indexes of those series that have them.
+  std::vector<std::uint32_t> with_bands;     // Likewise.
+  std::size_t bands_per_round = 0;
   std::size_t bits_per_round = 0;
   std::size_t bytes_per_round = 0;
   std::size_t hash = 0;
+
+  // About what a round takes on a link if coding gains nothing.
+  std::size_t plain_bytes_per_round() const { return bytes_per_round + bands_per_round; }
 
   bool operator==(const Cover&) const = default;
 };

@@ -43,7 +43,7 @@ void encode_new_cover(ByteWriter& out, const Cover& cover, const CoverSlots& slo
     }
     out.number(std::exchange(unchanged, 0));
     out.number(part.count);
-    encode_steps(out, flagged_steps(part), listed_steps);
+    encode_steps(out, part.packed_metric(), listed_steps);
   }
   out.number(unchanged);
 }
@@ -62,7 +62,7 @@ CoverRef decode_new_cover(ByteReader& in, const CoverSlots& slots) {
   ids.for_each([&](SeriesId id) {
     if (unchanged == 0) {
       series.push_back({id, in.number<std::uint32_t>()});
-      set_flagged_steps(series.back(), decode_steps(in, listed_steps));
+      series.back().unpack_metric(decode_steps(in, listed_steps));
       unchanged = in.number();
       return;
     }

@@ -18,11 +18,27 @@ struct FormerHold {
   std::uint64_t steps = 0;
   bool has_extremes = false;
   std::vector<FormerPlace> places;  // As the former id's own leases had them.
+  std::vector<std::uint64_t> band_edges;
 
   auto key() const { return std::pair(sensor, ids_back); }
 
   GROVE_FIELDS(sensor, ids_back, former, end, series, steps, has_extremes, places)
 };
+
+// No metric has 0 steps, so a blank one announces the edges of bands.
+inline void encode(ByteWriter& out, const FormerHold& hold) {
+  if (hold.band_edges.empty()) return encode<FormerHold>(out, hold);
+  encode<FormerHold>(out, FormerHold{});
+  encode(out, hold.band_edges);
+  encode<FormerHold>(out, hold);
+}
+
+inline void decode(ByteReader& in, FormerHold& hold) {
+  decode<FormerHold>(in, hold);
+  if (hold.steps != 0) return;
+  decode(in, hold.band_edges);
+  decode<FormerHold>(in, hold);
+}
 
 // The value of a repeat, in the steps of the id that it was given under. Packed, it is a plain number of
 // steps if that is the present id.

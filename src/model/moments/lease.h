@@ -4,7 +4,7 @@
 
 #include "base/round_clock.h"
 #include "model/moments/claim.h"
-#include "model/moments/extremes.h"
+#include "model/moments/cover.h"
 #include "model/moments/round_set.h"
 #include "model/moments/sensor_set.h"
 #include "model/moments/stint.h"
@@ -116,6 +116,7 @@ struct LeaseRun {
   // Rounds in which an earlier source, having leapt ahead, may have reported these sensors. The relay leaves
   // out what this one has for them.
   RoundSet taken;
+  std::vector<std::uint64_t> band_edges;
 };
 
 // No run is empty, so a count of 0 can announce taken rounds, which few runs have.
@@ -126,8 +127,9 @@ inline void encode(ByteWriter& out, const LeaseRun& run) {
   }
   encode(out, run.count);
   encode(out, run.series);
-  encode(out, flagged_steps(run));
+  encode(out, CoverSeries::of(run.series, run.count, run).packed_metric());
   encode(out, run.start);
+  for (const std::uint64_t edge : run.band_edges) encode(out, edge);
 }
 
 inline void decode(ByteReader& in, LeaseRun& run) {
@@ -137,8 +139,15 @@ inline void decode(ByteReader& in, LeaseRun& run) {
     decode(in, run.count);
   }
   decode(in, run.series);
-  set_flagged_steps(run, in.number());
+  CoverSeries part;
+  part.unpack_metric(in.number());
+  set_flagged_steps(run, flagged_steps(part));
   decode(in, run.start);
+  run.band_edges.resize(std::max(part.band_count - 1, 0));
+  for (std::uint64_t& edge : run.band_edges) decode(in, edge);
+  require_format(std::ranges::is_sorted(run.band_edges) &&
+                     (run.band_edges.empty() || run.band_edges.back() <= run.steps),
+                 "a lease has impossible bands");
 }
 
 // The committed answer to an Attach. It settles every round of the source before `frontier`: a reading

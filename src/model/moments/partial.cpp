@@ -49,6 +49,9 @@ Partial slice(const Partial& partial, RoundRange rounds) {
   for_each_extremes(partial, rounds, [&](std::size_t, std::uint32_t, const Extremes& extremes) {
     part.extremes.push_back(extremes);
   });
+  for_each_bands(partial, rounds, [&](std::size_t, std::uint32_t, std::span<const std::uint32_t> counts) {
+    part.band_counts.insert(part.band_counts.end(), counts.begin(), counts.end());
+  });
   for (const Partial& wave : partial.waves) {
     if (const RoundRange carried = wave_rounds(rounds, wave.shift); !carried.empty())
       part.waves.push_back(slice(wave, carried));

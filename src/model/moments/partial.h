@@ -39,6 +39,8 @@ struct Partial {
   Bytes records;            // For each series of the cover and then each round.
   // For each series that has them and then each round. Empty where the count is 0.
   std::vector<Extremes> extremes;
+  // For each series that has bands, each round and then each band. A record's add up to its count.
+  std::vector<std::uint32_t> band_counts;
   bool is_withdrawn = false;  // Its readings leave the results again. Only a supplement can say so.
 
   // In increasing order of shift. Each has wave_rounds(), and this cover narrowed to the series in which it
@@ -50,7 +52,7 @@ struct Partial {
   std::uint64_t cell_count() const { return cover->sensors.size() * rounds.size(); }
   std::size_t size_bytes() const {
     std::size_t bytes = sizeof(Partial) + records.size() + skips.size() * sizeof(Skip) +
-                        silent.ranges().size_bytes() + extremes_bytes();
+                        silent.ranges().size_bytes() + extremes_bytes() + band_bytes();
     for (const Partial& wave : waves) bytes += wave.size_bytes();
     return bytes;
   }
@@ -63,11 +65,15 @@ struct Partial {
 
   std::size_t extremes_count() const { return cover->with_extremes.size() * round_count(); }
   std::size_t extremes_bytes() const { return extremes.size() * sizeof(Extremes); }
-  // What the records and extremes of these rounds and this cover take, whether or not they are there yet.
+  std::size_t band_bytes() const { return band_counts.size() * sizeof(std::uint32_t); }
+  // What the records, extremes and bands of these rounds and this cover take, whether or not they are there
+  // yet.
   std::size_t unpacked_bytes() const {
-    return cover->bytes_per_round * round_count() + extremes_count() * sizeof(Extremes);
+    return (cover->bytes_per_round + cover->bands_per_round * sizeof(std::uint32_t)) * round_count() +
+           extremes_count() * sizeof(Extremes);
   }
   void clear_extremes() { extremes.assign(extremes_count(), {}); }
+  void clear_bands() { band_counts.assign(cover->bands_per_round * round_count(), 0); }
 
   void drop_skips() {
     names_all &= skips.empty();
@@ -149,6 +155,20 @@ void for_each_extremes(MaybeConstPartial& partial, RoundRange some_of_its_rounds
   for (const std::uint32_t index : partial.cover->with_extremes) {
     for (std::uint32_t offset = first; offset < end; ++offset) visit(index, offset, of_series[offset]);
     of_series += partial.round_count();
+  }
+}
+
+// Calls visit(index into cover->series, round offset, a span of the counts), for the series that have bands.
+template <class MaybeConstPartial, class Visit>
+void for_each_bands(MaybeConstPartial& partial, RoundRange some_of_its_rounds, Visit visit) {
+  const auto first = static_cast<std::uint32_t>(some_of_its_rounds.first - partial.rounds.first);
+  const auto end = static_cast<std::uint32_t>(some_of_its_rounds.end - partial.rounds.first);
+  auto* of_series = partial.band_counts.data();
+  for (const std::uint32_t index : partial.cover->with_bands) {
+    const std::size_t bands = partial.cover->series[index].band_count;
+    for (std::uint32_t offset = first; offset < end; ++offset)
+      visit(index, offset, std::span(of_series + offset * bands, bands));
+    of_series += partial.round_count() * bands;
   }
 }
 

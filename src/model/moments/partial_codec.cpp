@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "model/moments/band_codec.h"
 #include "model/moments/cover_codec.h"
 #include "model/moments/extremes_codec.h"
 #include "model/moments/name_codec.h"
@@ -36,6 +37,7 @@ PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& p
   const bool follows = std::exchange(slot.next_round, partial.rounds.end) == partial.rounds.first;
   const CodedRecords records = encode_records(partial, slot.models, follows, !partial.waves.empty());
   const ByteView extremes = partial.cover->with_extremes.empty() ? ByteView{} : encode_extremes(partial);
+  const ByteView bands = encode_bands(partial);
 
   const ByteView skips =
       partial.skips.empty() || max_skip_bytes == 0 ? ByteView{} : encode_single_skips(partial);
@@ -57,15 +59,16 @@ PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& p
   if (sends_skips) out.raw(skips);
   out.raw(records.bytes);
   out.raw(extremes);
+  out.raw(bands);
 
-  std::size_t coded_bytes = records.bytes.size() + extremes.size();
-  std::size_t record_bytes = partial.cover->bytes_per_round * partial.round_count();
+  std::size_t coded_bytes = records.bytes.size() + extremes.size() + bands.size();
+  std::size_t record_bytes = partial.cover->plain_bytes_per_round() * partial.round_count();
   if (!partial.waves.empty()) {
     const std::size_t before = out.size();
     slot.waves.encode(out, partial, slot.models, follows);
     coded_bytes += out.size() - before;
     for (const Partial& wave : partial.waves)
-      record_bytes += wave.cover->bytes_per_round * wave.round_count();
+      record_bytes += wave.cover->plain_bytes_per_round() * wave.round_count();
   }
   recent_record_bytes_ += record_bytes - recent_record_bytes_ / 4;
   recent_coded_bytes_ += coded_bytes - recent_coded_bytes_ / 4;
@@ -105,6 +108,7 @@ void PartialDecoder::decode(ByteReader& in, Partial& partial) {
                  (flags & has_waves) != 0);
   partial.extremes.clear();
   if (!partial.cover->with_extremes.empty()) decode_extremes(in, partial);
+  decode_bands(in, partial);
   if ((flags & has_waves) == 0) return partial.waves.clear();
   slot.waves.decode(in, partial, slot.models, follows, max_record_bytes);
 }

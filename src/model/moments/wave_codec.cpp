@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "model/moments/band_codec.h"
 #include "model/moments/extremes_codec.h"
 #include "model/moments/name_codec.h"
 
@@ -76,6 +77,7 @@ void WaveCodec::encode(ByteWriter& out, const Partial& partial, std::span<const 
     GROVE_ASSERT(waves_[index].cover->series == wave.cover->series);
     out.raw(encode_wave_records(wave, waves_[index].models, follows));
     if (!wave.cover->with_extremes.empty()) out.raw(encode_extremes(wave));
+    out.raw(encode_bands(wave));
   }
 }
 
@@ -104,6 +106,7 @@ void WaveCodec::decode(ByteReader& in, Partial& partial, std::span<const SeriesM
     decode_records(in, RecordForm::stepped, known.models, follows, wave);
     wave.extremes.clear();
     if (!wave.cover->with_extremes.empty()) decode_extremes(in, wave);
+    decode_bands(in, wave);
   }
   partial.waves.resize(count);
 }

@@ -55,7 +55,8 @@ LeaseRun first_run_of(SensorId sensor, const AttachSource& request, const Leases
           metric.steps,
           std::max(frontiers.frontier(sensor), frontiers.final_below()),
           metric.has_extremes,
-          std::move(taken)};
+          std::move(taken),
+          metric.band_edges};
 }
 
 Round frontier_of(const Lease& lease, const Frontiers& frontiers) {

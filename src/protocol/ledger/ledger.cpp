@@ -135,7 +135,8 @@ bool Ledger::has_series_of(const Partial& partial) const {
   const Campus& current = *campus();
   return std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
     return part.series < current.series.size() &&
-           flagged_steps(part) == flagged_steps(current.metrics[current.series[part.series].metric]);
+           part ==
+               CoverSeries::of(part.series, part.count, current.metrics[current.series[part.series].metric]);
   });
 }
 
@@ -375,7 +376,8 @@ std::vector<FormerHold> Ledger::former_holds_of(const SensorSet& sensors) const 
       holds.push_back(
           {sensor, ids_back, *former, end, campus()->sensors[*former].series, metric.steps,
            metric.has_extremes,
-           EarlierRounds::of(alone, *campus(), *namesakes_, effective_rounds_, final_below()).places});
+           EarlierRounds::of(alone, *campus(), *namesakes_, effective_rounds_, final_below()).places,
+           metric.band_edges});
     }
   });
   return holds;
@@ -414,7 +416,8 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
     return std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
       if (part.series >= campus()->series.size()) return false;
       const Metric& metric = campus()->metrics[campus()->series[part.series].metric];
-      return part.steps == metric.steps && (metric.has_extremes || !part.has_extremes);
+      return part.steps == metric.steps && part.band_count == band_count(metric.band_edges) &&
+             (metric.has_extremes || !part.has_extremes);
     });
   };
   if (!std::ranges::all_of(supplement.partials, is_known)) return false;

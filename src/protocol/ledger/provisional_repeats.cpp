@@ -1,15 +1,19 @@
 #include "protocol/ledger/provisional_repeats.h"
 
+#include "model/moments/running_record.h"
+
 namespace grove {
 namespace {
 
 Partial partial_of(const Campus& campus, SensorId sensor, RoundRange rounds, std::uint64_t steps) {
   SensorSet alone;
   alone.append(sensor);
-  const CoverSeries series{campus.sensors[sensor].series, 1, campus.metric_of(sensor).steps, true};
-  Partial partial{rounds, make_cover(std::move(alone), 0, {series})};
-  pack_records(partial, [&](std::size_t, std::uint32_t) { return Record{1, steps, Uint128{steps} * steps}; });
-  partial.extremes.assign(partial.extremes_count(), Extremes::of(steps, sensor));
+  const Metric& metric = campus.metric_of(sensor);
+  Partial partial{
+      rounds, make_cover(std::move(alone), 0, {CoverSeries::of(campus.sensors[sensor].series, 1, metric)})};
+  RunningRecord record;
+  record.add(sensor, steps, metric.band_edges);
+  pack_running_records(partial, [&](std::size_t, std::uint32_t) -> const RunningRecord& { return record; });
   return partial;
 }
 

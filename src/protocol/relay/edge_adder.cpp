@@ -4,8 +4,10 @@
 #include <set>
 #include <utility>
 
+#include "model/moments/running_record.h"
 #include "model/moments/source_sensor.h"
 #include "protocol/relay/wave_sums.h"
+#include "protocol/rows/row_bands.h"
 #include "protocol/rows/row_extremes.h"
 
 namespace grove {
@@ -59,11 +61,12 @@ EdgeAdder::Place EdgeAdder::place_of(const LateReading& reading) const {
     const auto hold = std::ranges::lower_bound(former_holds_, key, {}, &FormerHold::key);
     require_format(hold != former_holds_.end() && hold->key() == key,
                    "a withdrawal has an unknown former id");
-    return place_in(reading.round, {hold->former, {hold->series, 1, hold->steps, hold->has_extremes}, value},
+    return place_in(reading.round,
+                    {hold->former, CoverSeries::of(hold->series, 1, *hold), value, hold->band_edges},
                     hold->places);
   }
   const LeaseRun& run = run_of(reading.position).lease;
-  const Place own{id, {run.series, 1, run.steps, run.has_extremes}, reading.steps};
+  const Place own{id, CoverSeries::of(run.series, 1, run), reading.steps, run.band_edges};
   return reading.round < formers_end_ ? place_in(reading.round, own, former_places_) : own;
 }
 
@@ -79,7 +82,7 @@ void EdgeAdder::choose_cover(Round round) {
     cover_rounds_.first = std::max(cover_rounds_.first, run.lease.start);
     for (std::uint32_t index = 0; index < run.lease.count; ++index)
       sensors.append(ids_[run.first_position + index]);
-    series.push_back({run.lease.series, run.lease.count, run.lease.steps, run.lease.has_extremes});
+    series.push_back(CoverSeries::of(run.lease.series, run.lease.count, run.lease));
   }
   const std::uint64_t incarnation_sum = incarnation_ * sensors.size();
   cover_ = make_cover(std::move(sensors), incarnation_sum, std::move(series));
@@ -104,6 +107,7 @@ void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& par
   if (!readings.has_rows) {
     cover_->sensors.for_each([&](SensorId id) { partial.skips.push_back({id, 0, partial.round_count()}); });
     partial.clear_extremes();
+    partial.clear_bands();
     return pack_records(partial, [](std::size_t, std::uint32_t) { return Record{}; });
   }
   const Cell* rows = without_taken(
@@ -126,6 +130,8 @@ std::size_t EdgeAdder::add_rows(const Cell* rows, Partial& partial) const {
   }
   partial.clear_extremes();
   find_extremes(rows, partial);
+  partial.clear_bands();
+  count_bands(rows, partial);
   pack_records(partial, [&](std::size_t series, std::uint32_t offset) {
     return records[series * round_count + offset];
   });
@@ -230,6 +236,17 @@ void EdgeAdder::find_extremes(const Cell* rows, Partial& partial) const {
   });
 }
 
+void EdgeAdder::count_bands(const Cell* rows, Partial& partial) const {
+  for_each_bands(partial, partial.rounds,
+                 [&](std::size_t series, std::uint32_t row, std::span<std::uint32_t> counts) {
+                   for (const std::uint32_t index : runs_by_series_[series]) {
+                     const Run& run = runs_[index];
+                     count_bands_in_row(rows + row * layout_.columns() + run.first_column, run.columns_each,
+                                        run.lease.count, run.lease.band_edges, counts);
+                   }
+                 });
+}
+
 std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) const {
   const auto first_round_of = [](std::span<const LateReading> rest) {
     return rest.first(std::ranges::upper_bound(rest, rest.front().round, {}, &LateReading::round) -
@@ -263,27 +280,19 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
   for (const SensorId id : std::set(ids.begin(), ids.end())) sensors.append(id);
   Partial partial{{readings.front().round, readings.back().round + 1},
                   make_cover(std::move(sensors), 0, series)};
-  std::vector<Record> sums(partial.cover->series.size() * partial.round_count());
-  std::vector<Extremes> extremes(partial.extremes_count() == 0 ? 0 : sums.size());
+  std::vector<RunningRecord> sums(partial.cover->series.size() * partial.round_count());
   for (std::size_t place = 0; place < per_round; ++place) {
     const auto& parts = partial.cover->series;
     const auto index =
         std::ranges::lower_bound(parts, series[place].series, {}, &CoverSeries::series) - parts.begin();
     for (std::uint32_t offset = 0; offset < partial.round_count(); ++offset) {
-      const std::uint64_t value = place_of(readings[offset * per_round + place]).value;
-      require_format(value <= series[place].steps, "a reading is out of range");
-      Record& cell = sums[index * partial.round_count() + offset];
-      cell = {cell.count + 1, cell.sum + value, cell.sum_squares + Uint128{value} * value};
-      if (series[place].has_extremes)
-        extremes[index * partial.round_count() + offset].merge(Extremes::of(value, ids[place]));
+      const Place own = place_of(readings[offset * per_round + place]);
+      require_format(own.value <= series[place].steps, "a reading is out of range");
+      sums[index * partial.round_count() + offset].add(own.sensor, own.value, own.band_edges);
     }
   }
-  pack_records(partial, [&](std::size_t index, std::uint32_t offset) {
+  pack_running_records(partial, [&](std::size_t index, std::uint32_t offset) -> const RunningRecord& {
     return sums[index * partial.round_count() + offset];
-  });
-  partial.clear_extremes();
-  for_each_extremes(partial, partial.rounds, [&](std::size_t index, std::uint32_t offset, Extremes& packed) {
-    packed = extremes[index * partial.round_count() + offset];
   });
   return partial;
 }

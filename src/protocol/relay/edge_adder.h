@@ -17,6 +17,7 @@ class EdgeAdder {
     SensorId sensor = 0;
     CoverSeries series;
     std::uint64_t value = 0;
+    BandEdges band_edges;
   };
 
   // Throws MalformedInput if the grant is not for these sensors.
@@ -51,6 +52,7 @@ class EdgeAdder {
   std::size_t add_rows(const Cell* rows, Partial& partial) const;
   std::size_t add_run(const Run& run, const Cell* rows, std::span<Record> records) const;
   void find_extremes(const Cell* rows, Partial& partial) const;
+  void count_bands(const Cell* rows, Partial& partial) const;
   void add_waves(std::span<const WaveReadings> waves, Partial& partial);
   void note_late_sensors(const Cell* rows, RoundRange rounds, Round shift);
   void list_skips(const Cell* rows, bool single_skips, Partial& partial) const;

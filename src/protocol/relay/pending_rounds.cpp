@@ -29,15 +29,16 @@ void PendingRounds::add(const Partial& partial) {
   block.waves.add(partial);
 
   // Room for the list's growth too.
-  const std::size_t packed_bytes =
-      block.packed_bytes + partial.records.size() + partial.extremes_bytes() + 2 * sizeof(Partial);
+  const std::size_t packed_bytes = block.packed_bytes + partial.records.size() + partial.extremes_bytes() +
+                                   partial.band_bytes() + 2 * sizeof(Partial);
   const bool is_next = &block == &blocks_.begin()->second;
   if (!is_next && block.sums.empty() &&
       packed_bytes < columns_.size() * block_rounds_ * SumTable::cell_bytes) {
     block.packed.push_back({.rounds = partial.rounds,
                             .cover = partial.cover,
                             .records = partial.records,
-                            .extremes = partial.extremes});
+                            .extremes = partial.extremes,
+                            .band_counts = partial.band_counts});
     block.packed_bytes = packed_bytes;
   } else {
     unpack(block);
@@ -64,6 +65,9 @@ void PendingRounds::add_sums(SumTable& sums, const Partial& partial) {
                     [&](std::size_t series, std::uint32_t round, const Extremes& more) {
                       sums.extremes(cells[series] + offset + round).merge(more);
                     });
+  for_each_bands(partial, partial.rounds, [&](std::size_t series, std::uint32_t round, auto more) {
+    add_band_counts(sums.band_counts(cells[series] + offset + round, more.size()), more);
+  });
 }
 
 bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
@@ -78,7 +82,7 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   partial.cover = union_of(parts_);
   if (!partial.cover) return false;
   const std::size_t row_bytes =
-      partial.cover->bytes_per_round + block.waves.bytes_in_row(first, *partial.cover);
+      partial.cover->plain_bytes_per_round() + block.waves.bytes_in_row(first, *partial.cover);
   partial.rounds = {first, std::min(end, first + max_bytes / row_bytes + 1)};
 
   size_bytes_ -= block.size_bytes();
@@ -92,6 +96,10 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   partial.clear_extremes();
   for_each_extremes(partial, partial.rounds, [&](std::size_t series, std::uint32_t round, Extremes& taken) {
     std::swap(taken, sums.extremes(cells[series] + offset + round));
+  });
+  partial.clear_bands();
+  for_each_bands(partial, partial.rounds, [&](std::size_t series, std::uint32_t round, auto taken) {
+    std::ranges::swap_ranges(taken, sums.band_counts(cells[series] + offset + round, taken.size()));
   });
   skip_count_ -= block.names.skip_count();
   block.names.take(offset, partial);

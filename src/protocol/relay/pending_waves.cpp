@@ -16,8 +16,8 @@ std::size_t PendingWaves::bytes_in_row(Round row, const Cover& cover) const {
   for (const auto& [shift, pieces] : by_shift_) {
     std::size_t unmerged = 0;
     for (const Piece& piece : pieces)
-      unmerged += piece.wave.rounds.first + shift <= row ? piece.wave.cover->bytes_per_round : 0;
-    bytes += std::min(unmerged, cover.bytes_per_round);
+      unmerged += piece.wave.rounds.first + shift <= row ? piece.wave.cover->plain_bytes_per_round() : 0;
+    bytes += std::min(unmerged, cover.plain_bytes_per_round());
   }
   return bytes;
 }

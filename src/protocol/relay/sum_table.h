@@ -45,9 +45,11 @@ class SumTable {
     return extremes_[cell];
   }
 
+  std::span<std::uint32_t> band_counts(std::size_t cell, std::size_t bands) { return bands_.at(cell, bands); }
+
   std::size_t size_bytes() const {
     return low_.capacity() * cell_bytes + high_.capacity() * sizeof(Words) +
-           extremes_.capacity() * sizeof(Extremes);
+           extremes_.capacity() * sizeof(Extremes) + bands_.size_bytes();
   }
 
  private:
@@ -61,6 +63,7 @@ class SumTable {
   std::vector<Words> low_;
   std::vector<Words> high_;
   std::vector<Extremes> extremes_;
+  BandTable bands_;
 };
 
 }  // namespace grove

@@ -7,6 +7,7 @@ void WaveSums::begin(const Partial& carrier, Round shift) {
   columns_.clear();
   records_.clear();
   extremes_.clear();
+  bands_.clear();
 }
 
 // New columns are merged in all at once, since a piece may bring thousands.
@@ -46,6 +47,9 @@ void WaveSums::add(const Partial& piece, Round first) {
   for_each_extremes(piece, common, [&](std::size_t series, std::uint32_t offset, const Extremes& more) {
     extremes_[first_cells_[series] + offset].merge(more);
   });
+  for_each_bands(piece, common, [&](std::size_t series, std::uint32_t offset, auto more) {
+    add_band_counts(bands_.at(first_cells_[series] + offset, more.size()), more);
+  });
 }
 
 void WaveSums::finish(Partial& carrier) {
@@ -65,6 +69,10 @@ void WaveSums::finish(Partial& carrier) {
   if (!wave.extremes.empty()) extremes_.resize(records_.size());
   for_each_extremes(wave, rounds_, [&](std::size_t index, std::uint32_t offset, Extremes& extremes) {
     extremes = extremes_[columns_[index].first_cell + offset];
+  });
+  wave.clear_bands();
+  for_each_bands(wave, rounds_, [&](std::size_t index, std::uint32_t offset, auto counts) {
+    add_band_counts(counts, bands_.at(columns_[index].first_cell + offset, counts.size()));
   });
 }
 

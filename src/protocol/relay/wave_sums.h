@@ -30,6 +30,7 @@ class WaveSums {
   std::vector<Column> merged_;   // Kept only for its memory.
   std::vector<Record> records_;
   std::vector<Extremes> extremes_;
+  BandTable bands_;
   std::vector<std::size_t> first_cells_;
 };
 
