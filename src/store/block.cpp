@@ -50,4 +50,10 @@ void Block::read_all(absl::FunctionRef<void(ByteView)> take) const {
   if (digest != info_.digest) fail("the digest is wrong");
 }
 
+void Block::check(Step step) const try {
+  read_all([&](ByteView) { step(); });
+} catch (const DamagedBlock&) {
+  return;  // The read has marked it.
+}
+
 }  // namespace grove::store

@@ -35,6 +35,8 @@ class Block {
   void read_bytes(std::uint64_t offset, std::span<std::uint8_t> into) const;
   // Gives the whole file in pieces, and then checks its digest.
   void read_all(absl::FunctionRef<void(ByteView)> take) const;
+  // Reads it through, so that is_damaged() is right.
+  void check(Step step = uninterrupted) const;
 
   [[noreturn]] void fail(const std::string& cause) const;
 

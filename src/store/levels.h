@@ -24,6 +24,11 @@ struct Horizon {
   Round rounds = 0;
   Round minutes = 0;
   Round hours = 0;
+
+  // Nothing before it is answered.
+  Round earliest() const { return std::min({rounds, minutes, hours}); }
+  bool operator==(const Horizon&) const = default;
+  GROVE_FIELDS(rounds, minutes, hours)
 };
 
 // The resolutions at which every reading is kept. Level 0 has the rounds. The others have the rounds that

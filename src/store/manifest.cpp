@@ -86,15 +86,21 @@ Manifest read_manifest(const Folder& folder) {
   const std::uint64_t size = file->size() / 2;
   std::string cause;
   for (const std::uint64_t offset : {std::uint64_t{0}, size}) {
+    Bytes copy(size);
     try {
-      Bytes copy(size);
       copy.resize(file->read_at(offset, copy));
-      return decode_manifest(copy);
+      checked_content(copy, 0);
     } catch (const std::runtime_error& error) {
+      cause = error.what();
+      continue;
+    }
+    try {
+      return decode_manifest(copy);
+    } catch (const MalformedInput& error) {
       cause = error.what();
     }
   }
-  throw UserError("cannot read the manifest of the results: " + cause);
+  throw DamagedManifest(cause);
 }
 
 void write_manifest(Folder& folder, const Manifest& manifest) {

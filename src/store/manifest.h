@@ -23,8 +23,8 @@ struct Manifest {
   Micros flushed_unix = 0;    // When that entry was written.
   SeriesId series_end = 0;    // No series from it on has had a cell.
   std::uint8_t families = 0;  // A bit for each that has had a cell.
-  // The horizon of rounds. Some before it may be kept, to fill a slot or to stand in for minutes.
-  Round first_round = 0;
+  // What retention has asked for. More may be kept, to fill a slot or to stand in for a coarser level.
+  Horizon horizon;
   // By level: retention has dropped the rounds before it. It never falls, and is no higher at a coarser
   // level.
   std::vector<Round> kept_from = std::vector<Round>(max_levels);
@@ -36,7 +36,7 @@ struct Manifest {
   Round present_before(Micros unix_time) const;
   // Whether retention has dropped the whole partition.
   bool has_dropped(const BlockScope& scope) const;
-  GROVE_FIELDS(clock, flushed, flushed_unix, series_end, families, first_round, kept_from, blocks, milestones)
+  GROVE_FIELDS(clock, flushed, flushed_unix, series_end, families, horizon, kept_from, blocks, milestones)
 };
 
 // For the disk, or for a peer.
@@ -44,7 +44,13 @@ Bytes encode_manifest(const Manifest& manifest);
 // Throws MalformedInput, or UserError for a version that it does not know.
 Manifest decode_manifest(ByteView bytes);
 
-// An empty one if the folder has none. Throws UserError.
+class DamagedManifest : public UserError {
+ public:
+  explicit DamagedManifest(const std::string& cause)
+      : UserError("cannot read the manifest of the results: " + cause) {}
+};
+
+// An empty one if the folder has none. Throws DamagedManifest, or another UserError.
 Manifest read_manifest(const Folder& folder);
 // Makes the names of its blocks durable, and then itself. After a failure either manifest may be on disk.
 void write_manifest(Folder& folder, const Manifest& manifest);

@@ -32,6 +32,8 @@ class Plan {
     if (rounds.slots.empty()) return;
     GROVE_ASSERT(rounds.slots.end <= no_round);
     GROVE_ASSERT(in_tails_.empty() || in_tails_.back().slots.end <= rounds.slots.first);
+    if (const Horizon& horizon = snapshot_.manifest().horizon; rounds.slots.first < horizon.earliest())
+      throw RoundsDropped(rounds.slots.first, horizon.rounds);
     in_tails_.push_back(rounds);
     if (rounds.has_row_per_slot) return add_piece(0, rounds);
     split(snapshot_.levels().count() - 1, rounds.slots, rounds.row);

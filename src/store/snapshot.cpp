@@ -48,7 +48,8 @@ std::size_t Snapshot::finest_level_at(Round round) const {
 }
 
 RoundRange Snapshot::answerable(RoundRange rounds) const {
-  rounds = intersection(rounds, {kept_from(levels_.count() - 1), no_round});
+  rounds = intersection(rounds,
+                        {std::max(kept_from(levels_.count() - 1), manifest().horizon.earliest()), no_round});
   const auto whole_at = [&](Round round) {
     const std::size_t level = finest_level_at(round);
     return levels_.rounds_of(level, levels_.whole_slots(level, rounds));

@@ -213,21 +213,17 @@ bool Store::compact(Step step) {
 
 void Store::expire(const Horizon& horizon) {
   const std::lock_guard lock(flush_mutex_);  // So that it removes no block that install() counts on.
-  const auto kept_from = [&](const Manifest& manifest) {
-    const Levels levels(manifest.clock);
-    std::vector<Round> firsts = manifest.kept_from;
-    for (std::size_t level = 0; level < levels.count(); ++level)
-      firsts[level] = std::max(firsts[level], levels.kept_from(level, horizon));
-    return firsts;
-  };
-  // Until a cell is flushed, the manifest's clock may not be the lasting one.
   const auto set = blocks();
-  const Manifest& before = set->manifest;
-  if (before.series_end == 0) return;
-  if (kept_from(before) == before.kept_from && horizon.rounds <= before.first_round) return;
+  const Horizon& before = set->manifest.horizon;
+  const Horizon moved{std::max(before.rounds, horizon.rounds), std::max(before.minutes, horizon.minutes),
+                      std::max(before.hours, horizon.hours)};
+  // Until a cell is flushed, the manifest's clock may not be the lasting one.
+  if (set->manifest.families == 0 || moved == before) return;
   commit([&](Manifest& manifest) {
-    manifest.kept_from = kept_from(manifest);
-    manifest.first_round = std::max(manifest.first_round, horizon.rounds);
+    const Levels levels(manifest.clock);
+    manifest.horizon = moved;
+    for (std::size_t level = 0; level < levels.count(); ++level)
+      manifest.kept_from[level] = levels.kept_from(level, moved);
   });
 }
 
@@ -235,11 +231,7 @@ void Store::scrub(Step step) const {
   // One at a time, so that a slow scrub keeps no other block's space from being freed.
   const std::vector<BlockInfo> listed = blocks()->manifest.blocks;
   for (const BlockInfo& info : listed) {
-    try {
-      if (const auto block = blocks()->find(info)) block->read_all([&](ByteView) { step(); });
-    } catch (const DamagedBlock&) {
-      continue;  // The read has marked it.
-    }
+    if (const auto block = blocks()->find(info)) block->check(step);
   }
 }
 
@@ -286,10 +278,11 @@ bool Store::cut_after(LogIndex index) {
          std::ranges::any_of(sealed_, [&](const SealedTail& sealed) { return sealed.last.index == index; });
 }
 
-bool Store::install(const Manifest& manifest) {
+bool Store::install(const Manifest& manifest, std::span<const BlockInfo> lost) {
   const std::lock_guard compaction_lock(compaction_mutex_);
   const std::lock_guard flush_lock(flush_mutex_);
-  if (!lacking(manifest).empty() || !cut_after(manifest.flushed)) return false;
+  const auto is_lost = [&](const BlockInfo& block) { return std::ranges::find(lost, block) != lost.end(); };
+  if (!std::ranges::all_of(lacking(manifest), is_lost) || !cut_after(manifest.flushed)) return false;
   commit([&](Manifest& own) { own = manifest; });
   remove_unlisted_blocks();
   return true;

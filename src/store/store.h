@@ -90,8 +90,9 @@ class Store {
   // same name at once, and any other waits for install(). Throws DamagedBlock if the bytes are wrong.
   void receive(const BlockInfo& block, absl::FunctionRef<void(absl::FunctionRef<void(ByteView)>)> fetch);
   // Replaces all blocks with the manifest's in one step, and keeps later entries. Returns false if it lacks a
-  // block, or if the manifest ends before flushed() or inside a tail: a newer one will do.
-  [[nodiscard]] bool install(const Manifest& manifest);
+  // block, or if the manifest ends before flushed() or inside a tail: a newer one will do. It may lack the
+  // blocks that are `lost`, which then count as damaged.
+  [[nodiscard]] bool install(const Manifest& manifest, std::span<const BlockInfo> lost = {});
 
  private:
   struct SealedTail {

@@ -34,6 +34,8 @@ void Cluster::Replica::close(ConnectionId connection) {
 
 void Cluster::Replica::apply(LogIndex index, ByteView entry) {
   EXPECT_LE(index, disk.synced_index());
+  EXPECT_TRUE(is_whole() && can_apply());
+  disk.flushed = std::max(disk.flushed, index);
   const std::pair applied{index, ByteReader(entry).number()};
   if (applied_count == cluster.committed_.size()) cluster.committed_.push_back(applied);
   EXPECT_EQ(cluster.committed_.at(applied_count++), applied) << "at replica " << id;
@@ -45,7 +47,8 @@ Bytes Cluster::Replica::checkpoint() const {
   return state;
 }
 
-void Cluster::Replica::restore(LogIndex /*index*/, ByteView checkpoint) {
+void Cluster::Replica::restore(LogIndex index, ByteView checkpoint) {
+  restored_at = index;
   applied_count = ByteReader(checkpoint).number();
   ++restores;
 }
@@ -75,6 +78,7 @@ void Cluster::start(ReplicaId id, LogIndex newest_restorable) {
   Replica& replica = (*this)[id];
   replica.disk.lose_unsynced();
   replica.applied_count = 0;
+  replica.restored_at = 0;
   replica.paused = false;
   replica.open_reads.clear();
   replica.poll_at = 0;
@@ -134,7 +138,19 @@ void Cluster::deliver(ConnectionId connection) {
   }
 }
 
+void Cluster::copy_from_peers(Replica& replica) {
+  const auto giver = std::ranges::find_if(replicas_, [&](const Replica& peer) {
+    return peer.consensus && !peer.consensus->recovering() && !peer.paused &&
+           peer.disk.flushed >= replica.restored_at && !cuts_.contains({peer.id, replica.id}) &&
+           !cuts_.contains({replica.id, peer.id});
+  });
+  if (giver == replicas_.end() || (replica.copied_for += millisecond) < copy_time) return;
+  replica.disk.flushed = giver->disk.flushed;
+  replica.copied_for = replica.poll_at = 0;
+}
+
 void Cluster::step(Replica& replica) {
+  if (!replica.is_whole()) copy_from_peers(replica);
   Consensus& consensus = *replica.consensus;
   if (replica.disk.has_unsynced() && random_() % 3 == 0) {
     replica.disk.sync(random_() % 4 == 0 ? 1 : no_round);

@@ -23,12 +23,17 @@ class Cluster {
     void apply(LogIndex index, ByteView entry) override;
     Bytes checkpoint() const override;
     void restore(LogIndex index, ByteView checkpoint) override;
+    bool is_whole() const override { return cluster.copy_time == 0 || disk.flushed >= restored_at; }
+    bool can_apply() const override { return !is_busy; }
 
     Cluster& cluster;
     ReplicaId id;
     MemoryStorage disk = MemoryStorage::bootstrapped();
     std::optional<Consensus> consensus;
     bool paused = false;
+    bool is_busy = false;
+    LogIndex restored_at = 0;
+    Micros copied_for = 0;
     std::size_t applied_count = 0;
     std::size_t restores = 0;
     std::size_t reads_passed = 0;
@@ -59,6 +64,9 @@ class Cluster {
   // Returns how long it took, or `never` after a simulated minute.
   Micros run_until(const std::function<bool()>& done);
 
+  // How long it takes to get from a peer what a checkpoint leaves out. With 0 it leaves out nothing.
+  Micros copy_time = 0;
+
  private:
   enum class EventKind : std::uint8_t { connected, bytes, closed };
   struct Event {
@@ -75,6 +83,7 @@ class Cluster {
 
   void post(ConnectionId to, EventKind kind, ByteView bytes = {});
   void deliver(ConnectionId connection);
+  void copy_from_peers(Replica& replica);
   void step(Replica& replica);
 
   std::mt19937_64 random_;

@@ -66,7 +66,9 @@ class Saboteur {
 
  private:
   void swap_disk(ReplicaId id) {
-    if (swapped_ != 0 && swapped_ != id && cluster_[swapped_].applied_count <= committed_at_swap_) return;
+    if (swapped_ != 0 && swapped_ != id &&
+        (cluster_[swapped_].applied_count <= committed_at_swap_ || !cluster_[swapped_].is_whole()))
+      return;
     cluster_.crash(id, random_() % 2 == 0);
     cluster_[id].disk = random_() % 3 == 0 ? MemoryStorage() : old_disks_[id];
     cluster_[id].applied_count = 0;
@@ -86,6 +88,7 @@ class Saboteur {
 struct Trial {
   std::uint32_t replica_count;
   bool one_is_destroyed;
+  Micros copy_time = 0;
 };
 
 // All that an operator may be asked for: to accept the others' logs for a replica that is empty.
@@ -98,6 +101,7 @@ void override_empty_replicas(Cluster& cluster, const std::vector<ReplicaId>& ids
 void run_seed(Trial trial, std::uint64_t seed) {
   SCOPED_TRACE("seed " + std::to_string(seed));
   Cluster cluster(trial.replica_count, seed);
+  cluster.copy_time = trial.copy_time;
   Saboteur saboteur(cluster, seed);
   std::mt19937_64 random(seed);
   for (int fault = 0; fault < 60; ++fault) {
@@ -132,10 +136,12 @@ TEST_P(RandomFaults, LoseNoEntryAndEndInProgress) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults,
-                         ::testing::Values(Trial{3, false}, Trial{4, false}, Trial{4, true}),
+                         ::testing::Values(Trial{3, false}, Trial{4, false}, Trial{4, true},
+                                           Trial{3, false, second}, Trial{4, true, second}),
                          [](const auto& info) {
                            return std::to_string(info.param.replica_count) +
-                                  (info.param.one_is_destroyed ? "LessOne" : "");
+                                  (info.param.one_is_destroyed ? "LessOne" : "") +
+                                  (info.param.copy_time != 0 ? "Copying" : "");
                          });
 
 TEST(ReplicaMessages, AreDecodedOrRefusedWhateverTheirBytes) {

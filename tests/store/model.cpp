@@ -233,7 +233,9 @@ void Model::check(const Snapshot& snapshot, sim::Random& random, const Horizon& 
   const Round minutes = std::min(allowed.rounds, allowed.minutes);
   const auto [first, length] =
       random.pick({std::pair(minutes, minute), {std::min(minutes, allowed.hours), hour}});
-  check_scan(snapshot, {window_of(first, length).first, no_round}, length, random);
+  const RoundRange window = window_of(first, length);
+  check_scan(snapshot, {window.first < allowed.earliest() ? window.end : window.first, no_round}, length,
+             random);
 
   // Any other question gets the right answer or none.
   const RoundRange any = random_windows({0, kept.end}, random).front();

@@ -58,6 +58,7 @@ class MemoryStorage final : public LogStorage {
     }
     return entries;
   }
+  LogIndex flushed = 0;  // The application keeps what the entries up to here gave it, beside the log.
   bool reads_singly = false;
 
   std::optional<LogIndex> damaged_index() const override {

@@ -26,6 +26,8 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   void apply(LogIndex index, ByteView bytes) override;
   Bytes checkpoint() const override;
   void restore(LogIndex index, ByteView checkpoint) override;
+  bool is_whole() const override { return host_.is_whole(); }
+  bool can_apply() const override { return host_.can_apply(); }
 
   // These two are false unless this replica leads. The change is made when ledger() shows it.
   // It is not made if it is withdrawn while it waits to go into the log.

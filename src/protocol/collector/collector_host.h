@@ -31,9 +31,12 @@ class CollectorHost {
   // After a restart, entries from the checkpoint on are reported again.
   virtual void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) = 0;
   virtual void on_restored(LogIndex index, const Ledger& ledger) = 0;
+  // As in LogApplication.
+  virtual bool is_whole() const { return true; }
+  virtual bool can_apply() const { return true; }
   // Runs it off the loop, and later has it take its plan on the loop. Never asked for two of a kind at once.
   virtual void start_planning(PlanJob job) = 0;
-  // Those of these rounds in which the log may hold a reading.
+  // Those of these rounds in which a reading may be saved.
   virtual RoundSet occupied(RoundRange rounds) { return RoundSet(rounds); }
   virtual Micros unix_time() = 0;
   // How far that has lately leapt ahead of the steady clock.

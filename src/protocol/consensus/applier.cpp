@@ -16,26 +16,28 @@ void Applier::restore(const Checkpoint& checkpoint) {
 }
 
 bool Applier::apply_through(LogIndex index) {
-  if (applied_.index >= index) return false;
+  if (applied_.index >= index || !can_apply()) return false;
   const std::vector<StoredEntry> entries = storage_.read(applied_.index + 1, batch_bytes);
   stuck_at_ = entries.empty() ? std::optional(applied_.index) : std::nullopt;
   for (const StoredEntry& entry : entries) {
     if (applied_.index == index) break;
+    if (!can_apply()) return false;
     if (!entry.content->empty()) {
-      checkpoint_if_due(*entry.content);
+      checkpoint_if_due();
       application_.apply(applied_.index + 1, *entry.content);
     }
     applied_ = {entry.term, applied_.index + 1};
     applied_since_checkpoint_bytes_ += entry.weight_bytes();
+    if (checkpoint_requested_) checkpoint_if_due();
   }
   return !entries.empty() && applied_.index < index;
 }
 
-void Applier::checkpoint_if_due(ByteView next_entry) {
+void Applier::checkpoint_if_due() {
   const std::size_t interval_bytes =
       std::max(policy_.interval_bytes, min_log_bytes_per_checkpoint_byte * checkpoint_bytes_);
   if (!checkpoint_requested_ && applied_since_checkpoint_bytes_ < interval_bytes) return;
-  if (applied_ == checkpointed_ || (policy_.may_precede && !policy_.may_precede(next_entry))) return;
+  if (applied_ == checkpointed_) return;
   Checkpoint checkpoint{applied_, application_.checkpoint()};
   checkpointed_ = applied_;
   checkpoint_bytes_ = checkpoint.state.size();

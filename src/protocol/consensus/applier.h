@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "protocol/consensus/log_storage.h"
 #include "protocol/consensus/replicated_log.h"
 
@@ -10,29 +8,30 @@ namespace grove {
 struct CheckpointPolicy {
   // Entries between checkpoints weigh this much, or 16 checkpoints if that is more.
   std::size_t interval_bytes = std::size_t{32} << 20;
-  // Whether the log may be cut just before this entry. Unset, it may be cut anywhere.
-  std::function<bool(ByteView entry)> may_precede;
 };
 
 // Feeds committed entries to the application, and saves a checkpoint of it now and then.
 class Applier {
  public:
   Applier(LogApplication& application, LogStorage& storage, CheckpointPolicy policy)
-      : application_(application), storage_(storage), policy_(std::move(policy)) {}
+      : application_(application), storage_(storage), policy_(policy) {}
 
   LogPosition applied() const { return applied_; }
   LogPosition checkpointed() const { return checkpointed_; }
 
   void restore(const Checkpoint& checkpoint);
+  // From within an entry's apply(), it is of the state after that entry.
   void request_checkpoint() { checkpoint_requested_ = true; }
   // Applies one batch, so that a long replay does not hold up the caller. True if another is ready.
   bool apply_through(LogIndex index);
 
   // Its next committed entry cannot be read.
   bool is_stuck() const { return stuck_at_ == applied_.index; }
+  bool is_whole() const { return application_.is_whole(); }
+  bool can_apply() const { return application_.is_whole() && application_.can_apply(); }
 
  private:
-  void checkpoint_if_due(ByteView next_entry);
+  void checkpoint_if_due();
 
   LogApplication& application_;
   LogStorage& storage_;

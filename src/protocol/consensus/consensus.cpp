@@ -14,7 +14,7 @@ constexpr Micros shortest_outdone_tenure = 3 * second;
 }  // namespace
 
 Consensus::Consensus(ConsensusSettings settings, Transport& transport, LogStorage& storage)
-    : settings_(std::move(settings)),
+    : settings_(settings),
       transport_(transport),
       storage_(storage),
       random_(settings_.seed),
@@ -157,6 +157,7 @@ void Consensus::tick() {
   if (waits_for_peers() || reads_.needs_confirmation()) probe_wanted_ = true;
   if (recovering()) return;
   request_mending();
+  if (!applier_->is_whole()) broadcast(replica_message::Committed{applier_->applied()});
   watch_disk();
   if (!leads()) return;
   core_->check_majority();
@@ -168,16 +169,21 @@ void Consensus::watch_disk() {
   const LogIndex synced = storage_.synced_index();
   if (std::exchange(synced_at_last_tick_, synced) != synced) disk_busy_since_ = never;
   disk_busy_since_ = synced == storage_.last().index ? never : std::min(disk_busy_since_, now_);
+  const bool has_applied = std::exchange(applied_at_last_tick_, applied_index()) != applied_index();
+  application_busy_since_ =
+      has_applied || applier_->can_apply() ? never : std::min(application_busy_since_, now_);
 }
 
 bool Consensus::disk_hangs() const { return disk_busy_since_ <= now_ - longest_sync; }
+
+bool Consensus::application_hangs() const { return application_busy_since_ <= now_ - longest_sync; }
 
 bool Consensus::should_step_down() const {
   const std::size_t needed = peers_in_majority(settings_.replica_count);
   // Until its first entry is committed, no other may have a log that could win.
   const bool replays_in_vain = is_catching_up() && commit_index_ >= tenure_.opening_index;
   if ((is_outdone_ || replays_in_vain) && now_ - tenure_.elected_at >= shortest_outdone_tenure) return true;
-  if (!storage_.has_room() || applier_->is_stuck()) return peers_with_room() > needed;
+  if (!storage_.has_room() || applier_->is_stuck() || application_hangs()) return peers_with_room() > needed;
   const auto is_ahead = [&](const Member& member) {
     return member.link.peer_has_room() && member.feed->stored_index() > storage_.synced_index();
   };

@@ -54,13 +54,16 @@ class Consensus final : public Machine, public ReplicatedLog {
   std::uint64_t begin_read();
   std::uint64_t reads_passed() const { return reads_.passed(); }
 
-  // For retention, which can cut the log only at a checkpoint: see LogStorage::drop_before.
+  // The log can be cut only at a checkpoint: see LogStorage::drop_before.
   void drop_before(LogIndex index) { storage_.drop_before(std::min(index, applied_index() + 1)); }
   void request_checkpoint() { applier_->request_checkpoint(); }
 
   // Messages beside the log, which may be lost. Peer 0 is every peer.
   void send_aside(ReplicaId peer, const Bytes& content);
   void on_aside(std::function<void(ReplicaId peer, Bytes content)> take) { take_aside_ = std::move(take); }
+
+  // Whether it leads, or its log has proved to be the leader's.
+  bool is_in_step() const { return leads() || (tenure_.leader != 0 && tenure_.matched_index != 0); }
 
   // True from the start until the restart rule is met.
   bool recovering() const { return !core_; }
@@ -104,6 +107,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   std::size_t peers_with_room() const;
   void watch_disk();
   bool disk_hangs() const;
+  bool application_hangs() const;
   bool should_step_down() const;
 
   // consensus_status.cpp
@@ -123,12 +127,15 @@ class Consensus final : public Machine, public ReplicatedLog {
   void skip_lost_entry(LogIndex lost);
   void handle(Member& from, const replica_message::MendRequest& request);
   void handle(Member& from, const replica_message::Mend& mend);
+  void handle(Member& from, const replica_message::Committed& committed);
 
   // consensus_election.cpp
   void adopt_term(Term term);
   void follow_core();
   Micros election_timeout() const;
-  bool stands_last() const { return !storage_.has_room() || is_outdone_ || is_catching_up(); }
+  bool stands_last() const {
+    return !storage_.has_room() || is_outdone_ || is_catching_up() || application_hangs();
+  }
   void delay_election();
   void hasten_election();
   void campaign();
@@ -170,7 +177,9 @@ class Consensus final : public Machine, public ReplicatedLog {
   std::size_t mending_requests_ = 0;
   bool is_outdone_ = false;
   LogIndex synced_at_last_tick_ = 0;
-  Micros disk_busy_since_ = never;  // With no entry synced since.
+  Micros disk_busy_since_ = never;         // With no entry synced since.
+  Micros application_busy_since_ = never;  // With no entry applied since.
+  LogIndex applied_at_last_tick_ = 0;
 
   // What holds for one role in one term.
   struct Tenure {

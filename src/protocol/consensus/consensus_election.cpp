@@ -64,7 +64,7 @@ void Consensus::campaign() {
   }
   ++elections_without_leader_;
   delay_election();
-  if (is_behind_floor() || applier_->is_stuck()) return;
+  if (is_behind_floor() || applier_->is_stuck() || !applier_->is_whole()) return;
   core_->on_synced(storage_.last().index);
   const auto request = core_->campaign();
   follow_core();
@@ -74,8 +74,8 @@ void Consensus::campaign() {
 void Consensus::handle(Member& from, const replica_message::VoteRequest& request) {
   const bool has_leader =
       leads() || (tenure_.leader != 0 && now_ - tenure_.leader_heard_at < settings_.election_timeout * 2 / 3);
-  const bool granted =
-      !has_leader && restart_rule_.may_lead(request.last) && core_->grant(from.link.peer(), request);
+  const bool granted = !has_leader && applier_->is_whole() && restart_rule_.may_lead(request.last) &&
+                       core_->grant(from.link.peer(), request);
   if (granted) {
     delay_election();
   } else if (!has_leader && request.pre_vote && request.last < storage_.last()) {

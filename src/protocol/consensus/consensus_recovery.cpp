@@ -47,6 +47,7 @@ void Consensus::on_report(Member& from, Term term, const replica_message::Report
 void Consensus::confirm_reads() {
   const std::uint64_t probe_number = reached_by_majority(members_, &Member::probe_answered_in_term);
   if (leading_term() != 0) return reads_.confirm(probe_number, commit_index_);
+  if (tenure_.matched_index == 0) return;  // What it has applied may yet prove to be of another log.
   const replica_message::Report& leader = tenure_.leader_report;
   reads_.confirm(std::min(probe_number, leader.probe_number), leader.leader_commit);
 }
@@ -97,7 +98,7 @@ void Consensus::request_mending() {
 void Consensus::handle(Member& from, const replica_message::MendRequest& request) {
   if (!from.link.has_credit()) return;
   auto entries = committed_part(request.first, storage_.read(request.first, batch_bytes), commit_index_);
-  // No entries means that retention has dropped them here.
+  // No entries means that they have been dropped here.
   if (!entries.empty() || request.first <= storage_.base().index)
     from.link.send(replica_message::Mend{request.first, std::move(entries)}, now_);
 }
@@ -108,6 +109,16 @@ void Consensus::handle(Member& /*from*/, const replica_message::Mend& mend) {
     return;
   }
   storage_.mend(mend.first, committed_part(mend.first, mend.entries, commit_index_));
+}
+
+void Consensus::handle(Member& /*from*/, const replica_message::Committed& committed) {
+  const LogPosition position = committed.position;
+  if (position.index <= commit_index_ || position.index > storage_.synced_index()) return;
+  if (leads()) return adopt_term(core_->term() + 1);
+  const std::vector<StoredEntry> own = storage_.read(position.index, 1);
+  if (tenure_.leader != 0 || own.empty() || own.front().term != position.term) return;
+  commit_index_ = position.index;
+  start_core(position);
 }
 
 // A replay that waits for it goes on from the next checkpoint, and the log then begins there.

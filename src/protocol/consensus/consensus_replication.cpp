@@ -10,8 +10,8 @@ namespace {
 
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20;
 
-UserError diverged(ReplicaId leader, std::string_view lacks = "does not have") {
-  return UserError{fmt::format(
+LogsDiverge diverged(ReplicaId leader, std::string_view lacks = "does not have") {
+  return LogsDiverge{fmt::format(
       "this replica's disk holds committed entries that the leader, replica {}, {}. That follows "
       "an override or a restore. Move its data directory aside and start it again: it will copy the leader",
       leader, lacks)};
@@ -90,7 +90,7 @@ void Consensus::handle(Member& from, const Checkpoint& checkpoint) {
     const std::vector<StoredEntry> own = storage_.read(position.index, 1);
     if (own.empty() || own.front().term == position.term) return;
   }
-  // The summaries of dropped rounds outlast the log, and the later history may have lost their readings.
+  // Results outlast the log, and the later history may have lost their readings.
   if (!is_empty(storage_.last()) && history_of(storage_.last().term) < history_of(position.term))
     throw diverged(from.link.peer(), "may never have had");
   storage_.reset(checkpoint);
@@ -101,7 +101,7 @@ void Consensus::handle(Member& from, const Checkpoint& checkpoint) {
 }
 
 void Consensus::acknowledge() {
-  const LogIndex stored = std::min(tenure_.matched_index, storage_.synced_index());
+  const LogIndex stored = applier_->is_whole() ? std::min(tenure_.matched_index, storage_.synced_index()) : 0;
   if (stored <= tenure_.acknowledged_index && !tenure_.owes_acknowledgment) return;
   for (Member& member : members_) {
     if (member.link.peer() == tenure_.leader) member.link.send(replica_message::Stored{stored}, now_);

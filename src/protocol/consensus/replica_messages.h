@@ -88,10 +88,17 @@ struct Aside {
   GROVE_FIELDS(content)
 };
 
-// A type's number on the wire is its position here. A Checkpoint stands in for entries that retention
-// has dropped.
+// From a replica that is not whole. A peer can give it what it lacks only after applying this entry, and the
+// leader that knew of the commit may be gone.
+struct Committed {
+  LogPosition position;
+
+  GROVE_FIELDS(position)
+};
+
+// A type's number on the wire is its position here. A Checkpoint stands in for entries that were dropped.
 using Body = std::variant<Probe, Report, VoteRequest, Vote, Append, Stored, Mismatch, Checkpoint, MendRequest,
-                          Mend, Bulletin, Aside>;
+                          Mend, Bulletin, Aside, Committed>;
 
 struct Message {
   Term term = 0;

@@ -4,9 +4,16 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/errors.h"
 #include "base/units.h"
 
 namespace grove {
+
+// This replica's disk holds as committed what the others' log does not have.
+class LogsDiverge : public UserError {
+ public:
+  using UserError::UserError;
+};
 
 // What the log drives. Every replica makes the same apply calls in the same order.
 class LogApplication {
@@ -18,6 +25,11 @@ class LogApplication {
   // The state after the last applied entry.
   virtual Bytes checkpoint() const = 0;
   virtual void restore(LogIndex index, ByteView checkpoint) = 0;
+  // False while it fetches what a checkpoint leaves out. The replica then neither applies, acknowledges nor
+  // votes, so every majority holds all of the past.
+  virtual bool is_whole() const { return true; }
+  // False while the next entry must wait. Poll the log when either of these changes.
+  virtual bool can_apply() const { return true; }
 };
 
 // The collector's side of the log.

@@ -1,0 +1,102 @@
+#include "store/taker.h"
+
+namespace grove::store {
+namespace {
+
+using Kind = PeerMessage::Kind;
+
+// The log shares the connection, and may have twice as much on its way.
+constexpr std::uint64_t max_asked_bytes = 4 << 20;
+constexpr Micros max_patience = 16 * second;
+
+struct GiverGone : std::exception {};
+
+}  // namespace
+
+bool Taker::catch_up(PeerId giver, LogIndex index, bool has_leader) {
+  return with_manifest(giver, has_leader ? Kind::manifest : Kind::any_manifest,
+                       [&](const Manifest& manifest) {
+                         if (manifest.flushed < index) return false;
+                         const std::vector<BlockInfo> lacking = store_.lacking(manifest);
+                         store_.expire(manifest.horizon);  // An old disk may need the room.
+                         // A block that nobody has any more must not keep this replica out for good.
+                         std::vector<BlockInfo> lost;
+                         for (const BlockInfo& block : fetch(giver, lacking)) {
+                           std::set<PeerId>& givers = damaged_at_[block.name()];
+                           givers.insert(giver);
+                           if (givers.size() == peer_count_) lost.push_back(block);
+                         }
+                         if (!store_.install(manifest, lost)) return false;
+                         damaged_at_.clear();
+                         return true;
+                       });
+}
+
+bool Taker::mend(PeerId giver) {
+  return with_manifest(giver, Kind::manifest, [&](const Manifest& manifest) {
+    std::vector<BlockInfo> same = store_.damaged();
+    std::erase_if(same,
+                  [&](const BlockInfo& block) { return std::ranges::count(manifest.blocks, block) == 0; });
+    if (!fetch(giver, same).empty()) return false;
+    if (store_.damaged().empty()) return true;
+    // The giver has cut the same results into other files.
+    return fetch(giver, store_.lacking(manifest)).empty() && store_.install(manifest);
+  });
+}
+
+bool Taker::with_manifest(PeerId giver, Kind kind, absl::FunctionRef<bool(const Manifest&)> work) {
+  bool is_done = false;
+  try {
+    line_.send(giver, {kind, next_number_});
+    is_done = work(decode_manifest(await(next_number_++).content));
+    patience_ = second;
+  } catch (const GiverGone&) {
+    is_done = false;
+  }
+  bytes_left_ = 0;
+  line_.send(giver, {Kind::done});
+  return is_done;
+}
+
+std::vector<BlockInfo> Taker::fetch(PeerId giver, const std::vector<BlockInfo>& blocks) {
+  bytes_left_ = 0;
+  for (const BlockInfo& block : blocks) bytes_left_ += block.bytes;
+  std::vector<BlockInfo> damaged;
+  for (const BlockInfo& block : blocks) {
+    bool has_arrived = false;
+    try {
+      store_.receive(block, [&](absl::FunctionRef<void(ByteView)> take) {
+        fetch_pieces(giver, block, take);
+        has_arrived = true;
+      });
+    } catch (const DamagedBlock&) {
+      if (has_arrived) line_.send(giver, {.kind = Kind::check, .block = block});
+      damaged.push_back(block);
+    }
+  }
+  return damaged;
+}
+
+void Taker::fetch_pieces(PeerId giver, const BlockInfo& block, absl::FunctionRef<void(ByteView)> take) {
+  std::uint64_t awaited = next_number_;
+  for (std::uint64_t asked = 0, taken = 0; taken < block.bytes; taken += piece_bytes) {
+    for (; asked < std::min(block.bytes, taken + max_asked_bytes); asked += piece_bytes)
+      line_.send(giver, {Kind::piece, next_number_++, block, asked});
+    const PeerMessage piece = await(awaited++);
+    if (piece.kind == Kind::damaged) throw DamagedBlock(block, "so is the other replica's copy");
+    take(piece.content);
+    bytes_left_ -= piece.content.size();
+  }
+}
+
+PeerMessage Taker::await(std::uint64_t number) {
+  while (std::optional<PeerMessage> message = line_.receive(patience_)) {
+    if (message->number != number) continue;
+    if (message->kind == Kind::answer && message->content.empty()) throw GiverGone();
+    return std::move(*message);
+  }
+  patience_ = std::min(2 * patience_, max_patience);  // The link may be slow.
+  throw GiverGone();
+}
+
+}  // namespace grove::store
