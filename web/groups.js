@@ -64,8 +64,12 @@ function newRow({ key, label, conditions }, quantities) {
   const newCell = () => element("td", "", ...["value", "spread", "note"].map((part) => element("span", part)));
   const row = element("tr", "", element("td", "", element("button", "", label)), ...quantities.map(newCell));
   row.dataset.key = key;
-  row.addEventListener("click", () =>
-    view.set({ tag: JSON.stringify(view.all("tag")) === key ? null : conditions }, { isStep: true }));
+  row.addEventListener("click", () => {
+    const wasChosen = JSON.stringify(view.all("tag")) === key;
+    view.set({ tag: wasChosen ? null : conditions }, { isStep: true });
+    // On a phone the charts are screens above the table.
+    if (!wasChosen && find("#trend").getBoundingClientRect().top < 0) find("#trend").scrollIntoView();
+  });
   return row;
 }
 

@@ -15,7 +15,7 @@ const KEY_STEP_PX = 40;
 const CAMERA_REST_MS = 200;
 const WHOLE_DISC = { x: 0, y: 0, zoom: 1 };
 
-function describe({ nodes, links, failovers, detours }, index) {
+function describe({ nodes, links, failovers, detours }, index, remark) {
   const { name, state, sensors, silent } = nodes[index];
   const own = links.filter(({ from, to }) => from === index || to === index);
   const lines = own
@@ -29,8 +29,10 @@ function describe({ nodes, links, failovers, detours }, index) {
   if (own.length > lines.length) lines.push(`and ${whole(own.length - lines.length)} more`);
   const moves = failovers.filter(({ from, to }) => from === name || to === name).map(failoverText);
   moves.push(...detours.filter(({ around }) => around === name).map(detourText));
-  return [name, `${state}, ${whole(sensors)} sensors, ${whole(silent)} silent`, ...moves, ...lines].join("\n");
+  return [name + remark, `${state}, ${whole(sensors)} sensors, ${whole(silent)} silent`, ...moves, ...lines].join("\n");
 }
+
+const searched = () => (view.get("relay") ?? "").trim();
 
 function cameraOf(text) {
   const [x, y, zoom] = (text ?? "").split(",").map(Number);
@@ -67,6 +69,7 @@ export class CampusMap {
     on(find("#layer"), "change", ({ target }) => view.set({ tree: target.value || null }));
     view.bind(find("#find"), "relay");
     view.watch(["map"], () => (this.#camera = cameraOf(view.get("map"))));
+    view.watch(["relay"], () => this.#map && this.#bringFoundIntoView());
     view.watch(["relay", "tree", "map"], () => this.#map && this.#draw());
     new ResizeObserver(() => this.#map && this.#draw()).observe(this.#canvas);
   }
@@ -147,11 +150,25 @@ export class CampusMap {
     this.#pan(...step.map((sign) => sign * KEY_STEP_PX));
   }
 
+  // Of the nodes that the map has. A whole name finds its node alone.
+  #matches() {
+    const wanted = searched().toLowerCase();
+    const nameOf = (index) => this.#map.nodes[index].name.toLowerCase();
+    const all = [...this.#map.nodes.keys()].filter((index) => wanted && this.#positions[index] && nameOf(index).includes(wanted));
+    const named = all.filter((index) => nameOf(index) === wanted);
+    return named.length ? named : all;
+  }
+
   #found() {
-    const wanted = (view.get("relay") ?? "").trim().toLowerCase();
-    const names = this.#map.nodes.map(({ name }) => name.toLowerCase());
-    const index = names.includes(wanted) ? names.indexOf(wanted) : names.findIndex((name) => name.includes(wanted));
-    return wanted && index >= 0 ? index : null;
+    return this.#matches()[0] ?? null;
+  }
+
+  #bringFoundIntoView() {
+    const { x, y } = this.#positions[this.#found()] ?? this.#camera;
+    const isOutside = (distance, sizePx) => Math.abs(distance) * this.#pixelsPerUnit() > sizePx / 2 - REACH_PX;
+    if (isOutside(x - this.#camera.x, this.#canvas.clientWidth) || isOutside(y - this.#camera.y, this.#canvas.clientHeight)) {
+      this.#aim({ x, y, zoom: this.#camera.zoom });
+    }
   }
 
   #draw() {
@@ -166,9 +183,10 @@ export class CampusMap {
     this.#canvas.classList.toggle("zoomed", camera.zoom > 1);
     drawMap({ ...surface, positions: this.#positions, toScreen }, this.#map,
       { sectors: this.#sectors, tree, focus, zoom: camera.zoom });
-    find("#tip").hidden = focus === null;
-    if (focus === null) return;
-    setText(find("#tip"), describe(this.#map, focus));
+    find("#tip").hidden = focus === null && !searched();
+    if (focus === null) return setText(find("#tip"), `No relay's name has “${searched()}”.`);
+    const count = this.#hovered === null ? this.#matches().length : 1;
+    setText(find("#tip"), describe(this.#map, focus, count > 1 ? ` (the first of ${whole(count)} found)` : ""));
     const [x] = toScreen(this.#positions[focus] ?? camera);
     find("#tip").classList.toggle("right", x < surface.width / 2);
   }

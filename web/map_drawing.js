@@ -76,6 +76,12 @@ function drawNode({ pen, colors }, { x, y, state, silent, sensors }, size) {
   }
 }
 
+function drawRing({ pen, colors }, { x, y }) {
+  pen.beginPath();
+  pen.arc(x, y, 9, 0, TURN);
+  Object.assign(pen, { strokeStyle: colors.text, lineWidth: 2 }).stroke();
+}
+
 // Earlier labels win: one that would overlap another is left out.
 function drawLabels({ pen, colors, width, height }, labels) {
   const taken = [];
@@ -115,6 +121,7 @@ export function drawMap(view, map, { sectors, tree, focus, zoom }) {
     .sort((one, other) => one.urgency - other.urgency);
   const size = Math.max(1, Math.min(5, (50 * Math.sqrt(zoom)) / Math.sqrt(map.nodes.length)));
   for (const node of nodes) drawNode(view, node, node.index === 0 ? 7 : size);
+  for (const node of nodes) if (node.index === focus) drawRing(view, node);
 
   const named = (wanted, color) => nodes.filter(wanted).map(({ name, x, y }) => ({ text: name, x, y: y + 15, color }));
   const namesFit = nodes.length <= MAX_NAMED_IN_VIEW;

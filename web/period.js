@@ -37,10 +37,11 @@ const PRESETS = new Map([
 // The reader's choice, unless it makes too many. None is shorter than a round.
 function windowFor(lengthMs) {
   const fits = (most) => (name) => lengthMs <= 1000 * most * secondsOf(name);
-  const name = [...OFFERED_WINDOWS.keys()].filter(fits(MAX_WINDOW_COUNT)).find((one) => one === view.get("window")) ??
-    WINDOWS.find(fits(USUAL_WINDOW_COUNT)) ?? WINDOWS.at(-1);
+  const chosen = [...OFFERED_WINDOWS.keys()].filter(fits(MAX_WINDOW_COUNT)).find((one) => one === view.get("window"));
+  const name = chosen ?? WINDOWS.find(fits(USUAL_WINDOW_COUNT)) ?? WINDOWS.at(-1);
   const round = Math.ceil(clock.period / 1000);
-  return secondsOf(name) < round ? { name: `${round}s`, seconds: round } : { name, seconds: secondsOf(name) };
+  if (secondsOf(name) < round) return { name: `${round}s`, seconds: round };
+  return { name, seconds: secondsOf(name), label: OFFERED_WINDOWS.get(chosen) };
 }
 
 // `range` holds its parameters for the API. Only one that is not live has a `start` and an `end`.
@@ -103,7 +104,7 @@ function showControls() {
   const others = new Set([...PRESETS.keys(), ...(period.isLive ? [] : [chosen])]);
   setOptions(find("#span"), [...SPANS, ...[...others].map((label) => [label, label])], chosen);
   find("#later").disabled = period.isLive;
-  setText(find("#choose-period"), `Period · ${zone()}`);
+  setText(find("#choose-period"), `${period.window.label ?? "Period"} · ${zone()}`);
   const isBroken = period.isLive && (view.get("since") ?? view.get("until")) !== null;
   showFailure("The period", isBroken ? new Error("since and until must be dates or times, in that order") : null);
   const isUnknown = period.isLive && view.get("last") !== null && !SPANS.has(view.get("last"));
@@ -120,11 +121,18 @@ export async function settledPeriod() {
 function watchForm(dialog) {
   const { day, since, until, zone: zones, window: windows } = find("form", dialog).elements;
   let opened;
-  const isUntouched = (input, index) => input.value === opened.texts[index];
-  // The clocks show one hour a year twice, so a field that was left alone keeps its time.
+  const isUntouched = (input, index) => !day.value && input.value === opened.texts[index];
+  // A field that was left alone keeps its instant, in another zone too, and in the hour that the clocks show twice.
   const typedEnds = () =>
-    [since, until].map((input, index) =>
-      isUntouched(input, index) && zones.value === zone() ? opened.ends[index] : parseTime(input.value, zones.value));
+    [since, until].map((input, index) => (isUntouched(input, index) ? opened.ends[index] : parseTime(input.value, zones.value)));
+  zones.addEventListener("input", async () => {
+    await Promise.allSettled([loadZone(zones.value)]);
+    [since, until].forEach((input, index) => {
+      if (!isUntouched(input, index)) return;
+      input.value = wallText(opened.ends[index], zones.value);
+      opened.texts[index] = input.value;
+    });
+  });
   find("#choose-period").addEventListener("click", () => {
     const ends = shownEnds();
     [day.value, since.value, until.value] = ["", ...ends.map((time) => wallText(time))];
@@ -155,8 +163,8 @@ function watchForm(dialog) {
 
 export function watchPeriod() {
   find("#span").addEventListener("change", ({ target: { value } }) => {
-    if (PRESETS.has(value)) choose(PRESETS.get(value)(clock.now));
-    if (SPANS.has(value)) view.set({ last: value, since: null, until: null }, { isStep: true });
+    if (PRESETS.has(value)) choose(PRESETS.get(value)(clock.now), { window: null });
+    if (SPANS.has(value)) view.set({ last: value, since: null, until: null, window: null }, { isStep: true });
   });
   find("#earlier").addEventListener("click", () => choose(stepped(shownEnds(), -1)));
   find("#later").addEventListener("click", () => choose(stepped(shownEnds(), 1)));

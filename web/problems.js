@@ -5,6 +5,18 @@ import { element, find, setText } from "./display.js";
 const failures = new Map();
 let reported = [];
 
+// The box grows to show them all, but not while that would move rows of the table that someone aims at.
+function fitBox() {
+  const box = find("#problems");
+  if (find("#groups tbody:hover") && matchMedia("(hover: hover)").matches) return;
+  if (box.getBoundingClientRect().bottom < 0) return;
+  const growBy = (pixels) => document.body.style.setProperty("--more-problems", `${pixels}px`);
+  growBy(0);
+  growBy(box.scrollHeight - box.clientHeight);
+}
+
+for (const type of ["resize", "scrollend"]) addEventListener(type, fitBox);
+
 function draw() {
   const list = find("#problems ul");
   const lines = [...reported, ...failures.values()];
@@ -13,6 +25,7 @@ function draw() {
   while (list.children.length > lines.length) list.lastChild.remove();
   while (list.children.length < lines.length) list.append(element("li"));
   lines.forEach((line, index) => setText(list.children[index], line));
+  fitBox();
 }
 
 export function showProblems(problems) {

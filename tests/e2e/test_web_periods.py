@@ -10,7 +10,7 @@ import pytest
 from selenium import webdriver
 
 from api_calls import get_text
-from browser_harness import Browser, expect, find, pixels
+from browser_harness import Browser, expect, find, pixels, visit
 from conftest import Clusters
 from harness import Cluster, sensor_names, small_campus, wait_until
 
@@ -118,6 +118,28 @@ def test_windows_and_steps_can_be_months(browser: Browser, spring: Cluster) -> N
     expect_hours(browser, 90 * 24 - 1)
     assert [(row["time"][:10], float(row["mean"])) for row in downloaded(browser)] == [
         ("2016-02-01", 15), ("2016-03-01", pytest.approx(16, abs=0.02)), ("2016-04-01", 15.5)]
+
+
+def test_another_zone_keeps_a_past_periods_instants(browser: Browser, spring: Cluster) -> None:
+    visit(browser, spring, since="2016-02-10", until="2016-02-11", zone="Europe/Brussels")
+    expect(browser, "#charts b", "10.00 ± 0.00")
+    find(browser, "#choose-period").click()
+    find(browser, "#period [name=zone]").send_keys("Asia/Tokyo")
+    since = find(browser, "#period [name=since]")
+    wait_until(lambda: since.get_property("value") == "2016-02-10T08:00", "Tokyo's time in the form")
+    find(browser, "#period [value=show]").click()
+    expect(browser, "#shown", "Feb 10, 2016, 08:00 to Feb 11, 2016, 08:00")
+    expect(browser, "#charts b", "10.00 ± 0.00")
+
+
+def test_chosen_windows_are_named_and_end_with_their_period(browser: Browser, spring: Cluster) -> None:
+    visit(browser, spring, since="2016-03-01", until="2016-04-01", zone="UTC", window="1mo")
+    find(browser, "#earlier").click()
+    expect(browser, "#choose-period", "Months")
+    find(browser, "#span").send_keys("Last week")
+    expect(browser, "#choose-period", "Period")
+    assert "window" not in address(browser)
+    wait_until(lambda: len(downloaded(browser)) > 50, "windows that suit a week")
 
 
 def test_yesterday_is_the_readers_and_a_wrong_address_is_named(

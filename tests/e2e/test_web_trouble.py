@@ -3,7 +3,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from browser_harness import Browser, become_phone, expect, find, labels, touch
+from browser_harness import Browser, become_phone, expect, find, labels, pixels, touch, visit
 from conftest import Clusters
 from gateway_harness import spawn
 from harness import GROVE, Cluster, Json, small_campus, wait_until
@@ -145,6 +145,46 @@ def test_on_a_phone_the_relay_stays_in_sight_and_the_page_scrolls(
     wait_until(lambda: browser.execute_script("return scrollY") > before + 100, "the page to scroll")
     assert find(browser, "#groups .scroll").get_property("scrollTop") == 0
     assert find(browser, "#filter").rect["width"] > 200
+
+
+def test_on_a_phone_a_tapped_groups_chart_comes_into_view(
+    browser: Browser, building: Cluster, cleanup: ExitStack
+) -> None:
+    become_phone(browser, cleanup)
+    visit(browser, building)
+    expect(browser, "figure:nth-child(3) figcaption", "readings")
+    touch(browser, "#groups tbody tr:nth-child(20) button")
+    expect(browser, "#scope", "building b11, floor 8")
+    for selector in "#scope", "#charts canvas":
+        box = browser.execute_script("return arguments[0].getBoundingClientRect()", find(browser, selector))
+        assert 0 <= box["top"] and box["bottom"] <= 800
+
+
+@pytest.mark.parametrize("is_phone", [False, True])
+def test_no_problem_is_cut_off(
+    browser: Browser, clusters: Clusters, cleanup: ExitStack, is_phone: bool
+) -> None:
+    cluster = clusters.up(tower(), "--replicas", 1)
+    if is_phone:
+        become_phone(browser, cleanup)
+    visit(browser, cluster, zone="Mars/Olympus", last="ever", since="then", tag="wing=east")
+    cluster.fault("kill", "head")
+    expect(browser, "#problems", "rerouted")
+    expect(browser, "#problems", "The charts")
+    box = find(browser, "#problems")
+    assert box.get_property("scrollHeight") <= box.get_property("clientHeight")
+
+
+def test_the_maps_search_shows_what_it_found(browser: Browser, clusters: Clusters) -> None:
+    visit(browser, clusters.up(tower(), "--replicas", 1), map="1,1,100")
+    find(browser, "#map canvas.zoomed")
+    assert pixels(browser, "#map canvas", "text") == 0
+    find(browser, "#find").send_keys("f")
+    expect(browser, "#tip", "f1 (the first of 3 found)")
+    assert pixels(browser, "#map canvas", "text", (0.45, 0.55)) > 50
+    find(browser, "#find").send_keys("9")
+    expect(browser, "#tip", "No relay's name has “f9”")
+    assert find(browser, "#tip").is_displayed()
 
 
 def test_on_a_phone_a_sensors_value_is_whole(browser: Browser, building: Cluster, cleanup: ExitStack) -> None:
