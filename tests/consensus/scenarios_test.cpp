@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "base/history_id.h"
 #include "consensus/cluster.h"
 
@@ -255,6 +257,38 @@ TEST_F(ThreeReplicas, NeverStartANewLogOnEmptyDisks) {
   for (const ReplicaId id : {leader, follower, other}) restart(id, {});
   EXPECT_TRUE(stands_still());
   EXPECT_THAT(trouble(leader), HasSubstr("no replica holds a log"));
+}
+
+TEST_F(ThreeReplicas, StartNoNewLogFromAReplacementThatHasLearntOnlyTheTerm) {
+  restart(follower, {});
+  ASSERT_LT(cluster.run_until([&] { return cluster[follower].disk.term() != 0; }), second);
+  cluster.crash(follower);
+  ASSERT_TRUE(is_empty(cluster[follower].disk.last()));
+  for (const ReplicaId id : {leader, other}) restart(id, {});
+  cluster.start(follower);
+  ASSERT_TRUE(stands_still());
+  EXPECT_EQ(cluster.leader(), 0);
+  for (const ReplicaId id : {leader, follower}) EXPECT_THAT(trouble(id), HasSubstr("no replica holds a log"));
+}
+
+TEST(AFounding, GoesOnAfterAPowerCutBeforeItsFirstEntry) {
+  for (const std::uint32_t count : {3U, 4U}) {
+    for (Micros moment = 0;; moment += millisecond) {
+      Cluster cluster(count);
+      const auto cut_power = [&](ReplicaId first_emptied) {
+        for (ReplicaId id = 1; id <= count; ++id) cluster.crash(id);
+        for (ReplicaId id = first_emptied; id <= count; ++id) cluster[id].disk = {};
+        for (ReplicaId id = 1; id <= count; ++id) cluster.start(id);
+      };
+      cut_power(2);
+      cluster.set_load(16);
+      cluster.run(moment);
+      cut_power(count + 1);
+      const auto has_entry = [&](ReplicaId id) { return !is_empty(cluster[id].disk.last()); };
+      if (std::ranges::any_of(std::views::iota(1U, count + 1), has_entry)) break;
+      ASSERT_LT(cluster.run_until([&] { return cluster.committed_count() > 0; }), 5 * second) << moment;
+    }
+  }
 }
 
 TEST_F(ThreeReplicas, MoveTheLeadAwayFromAFullDiskAndWaitWhenTwoAreFull) {

@@ -1,6 +1,7 @@
 """A deployment's directory lets replicas begin a log only once."""
 import json
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -125,6 +126,36 @@ def test_a_directory_that_has_met_the_log_of_its_copy_founds_no_other(clusters: 
     start_new_machines(site, machines)
     wait_until(lambda: "no replica holds a log" in site.run("status", check=False).stdout, "an empty replica")
     assert "has had a log" in site.run("found", check=False).stderr
+
+
+@pytest.mark.parametrize("others_lose", ["their log files", "their disks"])
+def test_a_replica_that_has_lost_only_its_log_files_founds_nothing(clusters: Clusters, machines: Machines,
+                                                                   others_lose: str) -> None:
+    site = init(clusters)
+    start_new_machines(site, machines)
+    site.first_status()
+    site.send_and_check(range(3))
+    stop_all(machines)
+    for file in list(machines.root.rglob("*.log")):
+        file.unlink()
+    if others_lose == "their disks":
+        for data in list(machines.root.glob("[23]/data")):
+            shutil.rmtree(data)
+    for name in machines.processes:
+        machines.restart(name)
+
+    def outcome() -> list[str]:
+        return re.findall("no replica holds a log|leader in term", site.run("status", check=False).stdout)
+
+    assert set(wait_until(outcome, "the replicas to meet")) == {"no replica holds a log"}
+    assert "has had a log" in site.run("found", check=False).stderr
+    assert set(outcome()) == {"no replica holds a log"}
+
+    stop_all(machines)
+    grove("bootstrap", "collector-1", "--settings", machines.root / "1/settings.json")
+    for name in machines.processes:
+        machines.restart(name)
+    site.send_and_check(range(3))
 
 
 def test_no_log_is_founded_while_a_replica_is_away(clusters: Clusters, machines: Machines) -> None:

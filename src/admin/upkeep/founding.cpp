@@ -70,7 +70,8 @@ std::string found_log(const Deployment& deployment) {
   const Reports reports = ask_each_replica(api_addresses(deployment), false);
   if (std::ranges::any_of(reports, has_log)) {
     record_founding(deployment);
-    return "The collector has its log already.";
+    if (std::ranges::any_of(reports, leads)) return "The collector has its log already.";
+    return "This deployment has had a log already. `grove status` says what its replicas wait for.";
   }
   if (const auto silent = std::ranges::find_if(reports, is_silent); silent != reports.end())
     throw UserError(fmt::format("{} does not answer, and may hold a log: start every replica", silent->url));

@@ -67,6 +67,8 @@ RepairedLog repair_log(const std::filesystem::path& data_dir, StateFile& state_f
 
   if (!found) state.base = log_origin;
   if (end.last != log_origin) state.term = std::max(state.term, end.last.term);
+  // Empty replicas that had kept their terms would begin a second log.
+  if (end.last == log_origin && !repaired.loss.empty()) state.term = 0;
   checkpoints.keep_only(state.base.index, end.last.index);
   if (end.cut) {
     segments.cut_at(*end.cut);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/history_id.h"
+
 namespace grove {
 namespace {
 
@@ -22,6 +24,15 @@ bool RestartRule::vouches(const Answer& answer, LogPosition own_log) const {
   return !answer.unproven || (!is_empty(answer.log) && (!is_empty(own_log) || overridden_));
 }
 
+// A founding has the term that the operator gave, until a majority has terms and holds an election. Any other
+// term is one that a replacement has learnt from replicas with a log.
+bool RestartRule::is_founding(Term own_term, Term highest_term) const {
+  if (highest_term == std::max(log_origin.term, first_term_of(history_of(highest_term)))) return true;
+  std::size_t with_term = own_term != 0 ? 1 : 0;
+  for (const auto& [peer, answer] : answers_) with_term += answer.term != 0 ? 1 : 0;
+  return 2 * with_term > peer_count_ + 1;
+}
+
 std::optional<RestartRule::Findings> RestartRule::conclude(Term own_term, LogPosition own_log,
                                                            std::uint64_t next_probe_number) {
   Findings findings{.highest_term = own_term};
@@ -33,7 +44,8 @@ std::optional<RestartRule::Findings> RestartRule::conclude(Term own_term, LogPos
   }
   const bool nobody_was_bootstrapped = findings.highest_term == 0;
   if (nobody_was_bootstrapped) return std::nullopt;
-  if (vouching < std::min(peers_that_must_vouch, peer_count_) && !all_are_empty(own_log)) return std::nullopt;
+  const bool begins_log = all_are_empty(own_log) && is_founding(own_term, findings.highest_term);
+  if (vouching < std::min(peers_that_must_vouch, peer_count_) && !begins_log) return std::nullopt;
   floor_ = findings.best_log;
   answers_.clear();
   one_peer_waived_ = false;

@@ -50,6 +50,7 @@ class RestartRule {
 
  private:
   bool vouches(const Answer& answer, LogPosition own_log) const;
+  bool is_founding(Term own_term, Term highest_term) const;
 
   std::size_t peer_count_;
   bool one_peer_waived_ = false;
