@@ -137,6 +137,9 @@ class Feed {
   void decline(Round round);
   // The same for several feeds, with one wait for the disk if they have one token.
   static void decline(std::span<Feed* const> feeds, Round round);
+  // Once attached: whether an earlier run has had this round. It may count, so submit it and do not decline
+  // it.
+  bool is_repeat(Round round) const;
   // Says that its rounds follow a clock, so that no leap passes for a replay's. round_at() says so too.
   void set_live();
   // Before the first poll: the times of its first and last reading. If the campus has no origin, and the

@@ -190,8 +190,8 @@ def test_a_long_run_keeps_a_short_record_of_its_last_rounds(cleanup: ExitStack, 
     assert heard(second, 170_001, x=1) == heard(second, 299_999, x=99) == {Verdict.SAVED}
 
 
-def test_the_rounds_past_a_draining_backlog_are_not_open(cleanup: ExitStack, clusters: Clusters) -> None:
-    """Its segment is thin, so its live, empty rounds go ahead of its backlog."""
+def crash_with_a_backlog(cleanup: ExitStack, clusters: Clusters) -> tuple[Cluster, list[dict[str, float]]]:
+    """Its segment is thin, so its live, empty rounds go ahead of its backlog. Gives its rows by round."""
     names, others = [f"x{index}" for index in range(200)], [f"y{index}" for index in range(300)]
     campus = campus_of({"s": names, "t": others}, 25, group_by=[])
     campus["segments"][0]["mbps"] = 0.05
@@ -201,19 +201,59 @@ def test_the_rounds_past_a_draining_backlog_are_not_open(cleanup: ExitStack, clu
     first = run(cleanup, site, names, True, is_first=True)
     site.fault("kill", "r-s")
     draw = random.Random(1)
-    for number in range(4000):
-        first.send(number, [draw.randrange(10_000) / 100 for _ in names])
-    live = iter(range(4000, 10**6))
+    rows = [{name: draw.randrange(10_000) / 100 for name in names} for _ in range(4000)]
+    for number, row in enumerate(rows):
+        first.send(number, row)
     site.fault("start", "r-s")
 
     def has_leapt() -> bool:
-        number = next(live)
+        number = len(rows)
+        rows.append({"x0": 1})
         rest.send(number, [1] * len(others))
-        first.send(number, {"x0": 1})
+        first.send(number, rows[-1])
         return any(row["count"] > len(others) for row in site.results("--from", 4000))
     wait_until(has_leapt, "a live round to pass the backlog")
     first.abandon()
-    assert (run(cleanup, site, names, True).first_open_round or 0) > 4000
+    return site, rows
+
+
+def test_the_rounds_past_a_draining_backlog_are_not_open(cleanup: ExitStack, clusters: Clusters) -> None:
+    site, rows = crash_with_a_backlog(cleanup, clusters)
+    assert (run(cleanup, site, list(rows[0]), True).first_open_round or 0) > 4000
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_a_full_buffer_refuses_no_round_that_was_saved_ahead_of_a_backlog(
+    cleanup: ExitStack, clusters: Clusters, has_record: bool
+) -> None:
+    site, rows = crash_with_a_backlog(cleanup, clusters)
+    counted = [row["round"] for row in site.results("--from", 4000) if row["count"] > 300]
+    if not has_record:
+        shutil.rmtree(site.dir / "senders")
+    second = Sender(site.dir, rows[0], binding=True, token=77, token_was_granted=True, max_buffer_bytes=1)
+    cleanup.callback(second.abandon)
+    receipts = [second.send(number, row, block=False) for number, row in enumerate(rows)]
+    assert counted and not any(receipts[number].unsaved for number in counted)
+
+
+def test_a_full_buffer_refuses_only_rounds_that_no_run_has_sent(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    """The others may still be on their way."""
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    first = run(cleanup, site, ["x"], False, is_first=True)
+    site.fault("kill", "r-s")
+    for number in range(5):
+        first.send(number, [1])
+    wait_until(lambda: sum(file.stat().st_size for file in site.dir.glob("senders/*")) == 80, "its digests")
+    first.abandon()
+    site.fault("start", "r-s")
+    with Sender(site.dir, ["x"], token=77, token_was_granted=True, max_buffer_bytes=1) as second:
+        site.fault("kill", "r-s")
+        receipts = [second.send(number, [1], block=False) for number in range(7)]
+        site.fault("start", "r-s")
+    assert [receipt.verdicts["x"] for receipt in receipts] == [Verdict.SAVED] * 5 + [Verdict.OVERLOADED] * 2
+    assert [row["round"] for row in final_rows(site, 0, 5)] == list(range(5))
 
 
 def test_the_rounds_that_a_stray_has_taken_are_not_open(cleanup: ExitStack, clusters: Clusters) -> None:

@@ -447,6 +447,11 @@ void Feed::decline(std::span<Feed* const> feeds, Round round) {
   for (const Feed* const feed : feeds) feed->state_->sync_refusals();
 }
 
+bool Feed::is_repeat(Round round) const {
+  return std::ranges::any_of(state_->segments,
+                             [&](const SegmentFeed& segment) { return segment.is_repeat(round); });
+}
+
 void Feed::set_live() { state_->is_live = true; }
 
 void Feed::ask_for_history(SystemTime first, SystemTime last) {

@@ -110,8 +110,9 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
     refuse(round, row, Verdict::late);
     return is_open;
   }
+  const auto if_full = is_repeat(round) ? Source::IfFull::take : Source::IfFull::refuse;
   if (const std::optional<Verdict> refusal =
-          leaves_for_edit_ ? Verdict::retired : source_.submit(round, row)) {
+          leaves_for_edit_ ? Verdict::retired : source_.submit(round, row, if_full)) {
     if (refusal == Verdict::overloaded) {
       note_refusal(round);
       overloaded_.assign(row.begin(), row.end());
@@ -125,6 +126,14 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
   full ? awaited_.add_full(round) : awaited_.add(round, row);
   transport_.wake();
   return true;
+}
+
+// The earlier run's row may be on its way, or have counted ahead of its backlog. That run's buffer bounds
+// such rows, but only once the grant tells them from all that are settled.
+bool SegmentFeed::is_repeat(Round round) const {
+  const RoundSet* const passed = source_.passed_before();
+  return passed != nullptr &&
+         (sent_rows_.is_known_earlier(round) || (is_restart_ && passed->overlaps({round, round + 1})));
 }
 
 void SegmentFeed::tell_refusal(Round round) {

@@ -39,6 +39,7 @@ class SegmentFeed final : private Machine {
   // share.
   bool owes_refusal() const { return !overloaded_.empty(); }
   void tell_refusal(Round round);
+  bool is_repeat(Round round) const;
   // Refuses all of it.
   void refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict);
   void skip_to(Round round);

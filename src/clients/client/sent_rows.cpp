@@ -90,6 +90,10 @@ bool SentRows::was_refused_earlier(Round round) const {
          std::ranges::binary_search(earlier_, refusal_of(round));
 }
 
+bool SentRows::is_known_earlier(Round round) const {
+  return std::ranges::binary_search(earlier_, round, {}, &Entry::round);
+}
+
 void SentRows::append() {
   if (refusals_ == nullptr) {
     if (unwritten_.size() >= 2 * rows_in_memory)

@@ -36,6 +36,8 @@ class SentRows {
   // The round is refused for lack of room, which the collector may never learn. Sync the RefusalLog next.
   void note_refusal(Round round);
   bool was_refused_earlier(Round round) const;
+  // Whether an earlier run has offered or refused any row for the round.
+  bool is_known_earlier(Round round) const;
   // Before any row goes out. Those before `settled_below` have their verdicts.
   void write(Round settled_below);
 

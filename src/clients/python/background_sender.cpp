@@ -151,10 +151,19 @@ void BackgroundSender::refuse(Receipt& receipt, Verdict verdict) const {
   receipt.steps = std::vector<std::uint64_t>();
 }
 
+std::vector<bool> BackgroundSender::repeats_of(Round round, const Receipt& receipt) {
+  if (!is_restart_ || has_room(receipt)) return std::vector<bool>(segments_.size());
+  return ask([round](Network& network) {
+    std::vector<bool> repeats;
+    repeats.reserve(network.feeds.size());
+    for (const Feed& feed : network.feeds) repeats.push_back(feed.is_repeat(round));
+    return repeats;
+  });
+}
+
 void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt) {
   if (is_beyond_horizon(round, allowed_leap_)) return refuse(*receipt, Verdict::beyond_horizon);
-  // The thread answers at once for rounds that an earlier run has saved, and none of those may be refused.
-  if (is_restart_ && !has_room(*receipt)) ask([](Network&) { return true; });
+  const std::vector<bool> repeats = repeats_of(round, *receipt);
   Lock lock(mutex_);
   changed_.wait(lock, [&] { return queued_cells_ < max_queued_cells || end_; });
   require_running();
@@ -169,7 +178,7 @@ void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt
   for (std::size_t index = 0; index < segments_.size(); ++index) {
     if (receipt->readings[index] == 0) continue;
     segments_[index].is_shedding = is_full(segments_[index]);
-    if (segments_[index].is_shedding) {
+    if (segments_[index].is_shedding && !repeats[index]) {
       refuse_segment(*receipt, index, Verdict::overloaded);
       declined.push_back(index);
       continue;

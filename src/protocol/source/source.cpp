@@ -23,15 +23,15 @@ Source::Source(SourceConfig config, Transport& transport, OnVerdictRun on_verdic
   if (config_.binding) supplements_.emplace(*config_.binding);
 }
 
-std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t> steps) {
+std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t> steps, IfFull if_full) {
   if (stop_reason_) return stop_reason_ == Verdict::expired ? Verdict::fenced : stop_reason_;
   if (round < next_round_ || leaving_) return Verdict::late;
   if (is_beyond_horizon(round)) return Verdict::beyond_horizon;
   const Round past_credit = connection_.has_route() ? round - std::min(round, sender_.common_limit()) : 0;
   const std::size_t used_bytes =
       std::max(backlog_.size_bytes(), backlog_.row_count() * config_.bytes_per_round);
-  if (shedder_.refuses(
-          {used_bytes >= config_.max_buffer_bytes, backlog_.empty(), past_credit, sender_.window()})) {
+  if (if_full == IfFull::refuse && shedder_.refuses({used_bytes >= config_.max_buffer_bytes, backlog_.empty(),
+                                                     past_credit, sender_.window()})) {
     next_round_ = round + 1;
     decline(round);
     // An earlier run may have saved it.

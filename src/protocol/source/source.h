@@ -27,9 +27,11 @@ class Source final : public Machine {
   Source(SourceConfig config, Transport& transport, OnVerdictRun on_verdicts,
          OnSupplementVerdicts on_supplement_verdicts = {});
 
+  enum class IfFull : std::uint8_t { refuse, take };
   // Takes one value in steps, or no_reading, for each sensor. Rounds that are left out are skipped.
   // Returns a refusal of the whole row, or nothing if it took the row.
-  std::optional<Verdict> submit(Round round, std::span<const std::uint64_t> steps);
+  std::optional<Verdict> submit(Round round, std::span<const std::uint64_t> steps,
+                                IfFull if_full = IfFull::refuse);
   // For a binding source. Adds readings of the round `shift` before it to the row that it has just submitted.
   // They share that row's verdict. Their cells must be empty, and no seal may pass them until then.
   void add_wave(Round shift, std::span<const std::uint64_t> steps) { backlog_.push_wave(shift, steps); }
