@@ -125,7 +125,7 @@ void time_streams(int port, Round end, std::size_t series_count) {
              }));
   const Round to = std::min<Round>(end, 40'000'000 / series_count);
   const double seconds =
-      seconds_of([&] { client.follow_final_rounds({0, to}, [](const RoundTable&) { return true; }); });
+      seconds_of([&] { client.follow_final_rounds({0, to}, [](const SumsFrame&) { return true; }); });
   fmt::print("{:8.2f} million rows/s as binary\n", static_cast<double>(to * series_count) / seconds / 1e6);
 }
 

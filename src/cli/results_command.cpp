@@ -74,10 +74,23 @@ const Command results([](CLI::App& grove) {
   command->add_flag_callback(
       "--final", [options] { options->query.emplace_back("status", "final"); },
       "Leave out provisional rounds, from windows and --last too");
+  command->add_flag_callback(
+      "--complete", [options] { options->query.emplace_back("complete", "true"); },
+      "Only rows that can gain no reading; with --follow each once, whatever other series wait for");
+  CLI::Option* top =
+      query.add("--top", "top", "N",
+                "Only the N highest rows of each metric, over the whole range or in each --window");
+  query.add("--by", "by", "mean|variance", "What --top ranks by; the default is mean")->needs(top);
+  command
+      ->add_flag_callback(
+          "--lowest", [options] { options->query.emplace_back("order", "lowest"); },
+          "Give the lowest rows instead")
+      ->needs(top);
   command->footer(
       "Examples:\n"
       "  grove results --dir run --format jsonl --from 100 --follow\n"
-      "  grove results --dir run --last 1h --window 1m --metric temperature --group-by building");
+      "  grove results --dir run --last 1h --window 1m --metric temperature --group-by building\n"
+      "  grove results --dir run --last 7d --metric temperature --top 10 --by variance");
   command->callback([options] { print_results(*options); });
 });
 

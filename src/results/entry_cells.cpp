@@ -2,6 +2,7 @@
 
 #include "protocol/collector/collector_host.h"
 #include "results/accepted_partials.h"
+#include "store/marks.h"
 #include "store/partial_cells.h"
 
 namespace grove {
@@ -17,6 +18,7 @@ void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry&
       return batch.withdraw([&] { store::add_partial(batch, plain); });
     }
     store::add_partial(batch, partial);
+    store::add_marks(batch, partial);
   });
 }
 

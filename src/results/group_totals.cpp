@@ -1,13 +1,11 @@
 #include "results/group_totals.h"
 
-#include <map>
-
 #include "model/campus/value_parser.h"
 
 namespace grove {
 namespace {
 
-ExactSums exact_sums(const Metric& metric, const Sums& sums) {
+ExactSums exact_sums(const Metric& metric, const store::Sums& sums) {
   return {metric, sums.count, sums.sum, (BigInteger(sums.sum_squares_carry) << 128) + sums.sum_squares};
 }
 
@@ -24,19 +22,14 @@ void merge(RowExtremes& extremes, const RowExtremes& more) {
     std::tie(extremes.max, extremes.max_sensor) = std::tie(more.max, more.max_sensor);
 }
 
-void add_series(const Item& item, SeriesId series, const Metric& metric, Totals& totals) {
-  totals.Sums::operator+=(item.totals[series]);
-  if (metric.has_extremes) totals.extremes.merge(item.extremes[series]);
-}
-
-GroupTotals of_one_definition(const Campus& campus, MetricId id, const Totals& totals) {
+GroupTotals of_one_definition(const Campus& campus, MetricId id, const store::Cell& cell) {
   const Metric& metric = campus.metrics[id];
   GroupTotals group;
   group.metric = id;
-  group.sums = totals;
+  group.sums = cell.sums;
   group.has_extremes = metric.has_extremes;
-  if (totals.sum_squares_carry != 0) group.wide = exact_sums(metric, totals);
-  if (const Extremes& steps = totals.extremes; !steps.empty())
+  if (cell.sums.sum_squares_carry != 0) group.wide = exact_sums(metric, cell.sums);
+  if (const Extremes& steps = cell.extremes; !steps.empty())
     group.extremes = {value_of(metric, steps.min), value_of(metric, steps.max), steps.min_sensor,
                       steps.max_sensor};
   return group;
@@ -51,30 +44,22 @@ void add_definition(const Campus& campus, const GroupTotals& more, GroupTotals& 
   if (group.extremes && more.extremes) merge(*group.extremes, *more.extremes);
 }
 
-GroupTotals of_several_definitions(Selection& selection, const Selection::Group& group, const Item& item) {
-  const Campus& campus = *selection.timeline().campus;
-  std::map<MetricId, Totals> parts;
-  for (const SeriesId series : group.series) {
-    const MetricId metric = campus.series[series].metric;
-    if (item.totals[series].count != 0) add_series(item, series, campus.metrics[metric], parts[metric]);
-  }
-  // A final row never changes, so an empty one must not take the decimals of a later edit.
-  if (parts.empty())
-    return of_one_definition(campus, selection.definition_in(group, item.rounds.end - 1), {});
-  GroupTotals totals = of_one_definition(campus, parts.begin()->first, parts.begin()->second);
-  for (auto part = std::next(parts.begin()); part != parts.end(); ++part)
-    add_definition(campus, of_one_definition(campus, part->first, part->second), totals);
-  return totals;
-}
-
 }  // namespace
 
-GroupTotals add_up_group(Selection& selection, const Selection::Group& group, const Item& item) {
-  if (group.is_redefined) return of_several_definitions(selection, group, item);
+GroupTotals add_up_group(Selection& selection, const Selection::Group& group, const Item& item,
+                         std::size_t column) {
   const Campus& campus = *selection.timeline().campus;
-  Totals totals;
-  for (const SeriesId series : group.series) add_series(item, series, campus.metrics[group.metric], totals);
-  return of_one_definition(campus, group.metric, totals);
+  if (group.definitions.size() == 1) return of_one_definition(campus, group.metric, item.at(column));
+  std::optional<GroupTotals> totals;
+  for (const MetricId definition : group.definitions) {
+    const store::Cell cell = item.at(column++);
+    if (cell.sums.count == 0) continue;
+    GroupTotals part = of_one_definition(campus, definition, cell);
+    totals ? add_definition(campus, part, *totals) : void(totals = std::move(part));
+  }
+  // A final row never changes, so an empty one must not take the decimals of a later edit.
+  return totals ? *totals
+                : of_one_definition(campus, selection.definition_in(group, item.rounds.end - 1), {});
 }
 
 }  // namespace grove

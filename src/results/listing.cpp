@@ -1,94 +1,151 @@
 #include "results/listing.h"
 
-namespace grove {
+#include "results/kept_rounds.h"
 
-void Listing::narrow_to(const Selection& selection) {
-  std::vector<SeriesId>& chosen = chosen_.emplace();
-  for (const Selection::Group& group : selection.groups())
-    chosen.insert(chosen.end(), group.series.begin(), group.series.end());
-  std::ranges::sort(chosen);
-  wide_row_.assign(selection.timeline().campus->series.size(), {});
-  if (chosen.size() > wide_row_.size() / 2 || selection.has_extremes()) chosen_.reset();
+namespace grove {
+namespace {
+
+// Each table decodes a chunk of every series from its start, which takes about so many rows to pay off.
+constexpr std::size_t efficient_rows = 256;
+constexpr std::size_t max_table_cells = 1 << 21;
+// Of all the series that go into its columns. It bounds the wait for a table's first row.
+constexpr std::size_t max_cells_read = 1 << 24;
+
+// The first `most` of these rounds that have a reading, or have one among the `trail` before them.
+RoundSet listed_rounds(const View& view, RoundRange rounds, Round trail, std::size_t most) {
+  RoundSet found = occupied(view, rounds, most);
+  const RoundRange before{rounds.first - std::min(rounds.first, trail), rounds.first};
+  if (!found.contains(rounds.first)) {
+    if (const std::optional<Round> last = last_occupied(view, before)) found.add({*last, *last + 1});
+  }
+  RoundSet listed;
+  for (const RoundRange run : found.ranges()) {
+    RoundRange more = intersection({std::max(run.first, listed.end()), run.end + trail}, rounds);
+    more.end = std::min(more.end, more.first + most);
+    listed.add(more);
+    most -= more.size();
+  }
+  return listed;
 }
 
-std::span<const Sums> Listing::by_series(std::span<const Sums> row) {
-  if (!chosen_) return row;
-  for (std::size_t column = 0; column < chosen_->size(); ++column)
-    wide_row_[(*chosen_)[column]] = row[column];
-  return wide_row_;
+// Rounds that have yet to come are not missing.
+RoundRange until_newest(const View& view, RoundRange window, Round newest_end) {
+  if (window.end <= newest_end) return window;
+  const std::optional<Round> stray = last_occupied(view, intersection(window, {newest_end, no_round}));
+  return intersection(window, {0, stray ? *stray + 1 : newest_end});
+}
+
+}  // namespace
+
+void Listing::choose(store::Columns columns, std::size_t likely_items) {
+  columns_ = std::move(columns);
+  likely_items_ = likely_items;
 }
 
 Round Listing::list_final(const View& view, RoundRange rounds, const Visit& visit) {
-  if (window_ != 0) return list_windows(view, rounds, true, view.final_below, visit);
-  return list_rounds(view, overlap(rounds, {0, view.final_below}), true, visit);
+  if (view.final_below < rounds.end) rounds.end = window_of(view, view.final_below, rounds).first;
+  return list_complete(view, rounds, visit);
 }
 
 Round Listing::list_provisional(const View& view, RoundRange rounds, const Visit& visit, Round horizon) {
   horizon = std::min(horizon, view.open_rounds().end);
-  if (window_ != 0) return list_windows(view, rounds, false, horizon, visit);
-  return list_rounds(view, overlap(rounds, {view.open_rounds().first, horizon}), false, visit);
+  if (window_ == 0)
+    return list_rounds(view, intersection(rounds, {view.open_rounds().first, horizon}), 0, visit);
+  if (rounds.end <= view.final_below) return rounds.end;
+  rounds.first = window_of(view, view.final_below, rounds).first;
+  return list_windows(view, rounds, horizon, newest_end(view), visit);
+}
+
+Round Listing::list_complete(const View& view, RoundRange rounds, const Visit& visit) {
+  if (window_ == 0) return list_rounds(view, rounds, max_listed_empty_rounds, visit);
+  return list_windows(view, rounds, rounds.end, no_round, visit);
 }
 
 RoundRange Listing::window_of(const View& view, Round round, RoundRange rounds) const {
   if (window_ == whole_range) return rounds;
-  return overlap(
+  return intersection(
       window_ == 0 ? RoundRange{round, round + 1} : calendar_.window_of(*view.timeline, round, window_),
       rounds);
 }
 
-Round Listing::list_rounds(const View& view, RoundRange rounds, bool final, const Visit& visit) {
-  const Round trail = final ? max_listed_empty_rounds : 0;
-  const Round start = rounds.first;
-  // Found only when needed, which it is not if the first round has a reading.
-  std::optional<Round> listed_below;
-  const auto is_listed = [&](Round round) {
-    if (!listed_below) {
-      const RoundRange before = overlap({start - std::min(start, trail), start}, view.final_rounds());
-      const std::optional<Round> last = reader_.last_with_reading(view, before);
-      listed_below = last ? *last + 1 + trail : 0;
-    }
-    return round < *listed_below;
+Micros Listing::grain(const View& view) const {
+  if (window_ == whole_range) return store::hour;
+  if (window_ == 0 || window_ % store::minute != 0) return 0;
+  const auto is_on_the_hour = [&](Micros time) {
+    return calendar_.zone.At(absl::FromUnixMicros(time)).offset * second % store::hour == 0;
   };
-  while (!rounds.empty()) {
-    const Round occupied = reader_.catalog().next_occupied(rounds);
-    if (occupied != rounds.first && !is_listed(rounds.first)) {
-      rounds.first = occupied;
-      continue;
-    }
-    chosen_ ? reader_.read_some(view, rounds, *chosen_, table_) : reader_.read_some(view, rounds, table_);
-    for (; rounds.first < table_.rounds.end; ++rounds.first) {
-      const std::span<const Sums> row = table_.row(rounds.first);
-      Item item = Item::of_round(table_, rounds.first, final);
-      item.totals = by_series(row);
-      if (has_reading(row)) listed_below = item.rounds.end + trail;
-      if (is_listed(rounds.first) && !visit(item)) return item.rounds.end;
-    }
-  }
-  return rounds.first;
+  const bool in_both_seasons = is_on_the_hour(view.timeline->origin_unix) &&
+                               is_on_the_hour(view.timeline->origin_unix + 183 * store::day);
+  return window_ % store::hour == 0 && in_both_seasons ? store::hour : store::minute;
 }
 
-Round Listing::list_windows(const View& view, RoundRange rounds, bool final, Round horizon,
-                            const Visit& visit) {
-  const Round newest_end = final ? view.final_below : reader_.newest_end(view);
-  while (!rounds.empty() && rounds.first < horizon) {
-    const Round next = history_.next_occupied(view, overlap(rounds, {0, horizon}));
-    if (next == rounds.end) return next;
-    const RoundRange window = window_of(view, next, rounds);
-    if (final ? window.end > view.final_below : next == horizon) return window.first;
-    rounds.first = window.end;
-    if (!final && window.end <= view.final_below) continue;
+Round Listing::kept_start(const View& view, Round round) const {
+  if (round >= view.first_round) return round;
+  return edge_from(view, std::max(round, first_kept(view, grain(view))));
+}
 
-    // Rounds that have yet to come are not missing.
-    RoundRange counted = overlap(window, {0, horizon});
-    if (counted.end > newest_end) {
-      const auto stray = reader_.last_with_reading(view, overlap(counted, {newest_end, no_round}));
-      counted = overlap(counted, {0, stray ? *stray + 1 : newest_end});
+void Listing::require_start(const View& view, RoundRange rounds) const {
+  if (!rounds.empty() && kept_start(view, rounds.first) != rounds.first)
+    throw store::RoundsDropped(rounds.first, view.first_round);
+}
+
+std::size_t Listing::next_table_rows(RoundRange rounds, const View& view, std::optional<Quota::Share>& room) {
+  const std::size_t width = std::max<std::size_t>(1, columns_.count());
+  const std::size_t own_rows = std::max<std::size_t>(1, own_cells / width);
+  std::size_t rows = std::max<std::size_t>(
+      1, std::min({std::max(own_rows, efficient_rows), likely_items_, max_table_cells / width,
+                   max_cells_read / std::max<std::size_t>(1, columns_.members().size()),
+                   1 + rounds.size() / std::max<Round>(1, window_ / view.timeline->period)}));
+  if (rows >= likely_items_) likely_items_ = 2 * rows;
+  if (spare_bytes_ != nullptr) room.emplace(*spare_bytes_);
+  while (rows > own_rows && !(room && room->try_take(rows * width * cell_bytes)))
+    rows = std::max(own_rows, rows / 2);
+  return rows;
+}
+
+Round Listing::list_rounds(const View& view, RoundRange rounds, Round trail, const Visit& visit) {
+  require_start(view, rounds);
+  std::optional<Quota::Share> room;
+  store::Table table;
+  while (!rounds.empty()) {
+    const RoundSet listed = listed_rounds(view, rounds, trail, next_table_rows(rounds, view, room));
+    if (listed.empty()) break;
+    read_rounds(view, columns_, listed, table);
+    for (std::size_t row = 0; row < table.rows.size(); ++row) {
+      const Item item{&table, row, table.rows[row].end <= view.final_below};
+      if (!visit(item)) return item.closes_at;
     }
-    const std::vector<Totals> totals = history_.total(view, counted);
-    table_.assign(totals, view.campus().has_extremes());
-    if (has_reading(totals) && !visit({counted, final, table_.cells, window.end, table_.extremes})) break;
+    rounds.first = listed.end();
   }
-  return rounds.first;
+  return rounds.end;
+}
+
+Round Listing::list_windows(const View& view, RoundRange rounds, Round horizon, Round counted_below,
+                            const Visit& visit) {
+  require_start(view, intersection(rounds, {0, horizon}));
+  const store::Columns all_readings({{store::all_series, 0}}, 1);
+  std::optional<Quota::Share> room;
+  store::Table table;
+  store::Table counts;
+  while (true) {
+    const RoundRange begun = intersection(rounds, {0, std::min(horizon, view.open_rounds().end)});
+    const std::optional<Round> first = first_occupied(view, begun);
+    if (!first) return std::clamp(horizon, rounds.first, rounds.end);
+    const std::size_t most = next_table_rows(begun, view, room);
+    std::vector<RoundRange> windows;
+    std::vector<Round> ends;
+    for (Round next = *first; next < begun.end && windows.size() < most; next = rounds.first) {
+      const RoundRange window = window_of(view, next, rounds);
+      windows.push_back(until_newest(view, intersection(window, {0, horizon}), counted_below));
+      ends.push_back(rounds.first = window.end);
+    }
+    read_windows(view, all_readings, windows, counts);
+    read_windows(view, columns_, windows, table);
+    for (std::size_t row = 0; row < windows.size(); ++row) {
+      const Item item{&table, row, ends[row] <= view.final_below, windows[row], ends[row]};
+      if (counts.at(row, 0).sums.count != 0 && !visit(item)) return item.closes_at;
+    }
+  }
 }
 
 }  // namespace grove

@@ -1,26 +1,23 @@
 #pragma once
 
 #include <functional>
-#include <span>
 
+#include "io/http/quota.h"
 #include "results/calendar.h"
-#include "results/history.h"
-#include "results/selection.h"
+#include "results/cell_reader.h"
 
 namespace grove {
 
-// The results of one round, or of one window.
+// The results of one round, or of one window: a row of a table.
 struct Item {
-  RoundRange rounds;
+  const store::Table* table = nullptr;
+  std::size_t row = 0;
   bool final = false;
-  std::span<const Sums> totals;  // By series.
+  RoundRange rounds = table->rows[row];
   // A series is complete once it can gain nothing before this round. The newest window stops short of it.
   Round closes_at = rounds.end;
-  std::span<const Extremes> extremes;  // By series. It may be empty if no series that is read has them.
 
-  static Item of_round(const RoundTable& table, Round round, bool final) {
-    return {{round, round + 1}, final, table.row(round), round + 1, table.extremes_row(round)};
-  }
+  store::Cell at(std::size_t column) const { return table->at(row, column); }
 };
 
 // Decides which rounds and windows are listed, and reads them in order. For one thread.
@@ -31,38 +28,50 @@ class Listing {
   static constexpr Round max_listed_empty_rounds = 100;
   // A window of this length holds the whole range that was asked for.
   static constexpr Micros whole_range = never;
+  // A table has one row, or at most so many cells, unless it finds spare memory.
+  static constexpr std::size_t own_cells = 1 << 13;
+  static constexpr std::size_t cell_bytes = sizeof(store::Sums) + sizeof(Extremes);
 
   // Returns whether it wants another.
   using Visit = std::function<bool(const Item&)>;
 
-  // `window` is a length of time, or 0 for single rounds.
-  Listing(const RoundReader& reader, const History& history, Micros window, Calendar calendar = {})
-      : reader_(reader), history_(history), window_(window), calendar_(calendar) {}
+  // `window` is a length of time, or 0 for single rounds. It never waits for `spare_bytes`.
+  explicit Listing(Micros window, Calendar calendar = {}, Quota* spare_bytes = nullptr)
+      : window_(window), calendar_(calendar), spare_bytes_(spare_bytes) {}
 
-  // From now on, the totals of single rounds need only be right for these series. Call it again after an
-  // edit.
-  void narrow_to(const Selection& selection);
+  // From now on, items have these columns. The caller will probably stop after `likely_items`.
+  void choose(store::Columns columns, std::size_t likely_items = SIZE_MAX);
 
   // Each lists from the start of `rounds`, and returns the round to go on from.
   Round list_final(const View& view, RoundRange rounds, const Visit& visit);
   // Lists the open rounds, or the windows that are not final, that have a reading and start before `horizon`.
   Round list_provisional(const View& view, RoundRange rounds, const Visit& visit, Round horizon = no_round);
+  // For rounds in which the columns are complete. It lists them as they will be listed once they are final.
+  Round list_complete(const View& view, RoundRange rounds, const Visit& visit);
 
   // The window of `round`, as far as it lies in `rounds`.
   RoundRange window_of(const View& view, Round round, RoundRange rounds) const;
+  // The first round from this one on at which retention lets the listing start.
+  Round kept_start(const View& view, Round round) const;
+  // Throws store::RoundsDropped if it cannot list from the start of `rounds`.
+  void require_start(const View& view, RoundRange rounds) const;
 
  private:
-  std::span<const Sums> by_series(std::span<const Sums> row);
-  Round list_rounds(const View& view, RoundRange rounds, bool final, const Visit& visit);
-  Round list_windows(const View& view, RoundRange rounds, bool final, Round horizon, const Visit& visit);
+  // The longest of hours, minutes and single rounds (0) that every window is made of.
+  Micros grain(const View& view) const;
+  // How many rows the next table may have. It takes what they need from the spare memory.
+  std::size_t next_table_rows(RoundRange rounds, const View& view, std::optional<Quota::Share>& room);
+  Round list_rounds(const View& view, RoundRange rounds, Round trail, const Visit& visit);
+  // Lists the windows that start before `horizon`, and counts their rounds up to it. From `counted_below` on,
+  // it counts them only up to a window's last reading.
+  Round list_windows(const View& view, RoundRange rounds, Round horizon, Round counted_below,
+                     const Visit& visit);
 
-  const RoundReader& reader_;
-  const History& history_;
   Micros window_;
   Calendar calendar_;
-  RoundTable table_;
-  std::optional<std::vector<SeriesId>> chosen_;  // Sorted. Unset if reading them all is as quick.
-  std::vector<Sums> wide_row_;                   // By series, and empty but for those.
+  Quota* spare_bytes_;
+  store::Columns columns_{{}, 0};
+  std::size_t likely_items_ = SIZE_MAX;
 };
 
 }  // namespace grove

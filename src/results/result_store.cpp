@@ -13,6 +13,7 @@
 #include "results/entry_cells.h"
 #include "results/history_exchange.h"
 #include "results/rate_meter.h"
+#include "results/recent_changes.h"
 
 namespace grove {
 namespace {
@@ -78,6 +79,7 @@ struct ResultStore::Parts {
     const std::lock_guard lock(upkeep_mutex);
     restored = true;
     state.snapshot = std::make_shared<store::Snapshot>(blocks.snapshot());
+    state.changes = changes = std::make_shared<RecentChanges>(state.applied);
     timeline = state.timeline;
     stand_ins_revision.reset();
     finality.start_at(state.final_below);
@@ -226,6 +228,7 @@ struct ResultStore::Parts {
   std::shared_ptr<const Timeline> timeline;
   std::optional<std::uint64_t> stand_ins_revision;  // That the timeline has.
   std::vector<RoundRange> accepted;
+  std::shared_ptr<RecentChanges> changes;
   bool completeness_is_stale = false;
   Micros completeness_due = 0;
   std::atomic<std::uint64_t> expiries_applied = 0;
@@ -275,6 +278,7 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
     // Sources go on skipping while their sensors are away, and readers should not look through that.
     if (has_reading(partial) || !partial.waves.empty()) unite(parts.accepted, partial.rounds);
   });
+  for (const RoundRange rounds : parts.accepted) parts.changes->add(applied.index, rounds);
   while (!parts.blocks.append(store_entry(applied.index, entry.unix_time, ledger),
                               [&](store::Batch& batch) { add_entry(batch, applied, entry); }))
     parts.blocks.flush();
@@ -355,6 +359,7 @@ std::string ResultStore::trouble() const {
 }
 
 void ResultStore::keep_up() {
+  parts_->blocks.seal();
   parts_->keep_up({});
   parts_->read_mail();
 }

@@ -4,6 +4,7 @@
 #include <fmt/compile.h>
 
 #include <cmath>
+#include <map>
 
 #include "io/tabular/cell_text.h"
 #include "model/campus/json_value.h"
@@ -82,8 +83,8 @@ std::string time_text(Micros unix_time, absl::TimeZone zone) {
 }
 
 RowWriter::RowWriter(Selection selection, Format format, bool windows, absl::TimeZone zone,
-                     const std::string& zone_name)
-    : selection_(std::move(selection)), format_(format), windows_(windows), zone_(zone) {
+                     const std::string& zone_name, RowChoice choice)
+    : selection_(std::move(selection)), format_(format), windows_(windows), zone_(zone), choice_(choice) {
   for (const Metric& metric : timeline().campus->metrics) converters_.emplace_back(metric);
   if (format == Format::json) label_json();
   if (format == Format::packed) label_packed();
@@ -168,7 +169,7 @@ void RowWriter::write_packed(const Item& item, std::size_t group, const GroupTot
   const UnitConverter& converter = converters_[totals.metric];
   const StepSums narrow{totals.sums.count, totals.sums.sum, totals.sums.sum_squares};
   const std::optional<ExactSums>& wide = totals.wide;
-  const Statistics statistics = wide ? wide->statistics() : converter.statistics(narrow);
+  const Statistics statistics = totals.statistics(converters_);
   const PackedRow row{
       .round = item.rounds.first,
       .end_round = item.rounds.end,
@@ -190,7 +191,7 @@ void RowWriter::write_numbers(const GroupTotals& totals, std::uint64_t expected,
   const MetricId metric = totals.metric;
   const StepSums narrow{totals.sums.count, totals.sums.sum, totals.sums.sum_squares};
   const std::optional<ExactSums>& wide = totals.wide;
-  const Statistics statistics = wide ? wide->statistics() : converters_[metric].statistics(narrow);
+  const Statistics statistics = totals.statistics(converters_);
   if (format_ == Format::table) {
     const auto brief = [](std::optional<double> value) {
       return value ? fmt::format("{:.6g}", *value) : "-";
@@ -238,22 +239,53 @@ void RowWriter::write_extremes(const GroupTotals& totals, std::string& out) cons
   if (format_ == Format::packed) append_extremes_packed(totals, out);
 }
 
+void RowWriter::choose_rows(const View& view, const Item& item) {
+  const auto is_complete = [&](SeriesId series) { return view.is_complete(series, item.closes_at); };
+  rows_.clear();
+  std::uint32_t column = 0;
+  for (const std::uint32_t place : places_) {
+    const Selection::Group& group = selection_.groups()[place];
+    const bool complete = item.final || std::ranges::all_of(group.series, is_complete);
+    if (complete || !choice_.only_complete) rows_.push_back({place, column, complete});
+    column += group.definitions.size();
+  }
+  if (choice_.top != 0) keep_top(item);
+}
+
+// Values of different metrics or units cannot be compared. A tie goes to the earlier row.
+void RowWriter::keep_top(const Item& item) {
+  std::map<std::pair<std::string_view, std::string_view>, std::vector<std::pair<double, std::size_t>>> ranks;
+  for (std::size_t i = 0; i < rows_.size(); ++i) {
+    const Selection::Group& group = selection_.groups()[rows_[i].place];
+    const Metric& metric = timeline().campus->metrics[group.metric];
+    const GroupTotals totals = add_up_group(selection_, group, item, rows_[i].column);
+    if (const std::optional<double> rank = choice_.rank_of(totals.statistics(converters_)))
+      ranks[{metric.name, metric.unit}].emplace_back(*rank, i);
+  }
+  std::vector<Row> kept;
+  for (auto& [quantity, ranked] : ranks) {
+    const auto end = ranked.begin() + static_cast<std::ptrdiff_t>(std::min(choice_.top, ranked.size()));
+    std::ranges::partial_sort(ranked, end);
+    for (auto one = ranked.begin(); one != end; ++one) kept.push_back(rows_[one->second]);
+  }
+  rows_ = std::move(kept);
+}
+
 std::size_t RowWriter::write(const View& view, const Item& item, std::string_view before,
                              std::string_view after, std::string& out,
                              const std::function<void()>& send_part) {
   const std::string opening = format_ == Format::packed ? "" : std::string(before) + opening_of(item);
   const std::vector<std::uint64_t>& expected = selection_.expected(item.rounds);
   std::size_t row_count = 0;
-  for (std::size_t i = 0; i < selection_.groups().size(); ++i) {
+  choose_rows(view, item);
+  for (const auto [i, column, complete] : rows_) {
     const Selection::Group& group = selection_.groups()[i];
-    const GroupTotals totals = add_up_group(selection_, group, item);
+    const GroupTotals totals = add_up_group(selection_, group, item, column);
     if (totals.sums.count == 0 && expected[i] == 0) continue;
     if (++row_count % rows_per_step == 0) {
       send_part();
       view.step();
     }
-    const auto is_complete = [&](SeriesId series) { return view.is_complete(series, item.closes_at); };
-    const bool complete = item.final || std::ranges::all_of(group.series, is_complete);
     if (format_ == Format::packed) {
       write_packed(item, i, totals, expected[i], complete, out);
       if (has_extremes_) write_extremes(totals, out);

@@ -6,6 +6,7 @@
 
 #include "model/campus/statistics.h"
 #include "results/group_totals.h"
+#include "results/row_choice.h"
 
 namespace grove {
 
@@ -17,12 +18,15 @@ class RowWriter {
   // With `windows`, rows also say where they end, when they start and how many readings they lack.
   // CSV has a column for `zone_name`, unless that is empty.
   RowWriter(Selection selection, Format format, bool windows, absl::TimeZone zone = {},
-            const std::string& zone_name = "");
+            const std::string& zone_name = "", RowChoice choice = {});
 
   const Selection& selection() const { return selection_; }
   const Timeline& timeline() const { return selection_.timeline(); }
   // The names of the columns, with no line ending. Empty for JSON. For packed rows, what they refer to.
   const std::string& header() const { return header_; }
+
+  // From now on, items have only the columns of the groups at these places. Keeps the reference.
+  void narrow_to(std::span<const std::uint32_t> places) { places_ = places; }
 
   // Appends `before`, the row and `after` for each row, and returns how many there were. Packed rows go bare.
   // Among many rows it calls `send_part`, which may empty `out`.
@@ -31,6 +35,14 @@ class RowWriter {
       const std::function<void()>& send_part = [] {});
 
  private:
+  struct Row {
+    std::uint32_t place = 0;  // Of its group.
+    std::uint32_t column = 0;
+    bool complete = false;
+  };
+
+  void choose_rows(const View& view, const Item& item);
+  void keep_top(const Item& item);
   void label_json();
   void label_packed();
   void label_csv(const std::string& zone_name);
@@ -46,6 +58,9 @@ class RowWriter {
   Format format_;
   bool windows_;
   absl::TimeZone zone_;  // Of the times in text.
+  RowChoice choice_;
+  std::span<const std::uint32_t> places_ = selection_.places();
+  std::vector<Row> rows_;  // Of the item at hand.
   bool has_extremes_ = selection_.has_extremes();
   std::vector<UnitConverter> converters_;  // By metric.
   std::vector<std::string> csv_units_;     // By metric: the end of its rows.

@@ -8,7 +8,6 @@
 #include "base/nearest_word.h"
 #include "model/campus/lookup.h"
 #include "model/campus/names.h"
-#include "results/chapter.h"
 
 namespace grove {
 namespace {
@@ -190,9 +189,12 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
     const auto [place, added] = places.try_emplace({quantities[series.metric], &kept}, groups_.size());
     if (added) groups_.push_back({.metric = series.metric, .tags = &kept});
     if (!added && filter.group_by) contents_->tags.pop_back();
-    groups_[place->second].is_redefined |= groups_[place->second].metric != series.metric;
     members.emplace_back(place->second, id);
   }
+  fill_groups(std::move(members));
+}
+
+void Selection::fill_groups(std::vector<std::pair<std::size_t, SeriesId>> members) {
   std::ranges::sort(members);
   contents_->series.reserve(members.size());
   for (const auto& [place, id] : members) {
@@ -200,6 +202,30 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
     contents_->series.push_back(id);
     groups_[place].series = std::span(contents_->series).last(count);
   }
+  std::vector<MetricId>& definitions = contents_->definitions;
+  definitions.reserve(members.size());
+  for (Group& group : groups_) {
+    const auto start = std::ssize(definitions);
+    for (const SeriesId id : group.series) definitions.push_back(timeline_->campus->series[id].metric);
+    std::sort(definitions.begin() + start, definitions.end());
+    definitions.erase(std::unique(definitions.begin() + start, definitions.end()), definitions.end());
+    group.definitions = std::span(definitions).subspan(start);
+    contents_->places.push_back(contents_->places.size());
+  }
+}
+
+store::Columns Selection::columns(std::span<const std::uint32_t> places) const {
+  std::vector<store::Columns::Member> members;
+  std::size_t count = 0;
+  for (const std::uint32_t place : places) {
+    const std::span<const MetricId> definitions = groups_[place].definitions;
+    for (const SeriesId id : groups_[place].series) {
+      const auto own = std::ranges::lower_bound(definitions, timeline_->campus->series[id].metric);
+      members.push_back({id, static_cast<std::uint32_t>(count + (own - definitions.begin()))});
+    }
+    count += definitions.size();
+  }
+  return {std::move(members), count};
 }
 
 bool Selection::has_extremes() const {
@@ -228,6 +254,7 @@ MetricId Selection::definition_in(const Group& group, Round round) {
 }
 
 const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
+  if (std::exchange(expected_rounds_, rounds) == rounds && !expected_.empty()) return expected_;
   const std::uint32_t first_version = timeline_->version_of(rounds.first);
   const auto corrections = timeline_->corrections_for(rounds);
   const bool is_corrected = !corrections.empty();
@@ -235,7 +262,7 @@ const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
   if (std::exchange(expected_version_, only_version) == first_version && only_version != 0) return expected_;
   expected_.assign(groups_.size(), 0);
   for (std::uint32_t version = first_version; version <= timeline_->version_of(rounds.end - 1); ++version) {
-    const Round round_count = overlap(timeline_->rounds_of(version), rounds).size();
+    const Round round_count = store::intersection(timeline_->rounds_of(version), rounds).size();
     const std::vector<std::uint32_t>& sensors = sensors_in(version);
     for (std::size_t group = 0; group < groups_.size(); ++group) {
       for (const SeriesId series : groups_[group].series) expected_[group] += sensors[series] * round_count;
@@ -244,7 +271,7 @@ const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
   if (!is_corrected) return expected_;
   std::vector<std::int64_t> more(timeline_->campus->series.size());
   for (const auto& [corrected, series, sensors] : corrections) {
-    if (const RoundRange both = overlap(corrected, rounds); !both.empty())
+    if (const RoundRange both = store::intersection(corrected, rounds); !both.empty())
       more[series] += sensors * static_cast<std::int64_t>(both.size());
   }
   for (std::size_t group = 0; group < groups_.size(); ++group) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "results/timeline.h"
-#include "results/totals.h"
+#include "store/query.h"
 
 namespace grove {
 
@@ -29,9 +29,9 @@ class Selection {
  public:
   struct Group {
     MetricId metric = 0;         // The first of its definitions.
-    bool is_redefined = false;   // It has others.
     const Tags* tags = nullptr;  // They last as long as the selection.
     std::span<const SeriesId> series;
+    std::span<const MetricId> definitions;  // Those of its series, in order. Each has a column.
   };
 
   // Throws UserError if the filter names a tag that does not sort whole series.
@@ -39,6 +39,13 @@ class Selection {
 
   const Timeline& timeline() const { return *timeline_; }
   const std::vector<Group>& groups() const { return groups_; }
+  // Those of all groups.
+  std::span<const SeriesId> series() const { return contents_->series; }
+  // The places of all groups: 0, 1, 2 and so on.
+  std::span<const std::uint32_t> places() const { return contents_->places; }
+  // What a table needs for the groups at these places: the columns of one after those of the other.
+  store::Columns columns(std::span<const std::uint32_t> places) const;
+  store::Columns columns() const { return columns(places()); }
   bool has_extremes() const;  // In any group.
   // The names of the groups' tags.
   const std::vector<std::string>& tag_names() const { return tag_names_; }
@@ -58,8 +65,12 @@ class Selection {
   struct Contents {
     std::deque<Tags> tags;
     std::vector<SeriesId> series;
+    std::vector<MetricId> definitions;
+    std::vector<std::uint32_t> places;
   };
 
+  // Each member is a group's place and one of its series.
+  void fill_groups(std::vector<std::pair<std::size_t, SeriesId>> members);
   // By series.
   const std::vector<std::uint32_t>& sensors_in(std::uint32_t version);
 
@@ -72,6 +83,7 @@ class Selection {
   std::uint32_t counted_version_ = 0;
   std::vector<std::uint32_t> sensor_counts_;  // In that version.
   std::uint32_t expected_version_ = 0;        // Unless it is 0, expected_ is for one round of it.
+  RoundRange expected_rounds_;
   std::vector<std::uint64_t> expected_;
 };
 

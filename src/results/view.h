@@ -12,6 +12,7 @@
 
 namespace grove {
 
+class RecentChanges;
 namespace store {
 class Snapshot;
 }
@@ -29,6 +30,7 @@ struct View {
   // By series, as of this entry or a recent one: no reading can be added before that round.
   std::shared_ptr<const std::vector<Round>> complete_below;
   std::shared_ptr<const store::Snapshot> snapshot;  // The sums. Null without a timeline.
+  std::shared_ptr<const RecentChanges> changes;     // It also learns of later entries.
   Pace* pace = nullptr;                             // Of the reader, if it is a client's.
 
   // Reads call it between short pieces of work, under no lock. Throws Cancelled.
@@ -40,11 +42,12 @@ struct View {
   RoundRange final_rounds() const { return {first_round, std::max(first_round, final_below)}; }
   RoundRange open_rounds() const { return {final_rounds().end, std::max(final_rounds().end, reached)}; }
 
-  // Whether no reading of the series can still be added to the rounds before `end`.
-  bool is_complete(SeriesId series, Round end) const {
-    return end <= final_below ||
-           (complete_below && series < complete_below->size() && end <= (*complete_below)[series]);
+  // No reading of the series can still be added before this round.
+  Round complete_end(SeriesId series) const {
+    return std::max(final_below,
+                    complete_below && series < complete_below->size() ? (*complete_below)[series] : 0);
   }
+  bool is_complete(SeriesId series, Round end) const { return end <= complete_end(series); }
 };
 
 class RoundsGone : public UserError {

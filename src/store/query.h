@@ -1,5 +1,7 @@
 #pragma once
 
+#include <numeric>
+
 #include "store/snapshot.h"
 
 // Any thread may call these. They throw RoundsDropped, DamagedBlock, and what `step` throws.
@@ -16,6 +18,12 @@ class Columns {
 
   Columns(std::vector<Member> members, std::size_t count);
   static Columns each_of(std::span<const SeriesId> series);
+  // Each of the series before this one.
+  static Columns first(std::size_t series_end) {
+    std::vector<SeriesId> series(series_end);
+    std::iota(series.begin(), series.end(), 0);
+    return each_of(series);
+  }
   static Columns sum_of(std::span<const SeriesId> series);
 
   std::size_t count() const { return count_; }

@@ -13,12 +13,14 @@ namespace {
 
 TEST(SumsFrames, SurviveAnyWidthAndAnySplit) {
   std::mt19937_64 random(1);
-  std::vector<RoundTable> tables(129);
+  std::vector<SumsFrame> tables(129);
+  std::vector<std::vector<store::Sums>> cells(tables.size());
   Bytes stream;
   for (unsigned bits = 0; bits < tables.size(); ++bits) {
     const auto number = [&] { return bits == 0 ? 0 : (Uint128{random()} << 64 | random()) >> (128 - bits); };
-    tables[bits].reset({bits, bits + bits % 3}, 2);
-    for (Sums& cell : tables[bits].cells) cell = {number(), number(), random() % 2, random() >> bits % 64};
+    cells[bits].resize(2 * std::size_t{bits % 3});
+    tables[bits] = {{bits, bits + bits % 3}, 2, cells[bits]};
+    for (store::Sums& cell : cells[bits]) cell = {number(), number(), random() % 2, random() >> bits % 64};
     append_sums_frame(tables[bits], stream);
   }
   SumsFrameReader reader;
@@ -27,9 +29,9 @@ TEST(SumsFrames, SurviveAnyWidthAndAnySplit) {
     const std::size_t size = std::min<std::size_t>(rest.size(), random() % 200);
     reader.feed(rest.first(size));
     rest = rest.subspan(size);
-    for (const RoundTable* table = nullptr; (table = reader.next()) != nullptr; ++next) {
+    for (const SumsFrame* table = nullptr; (table = reader.next()) != nullptr; ++next) {
       EXPECT_EQ(table->rounds, tables[next].rounds);
-      EXPECT_TRUE(table->cells == tables[next].cells) << next;
+      EXPECT_TRUE(std::ranges::equal(table->cells, cells[next])) << next;
     }
   }
   EXPECT_EQ(next, tables.size());

@@ -40,7 +40,7 @@ class Queries : public testing::Test, ApiHost {
     logged.unix_time += 10 * second;
     logged.start_chapter();
     for (Round first = rounds.first; first < rounds.end; first += 100)
-      report_all(logged, overlap({first, first + 100}, rounds));
+      report_all(logged, intersection({first, first + 100}, rounds));
     logged.store().drop_final_before(logged.unix_time);
     logged.store().keep_up();
   }
@@ -94,7 +94,7 @@ TEST_F(QueriesUnderRetention, AFollowersFirstWindowShrinksToWholeMinutes) {
       json::parse(text.substr(text.find("{\"round\""), text.find("true}") + 5 - text.find("{\"round\"")));
   const Round first = logged.view().timeline->window_of(100, 60 * second).end;
   EXPECT_EQ(row["round"], first);
-  const std::vector<Totals> totals = true_totals({first, 4 * minute_rounds});
+  const std::vector<CellTotals> totals = true_totals({first, 4 * minute_rounds});
   EXPECT_EQ(row["count"], totals[0].count + totals[1].count);
 }
 
@@ -108,7 +108,7 @@ TEST_F(QueriesUnderRetention, OneThatNamesNoRoundIsNeverGone) {
   const std::jthread dropper([&](const std::stop_token& stop) {
     for (Round first = 30; !stop.stop_requested(); first += 30) move_on({first, first + 30});
   });
-  while (logged.store().reader().catalog().view().first_round < 200 * 30) {
+  while (logged.store().view().first_round < 200 * 30) {
     for (const char* target : {"/v1/results?window=5s", "/v1/results?status=final", "/v1/latest",
                                "/v1/results?last=7s&window=all"})
       ASSERT_THAT(call(target)->status(), testing::AnyOf(200, 503)) << target;

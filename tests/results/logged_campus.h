@@ -39,7 +39,7 @@ class LoggedCampus : public LogReader {
   ResultStore& store() { return *store_; }
   View view() {
     store_->refresh_completeness(ledger_);
-    return store_->reader().catalog().view();
+    return store_->view();
   }
 
   void commit(const std::vector<Command>& commands) {

@@ -18,12 +18,10 @@ class OpenRounds : public testing::Test {
   void report_in_chapters(SegmentId segment, RoundRange rounds, Round chapter_rounds) {
     for (; !rounds.empty(); rounds.first += chapter_rounds) {
       logged.start_chapter();
-      logged.report(segment, overlap(rounds, {0, rounds.first + chapter_rounds}), mixed_value);
+      logged.report(segment, intersection(rounds, {0, rounds.first + chapter_rounds}), mixed_value);
     }
   }
-  std::vector<Totals> total(RoundRange rounds) {
-    return logged.store().summaries().total(logged.view(), rounds);
-  }
+  std::vector<CellTotals> total(RoundRange rounds) { return total_of(logged.view(), rounds); }
 
   LoggedCampus logged;
 };
@@ -59,9 +57,9 @@ TEST_F(OpenRounds, SkipsWithoutNamesAreCountedAndASupplementTakesOneBack) {
   Partial empty = logged.partial(std::array<SegmentId, 1>{1}, {0, 10}, nothing);
   empty.drop_skips();
   logged.commit({empty, logged.supplement(1, 0, {{4, 3, 7}})});
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).unnamed, ElementsAre(0, 1));
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 4).unnamed, ElementsAre(0, 2));
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 4).named, ElementsAre());
+  EXPECT_THAT(missing_in(logged.view(), 3).unnamed, ElementsAre(0, 1));
+  EXPECT_THAT(missing_in(logged.view(), 4).unnamed, ElementsAre(0, 0));
+  EXPECT_THAT(missing_in(logged.view(), 4).named, ElementsAre(3, 4)) << "a count of 0 names them all";
 }
 
 TEST_F(OpenRounds, AWaveCountsInItsTrueRoundAndOnlyThoseThatItCannotHoldAreNamed) {
@@ -82,8 +80,8 @@ TEST_F(OpenRounds, AWaveCountsInItsTrueRoundAndOnlyThoseThatItCannotHoldAreNamed
   logged.commit({carrier});
   EXPECT_TRUE(total({3, 4})[1] == totals_of(7, 4, false));
   EXPECT_EQ(total({4, 50})[1].count, 0);
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).named, ElementsAre(3));
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).unnamed, ElementsAre(0, 0));
+  EXPECT_THAT(missing_in(logged.view(), 3).named, ElementsAre(3));
+  EXPECT_THAT(missing_in(logged.view(), 3).unnamed, ElementsAre(0, 0));
 }
 
 TEST_F(OpenRounds, AWaveDoesNotMakeASensorMissingBeforeItWasAdded) {
@@ -110,7 +108,7 @@ TEST_F(OpenRounds, AWaveDoesNotMakeASensorMissingBeforeItWasAdded) {
   wave.shift = 40;
   logged.commit({carrier});
   ASSERT_EQ(total({3, 4})[1].count, 2);
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).unnamed, ElementsAre(0, 0));
+  EXPECT_THAT(missing_in(logged.view(), 3).unnamed, ElementsAre(0, 0));
 }
 
 TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
@@ -121,8 +119,8 @@ TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
   logged.commit({late, late});
   logged.commit({late});
   EXPECT_TRUE(total({3, 4})[1] == totals_of(7, 4, false));
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).named, ElementsAre(3));
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 4).named, ElementsAre(3, 4));
+  EXPECT_THAT(missing_in(logged.view(), 3).named, ElementsAre(3));
+  EXPECT_THAT(missing_in(logged.view(), 4).named, ElementsAre(3, 4));
   EXPECT_FALSE(logged.view().is_complete(1, 4));
   logged.commit({logged.supplement(1, 4, {})});
   EXPECT_TRUE(logged.view().is_complete(1, 4));
@@ -132,15 +130,17 @@ TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
 // Floor 2 trails far behind, and its sensor 4 comes only in supplements, in any order.
 TEST_P(OpenRoundsOfAnyMetric, TotalsAreExactThroughBacklogsSupplementsAndRestarts) {
   std::mt19937 random(7);
-  std::vector<std::array<Totals, 2>> truth(200'000);
+  std::vector<std::array<CellTotals, 2>> truth(200'000);
   const auto note = [&](SensorId sensor, Round round) {
     const std::optional<std::uint64_t> value = mixed_value(sensor, round);
     if (value) truth[round][sensor / 3] += totals_of(*value, sensor, GetParam());
     return value;
   };
   const auto true_total = [&](RoundRange rounds) {
-    std::vector<Totals> totals(2);
-    for (Round round = rounds.first; round < rounds.end; ++round) add_by_series(totals, truth[round]);
+    std::vector<CellTotals> totals(2);
+    for (Round round = rounds.first; round < rounds.end; ++round) {
+      for (const SeriesId series : {0, 1}) totals[series] += truth[round][series];
+    }
     return totals;
   };
   logged.commit({logged.supplement(1, 0, {})});
@@ -150,7 +150,7 @@ TEST_P(OpenRoundsOfAnyMetric, TotalsAreExactThroughBacklogsSupplementsAndRestart
   for (int turn = 0; turn < 60; ++turn) {
     const View earlier = logged.view();
     const RoundRange asked{random() % (next[0] / 2 + 1), next[0] / 2 + random() % 30'000};
-    const std::vector<Totals> true_earlier = true_total(asked);
+    const std::vector<CellTotals> true_earlier = true_total(asked);
     for (int entry = 0; entry < 8; ++entry) {
       if (random() % 2 == 0) logged.start_chapter();
       ++logged.unix_time;
@@ -165,7 +165,7 @@ TEST_P(OpenRoundsOfAnyMetric, TotalsAreExactThroughBacklogsSupplementsAndRestart
     }
     if (turn % 7 == 0) checkpoint = logged.checkpoint();
     if (turn % 7 == 0 || random() % 2 == 0) logged.store().keep_up();
-    ASSERT_TRUE(logged.store().summaries().total(earlier, asked) == true_earlier) << "an old view, " << turn;
+    ASSERT_TRUE(total_of(earlier, asked) == true_earlier) << "an old view, " << turn;
     if (turn % 5 == 4) logged.restart(checkpoint);
     ASSERT_TRUE(total(asked) == true_total(asked)) << turn;
   }
@@ -175,65 +175,21 @@ TEST_P(OpenRoundsOfAnyMetric, TotalsAreExactThroughBacklogsSupplementsAndRestart
   }
 }
 
-TEST_P(OpenRoundsOfAnyMetric, AnOldViewHasNothingOfWhatTheSummariesGainedSince) {
+TEST_P(OpenRoundsOfAnyMetric, AnOldViewHasNothingOfWhatCameSince) {
   logged.commit({logged.supplement(1, 0, {})});
   for (Round first = 0; first < 30'000; first += 1000) {
     report_all(logged, {first, first + 1000},
                [](SensorId id, Round) { return id == 4 ? std::nullopt : std::optional(50); });
   }
   const View earlier = logged.view();
-  const std::vector<Totals> before = total({0, 30'000});
+  const std::vector<CellTotals> before = total({0, 30'000});
   logged.commit({logged.supplement(1, 0, {{4, 9000, 1}, {4, 20'000, 99}})});
   logged.start_chapter();
   logged.commit({});
   logged.store().keep_up();
-  EXPECT_TRUE(logged.store().summaries().total(earlier, {0, 30'000}) == before);
+  EXPECT_TRUE(total_of(earlier, {0, 30'000}) == before);
   EXPECT_EQ(total({0, 30'000})[1].extremes, (GetParam() ? Extremes{1, 99, 4, 4} : Extremes{}));
   EXPECT_EQ(total({9001, 20'000})[1].extremes, (GetParam() ? Extremes{50, 50, 3, 3} : Extremes{}));
-}
-
-TEST_F(OpenRounds, ALongOutageAndItsBacklogAreEachReadOnce) {
-  constexpr Round end = 100'000;
-  constexpr std::size_t chapter_count = 1000;
-  report_in_chapters(0, {0, end}, end / chapter_count);
-  logged.store().keep_up();
-  const LoggedCampus::Checkpoint checkpoint = logged.checkpoint();
-  logged.restart(checkpoint);
-  logged.entries_read = 0;
-  EXPECT_TRUE(total({7, end - 7})[0] == true_totals({7, end - 7})[0]);
-  EXPECT_EQ(logged.store().reader().newest(logged.view()), end - 1);
-  EXPECT_LT(logged.entries_read, 10);
-
-  for (Round first = 0; first < end; first += end / 20) {
-    report_in_chapters(1, {first, first + end / 20}, end / chapter_count);
-    logged.store().keep_up();
-  }
-  EXPECT_LT(logged.entries_read, chapter_count + 20);
-  logged.entries_read = 0;
-  EXPECT_TRUE(total({7, end - 7}) == true_totals({7, end - 7}));
-  EXPECT_TRUE(total({50'000, 50'001}) == true_totals({50'000, 50'001}));
-  EXPECT_LT(logged.entries_read, 20);
-}
-
-TEST_F(OpenRounds, SummariesOfALogThatWasCutAreForgotten) {
-  for (const Round rounds_after : {500, 9000}) {
-    const Round first = logged.view().reached;
-    logged.store().keep_up();
-    const LoggedCampus::Checkpoint checkpoint = logged.checkpoint();
-    for (Round round = first; round < first + 3000; round += 500) {
-      logged.start_chapter();
-      logged.report(0, {round, round + 500}, [](SensorId, Round) { return 1; });
-    }
-    logged.store().keep_up();
-    logged.cut_log_after(checkpoint);
-    logged.restart(checkpoint);
-    logged.unix_time += second;
-    report_in_chapters(0, {first, first + rounds_after}, 500);
-    for (int pass = 0; pass < 2; ++pass) {
-      EXPECT_TRUE(total({0, no_round})[0] == true_totals({0, first + rounds_after})[0]);
-      logged.store().keep_up();
-    }
-  }
 }
 
 TEST_F(OpenRounds, AStrayReadingIsListedButIsNotTheNewest) {
@@ -243,8 +199,8 @@ TEST_F(OpenRounds, AStrayReadingIsListedButIsNotTheNewest) {
   logged.report(1, {stray, stray + 1}, [](SensorId, Round) { return 1; });
   report_in_chapters(0, {10, 1000}, 2);
   logged.store().keep_up();
-  EXPECT_EQ(logged.store().reader().newest(logged.view()), 999);
-  EXPECT_EQ(logged.store().reader().newest_end(logged.view()), 1000);
+  EXPECT_EQ(newest_round(logged.view()), 999);
+  EXPECT_EQ(newest_end(logged.view()), 1000);
   const std::vector<Listed> windows = list(logged, {0, no_round}, 60 * second);
   ASSERT_EQ(windows.size(), 2);
   EXPECT_EQ(windows[0].rounds.end, 1000);
@@ -272,7 +228,8 @@ TEST_F(OpenRounds, AReadStopsOnceItsReaderHasLeft) {
   View view = logged.view();
   Pace pace(logged.store().turns(), reader.get_token());
   view.pace = &pace;
-  Listing listing(logged.store().reader(), logged.store().history(), 7 * second);
+  Listing listing(7 * second);
+  listing.choose(store::Columns::first(2), 1);
   int listed = 0;
   const auto leave = [&](const Item&) { return reader.request_stop() && ++listed; };
   EXPECT_THROW(listing.list_provisional(view, {0, no_round}, leave), Cancelled);

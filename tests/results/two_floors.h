@@ -7,6 +7,7 @@
 #include <random>
 
 #include "results/logged_campus.h"
+#include "results/missing.h"
 #include "results/row_writer.h"
 
 // A small campus whose right results are known, and ways to fill and read it.
@@ -43,13 +44,36 @@ inline constexpr std::string_view plain_metric = R"("min": -40, "max": 125, "res
 inline constexpr std::string_view metric_with_extremes =
     R"("min": -40, "max": 125, "resolution": 0.01, "extremes": true)";
 
-inline Totals totals_of(std::uint64_t steps, SensorId sensor, bool has_extremes) {
+struct CellTotals : store::Sums {
+  Extremes extremes;
+
+  void operator+=(const CellTotals& other) {
+    Sums::operator+=(other);
+    extremes.merge(other.extremes);
+  }
+  bool operator==(const CellTotals&) const = default;
+};
+
+inline std::vector<CellTotals> totals_in(const Item& item) {
+  std::vector<CellTotals> totals(item.table->column_count);
+  for (std::size_t i = 0; i < totals.size(); ++i) totals[i] = {item.at(i).sums, item.at(i).extremes};
+  return totals;
+}
+
+// By series.
+inline std::vector<CellTotals> total_of(const View& view, RoundRange rounds) {
+  store::Table table;
+  read_windows(view, store::Columns::first(view.campus().series.size()), {&rounds, 1}, table);
+  return totals_in({&table});
+}
+
+inline CellTotals totals_of(std::uint64_t steps, SensorId sensor, bool has_extremes) {
   return {{.sum = steps, .sum_squares = Uint128{steps} * steps, .count = 1},
           has_extremes ? Extremes::of(steps, sensor) : Extremes{}};
 }
 
-inline std::vector<Totals> true_totals(RoundRange rounds, bool has_extremes = false) {
-  std::vector<Totals> totals(2);
+inline std::vector<CellTotals> true_totals(RoundRange rounds, bool has_extremes = false) {
+  std::vector<CellTotals> totals(2);
   for (Round round = rounds.first; round < rounds.end; ++round) {
     for (SensorId sensor = 0; sensor < 5; ++sensor) {
       if (const auto value = mixed_value(sensor, round)) {
@@ -71,7 +95,7 @@ inline void report_untidily(LoggedCampus& logged, RoundRange rounds, unsigned se
   std::array<Round, segment_count> next = {rounds.first, rounds.first};
   while (std::ranges::min(next) < rounds.end) {
     const SegmentId segment = random() % 3 == 0 ? 1 : 0;
-    const RoundRange run = overlap({next[segment], next[segment] + 1 + random() % 40}, rounds);
+    const RoundRange run = intersection({next[segment], next[segment] + 1 + random() % 40}, rounds);
     if (run.empty()) continue;
     if (random() % 5 == 0) logged.start_chapter();
     const Partial partial = logged.partial({&segment, 1}, run, mixed_value);
@@ -83,34 +107,37 @@ inline void report_untidily(LoggedCampus& logged, RoundRange rounds, unsigned se
 struct Listed {
   RoundRange rounds;
   bool final = false;
-  std::vector<Totals> totals;
+  std::vector<CellTotals> totals;
   Round closes_at = 0;
 };
 
+inline void list_all(const View& view, store::Columns columns, RoundRange rounds, Micros window,
+                     const Listing::Visit& visit) {
+  Listing listing(window);
+  listing.choose(std::move(columns), 1);
+  rounds.first = listing.list_final(view, rounds, visit);
+  listing.list_provisional(view, rounds, visit);
+}
+
 inline std::vector<Listed> list(LoggedCampus& logged, RoundRange rounds = {0, no_round}, Micros window = 0) {
   std::vector<Listed> listed;
-  const auto keep = [&](const Item& item) {
-    listed.push_back({item.rounds, item.final, {}, item.closes_at});
-    for (std::size_t i = 0; i < item.totals.size(); ++i)
-      listed.back().totals.push_back({item.totals[i], item.extremes.empty() ? Extremes{} : item.extremes[i]});
+  const View view = logged.view();
+  list_all(view, store::Columns::first(view.campus().series.size()), rounds, window, [&](const Item& item) {
+    listed.push_back({item.rounds, item.final, totals_in(item), item.closes_at});
     return true;
-  };
-  Listing listing(logged.store().reader(), logged.store().history(), window);
-  rounds.first = listing.list_final(logged.view(), rounds, keep);
-  listing.list_provisional(logged.view(), rounds, keep);
+  });
   return listed;
 }
 
 inline std::string text_of(LoggedCampus& logged, RoundRange rounds, Format format, const Filter& filter = {},
                            Micros window = 0) {
-  RowWriter writer(Selection(logged.view().timeline, filter), format, window != 0);
+  const View view = logged.view();
+  RowWriter writer(Selection(view.timeline, filter), format, window != 0);
   std::string text;
-  for (const Listed& item : list(logged, rounds, window)) {
-    const std::vector<Sums> sums(item.totals.begin(), item.totals.end());
-    std::vector<Extremes> extremes(sums.size());
-    std::ranges::transform(item.totals, extremes.begin(), &Totals::extremes);
-    writer.write(logged.view(), {item.rounds, item.final, sums, item.closes_at, extremes}, "", "\n", text);
-  }
+  list_all(view, writer.selection().columns(), rounds, window, [&](const Item& item) {
+    writer.write(view, item, "", "\n", text);
+    return true;
+  });
   return text;
 }
 
@@ -125,7 +152,7 @@ inline void expect_exact(LoggedCampus& logged, RoundRange rounds) {
   for (int i = 0; i < 50; ++i) {
     const auto [first, end] = std::minmax({random() % rounds.size(), random() % rounds.size()});
     const RoundRange part{rounds.first + first, rounds.first + end + 1};
-    ASSERT_TRUE(logged.store().summaries().total(logged.view(), part) == true_totals(part)) << part.first;
+    ASSERT_TRUE(total_of(logged.view(), part) == true_totals(part)) << part.first;
   }
 }
 

@@ -31,7 +31,7 @@ class Withdrawals : public testing::Test {
   }
   // The count, sum and sum of squares of floor 2.
   std::vector<Uint128> total(const View& view, RoundRange rounds) {
-    const Totals totals = logged.store().summaries().total(view, rounds)[1];
+    const CellTotals totals = total_of(view, rounds)[1];
     EXPECT_EQ(totals.sum_squares_carry, 0);
     return {totals.count, totals.sum, totals.sum_squares};
   }
@@ -49,17 +49,14 @@ TEST_F(Withdrawals, AReplacedValueLeavesEveryTotalOnce) {
     EXPECT_THAT(total(earlier, {0, end}), ElementsAre(2 * end, 100 * end, 5000 * end));
     summarize();
   }
-  RoundTable table;
-  logged.store().reader().read_some(logged.view(), {9000, 9001}, std::array<SeriesId, 1>{1}, table);
-  EXPECT_TRUE(table.row(9000)[0] == (Sums{.sum = 60, .sum_squares = 2600, .count = 2}));
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 9000).named, ElementsAre());
+  EXPECT_THAT(missing_in(logged.view(), 9000).named, ElementsAre());
 }
 
 TEST_F(Withdrawals, AWithdrawnValueIsMissing) {
   logged.commit({amendment(9000, {})});
   summarize();
   EXPECT_THAT(total(logged.view(), {0, end}), ElementsAre(2 * end - 1, 100 * end - 50, 5000 * end - 2500));
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), 9000).named, ElementsAre(4));
+  EXPECT_THAT(missing_in(logged.view(), 9000).unnamed, ElementsAre(0, 1));
 }
 
 TEST_F(Withdrawals, NothingLeavesASealedRound) {

@@ -90,7 +90,7 @@ Micros ResultsWatcher::time_of_finality(Round round) {
 }
 
 void ResultsWatcher::follow_rounds(ApiClient& client) {
-  client.follow_final_rounds({read_below_, no_round}, [&](const RoundTable& table) {
+  client.follow_final_rounds({read_below_, no_round}, [&](const SumsFrame& table) {
     observe(table, live_, true);
     read_below_ = live_.record().end_round;
     return !stopping_;
@@ -103,11 +103,11 @@ std::shared_ptr<const ResultsWatcher::SeriesKeys> ResultsWatcher::series_keys(st
   return series_keys_;
 }
 
-void ResultsWatcher::observe(const RoundTable& table, check::FinalsObserver& observer, bool live) {
+void ResultsWatcher::observe(const SumsFrame& table, check::FinalsObserver& observer, bool live) {
   const std::shared_ptr<const SeriesKeys> keys = series_keys(table.series_count);
   std::vector<check::SeriesResult> results(table.series_count);
   for (Round round = table.rounds.first; round < table.rounds.end; ++round) {
-    const std::span<const Sums> row = table.row(round);
+    const std::span<const store::Sums> row = table.row(round);
     for (std::size_t series = 0; series < row.size(); ++series) {
       results[series] = {keys->at(series), {row[series].count, row[series].sum, row[series].sum_squares}};
     }
@@ -167,7 +167,7 @@ check::FinalsRecord ResultsWatcher::read_back(std::size_t replica, Micros patien
   Micros progress_at = EventLoop::now();
   try {
     ApiClient(only(replica), std::chrono::milliseconds(patience / millisecond))
-        .follow_final_rounds({terms_.first_round, read_below_}, [&](const RoundTable& table) {
+        .follow_final_rounds({terms_.first_round, read_below_}, [&](const SumsFrame& table) {
           observe(table, observer, false);
           if (!table.rounds.empty()) progress_at = EventLoop::now();
           return !interrupted() && EventLoop::now() < progress_at + patience;

@@ -56,7 +56,7 @@ class ResultsWatcher {
   Micros time_of_finality(Round round);
   // Of at least `count` series. It asks the collector about those that an edit has added.
   std::shared_ptr<const SeriesKeys> series_keys(std::size_t count);
-  void observe(const RoundTable& table, check::FinalsObserver& observer, bool live);
+  void observe(const SumsFrame& table, check::FinalsObserver& observer, bool live);
   check::FinalsRecord read_back(std::size_t replica, Micros patience);
   void stop();
 

@@ -10,6 +10,19 @@
 
 namespace grove {
 
+// What the answers that are being made share. Long and short ones have their own memory, so that neither kind
+// waits for the other.
+struct WorkingRoom {
+  static constexpr std::size_t max_bytes = std::size_t{128} << 20;
+  // Fewer than the server's queries.
+  static constexpr std::size_t max_long_answers = 128;
+
+  Quota long_answers{max_long_answers};
+  Quota long_bytes{max_bytes};
+  Quota short_bytes{max_bytes};
+  Quota spare_bytes{2 * max_bytes};  // For larger tables, which are only quicker. Nobody waits for it.
+};
+
 // The memory of answers that wait for their readers.
 class UnsentAnswers {
  public:

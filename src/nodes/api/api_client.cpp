@@ -22,7 +22,7 @@ bool is_from_leader(const json& status) { return status.at("replica").at("role")
 
 void follow_sums(ReplicaCaller& caller, const QueryParameters& query, RoundRange rounds,
                  const std::function<void()>& choose_replica,
-                 const std::function<bool(const RoundTable&)>& on_table) {
+                 const std::function<bool(const SumsFrame&)>& on_table) {
   bool done = rounds.empty();
   bool flowed = true;
   caller.retry([&] {
@@ -34,7 +34,7 @@ void follow_sums(ReplicaCaller& caller, const QueryParameters& query, RoundRange
     SumsFrameReader frames;
     caller.stream_once(request, [&](std::string_view bytes) {
       frames.feed(as_bytes(bytes));
-      for (const RoundTable* table = nullptr; !done && (table = frames.next()) != nullptr;) {
+      for (const SumsFrame* table = nullptr; !done && (table = frames.next()) != nullptr;) {
         rounds.first = table->rounds.end;
         done = !on_table(*table) || rounds.empty();
         flowed = true;
@@ -120,11 +120,11 @@ json ApiClient::retire(const std::vector<std::string>& sensors, const std::vecto
 void ApiClient::follow_final_below(const std::function<bool(Round)>& on_notice) {
   follow_sums(
       *caller_, {{"notices", "true"}}, {0, no_round}, [&] { prefer_leader(); },
-      [&](const RoundTable& table) { return on_notice(table.rounds.end); });
+      [&](const SumsFrame& table) { return on_notice(table.rounds.end); });
 }
 
 void ApiClient::follow_final_rounds(RoundRange rounds,
-                                    const std::function<bool(const RoundTable&)>& on_table) {
+                                    const std::function<bool(const SumsFrame&)>& on_table) {
   follow_sums(*caller_, {}, rounds, [&] { prefer_leader(); }, on_table);
 }
 
@@ -143,7 +143,7 @@ void ApiClient::stream_rows(const QueryParameters& query,
       caller_->note_failure(event.data.substr(0, event.data.size() - 1));
       return false;
     }
-    if (event.name == "final" || event.name == "provisional" ||
+    if (event.name == "final" || event.name == "provisional" || event.name == "complete" ||
         (event.name == "header" && std::exchange(header, event.data) != event.data)) {
       done = !on_rows(event.data);
     }

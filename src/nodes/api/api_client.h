@@ -13,7 +13,7 @@
 #include "base/errors.h"
 #include "io/http/url.h"
 #include "model/campus/campus.h"
-#include "results/totals.h"
+#include "nodes/api/sums_frame.h"
 
 namespace grove {
 
@@ -65,7 +65,7 @@ class ApiClient {
   void follow_final_below(const std::function<bool(Round final_below)>& on_notice);
   // The final rounds of `rounds` in order; an end of no_round follows for ever. Rounds between the previous
   // table and this one hold no reading. A table of no rounds comes at least twice a second.
-  void follow_final_rounds(RoundRange rounds, const std::function<bool(const RoundTable&)>& on_table);
+  void follow_final_rounds(RoundRange rounds, const std::function<bool(const SumsFrame&)>& on_table);
   // GET /v1/events. `on_rows` gets whole rounds as lines of text, and no text when the stream pauses.
   void stream_rows(const QueryParameters& query, const std::function<bool(std::string_view)>& on_rows,
                    const std::function<void(std::string_view)>& on_hint = {});

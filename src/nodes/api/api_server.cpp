@@ -7,6 +7,7 @@
 #include "nodes/api/streams.h"
 #include "nodes/web/embedded_files.h"
 #include "protocol/consensus/replicated_log.h"
+#include "store/query.h"
 
 namespace grove {
 
@@ -22,7 +23,6 @@ class ApiServer::Routes {
 
  private:
   static constexpr std::size_t max_names_bytes = 16 << 20;
-  static constexpr int max_tries = 4;
 
   std::vector<HttpRoute> all_routes() {
     return {
@@ -51,20 +51,14 @@ class ApiServer::Routes {
   template <class Route>
   HttpRoute::Handler handler(Route route) {
     return [this, route](const HttpRequest& request, HttpResponse& response) {
-      // A range is fixed from one view, which retention may overtake.
-      for (int tries = 0; tries < max_tries; ++tries) {
-        const Round first_kept = backend_.catalog().view().first_round;
-        try {
-          route(backend_, request, response);
-          if (!response.body.empty()) response.shared_body = backend_.unsent.keep(std::move(response.body));
-          return;
-        } catch (const RoundsGone& gone) {
-          if (backend_.catalog().view().first_round == first_kept) throw HttpError(410, gone.what());
-        } catch (const DamagedEntry& damage) {
-          throw HttpError(503, damage.what());
-        }
+      try {
+        route(backend_, request, response);
+      } catch (const store::RoundsDropped& dropped) {
+        throw HttpError(410, dropped.what());
+      } catch (const store::DamagedBlock& damage) {
+        throw HttpError(503, damage.what());
       }
-      throw HttpError(503, "retention is dropping these rounds faster than they can be read; try again");
+      if (!response.body.empty()) response.shared_body = backend_.unsent.keep(std::move(response.body));
     };
   }
 

@@ -6,8 +6,8 @@
 #include "io/http/http_message.h"
 #include "nodes/api/answer_room.h"
 #include "nodes/api/api_host.h"
-#include "results/listing.h"
 #include "results/result_store.h"
+#include "results/view.h"
 
 namespace grove {
 
@@ -15,27 +15,25 @@ namespace grove {
 struct Backend {
   static constexpr Micros barrier_timeout = 1 * second;
   static constexpr std::chrono::seconds loop_timeout{2};
-  // Of the answers that are being made.
-  static constexpr std::size_t max_working_bytes = std::size_t{256} << 20;
 
   ResultStore& store;
   ApiHost& host;
-  mutable Quota working_bytes{max_working_bytes};
+  mutable WorkingRoom room;
   mutable UnsentAnswers unsent;
 
-  const Catalog& catalog() const { return store.reader().catalog(); }
+  const ResultStore& catalog() const { return store; }
 
   // Later views have everything that was committed when the call began. Throws a 503.
   void require_current() const {
     if (!host.read_barrier(barrier_timeout)) {
       throw HttpError(503, "this replica has no leader or is catching up; ask another or try again");
     }
-    if (!catalog().view().timeline) throw HttpError(503, "the collector is starting; try again");
+    if (!store.view().timeline) throw HttpError(503, "the collector is starting; try again");
   }
 
   View current_view() const {
     require_current();
-    return catalog().view();
+    return store.view();
   }
 
   // The answer of work(Collector&, const ReplicaStatus&), run on the event loop. Throws a 503, after which

@@ -1,18 +1,11 @@
 #include "nodes/api/event_writer.h"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
 #include <utility>
 
 namespace grove {
-namespace {
 
-// A round is sent as provisional only if it is still open after one to two of these, so that a healthy campus
-// does not send each twice. A replay at full speed takes longer to be final, and a window is in no hurry.
-constexpr std::chrono::milliseconds live_ripening_time{30};
-constexpr std::chrono::milliseconds slow_ripening_time{500};
-
-// If so, the interval starts again.
 bool has_passed(std::chrono::milliseconds interval, Stream::Clock::time_point& since) {
   const auto now = Stream::Clock::now();
   if (now - since < interval) return false;
@@ -20,164 +13,90 @@ bool has_passed(std::chrono::milliseconds interval, Stream::Clock::time_point& s
   return true;
 }
 
-}  // namespace
-
 EventWriter::EventWriter(const Backend& backend, Query query, View view)
     : backend_(backend),
       query_(std::move(query)),
       view_(std::move(view)),
-      listing_(query_.listing(backend.store)),
-      rows_(query_.writer(view_)) {
-  listing_.narrow_to(rows_.selection());
+      listing_(query_.listing(&backend.room.spare_bytes)),
+      rows_(query_.writer(query_.selection(view_))) {
   view_.pace = nullptr;  // The stream brings its own.
 }
 
-void EventWriter::write(Stream& stream, bool follows) {
+void EventWriter::write(Stream& stream) {
+  stream_ = &stream;
   stream.attend(view_, [&] {
-    if (is_inside_event_) return;
+    if (is_inside_item_) return;
     add_progress();
-    if (!flush(stream)) throw Cancelled();
+    flush();
   });
   try {
-    if (write_all(stream, follows)) out_ += "event: end\ndata: \n\n";
+    if (const std::string& hint = rows_.selection().hint(); !hint.empty()) add_event("hint", printable(hint));
+    if (!rows_.header().empty()) add_event("header", rows_.header());
+    write_rows();
+    add_event("end", "");
   } catch (const Cancelled&) {
-    throw;
+    return;
   } catch (const std::exception& error) {
-    // Not `error`, which browsers keep for the connection.
-    out_ += fmt::format("event: failure\ndata: {}\n\n", printable(error.what()));
+    if (is_inside_item_) throw;
+    add_event("failure", printable(error.what()));  // Not `error`, which browsers keep for the connection.
   }
-  flush(stream);
+  flush();
 }
 
-template <class List>
-void EventWriter::outrun_retention(List list) {
-  while (true) {
-    try {
-      return list();
-    } catch (const RoundsGone&) {
-      view_.first_round = backend_.catalog().view().first_round;
-      if (!query_.move_start_to_kept(view_)) throw;
-    }
-  }
-}
-
-bool EventWriter::write_all(Stream& stream, bool follows) {
-  if (const std::string& hint = rows_.selection().hint(); !hint.empty())
-    out_ += fmt::format("event: hint\ndata: {}\n\n", printable(hint));
-  add_header();
-  if (!follows) return write_what_exists(stream);
-  query_.prepare_to_follow(listing_, view_);
-  // All that is open now, without a look through the entries that brought it.
-  seen_index_ = view_.applied;
-  unite(ripening_, view_.open_rounds());
-  last_tick_ = Stream::Clock::now();
-  while (write_final(stream)) {
-    if (query_.rounds.empty()) return true;
-    if (!query_.only_final && has_passed(ripening_time(), last_tick_) && !write_overdue(stream)) return false;
-    if (has_passed(Stream::heartbeat, last_progress_)) add_progress();
-    const auto patience =
-        query_.only_final ? Stream::heartbeat : std::min(Stream::heartbeat, ripening_time());
-    if (!flush(stream) || !stream.wait(view_, patience)) return false;
-    if (view_.timeline.get() != &rows_.timeline()) {
-      view_.step();
-      const bool is_edited = view_.timeline->campus != rows_.timeline().campus;
-      rows_ = query_.writer(view_);
-      listing_.narrow_to(rows_.selection());
-      if (is_edited) add_header();
-    }
-  }
-  return false;
-}
-
-bool EventWriter::write_what_exists(Stream& stream) {
-  if (query_.horizon != no_round)
-    out_ += fmt::format("event: to\ndata: {}\n\n", query_.pinned_end(listing_, view_));
-  if (!write_final(stream) || query_.only_final) return is_open_;
-  // Nothing comes twice here, so a reader can resume among the provisional results too.
-  const auto write_once = [&](const Item& item) { return write_item(stream, item, true); };
-  outrun_retention([&] { listing_.list_provisional(view_, query_.rounds, write_once, query_.horizon); });
-  return is_open_;
-}
-
-bool EventWriter::write_final(Stream& stream) {
-  const auto write_once = [&](const Item& item) { return write_item(stream, item, true); };
-  outrun_retention([&] { query_.rounds.first = listing_.list_final(view_, query_.rounds, write_once); });
-  return is_open_;
-}
-
-std::chrono::milliseconds EventWriter::ripening_time() const {
-  const bool is_replay =
-      backend_.store.rounds_per_s() * static_cast<double>(view_.timeline->period) > 2 * second;
-  return is_replay || query_.window != 0 ? slow_ripening_time : live_ripening_time;
-}
-
-bool EventWriter::write_overdue(Stream& stream) {
-  const RoundReader& reader = backend_.store.reader();
-  const LogIndex seen_before = std::exchange(seen_index_, view_.applied);
-  const std::vector<RoundRange> changed = std::exchange(ripening_, reader.changed_since(view_, seen_before));
-  // A window waits until its last round has come.
-  Round ended_below = no_round;
-  if (query_.window != 0 && !changed.empty()) {
-    const Round newest_end = reader.newest_end(view_);
-    if (newest_end < query_.rounds.end)
-      ended_below = listing_.window_of(view_, newest_end, query_.rounds).first;
-  }
-  std::vector<RoundRange> ripe;
-  for (const RoundRange rounds : changed) {
-    unite(ripening_, overlap(rounds, {ended_below, no_round}));
-    const RoundRange ended = overlap(overlap(rounds, query_.rounds), {view_.final_below, ended_below});
-    if (ended.empty()) continue;
-    unite(ripe, {listing_.window_of(view_, ended.first, query_.rounds).first,
-                 listing_.window_of(view_, ended.end - 1, query_.rounds).end});
-  }
-  const auto write_for_now = [&](const Item& item) { return write_item(stream, item, false); };
-  for (const RoundRange rounds : ripe) {
-    if (!is_open_) break;
-    outrun_retention(
-        [&] { listing_.list_provisional(view_, overlap(rounds, query_.rounds), write_for_now); });
-  }
-  return is_open_;
-}
-
-bool EventWriter::write_item(Stream& stream, const Item& item, bool moves_on) {
-  view_.step();
-  is_inside_event_ = true;
+void EventWriter::add_rows(std::string_view opening, const Item& item) {
+  is_inside_item_ = true;
   const std::size_t start = out_.size();
-  out_ += item.final ? "event: final\n" : "event: provisional\n";
-  if (moves_on) {
-    query_.rounds.first = item.closes_at;
-    out_ += fmt::format(FMT_COMPILE("id: {}\n"), item.closes_at);
-  }
-  const auto send_part = [&] {
-    if (!flush(stream)) throw Cancelled();
-  };
-  std::size_t row_count = 0;
-  if (query_.as_array) {
-    row_count = rows_.write(view_, item, "", ",", out_ += "data: [", send_part);
-    out_.back() = ']';
-    out_ += '\n';
-  } else {
-    row_count = rows_.write(view_, item, "data: ", "\n", out_, send_part);
-  }
-  out_ += '\n';
+  if (!is_event_open_) out_.append(opening).append(query_.as_array ? "data: [" : "");
+  const auto send_part = [&] { flush(); };
+  const std::size_t row_count = query_.as_array ? rows_.write(view_, item, "", ",", out_, send_part)
+                                                : rows_.write(view_, item, "data: ", "\n", out_, send_part);
   if (row_count == 0) out_.resize(start);
-  is_inside_event_ = false;
-  return out_.size() < Stream::flush_bytes || flush(stream);
+  is_event_open_ |= row_count != 0;
+  is_inside_item_ = false;
 }
 
-bool EventWriter::flush(Stream& stream) {
-  is_open_ = is_open_ && stream.send(out_);
-  out_.clear();
-  return is_open_;
+void EventWriter::end_event(bool with_id) {
+  if (!std::exchange(is_event_open_, false)) return;
+  if (query_.as_array) out_.replace(out_.size() - 1, 1, "]\n");
+  if (with_id) out_.append("id: ").append(position()) += '\n';
+  out_ += '\n';
 }
 
-void EventWriter::add_header() {
-  if (!rows_.header().empty()) out_ += fmt::format("event: header\ndata: {}\n\n", rows_.header());
+void EventWriter::add_event(std::string_view name, std::string_view data) {
+  end_event();
+  out_ += fmt::format("event: {}\ndata: {}\n\n", name, data);
 }
 
 void EventWriter::add_progress() {
-  out_ += fmt::format("event: progress\nid: {}\ndata: {{\"final_below\": {}}}\n\n", query_.rounds.first,
+  end_event();
+  out_ += fmt::format("event: progress\nid: {}\ndata: {{\"final_below\": {}}}\n\n", position(),
                       view_.final_below);
+}
+
+void EventWriter::flush_if_full() {
+  if (out_.size() < Stream::flush_bytes && !is_partly_sent_) return;
+  end_event();
+  flush();
+}
+
+void EventWriter::flush() {
+  if (!stream_->send(out_)) throw Cancelled();
+  out_.clear();
+  is_partly_sent_ = is_inside_item_;
+}
+
+bool EventWriter::wait(std::chrono::milliseconds patience) {
+  end_event();
+  if (has_passed(Stream::heartbeat, last_progress_)) add_progress();
+  flush();
+  if (!stream_->wait(view_, patience)) throw Cancelled();
+  query_.move_start_to_kept(view_);
+  if (view_.timeline.get() == &rows_.timeline()) return false;
+  view_.step();
+  const bool is_edited = view_.timeline->campus != rows_.timeline().campus;
+  rows_ = query_.writer(query_.selection(view_));
+  if (is_edited && !rows_.header().empty()) add_event("header", rows_.header());
+  return true;
 }
 
 }  // namespace grove

@@ -1,51 +1,60 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "nodes/api/query.h"
 #include "nodes/api/streams.h"
 
 namespace grove {
 
-// Writes the results of one query as server-sent events.
+// If so, the interval starts again.
+bool has_passed(std::chrono::milliseconds interval, Stream::Clock::time_point& since);
+
+// Writes the results of one query as server-sent events. A subclass says which rows come when.
 class EventWriter {
  public:
+  virtual ~EventWriter() = default;
+
+  void write(Stream& stream);
+
+ protected:
   // Throws UserError if the query does not suit the campus.
   EventWriter(const Backend& backend, Query query, View view);
 
-  void write(Stream& stream, bool follows);
+  // Returns at the query's end.
+  virtual void write_rows() = 0;
+  // The id with which a reader goes on after what was written.
+  virtual std::string position() = 0;
 
- private:
-  // These return false once the stream must close.
-  bool write_all(Stream& stream, bool follows);
-  bool write_what_exists(Stream& stream);
-  bool write_final(Stream& stream);
-  bool write_overdue(Stream& stream);
-  // With `moves_on`, the item will not come again.
-  bool write_item(Stream& stream, const Item& item, bool moves_on);
-  bool flush(Stream& stream);
+  // Adds the item's rows to the open event, or to a new one with these first lines. position() must be past
+  // them.
+  void add_rows(std::string_view opening, const Item& item);
+  // Does nothing if none is open.
+  void end_event(bool with_id = true);
+  // Other events.
+  void add_event(std::string_view name, std::string_view data);
 
-  // Calls list(), and again whenever retention has passed a start that may move.
-  template <class List>
-  void outrun_retention(List list);
-  std::chrono::milliseconds ripening_time() const;
-  void add_header();
-  void add_progress();
+  // These throw Cancelled once the stream must close.
+  void flush_if_full();
+  // Takes a newer view. Returns true if the selection is new.
+  bool wait(std::chrono::milliseconds patience);
 
   const Backend& backend_;
-  Query query_;  // Its rounds start where the final results go on.
+  Query query_;
   View view_;
   Listing listing_;
   RowWriter rows_;
-  std::string out_;
-  bool is_open_ = true;
-  bool is_inside_event_ = false;  // A heartbeat must then wait.
 
+ private:
+  void flush();
+  void add_progress();
+
+  Stream* stream_ = nullptr;
+  std::string out_;
+  bool is_event_open_ = false;
+  bool is_partly_sent_ = false;  // The last flush was in the middle of an item.
+  bool is_inside_item_ = false;  // A heartbeat must then wait.
   Stream::Clock::time_point last_progress_;
-  Stream::Clock::time_point last_tick_;
-  LogIndex seen_index_ = 0;
-  std::vector<RoundRange> ripening_;  // Changed before the last tick, and to be sent at the next if open.
 };
 
 }  // namespace grove

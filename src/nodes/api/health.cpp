@@ -8,8 +8,7 @@
 #include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
 #include "nodes/api/phrases.h"
-#include "results/catalog.h"
-#include "results/round_reader.h"
+#include "results/cell_reader.h"
 #include "results/row_writer.h"
 
 namespace grove {
@@ -20,14 +19,13 @@ constexpr Micros disk_notice = second * 7 * 86400;
 constexpr Micros min_disk_measurement = 1800 * second;
 
 // While rounds stay open none becomes final, so those that the clock has just passed are counted instead.
-double open_rounds_per_s(const Health& health, const Catalog& catalog) {
+double open_rounds_per_s(const Health& health, const ResultStore& store) {
   const Timeline& timeline = *health.view.timeline;
   const Round count = std::max<Round>(4, 3 * second / timeline.period);
   const Round end = timeline.first_round_at(health.now - second - 2 * timeline.period);
-  const RoundRange recent = overlap({end - std::min(end, count), end}, health.view.open_rounds());
+  const RoundRange recent = intersection({end - std::min(end, count), end}, health.view.open_rounds());
   if (recent.empty() || health.sensors.campus.silent == health.sensors.campus.sensors) return 0;
-  Round filled = 0;
-  for (const RoundRange part : catalog.occupied(recent)) filled += part.size();
+  const Round filled = store.occupied(recent).size();
   return static_cast<double>(filled) * second / static_cast<double>(count * timeline.period);
 }
 
@@ -310,8 +308,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   if (rounds_stand_still(*this)) disk.expect_no_retention();
   list_disk_outlook(*this);
   try {
-    arriving_per_s = std::max(
-        {final_per_s, store.begun_rounds_per_s(), open_rounds_per_s(*this, store.reader().catalog())});
+    arriving_per_s = std::max({final_per_s, store.begun_rounds_per_s(), open_rounds_per_s(*this, store)});
     arriving_per_s = std::min(arriving_per_s, most_arriving_per_s(*this));
   } catch (const std::runtime_error& error) {
     // The status matters most when the disk is failing.

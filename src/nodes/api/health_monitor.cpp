@@ -10,14 +10,14 @@
 namespace grove {
 namespace {
 
-LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const Catalog& catalog,
+LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const ResultStore& store,
                      ApiHost& host) {
   LoopState state{.replica = replica,
                   .leader = collector.leader_status(),
                   .now = EventLoop::unix_time(),
                   .clock_doubt = host.clock_doubt(),
                   .link_use = collector.link_use(),
-                  .view = catalog.view()};
+                  .view = store.view()};
   if (!state.view.timeline) return state;
   const Ledger& ledger = collector.ledger();
   state.plan = ledger.plan();
@@ -58,10 +58,10 @@ std::shared_ptr<const Health> HealthMonitor::current(const Backend& backend, Log
   const std::lock_guard lock(mutex_);
   if (health_ && health_->view.applied >= applied && std::chrono::steady_clock::now() - gathered_ < max_age)
     return health_;
-  LoopState state = backend.on_loop([&catalog = backend.catalog(), &host = backend.host](
-                                        Collector& collector, const ReplicaStatus& replica) {
-    return copy_state(collector, replica, catalog, host);
-  });
+  LoopState state = backend.on_loop(
+      [&store = backend.store, &host = backend.host](Collector& collector, const ReplicaStatus& replica) {
+        return copy_state(collector, replica, store, host);
+      });
   read_bulletins(state);
   const std::optional<Bound> bound = bound_of(state);
   Pace pace(backend.store.turns(), {});  // No reader that has a turn waits for this mutex.

@@ -85,7 +85,7 @@ void HealthRoutes::sensors(const Backend& backend, const HttpRequest& request, H
 void HealthRoutes::ages(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"metric", "tag", "group_by"});
   const std::shared_ptr<const Health> health = with_campus(backend);
-  const Reading reading(backend, request);
+  const Reading reading(backend, request, {});
   response.set_content(ages_json(*health, filter_of(request, health->view.campus())), routes::json_type);
 }
 
@@ -97,14 +97,13 @@ void HealthRoutes::metrics(const Backend& backend, const HttpRequest& /*request*
 std::string HealthRoutes::metrics_text(const Backend& backend) {
   PrometheusText out;
   const bool is_current = backend.host.read_barrier(Backend::barrier_timeout);
-  const bool serves = is_current && !backend.store.awaits_history(backend.catalog().view());
-  out.single("grove_serving", "1 if this replica can answer about results.", serves ? 1 : 0);
+  out.single("grove_serving", "1 if this replica can answer about results.", is_current ? 1 : 0);
   const std::shared_ptr<const Health> health =
-      monitor_.current(backend, is_current ? backend.catalog().view().applied : 0);
+      monitor_.current(backend, is_current ? backend.store.view().applied : 0);
   Pace pace(backend.store.turns(), {});
   pace.step();
   add_health_metrics(*health, out);
-  if (is_current && health->view.timeline) add_result_metrics(*health, backend.store, pace, out);
+  if (is_current && health->view.timeline) add_result_metrics(*health, pace, out);
   return std::move(out).text();
 }
 

@@ -8,6 +8,7 @@
 
 #include "io/tabular/time_zone.h"
 #include "model/campus/decimal.h"
+#include "results/kept_rounds.h"
 
 namespace grove {
 namespace {
@@ -31,10 +32,16 @@ std::optional<Micros> scaled(std::string_view text, Micros unit, Micros most) {
   return static_cast<Micros>(millionths->units * unit / second);
 }
 
-std::optional<Round> first_round_given(const HttpRequest& request) {
-  const std::optional<Round> from = number_parameter(request, "from");
+std::optional<std::string> start_given(const HttpRequest& request) {
   const auto id = find_header(request.headers, "Last-Event-ID");
-  return id ? parse_round(*id, "Last-Event-ID") : from;
+  return id ? std::string(*id) : text_parameter(request, "from");
+}
+
+std::optional<Round> first_round_given(const HttpRequest& request) {
+  const std::optional<std::string> start = start_given(request);
+  if (!start) return std::nullopt;
+  return parse_round(follows_complete_rows(request) ? start->substr(0, start->find('.')) : *start,
+                     find_header(request.headers, "Last-Event-ID") ? "Last-Event-ID" : "from");
 }
 
 // A + that was not escaped in the URL arrives as a space.
@@ -60,14 +67,14 @@ bool looks_like_date(const std::string& text) {
 
 // The first round from this one on that starts a minute.
 Round next_minute(const Timeline& timeline, Round round) {
-  const RoundRange minute = timeline.window_of(round, Archive::minute);
+  const RoundRange minute = timeline.window_of(round, store::minute);
   return minute.first == round ? round : minute.end;
 }
 
 // A gateway seals rounds in which its devices were silent, so the newest final round may be long after it.
-Round end_of_readings(const RoundReader& reader, const View& view, bool only_final) {
-  const auto newest = only_final ? reader.last_with_reading(view, view.final_rounds()) : reader.newest(view);
-  return newest ? *newest + 1 : view.final_below;
+Round end_of_readings(const View& view, bool only_final) {
+  const auto newest = only_final ? last_occupied(view, view.final_rounds()) : newest_round(view);
+  return newest ? *newest + 1 : only_final ? view.final_below : view.final_rounds().end;
 }
 
 std::set<std::string> tag_names_of(const Campus& campus) {
@@ -110,6 +117,18 @@ std::vector<std::string> parse_tag_names(const std::string& text, const Campus& 
   for (std::string_view rest = ended; !rest.empty(); rest.remove_prefix(names.back().size() + 1))
     names.emplace_back(rest.substr(0, leading_name(rest, ',', known).value_or(rest.find(','))));
   return names;
+}
+
+RowChoice choice_of(const HttpRequest& request) {
+  const std::optional<std::uint64_t> top = number_parameter(request, "top");
+  if (top == 0U) throw UserError("top must be at least 1");
+  if (!top && (request.params.contains("by") || request.params.contains("order")))
+    throw UserError("by and order say how to rank rows, so give top too");
+  const bool by_mean = choice_parameter(request, "by", {"mean", "variance"}) == "mean";
+  return {.only_complete = flag_parameter(request, "complete", false),
+          .top = top.value_or(0),
+          .by = by_mean ? RowChoice::By::mean : RowChoice::By::variance,
+          .lowest_first = choice_parameter(request, "order", {"highest", "lowest"}) == "lowest"};
 }
 
 }  // namespace
@@ -210,20 +229,24 @@ Filter filter_of(const HttpRequest& request, const Campus& campus) {
   return filter;
 }
 
-RoundRange rounds_of(const HttpRequest& request, Round oldest, const View& view) {
+bool follows_complete_rows(const HttpRequest& request) {
+  return request.path == "/v1/events" && flag_parameter(request, "complete", false) &&
+         flag_parameter(request, "follow", true) && request.param("status") != "final";
+}
+
+RoundRange rounds_of(const HttpRequest& request, Round oldest) {
   const Round first = first_round_given(request).value_or(oldest);
-  if (first < oldest) throw RoundsGone(first, view.first_round);
   return {first, std::max(first, number_parameter(request, "to").value_or(no_round))};
 }
 
-Query::Query(const HttpRequest& request, const ResultStore& store, const View& view,
-             std::initializer_list<std::string_view> more_names)
+Query::Query(const HttpRequest& request, const View& view, std::initializer_list<std::string_view> more_names)
     : filter(filter_of(request, view.campus())),
       calendar{zone_of(request).value_or(absl::UTCTimeZone())},
-      only_final(choice_parameter(request, "status", {"any", "final"}) == "final") {
+      only_final(choice_parameter(request, "status", {"any", "final"}) == "final"),
+      choice(choice_of(request)) {
   allow_only(request,
              {"from", "to", "since", "until", "last", "metric", "tag", "group_by", "window", "time_zone",
-              "status", "format"},
+              "status", "format", "complete", "top", "by", "order"},
              more_names);
   const std::string name = choice_parameter(request, "format", {"json", "jsonl", "csv", "table", "packed"});
   if (name == "csv") format = Format::csv;
@@ -237,58 +260,49 @@ Query::Query(const HttpRequest& request, const ResultStore& store, const View& v
   } else if (length) {
     window = *length == "all" ? Listing::whole_range : parse_duration(*length, "window");
     calendar.counts_from_monday = length->ends_with('w');
+  } else if (choice.top != 0) {
+    window = Listing::whole_range;
   }
-  choose_rounds(request, store, view);
+  choose_rounds(request, view);
+  if (const auto start = start_given(request); start && start->find('.') != std::string::npos)
+    cursor = *start;
 }
 
-bool Query::reads_archive() const {
-  return window == Listing::whole_range || (window != 0 && window % Archive::minute == 0);
+void Query::move_start_to_kept(const View& view) {
+  if (rounds.first == movable_start_)
+    movable_start_ = rounds.first = std::min(listing().kept_start(view, rounds.first), rounds.end);
 }
 
-// Dropped rounds come in whole minutes.
-Round Query::kept_start(Round round, const View& view) const {
-  if (round >= view.first_round) return round;
-  return reads_archive() ? std::min(next_minute(*view.timeline, round), view.first_round) : view.first_round;
-}
-
-bool Query::move_start_to_kept(const View& view) {
-  if (rounds.first != movable_start_ || kept_start(rounds.first, view) == rounds.first) return false;
-  movable_start_ = rounds.first = std::min(kept_start(rounds.first, view), rounds.end);
-  return true;
-}
-
-void Query::prepare_to_follow(const Listing& listing, const View& view) {
+void Query::prepare_to_follow(const View& view) {
   const Micros retention = view.campus().retention;
-  if (retention == 0 || !reads_archive() || rounds.first != movable_start_) return;
+  const bool is_in_minutes = window == Listing::whole_range || (window != 0 && window % store::minute == 0);
+  if (retention == 0 || !is_in_minutes || rounds.first != movable_start_) return;
   const Round kept_rounds = retention / view.timeline->period;
-  if (listing.window_of(view, rounds.first, rounds).end > view.final_below + kept_rounds)
+  if (listing().window_of(view, rounds.first, rounds).end > view.final_below + kept_rounds)
     movable_start_ = rounds.first = std::min(next_minute(*view.timeline, rounds.first), rounds.end);
 }
 
-void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, const View& view) {
+void Query::choose_rounds(const HttpRequest& request, const View& view) {
   const Timeline& timeline = *view.timeline;
   const bool is_whole = window == Listing::whole_range;
   const bool has_first = first_round_given(request).has_value();
-  // An explicit start may lie before a gap in the archive.
-  const bool is_copying = reads_archive() && store.awaits_history(view);
-  const Round oldest = !reads_archive()          ? view.first_round
-                       : has_first || is_copying ? 0
-                                                 : store.history().first_round(view);
-  rounds = rounds_of(request, oldest, view);
-  const auto start_at = [&](Round round) { rounds.first = std::max(rounds.first, kept_start(round, view)); };
+  rounds = rounds_of(request, listing().kept_start(view, 0));
+  if (has_first) listing().require_start(view, {rounds.first, no_round});
+  const auto start_at = [&](Round round) {
+    rounds.first = std::max(rounds.first, listing().kept_start(view, round));
+  };
   if (const auto since = text_parameter(request, "since")) {
     start_at(timeline.first_round_at(parse_time(*since, "since", zone_of(request))));
   }
   if (const auto until = text_parameter(request, "until")) {
     const Round end = timeline.first_round_at(parse_time(*until, "until", zone_of(request)));
-    rounds.end =
-        std::min(rounds.end, end < view.first_round ? timeline.window_of(end, Archive::minute).first : end);
+    rounds.end = std::min(rounds.end, edge_until(view, end));
   }
   const auto last = text_parameter(request, "last");
-  if (last) horizon = end_of_readings(store.reader(), view, only_final);
+  if (last) horizon = end_of_readings(view, only_final);
   if (is_whole && rounds.end == no_round) {
-    if (!last) horizon = only_final ? view.final_below : store.reader().newest_end(view);
-    rounds.end = horizon;
+    if (!last) horizon = only_final ? view.final_below : newest_end(view);
+    rounds.end = edge_until(view, horizon);
   }
   // A reader that goes on from a round must not lose what has aged since it began.
   if (last && !has_first) {
@@ -296,26 +310,24 @@ void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, 
     start_at(horizon - std::min(count, horizon));
   }
   rounds.end = std::max(rounds.first, rounds.end);
-  if (is_copying && store.awaits_history(view, rounds))
-    throw HttpError(503, "this replica is copying older results from the others; ask another or try again");
   if (!has_first) movable_start_ = rounds.first;
   // Said now, since a stream that fails later is tried again.
-  if (kept_start(rounds.first, view) != rounds.first) {
-    const RoundRange opening = listing(store).window_of(view, rounds.first, rounds);
-    if (!opening.empty() && store.history().next_occupied(view, opening) < opening.end)
-      throw RoundsGone(rounds.first, view.first_round);
-  }
+  if (request.params.contains("to") && !rounds.empty()) require_edge(view, rounds.end);
 }
 
-Round Query::pinned_end(const Listing& listing, const View& view) const {
+Round Query::pinned_end(const View& view) const {
   if (horizon >= rounds.end) return rounds.end;
-  return horizon <= rounds.first ? rounds.first : listing.window_of(view, horizon - 1, rounds).end;
+  return horizon <= rounds.first ? rounds.first : listing().window_of(view, horizon - 1, rounds).end;
 }
 
-RowWriter Query::writer(const View& view) const {
+Selection Query::selection(const View& view) const {
   Selection selection(view.timeline, filter);
   selection.require_exact_from(rounds.first);
-  return {std::move(selection), format, window != 0, calendar.zone, zone_name};
+  return selection;
+}
+
+RowWriter Query::writer(Selection selection) const {
+  return {std::move(selection), format, window != 0, calendar.zone, zone_name, choice};
 }
 
 }  // namespace grove

@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "io/http/http_message.h"
-#include "results/result_store.h"
 #include "results/row_writer.h"
 #include "results/view.h"
 
@@ -32,27 +31,28 @@ Micros parse_time(const std::string& text, std::string_view what, std::optional<
 
 std::optional<absl::TimeZone> zone_of(const HttpRequest& request);
 Filter filter_of(const HttpRequest& request, const Campus& campus);
-// From `from` and `to`, or from `oldest` on. Throws RoundsGone for a `from` before it.
-RoundRange rounds_of(const HttpRequest& request, Round oldest, const View& view);
+// Whether it is for a stream in which each series goes at its own pace.
+bool follows_complete_rows(const HttpRequest& request);
+// From `from` and `to`, or from `oldest` on.
+RoundRange rounds_of(const HttpRequest& request, Round oldest);
 
 // A request for rows.
 struct Query {
   // `more_names` are the parameters that the caller reads itself.
-  Query(const HttpRequest& request, const ResultStore& store, const View& view,
-        std::initializer_list<std::string_view> more_names);
+  Query(const HttpRequest& request, const View& view, std::initializer_list<std::string_view> more_names);
 
-  Listing listing(const ResultStore& store) const {
-    return {store.reader(), store.history(), window, calendar};
-  }
-  RowWriter writer(const View& view) const;
+  Listing listing(Quota* spare_bytes = nullptr) const { return Listing(window, calendar, spare_bytes); }
+  Selection selection(const View& view) const;
+  RowWriter writer(Selection selection) const;
   // The `to` with which a reader that goes on takes in no newer rounds, or no_round.
-  Round pinned_end(const Listing& listing, const View& view) const;
-  // For when retention has passed the start. False if the reader named it, or has had rows already.
-  bool move_start_to_kept(const View& view);
+  Round pinned_end(const View& view) const;
+  // For when retention may have passed the start. It stays if the reader named it, or has had rows already.
+  void move_start_to_kept(const View& view);
   // A first window that will outlast the retention starts with a minute, so that its reader can resume.
-  void prepare_to_follow(const Listing& listing, const View& view);
+  void prepare_to_follow(const View& view);
 
   RoundRange rounds;
+  std::string cursor;  // The id that it goes on from, if that is more than a round.
   // Unless it follows, the answer leaves out rounds from here on, though a window may close later.
   Round horizon = no_round;
   Filter filter;
@@ -60,13 +60,12 @@ struct Query {
   Calendar calendar;
   std::string zone_name;  // As the reader gave it, or empty.
   bool only_final = false;
+  RowChoice choice;
   Format format = Format::json;
   bool as_array = false;  // JSON rows go in an array, and not on lines of their own.
 
  private:
-  void choose_rounds(const HttpRequest& request, const ResultStore& store, const View& view);
-  bool reads_archive() const;
-  Round kept_start(Round round, const View& view) const;
+  void choose_rounds(const HttpRequest& request, const View& view);
 
   std::optional<Round> movable_start_;
 };

@@ -1,9 +1,14 @@
 #include "nodes/api/reading.h"
 
+#include <ranges>
+
 namespace grove {
 namespace {
 
-constexpr std::size_t table_bytes = RoundReader::max_table_cells * sizeof(Totals);
+// The limit on queries bounds these, and their own tables.
+constexpr std::size_t max_uncounted_bytes = std::size_t{256} << 10;
+// An answer is short if it reads no more cells or lists no more sensors, or reads only two rounds.
+constexpr std::size_t max_short_work = 1 << 16;
 // With the names of its fields, and without its labels.
 constexpr std::size_t bare_row_bytes = 384;
 constexpr std::size_t extremes_bytes = 384;
@@ -16,9 +21,11 @@ constexpr std::size_t punctuation_per_tag = 8;
 // A text that grows is there twice while it moves.
 constexpr std::size_t copies_of_text = 2;
 
-std::size_t longest_row_bytes(const Campus& campus) {
+template <class Ids>
+std::size_t longest_row_bytes(const Campus& campus, const Ids& ids) {
   std::size_t longest = 0;
-  for (const Series& series : campus.series) {
+  for (const std::size_t id : ids) {
+    const Series& series = campus.series[id];
     const Metric& metric = campus.metrics[series.metric];
     std::size_t bytes = metric.name.size() + metric.unit.size();
     for (const auto& [name, value] : series.group) bytes += name.size() + value.size() + punctuation_per_tag;
@@ -29,24 +36,51 @@ std::size_t longest_row_bytes(const Campus& campus) {
 
 }  // namespace
 
-Reading::Reading(const Backend& backend, const HttpRequest& request, Size size)
-    : room_(backend.working_bytes), pace_(backend.store.turns(), request.cancellation) {
-  std::size_t bytes = table_bytes;
-  if (const View now = backend.catalog().view(); now.timeline) {
-    const Campus& campus = now.campus();
-    const std::size_t row_bytes = longest_row_bytes(campus);
-    page_bytes_ = std::min(size.page_rows * (row_bytes + extremes_bytes), max_page_bytes);
-    bytes += campus.series.size() * (bytes_per_series + rows_per_series * row_bytes) +
-             copies_of_text * page_bytes_;
-    if (size.sensor_rows) {
-      bytes += campus.sensors.size() * bytes_per_sensor +
-               copies_of_text * std::min(*size.sensor_rows, campus.sensors.size()) * row_bytes;
-    }
-  }
-  room_.take(std::min(bytes, Backend::max_working_bytes), request.cancellation);
+Reading::Reading(const Backend& backend, const HttpRequest& request)
+    : backend_(backend),
+      cancellation_(request.cancellation),
+      long_answer_(backend.room.long_answers),
+      pace_(backend.store.turns(), request.cancellation) {
+  take_view();
+}
+
+Reading::Reading(const Backend& backend, const HttpRequest& request, const Size& size)
+    : Reading(backend, request) {
+  if (view_.timeline && !try_room(size)) wait_for_room();
+}
+
+void Reading::take_view() {
   pace_.step();
-  view_ = backend.catalog().view();
+  view_ = backend_.store.view();
   view_.pace = &pace_;
+}
+
+bool Reading::try_room(const Size& size) {
+  const Campus& campus = view_.campus();
+  const std::size_t series = size.series ? size.series->size() : campus.series.size();
+  const std::size_t sensor_rows = std::min(size.sensor_rows.value_or(0), campus.sensors.size());
+  const std::size_t row_bytes = size.series
+                                    ? longest_row_bytes(campus, *size.series)
+                                    : longest_row_bytes(campus, std::views::iota(std::size_t{0}, series));
+  page_bytes_ = std::min(size.page_rows * (row_bytes + extremes_bytes), max_page_bytes);
+  bytes_ = series * (bytes_per_series + rows_per_series * row_bytes) +
+           copies_of_text * (page_bytes_ + sensor_rows * row_bytes) +
+           (size.sensor_rows ? campus.sensors.size() * bytes_per_sensor : 0);
+  bytes_ = std::min(bytes_, WorkingRoom::max_bytes);
+
+  const bool is_long = sensor_rows > max_short_work ||
+                       (size.cells_per_series > 2 && series * size.cells_per_series > max_short_work);
+  if (is_long && !long_answer_.try_take(1))
+    throw HttpError(503, "too many queries are in progress; try again");
+  room_.emplace(is_long ? backend_.room.long_bytes : backend_.room.short_bytes);
+  return bytes_ <= max_uncounted_bytes || room_->try_take(bytes_);
+}
+
+void Reading::wait_for_room() {
+  view_ = {};
+  pace_.rest();
+  room_->take(bytes_, cancellation_);
+  take_view();
 }
 
 }  // namespace grove

@@ -7,17 +7,23 @@ namespace grove {
 // A request's hold on the memory and the processors that readers share, while its answer is made.
 class Reading {
  public:
-  // The most rows that the answer may have, besides two for each series.
   struct Size {
-    std::size_t page_rows = 0;
+    std::optional<std::span<const SeriesId>> series;  // Those that it reads, if not all.
+    std::size_t page_rows = 0;  // The most that the answer may have, besides two for each series.
     std::optional<std::size_t> sensor_rows;  // If it looks at each sensor.
+    std::size_t cells_per_series = 0;        // That it reads, on this page and on those that follow.
   };
 
-  // Waits for room for such an answer, and for a turn. Throws Cancelled.
-  Reading(const Backend& backend, const HttpRequest& request, Size size);
-  Reading(const Backend& backend, const HttpRequest& request) : Reading(backend, request, {}) {}
+  // These wait for a turn, and the second for room too. They throw Cancelled.
+  Reading(const Backend& backend, const HttpRequest& request);
+  Reading(const Backend& backend, const HttpRequest& request, const Size& size);
 
-  // As of the end of the wait.
+  // Takes room for such an answer, if it is free. Throws a 503 if too many long ones are being made.
+  bool try_room(const Size& size);
+  // For when it was not free. Throws Cancelled.
+  void wait_for_room();
+
+  // As of the end of the last wait.
   const View& view() const { return view_; }
   // A page that is this long must end with its round.
   std::size_t page_bytes() const { return page_bytes_; }
@@ -25,8 +31,14 @@ class Reading {
  private:
   static constexpr std::size_t max_page_bytes = std::size_t{48} << 20;
 
+  void take_view();
+
+  const Backend& backend_;
+  std::stop_token cancellation_;
   std::size_t page_bytes_ = 0;
-  Quota::Share room_;
+  std::size_t bytes_ = 0;
+  Quota::Share long_answer_;
+  std::optional<Quota::Share> room_;
   Pace pace_;
   View view_;
 };

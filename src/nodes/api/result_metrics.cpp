@@ -4,7 +4,6 @@
 #include "model/campus/statistics.h"
 #include "nodes/api/metrics.h"
 #include "results/group_totals.h"
-#include "results/summaries.h"
 
 namespace grove {
 namespace {
@@ -22,12 +21,12 @@ class Windows {
  public:
   struct Window {
     RoundRange rounds;
-    RoundTable table;                     // One row, for all of the rounds.
+    store::Table table;                   // One row, for all of the rounds.
     std::vector<std::uint64_t> expected;  // By group.
   };
 
-  Windows(const View& view, const Summaries& summaries, Selection& selection, Round end)
-      : view_(view), summaries_(summaries), selection_(selection), end_(end) {}
+  Windows(const View& view, Selection& selection, Round end)
+      : view_(view), selection_(selection), end_(end) {}
 
   const Window& covering(Micros span) {
     Micros length = shortest_window;
@@ -38,44 +37,40 @@ class Windows {
     const RoundRange rounds{end_ - count, end_};
     if (is_new) {
       found->second = {.rounds = rounds, .expected = selection_.expected(rounds)};
-      found->second.table.assign(summaries_.total(view_, rounds), view_.campus().has_extremes());
+      read_windows(view_, selection_.columns(), {&rounds, 1}, found->second.table);
     }
     return found->second;
   }
 
  private:
   const View& view_;
-  const Summaries& summaries_;
   Selection& selection_;
   Round end_;
   std::map<Round, Window> by_count_;
 };
 
-std::vector<SeriesResult> gather(const Health& health, const View& view, const Summaries& summaries,
-                                 Round end) {
+std::vector<SeriesResult> gather(const Health& health, const View& view, Round end) {
   const std::vector<UnitConverter> converters(view.campus().metrics.begin(), view.campus().metrics.end());
   Selection selection(view.timeline, {});
-  Windows windows(view, summaries, selection, end);
+  Windows windows(view, selection, end);
   std::vector<SeriesResult> results;
-  for (std::size_t i = 0; i < selection.groups().size(); ++i) {
+  for (std::size_t i = 0, next_column = 0; i < selection.groups().size(); ++i) {
     view.step();
     const Selection::Group& group = selection.groups()[i];
+    const std::size_t column = std::exchange(next_column, next_column + group.definitions.size());
     Freshness freshness;
     for (const SeriesId series : group.series) freshness += health.sensors.series[series];
     if (freshness.sensors == 0) continue;
     const Windows::Window& window = windows.covering(freshness.span);
     // Windows follow the newest round, which stands still on a silent campus: its old means are no news.
     const bool is_stale = freshness.silent == freshness.sensors && freshness.age > shortest_window;
-    const Item item{.rounds = window.rounds, .totals = window.table.cells, .extremes = window.table.extremes};
-    const GroupTotals totals = is_stale ? GroupTotals() : add_up_group(selection, group, item);
+    const GroupTotals totals =
+        is_stale ? GroupTotals() : add_up_group(selection, group, {&window.table}, column);
     const bool complete =
         std::ranges::all_of(group.series, [&](SeriesId id) { return view.is_complete(id, end); });
     PrometheusText::Labels labels = {{"metric", view.campus().metrics[group.metric].name}};
     for (const auto& [name, value] : *group.tags) labels.emplace_back(label_name("tag_", name), value);
-    const Statistics statistics = totals.wide
-                                      ? totals.wide->statistics()
-                                      : converters[totals.metric].statistics(
-                                            {totals.sums.count, totals.sums.sum, totals.sums.sum_squares});
+    const Statistics statistics = totals.statistics(converters);
     results.push_back({.labels = std::move(labels),
                        .window_s = static_cast<double>(window.rounds.size() * view.timeline->period) / second,
                        .age_s = freshness.age ? std::optional<double>(*freshness.age / second) : std::nullopt,
@@ -104,13 +99,13 @@ void add_units(const Campus& campus, PrometheusText& out) {
 
 }  // namespace
 
-void add_result_metrics(const Health& health, const ResultStore& store, Pace& pace, PrometheusText& out) {
+void add_result_metrics(const Health& health, Pace& pace, PrometheusText& out) {
   View view = health.view;
   view.pace = &pace;
   add_units(health.view.campus(), out);
-  const std::optional<Round> newest = store.reader().newest(view);
+  const std::optional<Round> newest = newest_round(view);
   if (!newest) return;
-  const std::vector<SeriesResult> results = gather(health, view, store.summaries(), *newest + 1);
+  const std::vector<SeriesResult> results = gather(health, view, *newest + 1);
   const auto add = [&](const char* name, const char* help, std::optional<double> SeriesResult::* field) {
     out.metric(name, help);
     for (const SeriesResult& result : results) {

@@ -5,9 +5,11 @@
 #include "io/net/event_loop.h"
 #include "model/campus/json_value.h"
 #include "model/campus/lookup.h"
+#include "model/moments/sensor_set.h"
 #include "nodes/api/query.h"
 #include "nodes/api/reading.h"
 #include "nodes/api/routes.h"
+#include "results/missing.h"
 
 namespace grove::routes {
 namespace {
@@ -22,10 +24,52 @@ constexpr const char* csv_type = "text/csv; charset=utf-8";
 
 std::string json_round(std::optional<Round> round) { return round ? std::to_string(*round) : "null"; }
 
+// About how many cells of each series a round or a window is added up from.
+std::size_t cells_per_item(const Query& query, const View& view) {
+  constexpr Micros shortest_slot = 5 * second;
+  constexpr Micros in_ragged_ends = 64;
+  return query.window % shortest_slot == 0
+             ? 1
+             : std::min(1 + query.window / view.timeline->period, in_ragged_ends);
+}
+
+// At most how many rounds or windows the query has, on all of its pages.
+Round item_count(const Query& query, const View& view) {
+  if (query.window == Listing::whole_range) return 1;
+  const Round rounds =
+      intersection(query.rounds, {0, std::min(query.horizon, view.open_rounds().end)}).size();
+  return std::min(rounds, 2 + rounds / std::max<Round>(1, query.window / view.timeline->period));
+}
+
+struct Question {
+  Question(const Request& request, const View& view, std::initializer_list<std::string_view> more_names)
+      : query(request, view, more_names), selection(query.selection(view)) {}
+
+  Query query;
+  Selection selection;
+};
+
+// Returns the question once there is room for its answer. One that must wait takes no memory meanwhile.
+Question with_room(Reading& reading, absl::FunctionRef<Question()> ask,
+                   absl::FunctionRef<Reading::Size(const Question&)> size_of) {
+  std::optional<Question> question = ask();
+  if (reading.try_room(size_of(*question))) return std::move(*question);
+  question.reset();
+  reading.wait_for_room();
+  return ask();
+}
+
+Reading::Size page_size(const Question& question, const View& view, std::size_t limit) {
+  const std::size_t items = std::min<Round>(item_count(question.query, view), max_page_cells);
+  return {.series = question.selection.series(),
+          .page_rows = std::min(limit, items * question.selection.groups().size()),
+          .cells_per_series = items * cells_per_item(question.query, view)};
+}
+
 class Page {
  public:
-  Page(const Query& query, const Reading& reading, std::size_t limit)
-      : query_(query), view_(reading.view()), writer_(query.writer(view_)), limit_(limit) {
+  Page(const Query& query, Selection selection, const Reading& reading, std::size_t limit)
+      : query_(query), view_(reading.view()), writer_(query.writer(std::move(selection))), limit_(limit) {
     if (query.as_array) body_ = R"({"results": [)";
     if (!writer_.header().empty()) body_ = writer_.header() + '\n';
     max_bytes_ = body_.size() + reading.page_bytes();
@@ -33,17 +77,14 @@ class Page {
 
   const Selection& selection() const { return writer_.selection(); }
   bool has_room() const {
-    return row_count_ < limit_ && body_.size() < max_bytes_ && cell_count_ < max_page_cells;
+    return row_count_ < limit_ && body_.size() <= max_bytes_ && cell_count_ < max_page_cells;
   }
 
   bool add(const Item& item) {
     view_.step();
     row_count_ += query_.as_array ? writer_.write(view_, item, "\n", ",", body_)
                                   : writer_.write(view_, item, "", "\n", body_);
-    // A window that cuts through summaries has its ends read from the log, round by round.
-    const Micros shortest = summary_lengths.front();
-    const Round ends = std::min<Round>(item.rounds.size(), 1 + shortest / view_.timeline->period);
-    cell_count_ += item.totals.size() * (query_.window % shortest == 0 ? 1 : ends);
+    cell_count_ += selection().series().size() * cells_per_item(query_, view_);
     return has_room();
   }
 
@@ -85,13 +126,13 @@ class Page {
 };
 
 // A sensor without a name counts if any of its series passes the filter.
-Missing missing_sensors(const Backend& backend, const View& view, Round round, const Filter& filter) {
+Missing missing_sensors(const View& view, Round round, const Filter& filter) {
   const Campus& campus = view.campus();
   filter.check_metrics(campus);
   const auto admits = [&](SensorId sensor) {
     return filter.admits(campus.metric_of(sensor).name, sensor_tags(campus, sensor));
   };
-  Missing all = backend.store.reader().missing(view, round);
+  Missing all = missing_in(view, round);
   Missing admitted{.unnamed = std::vector<std::uint64_t>(all.unnamed.size())};
   std::ranges::copy_if(all.named, std::back_inserter(admitted.named), admits);
   for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
@@ -102,21 +143,21 @@ Missing missing_sensors(const Backend& backend, const View& view, Round round, c
 }
 
 // While the newest rounds are still arriving, the fullest of them: otherwise the answer would flicker.
-Round steadiest_round(const RoundReader& reader, const View& view, Round newest) {
+Round steadiest_round(const View& view, Round newest) {
   const Timeline& timeline = *view.timeline;
   const Micros now = EventLoop::unix_time();
   // Sources send a round as it starts or as it ends.
   const auto was_just_now = [&](Micros time) { return time <= now && now - time < arrival_spread; };
   if (!was_just_now(timeline.start_of(newest)) && !was_just_now(timeline.start_of(newest + 1))) return newest;
   const Round settled = timeline.first_round_at(now - arrival_spread - 2 * timeline.period);
-  RoundTable table;
+  store::Table counts;
+  read_rounds(view, store::Columns({{store::all_series, 0}}, 1),
+              RoundSet(intersection(view.open_rounds(), {settled, newest + 1})), counts);
   Round fullest = newest;
   std::uint64_t most = 0;
-  for (RoundRange rest = overlap(view.open_rounds(), {settled, newest + 1}); !rest.empty(); ++rest.first) {
-    if (rest.first >= table.rounds.end) reader.read_some(view, rest, table);
-    std::uint64_t count = 0;
-    for (const Sums& cell : table.row(rest.first)) count += cell.count;
-    if (count >= most) fullest = rest.first;
+  for (std::size_t row = 0; row < counts.rows.size(); ++row) {
+    const std::uint64_t count = counts.at(row, 0).sums.count;
+    if (count >= most) fullest = counts.rows[row].first;
     most = std::max(most, count);
   }
   return fullest;
@@ -130,39 +171,43 @@ void results(const Backend& backend, const Request& request, Response& response)
     throw UserError(fmt::format("limit must be from 1 to {}", max_page_rows));
   }
   backend.require_current();
-  const Reading reading(backend, request, {.page_rows = limit});
+  Reading reading(backend, request);
   const View& view = reading.view();
-  const Query query(request, backend.store, view, {"limit"});
-  Page page(query, reading, limit);
+  auto [query, selection] = with_room(
+      reading, [&] { return Question(request, view, {"limit"}); },
+      [&](const Question& question) { return page_size(question, view, limit); });
+  Listing listing = query.listing(&backend.room.spare_bytes);
+  listing.choose(selection.columns(), 1 + (limit - 1) / std::max<std::size_t>(1, selection.groups().size()));
+  Page page(query, std::move(selection), reading, limit);
   const auto add = [&](const Item& item) { return page.add(item); };
-  Listing listing = query.listing(backend.store);
-  listing.narrow_to(page.selection());
   RoundRange rest = query.rounds;
   rest.first = listing.list_final(view, rest, add);
   if (page.has_room() && !query.only_final)
     rest.first = listing.list_provisional(view, rest, add, query.horizon);
   const Round listed_end =
       std::min(query.horizon, query.only_final ? view.final_below : view.open_rounds().end);
-  rest.end = page.has_room() || rest.first >= listed_end ? rest.first : query.pinned_end(listing, view);
-  page.send(rest, query.as_array ? backend.store.reader().newest(view) : std::nullopt, response);
+  rest.end = page.has_room() || rest.first >= listed_end ? rest.first : query.pinned_end(view);
+  page.send(rest, query.as_array ? newest_round(view) : std::nullopt, response);
 }
 
 void latest(const Backend& backend, const Request& request, Response& response) {
   allow_only(request, {"metric", "tag", "group_by", "format"});
   backend.require_current();
-  const Reading reading(backend, request);
+  Reading reading(backend, request);
   const View& view = reading.view();
-  const Query query(request, backend.store, view, {});
-  Page page(query, reading, max_page_rows);
-  const RoundReader& reader = backend.store.reader();
+  auto [query, selection] = with_room(
+      reading, [&] { return Question(request, view, {}); },
+      [](const Question& question) { return Reading::Size{.series = question.selection.series()}; });
+  Page page(query, std::move(selection), reading, max_page_rows);
+  const store::Columns columns = page.selection().columns();
   const auto add = [&](Round round) {
-    RoundTable table;
-    reader.read_some(view, {round, round + 1}, table);
-    page.add(Item::of_round(table, round, round < view.final_below));
+    store::Table table;
+    read_rounds(view, columns, RoundSet({round, round + 1}), table);
+    page.add({&table, 0, round < view.final_below});
   };
-  if (const auto last_final = reader.last_with_reading(view, view.final_rounds())) add(*last_final);
-  const std::optional<Round> newest = reader.newest(view);
-  if (newest >= view.final_below) add(steadiest_round(reader, view, *newest));
+  if (const auto last_final = last_occupied(view, view.final_rounds())) add(*last_final);
+  const std::optional<Round> newest = newest_round(view);
+  if (newest >= view.final_below) add(steadiest_round(view, *newest));
   page.send({}, newest, response);
 }
 
@@ -176,7 +221,7 @@ void missing(const Backend& backend, const Request& request, Response& response)
   const Campus& campus = view.campus();
   const char* status = round < view.final_below ? "final" : "provisional";
   std::vector<std::string> rows;
-  const Missing found = missing_sensors(backend, view, round, filter_of(request, campus));
+  const Missing found = missing_sensors(view, round, filter_of(request, campus));
   for (const SensorId id : found.named) {
     const std::string& sensor = campus.sensors[id].name;
     const std::string& segment = campus.segments[campus.sensors[id].segment].name;

@@ -2,49 +2,54 @@
 
 #include <fmt/format.h>
 
-#include "nodes/api/event_writer.h"
+#include "nodes/api/complete_events.h"
 #include "nodes/api/reading.h"
+#include "nodes/api/round_events.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/sums_frame.h"
 
 namespace grove {
 namespace {
 
-bool send_table(Stream& stream, const RoundTable& table, Bytes& frame) {
-  frame.clear();
-  append_sums_frame(table, frame);
-  return stream.send(as_text(frame));
+bool send_frame(Stream& stream, const SumsFrame& frame) {
+  Bytes bytes;
+  append_sums_frame(frame, bytes);
+  return stream.send(as_text(bytes));
 }
 
 void write_notices(Stream& stream, View view) {
-  Bytes frame;
-  while (send_table(stream, {.rounds = {view.final_below, view.final_below}}, frame) && stream.wait(view)) {
+  while (send_frame(stream, {.rounds = {view.final_below, view.final_below}}) && stream.wait(view)) {
   }
 }
 
-// Finality jumps when a source has caught up, and a stream keeps its largest table for as long as it lives.
-Round most_rounds_for_follower(const View& view) {
-  constexpr Round cells = 4096;
-  constexpr Round least_rounds = 256;  // Wide tables are short already.
-  return std::max(least_rounds, cells / std::max<Round>(1, view.campus().series.size()));
+// The item's row and those that follow it in its table without a gap, as far as they fit a frame.
+SumsFrame frame_from(const Item& item) {
+  constexpr std::size_t max_cells = 1 << 16;
+  const store::Table& table = *item.table;
+  RoundRange rounds = item.rounds;
+  for (const RoundRange next : std::span(table.rows).subspan(item.row + 1)) {
+    if (next.first != rounds.end || rounds.size() * table.column_count >= max_cells) break;
+    rounds.end = next.end;
+  }
+  return {rounds, table.column_count, {table.sums(item.row).data(), rounds.size() * table.column_count}};
 }
 
-void write_sums(Stream& stream, const RoundReader& reader, View view, RoundRange rest) {
-  RoundTable table;
-  Bytes frame;
-  stream.attend(view, [&] {
-    if (!send_table(stream, {.rounds = {rest.first, rest.first}}, frame)) throw Cancelled();
-  });
-  Round most_rounds = no_round;  // What was final at the start is read in the largest steps.
+void write_sums(Stream& stream, Listing listing, View view, RoundRange rest) {
+  const auto send = [&](const SumsFrame& frame) {
+    if (!send_frame(stream, frame)) throw Cancelled();
+    rest.first = frame.rounds.end;
+  };
+  stream.attend(view, [&] { send({.rounds = {rest.first, rest.first}}); });
   do {
-    RoundRange ready = overlap(rest, {0, view.final_below});
-    do {
-      if (!ready.empty()) ready.first = reader.catalog().next_occupied(ready);
-      reader.read_some(view, {ready.first, ready.first + std::min(ready.size(), most_rounds)}, table);
-      if (!send_table(stream, table, frame)) return;
-      rest.first = ready.first = table.rounds.end;
-    } while (!ready.empty());
-    most_rounds = most_rounds_for_follower(view);
+    const Round before = rest.first;
+    listing.choose(store::Columns::first(view.campus().series.size()));
+    const Round end = listing.list_final(view, rest, [&](const Item& item) {
+      if (item.rounds.first < rest.first) return true;
+      view.step();
+      send(frame_from(item));
+      return true;
+    });
+    if (rest.first == before || rest.first != end) send({.rounds = {end, end}});
   } while (!rest.empty() && stream.wait(view));
 }
 
@@ -64,11 +69,11 @@ bool Stream::send(std::string_view bytes) {
 bool Stream::wait(View& view, std::chrono::milliseconds patience) {
   pace_.rest();
   const Round final_below = view.final_below;
-  View next = backend_.catalog().wait_for_final(final_below, std::chrono::microseconds(patience).count());
+  View next = backend_.store.wait_for_final(final_below, std::chrono::microseconds(patience).count());
   if (cancellation_.stop_requested() || next.final_below < final_below) return false;
   if (next.final_below == final_below) {
     if (!backend_.host.read_barrier(Backend::barrier_timeout)) return false;
-    next = backend_.catalog().view();
+    next = backend_.store.view();
   }
   next.pace = view.pace;
   view = std::move(next);
@@ -93,33 +98,38 @@ void Streams::events(const Backend& backend, const HttpRequest& request, HttpRes
   Pace pace(backend.store.turns(), request.cancellation);
   view.pace = &pace;
   view.step();
-  const Query query(request, backend.store, view, {"follow"});
+  const Query query(request, view, {"follow"});
   if (query.format == Format::packed) throw UserError("events are text: ask /v1/results for packed rows");
-  const bool follows = flag_parameter(request, "follow", true);
-  const auto writer = std::make_shared<EventWriter>(backend, query, view);
-  open(
-      backend, request, "text/event-stream", [=](Stream& stream) { writer->write(stream, follows); },
-      response);
+  std::shared_ptr<EventWriter> writer;
+  if (follows_complete_rows(request)) {
+    writer = std::make_shared<CompleteEvents>(backend, query, view);
+  } else {
+    writer = std::make_shared<RoundEvents>(backend, query, view, flag_parameter(request, "follow", true));
+  }
+  open(backend, request, "text/event-stream", [=](Stream& stream) { writer->write(stream); }, response);
 }
 
 void Streams::sums(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"from", "to", "notices", "legend"});
   const View view = backend.current_view();
   if (flag_parameter(request, "legend", false)) {
-    const Reading reading(backend, request);
+    const Reading reading(backend, request, {});
     return response.set_content(sums_legend(reading.view().campus()), routes::json_type);
   }
   if (flag_parameter(request, "notices", false)) {
     open(
-        backend, request, routes::binary_type, [view](Stream& stream) { write_notices(stream, view); },
-        response);
+        backend, request, routes::binary_type,
+        [&backend](Stream& stream) { write_notices(stream, backend.store.view()); }, response);
     return;
   }
-  const RoundRange rounds = rounds_of(request, view.first_round, view);
-  const RoundReader& reader = backend.store.reader();
+  const RoundRange rounds = rounds_of(request, view.first_round);
+  const Listing listing(0, {}, &backend.room.spare_bytes);
+  listing.require_start(view, rounds);
+  // A view that the stream kept would keep old files from being freed.
+  const auto first_view = std::make_shared<View>(view);
   open(
       backend, request, routes::binary_type,
-      [=, &reader](Stream& stream) { write_sums(stream, reader, view, rounds); }, response);
+      [=](Stream& stream) { write_sums(stream, listing, std::move(*first_view), rounds); }, response);
 }
 
 }  // namespace grove

@@ -9,7 +9,7 @@
 
 namespace grove {
 
-// An open answer to one reader. Each reads the log at its own pace, so a slow one holds up nothing.
+// An open answer to one reader. Each reads at its own pace, so a slow one holds up nothing.
 class Stream {
  public:
   using Clock = std::chrono::steady_clock;
@@ -43,7 +43,7 @@ class Stream {
 // The routes whose answers stay open.
 class Streams {
  public:
-  // Each reads and formats the log for itself, so their work is bounded like that of queries.
+  // Each reads and formats for itself, so their work is bounded like that of queries.
   static constexpr std::size_t max_streams = 32;
 
   void events(const Backend& backend, const HttpRequest& request, HttpResponse& response);

@@ -2,14 +2,26 @@
 
 #include "base/bytes.h"
 #include "model/campus/campus.h"
-#include "results/totals.h"
+#include "store/cells.h"
 
 // The frames of /v1/sums, which docs/dev/results.md describes.
 namespace grove {
 
 inline constexpr std::size_t max_sums_frame_bytes = std::size_t{256} << 20;
 
-void append_sums_frame(const RoundTable& table, Bytes& out);
+// The sums of every series in consecutive rounds.
+struct SumsFrame {
+  RoundRange rounds;
+  std::size_t series_count = 0;
+  std::span<const store::Sums> cells;
+
+  // By SeriesId.
+  std::span<const store::Sums> row(Round round) const {
+    return cells.subspan((round - rounds.first) * series_count, series_count);
+  }
+};
+
+void append_sums_frame(const SumsFrame& frame, Bytes& out);
 
 // As JSON: the series of each cell, and what its steps are worth.
 std::string sums_legend(const Campus& campus);
@@ -19,12 +31,13 @@ class SumsFrameReader {
  public:
   void feed(ByteView bytes);
   // The next whole frame, valid until the next call, or null. Throws MalformedInput.
-  const RoundTable* next();
+  const SumsFrame* next();
 
  private:
   Bytes buffer_;
   std::size_t taken_ = 0;
-  RoundTable table_;
+  std::vector<store::Sums> cells_;
+  SumsFrame frame_;
 };
 
 }  // namespace grove

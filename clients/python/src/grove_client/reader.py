@@ -79,24 +79,28 @@ class Reader:
     def follow(self, query: Query = Query(), *, patience_s: Optional[float] = None) -> Iterator[Update]:
         """Each final round once and in order, and provisional ones as they come, until the query's end.
 
+        With `complete_only`, each row once, as soon as it is complete.
         It waits out any outage, or raises Unavailable after `patience_s` of one.
         """
-        resume_from: Optional[int] = None
+        parameters = query.parameters()
+        position: Optional[str] = None
         heard_at_s = time.monotonic()
         while True:
-            headers = {} if resume_from is None else {"Last-Event-ID": str(resume_from)}
+            headers = {} if position is None else {"Last-Event-ID": position}
             try:
-                with self._replicas.open("/v1/events", query.parameters(), headers, STREAM_SILENCE_S) as body:
+                with self._replicas.open("/v1/events", parameters, headers, STREAM_SILENCE_S) as body:
                     for kind, event_id, data in _events(body):
-                        resume_from = int(event_id) if event_id else resume_from
+                        position = event_id.decode() or position
                         if kind == "end":
                             return
+                        if kind == "to":
+                            parameters["to"] = int(data)
                         if kind == "hint":
                             _warn(data.decode(errors="replace"))
                         if kind == "failure":
                             raise GroveError(f"the stream cannot go on: {data.decode()}")
-                        if kind in ("final", "provisional"):
-                            yield Update(kind == "final", read_rows(json.loads(data)), resume_from)
+                        if kind in ("final", "provisional", "complete"):
+                            yield _update(read_rows(json.loads(data)), position)
                         heard_at_s = time.monotonic()
                 problem = "the stream was closed"
             except PASSING_FAILURES as error:
@@ -116,6 +120,13 @@ class Reader:
             parameters["from"] = headers["Grove-Next-From"]
             if "Grove-Next-To" in headers:  # Or `last` would take in the rounds that came meanwhile.
                 parameters["to"] = headers["Grove-Next-To"]
+
+
+def _update(rows: list[Row], position: Optional[str]) -> Update:
+    update = Update(all(row.status == "final" for row in rows), rows,
+                    int(position) if position and position.isdigit() else None)
+    update.position = position
+    return update
 
 
 def _warn(hint: str) -> None:

@@ -2,7 +2,7 @@
 from dataclasses import dataclass, field
 from datetime import datetime
 from decimal import Decimal
-from typing import Any, Mapping, NamedTuple, Optional, Sequence, Union
+from typing import Any, Literal, Mapping, NamedTuple, Optional, Sequence, Union
 
 Names = Union[str, Sequence[str]]
 
@@ -14,7 +14,7 @@ def _listed(names: Names) -> Sequence[str]:
 @dataclass(frozen=True, kw_only=True)
 class Query:
     """Which rows to read. docs/http-api.md#choosing-rows has the meanings."""
-    from_round: Optional[int] = None
+    from_round: Union[int, str, None] = None  # Or an update's `position`.
     to_round: Optional[int] = None  # The round after the last.
     since: Union[datetime, str, float, None] = None
     until: Union[datetime, str, float, None] = None
@@ -25,6 +25,10 @@ class Query:
     window: Optional[str] = None
     time_zone: Optional[str] = None  # Of days, weeks, and times without one, such as "Europe/Brussels".
     final_only: bool = False
+    complete_only: bool = False
+    top: Optional[int] = None  # Only so many rows of each metric, over the whole range or in each window.
+    by: Optional[Literal["mean", "variance"]] = None
+    order: Optional[Literal["highest", "lowest"]] = None
 
     def _time_parameter(self, when: Union[datetime, str, float, None]) -> Union[str, float, None]:
         if not isinstance(when, datetime):
@@ -44,7 +48,9 @@ class Query:
             "tag": [f"{name}={value}" for name, values in self.tags.items() for value in _listed(values)],
             "group_by": None if self.group_by is None else ",".join(_listed(self.group_by)),
             "window": self.window, "time_zone": self.time_zone,
-            "status": "final" if self.final_only else None}
+            "status": "final" if self.final_only else None,
+            "complete": "true" if self.complete_only else None,
+            "top": self.top, "by": self.by, "order": self.order}
         return {name: value for name, value in given.items() if value is not None}
 
 
@@ -78,11 +84,15 @@ class Row:
         return max(0, self.expected - self.count)
 
 
-class Update(NamedTuple):
-    """The rows of one round or window, from a stream."""
+class _UpdateFields(NamedTuple):
     is_final: bool
     rows: list[Row]
     resume_from: Optional[int]  # Give it as `from_round` to carry on after this update.
+
+
+class Update(_UpdateFields):
+    """The rows of one round or window, from a stream. With `complete_only`, of any rounds or windows."""
+    position: Optional[str] = None  # Like `resume_from`, and also there while some series are behind others.
 
 
 class MissingSensor(NamedTuple):

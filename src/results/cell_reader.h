@@ -1,0 +1,31 @@
+#pragma once
+
+#include "results/view.h"
+#include "store/query.h"
+
+// The one way from a view to its cells, for every route. Any thread may call these. They take the view's
+// steps, and throw store::RoundsDropped, store::DamagedBlock and Cancelled.
+namespace grove {
+
+using store::intersection;
+
+// These replace `out` with a row for each round, or for each window. Windows are in order and do not overlap.
+void read_rounds(const View& view, const store::Columns& columns, const RoundSet& rounds, store::Table& out);
+void read_windows(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,
+                  store::Table& out);
+
+// The first of these rounds with a reading. Among dropped rounds, the first whose minute or hour has one.
+std::optional<Round> first_occupied(const View& view, RoundRange rounds);
+// The last of these rounds that is kept and has a reading.
+std::optional<Round> last_occupied(const View& view, RoundRange rounds);
+// Those of these rounds that are kept and have a reading, or the first `most` of them.
+RoundSet occupied(const View& view, RoundRange rounds, std::size_t most);
+// The open rounds whose results the entries after `index` may have changed.
+RoundSet changed_since(const View& view, LogIndex index);
+
+// The last round with a reading, final or not, leaving out those of wrong clocks.
+std::optional<Round> newest_round(const View& view);
+// The end of that round or of the final ones, whichever is later.
+Round newest_end(const View& view);
+
+}  // namespace grove
