@@ -25,6 +25,10 @@ paths:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/time_zone"
         - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/complete"
+        - $ref: "#/components/parameters/top"
+        - $ref: "#/components/parameters/by"
+        - $ref: "#/components/parameters/order"
         - $ref: "#/components/parameters/format"
         - name: limit
           in: query
@@ -90,6 +94,8 @@ paths:
         again when it gains readings. `end` closes a stream that has reached `to`, and `failure` one that cannot go on.
         A replica that loses touch with the others
         closes its streams. With no `from`, `since` or `last`, the stream starts at the oldest round kept.
+        If it follows with `complete=true` and without `status=final`, its rows come in events `complete`: each row once, as soon as it is
+        complete. Such an event may hold several rounds, and the stream's ids are then any text.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -102,6 +108,10 @@ paths:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/time_zone"
         - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/complete"
+        - $ref: "#/components/parameters/top"
+        - $ref: "#/components/parameters/by"
+        - $ref: "#/components/parameters/order"
         - $ref: "#/components/parameters/format"
         - name: follow
           in: query
@@ -109,7 +119,7 @@ paths:
             If false, the stream ends after the results that exist now, and provisional events have ids too.
             With `last` or `window=all` it opens with an event `to`, whose data is the `to` to resume with.
           schema: {type: boolean, default: true}
-        - {name: Last-Event-ID, in: header, description: Replaces `from`., schema: {type: integer}}
+        - {name: Last-Event-ID, in: header, description: Replaces `from`., schema: {type: string}}
       responses:
         "200": {description: The stream., content: {text/event-stream: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -375,7 +385,10 @@ components:
     bearer: {type: http, scheme: bearer}
   parameters:
     from:
-      {name: from, in: query, description: The first round. Default is the oldest kept., schema: {type: integer}}
+      name: from
+      in: query
+      description: The first round, or on a stream an event's id. Default is the oldest kept.
+      schema: {oneOf: [{type: integer}, {type: string}]}
     to: {name: to, in: query, description: The round after the last., schema: {type: integer}}
     since:
       name: since
@@ -421,6 +434,20 @@ components:
       in: query
       description: With `final`, provisional rows are left out, and `last` and `all` end at the newest final round. With an end of its own, `all` has no row until that end is final.
       schema: {type: string, enum: [any, final], default: any}
+    complete:
+      name: complete
+      in: query
+      description: Only rows to which no reading can still be added.
+      schema: {type: boolean, default: false}
+    top:
+      name: top
+      in: query
+      description: Only so many rows of each metric and unit in each window, in order of rank. It makes `all` the default `window`.
+      schema: {type: integer, minimum: 1}
+    by:
+      {name: by, in: query, description: What `top` ranks by., schema: {type: string, enum: [mean, variance], default: mean}}
+    order:
+      {name: order, in: query, description: Which rows `top` keeps., schema: {type: string, enum: [highest, lowest], default: highest}}
     format:
       name: format
       in: query
