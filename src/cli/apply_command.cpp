@@ -15,6 +15,7 @@ void run_apply(const Deployment& deployment, const admin::ApplyOptions& options)
     fmt::print("The campus is now at version {}.\n", applied.version);
   }
   for (const std::string& change : applied.changes) fmt::print("  {}\n", change);
+  for (const std::string& note : applied.gateway_notes) fmt::print("The {}.\n", note);
   print_bundles(applied.to_install);
 }
 

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "admin/provision/gateway_plan.h"
 #include "base/errors.h"
 #include "cli/command.h"
 #include "model/campus/campus_file.h"
@@ -44,6 +45,8 @@ class CampusOutput {
   // Writes only what loads.
   void write(const std::string& json) const {
     const Campus campus = parse_campus(json);
+    for (const std::string& note : admin::GatewayPlan(campus).notes())
+      fmt::print(stderr, "grove: {}\n", note);
     std::ofstream named;
     if (!path_.empty()) named.open(path_, std::ios::binary);
     if (!((path_.empty() ? std::cout : named) << json << std::flush)) {

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "admin/provision/gateway_plan.h"
 #include "admin/provision/real_deployment.h"
 #include "cli/command.h"
 #include "protocol/consensus/quorum.h"
@@ -23,6 +24,8 @@ void run_init(const InitArguments& arguments) {
         "If this deployment has never run, run `grove found --dir {0}` instead of the restore.\n",
         arguments.dir);
   } else if (outcome == admin::InitOutcome::bundles) {
+    const Campus campus = Deployment(arguments.dir).campus();
+    for (const std::string& note : admin::GatewayPlan(campus).notes()) fmt::print("The {}.\n", note);
     fmt::print(
         "Run `grove install` on each machine, with its file from {0}/bundles, and then `grove status --dir "
         "{0}`.\n"

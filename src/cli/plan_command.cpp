@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "admin/provision/gateway_plan.h"
 #include "cli/command.h"
 #include "nodes/api/phrases.h"
 #include "planner/assessment.h"
@@ -14,6 +15,7 @@ namespace grove::cli {
 namespace {
 
 using Json = nlohmann::json;
+using WeakGateways = std::vector<admin::GatewayPlan::WeakPoint>;
 
 constexpr std::size_t max_listed = 12;  // --json lists them all.
 
@@ -128,8 +130,9 @@ void print(const Case& studied) {
   });
 }
 
-void print(const Case& studied, const std::vector<WeakPoint>& points) {
-  fmt::print("Single points of failure:{}\n", points.empty() ? " none" : "");
+void print(const Case& studied, const std::vector<WeakPoint>& points, const WeakGateways& gateways) {
+  fmt::print("Single points of failure:{}\n", points.empty() && gateways.empty() ? " none" : "");
+  print_list(gateways, [](const auto& point) { return admin::describe(point); });
   print_list(points, [&](const WeakPoint& point) {
     if (point.kind == WeakPoint::Kind::relay) {
       return fmt::format("relay {} cuts off {} sensors", studied.name(point.id), point.sensors);
@@ -151,12 +154,18 @@ void run(const Options& options) {
   const bool names_weak_points = options.what_if || changed;
   const auto points =
       names_weak_points ? single_points_of_failure(last.campus, last.rates) : std::vector<WeakPoint>();
+  const auto gateways = names_weak_points ? admin::GatewayPlan(last.campus).weak_points() : WeakGateways();
 
   if (options.json) {
     Json json = to_json(stated);
     if (changed) json["what_if"] = to_json(*changed);
     if (names_weak_points) json["single_points_of_failure"] = Json::array();
     for (const WeakPoint& point : points) json["single_points_of_failure"].push_back(to_json(last, point));
+    if (names_weak_points) json["weak_gateways"] = Json::array();
+    for (const auto& [gateway, host, has_one_copy, reason] : gateways) {
+      json["weak_gateways"].push_back(
+          {{"gateway", gateway}, {"host", host}, {"copies", has_one_copy ? 1 : 2}, {"reason", reason}});
+    }
     return fmt::print("{}\n", json.dump());
   }
   print(stated);
@@ -164,7 +173,7 @@ void run(const Options& options) {
     fmt::print("\nWith the changes:\n");
     print(*changed);
   }
-  if (names_weak_points) print(last, points);
+  if (names_weak_points) print(last, points, gateways);
 }
 
 const Command plan_command([](CLI::App& grove) {

@@ -28,6 +28,13 @@ std::vector<std::string> words_of(std::string_view text) {
   return words;
 }
 
+// One machine, to which Grove adds a reserve, or several, or one and the word "only".
+void read_hosts(std::string_view cell, GatewayEntry& gateway) {
+  gateway.hosts = split_list(cell, " ,;|");
+  if (gateway.hosts.size() == 1) gateway.host = std::exchange(gateway.hosts, {}).front();
+  if (!gateway.hosts.empty() && folded(gateway.hosts.back()) == "only") gateway.hosts.pop_back();
+}
+
 // Such as "collector-2", in the collector's own spelling.
 std::optional<std::string> replica_named(std::string_view name, const std::string& collector) {
   const std::string_view number = name.substr(name.find_last_not_of("0123456789") + 1);
@@ -66,8 +73,10 @@ void read_machine_list(const ImportOptions& options, const Spellings& nodes, Cam
     const std::string_view address = table.cell(row, columns.address);
     if (address.empty()) table.fail(row, fmt::format("{} has no address", shown(name)));
     if (const std::string_view segments = table.cell(row, columns.segments); !segments.empty()) {
-      file.gateways.push_back({std::string(name), std::string(address), split_list(segments, ",;|"),
-                               words_of(table.cell(row, columns.options))});
+      file.gateways.push_back({.name = std::string(name),
+                               .segments = split_list(segments, ",;|"),
+                               .options = words_of(table.cell(row, columns.options))});
+      read_hosts(address, file.gateways.back());
     } else if (const std::string* node = nodes.find(name)) {
       read_address(table, row, columns.address, *node, file);
     } else if (const auto replica = replica_named(name, file.collector)) {

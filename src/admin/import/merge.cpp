@@ -23,7 +23,7 @@ constexpr unsigned sensor_depth = 4;
 constexpr std::array always_listed{"metrics",       "metrics.min",   "metrics.max",      "metrics.resolution",
                                    "relays",        "links",         "links.a",          "links.b",
                                    "links.mbps",    "segments",      "segments.sensors", "sensors.metric",
-                                   "sensors.count", "gateways.host", "gateways.segments"};
+                                   "sensors.count", "gateways.host", "gateways.hosts",   "gateways.segments"};
 
 // A blank cell takes back the unit that a list gave, but not one that was written into the campus file. This
 // field of a sensor tells them apart.

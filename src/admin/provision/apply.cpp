@@ -8,6 +8,7 @@
 
 #include "admin/provision/campus_input.h"
 #include "admin/provision/edit_summary.h"
+#include "admin/provision/gateway_plan.h"
 #include "admin/provision/moved_segments.h"
 #include "admin/provision/provision.h"
 #include "admin/provision/rotation.h"
@@ -125,6 +126,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
 
   // All that can be refused is tried before the edit is committed.
   site.check(deployment, next);
+  if (edited && !deployment.is_lab()) applied.gateway_notes = GatewayPlan(next.campus()).notes();
   const std::optional<std::string> loss = results_deleted_by(current, next.campus());
   if (options.dry_run) {
     check_removed_segments(api, current, next.campus());

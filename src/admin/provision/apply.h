@@ -45,6 +45,7 @@ struct Applied {
   bool changed = false;
   std::vector<std::string> changes;  // Only in a dry run.
   std::vector<ChangedBundle> to_install;
+  std::vector<std::string> gateway_notes;
 };
 
 // `grove apply`. Commits an edited campus file to the running collector, then brings the directory and the

@@ -37,7 +37,9 @@ Entries addresses_of(const Campus& campus) { return campus.addresses; }
 Entries gateways_of(const Campus& campus) {
   Entries gateways;
   for (const GatewayEntry& gateway : campus.gateways)
-    gateways[gateway.name] = fmt::format("{} {} {}", gateway.host, gateway.segments, gateway.options);
+    gateways[gateway.name] =
+        fmt::format("{} {} {}", gateway.hosts.empty() ? gateway.host : fmt::to_string(gateway.hosts),
+                    gateway.segments, gateway.options);
   return gateways;
 }
 

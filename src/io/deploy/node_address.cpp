@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "io/deploy/settings.h"
+#include "model/campus/gateway_hosts.h"
 
 namespace grove {
 namespace {
@@ -30,10 +31,9 @@ std::optional<Endpoint> address_of(const Peer& relay, const Campus& campus, cons
 }  // namespace
 
 Endpoint parse_address(const std::string& node, const std::string& address) {
-  const bool bracketed = address.starts_with('[');
-  const std::size_t host_end = std::min(address.find(bracketed ? ']' : ':'), address.size());
-  Endpoint endpoint{bracketed ? address.substr(1, host_end - 1) : address.substr(0, host_end), default_port};
-  const std::string rest = address.substr(std::min(host_end + (bracketed ? 1 : 0), address.size()));
+  Endpoint endpoint{std::string(host_in(address)), default_port};
+  const std::size_t brackets = address.starts_with('[') ? 2 : 0;
+  const std::string rest = address.substr(std::min(endpoint.host.size() + brackets, address.size()));
   bool good = !endpoint.host.empty() && endpoint.host.find_first_of(" /") == std::string::npos;
   if (!rest.empty()) {
     const auto [end, error] = std::from_chars(rest.data() + 1, rest.data() + rest.size(), endpoint.port);
@@ -42,6 +42,11 @@ Endpoint parse_address(const std::string& node, const std::string& address) {
   if (good && endpoint.port > 0 && endpoint.port < UINT16_MAX) return endpoint;
   throw UserError(
       fmt::format(R"(the address of "{}" is "{}": write HOST, HOST:PORT or [IPV6]:PORT)", node, address));
+}
+
+std::string address_text(const Endpoint& endpoint) {
+  const bool is_ipv6 = endpoint.host.find(':') != std::string::npos;
+  return fmt::format("{}:{}", is_ipv6 ? '[' + endpoint.host + ']' : endpoint.host, endpoint.port);
 }
 
 NetworkSettings source_network_in(const Campus& campus, SegmentId segment, const Deployment& deployment) {

@@ -9,6 +9,7 @@ namespace grove {
 
 // An entry of the campus file's "addresses": HOST, HOST:PORT, [IPV6] or [IPV6]:PORT. Throws UserError.
 Endpoint parse_address(const std::string& node, const std::string& address);
+std::string address_text(const Endpoint& endpoint);
 
 // For a campus that may be newer than the directory. The segment's settings, with those of its relays added
 // that they lack and whose address is known. Throws UserError.

@@ -151,6 +151,13 @@ class CampusBuilder {
       if (!names.insert(gateway.name).second) subject.fail("another gateway has that name");
       if (gateway.segments.empty()) subject.fail("\"segments\" must list at least one");
       for (const std::string& segment : gateway.segments) subject.check_text(segment, "a segment");
+      if (gateway.hosts.size() > max_gateway_hosts)
+        subject.fail(fmt::format("\"hosts\" may list at most {}", max_gateway_hosts));
+      for (const std::string& host : gateway.hosts) {
+        subject.check_text(host, "a host");
+        if (std::ranges::count(gateway.hosts, host) > 1)
+          subject.fail(fmt::format("\"hosts\" has {} twice", shown(host)));
+      }
       for (const std::string& option : gateway.options) subject.check_text(option, "an option");
     }
     campus_.gateways = file_.gateways;

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -93,9 +94,12 @@ struct Link {
 // A `grove gateway` that a real deployment runs.
 struct GatewayEntry {
   std::string name;
-  std::string host;
+  std::string host;                   // It may get a reserve: see gateway_hosts.h.
   std::vector<std::string> segments;  // Names or patterns.
   std::vector<std::string> options;
+  std::vector<std::string> hosts;  // In place of `host`. It runs on just these.
+
+  std::span<const std::string> named_hosts() const { return hosts.empty() ? std::span(&host, 1) : hosts; }
 };
 
 // A source that is cut off gets no less time than one that is merely silent.

@@ -14,6 +14,7 @@ inline constexpr std::size_t max_ids = std::size_t{1} << 22;
 inline constexpr std::size_t max_sensors = 4'000'000;
 inline constexpr std::size_t max_series = 1'000'000;
 inline constexpr std::size_t max_relays = 100'000;
+inline constexpr std::size_t max_gateway_hosts = 8;
 inline constexpr std::size_t max_links = 1'000'000;
 inline constexpr std::size_t max_segments = 1'000'000;
 inline constexpr std::size_t max_metrics = 10'000;

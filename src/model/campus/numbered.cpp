@@ -78,6 +78,7 @@ class Encoder : ByteWriter {
     for (const auto& [id, name] : campus.lasting_names) put_all(id, name);
     if (format < 8) return;
     for (const Metric& metric : campus.metrics) put(metric.bands);
+    for (const GatewayEntry& gateway : campus.gateways) put(gateway.hosts);
   }
 
  private:
@@ -170,7 +171,10 @@ class Decoder : ByteReader {
     }
     if (format >= 3) add_calibrations();
     if (format >= 4) add_lasting_names();
-    if (format >= 8) add_bands();
+    if (format >= 8) {
+      add_bands();
+      for (GatewayEntry& gateway : campus_.gateways) gateway.hosts = texts();
+    }
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
     require_format(campus_.round_period >= min_round_period, "the stored round period is too short");
@@ -341,7 +345,9 @@ PackedSlice decode_slice(ByteReader& in) {
 // Programs of 0.3.0 read format 2. They must stop at a calibration, since they would not apply it.
 std::string encode_numbered(const Campus& campus) {
   if (campus.is_slice()) return encode_slice(packed(campus));
-  if (campus.has_bands()) return encode_in(format_version, campus);
+  const auto has_hosts = [](const GatewayEntry& gateway) { return !gateway.hosts.empty(); };
+  if (campus.has_bands() || std::ranges::any_of(campus.gateways, has_hosts))
+    return encode_in(format_version, campus);
   if (!campus.lasting_names.empty()) return encode_in(last_format_without_bands, campus);
   return encode_in(std::ranges::any_of(campus.sensors, is_calibrated) ? 3 : 2, campus);
 }

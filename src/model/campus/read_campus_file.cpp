@@ -35,7 +35,7 @@ const Level metric_level{
     "a metric", {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s", "extremes", "bands"}};
 const Level link_level{"a link", {"a", "b", "mbps"}};
 const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
-const Level gateway_level{"a gateway", {"name", "host", "segments", "options"}};
+const Level gateway_level{"a gateway", {"name", "host", "hosts", "segments", "options"}};
 const Level sensor_level{"a sensor",
                          {"name", "metric", "count", "tags", "hold_s", "unit", "scale", "offset"}};
 
@@ -228,7 +228,15 @@ CampusFile::SegmentEntry read_segment(const Entry& entry) {
 }
 
 GatewayEntry read_gateway(const Entry& entry) {
-  return {entry.text("name"), entry.text("host"), entry.texts("segments"), entry.texts("options")};
+  GatewayEntry gateway{entry.text("name"), "", entry.texts("segments"), entry.texts("options")};
+  if (!entry.has("hosts")) {
+    gateway.host = entry.text("host");
+    return gateway;
+  }
+  if (entry.has("host")) entry.fail(R"(give "host" or "hosts", and not both)");
+  gateway.hosts = entry.texts("hosts");
+  if (gateway.hosts.empty()) entry.fail(R"("hosts" must list at least one)");
+  return gateway;
 }
 
 [[noreturn]] void refuse_size(std::string_view what) {

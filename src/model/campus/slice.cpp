@@ -2,6 +2,7 @@
 
 #include <queue>
 
+#include "model/campus/gateway_hosts.h"
 #include "model/campus/limits.h"
 #include "model/campus/numbering.h"
 #include "model/campus/packed_slice.h"
@@ -130,7 +131,7 @@ class Slicer::Builder {
 
   // Its other options and patterns may name things of other sites.
   void add_gateway(const Slicer& from, const GatewayEntry& gateway, const SegmentIds& shared) {
-    GatewayEntry entry{gateway.name, gateway.host};
+    GatewayEntry entry{.name = gateway.name, .host = gateway.host, .hosts = gateway.hosts};
     std::vector<SensorId> sensors;
     const std::vector<std::string> patterns = sensor_patterns(gateway);
     for (const SegmentId id : shared) {
@@ -169,10 +170,12 @@ Slicer::Slicer(const Campus& campus)
     const std::string_view name = campus.lasting_name(id);
     if (sensor.retired() || ids_by_lasting_name_.contains(name)) ids_by_lasting_name_[name].push_back(id);
   });
+  const ReserveChoice choice(campus, index_);
   for (const GatewayEntry& gateway : campus.gateways) {
+    const std::vector<std::string_view> hosts = choice.hosts_of(gateway);
     for (const SegmentId id : index_.matching(gateway.segments)) {
       gateways_by_segment_[id].push_back(&gateway);
-      segments_by_host_[gateway.host].insert(id);
+      for (const std::string_view host : hosts) segments_by_host_[host].insert(id);
     }
   }
 }

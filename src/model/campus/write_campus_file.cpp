@@ -87,9 +87,10 @@ std::string write_segment(const CampusFile::SegmentEntry& segment) {
 }
 
 std::string write_gateway(const GatewayEntry& gateway) {
-  return fmt::format(R"({{"name": {}, "host": {}, "segments": {}, "options": {}}})",
-                     json_string(gateway.name), json_string(gateway.host), write_names(gateway.segments),
-                     write_names(gateway.options));
+  const std::string hosts = gateway.hosts.empty() ? R"("host": )" + json_string(gateway.host)
+                                                  : R"("hosts": )" + write_names(gateway.hosts);
+  return fmt::format(R"({{"name": {}, {}, "segments": {}, "options": {}}})", json_string(gateway.name), hosts,
+                     write_names(gateway.segments), write_names(gateway.options));
 }
 
 }  // namespace

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace grove::admin {
+
+// The "options" of a campus's gateway, and what ties them to one machine.
+class GatewayOptions {
+ public:
+  explicit GatewayOptions(const std::vector<std::string>& words);
+
+  std::vector<std::string> words() const;
+  bool has(std::string_view name) const;
+  std::vector<std::string> values(std::string_view name) const;
+
+  // Each of these gives the first option of its kind with its value, or nothing.
+  std::optional<std::string> file() const;
+  std::optional<std::string> local_broker() const;
+  // One that listens on an address that is neither every machine's nor one of these.
+  std::optional<std::string> address_beyond(const std::vector<std::string_view>& hosts) const;
+
+  // On which its inputs listen.
+  std::vector<std::uint16_t> ports() const;
+  // It listens on `host` where it would on another of `hosts`.
+  GatewayOptions moved_to(std::string_view host, const std::vector<std::string_view>& hosts) const;
+  GatewayOptions without_inputs() const;
+
+ private:
+  struct Option {
+    std::string name;
+    std::vector<std::string> values;
+    bool is_joined = false;  // As in --name=value.
+  };
+
+  template <class Test>
+  std::optional<std::string> first(Test test) const;
+
+  std::vector<Option> options_;
+};
+
+}  // namespace grove::admin

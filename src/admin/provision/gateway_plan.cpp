@@ -1,0 +1,185 @@
+#include "admin/provision/gateway_plan.h"
+
+#include <fmt/format.h>
+
+#include <boost/crc.hpp>
+#include <charconv>
+
+#include "io/deploy/node_address.h"
+#include "model/campus/modbus_point.h"
+
+namespace grove::admin {
+namespace {
+
+constexpr std::uint16_t first_copy_port = 7420;
+constexpr unsigned copy_ports = 50;
+
+std::uint16_t port_in(std::string_view address) {
+  std::uint16_t port = 0;
+  std::from_chars(address.data() + (address.rfind(':') + 1), address.data() + address.size(), port);
+  return port;
+}
+
+// It starts by the name, since a gateway that some edit has removed may still be handing over on its port.
+std::uint16_t take_copy_port(const std::string& name, std::set<std::uint16_t>& taken) {
+  boost::crc_32_type hash;
+  hash.process_bytes(name.data(), name.size());
+  for (unsigned step = 0;; ++step) {
+    const auto port = static_cast<std::uint16_t>(
+        first_copy_port + (step < copy_ports ? (hash() % copy_ports + step) % copy_ports : step));
+    if (taken.insert(port).second) return port;
+  }
+}
+
+bool is_numeric(std::string_view host) {
+  return host.find(':') != std::string_view::npos ||
+         host.find_first_not_of("0123456789.") == std::string_view::npos;
+}
+
+std::optional<std::string> local_device_of(const GatewayEntry& gateway, const Campus& campus,
+                                           const SegmentIndex& index) {
+  const GatewayOptions options(gateway.options);
+  if (options.has("--modbus")) {
+    for (const SegmentId id : index.matching(gateway.segments)) {
+      const Segment& segment = campus.segments[id];
+      for (const SensorId sensor : segment.sensors) {
+        const auto point = modbus_point_of(campus.tag_sets[campus.sensors[sensor].own_tags], segment.tags);
+        if (point && names_loopback(point->host)) return "the Modbus device at " + point->host;
+      }
+    }
+  }
+  return options.local_broker();
+}
+
+}  // namespace
+
+GatewayPlan::GatewayPlan(const Campus& campus) {
+  if (campus.gateways.empty()) return;
+  const SegmentIndex index(campus);
+  const ReserveChoice choice(campus, index);
+  add_nodes(campus);
+  // Each gateway's first host has the first right to its ports.
+  for (const GatewayEntry& gateway : campus.gateways) {
+    const std::vector<std::string_view> named(gateway.named_hosts().begin(), gateway.named_hosts().end());
+    add(named.front(), {&gateway, GatewayOptions(gateway.options).moved_to(named.front(), named)});
+  }
+  for (const GatewayEntry& gateway : campus.gateways) {
+    if (const std::vector<std::string_view> hosts = choice.hosts_of(gateway); hosts.size() > 1) {
+      add_other_hosts(gateway, hosts, local_device_of(gateway, campus, index));
+    } else {
+      weak_points_.push_back({gateway.name, std::string(hosts.front()), true,
+                              gateway.hosts.empty()
+                                  ? R"(no other machine is sure to be at its site, so name two in "hosts")"
+                                  : R"("hosts" names no other machine)"});
+    }
+  }
+  std::ranges::stable_partition(weak_points_, &WeakPoint::has_one_copy);
+}
+
+void GatewayPlan::add_nodes(const Campus& campus) {
+  for (const auto& [node, address] : campus.addresses) {
+    const Endpoint endpoint = parse_address(node, address);
+    MachineUse& machine = machines_[endpoint.host];
+    machine.has_node = true;
+    // A replica's API takes the next.
+    machine.ports.insert({endpoint.port, static_cast<std::uint16_t>(endpoint.port + 1)});
+  }
+}
+
+void GatewayPlan::add(std::string_view host, Process process) {
+  MachineUse& machine = machines_[std::string(host)];
+  for (const std::uint16_t port : process.options.ports()) machine.ports.insert(port);
+  for (const std::string& address : process.options.values("--copy-address"))
+    machine.ports.insert(port_in(address));
+  machine.processes.push_back(std::move(process));
+}
+
+// Why the gateway could not start there with its inputs.
+std::optional<std::string> GatewayPlan::bar_to_inputs(const GatewayEntry& gateway,
+                                                      const std::vector<std::string_view>& hosts,
+                                                      std::string_view host) {
+  const GatewayOptions options(gateway.options);
+  // Whoever names a host puts the files there.
+  if (const auto file = options.file(); file && gateway.hosts.empty())
+    return *file + " names a file of that machine";
+  if (const auto address = options.address_beyond(hosts)) return *address + " is an address of that machine";
+  for (const std::uint16_t port : options.ports()) {
+    if (machines_[std::string(host)].ports.contains(port))
+      return fmt::format("its port {} is taken on {}", port, host);
+  }
+  return std::nullopt;
+}
+
+void GatewayPlan::add_other_hosts(const GatewayEntry& gateway, const std::vector<std::string_view>& hosts,
+                                  const std::optional<std::string>& local_device) {
+  const GatewayOptions options(gateway.options);
+  const bool is_picked = gateway.hosts.empty();
+  std::optional<std::string> tie;
+  bool has_stand_in = false;
+  for (const std::string_view host : std::span(hosts).subspan(1)) {
+    tie = bar_to_inputs(gateway, hosts, host);
+    // A host that is named may have a broker of its own, in one cluster with the first's.
+    const bool has_inputs = !tie && !(local_device && is_picked);
+    if (!tie && local_device) tie = *local_device + " is on that machine";
+    has_stand_in |= !tie;
+    add(host,
+        {&gateway, has_inputs ? options.moved_to(host, hosts) : options.without_inputs(), is_picked || tie});
+  }
+  if (tie && !has_stand_in) weak_points_.push_back({gateway.name, std::string(hosts.front()), false, *tie});
+}
+
+std::vector<std::string> GatewayPlan::hosts() const {
+  std::vector<std::string> hosts;
+  for (const auto& [host, machine] : machines_) {
+    if (!machine.processes.empty()) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+std::vector<Unit> GatewayPlan::units_at(const std::string& host, const std::vector<Unit>& earlier) const {
+  const auto machine = machines_.find(host);
+  if (machine == machines_.end()) return {};
+  std::set<std::uint16_t> taken = machine->second.ports;
+  std::map<std::string, std::uint16_t> kept;
+  for (const Unit& unit : earlier) {
+    if (unit.program == "gateway" && !unit.address.empty() && taken.insert(port_in(unit.address)).second)
+      kept[unit.instance] = port_in(unit.address);
+  }
+  std::vector<Unit> units;
+  for (const auto& [gateway, options, is_reserve] : machine->second.processes) {
+    Unit& unit = units.emplace_back(
+        Unit{.program = "gateway", .instance = instance_for(gateway->name), .arguments = gateway->segments});
+    std::ranges::copy(options.words(), std::back_inserter(unit.arguments));
+    unit.arguments.insert(unit.arguments.end(), {"--name", gateway->name});
+    if (is_reserve) unit.arguments.emplace_back("--reserve");
+    if (options.has("--copy-address")) continue;
+    const std::uint16_t port =
+        kept.contains(unit.instance) ? kept[unit.instance] : take_copy_port(gateway->name, taken);
+    // Otherwise the host may be a name that only ssh knows, or an address that a router translates.
+    const bool is_own_address = machine->second.has_node || (!gateway->hosts.empty() && is_numeric(host));
+    unit.address = is_own_address ? address_text({host, port}) : std::to_string(port);
+    unit.arguments.insert(unit.arguments.end(), {"--copy-address", unit.address});
+  }
+  return units;
+}
+
+std::vector<std::string> GatewayPlan::notes() const {
+  std::vector<std::string> notes;
+  for (const bool has_one_copy : {true, false}) {
+    const auto count = std::ranges::count(weak_points_, has_one_copy, &WeakPoint::has_one_copy);
+    if (count == 0) continue;
+    notes.push_back(describe(*std::ranges::find(weak_points_, has_one_copy, &WeakPoint::has_one_copy)));
+    if (count > 1) notes.back() += fmt::format(". `grove plan --what-if` has {} more like it", count - 1);
+  }
+  return notes;
+}
+
+std::string describe(const GatewayPlan::WeakPoint& point) {
+  if (point.has_one_copy)
+    return fmt::format("gateway {} has one copy of its readings, on {}: {}", point.gateway, point.host,
+                       point.reason);
+  return fmt::format("gateway {} has two copies, but takes no readings without {}: {}", point.gateway,
+                     point.host, point.reason);
+}
+
+}  // namespace grove::admin

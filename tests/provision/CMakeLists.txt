@@ -1,0 +1,1 @@
+grove_test(provision grove_provision)
