@@ -7,8 +7,8 @@
 namespace grove {
 
 DecodedEntry ChapterDecoder::decode(const Chapter& chapter, LogIndex index, ByteView bytes,
-                                    const Campus* campus) {
-  LogEntry entry = reader_.read(bytes, campus);
+                                    const Campus* /*campus*/) {
+  LogEntry entry = reader_.read(bytes);
   const auto is_rejected = [&](std::uint32_t position) {
     return std::ranges::binary_search(chapter.rejected, Chapter::Rejection{index, position});
   };

@@ -67,13 +67,14 @@ std::shared_ptr<const Campus> a_campus_of(const fs::path& data_dir,
   if (const std::optional<Checkpoint> checkpoint = log.load_checkpoint(log.last().index)) {
     Ledger ledger;
     ByteReader in(checkpoint->state);
-    reader.load(in, ledger.load_checkpoint(in));
+    ledger.load_checkpoint(in);
+    reader.load(in);
     campus = ledger.campus();
     index = checkpoint->position.index + 1;
   }
   for (bool is_found = campus && fits(*campus); !is_found && index <= log.last().index; ++index) {
     log.read(index, index + 1, [&](LogIndex, ByteView entry) {
-      for (const auto& command : reader.read(entry, campus.get()).commands) {
+      for (const auto& command : reader.read(entry).commands) {
         if (const auto* const set = std::get_if<SetCampus>(&command)) {
           campus = set->campus;
           is_found = is_found || fits(*campus);

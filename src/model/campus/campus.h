@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,8 +27,10 @@ struct Metric {
   Decimal resolution;
   std::uint64_t steps = 0;  // A reading is a whole number from 0 to steps.
   std::vector<Decimal> error_codes;
-  Decimal max;                // As the file gives it: less than one step above the highest reading.
-  bool has_extremes = false;  // "extremes"
+  Decimal max;                 // As the file gives it: less than one step above the highest reading.
+  bool has_extremes = false;   // "extremes"
+  std::vector<Decimal> bands;  // The edges between them, as the file gives them.
+  std::vector<std::uint64_t> band_edges;  // For each of those, the least reading that is not below it.
 };
 
 struct Series {
@@ -91,9 +94,12 @@ struct Link {
 // A `grove gateway` that a real deployment runs.
 struct GatewayEntry {
   std::string name;
-  std::string host;
+  std::string host;                   // It may get a reserve: see gateway_hosts.h.
   std::vector<std::string> segments;  // Names or patterns.
   std::vector<std::string> options;
+  std::vector<std::string> hosts;  // In place of `host`. It runs on just these.
+
+  std::span<const std::string> named_hosts() const { return hosts.empty() ? std::span(&host, 1) : hosts; }
 };
 
 // A source that is cut off gets no less time than one that is merely silent.
@@ -131,6 +137,9 @@ struct Campus {
   }
   const Metric& metric_of(SensorId sensor) const { return metrics[series[sensors[sensor].series].metric]; }
   bool has_extremes() const { return std::ranges::any_of(metrics, &Metric::has_extremes); }
+  bool has_bands() const {
+    return std::ranges::any_of(metrics, [](const Metric& metric) { return !metric.bands.empty(); });
+  }
 };
 
 // Reads a campus file as users write it. Throws UserError naming the entry and the cause.

@@ -31,11 +31,11 @@ struct Level {
 const Level campus_level{"the campus",
                          {"name", "origin", "round_ms", "grace_s", "outage_s", "retention_s", "metrics",
                           "group_by", "collector", "relays", "links", "segments", "addresses", "gateways"}};
-const Level metric_level{"a metric",
-                         {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s", "extremes"}};
+const Level metric_level{
+    "a metric", {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s", "extremes", "bands"}};
 const Level link_level{"a link", {"a", "b", "mbps"}};
 const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
-const Level gateway_level{"a gateway", {"name", "host", "segments", "options"}};
+const Level gateway_level{"a gateway", {"name", "host", "hosts", "segments", "options"}};
 const Level sensor_level{"a sensor",
                          {"name", "metric", "count", "tags", "hold_s", "unit", "scale", "offset"}};
 
@@ -197,7 +197,8 @@ CampusFile::MetricEntry read_metric(const Entry& entry) {
           entry.number("resolution"),
           entry.has("error_codes") ? entry.numbers("error_codes") : std::vector<Decimal>{},
           entry.duration("hold_s", 6),
-          entry.flag("extremes")};
+          entry.flag("extremes"),
+          entry.has("bands") ? entry.numbers("bands") : std::vector<Decimal>{}};
 }
 
 CampusFile::LinkEntry read_link(const Entry& entry) {
@@ -227,7 +228,15 @@ CampusFile::SegmentEntry read_segment(const Entry& entry) {
 }
 
 GatewayEntry read_gateway(const Entry& entry) {
-  return {entry.text("name"), entry.text("host"), entry.texts("segments"), entry.texts("options")};
+  GatewayEntry gateway{entry.text("name"), "", entry.texts("segments"), entry.texts("options")};
+  if (!entry.has("hosts")) {
+    gateway.host = entry.text("host");
+    return gateway;
+  }
+  if (entry.has("host")) entry.fail(R"(give "host" or "hosts", and not both)");
+  gateway.hosts = entry.texts("hosts");
+  if (gateway.hosts.empty()) entry.fail(R"("hosts" must list at least one)");
+  return gateway;
 }
 
 [[noreturn]] void refuse_size(std::string_view what) {

@@ -72,7 +72,13 @@ bool are_of_segment(const SensorSet& sensors, std::uint64_t digest, SegmentId se
 
 LeaseRun run_of(SensorId sensor, const Seat& seat, const Campus& campus) {
   const Metric& metric = campus.metric_of(sensor);
-  return {1, campus.sensors[sensor].series, metric.steps, seat.rounds.first, metric.has_extremes, seat.taken};
+  return {1,
+          campus.sensors[sensor].series,
+          metric.steps,
+          seat.rounds.first,
+          metric.has_extremes,
+          seat.taken,
+          metric.band_edges};
 }
 
 void bring_back_if_astray(SensorId sensor, const Leases::Context& context) {

@@ -82,7 +82,8 @@ bool Ledger::has_series_of(const Partial& partial) const {
   const Campus& current = *campus();
   return std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
     return part.series < current.series.size() &&
-           flagged_steps(part) == flagged_steps(current.metrics[current.series[part.series].metric]);
+           part ==
+               CoverSeries::of(part.series, part.count, current.metrics[current.series[part.series].metric]);
   });
 }
 
