@@ -5,7 +5,7 @@
 #include <array>
 #include <charconv>
 
-#include "clients/gateway/payloads/ready_mappings.h"
+#include "gateway/payloads/ready_mappings.h"
 #include "io/deploy/node_address.h"
 #include "model/campus/gateway_hosts.h"
 

@@ -420,7 +420,7 @@ void SourceSessions::request_grant(Session& session, Micros now) {
 }
 
 Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
-  if (session.standing == Standing::to_ask) request_grant(session, now);
+  if (session.hello && session.standing == Standing::to_ask) request_grant(session, now);
   if (now >= no_route_at && !std::exchange(session.told_no_route, true)) session.channel.send(NoRoute{});
   const Micros wake = session.told_no_route ? never : no_route_at;
 
