@@ -74,9 +74,11 @@ void Collector::apply(LogIndex index, ByteView bytes) {
   activity_.note_term(entry.term, entry.unix_time);
   ledger_.begin_entry(entry.format_version);
   ledger_.enter_term(entry.term, entry.unix_time);
+  tokens_.enter_history(history_of(entry.term));
   for (const Command& command : entry.commands) {
     outcomes.push_back(ledger_.apply(command, entry.unix_time));
     if (std::holds_alternative<SetPlan>(command)) detours_.on_plan(ledger_.plan());
+    if (const auto* change = std::get_if<ChangeToken>(&command)) tokens_.apply(*change);
     const auto position = static_cast<std::uint32_t>(outcomes.size() - 1);
     for_each_partial(command, [&](const Partial& partial) {
       if (std::get<bool>(outcomes.back())) activity_.on_partial(partial);
@@ -103,6 +105,7 @@ Bytes Collector::checkpoint() const {
   ledger_.save(out);
   reader_.save(out);
   activity_.save(out);
+  tokens_.save(out);
   return bytes;
 }
 
@@ -112,9 +115,15 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
   const std::uint64_t format_version = ledger_.load_checkpoint(in);
   reader_.load(in, format_version);
   activity_.load(in);
+  tokens_.load(in);
   detours_ = {};
   detours_.on_plan(ledger_.plan());
   host_.on_restored(index, ledger_);
+}
+
+bool Collector::propose_token(ChangeToken change) {
+  if (leads()) leader_->submit(std::move(change), {});
+  return leads();
 }
 
 bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal) {

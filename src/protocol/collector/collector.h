@@ -6,6 +6,7 @@
 #include "protocol/collector/detours.h"
 #include "protocol/collector/leader.h"
 #include "protocol/collector/outlier_watch.h"
+#include "protocol/collector/token_list.h"
 
 namespace grove {
 
@@ -29,11 +30,14 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   bool is_whole() const override { return host_.is_whole(); }
   bool can_apply() const override { return host_.can_apply(); }
 
-  // These two are false unless this replica leads. The change is made when ledger() shows it.
+  // These are false unless this replica leads. The change is made when ledger() shows it.
   // It is not made if it is withdrawn while it waits to go into the log.
   // Throws UserError for a campus that cannot follow the present one.
   bool propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal = {});
   bool propose_expiry(const SensorSet& sensors, std::stop_token withdrawal = {});
+
+  // Likewise, when tokens() shows it.
+  bool propose_token(ChangeToken change);
 
   struct SignOfLife {
     SegmentId segment = 0;
@@ -46,6 +50,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
 
   const Ledger& ledger() const { return ledger_; }
   const Activity& activity() const { return activity_; }
+  const TokenList& tokens() const { return tokens_; }
   LeaderStatus leader_status() const;
   // Empty unless this replica leads.
   std::vector<UseNews> link_use() const;
@@ -71,6 +76,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   CollectorHost& host_;
   Ledger ledger_;
   Activity activity_;
+  TokenList tokens_;
   Detours detours_;
   SampleBoard samples_;
   OutlierWatch outlier_watch_;

@@ -25,7 +25,9 @@ Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
       questions_(around_.committed, feed_, around_.mesh, around_.host, grace_) {}
 
 void Leader::submit(Command command, std::stop_token withdrawal) {
-  if (ahead().campus()) return questions_.add({std::move(command), std::move(withdrawal)});
+  // A revocation waits for no lease.
+  if (ahead().campus() && !std::holds_alternative<ChangeToken>(command))
+    return questions_.add({std::move(command), std::move(withdrawal)});
   feed_.add(std::move(command));
 }
 

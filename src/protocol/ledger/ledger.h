@@ -131,6 +131,7 @@ class Ledger {
   Grant run(const AttachSource& request, Micros unix_time);
   bool run(const Expire& command, Micros unix_time);
   bool run(const SetCampus& command, Micros unix_time);
+  static bool run(const ChangeToken&, Micros) { return true; }  // It is for the TokenList.
   bool run(const SetPlan& command, Micros unix_time);
   bool run(const FoundStrays& command, Micros unix_time);
   bool run(const DoubtClock& command, Micros unix_time);

@@ -111,8 +111,11 @@ LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
       case 7:
         entry.commands.emplace_back(decoded<AwaitEdit>(in));
         break;
-      default:
+      case 8:
         entry.commands.emplace_back(decoded<DoubtClock>(in));
+        break;
+      default:
+        entry.commands.emplace_back(decoded<ChangeToken>(in));
     }
   }
   require_format(in.done(), "a log entry has bytes left over");

@@ -9,6 +9,7 @@
 #include "model/moments/partial_codec.h"
 #include "model/moments/supplement.h"
 #include "planner/plan.h"
+#include "protocol/ledger/change_token.h"
 #include "protocol/ledger/partial_format_1.h"
 
 namespace grove {
@@ -68,7 +69,7 @@ struct DoubtClock {
 
 // The order is part of the stored format.
 using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, FoundStrays,
-                             AwaitEdit, DoubtClock>;
+                             AwaitEdit, DoubtClock, ChangeToken>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>
