@@ -1,0 +1,2 @@
+pkg_check_modules(REMOTE_READ_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL snappy re2)
+grove_module(remote_read grove_base PkgConfig::REMOTE_READ_LIBRARIES)
