@@ -46,6 +46,7 @@ class Membership {
 
   // For the journal.
   void ask(const journal::RosterRequest& request);
+  void ask_again() { is_due_ = true; }
   std::vector<journal::RosterAnswer> take_answers() { return std::exchange(answers_, {}); }
 
   // Makes a new question if one is due. `own` has all that only the host knows. With `is_urgent` one is due

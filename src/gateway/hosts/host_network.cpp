@@ -22,8 +22,9 @@ struct Greeting {
   journal::JournalId journal = 0;
   journal::HostName from;
   journal::HostName to;
+  bool is_knock = false;
 
-  GROVE_FIELDS(journal, from, to)
+  GROVE_FIELDS(journal, from, to, is_knock)
 };
 
 // Moves the start of `bytes` to `greeting`, and returns whether that is whole.
@@ -96,6 +97,7 @@ std::string HostNetwork::address() const {
 void HostNetwork::set_hosts(journal::JournalId journal, std::vector<HostEntry> others) {
   journal_ = journal;
   others_ = std::move(others);
+  next_knock_ = 0;
   wake();
 }
 
@@ -113,7 +115,20 @@ void HostNetwork::drive(Machine& machine) {
   wake();
 }
 
-ConnectionId HostNetwork::dial(const Peer& peer) {
+ConnectionId HostNetwork::dial(const Peer& peer) { return call(peer.name, false); }
+
+// Of two hosts only the first by name dials, and that one may not know of the other yet.
+void HostNetwork::knock(Micros now) {
+  if (now < next_knock_) return;
+  next_knock_ = now + second;
+  for (const HostEntry& other : others_) {
+    const auto is_with_it = [&](const auto& each) { return each.second.host == other.name; };
+    if (other.name < self_ && std::ranges::none_of(links_, is_with_it)) call(other.name, true);
+  }
+}
+
+ConnectionId HostNetwork::call(const journal::HostName& host, bool is_knock) {
+  const Peer peer{Peer::Role::source, host};
   const auto found = std::ranges::find(others_, peer.name, &HostEntry::name);
   const HostEntry entry = found == others_.end() ? HostEntry{peer.name} : *found;
   ConnectionId connection = 0;
@@ -122,8 +137,11 @@ ConnectionId HostNetwork::dial(const Peer& peer) {
   } catch (const UserError&) {
     connection = tls_.dial(peer);  // It fails soon, for want of an address.
   }
-  links_[connection] = {
-      .is_dialled = true, .journal = journal_, .host = entry.name, .segment = entry.segment};
+  links_[connection] = {.is_dialled = true,
+                        .is_knock = is_knock,
+                        .journal = journal_,
+                        .host = entry.name,
+                        .segment = entry.segment};
   greet(connection, entry.name);
   return connection;
 }
@@ -136,7 +154,7 @@ void HostNetwork::close(ConnectionId connection) {
 void HostNetwork::greet(ConnectionId connection, const journal::HostName& host) {
   Bytes bytes{0};
   ByteWriter out(bytes);
-  encode(out, Greeting{journal_, self_, host});
+  encode(out, Greeting{journal_, self_, host, links_.at(connection).is_knock});
   GROVE_ASSERT(bytes.size() - 1 <= UINT8_MAX);
   bytes.front() = static_cast<std::uint8_t>(bytes.size() - 1);
   tls_.send(connection, bytes);
@@ -147,14 +165,18 @@ bool HostNetwork::is_listed(const Link& link) const {
   return link.journal == journal_ && entry != others_.end() && entry->segment == link.segment;
 }
 
-void HostNetwork::take_greeting(Link& link) const {
+void HostNetwork::take_greeting(Link& link) {
   ByteReader in(ByteView(link.greeting).subspan(1));
   const auto greeting = decoded<Greeting>(in);
   require_format(greeting.to == self_, "it asks for another host");
   require_format(!link.is_dialled || greeting.from == link.host, "another host has its address");
   link.journal = greeting.journal;
   link.host = greeting.from;
-  require_format(machine_ != nullptr && is_listed(link), "it is not known as a host of this gateway");
+  link.is_knock = !link.is_dialled && journal_ != 0 && link.journal == journal_ &&
+                  (greeting.is_knock || !is_listed(link));
+  has_knock_ |= link.is_knock;
+  require_format(link.is_knock || (machine_ != nullptr && is_listed(link)),
+                 "it is not known as a host of this gateway");
   link.is_greeted = true;
   link.greeting_due = never;
 }
@@ -170,6 +192,7 @@ void HostNetwork::on_bytes(ConnectionId connection, ByteView bytes, Micros now) 
   if (Link& link = links_.at(connection); !link.is_greeted) {
     if (!gather(link.greeting, bytes)) return;
     take_greeting(link);
+    if (link.is_knock) return close(connection);
     if (!link.is_dialled) greet(connection, link.host);
     machine_->on_connected(connection, {Peer::Role::source, link.host}, now);
   }
@@ -191,6 +214,7 @@ Micros HostNetwork::poll(Micros now) {
     on_closed(over->first, now);
   }
   Micros due = machine_ != nullptr ? machine_->poll(now) : never;
+  knock(now);
   for (const auto& [connection, link] : links_) due = std::min(due, link.greeting_due);
   return due;
 }

@@ -25,6 +25,8 @@ class HostNetwork final : public Transport, private Machine {
   std::string address() const;
   // Nobody else is let in, and nobody at all before the first call.
   void set_hosts(journal::JournalId journal, std::vector<journal::HostEntry> others);
+  // Whether a host of this journal has called since the last time, whose entry may be missing or old.
+  bool take_knock() { return std::exchange(has_knock_, false); }
   // Takes new keys, and shuts out those that the campus has replaced. If it throws, nothing has changed.
   void reconfigure(NetworkSettings of_a_segment, const Campus& campus);
   // As for a TlsTransport.
@@ -42,6 +44,7 @@ class HostNetwork final : public Transport, private Machine {
  private:
   struct Link {
     bool is_dialled = false;
+    bool is_knock = false;  // It ends with its greeting.
     bool is_greeted = false;
     journal::JournalId journal = 0;
     journal::HostName host;  // Of an accepted one, only once it is greeted.
@@ -49,7 +52,7 @@ class HostNetwork final : public Transport, private Machine {
     Bytes greeting;
     Micros greeting_due = never;
 
-    bool is_known_to_machine() const { return is_dialled || is_greeted; }
+    bool is_known_to_machine() const { return !is_knock && (is_dialled || is_greeted); }
   };
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
@@ -59,7 +62,9 @@ class HostNetwork final : public Transport, private Machine {
 
   void listen_on(const Endpoint& endpoint, NetworkSettings settings);
   void greet(ConnectionId connection, const journal::HostName& host);
-  void take_greeting(Link& link) const;
+  ConnectionId call(const journal::HostName& host, bool is_knock);
+  void knock(Micros now);
+  void take_greeting(Link& link);
   bool is_listed(const Link& link) const;
   void note(std::string_view line);
 
@@ -70,6 +75,8 @@ class HostNetwork final : public Transport, private Machine {
   journal::JournalId journal_ = 0;
   std::vector<journal::HostEntry> others_;
   std::map<ConnectionId, Link> links_;
+  Micros next_knock_ = 0;
+  bool has_knock_ = false;
   std::map<std::string, Micros, std::less<>> noted_at_;
 };
 

@@ -54,6 +54,7 @@ bool JournalThread::exchange() {
   const std::uint64_t before = writes_ended_;
   const bool has_work = intake_.with_host([&](Host& host) {
     is_woken_ = false;
+    if (network_.take_knock()) host.membership.ask_again();
     const bool has_more = scribe_.exchange(host, Intake::now());
     writes_ended_ = host.admission().spool.writes_ended();
     return has_more;

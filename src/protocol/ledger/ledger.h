@@ -124,6 +124,7 @@ class Ledger {
   Grant run(const AttachSource& request, Micros unix_time);
   bool run(const Expire& command, Micros unix_time);
   bool run(const SetCampus& command, Micros unix_time);
+  static bool run(const ChangeToken&, Micros) { return true; }  // It is for the TokenList.
   bool run(const SetPlan& command, Micros unix_time);
   GatewayAnswer run(const GatewayReport& report, Micros unix_time);
   bool run(const KeepCopy& command, Micros unix_time);
