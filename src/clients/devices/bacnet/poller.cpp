@@ -27,9 +27,10 @@ void Poller::set_sensors(const std::vector<PolledSensor>& sensors, Micros round)
   Micros start = client_.now();
   for (auto& [key, own] : wanted) {
     std::ranges::stable_sort(own, {}, [](const PolledSensor& sensor) { return sensor.point.object; });
-    if (const auto known = devices_.find(key); known != devices_.end() && known->second.sensors() != own)
-      devices_.erase(known);
-    devices_.try_emplace(key, client_, std::move(own), round, start, listener_);
+    const auto known = devices_.find(key);
+    const bool is_edited = known != devices_.end() && known->second.sensors() != own;
+    if (is_edited) devices_.erase(known);
+    devices_.try_emplace(key, client_, std::move(own), round, is_edited ? client_.now() : start, listener_);
     start += start_spread / std::ssize(wanted);
   }
   search_.set(client_.now() + who_is_gap);

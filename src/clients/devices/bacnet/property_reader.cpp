@@ -9,8 +9,14 @@ PropertyReader::PropertyReader(Client& client, Address device, Micros timeout)
 
 void PropertyReader::read(std::vector<Property> properties, Done done) {
   GROVE_ASSERT(!job_.done && !properties.empty());
-  job_ = {std::move(properties), std::move(done)};
+  job_.properties = std::move(properties);
+  job_.done = std::move(done);
   ask_next();
+}
+
+void PropertyReader::read_singly(std::vector<Property> properties, Done done) {
+  job_.halves.assign(properties.size(), 1);
+  read(std::move(properties), std::move(done));
 }
 
 void PropertyReader::ask(Request request, Client::OnAnswer on_answer) {
@@ -51,12 +57,21 @@ void PropertyReader::on_values(std::vector<PropertyValue> values) {
 }
 
 void PropertyReader::on_failure(std::size_t count, Failure failure) {
-  if (count == 1) return job_.values.push_back({unread().front(), {}, failure, client_.now()});
+  if (count == 1) return give_up_next(failure);
   if (failure.is_unknown_service()) count_limit_ = 1;
   if (failure.is_about_size() || (failure == Failure{} && count > most_answered_))
     count_limit_ = count - count / 2;
   job_.halves.insert(job_.halves.end(), {count - count / 2, count / 2});
-  job_.has_halved = true;
+  job_.doubts_service |= !failure.is_unknown_object();
+}
+
+// Silence would cost as many timeouts again for each other property of the object.
+void PropertyReader::give_up_next(Failure failure) {
+  const ObjectId object = unread().front().object;
+  const bool is_mute = failure == Failure{} && object.type != ObjectId::device_type;
+  do {
+    job_.values.push_back({unread().front(), {}, failure, client_.now()});
+  } while (is_mute && !unread().empty() && unread().front().object == object);
 }
 
 void PropertyReader::probe(std::size_t count) {
@@ -77,7 +92,7 @@ void PropertyReader::on_ignored(std::size_t count) {
 void PropertyReader::finish() {
   // Devices refuse ReadPropertyMultiple in many other words than the standard's.
   const bool has_value = std::ranges::any_of(job_.values, [](const auto& value) { return !value.failure; });
-  if (job_.has_halved && has_value && most_answered_ == 1) count_limit_ = 1;
+  if (job_.doubts_service && has_value && most_answered_ == 1) count_limit_ = 1;
   Job job = std::exchange(job_, {});
   job.done(std::move(job.values));
 }

@@ -22,6 +22,9 @@ class PropertyReader {
 
   // One list at a time, which is not empty. Reading max_apdu_length also sets the size of later requests.
   void read(std::vector<Property> properties, Done done);
+  // The same by ReadProperty alone. Silence then says nothing about sizes, so it suits a device that may be
+  // dead.
+  void read_singly(std::vector<Property> properties, Done done);
   // For any other request. It ends with the reader.
   void ask(Request request, Client::OnAnswer on_answer);
 
@@ -36,13 +39,14 @@ class PropertyReader {
     std::vector<PropertyValue> values;  // Of the first properties.
     std::vector<std::size_t> halves;    // The sizes of the next requests, last first.
     bool is_second_try = false;
-    bool has_halved = false;
+    bool doubts_service = false;
   };
 
   std::span<const Property> unread() const { return std::span(job_.properties).subspan(job_.values.size()); }
   void ask_next();
   void on_values(std::vector<PropertyValue> values);
   void on_failure(std::size_t count, Failure failure);
+  void give_up_next(Failure failure);
   void probe(std::size_t count);
   void on_ignored(std::size_t count);
   void finish();

@@ -14,6 +14,9 @@ constexpr int renewals_in_lifetime = 3;
 constexpr Micros longest_unsubscribed_period = 10 * second;
 // A device that ignores subscriptions must be left time for its polls.
 constexpr Micros pause_after_ignored_subscription = 10 * second;
+// An object that a live device ignores holds up its other objects whenever it is tried.
+constexpr Micros mute_object_period = 600 * second;
+constexpr int max_mute_polls = 3;
 
 Micros timeout_of(std::span<const PolledSensor> sensors) {
   std::optional<Micros> longest;
@@ -53,10 +56,10 @@ Session::Session(Client& client, const Address& address, std::span<const PolledS
 void Session::greet() {
   std::vector<Property> properties;
   if (instance_) properties.push_back(identity_of(*instance_));
+  properties.push_back({sensors_.front().point.object, PropertyId::present_value});
   properties.push_back(
       {ObjectId::of_device(instance_.value_or(ObjectId::any_instance)), PropertyId::max_apdu_length});
-  properties.push_back({sensors_.front().point.object, PropertyId::present_value});
-  reader_.read(std::move(properties), [this, since = client_.now()](const auto& values) {
+  reader_.read_singly(std::move(properties), [this, since = client_.now()](const auto& values) {
     if (!check_device(values, since)) return;
     listener_.on_greeted();
     begin_polls(client_.now());
@@ -91,7 +94,8 @@ void Session::poll() {
   std::vector<Property> properties;
   if (instance_) properties.push_back(identity_of(*instance_));
   std::vector<Poll> polls = take_due_polls(properties);
-  reader_.read(std::move(properties), [this, polls = std::move(polls)](const auto& values) {
+  const auto read = was_mute(polls.front().place) ? &PropertyReader::read_singly : &PropertyReader::read;
+  (reader_.*read)(std::move(properties), [this, polls = std::move(polls)](const auto& values) {
     if (!check_device(values, polls.front().due)) return;
     std::span<const PropertyValue> rest = std::span(*values).subspan(instance_ ? 1 : 0);
     for (const Poll& poll : polls) {
@@ -103,11 +107,12 @@ void Session::poll() {
   });
 }
 
-// The longest overdue, as far as one request holds them.
+// The longest overdue, as far as one request holds them. One that was mute goes alone.
 std::vector<Session::Poll> Session::take_due_polls(std::vector<Property>& properties) {
   std::vector<Poll> polls;
   while (polls_.first_due() <= client_.now()) {
     const auto [due, place] = polls_.first();
+    if (!polls.empty() && (was_mute(place) || was_mute(polls.front().place))) break;
     const std::size_t before = properties.size();
     add_properties_of(sensors_[place].point.object, properties);
     if (polls.size() >= least_polls_together && reader_.count_in_request(properties) < properties.size()) {
@@ -125,7 +130,9 @@ void Session::report(const Poll& poll, Value value) {
   State& state = states_[poll.place];
   const PolledSensor& sensor = sensors_[poll.place];
   const Micros time = poll.due + (value.asked_at - poll.due) / round_ * round_;
-  const Micros period = std::min(sensor.point.period, state.is_refused ? longest_unsubscribed_period : never);
+  Micros period = std::min(sensor.point.period, state.is_refused ? longest_unsubscribed_period : never);
+  state.mute_polls = value.is_mute ? state.mute_polls + 1 : 0;
+  if (state.mute_polls >= max_mute_polls) period = std::max(period, mute_object_period);
   const Micros next_poll = poll.due + ((time - poll.due) / period + 1) * period;
   state.next_round = time + round_;
   // A notification may have made it due meanwhile.

@@ -45,6 +45,7 @@ class Session {
     Micros next_round = 0;  // It is not read again before.
     Micros subscribed_at = -never;
     bool is_refused = false;  // Its subscription.
+    int mute_polls = 0;       // In a row.
   };
 
   struct Poll {
@@ -59,6 +60,7 @@ class Session {
   void plan();
   void poll();
   std::vector<Poll> take_due_polls(std::vector<Property>& properties);
+  bool was_mute(std::size_t place) const { return states_[place].mute_polls > 0; }
   void report(const Poll& poll, Value value);
   void subscribe();
   void on_subscription(std::size_t place, const std::optional<Failure>& failure);

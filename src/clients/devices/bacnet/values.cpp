@@ -84,7 +84,7 @@ void add_properties_of(ObjectId object, std::vector<Property>& properties) {
 }
 
 Value value_of(std::span<const PropertyValue> answers) {
-  Value value;
+  Value value{.is_mute = answers.front().failure == Failure{}};
   std::string objection;
   for (const PropertyValue& answer : answers) {
     if (answer.property.id == present_value) value.asked_at = answer.asked_at;

@@ -8,7 +8,8 @@ struct Value {
   // The number, or why there is no good one. A float is the shortest decimal that stands for it.
   std::string text;
   bool is_good = false;
-  std::string unit;  // Empty if the object has none.
+  bool is_mute = false;  // The device answers, but not for this object.
+  std::string unit;      // Empty if the object has none.
   Micros asked_at = 0;
 };
 

@@ -1,0 +1,1 @@
+grove_module(discover grove_bacnet_port grove_tabular)
