@@ -13,11 +13,16 @@ from pathlib import Path
 
 from bacnet_site import Building
 from gateway_harness import Gateway, now_ms, round_at
-from harness import Cluster, wait_until
+from harness import Cluster, Json, wait_until
 from mqtt_rate import cpu_seconds
 
 POINTS = 100
 SECONDS = 30
+
+
+def device_with(celsius: list[Decimal]) -> Json:
+    objects = [{"value": float(value * 9 / 5 + 32), "units": "DEGREES_FAHRENHEIT"} for value in celsius]
+    return {"objects": {f"analog-input:{number}": one for number, one in enumerate(objects)}}
 
 
 def start_site(cleanup: ExitStack, building: Building) -> Cluster:
@@ -37,9 +42,8 @@ def start_site(cleanup: ExitStack, building: Building) -> Cluster:
 
 def run(cleanup: ExitStack, devices: int = 200, dead: int = 0) -> None:
     celsius = [[Decimal(random.randrange(150, 300)) / 10 for _ in range(POINTS)] for _ in range(devices)]
-    building = Building(cleanup, Path(cleanup.enter_context(tempfile.TemporaryDirectory())), *(
-        {"objects": {f"analog-input:{number}": {"value": float(value * 9 / 5 + 32), "units": "DEGREES_FAHRENHEIT"}
-                     for number, value in enumerate(values)}} for values in celsius))
+    folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+    building = Building(cleanup, folder, *map(device_with, celsius), processes=6)
     site = start_site(cleanup, building)
     for instance in random.sample(range(1, devices + 1), dead):
         building.change(instance, dead=True)
@@ -53,7 +57,8 @@ def run(cleanup: ExitStack, devices: int = 200, dead: int = 0) -> None:
     time.sleep(5)
     rows = [row for row in site.results() if first <= row["round"] < first + SECONDS]
     for row in rows:
-        assert row["count"] < POINTS or Decimal(row["sum"]) == sum(celsius[int(row["group"]["bacnet_device"]) - 1])
+        values = celsius[int(row["group"]["bacnet_device"]) - 1]
+        assert row["count"] < POINTS or Decimal(row["sum"]) == sum(values)
     peak_kb = int(Path(f"/proc/{gateway.process.pid}/status").read_text().split("VmHWM:")[1].split()[0])
     print(f"{sum(row['count'] for row in rows) / SECONDS:,.0f} readings/s of {(devices - dead) * POINTS:,}, "
           f"{cores:.2f} cores, {peak_kb // 1024} MB")

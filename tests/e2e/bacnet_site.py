@@ -1,4 +1,4 @@
-"""BACnet/IP devices on loopback, played by npm's @bacnet-js/client, and what tshark makes of their mail."""
+"""BACnet/IP devices on loopback, played by npm's @bacnet-js/client, and tshark to read what they get."""
 import json
 import struct
 import subprocess
@@ -12,7 +12,7 @@ BBMD = "127.0.9.1"
 
 
 class Building:
-    def __init__(self, cleanup: ExitStack, folder: Path, *devices: Json) -> None:
+    def __init__(self, cleanup: ExitStack, folder: Path, *devices: Json, processes: int = 1) -> None:
         """Devices are numbered from 1, and the Nth is at 127.0.1.N unless it says otherwise."""
         self.folder = folder
         self.port = free_port()
@@ -22,19 +22,25 @@ class Building:
         self.points = folder / "points.csv"
         numbered = [{"instance": number, "host": f"127.0.1.{number}", **device}
                     for number, device in enumerate(devices, 1)]
-        (folder / "site.json").write_text(json.dumps({"port": self.port, "bbmd": BBMD, "devices": numbered}))
-        self.process = cleanup.enter_context(subprocess.Popen(
-            ["node", Path(__file__).parent / "bacnet/devices.js", folder / "site.json", folder / "capture"],
+        self.processes = [self.play(cleanup, numbered[first::processes]) for first in range(processes)]
+
+    def play(self, cleanup: ExitStack, devices: list[Json]) -> "subprocess.Popen[str]":
+        site = self.folder / "site.json"
+        site.write_text(json.dumps({"port": self.port, "bbmd": BBMD, "devices": devices}))
+        process = cleanup.enter_context(subprocess.Popen(
+            ["node", Path(__file__).parent / "bacnet/devices.js", site, self.folder / "capture"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
-        cleanup.callback(self.process.kill)
-        assert self.process.stdout and self.process.stdout.readline() == "ready\n"
+        cleanup.callback(process.kill)
+        assert process.stdout and process.stdout.readline() == "ready\n"
+        return process
 
     def host(self, instance: int) -> str:
         return f"127.0.1.{instance}:{self.port}"
 
     def change(self, instance: int, **change: object) -> None:
-        print(json.dumps({"instance": instance, **change}), file=self.process.stdin, flush=True)
-        assert self.process.stdout and self.process.stdout.readline() == "done\n"
+        process = self.processes[(instance - 1) % len(self.processes)]
+        print(json.dumps({"instance": instance, **change}), file=process.stdin, flush=True)
+        assert process.stdout and process.stdout.readline() == "done\n"
 
     def discover(self, *options: object, check: bool = True) -> "subprocess.CompletedProcess[str]":
         return grove("discover", *options, "--bacnet", self.here, "-o", self.points, check=check)
@@ -56,6 +62,7 @@ class Building:
         for _, datagram in self.received():
             size = 28 + len(datagram)
             capture += struct.pack("<8xII", size, size)
-            capture += struct.pack(">BxH4xBB10xHHH2x", 0x45, size, 64, udp, 47808, 47808, size - 20) + datagram
+            capture += struct.pack(">BxH4xBB10xHHH2x", 0x45, size, 64, udp, 47808, 47808, size - 20)
+            capture += datagram
         return subprocess.run(["tshark", "-n", "-V", "-r", "-"], input=capture, capture_output=True,
                               check=True).stdout.decode()

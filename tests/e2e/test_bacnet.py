@@ -59,7 +59,8 @@ def test_what_discovery_lists_is_imported_and_polled_and_tshark_reads_it_all(
     building = Building(
         cleanup, tmp_path, ahu, thermometer("Old", 2, simple=True), thermometer("Far", 3, remote=True),
         *(thermometer(f"Zone{mac}", mac, host="127.0.2.1", network=2001, mac=mac) for mac in (4, 5)))
-    assert "found: 5, listed: 5, points: 7" in building.discover(building.subnet, "--bbmd", building.bbmd).stderr
+    progress = building.discover(building.subnet, "--bbmd", building.bbmd).stderr
+    assert "found: 5, listed: 5, points: 7" in progress
     rows = list(csv.DictReader(building.points.read_text().splitlines()))
     assert [(row["sensor"], row["unit"], row["bacnet_object"]) for row in rows[:4]] == [
         ("AHU-1.Außenluft-Nord", "degF", "analog-value:70000"), ("AHU-1.Pump-5-kW", "", "binary-input:0"),
@@ -104,7 +105,8 @@ def test_values_are_right_or_refused(cleanup: ExitStack, clusters: Clusters, tmp
         "rare": ({"units": "SIEVERTS"}, "degC", "refused:wrong_unit"),
         "nan": ({"value": "NaN"}, "degC", "refused:not_a_number"),
     }
-    objects = {f"analog-input:{number}": {"value": 7, **case[0]} for number, case in enumerate(cases.values())}
+    objects = {f"analog-input:{number}": {"value": 7, **case[0]}
+               for number, case in enumerate(cases.values())}
     building = Building(cleanup, tmp_path, {"objects": objects})
     list_points(building, {name: f"{building.host(1)},{one}" for name, one in zip(cases, objects)},
                 {name: case[1] for name, case in cases.items()})
@@ -146,11 +148,13 @@ def test_changes_are_held_and_checked_and_end_with_their_device(
     assert gateway.metric("dead_bacnet_devices") == 0
     dissected = building.dissected()
     assert "Malformed" not in dissected
-    assert re.search(r"subscribeCOV.*?analog-input, 3.*?Notifications: FALSE.*?life time: \(Unsigned\) 900",
+    assert re.search(r"subscribeCOV.*?analog-input, 3.*?Notifications: FALSE.*?life time \S+ 0\.15\.00",
                      dissected, re.DOTALL)
 
 
-def test_a_standby_is_silent_until_it_takes_over(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+def test_a_standby_is_silent_until_it_takes_over(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
     building = Building(cleanup, tmp_path, thermometer("", 1))
     list_points(building, {"room": f"{building.host(1)},analog-input:3,600,yes"})
     site = clusters.up(building.imported(*BY_POINT), "--replicas", 1)
@@ -166,7 +170,7 @@ def test_a_standby_is_silent_until_it_takes_over(cleanup: ExitStack, clusters: C
         await_value(site, "room", value)
 
 
-def test_discovery_asks_given_addresses_and_keeps_an_existing_list(cleanup: ExitStack, tmp_path: Path) -> None:
+def test_discovery_asks_given_addresses_and_keeps_an_earlier_list(cleanup: ExitStack, tmp_path: Path) -> None:
     building = Building(cleanup, tmp_path, thermometer("A", 1, remote=True), thermometer("B", 1))
     building.discover(building.host(1))
     listed = building.points.read_text()
@@ -174,13 +178,14 @@ def test_discovery_asks_given_addresses_and_keeps_an_existing_list(cleanup: Exit
     assert "may hold your edits" in building.discover(building.subnet, check=False).stderr
     assert building.points.read_text() == listed
     building.points.unlink()
-    for options, cause in [([], "say where"), (["127.0.0.0/33"], "not a subnet"), (["ahu"], "not an IPv4"),
-                           ([building.subnet, "--devices", "3-9"], "no points were found")]:
-        done = building.discover(*options, check=False)
+    for options, cause in [("", "say where"), ("127.0.0.0/33", "not a subnet"), ("ahu", "not an IPv4"),
+                           (f"{building.subnet} --devices 3-9", "no points were found")]:
+        done = building.discover(*options.split(), check=False)
         assert done.returncode == 1 and cause in done.stderr and not building.points.exists()
 
 
-@pytest.mark.parametrize("cells, cause", [("127.0.1.1,", "no bacnet_object"), ("127.0.1.1,3", "analog-input:3")])
+@pytest.mark.parametrize("cells, cause",
+                         [("127.0.1.1,", "no bacnet_object"), ("127.0.1.1,3", "analog-input:3")])
 def test_an_import_names_the_line_of_a_bad_point(tmp_path: Path, cells: str, cause: str) -> None:
     (tmp_path / "points.csv").write_text(
         f"sensor,metric,min,max,resolution,relay,BACnet host,BACnet object\nroom,level,0,9,1,r,{cells}\n")
@@ -190,8 +195,8 @@ def test_an_import_names_the_line_of_a_bad_point(tmp_path: Path, cells: str, cau
 
 
 def test_the_tutorial_prints_what_it_says(cleanup: ExitStack, tmp_path: Path) -> None:
-    building = Building(cleanup, tmp_path, *({**thermometer("Zone Temp", 20.5 + number), "name": f"VAV {number}"}
-                                             for number in (1, 2)))
+    building = Building(cleanup, tmp_path, {**thermometer("Zone Temp", 21.5), "name": "VAV 1"},
+                        {**thermometer("Zone Temp", 22.5), "name": "VAV 2"})
     # Its first block only sets these two, for a real network.
     environment = {**os.environ, "PATH": f"{GROVE.parent}:{os.environ['PATH']}",
                    "HERE": building.here, "SUBNET": building.subnet}

@@ -68,7 +68,7 @@ std::string tag_of_title(std::string_view title, Cells header) {
 }
 
 std::string_view setting_resembling(std::string_view tag) {
-  if (tag.starts_with("modbus_")) return "";
+  if (is_poll_setting(tag)) return "";
   const std::initializer_list<std::pair<const char*, std::string_view>> settings = {
       {".*(scale|scaling|factor|multiplier|divisor|divider).*|gain|slope|(ct|pt|vt)ratio", "scale"},
       {".*offset.*|bias|intercept|correction|calibration", "offset"},

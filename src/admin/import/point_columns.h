@@ -24,6 +24,10 @@ struct PointColumns {
 // The tag that a column becomes: its folded title, or the Modbus setting that device manuals call so.
 std::string tag_of_title(std::string_view title, Cells header);
 
+inline bool is_poll_setting(std::string_view tag) {
+  return tag.starts_with("modbus_") || tag.starts_with("bacnet_");
+}
+
 // For a tag that sounds like a setting, the column that is meant for that. Otherwise "".
 std::string_view setting_resembling(std::string_view tag);
 

@@ -10,6 +10,7 @@
 #include "admin/import/timing.h"
 #include "base/errors.h"
 #include "io/tabular/title.h"
+#include "model/campus/bacnet_point.h"
 #include "model/campus/limits.h"
 #include "model/campus/modbus_point.h"
 #include "model/campus/names.h"
@@ -70,7 +71,7 @@ std::string tag_value(std::string_view cell) {
 
 // These are read with the file's decimal mark, and stored with a point.
 bool holds_number(std::string_view tag) {
-  return tag == "modbus_scale" || (tag.starts_with("modbus_") && tag.ends_with("_s"));
+  return tag == "modbus_scale" || (is_poll_setting(tag) && tag.ends_with("_s"));
 }
 
 // Moves the tags that all of its sensors share up to the segment.
@@ -233,6 +234,8 @@ class PointList {
     if (!cell(columns_.period).empty()) return {&sensor, read_period(table_, row_, *columns_.period)};
     if (const std::optional<ModbusPoint> point = modbus_point_of(sensor.tags))
       return {&sensor, point->period, true};
+    if (const std::optional<bacnet::Point> point = bacnet::point_of(sensor.tags))
+      return {&sensor, point->period, !point->subscribes};
     return {&sensor, options_.period};
   }
 
@@ -313,6 +316,7 @@ class PointList {
     }
     try {
       modbus_point_of(tags);
+      bacnet::point_of(tags);
     } catch (const UserError& error) {
       table_.fail(row_, error.what());
     }

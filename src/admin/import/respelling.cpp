@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/import/point_columns.h"
 #include "io/tabular/cell_text.h"
 #include "model/campus/names.h"
 
@@ -25,7 +26,7 @@ void for_each_name(JsonValue& object, Respelling::Part part, const auto& visit) 
   };
   const auto as_tag = [&](JsonValue& tag) {
     // These are settings, whose meaning depends on their spelling, as in mW and MW.
-    if (tag.key.starts_with("modbus_")) return;
+    if (is_poll_setting(tag.key)) return;
     visit("tag " + folded(tag.key), tag.text);
     visit("tag", tag.key);
   };

@@ -159,7 +159,7 @@ class Device {
 
 const devices = site.devices.map((description) => new Device(description));
 
-socketAt(site.bbmd).on('frame', (bytes, from) => {
+if (devices.some(({ remote }) => remote)) socketAt(site.bbmd).on('frame', (bytes, from) => {
   if (bvlc.decode(bytes, 0).func === Link.REGISTER_FOREIGN_DEVICE) {
     foreignDevices.add(from);
     send(site.bbmd, framed(Link.BVLC_RESULT, Buffer.alloc(2)), from);
