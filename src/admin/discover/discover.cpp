@@ -41,7 +41,8 @@ std::vector<FoundDevice> discover(const DiscoverOptions& options, const Warn& sa
   }
   std::vector<FoundDevice> devices;
   for (const auto& [address, device] : discovery->devices()) devices.push_back(device);
-  std::ranges::stable_sort(devices, {}, &FoundDevice::instance);
+  std::ranges::sort(devices, {},
+                    [](const FoundDevice& device) { return std::tie(device.instance, device.address); });
   warn_of_shared_numbers(devices, say);
   return devices;
 }

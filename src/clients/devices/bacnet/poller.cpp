@@ -26,7 +26,8 @@ void Poller::set_sensors(const std::vector<PolledSensor>& sensors, Micros round)
   std::erase_if(devices_, [&](const auto& device) { return !wanted.contains(device.first); });
   Micros start = client_.now();
   for (auto& [key, own] : wanted) {
-    std::ranges::stable_sort(own, {}, [](const PolledSensor& sensor) { return sensor.point.object; });
+    std::ranges::sort(own, {},
+                      [](const PolledSensor& sensor) { return std::tie(sensor.point.object, sensor.name); });
     const auto known = devices_.find(key);
     const bool is_edited = known != devices_.end() && known->second.sensors() != own;
     if (is_edited) devices_.erase(known);
