@@ -74,6 +74,18 @@ TEST(Import, LetsNoMovedSensorTakeItsNeighboursTags) {
               HasSubstr(R"(the tag "floor")"));
 }
 
+TEST(Import, LetsNoMovedSensorGainATagUnseen) {
+  CampusFile file = read_campus_file(two_floors);
+  file.segments[0].tags["owner"] = "acme";
+  const std::string earlier = to_json(file);
+  file.segments[0].tags.erase("owner");
+  file.segments[0].sensors.push_back(file.segments[1].sensors[0]);
+  file.segments[1].sensors[0].name = "successor";
+  EXPECT_THAT(user_error_of([&] { merge_campus_files(earlier, to_json(file), {.tags = {"floor"}}); }),
+              HasSubstr(R"(the tag "owner")"));
+  EXPECT_NO_THROW(merge_campus_files(earlier, to_json(file), {.tags = {"floor", "owner"}}));
+}
+
 TEST(Import, MakesSegmentsMetricsAndTags) {
   const Campus campus = imported(points, links);
   EXPECT_EQ(SensorIndex(campus).find("desk.2"), 3U);

@@ -160,18 +160,29 @@ class Merger {
   // An import moves the tags that a segment's sensors share up to it. So nothing tells whether such a tag is
   // the place's, or the sensor's own, as the address of its Modbus device is.
   void require_same_tags(const JsonValue& sensor, const JsonValue& from, const JsonValue& to) const {
-    const JsonValue* const tags = from.find("tags");
-    if (tags == nullptr) return;
-    for (const JsonValue& tag : tags->items) {
-      const JsonValue* const next = tag_of(to, tag.key);
-      if ((next != nullptr && next->text == tag.text) || tag.kind == Kind::null ||
-          tag_of(sensor, tag.key) != nullptr || listed_.tags.contains(folded(tag.key)))
-        continue;
+    const auto refuse = [&](const char* moves, const JsonValue& segment, const char* gives,
+                            const JsonValue& tag) {
       throw UserError(
-          fmt::format("the sensor {} leaves the segment {}, which gave it the tag {}. Say what that is now, "
+          fmt::format("the sensor {} {} the segment {}, which {} it the tag {}. Say what that is now, "
                       "in a column of the point list or among the sensor's own tags in the campus file",
-                      shown(identity_of(sensor)), shown(identity_of(from)), shown(tag.key)));
+                      shown(identity_of(sensor)), moves, shown(identity_of(segment)), gives, shown(tag.key)));
+    };
+    if (const JsonValue* tag = unstated_tag(sensor, from, to)) refuse("leaves", from, "gave", *tag);
+    if (const JsonValue* tag = unstated_tag(sensor, to, from)) refuse("joins", to, "would give", *tag);
+  }
+
+  // One that the sensor has in the first segment and not in the other, and that no column gives.
+  const JsonValue* unstated_tag(const JsonValue& sensor, const JsonValue& segment,
+                                const JsonValue& other) const {
+    const JsonValue* const tags = segment.find("tags");
+    if (tags == nullptr) return nullptr;
+    for (const JsonValue& tag : tags->items) {
+      const JsonValue* const there = tag_of(other, tag.key);
+      if ((there == nullptr || there->text != tag.text) && tag.kind != Kind::null &&
+          tag_of(sensor, tag.key) == nullptr && !listed_.tags.contains(folded(tag.key)))
+        return &tag;
     }
+    return nullptr;
   }
 
   void index(const JsonValue* list) {
