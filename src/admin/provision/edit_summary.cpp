@@ -21,6 +21,9 @@ Entries settings_of(const Campus& campus) {
           {"grace_s", seconds(campus.grace)},
           {"outage_s", seconds(campus.outage)},
           {"retention_s", seconds(campus.retention)},
+          {"minute_retention_s", seconds(campus.minute_retention)},
+          {"hour_retention_s", seconds(campus.hour_retention)},
+          {"backup_folder", campus.backup_folder},
           {"group_by", fmt::format("{}", campus.group_by)}};
 }
 
@@ -129,15 +132,23 @@ std::vector<std::string> describe_edit(const Campus& current, const Campus& next
 }
 
 std::optional<std::string> results_deleted_by(const Campus& current, const Campus& next) {
-  const bool keeps_less =
-      next.retention != 0 && (current.retention == 0 || next.retention < current.retention);
-  if (!keeps_less) return std::nullopt;
-  return fmt::format(
-      "\"retention_s\" deletes every round that has been final for over {} s, leaving only summaries by the "
-      "minute; "
-      "now rounds are kept {}",
-      seconds(next.retention),
-      current.retention == 0 ? "for ever" : fmt::format("for {} s", seconds(current.retention)));
+  struct Setting {
+    Micros Campus::* time;
+    const char* key;
+    const char* kept;
+  };
+  std::vector<std::string> losses;
+  for (const auto [time, key, kept] :
+       {Setting{&Campus::retention, "retention_s", "rounds"},
+        {&Campus::minute_retention, "minute_retention_s", "summaries by the minute"},
+        {&Campus::hour_retention, "hour_retention_s", "summaries by the hour and day"}}) {
+    if (next.*time == 0 || (current.*time != 0 && next.*time >= current.*time)) continue;
+    losses.push_back(
+        fmt::format(R"("{}" deletes {} after {} s, and now they are kept {})", key, kept, seconds(next.*time),
+                    current.*time == 0 ? "for ever" : fmt::format("for {} s", seconds(current.*time))));
+  }
+  if (losses.empty()) return std::nullopt;
+  return fmt::to_string(fmt::join(losses, "; "));
 }
 
 }  // namespace grove::admin

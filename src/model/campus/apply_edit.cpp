@@ -203,6 +203,9 @@ Campus apply_edit(const Campus& current, const Campus& as_written) {
   next.grace = edited.grace;
   next.outage = edited.outage;
   next.retention = edited.retention;
+  next.minute_retention = edited.minute_retention;
+  next.hour_retention = edited.hour_retention;
+  next.backup_folder = edited.backup_folder;
   next.group_by = edited.group_by;
   next.addresses = edited.addresses;
   next.gateways = edited.gateways;

@@ -121,6 +121,24 @@ class CampusBuilder {
     campus_.sensors.reserve(sensors);
   }
 
+  void add_keeping(const Subject& subject) {
+    campus_.retention = file_.retention.value_or(0);
+    campus_.minute_retention = file_.minute_retention.value_or(0);
+    campus_.hour_retention = file_.hour_retention.value_or(0);
+    const auto outlasts = [](Micros finer, Micros coarser) {
+      return coarser != 0 && (finer == 0 || finer > coarser);
+    };
+    if (outlasts(campus_.retention, campus_.minute_retention))
+      subject.fail(R"("minute_retention_s" needs a "retention_s" that is no longer)");
+    if (outlasts(campus_.minute_retention, campus_.hour_retention))
+      subject.fail(R"("hour_retention_s" needs a "minute_retention_s" that is no longer)");
+    campus_.backup_folder = file_.backup_folder;
+    if (file_.backup_folder.empty()) return;
+    subject.check_text(file_.backup_folder, R"("backup_folder")");
+    if (!file_.backup_folder.starts_with('/'))
+      subject.fail(R"("backup_folder" must be a path that starts with /)");
+  }
+
   void add_settings() {
     const Subject subject{"campus", file_.name};
     subject.check_text(file_.name, "the name");
@@ -128,7 +146,7 @@ class CampusBuilder {
     campus_.grace = file_.grace.value_or(campus_.grace);
     campus_.round_period = file_.round_period.value_or(campus_.round_period);
     campus_.outage = file_.outage.value_or(default_outage(campus_.grace));
-    campus_.retention = file_.retention.value_or(campus_.retention);
+    add_keeping(subject);
     campus_.origin = file_.origin;
     for (const std::string& tag : file_.group_by) campus_.group_by.push_back(forms_.first(tag));
     campus_.addresses = file_.addresses;

@@ -113,7 +113,9 @@ struct Campus {
   Micros grace = 60 * second;             // "grace_s"
   Micros outage = default_outage(grace);  // "outage_s"
   Micros round_period = 25'000;           // "round_ms"
-  Micros retention = 0;                   // "retention_s"; 0 keeps results for ever.
+  Micros retention = 0;                   // "retention_s"; 0 keeps rounds for ever.
+  Micros minute_retention = 0;            // "minute_retention_s"; likewise for summaries by the minute.
+  Micros hour_retention = 0;              // "hour_retention_s"
   std::optional<Micros> origin;           // "origin": when round 0 starts. By default, at the first start.
   std::vector<std::string> group_by;
   std::vector<Metric> metrics;
@@ -122,6 +124,7 @@ struct Campus {
   IdTable<Segment> segments;
   IdTable<Node> nodes;  // nodes[collector_node] is the collector, and the rest are relays.
   std::vector<Link> links;
+  std::string backup_folder;  // "backup_folder": where installed replicas back up each day, if anywhere.
   std::map<std::string, std::string> addresses;  // "addresses": where nodes listen in a real deployment.
   std::vector<Tags> tag_sets = {Tags{}};         // The distinct values of sensors' own tags.
   std::vector<GatewayEntry> gateways;

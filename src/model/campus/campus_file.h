@@ -50,6 +50,8 @@ struct CampusFile {
   std::optional<Micros> outage;
   std::optional<Micros> round_period;
   std::optional<Micros> retention;
+  std::optional<Micros> minute_retention;
+  std::optional<Micros> hour_retention;
   std::optional<Micros> origin;
   std::vector<MetricEntry> metrics;
   std::vector<std::string> group_by;
@@ -57,6 +59,7 @@ struct CampusFile {
   std::vector<std::string> relays;
   std::vector<LinkEntry> links;
   std::vector<SegmentEntry> segments;
+  std::string backup_folder;
   std::map<std::string, std::string> addresses;
   std::vector<GatewayEntry> gateways;
 };

@@ -79,6 +79,7 @@ class Encoder : ByteWriter {
     if (format < 8) return;
     for (const Metric& metric : campus.metrics) put(metric.bands);
     for (const GatewayEntry& gateway : campus.gateways) put(gateway.hosts);
+    put_all(campus.minute_retention, campus.hour_retention, campus.backup_folder);
   }
 
  private:
@@ -174,6 +175,9 @@ class Decoder : ByteReader {
     if (format >= 8) {
       add_bands();
       for (GatewayEntry& gateway : campus_.gateways) gateway.hosts = texts();
+      campus_.minute_retention = number<Micros>(max_duration);
+      campus_.hour_retention = number<Micros>(max_duration);
+      campus_.backup_folder = text();
     }
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
@@ -346,7 +350,8 @@ PackedSlice decode_slice(ByteReader& in) {
 std::string encode_numbered(const Campus& campus) {
   if (campus.is_slice()) return encode_slice(packed(campus));
   const auto has_hosts = [](const GatewayEntry& gateway) { return !gateway.hosts.empty(); };
-  if (campus.has_bands() || std::ranges::any_of(campus.gateways, has_hosts))
+  if (campus.has_bands() || campus.minute_retention != 0 || !campus.backup_folder.empty() ||
+      std::ranges::any_of(campus.gateways, has_hosts))
     return encode_in(format_version, campus);
   if (!campus.lasting_names.empty()) return encode_in(last_format_without_bands, campus);
   return encode_in(std::ranges::any_of(campus.sensors, is_calibrated) ? 3 : 2, campus);

@@ -29,8 +29,9 @@ struct Level {
 };
 
 const Level campus_level{"the campus",
-                         {"name", "origin", "round_ms", "grace_s", "outage_s", "retention_s", "metrics",
-                          "group_by", "collector", "relays", "links", "segments", "addresses", "gateways"}};
+                         {"name", "origin", "round_ms", "grace_s", "outage_s", "retention_s",
+                          "minute_retention_s", "hour_retention_s", "backup_folder", "metrics", "group_by",
+                          "collector", "relays", "links", "segments", "addresses", "gateways"}};
 const Level metric_level{
     "a metric", {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s", "extremes", "bands"}};
 const Level link_level{"a link", {"a", "b", "mbps"}};
@@ -262,6 +263,9 @@ CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unkn
   file.outage = campus.duration("outage_s", 6);
   file.round_period = campus.duration("round_ms", 3);
   file.retention = campus.duration("retention_s", 6);
+  file.minute_retention = campus.duration("minute_retention_s", 6);
+  file.hour_retention = campus.duration("hour_retention_s", 6);
+  if (campus.has("backup_folder")) file.backup_folder = campus.text("backup_folder");
   file.origin = campus.time("origin");
   file.metrics = campus.entries("metrics", metric_level, read_metric);
   if (campus.has("group_by")) file.group_by = campus.texts("group_by");

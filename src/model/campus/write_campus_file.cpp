@@ -106,6 +106,10 @@ std::string to_json(const CampusFile& file) {
   json += write_duration("grace_s", file.grace, 6);
   json += write_duration("outage_s", file.outage, 6);
   json += write_duration("retention_s", file.retention, 6);
+  json += write_duration("minute_retention_s", file.minute_retention, 6);
+  json += write_duration("hour_retention_s", file.hour_retention, 6);
+  if (!file.backup_folder.empty())
+    json += fmt::format("  \"backup_folder\": {},\n", json_string(file.backup_folder));
   json += fmt::format("  \"metrics\": {},\n", lines(file.metrics, write_metric));
   json += fmt::format("  \"group_by\": {},\n", write_names(file.group_by));
   json += fmt::format("  \"collector\": {},\n", json_string(file.collector));
