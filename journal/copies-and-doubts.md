@@ -89,4 +89,4 @@ In each row both histories bring the gateway the same bytes at the same times. T
 
 ## Open
 
-A mark in the queue, which a move between gateways needs, is passed by a new subscription id or an idle ping. At RabbitMQ both can overtake a backlog. That was read from its bytes, and not run.
+A mark in the queue, which a move between gateways needs, is passed by a new subscription id or an idle ping. At RabbitMQ both can overtake a backlog. [A later entry](what-is-not-understood.md) shows and mends that. It also bounds the doubt of a will at QoS 0, and ends the refusals behind HAProxy.

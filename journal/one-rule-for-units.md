@@ -102,6 +102,8 @@ Without one, early times stay in their own round until some time has come just a
 
 ## What more words could decide
 
+[A later entry](what-is-not-understood.md) changes the rules for remarks, states, factors and early rows.
+
 `Czas letni` above a header is a remark on summer time, and `Hala 3` is a title. To stop at every line that is not understood would stop most exports. The words for
 zones now cover more languages, and the rest is a known issue.
 

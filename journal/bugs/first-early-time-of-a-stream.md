@@ -17,4 +17,4 @@ That leaves four ways out, and each is worse:
 
 So the reading counts once, in the round that holds its time, and a note says when later times are treated otherwise.
 
-**Test.** `test_a_stream_gives_its_first_early_times_the_leeway`, expected to fail.
+**Test.** `test_a_stream_gives_its_first_early_times_the_leeway`. `../what-is-not-understood.md` has the present rule.

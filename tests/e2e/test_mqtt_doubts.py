@@ -9,7 +9,7 @@ from gateway_harness import Broker, Gateway, now_ms
 from harness import Cluster, wait_until
 from mqtt_peers import CONNACK, CONNECT, PINGREQ, PUBACK, ScriptedBroker
 from payload_harness import Site
-from site_steps import await_round, final_rows
+from site_steps import await_round, final_rows, pause
 from test_mqtt_inputs import TAG, held_site, is_held, stop
 from test_mqtt_moves import held, serve
 from test_mqtt_sessions import await_count, two_segments, values
@@ -76,6 +76,27 @@ def test_an_old_will_at_qos_0_spares_a_newer_hold_and_a_queued_one_does_not(
     site.gateway.ready()
     assert is_held(site, broker, "ahu") != dies_again
     await_problem(site.cluster, "ahu past an old retained will", is_there=not dies_again)
+
+
+def test_a_second_death_at_qos_0_in_a_long_absence_ends_the_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = held_site(cleanup, clusters, "ahu")
+    mapping = tmp_path / "site.json"
+    mapping.write_text(json.dumps({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}}))
+    site.start("--mqtt", broker.url, "--mapping", mapping)
+    broker.publish("gone/ahu", "lost", options=["--retain", "-q", 0])
+    broker.publish("site/ahu", 21)
+    wait_until(lambda: site.rounds("ahu"), "the value")
+    stop(site.gateway)
+    broker.publish("gone/ahu", "lost", options=["--retain", "-q", 0])
+    last = site.round_at(now_ms() / 1000 + 20)
+    pause(23)
+    site.gateway.start()
+    site.gateway.ready()
+    assert not is_held(site, broker, "ahu")
+    await_problem(site.cluster, "counts nothing for ahu")
+    assert max(site.rounds("ahu")) <= last
 
 
 def test_a_return_and_a_second_death_in_one_absence_leave_no_hold(

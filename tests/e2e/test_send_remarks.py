@@ -58,7 +58,7 @@ def send(site: Cluster, text: str, options: str) -> "tuple[int, subprocess.Compl
     # Columns that are not understood, and hold no statuses.
     ("time,a,Déšť,Stav,Uloženo,Jednotka\n@12:00,20,0,OK,@12:05,°C\n@13:00,,0.2,,,", ""),
     ("time,a,Pořadí\n@12:00,20,0" + "".join(f"\n@12:{number:02},,{number}" for number in range(1, 20)), ""),
-    (",time,a,id,Room Name,comment,Fan 2\n0,@12:00,20,1,hall,cleaned,on", ""),
+    (",time,a,id,Room Name,description,Fan 2\n0,@12:00,20,1,hall,cleaned,on", ""),
     ("Date,Start Time,End Time,a\n@,12:00,12:15,20", "--time-column Date --time-column End_Time"),
     ("Date,Time,AM/PM,a\n@,01:00,PM,20",
      f"--time-column Date --time-column Time --time-column AM/PM {BERLIN}"),

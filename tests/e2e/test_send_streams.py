@@ -112,15 +112,34 @@ def test_a_stream_gives_its_first_early_times_the_leeway(clusters: Clusters) -> 
     assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(1, 7))
 
 
+def test_a_stream_that_turns_punctual_gets_the_rounds_of_a_file(clusters: Clusters) -> None:
+    rows = rows_at([1000, 2000, 3599] + [3600] * 20)
+    start, rest = "time,hall\n" + "".join(rows[:3]), "".join(rows[3:])
+    as_file = hourly(clusters).run("send", "-", stdin=start + rest)
+    assert rounds_of(stream(hourly(clusters), start, rest).stdout) == rounds_of(as_file.stdout)
+
+
+@pytest.mark.parametrize("text, cure", [
+    ("Kesäaika\ntime,hall\n2024-07-01 12:00,20\n", ("--time-zone", "Europe/Helsinki")),
+    ("time,hall,comment\n2024-07-01 12:00,85,Fühler defekt\n", ("--ignore-column", "comment"))],
+    ids=["zone", "status"])
+def test_what_a_file_says_in_other_words_is_not_passed_over(clusters: Clusters, text: str,
+                                                            cure: tuple[str, str]) -> None:
+    site = hourly(clusters)
+    stopped = site.run("send", "-", stdin=text, check=False)
+    assert not rounds_of(stopped.stdout) and cure[0] in stopped.stderr
+    assert rounds_of(site.run("send", "-", *cure, stdin=text).stdout)
+
+
 def test_a_stream_of_scattered_times_may_start_just_before_a_round(clusters: Clusters) -> None:
     site, rows = hourly(clusters), rows_at([3590, 1000, 2000, 500])
     assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(4))
 
 
 @pytest.mark.parametrize("options, verdict", [
-    ((), "-1,hall,refused:bad_time"), (("--leeway", "0"), "0,hall,saved"),
+    ((), "0,hall,saved"), (("--leeway", "0"), "0,hall,saved"),
     (("--leeway", "0.02"), "1,hall,saved")])
-def test_an_early_row_that_no_other_follows_needs_a_leeway(
+def test_an_early_row_that_no_other_follows_counts_in_the_round_of_its_time(
         clusters: Clusters, options: tuple[str, ...], verdict: str) -> None:
     with subprocess.Popen([GROVE, "send", "-", "--dir", hourly(clusters).dir, "--interval", "0.1", *options],
                           text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sender:

@@ -3,13 +3,14 @@ import http.client
 import select
 import socket
 import ssl
+import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, make_certificate, now_ms
-from harness import Cluster, wait_until
+from harness import SERVERS, Cluster, wait_until
 from mqtt_peers import reset
 from site_steps import await_round, campus_of, end, pause, put
 from test_mqtt_hold_ways import is_held
@@ -135,6 +136,50 @@ def test_a_writer_that_resets_after_reading_loses_nothing(cleanup: ExitStack, si
         reset(connection)
         await_round(site, 2)
     assert counted(site, gateway) == {"x": [21] * 3}
+
+
+def behind_haproxy(cleanup: ExitStack, gateway: Gateway, folder: Path) -> http.client.HTTPConnection:
+    """It resets the connections that it has kept idle, by default after 5 to 10 s."""
+    listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    (folder / "haproxy.cfg").write_text(
+        f"listen grove\n mode http\n bind fd@{listener.fileno()}\n"
+        f" server gateway {gateway.url().removeprefix('http://')} pool-purge-delay 300ms\n")
+    proxy = cleanup.enter_context(subprocess.Popen(
+        [SERVERS / "haproxy/usr/sbin/haproxy", "-q", "-n", "100", "-f", folder / "haproxy.cfg"],
+        pass_fds=[listener.fileno()]))
+    cleanup.callback(proxy.kill)
+    return http.client.HTTPConnection("127.0.0.1", listener.getsockname()[1], timeout=30)
+
+
+# The gateway cannot look into an IPv6 socket, just as into one of another machine.
+@pytest.mark.parametrize("host", ["127.0.0.1", "[::1]"], ids=["here", "elsewhere"])
+def test_a_steady_value_behind_haproxy_always_counts(cleanup: ExitStack, site: Cluster, tmp_path: Path,
+                                                     host: str) -> None:
+    gateway = Gateway(cleanup, site, "--influx", f"{host}:0", segment="s").ready()
+    put(gateway, witness=1)
+    writer = behind_haproxy(cleanup, gateway, tmp_path)
+    statuses = []
+    for _ in range(4):
+        writer.request("POST", "/write", LINE)
+        with writer.getresponse() as answer:
+            statuses.append(answer.status)
+        pause(0.8)
+        writer.close()
+        await_round(site, 2)
+    assert statuses == [204] * 4
+    assert counted(site, gateway) == {"x": [21] * 4}
+
+
+def test_a_writer_elsewhere_that_leaves_its_answer_unread_counts_once(cleanup: ExitStack,
+                                                                      site: Cluster) -> None:
+    gateway = Gateway(cleanup, site, "--influx", "[::1]:0", segment="s").ready()
+    put(gateway, witness=1)
+    writer = http.client.HTTPConnection("::1", port_of(gateway))
+    writer.request("POST", "/write", LINE)
+    await_answer(writer.sock).close()
+    await_round(site, 2)
+    assert gateway.write(LINE) == 400
+    assert counted(site, gateway) == {"x": [21]}
 
 
 def test_a_retry_keeps_a_hold_unless_it_may_be_a_change(cleanup: ExitStack, clusters: Clusters) -> None:

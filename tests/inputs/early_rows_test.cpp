@@ -1,4 +1,4 @@
-// A stream's rows get the rounds that they would have in a file, or none.
+// A stream's rows get the rounds that they would have in a file, or else those of their times.
 #include "clients/send/early_rows.h"
 
 #include <fmt/format.h>
@@ -16,7 +16,7 @@ using Offset = std::function<Micros(std::mt19937_64&, int row)>;
 
 struct Tally {
   int differing = 0;
-  int refusing = 0;
+  int losing = 0;
 };
 
 // A live row comes at its time, and any other a millisecond after the last.
@@ -30,61 +30,63 @@ void play(const std::vector<Entry>& rows, Micros round, bool is_live, Tally& tal
     return is_live ? rows[row].moment : static_cast<Micros>(row) * millisecond;
   };
   bool differs = false;
-  bool refuses = false;
+  bool loses = false;
+  std::int64_t last_round = -1;
   Micros now = arrival_of(0);
   for (std::size_t next = 0, come = 1; next < rows.size();) {
     if (next == come) now = arrival_of(come++);
-    const EarlyRows::Step step =
-        early_rows.decide(std::span(rows).first(come).subspan(next), come == rows.size(), never, now);
-    if (step == EarlyRows::Step::wait) {
-      now = std::min(now + second, arrival_of(come));
-      come += now == arrival_of(come) ? 1 : 0;
+    if (!early_rows.settle(std::span(rows).first(come).subspan(next), come == rows.size(), never,
+                           {now, is_live ? now : 1000 * round + 3600 * second})) {
+      ASSERT_FALSE(is_live);
+      now = arrival_of(come++);
       continue;
     }
     const Moment time = rows[next++].moment;
-    refuses |= step == EarlyRows::Step::refuse;
-    differs |= step == EarlyRows::Step::send && stream.round_of(time) != file.round_of(time);
+    differs |= stream.round_of(time) != file.round_of(time);
+    loses |= std::exchange(last_round, stream.round_of(time)) >= stream.round_of(time);
   }
   stream.finish();
   EXPECT_EQ(early_rows.are_overturned(), differs);
   tally.differing += differs ? 1 : 0;
-  tally.refusing += refuses ? 1 : 0;
+  tally.losing += loses ? 1 : 0;
 }
 
-void expect_at_most(int differing, const char* kind, Micros round, const Offset& offset) {
-  for (const bool is_live : {false, true}) {
-    Tally tally;
-    for (int seed = 0; seed < streams; ++seed) {
-      std::mt19937_64 random(seed);
-      std::vector<Entry> rows(40);
-      for (int row = 0; row < std::ssize(rows); ++row)
-        rows[row].moment = (row + 1) * round + offset(random, row);
-      play(rows, round, is_live, tally);
-    }
-    fmt::print("{}, {} s, {}: of {} streams, {} differ and {} refuse a row\n", kind, round / second,
-               is_live ? "live" : "history", streams, tally.differing, tally.refusing);
-    EXPECT_LE(tally.differing, differing);
-    EXPECT_TRUE(is_live || tally.refusing == 0);
+Tally play_all(const char* kind, Micros round, bool is_live, const Offset& offset) {
+  Tally tally;
+  for (int seed = 0; seed < streams; ++seed) {
+    std::mt19937_64 random(seed);
+    std::vector<Entry> rows(40);
+    for (int row = 0; row < std::ssize(rows); ++row)
+      rows[row].moment = (row + 1) * round + offset(random, row);
+    play(rows, round, is_live, tally);
   }
+  fmt::print("{}, {} s, {}: of {} streams, {} differ and {} put two rows in a round\n", kind, round / second,
+             is_live ? "live" : "history", streams, tally.differing, tally.losing);
+  return tally;
 }
 
 Micros below(Micros limit, std::mt19937_64& random) { return static_cast<Micros>(random() % limit); }
 
-TEST(EarlyRows, ThoseOfALoggerNeverDifferFromAFile) {
+TEST(EarlyRows, ALoggerLosesNoneAndItsHistoryNeverDiffersFromAFile) {
   for (const Micros round : rounds) {
     const Micros spread = std::min(second, round / 10);
     const Offset punctual = [&](std::mt19937_64& random, int) { return below(spread, random) - spread / 2; };
-    expect_at_most(0, "punctual", round, punctual);
-    expect_at_most(0, "odd first row", round, [&](std::mt19937_64& random, int row) {
+    const Offset odd_first = [&](std::mt19937_64& random, int row) {
       return row == 0 ? round / 2 : punctual(random, row);
-    });
+    };
+    for (const auto& [kind, offset] : {std::pair("punctual", punctual), {"odd first row", odd_first}}) {
+      EXPECT_EQ(play_all(kind, round, false, offset).differing, 0);
+      EXPECT_EQ(play_all(kind, round, true, offset).losing, 0);
+    }
   }
 }
 
-TEST(EarlyRows, ScatteredOnesSeldomDo) {
-  for (const Micros round : rounds)
-    expect_at_most(streams / 100, "scattered", round,
-                   [&](std::mt19937_64& random, int) { return below(round, random); });
+TEST(EarlyRows, ScatteredOnesSeldomDiffer) {
+  for (const Micros round : rounds) {
+    const Offset scattered = [&](std::mt19937_64& random, int) { return below(round, random); };
+    for (const bool is_live : {false, true})
+      EXPECT_LE(play_all("scattered", round, is_live, scattered).differing, streams / 100);
+  }
 }
 
 }  // namespace

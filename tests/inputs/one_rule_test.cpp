@@ -28,7 +28,8 @@ void expect_at_every_door(std::string_view unit, const std::vector<Field>& field
   const std::map<std::string, Outcome> outcomes = {
       {"payload", payload(sensor, unit, json)},
       {"line", line(sensor, unit, "d " + joined(R"({}="{}")"))},
-      {"file", file("d", unit, "round," + joined("{0}") + "\n0," + joined(R"("{1}")"), {.sensor = "d"})}};
+      {"file", file("d", unit, "round," + joined("{0}") + "\n0," + joined(R"("{1}")"),
+                    {.value_column = fields.size() > 1 ? fields[0].key : "", .sensor = "d"})}};
   for (const auto& [door, outcome] : outcomes) {
     SCOPED_TRACE(fmt::format("{} as a {}: {}", json, door, outcome.said));
     if (!expected.empty()) {
@@ -123,6 +124,34 @@ TEST(OneRule, ABadQualityRefusesTheValue) {
   expect_at_every_door("degC", {{"value", "32.0 °F {fault} @ def"}}, "", "{fault}");
 }
 
+TEST(OneRule, AStateOrRemarkThatIsNotUnderstoodRefusesTheValue) {
+  for (const char* key : {"state", "sensor_state", "Zustand", "comment", "Remarks"}) {
+    for (const char* text : {"Absent", "Quiesced", "Fühler defekt", "anturi rikki", "故障", "E12"})
+      expect_at_every_door("degC", {{"value", "0"}, {key, text}}, "", key);
+  }
+}
+
+TEST(OneRule, AFactorThatIsNotDeclaredRefusesTheValue) {
+  const std::array<const char*, 3> scaled[] = {
+      // clang-format off
+      {"W", "W_SF", "-1"}, {"W", "W_SF", "1"}, {"WphA", "W_SF", "2"}, {"value", "W_SF", "-2"}, {"value", "scale", "0.1"},
+      {"value", "scaler", "-1"}, {"value", "scaler", "1"}, {"value", "scaleFactor", "0.01"}, {"value", "factor", "40"},
+      {"value", "multiplier", "10"}, {"value", "divisor", "1000"}, {"value", "exponent", "3"},
+      {"value", "powerOfTenMultiplier", "1"}, {"power_ac", "power_ac_scale", "1"}, {"l1_power", "power_scale", "-2"},
+      {"value", "value_scale", "10"},
+      // clang-format on
+  };
+  for (const auto& [name, key, number] : scaled)
+    expect_at_every_door("W", {{name, "20"}, {key, number}}, "", key);
+  expect_at_every_door("W", {{"value", "20"}, {"multiplier", "1"}, {"divisor", "10"}}, "", "divisor");
+  expect_at_every_door("V", {{"PhVphA", "2300"}, {"A_SF", "0"}, {"V_SF", "-1"}}, "", "V_SF");
+  expect_at_every_door("degC", {{"temp", "215"}, {"temp_scale", "0.1"}}, "", R"("scale": 0.1)");
+  const Field harmless[] = {{"W_SF", "0"},  {"scale", "1"}, {"scale", ""},           {"WH_SF", "3"},
+                            {"A_SF", "-2"}, {"sf", "12"},   {"power_factor", "0.9"}, {"area_sf", "1200"}};
+  for (const Field& field : harmless) expect_at_every_door("W", {{"W", "20"}, field}, "20");
+  expect_at_every_door("W", {{"DCW", "20"}, {"W_SF", "-1"}, {"DCW_SF", "0"}}, "20");
+}
+
 TEST(OneRule, OrdinaryFieldsRefuseNothing) {
   const Field fields[] = {
       // clang-format off
@@ -130,8 +159,9 @@ TEST(OneRule, OrdinaryFieldsRefuseNothing) {
       {"Quality", "The value has been overridden. StatusGoodLocalOverride (0x960000)"}, {"curStatus", "ok"},
       {"state", "heating"}, {"air_quality", "bad"}, {"battery_status", "bad"}, {"Qualität", "gut"},
       {"description", "Beside the 500 kW chiller"}, {"location", "bar"}, {"wing", "F"},
-      {"room", "Bad"}, {"note", "Bad Homburg"}, {"trend", "down"}, {"model", "unknown"}, {"note", "no error"},
-      {"pump", "fault"}, {"note", "error:none"}, {"comment", "fault fixed today"},
+      {"room", "Bad"}, {"result", "Bad Homburg"}, {"trend", "down"}, {"model", "unknown"}, {"note", "no error"},
+      {"pump", "fault"}, {"result", "error:none"}, {"result", "fault fixed today"}, {"comment", "ok"},
+      {"comment", ""}, {"state", "20.0 °C"}, {"state", "Enabled"}, {"state", "3"},
       // clang-format on
   };
   for (const Field& field : fields) expect_at_every_door("degC", {{"value", "20"}, field}, "20");

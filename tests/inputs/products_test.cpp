@@ -172,7 +172,7 @@ TEST(Products, WhatIsAboutSomethingElseRefusesNothing) {
     {"d", R"({"value":20,"device":{"status":"running","temp":120,"temp_unit":"F"}})", "20"},
     {"d", R"({"value":20,"unit":"C","display":{"unit":"F"}})", "20"},
     {"d", R"({"value":230,"battery":{"level":3000,"unit":"mV"}})", "230", "", "V"},
-    {"d", R"({"value":20,"crc_errors":3,"pump_fault":true,"state":"Texas"})", "20", "pump_fault"},
+    {"d", R"({"value":20,"crc_errors":3,"pump_fault":true,"address":{"state":"Texas"}})", "20", "pump_fault"},
     {"d.a", R"({"a":{"value":20},"b":{"quality":"bad","unit":"F"}})", "20"},
     {"d.a", R"({"values":[{"id":"a","value":20},{"id":"b","quality":"bad"}]})", "20"},
     {"d.a", R"([{"id":"a","value":20},{"id":"b","quality":"bad"}])", "20"},
@@ -195,6 +195,44 @@ TEST(Products, AMappingsScaleSettlesAFactorInAName) {
   const std::string mapping = folder.path() / "mapping.json";
   std::ofstream(mapping) << R"({"fields": {"*_x10": {"scale": 0.1}}})";
   expect_payloads({{"d.temp_x10,d.temp_degF_x10", R"({"temp_x10":215,"temp_degF_x10":680})", "21.5 20"}}, mapping.c_str());
+}
+
+TEST(Products, AValueCountsWhileItsFactorAgreesWithTheDeclaredScale) {
+  const TemporaryFolder folder;
+  const std::string mapping = folder.path() / "mapping.json";
+  std::ofstream(mapping) << R"({"fields": {"W": {"scale": 0.1}}, "ignore": "P_SF", "time": "at"})";
+  expect_payloads({
+    {"d.W,d.DCW", R"({"W":215,"W_SF":-1,"DCW":22,"DCW_SF":0})", "21.5 22", "", "W"},
+    {"d.P", R"({"P":21.5,"P_SF":-1})", "21.5", "", "W"},
+    {"d.W", R"({"W":215,"divisor":10})", "21.5", "", "W"},
+    {"d.W", R"({"W":215,"W_SF":0})", "wrong_unit", R"("scale": 1 )", "W"},
+    {"d.W", R"({"W":215,"W_SF":1})", "wrong_unit", R"("scale": 10 )", "W"},
+  }, mapping.c_str());
+  expect_payloads({
+    {"d", R"({"value":215,"meta":{"scale":0.1}})", "wrong_unit", "meta.scale"},
+    {"d.a,d.b", R"({"a":215,"b":20,"scale":{"a":0.1}})", "20 wrong_unit", "scale.a"},
+    {"d.t.0,d.t.1", R"({"t":[215,20],"scale":[0.1,1]})", "20 wrong_unit", "scale.0"},
+    {"d.a,d.b", R"({"a":{"value":215,"scaler":-1},"b":{"value":20,"scaler":0}})", "20 wrong_unit", "a.scaler"},
+    {"d.a,d.b", R"({"values":[{"id":"a","value":215,"scaler":-1},{"id":"b","value":20}]})", "20 wrong_unit", "scaler"},
+    {"d.t,d.scale", R"({"t":20,"scale":70})", "20 70"},
+    {"d", R"({"value":20,"scale":{"min":0,"max":100},"display":{"scale":2}})", "20"},
+  });
+}
+
+TEST(Products, AnUnknownStateRefusesUnlessItIsDeclaredAMode) {
+  const TemporaryFolder folder;
+  const std::string mapping = folder.path() / "mapping.json";
+  std::ofstream(mapping) << R"({"modes": "state"})";
+  expect_payloads({{"d", R"({"value":20,"state":"rinsing"})", "20"}}, mapping.c_str());
+  expect_payloads({
+    {"d", R"({"value":20,"state":"rinsing"})", "bad_quality", R"("modes": "state")"},
+    // Redfish
+    {"d.ReadingCelsius", R"({"ReadingCelsius":0,"UpperThresholdCritical":90,"Status":{"State":"Absent"}})", "bad_quality", "Status.State"},
+    {"d.ReadingCelsius", R"({"ReadingCelsius":20,"Status":{"State":"Enabled","Health":"OK"}})", "20"},
+    // ESPHome
+    {"d", R"({"value":20,"state":"20.0 °C"})", "20"},
+  });
+  expect_lines({{"d.reading_celsius", "d,state=Absent reading_celsius=0,upper_threshold_critical=90", "bad_quality"}});
 }
 
 TEST(ReadyMappings, HomeAssistant) {
@@ -289,7 +327,13 @@ TEST(Exports, RemarksCodesAndWordsThatMayMatterStopTheFile) {
     {"a", "Czas letni\ntime,a\n2024-07-01 12:00,20", "stop", "--time-zone"},
     {"a", "Heure d'été\ntime,a\n2024-07-01 12:00,20", "stop", "--time-zone"},
     {"a", "Horário de verão\ntime,a\n2024-07-01 12:00,20", "stop", "--time-zone"},
-    {"a", "Hala 3\ntime,a\n2024-07-01 12:00,20", "20", "read as UTC"},
+    {"a", "Kesäaika\ntime,a\n2024-07-01 12:00,20", "stop", "--time-zone"},
+    {"a", "Logger 7, nyári idő\ntime,a\n2024-07-01 12:00,20", "stop", "nyári"},
+    {"a", "Comment: 北京时间\ntime,a\n2024-07-01 12:00,20", "stop", "--time-zone"},
+    {"a", "Note: Время московское\ntime,a\n2024-07-01 12:00,20", "stop", "--time-zone"},
+    {"a", "Kesäaika\ntime,a\n2024-07-01 12:00+03:00,20", "20"},
+    {"a", "House – January © Acme, °C\nSite: Hala 3\nTOA5,CR1000,1234\n----\ntime,a\n2024-07-01 12:00,20", "20", "read as UTC"},
+    {"a", "round,a,note\n0,85,Fühler defekt", "stop", "--ignore-column"},
     {"a", "Sensor status: fault\nround,a\n0,99", "stop", "--status-column none"},
     {"a", "Status: 0 = bad\nMissing value: -9999\nround,a\n0,20", "20"},
     {"a", "round,a,Stav\n0,99,37", "stop", "Stav"},

@@ -232,6 +232,7 @@ TEST(Subscriber, AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad) 
     const auto step = [&](bool is_loaded) {
       while (is_loaded && published < rig.taken.size() + 10)
         rig.broker.publish("site/a", std::to_string(published++));
+      rig.now += 100 * millisecond;
       random() % 2 == 0 ? rig.run_subscriber(random() % 400) : rig.run_broker(random() % 30);
     };
     for (auto left = random() % 20; left > 0; --left) step(true);
@@ -241,6 +242,33 @@ TEST(Subscriber, AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad) 
     ASSERT_THAT(rig.taken_at_marks, ElementsAre(testing::Ge(before))) << seed;
     rig.settle();
     ASSERT_EQ(rig.taken.size(), published) << seed;
+  }
+}
+
+TEST(Subscriber, AMarkOvertakesNoBacklogThatIsStampedAsItIsSent) {
+  for (const int absence_s : {0, 5, 600}) {
+    for (const bool is_loaded : {false, true}) {
+      Rig rig({.ids = restart, .window = 20, .stamps_as_it_sends = true});
+      std::size_t published = 0;
+      const auto tick = [&](bool publishes) {
+        rig.now += 100 * millisecond;
+        if (publishes) rig.broker.publish("site/a", std::to_string(published++));
+      };
+      const auto turn = [&] {
+        tick(is_loaded);
+        rig.run_broker();
+        rig.run_subscriber();
+      };
+      rig.broker.lose_connection();
+      for (int left = 10 * absence_s; left > 0; --left) tick(true);
+      rig.restart();
+      for (int left = absence_s / 20; left > 0; --left) turn();
+      rig.restart();
+      const std::size_t before = published;
+      rig.subscriber->set_mark();
+      for (int left = 150 + 2 * absence_s; left > 0; --left) turn();
+      EXPECT_THAT(rig.taken_at_marks, ElementsAre(testing::Ge(before))) << absence_s << ' ' << is_loaded;
+    }
   }
 }
 

@@ -10,6 +10,7 @@ namespace {
 constexpr Micros max_jitter = 90 * 60 * second;
 constexpr double deviations_beyond_chance = 3;
 constexpr double max_chance_of_error = 0.001;
+constexpr std::size_t times_that_show_scatter = 20;
 
 }  // namespace
 
@@ -47,11 +48,12 @@ Micros Bunching::leeway() const {
 std::optional<Micros> Bunching::leeway_so_far() const {
   if (early_ == 0 || (on_deployment_clock_ && prompt_ == 0)) return 0;
   if (leeway() > 0 && log_chance_if_scattered() < std::log(max_chance_of_error)) return leeway();
-  // A logger's first row may be from when it was switched on.
-  const std::size_t odd_times = on_deployment_clock_ ? 0 : 1;
-  if (leeway() > 0 || prompt_ + early_ + odd_times >= all_) return std::nullopt;
+  if (leeway() > 0 || prompt_ + early_ + times_that_show_scatter > all_) return std::nullopt;
   return 0;
 }
+
+// A logger's first row may be from when it was switched on.
+bool Bunching::looks_punctual() const { return leeway() > 0 || prompt_ + early_ + 1 >= all_; }
 
 // That all times, or all but one, lie so near a start, or by Chernoff's bound that so many lie within the
 // jitter.

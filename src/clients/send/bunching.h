@@ -22,8 +22,10 @@ class Bunching {
   void add(Micros time);
   // How early a time may be for a round, if no more times follow.
   Micros leeway() const;
-  // The same if more may follow. Nothing while the times look like a logger's, but chance could explain that.
+  // The same if more may follow. Nothing while there are too few to tell.
   std::optional<Micros> leeway_so_far() const;
+  // With or without proof.
+  bool looks_punctual() const;
 
  private:
   double log_chance_if_scattered() const;

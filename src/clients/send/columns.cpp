@@ -28,6 +28,7 @@ constexpr std::size_t max_title_bytes = 1024;
 constexpr std::size_t max_describing_all = 16;
 constexpr std::size_t max_role_bytes = 32;
 constexpr std::size_t max_unknown_units = 16;
+constexpr std::size_t max_factors = 1000;
 constexpr std::string_view title_gaps = " _.:-([";
 
 // Programs make repeated titles differ: "Unit.1" in R and pandas, "Unit...3" in readr, "Unit_1" in others.
@@ -42,6 +43,11 @@ std::string_view without_copy_number(std::string_view title) {
 Meaning general_meaning(std::string_view name) {
   const Meaning meaning = read_key(name);
   return meaning.subject.empty() ? meaning : Meaning{};
+}
+
+bool is_known_word(std::string_view word) {
+  return absl::ascii_isdigit(word[0]) || is_harmless_word(word) || as_subject(word).empty() ||
+         general_meaning(word).role != Role::none || (word.size() > 1 && find_unit(word) != nullptr);
 }
 
 void mention(std::vector<std::string>& units, std::string_view unit) {
@@ -82,6 +88,7 @@ class ColumnFinder {
       find_zone();
       columns_.last_seen = take(first_time_of(Role::last_seen));
     }
+    find_factors();
     find_units_and_statuses(unit, status);
     find_units_above();
     find_mentions();
@@ -263,6 +270,8 @@ class ColumnFinder {
     for (const auto& [part, line] : unused) {
       if (speaks_of_another_zone(part, columns_.zone)) columns_.may_name_zone = line;
     }
+    const auto foreign = std::ranges::find_if(preamble_.lines(), is_in_another_language);
+    if (!columns_.zone && foreign != preamble_.lines().end()) columns_.may_name_zone = foreign->text;
   }
 
   void find_values(Column sensor, Column value) {
@@ -444,7 +453,8 @@ class ColumnFinder {
       const Role role = meaning_of(column).role;
       if (dialect_.unit_column.empty() && role == Role::unit && !may_be_unit_of_other_column(column))
         units.push_back(*take(column));
-      if (dialect_.status_column.empty() && is_status(role)) statuses.push_back(*take(column));
+      if (dialect_.status_column.empty() && is_status(role) && role != Role::remark)
+        statuses.push_back(*take(column));
       if (role == Role::age) ages.push_back(*take(column));
     }
     for (const auto& columns : {free_columns(), ignored_}) {
@@ -458,7 +468,7 @@ class ColumnFinder {
     }
     describe_values(statuses, false, [&](Columns::Values& values, std::size_t column) {
       const Role role = meanings[column].role;
-      const bool is_lenient = role == Role::state || role == Role::health;
+      const bool is_lenient = is_free_text(role) || role == Role::health;
       const bool user_says_more = column == named_status || !dialect_.good_statuses.empty();
       values.statuses.push_back(
           {column, !is_status(role) || (is_lenient && user_says_more) ? Role::status : role});
@@ -567,6 +577,14 @@ class ColumnFinder {
     }
   }
 
+  void find_factors() {
+    for (const std::size_t column : free_columns()) {
+      if (is_factor(read_factor_key(row_[column]).role)) columns_.factors.push_back(column);
+    }
+    if (columns_.factors.size() > max_factors)
+      throw UserError(fmt::format("more than {} columns hold factors", max_factors));
+  }
+
   // Trends that are exported side by side each have a column of times, before or after their values.
   void find_other_times() {
     std::vector<std::size_t> parts = columns_.rest_of_time;
@@ -602,11 +620,8 @@ class ColumnFinder {
     if (parts.unit_in_brackets && find_unit(parts.unit) != nullptr) return true;
     // HOBOware logs events such as "Stopped" in columns of their own.
     if (general_meaning(title).role != Role::none || title.find("(LGR S/N:") != title.npos) return true;
-    if (described_.contains(folded(title))) return true;
-    return std::ranges::all_of(words_of_key(title), [](std::string_view word) {
-      return absl::ascii_isdigit(word[0]) || is_harmless_word(word) || as_subject(word).empty() ||
-             general_meaning(word).role != Role::none || (word.size() > 1 && find_unit(word) != nullptr);
-    });
+    if (described_.contains(folded(title)) || is_factor(read_factor_key(title).role)) return true;
+    return std::ranges::all_of(words_of_key(title), is_known_word);
   }
 
   // A line that starts with a column's title is about that column, and any other may be about all.

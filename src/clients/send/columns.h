@@ -67,6 +67,7 @@ struct Columns {
   // A value stops the file if any of these would change it.
   std::vector<std::string> units_mentioned;
   std::vector<Stray> strays;
+  std::vector<std::size_t> factors;  // The columns whose numbers may scale values.
   // Columns with no role that may have the times of some values: as their titles say, or as their cells may.
   std::vector<std::size_t> copies_of_moment;
   std::vector<std::size_t> may_hold_own_times;

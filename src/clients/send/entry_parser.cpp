@@ -91,8 +91,9 @@ void EntryParser::follow_edit() {
   edited_ = std::move(next);
 }
 
-const Calibration* EntryParser::calibration_after_edit(SensorId sensor) const {
+inline const Calibration* EntryParser::calibration_of(SensorId sensor) const {
   const Sensor& known = campus_.sensors[sensor];
+  if (!edited_) return known.calibration.get();
   const Sensor& edited = edited_->sensors[sensor];
   return (edited.retired() || edited.name != known.name ? known : edited).calibration.get();
 }
@@ -323,6 +324,11 @@ void EntryParser::check_strays() {
   if (cause.empty()) return;
   if (pass_ == Pass::full) reader_->fail(cause);
   if (vague_doubt_.empty()) vague_doubt_ = fmt::format("line {}: {}", reader_->line(), cause);
+}
+
+void EntryParser::check_factors(SensorId sensor, const Columns::Values& values) {
+  const std::string cause = factors_.check(reader_->cells(), sensor, values, calibration_of(sensor));
+  if (!cause.empty()) raise_doubt(cause);
 }
 
 // People and spreadsheets leave a unit out where it is the same as above.
@@ -648,6 +654,8 @@ void EntryParser::check_date_of_stream(std::string_view text) {
   // A stream gets no second look, at which a later number could have shown this one to have thousands.
   if (number.in_doubt || (number.is_assumed && !input_.can_rewind())) [[unlikely]]
     raise_doubt(NumberStyle::describe_doubt(cell(values.column)));
+  if (!columns_.factors.empty()) [[unlikely]]
+    check_factors(sensor, values);
   const NamedUnit& named = unit_in_name(sensor);
   // Only a number with a unit or with thousands is copied.
   if (values.unit_column || number.text.data() != text.data()) note_unit_in_row(sensor, number.text, values);
@@ -662,8 +670,7 @@ void EntryParser::check_date_of_stream(std::string_view text) {
   if (has_unit_cell) measurement.unit = cell(*values.unit_column);
   const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
   if (!columns_.are_calibrated) {
-    measurement.calibration =
-        edited_ ? calibration_after_edit(sensor) : campus_.sensors[sensor].calibration.get();
+    measurement.calibration = calibration_of(sensor);
     const bool has_rivals = has_mentions || named.unit != nullptr || (has_unit_cell && !values.unit.empty());
     if (has_rivals && !settle_unit(batch, measurement, sensor, values)) return;
   } else {

@@ -8,6 +8,7 @@
 
 #include "clients/send/batch.h"
 #include "clients/send/columns.h"
+#include "clients/send/factor_columns.h"
 #include "clients/send/held_rows.h"
 #include "clients/send/left_out_times.h"
 #include "clients/send/mixed_quantities.h"
@@ -57,7 +58,7 @@ class alignas(128) EntryParser {
 
   void open_reader();
   void follow_edit();
-  const Calibration* calibration_after_edit(SensorId sensor) const;
+  const Calibration* calibration_of(SensorId sensor) const;
   void take_header(Batch& batch);
   void take_zone();
   void note_assumptions(Batch& batch);
@@ -67,6 +68,7 @@ class alignas(128) EntryParser {
   void check_quantities(std::optional<SensorId> sensor);
   void check_sensor();
   void check_strays();
+  void check_factors(SensorId sensor, const Columns::Values& values);
   void check_time(std::optional<SensorId> sensor);
   void note_unit_in_row(SensorId sensor, std::string_view text, const Columns::Values& values);
   UnitEvidence::Ruling rule_on_unit(const Measurement& measurement, SensorId sensor,
@@ -121,6 +123,7 @@ class alignas(128) EntryParser {
   Columns columns_;
   std::optional<MixedQuantities> quantities_;
   std::optional<OtherSensors> other_sensors_;
+  FactorColumns factors_{campus_, columns_};
   ShortRows short_rows_;
   // These two keep what they have seen through a rewind.
   std::optional<UnknownColumns> unknown_columns_;

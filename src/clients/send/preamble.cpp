@@ -131,6 +131,12 @@ void Preamble::require_no_bad_status() const {
   }
 }
 
+bool is_in_another_language(const Preamble::Line& line) {
+  // In UTF-8, the others start signs such as °, µ and dashes.
+  const auto starts_letter = [](unsigned char byte) { return byte >= 0xC3 && byte != 0xE2 && byte < 0xEF; };
+  return std::ranges::any_of(line.text, starts_letter);
+}
+
 std::vector<std::string> units_mentioned_in(const Preamble::Line& line) {
   std::string phrases = absl::StrReplaceAll(line.text, {{"=", ":"}, {"<", ":"}, {"'", ":"}, {"}", ":"}});
   // A slash parts a quantity from its unit in Temp/F, and not in km/h or dd/mm.

@@ -53,6 +53,9 @@ class Preamble {
   std::vector<UnitLine> unit_lines_;
 };
 
+// Whether it has a letter that English lacks. It may then say anything.
+bool is_in_another_language(const Preamble::Line& line);
+
 // Those of units_mentioned_in(), and in a line such as "Unit: gal" also the words that Grove does not know.
 std::vector<std::string> units_mentioned_in(const Preamble::Line& line);
 

@@ -233,8 +233,7 @@ class Sender {
   bool deal_batch() {
     const Moment horizon = batch_.timed ? future() : never;
     const Round present = present_round();
-    const Micros now =
-        std::chrono::duration_cast<std::chrono::microseconds>(Clock::now().time_since_epoch()).count();
+    const EarlyRows::Now now{EventLoop::now(), unix_time()};
     for (; position_ < batch_.entries.size(); ++position_) {
       const Entry& entry = batch_.entries[position_];
       if (!kept_out_.empty()) {
@@ -242,10 +241,7 @@ class Sender {
                entry.refusal ? *entry.refusal : kept_out_.at(campus_.sensors[entry.sensor].segment));
         continue;
       }
-      if (is_stream_ && batch_.timed && !settle_leeway(horizon, now)) {
-        if (awaits_rows_) return false;
-        continue;
-      }
+      if (is_stream_ && batch_.timed && !settle_leeway(horizon, now)) return false;
       const std::int64_t round = timeline_.round_of(entry.moment);
       const Round open = dispatcher_.open_round();
       if (!entry.known() || std::cmp_less(round, open)) {
@@ -274,25 +270,18 @@ class Sender {
     return true;
   }
 
-  // False if the present entry must wait, or has been refused.
-  bool settle_leeway(Moment horizon, Micros now) {
-    using Step = EarlyRows::Step;
+  // False if the present entry must wait.
+  bool settle_leeway(Moment horizon, EarlyRows::Now now) {
     const std::span rows = std::span(batch_.entries).subspan(position_);
-    const Step step = early_rows_.decide(rows, batch_.then == Then::end, horizon, now);
-    awaits_rows_ = step == Step::wait;
+    awaits_rows_ = !early_rows_.settle(rows, batch_.then == Then::end, horizon, now);
     note_overturned_rows();
-    if (step == Step::send) return true;
-    if (!std::exchange(noted_leeway_, true)) {
+    if (awaits_rows_ && !std::exchange(noted_leeway_, true)) {
       Report::note(fmt::format(
-          "{} is just before a round, so it waits for later times, and is refused unless they soon tell "
-          "whether it is meant for that round; --leeway {} says that it is, and --leeway 0 that it is not",
+          "{} is just before a round, so it waits a while for later times to tell whether it is meant for "
+          "that round; --leeway {} says that it is, and --leeway 0 that it is not",
           format_time(rows[0].moment), static_cast<double>(jitter_of(timeline_.interval)) / second));
     }
-    if (step == Step::refuse) {
-      end_hold(rows[0]);
-      refuse(rows[0], -1, rows[0].refusal.value_or(Verdict::bad_time));
-    }
-    return false;
+    return !awaits_rows_;
   }
 
   void note_overturned_rows() {

@@ -16,7 +16,7 @@ constexpr std::size_t max_codes = 16;
 
 constexpr std::string_view harmless_words =
     " id uid uuid guid index idx row line number num no nr n seq sequence serial count key entity friendly"
-    " label description title note comment remark address mac ip host topic table result domain class model"
+    " label description title address mac ip host topic table result domain class model"
     " vendor manufacturer version firmware category kind group system equipment asset meter gateway relay"
     " segment bus station site campus building floor level storey room zone area wing location place city"
     " country region latitude longitude lat lon year month week weekday weekend day holiday season hour"

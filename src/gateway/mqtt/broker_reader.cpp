@@ -13,6 +13,8 @@ namespace {
 
 constexpr auto strays_key_prefix = "strays ";
 constexpr std::string_view own_root = "grove/";
+// Enough for a restart, in which no device is taken to die unseen: see journal/what-is-not-understood.md.
+constexpr Micros max_time_unwatched = 20 * second;
 
 mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
   mqtt::SubscriberSettings settings{
@@ -220,15 +222,20 @@ void BrokerReader::Burst::on_new_session() {
   doubt_ends_from(first_end);
 }
 
-void BrokerReader::Burst::on_old_state(std::string_view topic, std::string_view payload) {
+void BrokerReader::Burst::on_old_state(std::string_view topic, std::string_view payload, Micros absence) {
   Batch if_new(*table, batch.arrival());
   reader_.wills_.take(topic, trim_payload(payload), if_new);
   const std::size_t first_end = batch.hold_ends.size();
   for (const Batch::HoldEnd& end : if_new.hold_ends) {
     const GatewaySensor& sensor = table->sensors()[end.sensor];
+    if (absence <= max_time_unwatched && reader_.held_at_connection_.contains(sensor.name)) {
+      reader_.held_past_wills_.add(sensor, steady_now_);
+      continue;
+    }
+    if (absence > max_time_unwatched && absence < batch.arrival())
+      batch.end_hold(end.sensor, batch.arrival() - absence + max_time_unwatched);
     // Nothing shows whether a value in the backlog came before or after the will.
-    reader_.held_at_connection_.contains(sensor.name) ? reader_.held_past_wills_.add(sensor, steady_now_)
-                                                      : batch.end_hold(end.sensor, batch.arrival());
+    batch.end_hold(end.sensor, batch.arrival());
   }
   doubt_ends_from(first_end);
 }

@@ -72,7 +72,7 @@ class BrokerReader {
     void on_possible_loss() override;
     void on_mark() override;
     void on_new_session() override;
-    void on_old_state(std::string_view topic, std::string_view payload) override;
+    void on_old_state(std::string_view topic, std::string_view payload, Micros absence) override;
 
     std::uint64_t faults() const;
     bool has_new_sensors() const;

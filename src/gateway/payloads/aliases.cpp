@@ -20,17 +20,23 @@ Aliases read_aliases(const std::filesystem::path& file, const Campus& campus) {
   const Table table(file, check_header, std::nullopt);
   const SensorIndex sensors(campus);
   Aliases aliases;
+  Aliases of_others;
   for (std::size_t row = 1; row < table.rows(); ++row) {
     const std::string_view name = table.cell(row, name_column);
     const std::string_view spelling = table.cell(row, sensor_column);
     if (name.empty() || spelling.empty()) table.fail(row, "a cell is missing");
     const auto id = sensors.find(spelling);
-    if (!id && campus.is_slice()) continue;  // One file may serve many sites.
+    // One file may serve many sites, so only a reading under this name shows that the row is wrong.
+    if (!id && campus.is_slice()) {
+      of_others.emplace(normalized(name), spelling);
+      continue;
+    }
     if (!id) table.fail(row, fmt::format("the campus has no sensor {}", shown(spelling)));
     const std::string& sensor = campus.sensors[*id].name;
     if (aliases.emplace(normalized(name), sensor).first->second != sensor)
       table.fail(row, fmt::format("{} already stands for another sensor", shown(name)));
   }
+  aliases.merge(of_others);
   return aliases;
 }
 

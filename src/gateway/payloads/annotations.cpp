@@ -147,7 +147,7 @@ Annotation by_mapping(const Message::Field& field, const Annotation& usual, cons
       if (!matches(pattern, field.path)) continue;
       const bool is_pattern = pattern.find('*') != std::string::npos;
       const bool is_usual = usual.role != Role::none && usual.role != Role::quantity &&
-                            &listed_for(usual.role, mapping) == &listed;
+                            !is_factor(usual.role) && &listed_for(usual.role, mapping) == &listed;
       return {.role = is_usual && usual.role != Role::date ? usual.role : role,
               .rank = static_cast<std::uint8_t>(rank),
               .subject = is_usual && is_pattern ? usual.subject : "",
@@ -156,7 +156,7 @@ Annotation by_mapping(const Message::Field& field, const Annotation& usual, cons
               .age_unit_ms = usual.age_unit_ms};
     }
   }
-  if (usual.role == Role::quantity) return usual;
+  if (usual.role == Role::quantity || is_factor(usual.role)) return usual;
   return usual.role == Role::none || listed_for(usual.role, mapping) ? Annotation{} : usual;
 }
 
@@ -198,7 +198,7 @@ Annotation Annotations::by_convention(const Message::Field& field) const {
   }
   if (found.role == Role::none) {
     found.role = role_in_other_language(field.key);
-    found.may_be_mode = found.role == Role::status;
+    if (found.role == Role::status) found.role = Role::state;
   }
   // Such keys are common, and mostly say something else.
   if (found.role == Role::quantity && !(found.subject.empty() && recall<names_any_quantity>(field.text)))
@@ -220,6 +220,19 @@ Annotation Annotations::by_convention(const Message::Field& field) const {
   }
   if (is_table || (found.role != Role::none && is_wrapper(object.key))) found.scope = object.parent;
   return found;
+}
+
+// Also in a table such as "scale": {"power": 0.1}.
+Annotation Annotations::as_factor(const Message::Field& field, const Mapping& mapping,
+                                  const SensorTable& table) {
+  const Message::Object& object = message_->objects[field.object];
+  const Meaning own = read_factor_key(field.key);
+  const bool is_in_table = own.role == Role::none;
+  const Role role = is_in_table ? read_factor_key(object.key).role : own.role;
+  if (role == Role::none || !NumberText::scan(field.text) || is_reading(field, mapping, table)) return {};
+  return {.role = role,
+          .subject = is_in_table ? as_subject(field.key) : own.subject,
+          .scope = is_in_table ? object.parent : field.object};
 }
 
 bool Annotations::is_reading(const Message::Field& field, const Mapping& mapping, const SensorTable& table) {
@@ -381,7 +394,8 @@ bool Annotations::read(const Message& message, const Mapping& mapping, const Sen
   };
   for (const Message::Field& field : message.fields) {
     if (field.key == sole_field && field.object == 0 && !is_mapped) continue;
-    Annotation annotation = by_convention(field);
+    Annotation annotation = as_factor(field, mapping, table);
+    if (annotation.role == Role::none) annotation = by_convention(field);
     if (annotation.role == Role::none && is_other_text(field, message)) {
       annotation = by_text(field, mapping, table);
       annotation.scope = field.object;
@@ -401,7 +415,7 @@ bool Annotations::read(const Message& message, const Mapping& mapping, const Sen
   is_annotation_.assign(message.fields.size(), false);
   for (const Annotation& annotation : all_) is_annotation_[annotation.field - message.fields.data()] = true;
   for (Annotation& annotation : all_) {
-    if (annotation.scope == 0 || (annotation.role != Role::unit && !is_status(annotation.role))) continue;
+    if (annotation.scope == 0 || annotation.role < Role::unit || annotation.role == Role::quantity) continue;
     if (contents_.empty()) find_contents(mapping, table);
     lift(annotation);
   }

@@ -51,7 +51,8 @@ enum class Bearing : std::uint8_t {
   own,
 };
 
-// The fields of a message that give the time, unit or quality of others. Keeps its memory for the next.
+// The fields of a message that give the time, unit, factor or quality of others. Keeps its memory for the
+// next.
 class Annotations {
  public:
   // Each reading is compared with those in its scope.
@@ -92,6 +93,7 @@ class Annotations {
   std::span<const Annotation> of(std::uint32_t object) const;
   Annotation by_convention(const Message::Field& field) const;
   Annotation by_text(const Message::Field& field, const Mapping& mapping, const SensorTable& table);
+  Annotation as_factor(const Message::Field& field, const Mapping& mapping, const SensorTable& table);
   bool is_reading(const Message::Field& field, const Mapping& mapping, const SensorTable& table);
   bool is_key_of_number(std::string_view key);
   bool is_unit(const Message::Field& field) const;

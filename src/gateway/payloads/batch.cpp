@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "model/campus/json_value.h"
+
 namespace grove::gateway {
 namespace {
 
@@ -29,6 +31,7 @@ void Batch::add(const Message& message, const Mapping& mapping) {
     return add_malformed(message.device, "one object has more than 1,000 times, units and flags");
   }
   const std::size_t earlier_offers = offers.size();
+  const std::uint64_t earlier_losses = loss_count;
   const SensorTable::Name* const device = table_.find_name(message.device);
   const std::vector<NamedUnit>& units = units_of_measurement(message, mapping);
   const bool has_many_annotations = annotations_.all().size() > few_annotations;
@@ -51,19 +54,35 @@ void Batch::add(const Message& message, const Mapping& mapping) {
       if (has_many_annotations && repeats_a_sensor(field, match->sensor)) continue;
       add_reading({message, field, annotations_, mapping, *match, units, table_}, rule);
     } else if (!annotations_.has(field)) {
-      refuse(name_for(message, *name), {Verdict::unknown_sensor});
+      refuse_unknown(message, *name);
       unmatched_.emplace_back(&field, *name);
     }
   }
   if (!unmatched_.empty() || message.fields.size() != last_field_count_)
     note_unused(message, mapping, names_a_sensor);
-  if (offers.size() > earlier_offers) return;
+  if (offers.size() > earlier_offers || loss_count > earlier_losses) return;
   if (!has_refused_in_message_) {
     if (!has_ignored) add_malformed(message.device, "it has no value, or only a time, a unit or a state");
   } else if (loss_count++ == 0) {
     first_loss = fmt::format("{}: {}", telling_refusal_.name, telling_refusal_.verdict);
     if (!telling_refusal_.cause.empty()) first_loss += ": " + telling_refusal_.cause;
   }
+}
+
+// An alias says that it is a reading, so its message gets no success, whatever else that holds.
+void Batch::refuse_unknown(const Message& message, std::string_view field) {
+  const std::string_view name = name_for(message, field);
+  const std::string_view bare = name.ends_with(".value") ? name.substr(0, name.rfind('.')) : name;
+  for (const std::string_view alias : {name, bare, message.device.substr(0, max_name_bytes)}) {
+    const std::string* const sensor = table_.find_alias_of_other(alias);
+    if (sensor == nullptr || table_.find_name(alias) != nullptr) continue;
+    std::string cause = fmt::format("--aliases gives {} to {}, which is no sensor of this gateway",
+                                    shown(alias), shown(*sensor));
+    if (loss_count++ == 0)
+      first_loss = fmt::format("{}: {}: {}", name, to_string(Verdict::unknown_sensor), cause);
+    return refuse(name, {Verdict::unknown_sensor, std::move(cause)});
+  }
+  refuse(name, {Verdict::unknown_sensor});
 }
 
 // Each reading is compared with each annotation, so a short message must not hold the same one many times.

@@ -162,6 +162,7 @@ class Batch {
   void end_hold_by_objection(const ReadingContext& reading, Verdict verdict, Micros unix_time);
   void add_reading(const ReadingContext& reading, const Mapping::Rule* rule);
   void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
+  void refuse_unknown(const Message& message, std::string_view field);
   bool repeats_a_sensor(const Message::Field& field, Slot sensor);
   void note_unused(const Message& message, const Mapping& mapping, bool names_a_sensor);
   std::string_view name_for(const Message& message, std::string_view field);

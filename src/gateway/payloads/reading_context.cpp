@@ -6,6 +6,7 @@
 
 #include "gateway/payloads/text.h"
 #include "model/campus/json_value.h"
+#include "model/readings/stated_factor.h"
 #include "model/readings/unit_evidence.h"
 
 namespace grove::gateway {
@@ -140,13 +141,58 @@ bool speaks_against(const Annotation& status, Quality quality, Bearing bearing) 
   if (quality == Quality::good || bearing == Bearing::none) return false;
   const bool is_only_for_values = status.role == Role::quality || status.role == Role::code ||
                                   (status.role == Role::flags && starts_like(status.field->key, "status"));
-  if (bearing < Bearing::shared && !(status.is_alone && status.role != Role::state)) {
+  if (bearing < Bearing::shared && (!status.is_alone || is_free_text(status.role))) {
     return quality != Quality::unclear && (bearing == Bearing::quantity || status.role == Role::quality) &&
            !recall<has_own_status>(status.subject);
   }
-  const bool may_be_mode = status.may_be_mode || status.role == Role::state ||
-                           (bearing == Bearing::shared && !status.subject.empty());
+  const bool may_be_mode = status.may_be_mode || (bearing == Bearing::shared && !status.subject.empty());
   return quality != Quality::unclear || is_only_for_values || !may_be_mode;
+}
+
+std::string cure_for(const Annotation& unclear) {
+  const std::string path = shown(unclear.field->path);
+  if (is_free_text(unclear.role))
+    return fmt::format(R"(; if its unknown words tell of no flaw, use a mapping with "modes": {})", path);
+  return fmt::format(R"(; if that is good, use a mapping with "quality": {}, "good": [{}])", path,
+                     shown(unclear.field->text));
+}
+
+// Factor
+
+std::optional<std::uint32_t> distance_of(const Annotation& factor, const ReadingContext& reading) {
+  const Message::Field& field = reading.field;
+  if (!is_factor(factor.role) || (field.position.count > 1 && field.position.count == factor.position.count &&
+                                  field.position.index != factor.position.index))
+    return std::nullopt;
+  const std::string_view name = !is_value_key(field.key) ? field.key
+                                : field.object == 0      ? reading.message.device
+                                                         : reading.message.objects[field.object].key;
+  const MetricReader& metric = *reading.match.metric;
+  return distance_of_factor(factor.subject, name, metric.name(), metric.unit());
+}
+
+std::optional<Objection> check_factors(const ReadingContext& reading, const Mapping::Rule* rule) {
+  std::optional<Objection> objection;
+  std::optional<std::uint32_t> nearest;
+  reading.annotations.visit_scopes(reading.field, [&](Scope scope) {
+    for (const Annotation& factor : scope) {
+      const std::optional<std::uint32_t> distance = distance_of(factor, reading);
+      if (!distance || (nearest && distance > nearest)) continue;
+      if (std::exchange(nearest, distance) != distance) objection.reset();
+      double declared = rule != nullptr && rule->scale ? to_double(*rule->scale) : 1;
+      if (reading.match.calibration != nullptr) declared *= to_double(reading.match.calibration->scale);
+      const std::string scale = missing_scale(factor.role, factor.text(), declared);
+      factor.is_used = true;
+      if (scale.empty()) continue;
+      objection = {
+          Verdict::wrong_unit,
+          fmt::format(R"({}; if that factor is not yet applied, give the sensor {} in the campus file, )"
+                      R"(and otherwise put the field in a mapping's "ignore")",
+                      quoted(factor), scale)};
+    }
+    return nearest.has_value();
+  });
+  return objection;
 }
 
 // Unit
@@ -453,10 +499,7 @@ std::optional<Objection> ReadingContext::check_quality() const {
       annotation.is_used |= is_against || (quality == Quality::good && bearing > Bearing::possible);
       if (!is_against) continue;
       objection = {refusal_for(quality).value_or(Verdict::bad_quality), quoted(annotation)};
-      if (quality == Quality::unclear)
-        objection->cause +=
-            fmt::format(R"(; if that is good, use a mapping with "quality": {}, "good": [{}])",
-                        shown(annotation.field->path), shown(annotation.field->text));
+      if (quality == Quality::unclear) objection->cause += cure_for(annotation);
       return true;
     }
     return false;
@@ -466,6 +509,9 @@ std::optional<Objection> ReadingContext::check_quality() const {
 
 std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, Measurement& measurement,
                                                     std::uint64_t& steps) const {
+  if (!annotations.empty()) {
+    if (auto objection = check_factors(*this, rule)) return objection;
+  }
   const MetricReader& metric = *match.metric;
   constexpr std::string_view cure = R"(; give the sensor its "unit" in the campus file)";
   UnitEvidence::Claim unit{.unit = rule != nullptr ? rule->unit : unit_of_zigbee_voltage(*this),

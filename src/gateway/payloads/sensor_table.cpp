@@ -39,7 +39,10 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
   const auto own_names = by_name_;
   for (const auto& [alias, sensor] : aliases) {
     const auto own = own_names.find(sensor);
-    if (own == own_names.end()) continue;
+    if (own == own_names.end()) {
+      aliases_of_others_.emplace(alias, sensor);
+      continue;
+    }
     Name name = *own->second;
     if (const NamedUnit named = unit_for(name.metric->unit(), units_in_name(alias));
         named.is_sure() || as_name_of_device(named).unit != nullptr || name.unit_in_name.unit == nullptr)
@@ -110,6 +113,12 @@ const SensorTable::Name* SensorTable::find_name(std::string_view name) const {
   auto found = by_name_.find({name.data(), name.size()});
   if (found == by_name_.end() && !is_ascii(name)) found = by_name_.find(normalized(name));
   return found == by_name_.end() ? nullptr : found->second;
+}
+
+const std::string* SensorTable::find_alias_of_other(std::string_view name) const {
+  if (aliases_of_others_.empty()) return nullptr;
+  const auto found = aliases_of_others_.find(normalized(name));
+  return found == aliases_of_others_.end() ? nullptr : &found->second;
 }
 
 std::optional<SensorTable::Match> SensorTable::match(const Name* as_device, std::string_view device,

@@ -44,7 +44,7 @@ struct Served {
 // A gateway's sensors, by the names that devices use.
 class SensorTable {
  public:
-  // `aliases` gives the sensor for each other name. Those of sensors that are not listed are left out.
+  // `aliases` gives the sensor for each other name.
   SensorTable(const Campus& campus, std::span<const SensorId> sensors,
               const std::map<std::string, std::string>& aliases = {}, Mappings mappings = {});
 
@@ -89,6 +89,8 @@ class SensorTable {
 
   // In any Unicode form. Null if there is none.
   const Name* find_name(std::string_view name) const;
+  // The sensor of an alias, if that is none of this table's.
+  const std::string* find_alias_of_other(std::string_view name) const;
   void for_each_name(const auto& visit) const {
     for (const auto& [spelling, name] : names_) visit(spelling);
   }
@@ -128,6 +130,7 @@ class SensorTable {
   // The hash table holds little, so that it stays in the processor's cache.
   std::deque<std::pair<std::string, Name>> names_;
   absl::flat_hash_map<absl::string_view, const Name*> by_name_;
+  absl::flat_hash_map<std::string, std::string> aliases_of_others_;
   std::map<std::string, Slot> held_by_name_;
   absl::flat_hash_map<std::string, Slot> held_by_own_name_;
   Mappings mappings_;

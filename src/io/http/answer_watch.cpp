@@ -99,6 +99,11 @@ AnswerWatch::Outcome WatchedAnswers::await_arrival(Micros deadline) const {
   return is_acknowledged(socket_) ? Outcome::read : Outcome::unread;
 }
 
+bool WatchedAnswers::can_look_at_client() {
+  if (!can_look_) can_look_ = unread_at_peer(socket_).has_value();
+  return *can_look_;
+}
+
 void WatchedAnswers::look_at_client() {
   const std::optional<std::uint32_t> unread = unread_at_peer(socket_);
   answers_.back().was_seen_unread = unread.value_or(0) > size_of_fin;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "base/units.h"
 
@@ -45,6 +46,7 @@ class WatchedAnswers {
   void end(Outcome outcome, Micros sent_before = never);
   // They pass for read if the client's machine acknowledges all of them by then.
   Outcome await_arrival(Micros deadline) const;
+  bool can_look_at_client();
   // Ends them if the client is on this machine, and has read them.
   void look_at_client();
   // A client resets a connection if it closes it with an answer unread. But some, such as HAProxy, always do.
@@ -58,6 +60,7 @@ class WatchedAnswers {
   };
 
   int socket_;
+  std::optional<bool> can_look_;
   std::deque<Answer> answers_;
 };
 

@@ -133,6 +133,8 @@ bool HttpSession::answer(HttpHead head) {
   }
   if (response.watch) watched_.add(response.watch);
   has_asked_ahead_ = !watched_.empty() && (reader_.has_unread_bytes() || socket_.has_input(0));
+  // Such a client shows that it has read the answer by hanging up at once. A later reset would show nothing.
+  if (response.watch && !has_asked_ahead_ && !watched_.can_look_at_client()) head.keeps_alive = false;
   const bool goes_on = send(head, response);
   if (response.watch) watched_.note_sent(EventLoop::now());
   return goes_on;

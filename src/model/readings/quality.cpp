@@ -74,7 +74,11 @@ bool has_only(std::string_view words, std::initializer_list<std::string_view> li
   return true;
 }
 
-bool is_mode(std::string_view state) { return has_only(words_of(state), {modes, good_words, plain_words}); }
+// ESPHome's state is the value again, with its unit.
+bool is_harmless(std::string_view state) {
+  return find_unit(split_off_unit(state).unit) != nullptr ||
+         has_only(words_of(state), {modes, good_words, plain_words});
+}
 
 // With one word in place of each usual phrase.
 std::string status_words_of(std::string_view status) {
@@ -193,7 +197,7 @@ Quality quality_of(std::string_view status, Role role) {
       role == Role::flags ? recall<quality_of_words<true>>(status) : recall<quality_of_words<false>>(status);
   if (refusal_for(words)) return words;
   const bool is_marked = status.find_first_of("?!*#<>~^$+") != status.npos;
-  if (!is_marked && (words == Quality::good || (role == Role::state && recall<is_mode>(status))))
+  if (!is_marked && (words == Quality::good || (is_free_text(role) && recall<is_harmless>(status))))
     return Quality::good;
   return role == Role::fault ? Quality::bad : Quality::unclear;
 }

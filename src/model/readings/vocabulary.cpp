@@ -14,7 +14,8 @@ namespace {
 
 constexpr Role moment = Role::time;  // The C library has taken the name.
 using Role::age, Role::code, Role::date, Role::fault, Role::flags, Role::health, Role::last_seen, Role::none,
-    Role::quality, Role::quantity, Role::stale, Role::state, Role::status, Role::unit, Role::valid;
+    Role::quality, Role::quantity, Role::remark, Role::stale, Role::state, Role::status, Role::unit,
+    Role::valid;
 
 struct Word {
   std::string_view letters;
@@ -60,6 +61,7 @@ constexpr auto words = std::to_array<Word>({
     {"availability", status}, {"statusname", status}, {"statuses", status},
     {"flag", flags}, {"flags", flags}, {"statusflags", flags},
     {"state", state}, {"q", state}, {"statusmessage", state}, {"statusmsg", state}, {"health", health},
+    {"comment", remark}, {"comments", remark}, {"remark", remark}, {"remarks", remark},
 
     {"fault", fault}, {"faults", fault}, {"faulty", fault}, {"faultcode", fault}, {"sensorfault", fault},
     {"error", fault}, {"errors", fault}, {"err", fault}, {"errorcode", fault}, {"sensorerror", fault},
@@ -71,6 +73,23 @@ constexpr auto words = std::to_array<Word>({
     {"stale", stale},
     {"valid", valid}, {"isvalid", valid}, {"validity", valid}, {"ok", valid}, {"good", valid}, {"isgood", valid},
     {"online", valid}, {"available", valid}, {"reachable", valid}, {"connected", valid}, {"inservice", valid},
+    // clang-format on
+});
+
+struct FactorWord {
+  std::string_view letters;
+  Role alone;
+  Role after_subject;
+};
+
+// The first that fits counts. A lone sf is LoRa's spreading factor, and a power_factor is a reading.
+constexpr auto factor_words = std::to_array<FactorWord>({
+    // clang-format off
+    {"sf", none, Role::exponent}, {"scaler", Role::exponent, Role::exponent},
+    {"exponent", Role::exponent, Role::exponent}, {"poweroftenmultiplier", Role::exponent, Role::exponent},
+    {"scale", Role::factor, Role::exponent}, {"scalefactor", Role::factor, Role::exponent},
+    {"scaling", Role::factor, Role::factor}, {"scalingfactor", Role::factor, Role::factor},
+    {"multiplier", Role::factor, Role::factor}, {"divisor", Role::factor, Role::factor}, {"factor", Role::factor, none},
     // clang-format on
 });
 
@@ -328,6 +347,16 @@ Meaning read_key(std::string_view key) {
   auto [meaning, subject_size] = recall<search_words>(key);
   meaning.subject = key.substr(0, subject_size);
   return meaning;
+}
+
+Meaning read_factor_key(std::string_view key) {
+  if (key.empty() || key.size() > max_key_bytes) return {};
+  for (const FactorWord& word : factor_words) {
+    if (const std::optional<std::string_view> before = before_last_words(word.letters, key)) {
+      return {.role = before->empty() ? word.alone : word.after_subject, .subject = as_subject(*before)};
+    }
+  }
+  return {};
 }
 
 bool names_a_quantity(std::string_view name) {

@@ -24,12 +24,15 @@ enum class Role : std::uint8_t {
   date,  // Goes with a time of day.
   unit,
   quantity,  // Which of a device's quantities the value is.
+  factor,
+  exponent,  // A factor that is given as a power of ten.
   // The rest are statuses.
   quality,
   status,  // Like quality, but its numbers follow no standard.
   code,    // A status whose good numbers are those of OPC and HTTP.
   flags,   // Like a status, but 0 means that none is set.
   state,   // More often a mode, such as "heating".
+  remark,  // Free text.
   health,  // A status in words, or a score.
   fault,   // Bad unless it is false, 0 or empty.
   stale,
@@ -37,6 +40,8 @@ enum class Role : std::uint8_t {
 };
 
 constexpr bool is_status(Role role) { return role >= Role::quality; }
+constexpr bool is_free_text(Role role) { return role == Role::state || role == Role::remark; }
+constexpr bool is_factor(Role role) { return role == Role::factor || role == Role::exponent; }
 
 struct Meaning {
   Role role = Role::none;
@@ -49,6 +54,9 @@ inline constexpr std::size_t max_key_bytes = 256;
 
 // Goes by the key's last words, in any letter case and with any separators. The result points into it.
 Meaning read_key(std::string_view key);
+
+// The same for the roles of factors, which read_key() never gives: they need a number under the key.
+Meaning read_factor_key(std::string_view key);
 
 // Empty for a general word, as in is_valid and sensor_error, which singles out no reading.
 std::string_view as_subject(std::string_view text);

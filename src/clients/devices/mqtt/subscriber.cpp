@@ -25,6 +25,9 @@ constexpr Micros probe_period = 5 * second;
 constexpr int max_hang_ups_at_sys = 3;
 // For up to ten filters. More take longer.
 constexpr Micros renewal_period = second;
+constexpr Micros seeking_period = 100 * millisecond;
+// Just under the ping period. An absence can seem longer by that.
+constexpr Micros noting_period = 4 * second;
 // One request is out at a time.
 constexpr PacketId request_id = 1;
 // Notes are merged into one when they have grown by this much more than its size.
@@ -67,6 +70,8 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     if (!in.done()) retained_.load_rhythms(in);
     has_others_backlog_ = !in.done() && in.number<bool>();
     subscriptions_.load_lags(in);
+    listened_until_ = in.done() ? 0 : in.number<Micros>(never / 4);
+    progress_ = QueueProgress(in.done() ? 0 : in.number<Micros>(never / 4));
     later_note_bytes_ += note.size();
   }
   if (is_mosquitto) receipts_.note_mosquitto();
@@ -81,7 +86,8 @@ void Subscriber::refuse(std::size_t number, Reply reply) {
 }
 
 bool Subscriber::has_note() const {
-  return subscriptions_.has_changed() || receipts_.has_changed() || retained_.has_changed() ||
+  const bool has_listened = !state_filters_.empty() && listened_until_ >= noted_until_ + noting_period;
+  return has_listened || subscriptions_.has_changed() || receipts_.has_changed() || retained_.has_changed() ||
          last_messages_.has_changed();
 }
 
@@ -105,6 +111,8 @@ Subscriber::Note Subscriber::write_note(bool replaces) {
   retained_.save_rhythms(out, note.replaces);
   out.number(has_others_backlog_);
   subscriptions_.save_lags(out);
+  out.number(noted_until_ = listened_until_);
+  out.number(std::max<Micros>(progress_.read_until(), 0));
   if (note.replaces) whole_note_bytes_ = note.bytes.size();
   later_note_bytes_ = note.replaces ? 0 : later_note_bytes_ + note.bytes.size();
   return note;
@@ -191,6 +199,8 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
     format_1_receipts_.clear();
     is_told_of_starts_ = false;
   }
+  progress_ =
+      QueueProgress(connack.session_present ? progress_.read_until() : link_.heard_at + clock_offset_);
   is_assumed_told_ = false;
   link_.accepted = true;
   link_.has_subscription_ids = connack.has_subscription_ids;
@@ -277,6 +287,7 @@ void Subscriber::set_mark() {
 
 void Subscriber::pass_mark(Listener& listener) {
   if (!link_.mark || !link_.has_read_backlog || needs_new_connection()) return;
+  if (!receipts_.is_mosquitto() && progress_.read_until() < link_.mark->set_at) return;
   link_.mark.reset();
   listener.on_mark();
 }
@@ -287,6 +298,9 @@ void Subscriber::on_pingresp(Listener& listener) {
   const Fence fence = link_.fences.front();
   link_.fences.pop_front();
   receipts_.confirm(fence.receipts);
+  if (subscribed()) listened_until_ = std::max<Micros>(fence.sent_at + clock_offset_, 0);
+  progress_.note_answer({fence.sent_at + clock_offset_, fence.count_at_qos_1}, link_.count_at_qos_1,
+                        link_.most_in_flight);
   if (fence.follows_mark && fence.count_at_qos_1 == link_.count_at_qos_1) pass_mark(listener);
   // Under load no ping finds the queue empty. But a broker with a backlog would have used all its room.
   const std::uint64_t in_flight = link_.count_at_qos_1 - fence.count_at_qos_1;
@@ -392,7 +406,9 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
                                 std::ranges::none_of(publish_.subscription_ids, is_ours));
   if (novelty != fresh || is_of_old_queue) return doubt_of(novelty, topic, content);
   if (is_state_fetched_again(topic, content)) {
-    if (publish_.packet_id == 0) listener.on_old_state(publish_.topic, publish_.payload);
+    if (publish_.packet_id == 0)
+      listener.on_old_state(publish_.topic, publish_.payload,
+                            std::abs(now + clock_offset_ - listened_until_));
     return std::nullopt;
   }
   if (may_be_copy) return Doubt{"it may be a copy for a former filter"};
@@ -484,7 +500,7 @@ void Subscriber::probe(Micros now) {
 void Subscriber::renew_ids(Micros now) {
   if (!link_.has_subscription_ids) return;
   if (link_.mark && link_.mark->owes_renewal && link_.requests.empty()) {
-    link_.mark = Mark{false, subscriptions_.next_id()};
+    link_.mark = Mark{false, subscriptions_.next_id(), link_.mark->set_at};
     link_.requests = subscriptions_.renew();
     return;
   }
@@ -542,8 +558,10 @@ bool Subscriber::wants_retained(const Subscriptions::Request& request) const {
 void Subscriber::ping(Micros now, Bytes& out) {
   const bool has_acknowledged = link_.delivery_count > link_.fenced_count;
   const bool is_due = now - link_.pinged_at >= link_.ping_period;
-  const bool seeks_mark =
-      link_.mark && link_.fences.empty() && link_.requests.empty() && !needs_new_connection();
+  if (link_.mark) link_.mark->set_at = std::min(link_.mark->set_at, now + clock_offset_);
+  const bool seeks_mark = link_.mark && link_.fences.empty() && link_.requests.empty() &&
+                          !needs_new_connection() &&
+                          (receipts_.is_mosquitto() || now - link_.pinged_at >= seeking_period);
   if (!has_acknowledged && !is_due && !seeks_mark) return;
   write_pingreq(out);
   link_.fences.push_back({receipts_.position(), link_.delivery_count, !has_acknowledged && is_due, now,

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "clients/devices/mqtt/last_messages.h"
 #include "clients/devices/mqtt/packets.h"
+#include "clients/devices/mqtt/queue_progress.h"
 #include "clients/devices/mqtt/receipts.h"
 #include "clients/devices/mqtt/retained_values.h"
 #include "clients/devices/mqtt/subscriptions.h"
@@ -86,8 +87,9 @@ class Subscriber {
     virtual void on_loss(const std::string& how) = 0;
     // The same with no sign of a fault, as when the broker has been started, and so may have crashed.
     virtual void on_possible_loss() = 0;
-    // A retained state at QoS 0 has come again, and is passed over. It may have been published anew.
-    virtual void on_old_state(std::string_view /*topic*/, std::string_view /*payload*/) {}
+    // A retained state at QoS 0 has come again, and is passed over. It may have been published anew, in
+    // the time for which nobody has listened.
+    virtual void on_old_state(std::string_view /*topic*/, std::string_view /*payload*/, Micros /*absence*/) {}
     // All that the broker had for us at set_mark() has come.
     virtual void on_mark() {}
     // The first session of these notes begins, so the broker has kept nothing for it.
@@ -109,7 +111,10 @@ class Subscriber {
   void note_other_session() { had_other_session_ = true; }
   void set_round(Micros period) { retained_.set_round(period); }
   // Unix time less the steady clock's.
-  void set_clock_offset(Micros offset) { retained_.set_clock_offset(offset); }
+  void set_clock_offset(Micros offset) {
+    clock_offset_ = offset;
+    retained_.set_clock_offset(offset);
+  }
 
   // If a successor `may_have_session`, it leaves the subscriptions alone until a message shows whose they
   // are. If they are another's, receive() throws SessionTakenOver, and the message stays the broker's.
@@ -174,10 +179,12 @@ class Subscriber {
   };
 
   // It is passed with a message under a later subscription id, or with a later ping that finds the queue
-  // empty. Under load only the first comes, and at rest only the second.
+  // empty. Under load only the first comes, and at rest only the second. Only Mosquitto is known to keep both
+  // behind its queue, so at other brokers the queue's progress must agree.
   struct Mark {
     bool owes_renewal = true;
     SubscriptionId first_id = no_subscription_id;  // Of that renewal.
+    Micros set_at = never;                         // Unix time.
   };
 
   // A delivery of this turn.
@@ -255,6 +262,7 @@ class Subscriber {
   std::vector<std::string> state_filters_;
   Subscriptions subscriptions_;
   Receipts receipts_;
+  QueueProgress progress_;
   RetainedValues retained_;
   LastMessages last_messages_;
   std::unordered_set<Digest> format_1_receipts_;
@@ -265,6 +273,9 @@ class Subscriber {
   bool had_other_session_ = false;
   bool has_others_backlog_ = false;  // Some of what was queued for another client may be yet to come.
   bool watches_bridges_ = true;
+  Micros clock_offset_ = 0;
+  Micros listened_until_ = 0;  // Unix time, with all subscriptions in place.
+  Micros noted_until_ = 0;
   int hang_ups_at_sys_ = 0;  // Connections in a row that ended with a request for $SYS out.
   std::size_t whole_note_bytes_ = 0;
   std::size_t later_note_bytes_ = 0;

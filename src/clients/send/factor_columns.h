@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "clients/send/columns.h"
+
+namespace grove::send {
+
+// Compares the factors that a file states with its sensors' scales. Keeps the references.
+class FactorColumns {
+ public:
+  FactorColumns(const Campus& campus, const Columns& columns) : campus_(campus), columns_(columns) {}
+
+  // Why the file must stop at this value, or "".
+  std::string check(Cells row, SensorId sensor, const Columns::Values& values,
+                    const Calibration* calibration);
+
+ private:
+  std::vector<std::size_t> find_nearest(SensorId sensor, const Columns::Values& values) const;
+
+  const Campus& campus_;
+  const Columns& columns_;
+  std::unordered_map<SensorId, std::vector<std::size_t>> nearest_;
+};
+
+}  // namespace grove::send

@@ -1,0 +1,40 @@
+#include "model/readings/stated_factor.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "model/campus/decimal.h"
+#include "model/readings/recall.h"
+
+namespace grove {
+
+std::optional<std::uint32_t> distance_of_factor(std::string_view subject, std::string_view name,
+                                                std::string_view metric, const Unit* metric_unit) {
+  constexpr std::uint32_t farthest = max_key_bytes * (max_key_bytes + 1);
+  if (subject.empty()) return farthest;
+  // SunSpec's V_SF is that of PhVphA, rather than A_SF. And VAr_SF is that of VAr, rather than V_SF.
+  if (const std::size_t start = name.substr(0, max_key_bytes).find(subject); start != name.npos)
+    return (start + 1) * max_key_bytes - subject.size();
+  const bool names_metric = (is_quantity(subject) && names_quantity_of(subject, metric, metric_unit)) ||
+                            measure_the_same(recall<find_unit>(subject), metric_unit);
+  return names_metric ? std::optional(farthest - 1) : std::nullopt;
+}
+
+std::string missing_scale(Role role, std::string_view text, double declared) {
+  std::optional<Decimal> exact = parse_decimal(text);
+  if (!exact) exact = parse_decimal(text, ',');
+  if (!exact) return "";
+  const double number = to_double(*exact);
+  if (exact->scale == 0 && std::abs(number) < 10 &&
+      (role == Role::exponent || (number <= 0 && number != declared))) {
+    // The declared scale may also hold a calibration.
+    if (std::round(std::log10(std::abs(declared))) == number) return "";
+    return fmt::format(R"("scale": {:g})", std::pow(10, number));
+  }
+  const auto is_one = [](double ratio) { return std::abs(ratio - 1) < 1e-6; };
+  if (is_one(number) || is_one(number / declared) || is_one(number * declared)) return "";
+  return fmt::format(R"("scale": {:.9g} or {:.9g})", number, 1 / number);
+}
+
+}  // namespace grove

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "model/readings/vocabulary.h"
+
+// A number beside a value may scale it, as SunSpec's W_SF does. Nothing shows whether the sender has applied
+// it, so it is never used. In files, messages and lines alike, it must agree with the declared scale.
+namespace grove {
+
+// How far a factor with this subject is from the value of that name and metric, or nothing if it is about
+// another. Only the nearest count.
+std::optional<std::uint32_t> distance_of_factor(std::string_view subject, std::string_view name,
+                                                std::string_view metric, const Unit* metric_unit);
+
+// What the user must declare. Empty if the factor's text agrees with the scale `declared`, or is no number.
+std::string missing_scale(Role role, std::string_view text, double declared);
+
+}  // namespace grove

@@ -1,0 +1,21 @@
+"""A gateway that knows only its own site cannot tell a misspelt sensor from another site's."""
+from contextlib import ExitStack
+from pathlib import Path
+
+from bundle_steps import unpack
+from conftest import Clusters, Machines
+from gateway_harness import HTTP, Gateway
+from site_steps import put
+from test_site_slices import estate, start
+
+
+def test_a_reading_under_a_misspelt_row_gets_no_success(cleanup: ExitStack, clusters: Clusters,
+                                                        machines: Machines, tmp_path: Path) -> None:
+    machine = unpack(start(clusters, machines, estate()), "one")
+    (tmp_path / "aliases.csv").write_text("name,sensor\nd.a,north-x\nd.b,nort-y\ne,nort-z\nf,south-x\n")
+    gateway = Gateway(cleanup, machine, *HTTP, "--aliases", tmp_path / "aliases.csv", "--spool",
+                      machine.dir / "spool", segment="north*")
+    put(gateway, **{"d.a": 1})
+    for line, sensor in [("d a=1,b=2", "nort-y"), ("e value=1", "nort-z")] * 2:
+        status, answer = gateway.request("/write", line)
+        assert status == 400 and "--aliases" in answer and sensor in answer
