@@ -140,10 +140,16 @@ class Plan {
     if (intersection(rounds, tail.rounds()).empty()) return;
     for (const Columns::Member member : columns_.members()) {
       step_();
-      tail.for_each(member.series, rounds, [&](Round round, const Cell& cell) {
-        const Piece& piece = ending_after(in_tails_, round).front();
-        if (round >= piece.slots.first) out_.add(place(piece.row_of(round), member.column), cell);
-      });
+      const auto add = [&](RoundRange found, const Cell& cell) {
+        const Piece& piece = ending_after(in_tails_, found.first).front();
+        if (found.end <= piece.slots.first) return true;
+        const bool fits =
+            piece.has_row_per_slot ? found.size() == 1 : intersection(found, piece.slots) == found;
+        if (fits) out_.add(place(piece.row_of(found.first), member.column), cell);
+        return fits;
+      };
+      tail.for_each(
+          member.series, rounds, [&](Round round, const Cell& cell) { add({round, round + 1}, cell); }, add);
     }
   }
 

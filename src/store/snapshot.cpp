@@ -64,9 +64,8 @@ std::optional<Slot> Snapshot::first_slot(std::size_t level, SlotRange slots, Ser
     slots.end =
         BlockCursor(*block).first_slot(series, intersection(slots, block->info().slots)).value_or(slots.end);
   for (const Tail& tail : tails_) {
-    tail.for_each(series, levels_.rounds_of(level, slots), [&](Round round, const Cell&) {
-      slots.end = std::min(slots.end, levels_.slot_of(level, round));
-    });
+    if (const std::optional<Round> first = tail.first_round(series, levels_.rounds_of(level, slots)))
+      slots.end = levels_.slot_of(level, *first);
   }
   return slots.end == none ? std::nullopt : std::optional(slots.end);
 }
@@ -116,8 +115,17 @@ RoundSet Snapshot::occupied(RoundRange rounds, std::size_t most) const {
       rest.first = cursor.slots().end;
     }
   }
-  for (const Tail& tail : tails_)
-    tail.for_each(all_series, rounds, [&](Round round, const Cell&) { found.push_back(round); });
+  for (const Tail& tail : tails_) {
+    // A tail gives its last rounds first, so it is asked for ever longer parts until there are enough.
+    RoundRange rest = intersection(rounds, tail.rounds());
+    for (Round length = std::min<Round>(most, rest.size()) + 1; !rest.empty(); length *= 2) {
+      const RoundRange part{rest.first, rest.first + std::min(length, rest.size())};
+      tail.for_each(all_series, part, [&](Round round, const Cell&) { found.push_back(round); });
+      keep_first();
+      rest = intersection({part.end, rest.end}, rounds);
+      rest.first = tail.first_round(all_series, rest).value_or(rest.end);
+    }
+  }
   keep_first();
   RoundSet set;
   for (const Round round : found) set.add({round, round + 1});

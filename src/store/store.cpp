@@ -62,6 +62,7 @@ bool Store::append(const Entry& entry, absl::FunctionRef<void(Batch&)> fill) noe
   }
   if (last_.index <= cut_ && cut_ < entry.index) seal_tail();
   if (entry.unix_time - last_.unix_time >= tail_period()) seal_tail();
+  tail_.set_clock(entry.clock);
   Batch batch(tail_);
   fill(batch);
   batch.finish();

@@ -7,6 +7,9 @@
 namespace grove::store {
 namespace {
 
+constexpr std::uint32_t min_subtotal_cells = 16;
+constexpr std::uint32_t max_subtotal_cells = 256;
+
 struct HighWords {
   std::uint64_t sum;
   std::uint64_t squares;
@@ -32,17 +35,40 @@ Part take(const std::uint64_t*& place) {
 
 }  // namespace
 
-// HighWords, Extremes and the bands follow it, if it has them.
+// A Span, HighWords, Extremes and the bands follow it, if it has them.
 struct Tail::Record {
   Link previous;
   std::uint16_t band_count;
-  bool is_wide;
-  bool has_extremes;
+  bool is_subtotal;
+  bool is_wide : 1;
+  bool has_extremes : 1;
   Round round;
   Round highest;  // Of this and all previous records, so that a reader of new rounds can stop early.
   Word count;
   Word sum;
   Word squares;
+};
+
+// The cells that a subtotal stands for.
+struct Tail::Span {
+  RoundRange rounds;
+  Link before = 0;  // The record before the first.
+  std::uint32_t cell_count = 0;
+};
+
+// By number.
+struct Tail::OpenSubtotals {
+  void start(std::size_t number, Link before) {
+    spans[number] = {.before = before};
+    slot_ends[number] = 0;
+    cells.sums[number] = {};
+    if (!cells.extremes.empty()) cells.extremes[number] = {};
+    std::ranges::fill(std::span(cells.bands).subspan(number * cells.band_count, cells.band_count), 0);
+  }
+
+  std::vector<Span> spans;
+  std::vector<Round> slot_ends;  // Of the slot of each span's last round.
+  Cells cells;
 };
 
 void Tail::Family::renew(std::size_t least_size) {
@@ -69,7 +95,38 @@ void Tail::make_room(SeriesId series, std::size_t words) {
 
 void Tail::add(SeriesId series, Round round, const Cell& cell) {
   GROVE_ASSERT(round < no_round && cell.bands.size() <= max_bands);
-  constexpr std::size_t most_words = (sizeof(Record) + sizeof(HighWords) + sizeof(Extremes)) / sizeof(Word);
+  if (family_of(series) == 0 || series == all_series) add_to_subtotal(series, round, cell);
+  put_record(series, round, cell, nullptr);
+}
+
+void Tail::add_to_subtotal(SeriesId series, Round round, const Cell& cell) {
+  std::shared_ptr<OpenSubtotals>& open = families_[family_of(series)].open;
+  const SeriesId number = number_of(series);
+  if (!open) open = std::make_shared<OpenSubtotals>();
+  if (number >= open->spans.size()) {
+    open->spans.resize(number + 1);
+    open->slot_ends.resize(number + 1);
+    open->cells.resize(number + 1);
+  }
+  Span& span = open->spans[number];
+  Round& slot_end = open->slot_ends[number];
+  if (span.cell_count >= (round >= slot_end ? min_subtotal_cells : max_subtotal_cells)) {
+    put_record(series, span.rounds.end - 1, open->cells[number], &span);
+    open->start(number, newest(series));
+  }
+  if (round >= slot_end) {
+    const Levels levels(clock_);
+    const std::size_t level = std::min<std::size_t>(1, levels.count() - 1);
+    slot_end = levels.first_round(level, levels.slot_of(level, round) + 1);
+  }
+  span.rounds = hull(span.rounds, {round, round + 1});
+  ++span.cell_count;
+  open->cells.add(number, cell);
+}
+
+void Tail::put_record(SeriesId series, Round round, const Cell& cell, const Span* subtotal) {
+  constexpr std::size_t most_words =
+      (sizeof(Record) + sizeof(Span) + sizeof(HighWords) + sizeof(Extremes)) / sizeof(Word);
   make_room(series, most_words + cell.bands.size());
   Family& family = families_[family_of(series)];
   std::atomic<Link>& newest = (*family.newest)[number_of(series)];
@@ -79,6 +136,7 @@ void Tail::add(SeriesId series, Round round, const Cell& cell) {
                        sums.sum_squares_carry};
   const Record record{.previous = previous,
                       .band_count = static_cast<std::uint16_t>(cell.bands.size()),
+                      .is_subtotal = subtotal != nullptr,
                       .is_wide = (high.sum | high.squares | high.carry) != 0,
                       .has_extremes = !cell.extremes.empty(),
                       .round = round,
@@ -88,6 +146,7 @@ void Tail::add(SeriesId series, Round round, const Cell& cell) {
                       .squares = static_cast<Word>(sums.sum_squares)};
   Word* place = words_.get() + size_;
   put(place, record);
+  if (record.is_subtotal) put(place, *subtotal);
   if (record.is_wide) put(place, high);
   if (record.has_extremes) put(place, cell.extremes);
   place = std::ranges::copy(cell.bands, place).out;
@@ -105,6 +164,7 @@ Tail::Record Tail::record_at(Link link) const {
 Cell Tail::cell_at(Link link) const {
   const Word* place = words_.get() + link - 1;
   const auto record = take<Record>(place);
+  if (record.is_subtotal) take<Span>(place);
   const HighWords high = record.is_wide ? take<HighWords>(place) : HighWords{};
   const Extremes extremes = record.has_extremes ? take<Extremes>(place) : Extremes{};
   const Sums sums{Uint128{high.sum} << 64 | record.sum, Uint128{high.squares} << 64 | record.squares,
@@ -131,34 +191,58 @@ std::vector<SeriesId> Tail::series() const {
   return found;
 }
 
+template <class Visit>
+void Tail::walk(SeriesId series, const RoundRange& rounds, Visit visit) const {
+  if (intersection(rounds, rounds_).empty()) return;
+  for (Link link = newest(series); link != 0 && !rounds.empty();) {
+    const Word* place = words_.get() + link - 1;
+    const auto record = take<Record>(place);
+    if (record.highest < rounds.first) return;
+    const Span span =
+        record.is_subtotal ? take<Span>(place) : Span{{record.round, record.round + 1}, record.previous};
+    const RoundRange wanted = intersection(span.rounds, rounds);
+    link = wanted.empty() || (wanted == span.rounds && visit(link, wanted)) ? span.before : record.previous;
+  }
+}
+
 void Tail::for_each(SeriesId series, RoundRange rounds,
                     absl::FunctionRef<void(Round, const Cell&)> visit) const {
-  if (intersection(rounds, rounds_).empty()) return;
-  for (Link link = newest(series); link != 0;) {
-    const Record record = record_at(link);
-    if (record.highest < rounds.first) return;
-    if (record.round >= rounds.first && record.round < rounds.end) visit(record.round, cell_at(link));
-    link = record.previous;
-  }
+  for_each(series, rounds, visit, [](RoundRange, const Cell&) { return false; });
+}
+
+void Tail::for_each(SeriesId series, RoundRange rounds, absl::FunctionRef<void(Round, const Cell&)> visit,
+                    TakeSubtotal take_subtotal) const {
+  walk(series, rounds, [&](Link link, RoundRange found) {
+    if (found.size() > 1) return take_subtotal(found, cell_at(link));
+    visit(found.first, cell_at(link));
+    return true;
+  });
+}
+
+std::optional<Round> Tail::first_round(SeriesId series, RoundRange rounds) const {
+  std::optional<Round> first;
+  walk(series, rounds, [&](Link, RoundRange found) {
+    first = rounds.end = found.first;
+    return true;
+  });
+  return first;
 }
 
 std::optional<Round> Tail::last_round(SeriesId series, RoundRange rounds) const {
   std::optional<Round> last;
-  rounds = intersection(rounds, rounds_);
-  for (Link link = newest(series); link != 0 && !rounds.empty();) {
-    const Record record = record_at(link);
-    if (record.highest < rounds.first) break;
-    if (record.round >= rounds.first && record.round < rounds.end)
-      rounds.first = last.emplace(record.round) + 1;
-    link = record.previous;
-  }
+  walk(series, rounds, [&](Link, RoundRange found) {
+    rounds.first = found.end;
+    last = found.end - 1;
+    return true;
+  });
   return last;
 }
 
 void Tail::read(SeriesId series, Run& out) const {
   std::vector<std::pair<Round, Link>> records;
-  for (Link link = newest(series); link != 0; link = record_at(link).previous)
-    records.emplace_back(record_at(link).round, link);
+  for (Link link = newest(series); link != 0; link = record_at(link).previous) {
+    if (!record_at(link).is_subtotal) records.emplace_back(record_at(link).round, link);
+  }
   std::ranges::reverse(records);
   if (!std::ranges::is_sorted(records)) std::ranges::sort(records);
   out.clear();

@@ -44,7 +44,8 @@ READINGS = [(number, name, value) for number in ROUNDS for name in NAMES
             if (value := value_of(number, name)) is not None]
 
 
-def true_rows(rounds: range, window: int = 1, group_by: str = "floor", floors: str = "1234") -> dict[Key, Sums]:
+def true_rows(rounds: range, window: int = 1, group_by: str = "floor",
+              floors: str = "1234") -> dict[Key, Sums]:
     values = defaultdict(list)
     for number, name, value in READINGS:
         if number in rounds and name[1] in floors:
@@ -133,12 +134,18 @@ def test_the_library_ranks_groups(filled: Cluster) -> None:
 
 
 @pytest.mark.parametrize("asked, advice", [
-    ("results?top=0", "at least 1"), ("results?by=mean", "give top too"), ("results?top=1&by=max", "variance"),
+    ("results?top=0", "at least 1"), ("results?by=mean", "give top too"),
+    ("results?top=1&by=max", "variance"),
     ("results?from=5.AQ&complete=true", "whole number"), ("events?complete=true&top=1", "cannot rank"),
-    ("events?complete=true&from=5.AQ", "not an event's id"), ("events?complete=true&from=5.*", "not an event's id")])
+    ("events?complete=true&from=5.AQ", "not an event's id"),
+    ("events?complete=true&from=5.*", "not an event's id")])
 def test_a_wrong_request_says_why(filled: Cluster, asked: str, advice: str) -> None:
     with request(f"{filled.api_urls()[0]}/v1/{asked}") as answer:
         assert answer.status == 400 and advice in answer.read().decode()
+
+
+def as_final(rows: list[Json]) -> list[Json]:
+    return sorted(({**row, "status": "final"} for row in rows), key=key_of)
 
 
 class Floors:
@@ -165,7 +172,8 @@ def test_complete_rows_come_once_while_a_floor_is_away_and_replicas_fail(
     floors = Floors(clusters, cleanup)
     cluster = floors.cluster
     rows = cleanup.enter_context(following(cluster, "--complete"))
-    minutes = cleanup.enter_context(following(cluster, "--complete", "--window", "1m", "--group-by", "building"))
+    minutes = cleanup.enter_context(
+        following(cluster, "--complete", "--window", "1m", "--group-by", "building"))
     for replica in (1, 2, 3):
         end = 10 + 100 * replica
         floors.send("123", range(end - 100, end))
@@ -180,12 +188,12 @@ def test_complete_rows_come_once_while_a_floor_is_away_and_replicas_fail(
     assert {row["status"] for row in rows if row["round"] >= 10} == {"provisional"}
 
     floors.send("4", range(10, end))
-    final = {key_of(row): row for row in cluster.final_results(end - 1)}
+    final = cluster.final_results(end - 1)
     wait_until(lambda: len(rows) >= len(final), "the backlog")
-    assert len(rows) == len(final) and {key_of(row): {**row, "status": "final"} for row in rows} == final
+    assert as_final(rows) == sorted(final, key=key_of)
     final_minutes = cluster.results("--final", "--window", "1m", "--group-by", "building")
     wait_until(lambda: len(minutes) >= len(final_minutes), "the backlog's minutes")
-    assert sorted(({**row, "status": "final"} for row in minutes), key=key_of) == sorted(final_minutes, key=key_of)
+    assert as_final(minutes) == sorted(final_minutes, key=key_of)
 
 
 def test_another_run_goes_on_from_a_position_and_ends_with_the_last_floor(
@@ -196,7 +204,8 @@ def test_another_run_goes_on_from_a_position_and_ends_with_the_last_floor(
     reader = Reader.of(floors.cluster.dir)
     (first,) = islice(reader.follow(Query(complete_only=True, to_round=40)), 1)
     assert first.resume_from is None and not first.is_final
-    whole = cleanup.enter_context(request(f"{floors.cluster.api_urls()[1]}/v1/events?complete=true&window=all"))
+    whole = cleanup.enter_context(
+        request(f"{floors.cluster.api_urls()[1]}/v1/events?complete=true&window=all"))
     floors.send("2", range(30, 50))
     floors.send("4", range(10, 50))
     updates = [first, *reader.follow(Query(complete_only=True, from_round=first.position, to_round=40))]
