@@ -9,7 +9,8 @@ import statistics
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
@@ -85,12 +86,31 @@ def fetch(connection: HTTPConnection, path: str) -> tuple[float, bytes]:
     return taken_ms, hashlib.sha256(b"\n".join(lines)).digest()
 
 
+def latest_among_exports(server: HTTPConnection, readers: int) -> str:
+    """The median and the longest time of a short query, while each reader asks for long pages."""
+    end_s = time.monotonic() + 3
+
+    def export(_: int) -> None:
+        with closing(HTTPConnection(server.host, server.port)) as connection:
+            while time.monotonic() < end_s:
+                connection.request("GET", "/v1/results?group_by=&format=packed")
+                connection.getresponse().read()
+    with ThreadPoolExecutor(readers) as pool:
+        exports, times_ms = pool.map(export, range(readers)), []
+        while time.monotonic() < end_s:
+            time.sleep(0.02)
+            times_ms.append(fetch(server, "/v1/latest?tag=room=1")[0])
+        list(exports)
+    return f"{statistics.median(times_ms):9.1f} {max(times_ms):9.1f}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("programs", type=Path, nargs=2)
     parser.add_argument("--series", type=int, default=1000)
     parser.add_argument("--rounds", type=int, default=20_000)
     parser.add_argument("--round-ms", type=int, default=1000)
+    parser.add_argument("--long-readers", type=int, help="also time a short query among so many")
     options = parser.parse_args()
     with ExitStack() as stack:
         servers = [fill(program, Path(stack.enter_context(tempfile.TemporaryDirectory())), options, stack)
@@ -103,6 +123,9 @@ def main() -> None:
             times = [f"{first[0]:9.1f} {statistics.median(ms for ms, _ in later):9.1f}"
                      for first, *later in zip(*runs)]
             print(f"{name:28}", " |".join(times), flush=True)
+        if options.long_readers:
+            times = [latest_among_exports(server, options.long_readers) for server in servers]
+            print(f"{'among long: median, longest':28}", " |".join(times))
 
 
 if __name__ == "__main__":

@@ -108,7 +108,11 @@ class Plan {
         step_();
         wanted.first = std::max(wanted.first, rest.front().slots.first);
         if (!cursor.seek(series, wanted)) break;
-        cursor.read(wanted, chunk_);
+        const auto starts_in_time = [&](const Piece& piece) {
+          return piece.slots.first < cursor.slots().end;
+        };
+        cursor.read({wanted.first, std::prev(std::ranges::partition_point(rest, starts_in_time))->slots.end},
+                    chunk_);
         add_chunk(rest, column);
         wanted.first = cursor.slots().end;
       }

@@ -47,18 +47,17 @@ class Crowds : public ServerTest {
 TEST_F(Crowds, QueriesHoldUpNoStatusAndStopWhenTheirReadersLeave) {
   start();
   std::list<RawClient> readers = crowd(64, get_query);
-  ASSERT_TRUE(eventually([&] { return working == service.limits.running_queries; }));
+  ASSERT_TRUE(eventually([&] { return working == readers.size(); }));
   EXPECT_EQ(HttpCall(request("/status")).read_all(), "fine");
-  EXPECT_EQ(working, service.limits.running_queries);
+  EXPECT_EQ(working, readers.size());
   const Micros left = EventLoop::now();
   readers.clear();
   EXPECT_TRUE(eventually([&] { return working == 0; }));
   EXPECT_LT(EventLoop::now() - left, test_patience / 2) << "they ran to their end";
 }
 
-TEST_F(Crowds, QueriesTakeTurnsAndTooManyAreRefused) {
+TEST_F(Crowds, TooManyQueriesAreRefused) {
   service.limits.queries = 2;
-  service.limits.running_queries = 1;
   start();
   std::atomic<int> refused = 0;
   std::atomic<int> answered = 0;
@@ -66,7 +65,7 @@ TEST_F(Crowds, QueriesTakeTurnsAndTooManyAreRefused) {
   for (std::jthread& reader : readers) {
     reader = std::jthread([&] { ++(HttpCall(request("/query")).status() == 503 ? refused : answered); });
   }
-  EXPECT_TRUE(eventually([&] { return refused == 3 && working == 1; }));
+  EXPECT_TRUE(eventually([&] { return refused == 3 && working == 2; }));
   is_let_go = true;
   readers.clear();
   EXPECT_EQ(answered, 2);

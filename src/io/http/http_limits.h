@@ -11,8 +11,7 @@ struct HttpLimits {
   // Each has a thread. Beyond this, the one that has waited longest for a request gives way.
   std::size_t connections = 512;
   // Fewer than the connections, so that other routes always find one.
-  std::size_t queries = 128;
-  std::size_t running_queries = 32;
+  std::size_t queries = 384;
   std::size_t body_bytes = std::size_t{512} << 20;  // Of all requests together.
 
   Micros idle =

@@ -161,11 +161,8 @@ void HttpSession::handle(const HttpHead& head, HttpRequest& request, Quota::Shar
   // The kernel goes on delivering after stop(), and the token may have been revoked since it was checked.
   if (is_stopped_) throw HttpError(503, "this connection is closing; try again");
 
-  Quota::Share turn(shared_.running_queries);
-  if (route.is_query) {
-    if (!query.try_take(1)) throw HttpError(503, "too many queries are in progress; try again");
-    turn.take(1, request.cancellation);
-  }
+  if (route.is_query && !query.try_take(1))
+    throw HttpError(503, "too many queries are in progress; try again");
   route.handler(request, response);
 }
 

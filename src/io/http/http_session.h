@@ -25,7 +25,6 @@ class HttpSession {
     HttpService service;
     std::shared_ptr<const Secrets> secrets;  // For new sessions. Only the thread that accepts them uses it.
     Quota queries{service.limits.queries};
-    Quota running_queries{service.limits.running_queries};
     Quota body_bytes{service.limits.body_bytes};
     // While set, no connection is kept for another request.
     std::atomic<bool> sheds_connections = false;
