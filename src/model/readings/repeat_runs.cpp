@@ -1,36 +1,30 @@
 #include "model/readings/repeat_runs.h"
 
-#include <utility>
+#include <boost/container/static_vector.hpp>
 
 namespace grove {
 
 std::uint64_t RepeatRuns::at(Round round) const {
-  const auto run = runs_.upper_bound(round);
-  return run != runs_.end() && run->second.first <= round ? run->second.steps : no_reading;
-}
-
-void RepeatRuns::split_at(Round round) {
-  const auto run = runs_.upper_bound(round);
-  if (run != runs_.end() && run->second.first < round)
-    runs_.emplace_hint(run, round, Run{std::exchange(run->second.first, round), run->second.steps});
-}
-
-void RepeatRuns::join_at(Round round) {
-  const auto earlier = runs_.find(round);
-  if (earlier == runs_.end() || at(round) != earlier->second.steps) return;
-  std::next(earlier)->second.first = earlier->second.first;
-  runs_.erase(earlier);
+  const auto run = ending_after(round);
+  return run != runs_.end() && run->first <= round ? run->steps : no_reading;
 }
 
 void RepeatRuns::set(RoundRange rounds, std::uint64_t steps) {
   if (rounds.empty()) return;
-  split_at(rounds.first);
-  split_at(rounds.end);
-  runs_.erase(runs_.upper_bound(rounds.first), runs_.upper_bound(rounds.end));
-  if (steps == no_reading) return;
-  runs_[rounds.end] = {rounds.first, steps};
-  join_at(rounds.first);
-  join_at(rounds.end);
+  // Those that only touch the rounds are replaced too, since they may join the new one.
+  const auto first = std::ranges::lower_bound(runs_, rounds.first, {}, &Run::end);
+  const auto end = std::ranges::upper_bound(first, runs_.end(), rounds.end, {}, &Run::first);
+  boost::container::static_vector<Run, 3> fresh;
+  const auto add = [&](const Run& run) {
+    if (run.first >= run.end || run.steps == no_reading) return;
+    if (fresh.empty() || fresh.back().end != run.first || fresh.back().steps != run.steps)
+      fresh.push_back(run);
+    fresh.back().end = run.end;
+  };
+  if (first != end) add({.end = rounds.first, .first = first->first, .steps = first->steps});
+  add({.end = rounds.end, .first = rounds.first, .steps = steps});
+  if (first != end) add({.end = end[-1].end, .first = rounds.end, .steps = end[-1].steps});
+  runs_.insert(runs_.erase(first, end), fresh.begin(), fresh.end());
 }
 
 RoundRange RepeatRuns::differing(RoundRange rounds, std::uint64_t steps) const {

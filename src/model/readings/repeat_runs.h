@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
+#include <vector>
 
 #include "base/codec.h"
 #include "model/moments/source_sensor.h"
@@ -21,34 +21,32 @@ class RepeatRuns {
   template <class Visit>
   void for_each(RoundRange rounds, Visit visit) const {
     if (rounds.empty()) return;
-    for (auto run = runs_.upper_bound(rounds.first); run != runs_.end() && run->second.first < rounds.end;
-         ++run)
-      visit(RoundRange{std::max(run->second.first, rounds.first), std::min(run->first, rounds.end)},
-            run->second.steps);
+    for (auto run = ending_after(rounds.first); run != runs_.end() && run->first < rounds.end; ++run)
+      visit(RoundRange{std::max(run->first, rounds.first), std::min(run->end, rounds.end)}, run->steps);
   }
   // The shortest range that has each of these rounds whose value is another.
   RoundRange differing(RoundRange rounds, std::uint64_t steps) const;
 
   bool empty() const { return runs_.empty(); }
   std::size_t size() const { return runs_.size(); }
-  Round end() const { return runs_.empty() ? 0 : runs_.rbegin()->first; }
+  Round end() const { return runs_.empty() ? 0 : runs_.back().end; }
   // The end of the first so many runs. Requires from 1 to size().
-  Round end_of_first(std::size_t count) const {
-    return std::next(runs_.begin(), static_cast<std::ptrdiff_t>(count) - 1)->first;
-  }
+  Round end_of_first(std::size_t count) const { return runs_[count - 1].end; }
 
  private:
   struct Run {
+    Round end = 0;
     Round first = 0;
     std::uint64_t steps = 0;
 
-    GROVE_FIELDS(first, steps)
+    GROVE_FIELDS(end, first, steps)
   };
 
-  void split_at(Round round);
-  void join_at(Round round);
+  std::vector<Run>::const_iterator ending_after(Round round) const {
+    return std::ranges::upper_bound(runs_, round, {}, &Run::end);
+  }
 
-  std::map<Round, Run> runs_;  // By their ends. They do not overlap, and those that touch differ.
+  std::vector<Run> runs_;  // In order. They do not overlap, and those that touch differ.
 
  public:
   GROVE_FIELDS(runs_)

@@ -1,1 +1,1 @@
-grove_module(collector grove_mesh grove_ledger grove_planner)
+grove_module(collector grove_mesh grove_ledger grove_planner grove_readings)

@@ -40,6 +40,13 @@ void Activity::on_partial(const Partial& partial) {
   if (has_reading(partial)) heard_rounds_[present_s_].add(partial.rounds);
 }
 
+void Activity::on_repeats(std::span<const SensorId> sensors, const RoundSet& rounds) {
+  if (sensors.empty()) return;
+  heard_.resize(std::max<std::size_t>(heard_.size(), std::ranges::max(sensors) + 1));
+  for (const SensorId sensor : sensors) heard_.set(sensor);
+  heard_rounds_[present_s_].add_all(rounds);
+}
+
 double Activity::rounds_heard_per_s(Micros now) const {
   RoundSet rounds;
   for (const auto& [time_s, heard] : heard_rounds_) {

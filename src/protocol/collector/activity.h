@@ -31,6 +31,8 @@ class Activity {
   // For each partial that the ledger took. It costs a bit for each sensor. Where single skips were
   // dropped, a sensor that is not silent counts as heard: its reading is at most a second older.
   void on_partial(const Partial& partial);
+  // Rows skip a sensor whose value is repeated, but it is not silent.
+  void on_repeats(std::span<const SensorId> sensors, const RoundSet& rounds);
 
   // `frontier` is the sensor's in the ledger.
   Record of(SensorId sensor, Round frontier) const;

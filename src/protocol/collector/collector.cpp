@@ -74,6 +74,7 @@ void Collector::apply(LogIndex index, ByteView bytes) {
   tokens_.enter_history(history_of(entry.term));
   for (const Command& command : entry.commands) {
     outcomes.push_back(ledger_.apply(command, entry.unix_time));
+    repeats_.apply(command, outcomes.back(), ledger_);
     if (std::holds_alternative<SetPlan>(command)) detours_.on_plan(ledger_.plan());
     if (const auto* change = std::get_if<ChangeToken>(&command)) tokens_.apply(*change);
     const auto position = static_cast<std::uint32_t>(outcomes.size() - 1);
@@ -90,9 +91,18 @@ void Collector::apply(LogIndex index, ByteView bytes) {
       }
     });
   }
+  finish_repeats(applied);
   ledger_.finish_entry(entry.opens_chapter, entry.unix_time);
   host_.on_applied(applied, entry, ledger_);
   if (leader_ && leader_->term() == entry.term) leader_->on_applied(std::move(outcomes));
+}
+
+void Collector::finish_repeats(AppliedEntry& applied) {
+  RepeatBook::News news = repeats_.finish_entry(ledger_);
+  activity_.on_repeats(news.heard, news.changed);
+  applied.repeats = std::move(news.written);
+  applied.repeated = std::move(news.changed);
+  applied.previews = previews();
 }
 
 Bytes Collector::checkpoint() const {
@@ -103,6 +113,7 @@ Bytes Collector::checkpoint() const {
   reader_.save(out);
   activity_.save(out);
   tokens_.save(out);
+  repeats_.save(out);
   return bytes;
 }
 
@@ -113,6 +124,7 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
   reader_.load(in);
   activity_.load(in);
   tokens_.load(in);
+  repeats_.load(in, ledger_);
   detours_ = {};
   detours_.on_plan(ledger_.plan());
   host_.on_restored(index, ledger_);

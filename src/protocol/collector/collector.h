@@ -6,6 +6,7 @@
 #include "protocol/collector/detours.h"
 #include "protocol/collector/leader.h"
 #include "protocol/collector/outlier_watch.h"
+#include "protocol/collector/repeat_book.h"
 #include "protocol/collector/token_list.h"
 
 namespace grove {
@@ -53,6 +54,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
 
   const Ledger& ledger() const { return ledger_; }
   const Activity& activity() const { return activity_; }
+  const std::shared_ptr<const Previews>& previews() const { return repeats_.previews(); }
   const TokenList& tokens() const { return tokens_; }
   LeaderStatus leader_status() const;
   // Empty unless this replica leads.
@@ -70,6 +72,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   void on_surveyed(Micros /*now*/) override { ++epochs_started_; }
   void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) override;
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
+  void finish_repeats(AppliedEntry& applied);
   void follow_campus(Micros now);
   bool leads() const { return leader_ && leader_->term() == log_.leading_term(); }
 
@@ -80,6 +83,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   Ledger ledger_;
   Activity activity_;
   TokenList tokens_;
+  RepeatBook repeats_;
   Detours detours_;
   SampleBoard samples_;
   OutlierWatch outlier_watch_;

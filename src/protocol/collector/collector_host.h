@@ -8,11 +8,16 @@
 
 namespace grove {
 
+class Previews;
+
 struct AppliedEntry {
   LogIndex index = 0;
   bool opens_chapter = false;
   RoundRange rounds;                    // The span of the partials that were taken. May be empty.
   std::vector<std::uint32_t> rejected;  // Positions among the commands of partials that were not.
+  std::vector<Repeat> repeats;          // To be written with it. Runs of one series each, in order of sensor.
+  RoundSet repeated;                    // The rounds in which repeats may have changed.
+  std::shared_ptr<const Previews> previews;
 };
 
 // Work that would hold up the leader's loop for so long that it could pass for dead.
