@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import time
+from collections import Counter
 from contextlib import ExitStack, suppress
 from decimal import Decimal
 from pathlib import Path
@@ -83,6 +84,19 @@ def test_what_discovery_lists_is_imported_and_polled_and_tshark_reads_it_all(
     for words in ("Register-Foreign-Device", "Distribute-Broadcast-To-Network", "analog-value, 70000",
                   "Destination Network Address: 2001"):
         assert words in dissected
+
+
+def test_a_discovered_point_counts_whatever_its_units(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    objects = {f"analog-input:{code}": {"value": 7.25, "unit_code": code} for code in range(257)}
+    building = Building(cleanup, tmp_path, {"objects": objects})
+    building.discover(building.host(1))
+    site = clusters.up(building.imported("--round-ms", 1000), "--replicas", 1)
+    read(cleanup, site, building.here)
+    wait_until(lambda: len(objects) in Counter(
+        row["round"] for row in site.results() for _ in range(row["count"])).values(), "a full round")
+    assert all(float(row["sum"]) == 7.25 * row["count"] for row in site.results())
 
 
 def test_values_are_right_or_refused(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:

@@ -106,7 +106,7 @@ class Device {
       case Property.STATUS_FLAGS: return [Tag.BIT_STRING, { bitsUsed: 4, value: [object.flags ?? 0] }];
       case Property.RELIABILITY: return [Tag.ENUMERATED, object.reliability];
       case Property.OUT_OF_SERVICE: return [Tag.BOOLEAN, object.out_of_service ?? false];
-      case Property.UNITS: return [Tag.ENUMERATED, EngineeringUnits[object.units]];
+      case Property.UNITS: return [Tag.ENUMERATED, object.unit_code ?? EngineeringUnits[object.units]];
     }
   }
 
