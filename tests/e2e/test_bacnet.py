@@ -1,5 +1,6 @@
 """From `grove discover`, through `grove import`, to a gateway that reads another BACnet stack's devices."""
 import csv
+import json
 import os
 import re
 import signal
@@ -15,7 +16,7 @@ import pytest
 from bacnet_site import Building
 from conftest import Clusters
 from gateway_harness import Gateway, now_ms, round_at
-from harness import GROVE, Cluster, Json, grove, wait_until
+from harness import GROVE, Cluster, Json, grove, small_campus, wait_until
 from test_docs import code_blocks
 
 IN_ALARM, FAULT, OVERRIDDEN, OUT_OF_SERVICE = 1, 2, 4, 8
@@ -206,6 +207,13 @@ def test_an_import_names_the_line_of_a_bad_point(tmp_path: Path, cells: str, cau
     (tmp_path / "links.csv").write_text("a,b,mbps\nr,collector,100\n")
     done = grove("import", tmp_path / "points.csv", tmp_path / "links.csv", check=False)
     assert done.returncode == 1 and "line 2" in done.stderr and cause in done.stderr
+
+
+def test_a_campus_file_may_not_count_one_object_twice(tmp_path: Path) -> None:
+    campus = small_campus(1)
+    campus["segments"][0]["tags"].update(bacnet_host="127.0.1.1", bacnet_object="AI:1")
+    (tmp_path / "campus.json").write_text(json.dumps(campus))
+    assert "its own bacnet_object" in grove("plan", tmp_path / "campus.json", check=False).stderr
 
 
 def test_the_tutorial_prints_what_it_says(cleanup: ExitStack, tmp_path: Path) -> None:

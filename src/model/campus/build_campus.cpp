@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "base/errors.h"
+#include "model/campus/bacnet_point.h"
 #include "model/campus/campus_file.h"
 #include "model/campus/json_value.h"
 #include "model/campus/limits.h"
@@ -264,6 +265,8 @@ class CampusBuilder {
     }
     const Tags own_tags = forms_.first(entry.tags);
     try {
+      if (bacnet::point_of(own_tags, segment.tags) && entry.count.value_or(1) > 1)
+        throw UserError("each sensor needs its own bacnet_object, so it can have no \"count\"");
       if (modbus_point_of(own_tags, segment.tags) && entry.count.value_or(1) > 1)
         throw UserError("each sensor needs its own modbus_register, so it can have no \"count\"");
     } catch (const UserError& error) {
