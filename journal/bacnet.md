@@ -42,4 +42,5 @@ Units are read in every poll, for 8 of an object's 48 bytes. A cache would count
 | 200 of 100 points, three runs | 20,000 of 20,000 in each | 0.25, 0.23, 0.28 | 152 to 156 MB |
 | the same, 20 of them dead | 18,000 of 18,000 | 0.21 | 152 MB |
 
-Those are with the gateway that had a spool. Discovery of the 20,000 points took 4.6 s, of which 4.5 s is the wait for I-Ams, and the import 1.1 s.
+Those are with the gateway that had a spool. One run with the journal, in a single copy, gave 20,000 at 0.30 cores and 144 MB.
+Discovery of the 20,000 points took 4.6 s, of which 4.5 s is the wait for I-Ams, and the import 1.1 s.

@@ -48,7 +48,8 @@ def run(cleanup: ExitStack, devices: int = 200, dead: int = 0) -> None:
     for instance in random.sample(range(1, devices + 1), dead):
         building.change(instance, dead=True)
     gateway = Gateway(cleanup, site, "--bacnet", building.here, "--metrics", 0, "--verdicts", "refused",
-                      segment="building-bus").ready()
+                      segment="building-bus")
+    gateway.logged("reading BACnet from")
     wait_until(lambda: gateway.metric("dead_bacnet_devices") == dead, "the dead devices")
     time.sleep(5)
     first, cpu_s = round_at(site, now_ms()), cpu_seconds(gateway.process.pid)
