@@ -89,10 +89,6 @@ Reported default_reported(const Options& options) {
 void run(Options options) {
   gateway::GatewaySettings& settings = options.gateway;
   if (!options.bacnet_address.empty()) settings.bacnet = bacnet_settings(options);
-  if (options.broker_urls.empty() && options.influx_address.empty() && !settings.polls_modbus &&
-      !settings.bacnet) {
-    throw UserError("a gateway needs an input: give --mqtt, --influx, --modbus or --bacnet");
-  }
   // Gateways that share a segment differ in their sensors, and need a spool and an MQTT session each.
   std::string name = fmt::format("{}", fmt::join(settings.choice.segments, ","));
   for (const std::string& pattern : settings.choice.sensors) name += "," + pattern;
@@ -115,6 +111,8 @@ void run(Options options) {
   settings.intake.reported = options.reported.value_or(default_reported(options));
   for (const std::string& url : options.broker_urls) settings.brokers.push_back(mqtt_settings(options, url));
   if (!(options.influx_address + options.metrics_address).empty()) settings.http = http_settings(options);
+  if (!settings.has_input() && !settings.is_reserve)
+    throw UserError("a gateway needs an input: give --mqtt, --influx, --modbus or --bacnet");
 
   // Otherwise each of the HTTP threads keeps the memory of the largest request that it has served.
   ::mallopt(M_ARENA_MAX, 2);
@@ -202,7 +200,9 @@ const Command gateway_command([](CLI::App& grove) {
   command.add_option("--name", settings.name,
                      "Gateways with one name keep copies of each other's readings [its segments]");
   command.add_option("--copy-address", settings.copy_address,
-                     "HOST:PORT, where it listens for those [any free port]");
+                     "[HOST:]PORT, where it listens for those [any free port]");
+  command.add_flag("--reserve", settings.is_reserve,
+                   "Serve only while no other host can. It needs no input to keep a copy");
   command.add_flag("--moved-spool", settings.spool_was_moved,
                    "The spool is a copy whose original is out of use");
   command.add_option("--spool-readings", settings.intake.max_spooled_readings, "Push back at this many")

@@ -17,7 +17,7 @@ class UnansweredWritesTest : public testing::Test {
  protected:
   // Without a fate, the gateway crashes after the sync.
   std::vector<Novelty> write(const std::vector<Key>& keys, std::optional<UnansweredWrites::Fate> fate) {
-    const UnansweredWrites::Begun begun = writes.begin(keys, [] { return false; }, now).value();
+    const UnansweredWrites::Begun begun = writes.begin(keys, [](Micros) { return false; }, now, now).value();
     std::vector<Key> stored;
     for (std::size_t index = 0; index < keys.size(); ++index) {
       if (begun.novelties[index] == fresh) stored.push_back(keys[index]);
@@ -82,7 +82,9 @@ TEST_F(UnansweredWritesTest, AWriterThatNeverReadsIsNotSilencedForGood) {
 
 TEST_F(UnansweredWritesTest, AnEqualReadingWaitsUntilTheAnswerHasArrived) {
   bool has_arrived = false;
-  const auto begin = [&](Key key) { return writes.begin({&key, 1}, [&] { return has_arrived; }, now); };
+  const auto begin = [&](Key key) {
+    return writes.begin({&key, 1}, [&](Micros) { return has_arrived; }, now, now);
+  };
   ASSERT_TRUE(begin(1));
   EXPECT_FALSE(begin(1));
   EXPECT_TRUE(begin(2));
@@ -102,7 +104,7 @@ TEST_F(UnansweredWritesTest, AtItsLimitItTakesOnlyRetries) {
   std::vector<Key> keys(UnansweredWrites::max_readings);
   std::iota(keys.begin(), keys.end(), 1);
   write(keys, success_lost);
-  EXPECT_FALSE(writes.begin(std::vector<Key>{0}, {}, now));
+  EXPECT_FALSE(writes.begin(std::vector<Key>{0}, {}, now, now));
   EXPECT_THAT(write({1}, answered), ElementsAre(retry));
   EXPECT_THAT(write({0}, answered), ElementsAre(fresh));
 }

@@ -60,6 +60,14 @@ TEST_F(HostNetworkTest, ADialFailsUnlessThatHostAnswers) {
   EXPECT_THAT(c.received, IsEmpty());
 }
 
+TEST_F(HostNetworkTest, HearsAKnockOfAHostThatItDoesNotKnowYet) {
+  a.network.set_hosts(7, {});
+  bool has_knock = false;
+  EXPECT_TRUE(run_until([&] { return has_knock |= a.network.take_knock(); }));
+  EXPECT_THAT(a.peers, IsEmpty());
+  EXPECT_THAT(b.closed, IsEmpty());
+}
+
 TEST_F(HostNetworkTest, DropsAHostThatIsNoLongerListed) {
   ASSERT_TRUE(a_reaches("b"));
   b.network.set_hosts(7, {c.entry});
@@ -87,11 +95,12 @@ TEST_F(HostNetworkTest, KeepsItsLastAddressWhileItCan) {
   const std::string free = HostNetwork(loop, "d", settings_of("east", {"127.0.0.9", 7400}), "", "").address();
   EXPECT_EQ(address("", free), free);
   EXPECT_EQ(address(free, "127.0.0.1:1"), free);
+  EXPECT_EQ(address(free.substr(free.find(':') + 1), "127.0.0.9:1"), free);
   EXPECT_NE(address("", a.entry.address), a.entry.address);
   EXPECT_THAT(address("", "192.0.2.1:7500"), StartsWith("127.0.0.1:"));
   EXPECT_THAT([&] { address(a.entry.address, ""); }, ThrowsMessage<UserError>(HasSubstr("cannot listen")));
   for (const char* useless : {"0.0.0.0:7500", "127.0.0.1"})
-    EXPECT_THAT([&] { address(useless, ""); }, ThrowsMessage<UserError>(HasSubstr("write the HOST:PORT")));
+    EXPECT_THAT([&] { address(useless, ""); }, ThrowsMessage<UserError>(HasSubstr("write the [HOST:]PORT")));
 }
 
 TEST_F(HostNetworkTest, StaysOffALabsLinks) {

@@ -154,7 +154,8 @@ void Host::lead(Spool spool, Instant now) {
       std::make_unique<Admission>(settings.intake, std::move(spool), report, admission_->term + 1, now);
   leads_ = true;
   serve(now);
-  take_over_sessions(admission_->spool, membership.record().name, settings.intake.sessions);
+  if (!settings.lacks_inputs)
+    take_over_sessions(admission_->spool, membership.record().name, settings.intake.sessions);
   if (news_) hear(news_->first, news_->second);
   review(now);
 }

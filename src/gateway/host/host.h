@@ -16,6 +16,7 @@ struct HostSettings {
   std::string gateway;  // Its name. Hosts that share it keep one journal.
   SensorChoice choice;
   IntakeSettings intake;
+  bool lacks_inputs = false;  // Only the other hosts have them.
 };
 
 // What the host needs from the process or the simulator around it. None may call back.

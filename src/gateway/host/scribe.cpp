@@ -17,8 +17,9 @@ std::vector<Peer> peers_of(const HostRecord& record) {
 }  // namespace
 
 Scribe::Scribe(HostRecord record, journal::Run run, JournalLimits limits, Transport& transport,
-               HostDisk& disk, OnHosts on_hosts)
+               HostDisk& disk, OnHosts on_hosts, bool is_reserve)
     : run_(run),
+      is_reserve_(is_reserve),
       limits_(limits),
       transport_(transport),
       disk_(disk),
@@ -32,8 +33,8 @@ void Scribe::follow_record() {
   on_hosts_(record_);
   if (journal_) return journal_->set_others(peers_of(record_), 0);
   const Peer self{Peer::Role::source, record_.name};
-  journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_}, transport_, disk_.copy(),
-                   [this](const journal::RosterRequest& request) { request_ = request; });
+  journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_, is_reserve_}, transport_,
+                   disk_.copy(), [this](const journal::RosterRequest& request) { request_ = request; });
 }
 
 void Scribe::on_connected(ConnectionId connection, const Peer& peer, Micros now) {

@@ -30,7 +30,10 @@ class Scribe {
 
   // Keeps the references. `record` is the disk's.
   Scribe(HostRecord record, journal::Run run, JournalLimits limits, Transport& transport, HostDisk& disk,
-         OnHosts on_hosts);
+         OnHosts on_hosts, bool is_reserve = false);
+
+  // The host that it follows.
+  std::optional<journal::HostName> primary() const { return journal_ ? journal_->primary() : std::nullopt; }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now);
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now);
@@ -66,6 +69,7 @@ class Scribe {
   JournalLimits present_limits() const;
 
   const journal::Run run_;
+  const bool is_reserve_;
   const JournalLimits limits_;
   Transport& transport_;
   HostDisk& disk_;

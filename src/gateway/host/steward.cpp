@@ -11,7 +11,8 @@ Steward::Steps Steward::review(Host& host, Brokers brokers, Instant now) {
   const bool serves = host.phase(now) == Phase::serving;
   if (host.leads()) {
     if (serves && !inputs_term_) admission.sealer.await_brokers_anew();
-    admission.sealer.note_broker(brokers.one_is_away, admission.campus().outage, now);
+    admission.sealer.note_broker(brokers.one_is_away || host.settings.lacks_inputs, admission.campus().outage,
+                                 now);
     await_stalled_journal(admission, now);
   }
   Steps steps{.stop_inputs = inputs_term_ && (!host.leads() || inputs_term_ != admission.term)};

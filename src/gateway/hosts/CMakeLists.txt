@@ -1,2 +1,2 @@
 find_package(spdlog REQUIRED)
-grove_module(hosts grove_deploy grove_net grove_rosters spdlog::spdlog)
+grove_module(hosts grove_deploy grove_http grove_link grove_net grove_rosters spdlog::spdlog)

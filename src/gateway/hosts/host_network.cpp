@@ -1,5 +1,6 @@
 #include "gateway/hosts/host_network.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "base/assert.h"
@@ -14,18 +15,8 @@ using journal::HostEntry;
 constexpr Micros greeting_patience = 5 * second;
 // A host that is down is dialled for ever.
 constexpr Micros least_gap_between_equal_notes = 600 * second;
-// Room for a few of the journal's longest records.
+// Room for a few of the longest records or requests.
 constexpr std::size_t max_unsent_bytes = std::size_t{64} << 20;
-
-// It follows one byte with its length.
-struct Greeting {
-  journal::JournalId journal = 0;
-  journal::HostName from;
-  journal::HostName to;
-  bool is_knock = false;
-
-  GROVE_FIELDS(journal, from, to, is_knock)
-};
 
 // Moves the start of `bytes` to `greeting`, and returns whether that is whole.
 bool gather(Bytes& greeting, ByteView& bytes) {
@@ -34,12 +25,16 @@ bool gather(Bytes& greeting, ByteView& bytes) {
   return is_whole();
 }
 
+// The host is empty if there is only a port.
 Endpoint parse_copy_address(const std::string& address) {
+  if (address.empty()) return {};
+  if (int port = 0; absl::SimpleAtoi(address, &port) && port > 0 && port < UINT16_MAX)
+    return {"", static_cast<std::uint16_t>(port)};
   const Endpoint endpoint = parse_address("--copy-address", address);
   if (!address.ends_with(fmt::format(":{}", endpoint.port)) || endpoint.host == "0.0.0.0" ||
       endpoint.host == "::") {
     throw UserError(fmt::format(
-        R"(--copy-address is "{}": write the HOST:PORT at which the gateway's other hosts reach this one)",
+        R"(--copy-address is "{}": write the [HOST:]PORT at which the gateway's other hosts reach this one)",
         address));
   }
   return endpoint;
@@ -66,19 +61,29 @@ std::string host_towards_relays(const NetworkSettings& settings) {
 
 }  // namespace
 
-HostNetwork::HostNetwork(EventLoop& loop, journal::HostName self, NetworkSettings of_a_segment,
+// It follows one byte with its length.
+struct HostNetwork::Greeting {
+  journal::JournalId journal = 0;
+  journal::HostName from;
+  journal::HostName to;
+  Purpose purpose = Purpose::journal;
+
+  GROVE_FIELDS(journal, from, to, purpose)
+};
+
+HostNetwork::HostNetwork(EventLoop& loop, journal::HostName self, const NetworkSettings& of_a_segment,
                          const std::string& given_address, const std::string& last_address)
     : self_(std::move(self)), tls_(loop, {of_a_segment.credentials}, {.max_unsent_bytes = max_unsent_bytes}) {
   tls_.on_note([this](std::string_view line) { note(line); });
   tls_.drive(*this);
-  if (!given_address.empty()) {
-    listen_on(parse_copy_address(given_address), std::move(of_a_segment));
-    return;
-  }
+  const Endpoint given = parse_copy_address(given_address);
   try {
-    listen_on(parse_copy_address(last_address), of_a_segment);
+    Endpoint wanted = given.host.empty() ? parse_address("this host", last_address) : given;
+    if (given.port != 0) wanted.port = given.port;
+    listen_on(wanted, of_a_segment);
   } catch (const UserError&) {
-    listen_on({host_towards_relays(of_a_segment)}, of_a_segment);
+    if (!given.host.empty()) throw;
+    listen_on({host_towards_relays(of_a_segment), given.port}, of_a_segment);
   }
 }
 
@@ -89,10 +94,7 @@ void HostNetwork::listen_on(const Endpoint& endpoint, NetworkSettings settings) 
   listening_ = endpoint;
 }
 
-std::string HostNetwork::address() const {
-  const bool is_ipv6 = listening_.host.find(':') != std::string::npos;
-  return fmt::format("{}:{}", is_ipv6 ? '[' + listening_.host + ']' : listening_.host, tls_.listening_port());
-}
+std::string HostNetwork::address() const { return address_text({listening_.host, tls_.listening_port()}); }
 
 void HostNetwork::set_hosts(journal::JournalId journal, std::vector<HostEntry> others) {
   journal_ = journal;
@@ -115,7 +117,11 @@ void HostNetwork::drive(Machine& machine) {
   wake();
 }
 
-ConnectionId HostNetwork::dial(const Peer& peer) { return call(peer.name, false); }
+void HostNetwork::drive_requests(Machine& dialler, Machine& acceptor) {
+  request_dialler_ = &dialler;
+  request_acceptor_ = &acceptor;
+  wake();
+}
 
 // Of two hosts only the first by name dials, and that one may not know of the other yet.
 void HostNetwork::knock(Micros now) {
@@ -123,11 +129,11 @@ void HostNetwork::knock(Micros now) {
   next_knock_ = now + second;
   for (const HostEntry& other : others_) {
     const auto is_with_it = [&](const auto& each) { return each.second.host == other.name; };
-    if (other.name < self_ && std::ranges::none_of(links_, is_with_it)) call(other.name, true);
+    if (other.name < self_ && std::ranges::none_of(links_, is_with_it)) call(other.name, Purpose::knock);
   }
 }
 
-ConnectionId HostNetwork::call(const journal::HostName& host, bool is_knock) {
+ConnectionId HostNetwork::call(const journal::HostName& host, Purpose purpose) {
   const Peer peer{Peer::Role::source, host};
   const auto found = std::ranges::find(others_, peer.name, &HostEntry::name);
   const HostEntry entry = found == others_.end() ? HostEntry{peer.name} : *found;
@@ -138,11 +144,11 @@ ConnectionId HostNetwork::call(const journal::HostName& host, bool is_knock) {
     connection = tls_.dial(peer);  // It fails soon, for want of an address.
   }
   links_[connection] = {.is_dialled = true,
-                        .is_knock = is_knock,
+                        .purpose = purpose,
                         .journal = journal_,
                         .host = entry.name,
                         .segment = entry.segment};
-  greet(connection, entry.name);
+  greet(connection);
   return connection;
 }
 
@@ -151,10 +157,16 @@ void HostNetwork::close(ConnectionId connection) {
   tls_.close(connection);
 }
 
-void HostNetwork::greet(ConnectionId connection, const journal::HostName& host) {
+void HostNetwork::end(ConnectionId connection, Micros now) {
+  tls_.close(connection);
+  on_closed(connection, now);
+}
+
+void HostNetwork::greet(ConnectionId connection) {
+  const Link& link = links_.at(connection);
   Bytes bytes{0};
   ByteWriter out(bytes);
-  encode(out, Greeting{journal_, self_, host, links_.at(connection).is_knock});
+  encode(out, Greeting{journal_, self_, link.host, link.purpose});
   GROVE_ASSERT(bytes.size() - 1 <= UINT8_MAX);
   bytes.front() = static_cast<std::uint8_t>(bytes.size() - 1);
   tls_.send(connection, bytes);
@@ -165,6 +177,15 @@ bool HostNetwork::is_listed(const Link& link) const {
   return link.journal == journal_ && entry != others_.end() && entry->segment == link.segment;
 }
 
+bool HostNetwork::is_over(const Link& link, Micros now) const {
+  return now >= link.greeting_due || (link.is_known_to_machine() && !is_listed(link)) ||
+         (link.ends_with != 0 && !links_.contains(link.ends_with));
+}
+
+Machine* HostNetwork::machine_of(const Link& link) const {
+  return link.purpose == Purpose::journal ? machine_ : link.is_dialled ? request_dialler_ : request_acceptor_;
+}
+
 void HostNetwork::take_greeting(Link& link) {
   ByteReader in(ByteView(link.greeting).subspan(1));
   const auto greeting = decoded<Greeting>(in);
@@ -172,11 +193,22 @@ void HostNetwork::take_greeting(Link& link) {
   require_format(!link.is_dialled || greeting.from == link.host, "another host has its address");
   link.journal = greeting.journal;
   link.host = greeting.from;
-  link.is_knock = !link.is_dialled && journal_ != 0 && link.journal == journal_ &&
-                  (greeting.is_knock || !is_listed(link));
-  has_knock_ |= link.is_knock;
-  require_format(link.is_knock || (machine_ != nullptr && is_listed(link)),
-                 "it is not known as a host of this gateway");
+  require_format(journal_ == 0 || link.journal == 0 || link.journal == journal_,
+                 "it is a host of another gateway");
+  if (greeting.purpose == Purpose::knock || !is_listed(link)) {
+    if (!link.is_dialled) link.purpose = Purpose::knock;
+    has_knock_ |= !link.is_dialled && journal_ != 0;
+    return;
+  }
+  if (!link.is_dialled) link.purpose = greeting.purpose;
+  require_format(machine_of(link) != nullptr, "this host takes no such calls");
+  if (link.purpose == Purpose::requests) {
+    for (const auto& [connection, other] : links_) {
+      if (other.is_greeted && other.purpose == Purpose::journal && other.host == link.host)
+        link.ends_with = connection;
+    }
+    require_format(link.ends_with != 0, "it passes requests on, but takes no part in the journal");
+  }
   link.is_greeted = true;
   link.greeting_due = never;
 }
@@ -192,28 +224,30 @@ void HostNetwork::on_bytes(ConnectionId connection, ByteView bytes, Micros now) 
   if (Link& link = links_.at(connection); !link.is_greeted) {
     if (!gather(link.greeting, bytes)) return;
     take_greeting(link);
-    if (link.is_knock) return close(connection);
-    if (!link.is_dialled) greet(connection, link.host);
-    machine_->on_connected(connection, {Peer::Role::source, link.host}, now);
+    if (!link.is_dialled) greet(connection);
+    if (!link.is_greeted) return end(connection, now);
+    machine_of(link)->on_connected(connection, {Peer::Role::source, link.host}, now);
   }
-  if (!bytes.empty() && links_.contains(connection)) machine_->on_bytes(connection, bytes, now);
+  const auto found = links_.find(connection);
+  if (bytes.empty() || found == links_.end()) return;
+  require_format(!is_over(found->second, now), "it takes no part in the journal any more");
+  machine_of(found->second)->on_bytes(connection, bytes, now);
 }
 
 void HostNetwork::on_closed(ConnectionId connection, Micros now) {
   const auto link = links_.extract(connection);
-  if (link && link.mapped().is_known_to_machine()) machine_->on_closed(connection, now);
+  if (link && link.mapped().is_known_to_machine()) machine_of(link.mapped())->on_closed(connection, now);
 }
 
 Micros HostNetwork::poll(Micros now) {
-  const auto is_over = [&](const auto& entry) {
-    const Link& link = entry.second;
-    return now >= link.greeting_due || (link.is_known_to_machine() && !is_listed(link));
-  };
-  for (auto over = links_.end(); (over = std::ranges::find_if(links_, is_over)) != links_.end();) {
-    tls_.close(over->first);
-    on_closed(over->first, now);
+  const auto has_ended = [&](const auto& entry) { return is_over(entry.second, now); };
+  Micros due = never;
+  for (Machine* const machine : {machine_, request_dialler_, request_acceptor_}) {
+    for (auto ended = links_.end(); (ended = std::ranges::find_if(links_, has_ended)) != links_.end();) {
+      end(ended->first, now);
+    }
+    if (machine != nullptr) due = std::min(due, machine->poll(now));
   }
-  Micros due = machine_ != nullptr ? machine_->poll(now) : never;
   knock(now);
   for (const auto& [connection, link] : links_) due = std::min(due, link.greeting_due);
   return due;

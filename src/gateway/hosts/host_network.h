@@ -17,8 +17,9 @@ namespace grove::gateway {
 class HostNetwork final : public Transport, private Machine {
  public:
   // Listens on `given_address`, or else on `last_address` if it can, or else on a free port of the address
-  // that leads to the segment's relay. Either address may be empty. Throws UserError.
-  HostNetwork(EventLoop& loop, journal::HostName self, NetworkSettings of_a_segment,
+  // that leads to the segment's relay. Either address may be empty, and the given one just a port. Throws
+  // UserError.
+  HostNetwork(EventLoop& loop, journal::HostName self, const NetworkSettings& of_a_segment,
               const std::string& given_address, const std::string& last_address);
 
   // What the others dial.
@@ -33,7 +34,12 @@ class HostNetwork final : public Transport, private Machine {
   void drive(Machine& machine);
   void wake() { tls_.wake(); }
 
-  ConnectionId dial(const Peer& peer) override;
+  // For requests that hosts pass to each other, which must not hold up the journal's messages. Such a
+  // connection ends with the journal's, so it needs no sign of life of its own.
+  Transport& for_requests() { return for_requests_; }
+  void drive_requests(Machine& dialler, Machine& acceptor);
+
+  ConnectionId dial(const Peer& peer) override { return call(peer.name, Purpose::journal); }
   void send(ConnectionId connection, ByteView bytes) override { tls_.send(connection, bytes); }
   void close(ConnectionId connection) override;
   void note_protocol_error(ConnectionId connection, std::string_view reason) override {
@@ -42,17 +48,31 @@ class HostNetwork final : public Transport, private Machine {
   Transit transit(ConnectionId connection) const override { return tls_.transit(connection); }
 
  private:
+  // A knock ends with the greetings. So does any call from a host that is not listed.
+  enum class Purpose : std::uint8_t { journal, requests, knock, last = knock };
+  struct Greeting;
+
+  struct ForRequests final : Transport {
+    explicit ForRequests(HostNetwork& owner) : network(owner) {}
+    ConnectionId dial(const Peer& peer) override { return network.call(peer.name, Purpose::requests); }
+    void send(ConnectionId connection, ByteView bytes) override { network.send(connection, bytes); }
+    void close(ConnectionId connection) override { network.close(connection); }
+
+    HostNetwork& network;
+  };
+
   struct Link {
     bool is_dialled = false;
-    bool is_knock = false;  // It ends with its greeting.
+    Purpose purpose = Purpose::journal;
     bool is_greeted = false;
     journal::JournalId journal = 0;
     journal::HostName host;  // Of an accepted one, only once it is greeted.
     std::string segment;
     Bytes greeting;
     Micros greeting_due = never;
+    ConnectionId ends_with = 0;
 
-    bool is_known_to_machine() const { return !is_knock && (is_dialled || is_greeted); }
+    bool is_known_to_machine() const { return purpose != Purpose::knock && (is_dialled || is_greeted); }
   };
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
@@ -61,17 +81,23 @@ class HostNetwork final : public Transport, private Machine {
   Micros poll(Micros now) override;
 
   void listen_on(const Endpoint& endpoint, NetworkSettings settings);
-  void greet(ConnectionId connection, const journal::HostName& host);
-  ConnectionId call(const journal::HostName& host, bool is_knock);
+  ConnectionId call(const journal::HostName& host, Purpose purpose);
   void knock(Micros now);
+  void end(ConnectionId connection, Micros now);
+  void greet(ConnectionId connection);
   void take_greeting(Link& link);
   bool is_listed(const Link& link) const;
+  bool is_over(const Link& link, Micros now) const;
+  Machine* machine_of(const Link& link) const;
   void note(std::string_view line);
 
   const journal::HostName self_;
   TlsTransport tls_;
   Endpoint listening_;
+  ForRequests for_requests_{*this};
   Machine* machine_ = nullptr;
+  Machine* request_dialler_ = nullptr;
+  Machine* request_acceptor_ = nullptr;
   journal::JournalId journal_ = 0;
   std::vector<journal::HostEntry> others_;
   std::map<ConnectionId, Link> links_;

@@ -4,7 +4,6 @@
 #include <memory>
 #include <string>
 
-#include "gateway/inputs/input_context.h"
 #include "gateway/payloads/line_protocol.h"
 #include "model/settings/api_settings.h"
 
@@ -14,7 +13,8 @@ class HttpServer;
 
 namespace grove::gateway {
 
-class RetryGuard;
+class Forwarder;
+class LineWriter;
 
 struct HttpSettings {
   ApiSettings server;         // Its read token guards writes too.
@@ -25,14 +25,14 @@ struct HttpSettings {
 // Serves InfluxDB's write endpoints and /metrics, on threads of its own, from construction to destruction.
 class HttpInput {
  public:
-  // Throws UserError if the settings are unsafe or the port is taken.
-  HttpInput(const HttpSettings& settings, const InputContext& context, std::function<std::string()> metrics);
+  // Keeps the references. Throws UserError if the settings are unsafe or the port is taken.
+  HttpInput(const HttpSettings& settings, LineWriter& writer, Forwarder& forwarder,
+            std::function<std::string()> metrics);
   ~HttpInput();
 
   const std::string& url() const { return url_; }
 
  private:
-  std::unique_ptr<RetryGuard> retries_;
   std::unique_ptr<HttpServer> server_;
   std::string url_;
 };

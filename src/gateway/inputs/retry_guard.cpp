@@ -47,15 +47,18 @@ void withdraw_retries(const Admission& admission, Batch& batch, std::span<const 
 
 }  // namespace
 
-std::optional<Refusals> RetryGuard::take(Batch& batch, HttpResponse& response) {
+std::optional<Refusals> RetryGuard::take(Batch& batch, HttpResponse& response, const RemoteClient& remote) {
   if (batch.untimed_offers().empty()) return intake_.take(batch, batch.arrival());
   const auto watch = std::make_shared<AnswerWatch>();
-  const Micros deadline = Intake::now().steady + patience;
+  UnansweredWrites::HasArrived has_arrived = remote.has_answer_arrived;
+  if (!has_arrived) has_arrived = [watch](Micros /*since*/) { return watch->has_arrived(); };
+  const Micros came_at = Intake::now().steady;
   std::optional<Write> write;
   while (!(write = intake_.with_host([&](Host& host) {
-    return host.phase(Intake::now()) == Phase::serving ? begin(host.admission(), batch, watch) : std::nullopt;
+    const bool may_begin = host.phase(Intake::now()) == Phase::serving && !remote.is_gone.stop_requested();
+    return may_begin ? begin(host.admission(), batch, has_arrived, came_at) : std::nullopt;
   }))) {
-    if (Intake::now().steady > deadline) return std::nullopt;
+    if (Intake::now().steady > came_at + patience || remote.is_gone.stop_requested()) return std::nullopt;
     // Each try takes the intake's lock for a time that grows with the batch.
     std::this_thread::sleep_for(std::chrono::microseconds(500 + batch.offers.size()));
   }
@@ -79,14 +82,15 @@ std::optional<Refusals> RetryGuard::take(Batch& batch, HttpResponse& response) {
 }
 
 std::optional<RetryGuard::Write> RetryGuard::begin(Admission& admission, Batch& batch,
-                                                   const std::shared_ptr<AnswerWatch>& watch) {
+                                                   const UnansweredWrites::HasArrived& has_arrived,
+                                                   Micros came_at) {
   const Micros now = Intake::now().steady;
   if (std::exchange(term_, admission.term) != admission.term || !writes_) {
     writes_ = std::make_shared<UnansweredWrites>();
     writes_->restore(admission.spool.notes(unanswered_writes_key), now);
   }
   const std::vector<std::size_t> places = batch.untimed_offers();
-  const auto begun = writes_->begin(keys_of(batch, places), [watch] { return watch->has_arrived(); }, now);
+  const auto begun = writes_->begin(keys_of(batch, places), has_arrived, came_at, now);
   if (!begun) return std::nullopt;
   withdraw_retries(admission, batch, places, begun->novelties);
   return Write{writes_, begun->ticket};

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "gateway/hosts/remote_client.h"
 #include "gateway/inputs/intake.h"
 #include "gateway/inputs/unanswered_writes.h"
 #include "io/http/http_message.h"
@@ -16,7 +17,7 @@ class RetryGuard {
 
   // As Intake::take(). A possible retry that must get no success becomes one of the batch's losses. Returns
   // nothing, and takes nothing, if the request must come again later.
-  std::optional<Refusals> take(Batch& batch, HttpResponse& response);
+  std::optional<Refusals> take(Batch& batch, HttpResponse& response, const RemoteClient& remote);
 
  private:
   using Key = UnansweredWrites::Key;
@@ -26,7 +27,8 @@ class RetryGuard {
     UnansweredWrites::Ticket ticket = 0;
   };
 
-  std::optional<Write> begin(Admission& admission, Batch& batch, const std::shared_ptr<AnswerWatch>& watch);
+  std::optional<Write> begin(Admission& admission, Batch& batch,
+                             const UnansweredWrites::HasArrived& has_arrived, Micros came_at);
   void end(const Write& write, UnansweredWrites::Fate fate);
   std::vector<InputNote> take_notes(const Write& write) const;
 

@@ -33,12 +33,12 @@ void UnansweredWrites::restore(std::span<const Bytes> notes, Micros now) {
   key_count_ = lost_.size();
 }
 
-bool UnansweredWrites::awaits_answer(std::span<const Key> keys) const {
+bool UnansweredWrites::awaits_answer(std::span<const Key> keys, Micros came_at) const {
   absl::flat_hash_set<Ticket> asked;
   return std::ranges::any_of(keys, [&](Key key) {
     const auto latest = latest_.find(key);
     return latest != latest_.end() && asked.insert(latest->second).second &&
-           !open_.at(latest->second).has_answer_arrived();
+           !open_.at(latest->second).has_answer_arrived(came_at);
   });
 }
 
@@ -52,12 +52,12 @@ void UnansweredWrites::forget_old(Micros now) {
 }
 
 std::optional<UnansweredWrites::Begun> UnansweredWrites::begin(std::span<const Key> keys,
-                                                               std::function<bool()> has_answer_arrived,
+                                                               HasArrived has_answer_arrived, Micros came_at,
                                                                Micros now) {
   forget_old(now);
   // Retries make room.
   const auto is_lost = [&](Key key) { return lost_.contains(key); };
-  if ((lost_.size() >= max_readings && !std::ranges::all_of(keys, is_lost)) || awaits_answer(keys))
+  if ((lost_.size() >= max_readings && !std::ranges::all_of(keys, is_lost)) || awaits_answer(keys, came_at))
     return std::nullopt;
   Begun begun{next_ticket_++};
   Write& write = open_[begun.ticket] = {std::move(has_answer_arrived), {keys.begin(), keys.end()}};

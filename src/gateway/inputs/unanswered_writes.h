@@ -23,6 +23,8 @@ class UnansweredWrites {
 
   using Key = std::uint64_t;
   using Ticket = std::uint64_t;
+  // Whether a look at the writer's connection since that time has shown that it has the answer.
+  using HasArrived = std::function<bool(Micros since)>;
 
   enum class Novelty : std::uint8_t {
     fresh,
@@ -54,7 +56,8 @@ class UnansweredWrites {
 
   // Nothing while the answer to an equal reading is still on its way, or too many are unanswered. It keeps
   // `has_answer_arrived` until end().
-  std::optional<Begun> begin(std::span<const Key> keys, std::function<bool()> has_answer_arrived, Micros now);
+  std::optional<Begun> begin(std::span<const Key> keys, HasArrived has_answer_arrived, Micros came_at,
+                             Micros now);
   // Of the write's fresh readings. Store take_note() together with them.
   void note_stored(Ticket ticket, std::vector<Key> keys);
   void end(Ticket ticket, Fate fate, Micros now);
@@ -68,13 +71,13 @@ class UnansweredWrites {
   };
 
   struct Write {
-    std::function<bool()> has_answer_arrived;
+    HasArrived has_answer_arrived;
     std::vector<Key> keys;
     std::vector<Key> stored;
     std::vector<std::pair<Key, Micros>> retried;  // Taken out of `lost_`, each with its end.
   };
 
-  bool awaits_answer(std::span<const Key> keys) const;
+  bool awaits_answer(std::span<const Key> keys, Micros came_at) const;
   void forget_old(Micros now);
 
   absl::flat_hash_map<Ticket, Write> open_;

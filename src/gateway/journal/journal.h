@@ -36,9 +36,6 @@ class Journal final : public Machine {
   bool is_serving() const;
   // It follows a primary, and has caught up.
   bool is_standing_by() const { return follower_ && follower_->has_caught_up(); }
-  std::optional<HostName> followed_host() const {
-    return follower_ ? std::optional(follower_->primary()) : std::nullopt;
-  }
   bool is_member() const { return copy_.roster().has(self_.name); }
   bool is_current() const { return standing_.is_current(); }
   // The host that it follows.

@@ -94,6 +94,8 @@ class Gateway {
   std::set<SegmentId> woken_;  // Under the intake's lock.
   Host host_;                  // Only through the intake.
   Intake intake_{host_};
+  const InputContext context_;
+  LineWriter line_writer_{settings_.http.value_or(HttpSettings()), context_};
   std::optional<JournalThread> journal_;
   std::optional<ApiAsker> api_asker_;
   SegmentLinks links_;
@@ -107,7 +109,6 @@ class Gateway {
   Timer summary_{loop_, [this] { log_summary(); }};
   Timer trouble_tick_{loop_, [this] { report_troubles(); }};
 
-  const InputContext context_;
   // These run for one term of the ownership. The mutex is for the thread that reads their metrics.
   std::mutex inputs_mutex_;
   std::list<MqttInput> brokers_;
@@ -152,13 +153,13 @@ Gateway::Gateway(const GatewaySettings& settings)
       edition_{std::make_shared<const Campus>(checked_campus(watcher_, settings))},
       aliases_(aliases_for(*edition_.campus, settings)),
       folder_(settings.spool_folder, settings.spool_was_moved, fmt::format("{:016x}", random_id())),
-      host_({settings.name, settings.choice, intake_settings(settings)}, folder_.record(), edition_.campus,
-            service_.absence(), surroundings(), Intake::now()),
-      links_(loop_, deployment_, intake_, [this] { watcher_.request(); }),
+      host_({settings.name, settings.choice, intake_settings(settings), !settings.has_input()},
+            folder_.record(), edition_.campus, service_.absence(), surroundings(), Intake::now()),
       context_{[this] { return edition().table; }, intake_,
                [this](const std::exception_ptr& error) {
                  loop_.post([error] { rethrow_unless_stopped(error); });
-               }} {
+               }},
+      links_(loop_, deployment_, intake_, [this] { watcher_.request(); }) {
   for (const int signal : {SIGINT, SIGTERM}) {
     loop_.on_signal(signal, [this] {
       steward_.stop();
@@ -168,7 +169,7 @@ Gateway::Gateway(const GatewaySettings& settings)
   loop_.on_signal(SIGHUP, [this] { renew_links(); });
   loop_.on_signal(SIGUSR1, [this] { ask_for_handover(); });
   const auto [segment, network] = first_key(*edition_.campus);
-  journal_.emplace(intake_, folder_, network, settings.copy_address, random_id(), JournalLimits{});
+  journal_.emplace(intake_, folder_, line_writer_, network, settings, random_id(), JournalLimits{});
   // A campus that it has fetched may have a segment whose key comes only with the next bundle.
   if (edition_.campus->version <= deployment_.campus().version) links_.follow_host();
   follow_campus();
@@ -190,6 +191,7 @@ Gateway::Gateway(const GatewaySettings& settings)
 Gateway::~Gateway() {
   // A take() that waits would keep its input from ending.
   intake_.stop_taking();
+  journal_->forwarder().give_up_at(0);
   watcher_.stop();
 }
 
@@ -331,6 +333,7 @@ void Gateway::stop_inputs() {
 void Gateway::stop_taking() {
   MqttInput::stop_all(brokers_);
   intake_.stop_taking();
+  journal_->forwarder().give_up_at(EventLoop::now() + Forwarder::time_to_take_over);
   http_.reset();
   stop_inputs();
 }
@@ -364,7 +367,7 @@ void Gateway::run() {
     return steward_.order() != Order::run || steward_.runs_inputs() || described_.starts_with("standing by");
   });
   if (settings_.http && steward_.order() == Order::run) {
-    http_.emplace(*settings_.http, context_, [this] { return metrics(); });
+    http_.emplace(*settings_.http, line_writer_, journal_->forwarder(), [this] { return metrics(); });
     spdlog::info("listening on {}", http_->url());
   }
   while (steward_.order() < Order::hand_over) loop_.run_once(never);

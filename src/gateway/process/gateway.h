@@ -18,6 +18,7 @@ struct GatewaySettings {
   std::string name;
   SensorChoice choice;
   std::string copy_address;  // Where it listens for its other hosts. By default, on any free port.
+  bool is_reserve = false;
   std::filesystem::path aliases_file;
   Mappings mappings;
   std::filesystem::path spool_folder;
@@ -27,6 +28,10 @@ struct GatewaySettings {
   std::vector<MqttSettings> brokers;
   bool polls_modbus = false;
   std::optional<BacnetSettings> bacnet;
+
+  bool has_input() const {
+    return (http && http->takes_writes) || !brokers.empty() || polls_modbus || bacnet;
+  }
 };
 
 // Runs until SIGTERM or SIGINT, which keep its leases for a restart, or until it has handed them over after

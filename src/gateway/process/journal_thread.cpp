@@ -4,15 +4,22 @@
 
 namespace grove::gateway {
 
-JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, NetworkSettings of_a_segment,
-                             const std::string& address, journal::Run run, JournalLimits limits)
+JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& writer,
+                             const NetworkSettings& of_a_segment, const GatewaySettings& settings,
+                             journal::Run run, JournalLimits limits)
     : intake_(intake),
-      network_(loop_, folder.record().name, std::move(of_a_segment), address, folder.address()),
+      network_(loop_, folder.record().name, of_a_segment, settings.copy_address, folder.address()),
       address_(network_.address()),
-      scribe_(folder.record(), run, limits, network_, folder,
-              [this](const HostRecord& record) { network_.set_hosts(record.journal, record.others); }) {
+      scribe_(
+          folder.record(), run, limits, network_, folder,
+          [this](const HostRecord& record) { network_.set_hosts(record.journal, record.others); },
+          settings.is_reserve),
+      forwarder_(
+          network_.for_requests(), [this] { return scribe_.primary(); }, [this] { wake(); }),
+      forwarded_(network_.for_requests(), std::bind_front(&LineWriter::answer, &writer), [this] { wake(); }) {
   folder.save_address(address_);
   network_.drive(*this);
+  network_.drive_requests(forwarder_, forwarded_);
 }
 
 JournalThread::~JournalThread() {

@@ -3,8 +3,11 @@
 #include <atomic>
 #include <thread>
 
+#include "gateway/hosts/forwarded_requests.h"
+#include "gateway/hosts/forwarder.h"
 #include "gateway/hosts/host_network.h"
-#include "gateway/inputs/intake.h"
+#include "gateway/inputs/line_writer.h"
+#include "gateway/process/gateway.h"
 #include "gateway/process/spool_folder.h"
 
 namespace grove::gateway {
@@ -14,12 +17,13 @@ namespace grove::gateway {
 class JournalThread final : private Machine {
  public:
   // Keeps the references. It listens at once, and throws UserError if it cannot.
-  JournalThread(Intake& intake, SpoolFolder& folder, NetworkSettings of_a_segment, const std::string& address,
-                journal::Run run, JournalLimits limits);
+  JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& writer, const NetworkSettings& of_a_segment,
+                const GatewaySettings& settings, journal::Run run, JournalLimits limits);
   JournalThread(const JournalThread&) = delete;
   ~JournalThread() override;
 
   const std::string& address() const { return address_; }
+  Forwarder& forwarder() { return forwarder_; }
   // These are for any thread. The journal ends after a failure.
   void start(std::function<void(std::exception_ptr)> on_failure);
   void wake();
@@ -44,6 +48,8 @@ class JournalThread final : private Machine {
   std::atomic<bool> is_woken_ = false;
   std::atomic<bool> is_stopped_ = false;
   std::uint64_t writes_ended_ = 0;
+  Forwarder forwarder_;
+  ForwardedRequests forwarded_;
   std::jthread thread_;
 };
 
