@@ -3,109 +3,135 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <optional>
+#include <span>
 
 namespace grove::contract {
 namespace {
 
-void require(bool holds, const char* breach, Round round) {
-  if (!holds) throw Breach(fmt::format("{}, in round {}", breach, round));
+void require(bool holds, const char* breach, Round round, const char* of_what, std::uint64_t number) {
+  if (!holds) throw Breach(fmt::format("{}, in round {} of {} {}", breach, round, of_what, number));
 }
 
-bool take_out(std::uint64_t value, Totals& totals) {
+bool take_out(Value value, Totals& totals) {
   const auto square = static_cast<unsigned __int128>(value) * value;
   if (totals.count == 0 || totals.sum < value || totals.sum_squares < square) return false;
   totals = {totals.count - 1, totals.sum - value, totals.sum_squares - square};
   return true;
 }
 
-constexpr auto has_succeeded = [](const auto& value) { return value.second.has_succeeded; };
+using Choice = std::vector<std::pair<Value, Sensor>>;
+
+// Finds one value or none of each cell, so that they add up to exactly these totals.
+bool explain(std::span<const Cell> cells, const Totals& totals, Choice& choice) {
+  if (cells.empty()) return totals.count == 0 && totals.sum == 0 && totals.sum_squares == 0;
+  if (totals.count > cells.size()) return false;
+  for (const Value value : cells.front().values) {
+    if (Totals rest = totals; take_out(value, rest) && explain(cells.subspan(1), rest, choice)) {
+      choice.emplace_back(value, cells.front().sensor);
+      return true;
+    }
+  }
+  return cells.front().may_be_empty && explain(cells.subspan(1), totals, choice);
+}
+
+const char* name_breach(std::vector<Cell> cells, const Totals& row) {
+  Choice choice;
+  for (Cell& cell : cells) cell.may_be_empty |= cell.is_repeat;
+  if (explain(cells, row, choice)) return "a held value is not repeated";
+  for (Cell& cell : cells) cell.may_be_empty = true;
+  return explain(cells, row, choice) ? "an acknowledged reading is missing"
+                                     : "a result is not made of at most one sent reading of each sensor";
+}
+
+std::string describe(const std::vector<Cell>& cells, const Totals& row) {
+  std::string text = fmt::format("{} readings add up to {}", row.count, row.sum);
+  for (const Cell& cell : cells) {
+    text += fmt::format(", sensor {} {} have one of [{}]", cell.sensor, cell.may_be_empty ? "may" : "must",
+                        fmt::join(cell.values, " "));
+  }
+  return text;
+}
 
 }  // namespace
 
-void Contract::send(const Reading& reading) {
-  ++rounds_[reading.round].cells[reading.sensor][reading.value].unrefused;
+void Contract::place(Sensor sensor, const Place& place) {
+  sensors_.try_emplace(sensor, period_).first->second.place(place);
 }
 
-void Contract::answer(const Reading& reading, Answer answer) {
-  Attempts& attempts = rounds_.at(reading.round).cells.at(reading.sensor).at(reading.value);
-  if (answer == Answer::refusal) {
-    --attempts.unrefused;
-  } else if (!attempts.has_succeeded) {
-    attempts.has_succeeded = true;
-    ++success_count_;
-  }
-  if (reading.round < final_below_) judge(reading.round);
+void Contract::settle(Round round) {
+  for (auto& [sensor, record] : sensors_) record.settle(round);
+}
+
+void Contract::give_up(Giver giver) {
+  for (auto& [sensor, record] : sensors_) record.give_up(giver);
+}
+
+void Contract::restore(Round final_below) {
+  final_below_ = final_below;
+  rounds_.erase(rounds_.lower_bound(final_below), rounds_.end());
+  for (auto& [sensor, record] : sensors_) record.restore(final_below);
+}
+
+void Contract::acknowledge(const Reading& reading, Giver giver, Time now) {
+  success_count_ += sensors_.at(reading.sensor).acknowledge(reading, giver, now);
+  if (reading.bears_time) judge(reading.time / period_);
+}
+
+void Contract::refuse(const Reading& reading) {
+  sensors_.at(reading.sensor).refuse(reading);
+  if (reading.bears_time) judge(reading.time / period_);
 }
 
 void Contract::see_complete(Series series, Round round, const Totals& totals) {
   const auto [row, is_new] = rounds_[round].rows.emplace(series, round < final_below_ ? Totals{} : totals);
-  require(row->second == totals, "a complete row changes", round);
+  require(row->second == totals, "a complete row changes", round, "series", series);
 }
 
-void Contract::see_final(Round round) {
-  require(round <= final_below_, "a round is final out of order", round);
-  const bool is_newly_final = round == final_below_;
-  final_below_ += is_newly_final;
-  judge(round, is_newly_final);
+void Contract::see_final(Round round, Expected expected) {
+  if (round != final_below_) throw Breach(fmt::format("round {} is final out of order", round));
+  rounds_[final_below_++].expected = std::move(expected);
+  judge(round);
 }
 
-void Contract::finish() {
-  for (auto open = rounds_.lower_bound(final_below_); open != rounds_.end(); ++open) {
-    judge(open->first);
-    for (const auto& [sensor, cell] : open->second.cells)
-      require(std::ranges::none_of(cell, has_succeeded), "an acknowledged reading is never final",
-              open->first);
+void Contract::finish() const {
+  for (const auto& [sensor, record] : sensors_) {
+    const std::optional<Round> round = record.first_awaited(final_below_);
+    require(!round, "an acknowledged reading is never final", round.value_or(0), "sensor", sensor);
   }
 }
 
-// Finds every way in which the sensors, with one reading or none each, add up to exactly a round's rows.
-struct Contract::Search {
-  void from(std::map<Sensor, Cell>::const_iterator cell, const std::map<Series, Totals>& left, Edits edits) {
-    if (cell == record.cells.end()) return conclude(left, edits);
-    const auto& [sensor, values] = *cell;
-    const auto successes = needs_successes ? std::ranges::count_if(values, has_succeeded) : 0;
-    if (successes > 1) return;
-    if (successes == 0) from(std::next(cell), left, edits);
-    const std::vector<Series>& series = series_of.at(sensor);
-    for (std::size_t& edit = edits[sensor]; edit < series.size(); ++edit) {
-      const bool is_unseen = !is_final && !left.contains(series[edit]);
-      for (const auto& [value, attempts] : values) {
-        if (attempts.unrefused == 0 || (successes == 1 && !attempts.has_succeeded)) continue;
-        std::map<Series, Totals> rest = left;
-        if (is_unseen || take_out(value, rest[series[edit]])) from(std::next(cell), rest, edits);
-      }
-    }
+void Contract::judge(Round round) {
+  if (round >= final_below_) return;
+  const RoundRecord& seen = rounds_.at(round);
+  std::map<Series, std::vector<Cell>> cells;
+  for (const auto& [series, row] : seen.rows) cells[series];
+  for (const auto& [sensor, record] : sensors_) {
+    const std::size_t places = seen.expected.count(sensor);
+    require(places <= 1, "a sensor is expected twice", round, "sensor", sensor);
+    const auto series = places == 1 ? std::optional(seen.expected.find(sensor)->second) : std::nullopt;
+    require(record.may_be_in(series, round), "a sensor is not expected where its edits put it", round, "sensor", sensor);
+    Cell cell = record.cell(round);
+    cell.sensor = sensor;
+    require(cell.may_be_empty || !cell.values.empty(), "two readings of one cell are acknowledged", round, "sensor", sensor);
+    require(series || cell.may_be_empty, "an acknowledged reading is not expected", round, "sensor", sensor);
+    repeat_count_ += cell.is_repeat;
+    if (series) cells[*series].push_back(std::move(cell));
   }
+  for (const auto& [series, own] : cells) judge_row(round, series, own);
+}
 
-  void conclude(const std::map<Series, Totals>& left, const Edits& edits) {
-    if (!std::ranges::all_of(left, [](const auto& row) { return row.second == Totals{}; })) return;
-    if (!earliest) earliest = edits;
-    for (auto& [sensor, edit] : *earliest)
-      edit = std::min(edit, edits.contains(sensor) ? edits.at(sensor) : 0);
+void Contract::judge_row(Round round, Series series, const std::vector<Cell>& cells) {
+  const Totals& row = rounds_.at(round).rows[series];
+  Choice choice;
+  if (!explain(cells, row, choice)) {
+    throw Breach(fmt::format("{}, in round {} of series {}: {}", name_breach(cells, row), round, series,
+                             describe(cells, row)));
   }
-
-  const std::map<Sensor, std::vector<Series>>& series_of;
-  const RoundRecord& record;
-  bool is_final = false;
-  bool needs_successes = true;
-  std::optional<Edits> earliest;  // Of all the ways, if there is one.
-};
-
-void Contract::judge(Round round, bool is_newly_final) {
-  const RoundRecord& record = rounds_[round];
-  const auto explain = [&](bool needs_successes, const Edits& edits) {
-    Search search{series_of_, record, round < final_below_, needs_successes};
-    search.from(record.cells.begin(), record.rows, edits);
-    return search.earliest;
-  };
-  if (const std::optional<Edits> edits = explain(true, is_newly_final ? in_effect_ : Edits{})) {
-    if (is_newly_final) in_effect_ = *edits;
-    return;
-  }
-  require(!explain(true, {}), "an edit is undone", round);
-  require(!explain(false, {}), "an acknowledged reading is missing", round);
-  require(false, "a result is not made of at most one sent reading of each sensor", round);
+  std::ranges::sort(choice);
+  require(!row.extremes || (!choice.empty() && row.extremes == std::pair(choice.front().first, choice.back().first)),
+          "the extremes are of other readings", round, "series", series);
+  for (const auto& [value, sensor] : choice)
+    require(sensors_.at(sensor).count(round, series, value), "a reading without a time counts twice", round, "sensor", sensor);
 }
 
 }  // namespace grove::contract

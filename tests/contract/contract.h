@@ -1,79 +1,78 @@
 #pragma once
 
-#include <cstdint>
-#include <map>
-#include <set>
 #include <stdexcept>
-#include <vector>
 
-// What gateways promise for readings that bear their own times, judged only by what senders and readers see.
-// It includes nothing of the product, and knows of no fault, restore or retirement that could excuse a
-// breach.
+#include "contract/sensor_record.h"
+
 namespace grove::contract {
-
-using Sensor = std::uint32_t;
-using Series = std::uint32_t;
-using Round = std::uint64_t;
 
 class Breach : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
 
-struct Reading {
-  Sensor sensor = 0;
-  Round round = 0;
-  std::uint64_t value = 0;
-};
-
 struct Totals {
   std::uint64_t count = 0;
   unsigned __int128 sum = 0;
   unsigned __int128 sum_squares = 0;
+  std::optional<std::pair<Value, Value>> extremes;  // If the series shows them.
 
   bool operator==(const Totals&) const = default;
 };
 
-// Any call may throw a Breach.
+// The series in which a round expects each sensor.
+using Expected = std::multimap<Sensor, Series>;
+
+// What gateways promise, judged only by what senders, readers and the operator see and do. It includes nothing
+// of the product, and knows of no fault that could excuse a breach. Any call may throw a Breach.
 class Contract {
  public:
-  enum class Answer : std::uint8_t { success, refusal };
+  explicit Contract(Time round_period = 1) : period_(round_period) {}
 
-  // The operator has put the sensor into this series. Edits take effect in order, at rounds that are not
-  // promised.
-  void place(Sensor sensor, Series series) { series_of_[sensor].push_back(series); }
+  // Edits take effect in order, at rounds that are not promised.
+  void place(Sensor sensor, const Place& place);
+  // Its holds may end in any open round, since it may be changing gateways.
+  void doubt_holds(Sensor sensor) { sensors_.at(sensor).doubt_holds(final_below_); }
+  // All edits and changes of gateway are over before this round.
+  void settle(Round round);
+  // The successes that this giver has given so far bind nobody any more.
+  void give_up(Giver giver);
+  // Readers see the rounds from this one on anew. Every success still binds.
+  void restore(Round final_below);
+
   // Call it for each attempt. One that gets no answer may count or not.
-  void send(const Reading& reading);
-  void answer(const Reading& reading, Answer answer);
+  void send(const Reading& reading) { sensors_.at(reading.sensor).send(reading); }
+  void acknowledge(const Reading& reading, Giver giver = 0, Time now = 0);
+  void refuse(const Reading& reading);
+  // A bad value or a death, which may end a hold from this time on.
+  void send_end(Sensor sensor, Time earliest, Time time) { sensors_.at(sensor).send_end(earliest, time); }
+  void acknowledge_end(Sensor sensor, Time time, Time now) { sensors_.at(sensor).acknowledge_end(time, now); }
 
+  // A row that is never shown is empty.
   void see_complete(Series series, Round round, const Totals& totals);
-  void see_final(Round round);
+  void see_final(Round round, Expected expected);
   // Once all has healed: no acknowledged reading may still wait for its round.
-  void finish();
+  void finish() const;
 
   std::uint64_t success_count() const { return success_count_; }
+  // Of rounds in which a held value had to be repeated.
+  std::uint64_t repeat_count() const { return repeat_count_; }
 
  private:
-  struct Attempts {
-    unsigned unrefused = 0;
-    bool has_succeeded = false;
-  };
-  using Cell = std::map<std::uint64_t, Attempts>;  // By value.
   struct RoundRecord {
-    std::map<Sensor, Cell> cells;
     std::map<Series, Totals> rows;
+    Expected expected;
   };
 
-  using Edits = std::map<Sensor, std::size_t>;  // For each sensor, an index of its series.
-  struct Search;
+  void judge(Round round);
+  void judge_row(Round round, Series series, const std::vector<Cell>& cells);
 
-  void judge(Round round, bool is_newly_final = false);
-
-  std::map<Sensor, std::vector<Series>> series_of_;
-  Edits in_effect_;  // At least these, in the last final round.
+  Time period_;
+  std::map<Sensor, SensorRecord> sensors_;
   std::map<Round, RoundRecord> rounds_;
   Round final_below_ = 0;
   std::uint64_t success_count_ = 0;
+  std::uint64_t repeat_count_ = 0;
 };
 
 }  // namespace grove::contract

@@ -96,6 +96,7 @@ Micros ReplicaNode::poll(Micros now) {
 
 void ReplicaNode::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
   if (stage_.audited) stage_.auditor.on_applied(applied, entry, ledger);
+  if (stage_.on_applied) stage_.on_applied(applied, entry, ledger);
   if (ledger.campus()->version <= stage_.campus->version) return;
   stage_.campus = stage_.editions.emplace_back(ledger.campus());
   stage_.network.after(0, stage_.on_campus_changed);

@@ -19,6 +19,7 @@ struct Stage {
   std::shared_ptr<const Campus> campus;                         // The latest that is committed.
   std::vector<std::shared_ptr<const Campus>> editions{campus};  // All of them, even after a restore.
   std::function<void()> on_campus_changed;
+  std::function<void(const AppliedEntry&, const LogEntry&, const Ledger&)> on_applied;  // By any replica.
   Network network{random};
   Auditor auditor{network};
   bool audited = true;  // Not while frames are forged, since the promises assume honest nodes.
@@ -46,6 +47,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   bool is_up_to_date() const {
     return consensus_->applied_index() >= std::max<LogIndex>(stage_.auditor.committed_index(), 1);
   }
+  LogIndex applied_index() const { return consensus_->applied_index(); }
   bool leads() const { return host.running() && consensus_->leading_term() != 0; }
   // What the status asks of the operator when an empty disk and a restart coincide.
   void override_if_empty();
@@ -60,6 +62,11 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   void propose_campus(Campus next_version);
   // Likewise. It retires the gateways that hold these sensors.
   void propose_expiry(const SensorSet& sensors);
+  // Likewise. It stands for the API.
+  void answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer) {
+    collector_->answer(std::move(report), std::move(on_answer));
+    host.wake();
+  }
   // Checks, once the replica answers, that it knew all that was committed when it was asked.
   void read();
   const Collector& collector() const { return *collector_; }

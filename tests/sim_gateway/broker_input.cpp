@@ -9,7 +9,8 @@ using Burst = gateway::BrokerReader::Burst;
 BrokerInput::BrokerInput(Process& process, BrokerNode& broker, const gateway::MqttSettings& settings,
                          std::uint64_t seed)
     : process_(process), broker_(broker), reader_(settings, process.table()->mappings(), seed) {
-  reader_.restore(process.admission());
+  keep_session(process.host().admission(), settings.broker);
+  reader_.restore(process.host().admission());
 }
 
 BrokerInput::~BrokerInput() {
@@ -37,7 +38,7 @@ void BrokerInput::poll() try {
 }
 
 bool BrokerInput::finish_errand() {
-  if (errand_ && !process_.advance(*errand_)) return false;
+  if (errand_ && errand_->advance(process_.now()) != gateway::Errand::Need::nothing) return false;
   errand_.reset();
   return true;
 }
@@ -76,8 +77,8 @@ bool BrokerInput::dial() {
   if (now < next_dial_ || !has_room()) return false;
   line_ = broker_.dial([this] { process_.poll_inputs(); });
   if (!line_) return false;
-  reader_.note_holds(process_.admission());
-  reader_.connect(now, unsent_, process_.admission().ownership.may_be_retired(now));
+  reader_.note_holds(process_.host().admission());
+  reader_.connect(now, unsent_, process_.host().may_be_retired(now));
   new_burst();
   store();
   step_ = Step::answer;
@@ -87,7 +88,6 @@ bool BrokerInput::dial() {
 void BrokerInput::read() {
   step_ = Step::fail;
   if (is_leaving_) return;
-  knew_broker_ = reader_.subscriber().is_told_of_starts();
   Bytes& inbox = line_->inbox;
   try {
     const std::size_t consumed = new_burst().receive(inbox, has_room());
@@ -102,11 +102,9 @@ void BrokerInput::read() {
 
 bool BrokerInput::answer() try {
   const Micros now = process_.now().steady;
-  if (reader_.is_behind_edit()) reader_.follow_edit(process_.admission());
+  if (reader_.is_behind_edit()) reader_.follow_edit(process_.host().admission());
   reader_.acknowledge(now, unsent_);
-  Answer answer = process_.answer();
-  answer.knew_broker = knew_broker_;
-  broker_.send(line_, std::exchange(unsent_, {}), answer);
+  broker_.send(line_, std::exchange(unsent_, {}), process_.answer());
   caught_up_at_ = std::min(now, reader_.subscriber().waits_since());
   is_subscribed_ |= reader_.subscriber().subscribed();
   step_ = Step::read;
@@ -119,21 +117,20 @@ bool BrokerInput::answer() try {
 void BrokerInput::fail() {
   hang_up(true);
   const Micros now = process_.now().steady;
-  if (std::exchange(was_taken_over_, false)) process_.admission().ownership.doubt(now);
+  if (std::exchange(was_taken_over_, false)) process_.host().membership.doubt(now);
   next_dial_ = now + 500 * millisecond;
   step_ = Step::dial;
 }
 
 bool BrokerInput::has_room() {
-  return process_.has_room() && process_.admission().has_room(process_.now(), gateway::Sender::broker) &&
-         reader_.term() == process_.admission().ownership.term();
+  return process_.has_room(reader_.term());
 }
 
 Burst& BrokerInput::new_burst() { return burst_.emplace(reader_, process_.table(), process_.now()); }
 
 void BrokerInput::store() {
   if (!burst_->needs_storing()) return;
-  errand_.emplace(process_.admission(), burst_->batch, burst_->batch.arrival(),
+  errand_.emplace(process_.host().admission(), burst_->batch, burst_->batch.arrival(),
                   std::bind_front(&Burst::take_notes, &*burst_), reader_.term());
 }
 

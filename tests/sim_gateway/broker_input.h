@@ -13,11 +13,9 @@ class Process {
 
   virtual gateway::Instant now() = 0;
   virtual Answer answer() = 0;
-  virtual gateway::Admission& admission() = 0;
+  virtual gateway::Host& host() = 0;
   virtual std::shared_ptr<const gateway::SensorTable> table() = 0;
-  virtual bool has_room() = 0;
-  // Whether its batch may now be acknowledged. Throws NotServing.
-  virtual bool advance(gateway::Errand& errand) = 0;
+  virtual bool has_room(std::optional<std::uint64_t> term) = 0;
   virtual void poll_inputs() = 0;
 };
 
@@ -60,7 +58,6 @@ class BrokerInput {
   Step step_ = Step::dial;
   bool is_leaving_ = false;
   bool is_subscribed_ = false;
-  bool knew_broker_ = false;  // Before the last burst.
   bool was_taken_over_ = false;
   std::size_t unread_bytes_ = 0;  // After the last turn.
   Micros next_dial_ = 0;

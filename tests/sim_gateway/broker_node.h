@@ -3,12 +3,11 @@
 #include <memory>
 
 #include "model_broker/model_broker.h"
-#include "sim/replica_node.h"
-#include "sim_gateway/diary.h"
+#include "sim_gateway/scene.h"
 
 namespace grove::sim {
 
-// A broker with the one session that all gateways use, and the connections to it.
+// A broker with the one session that all hosts of a gateway use, and the connections to it.
 class BrokerNode {
  public:
   struct Line {
@@ -27,7 +26,7 @@ class BrokerNode {
   bool is_idle() const { return session_.is_idle(); }
   std::function<void(std::string_view topic)>& on_gateway_publish() { return session_.on_client_publish; }
 
-  // For the gateways. Null while the broker is out of reach.
+  // For the hosts. Null while the broker is out of reach.
   std::shared_ptr<Line> dial(std::function<void()> on_news);
   void send(const std::shared_ptr<Line>& line, Bytes bytes, Answer answer);
   void hang_up(const std::shared_ptr<Line>& line, bool broker_notices);

@@ -3,115 +3,114 @@
 #include <fmt/core.h>
 
 #include "sim_gateway/site_plan.h"
-#include "sim_gateway/tally.h"
 
 namespace grove::sim {
+namespace {
 
-using Kind = Utterance::Kind;
+constexpr contract::Value out_of_range = 10 * Scene::value_count;
 
-Devices::Devices(Stage& stage, Diary& diary, std::deque<GatewayNode>& gateways, BrokerNode* broker,
-                 Micros longest_flush)
-    : stage_(stage), random_(stage.random), diary_(diary), broker_(broker) {
-  for (std::int64_t left = random_.between(1, 3); left > 0; --left) {
-    const Micros period = random_.pick({100, 100, 300, 1000, 3000, 10'000, 60'000, 120'000}) * millisecond;
-    loggers_.emplace_back(stage, gateways,
-                          period <= longest_flush ? period : random_.between(second, longest_flush));
+}  // namespace
+
+Devices::Devices(Scene& scene, std::deque<Gateway>& gateways) : scene_(scene), gateways_(gateways) {
+  for (std::int64_t left = random_.between(1, 2); left > 0; --left)
+    loggers_.emplace_back(scene, gateways, random_.pick({100, 300, 300, 1000, 3000, 10'000}) * millisecond);
+  std::vector<std::string> of_edge;
+  for (const auto& [name, sensor] : scene.sensors) {
+    if (name.starts_with(sparkplug_prefix)) of_edge.push_back(name);
   }
-  follow_campus();
+  if (!of_edge.empty()) edge_.emplace(scene, *gateways.front().broker, of_edge);
+  run_round(scene.round() + 1);
 }
 
-void Devices::follow_campus() {
-  const Campus& campus = *stage_.campus;
-  std::vector<SensorDiary*> of_edge;
-  for (; known_ids_ < campus.sensors.size(); ++known_ids_) {
-    const Sensor& sensor = campus.sensors[known_ids_];
-    const std::string& metric = campus.metric_of(known_ids_).name;
-    if (!is_for_gateways(metric)) continue;
-    const auto [entry, is_new] =
-        diary_.sensors.try_emplace(sensor.name, sensor.name, sensor.hold, metric != untimed_metric);
-    if (!is_new) {
-      tally(Sight::move);
-    } else if (sensor.name.starts_with(sparkplug_prefix)) {
-      of_edge.push_back(&entry->second);
-    } else {
-      add_device(entry->second);
-    }
-  }
-  if (!of_edge.empty()) edge_.emplace(stage_, *broker_, of_edge);
-}
-
-void Devices::add_device(SensorDiary& sensor) {
-  Device& device = devices_.emplace_back(&sensor);
-  if (broker_ == nullptr || (sensor.has_times && random_.one_in(2))) device.logger = &random_.among(loggers_);
-  sensor.has_logger = device.logger != nullptr;
-  device.reports_one_in = sensor.hold > 0 ? random_.pick({2, 5, 15}) : random_.pick({1, 1, 1, 2, 20});
-  device.has_faults = sensor.hold > 0 && !random_.one_in(3);
+Devices::Device Devices::random_device(const std::string& name) {
+  const bool has_times = !name.starts_with(untimed_prefix);
+  const bool is_held = scene_.sensors.at(name).hold > 0;
+  Device device;
+  if (!gateways_.front().broker || (has_times && random_.one_in(2))) device.logger = &random_.among(loggers_);
+  device.reports_one_in = is_held ? random_.pick({1, 2, 5, 15}) : random_.pick({1, 1, 1, 2, 20});
+  device.has_faults = is_held && random_.one_in(2);
   device.has_mapped_will = random_.one_in(2);
   // Deaths and bad values take effect in their order of arrival.
-  if (sensor.has_times && !device.has_faults)
+  if (has_times && !device.has_faults) {
     device.longest_delay = random_.pick<Micros>({0, 0, 0, 200 * millisecond, 4 * second});
+    device.lead = random_.one_in(8) ? random_.pick({1, 3, 8}) * second : 0;
+  }
+  scene_.world.log(name, fmt::format("{}, with a hold of {} ms, up to {} ms late and {} ms early",
+                                     device.logger != nullptr ? "has a logger" : "publishes",
+                                     scene_.sensors.at(name).hold / millisecond, device.longest_delay / millisecond,
+                                     device.lead / millisecond));
+  return device;
 }
 
-void Devices::start() { run_round(diary_.clock.round_at(true_clock_offset + stage_.network.now()) + 1); }
+BrokerNode& Devices::broker_of(const std::string& name) {
+  const bool is_of_second = owner_of(scene_.sensors.at(name).segment) == 'b' && !gateways_.back().is_dismissed;
+  return *(is_of_second ? gateways_.back() : gateways_.front()).broker;
+}
 
 void Devices::run_round(Round round) {
   // Stamps are whole milliseconds, and leave room for a second one.
-  const Micros time =
-      diary_.start_of(round) + random_.below(diary_.clock.period / millisecond - 1) * millisecond;
-  stage_.network.at(time - true_clock_offset, [=, this] {
+  const Micros period = scene_.clock.period;
+  const Micros time = static_cast<Micros>(round) * period + random_.between(0, period / millisecond - 2) * millisecond;
+  scene_.world.network.after(time - scene_.now(), [=, this] {
     if (is_stopped_) return;
-    follow_campus();
-    for (const Device& device : devices_) act(device, time);
+    for (const auto& [name, sensor] : scene_.sensors) {
+      if (name.starts_with(sparkplug_prefix) || owner_of(sensor.segment) == direct_owner) continue;
+      if (!devices_.contains(name)) devices_.emplace(name, random_device(name));
+      act(name, devices_.at(name), time);
+    }
     if (edge_) edge_->act(time, !is_calm_);
     run_round(round + 1);
   });
 }
 
-void Devices::act(const Device& device, Micros time) {
-  if (!random_.one_in(device.reports_one_in)) return;
-  SensorDiary& sensor = *device.diary;
-  if (device.has_faults && random_.one_in(4))
-    return send(
-        device,
-        say(sensor, device.logger == nullptr && !random_.one_in(3) ? Kind::death : Kind::bad_value, time));
-  Utterance& said = say(sensor, Kind::value, time);
+void Devices::act(const std::string& name, const Device& device, Micros time) {
+  const bool is_removed = scene_.sensors.at(name).segment.empty();
+  if (!random_.one_in(is_removed ? 20 : std::min<std::uint64_t>(device.reports_one_in, is_calm_ ? 2 : 20))) return;
+  if (device.has_faults && !is_calm_ && random_.one_in(4)) return send_end(name, device, time);
   if (is_calm_ || device.longest_delay == 0) {
-    send(device, said);
+    send(name, device, time + device.lead);
   } else {
-    ++stragglers_;
-    stage_.network.after(random_.between(0, device.longest_delay), [this, &device, &said] {
-      --stragglers_;
-      send(device, said);
-    });
+    scene_.world.network.after(random_.between(0, device.longest_delay),
+                               [this, &name, &device, time] { send(name, device, time + device.lead); });
   }
-  if (sensor.hold == 0 && random_.one_in(30)) send(device, say(sensor, Kind::value, time + millisecond));
+  if (!device.has_faults && random_.one_in(30)) send(name, device, time + device.lead + millisecond);
 }
 
-void Devices::send(const Device& device, Utterance& said) {
-  const SensorDiary& sensor = *device.diary;
-  if (device.logger != nullptr) return device.logger->add(sensor, said);
-  said.first_sent_at = true_clock_offset + stage_.network.now();
-  const auto on_puback = std::bind_front(&Utterance::hear, &said);
-  if (said.kind == Kind::death) {
-    broker_->publish(device.has_mapped_will ? "gone/" + sensor.name : "site/" + sensor.name + "/availability",
-                     "offline", on_puback);
+void Devices::send(const std::string& name, const Device& device, Micros time) {
+  Scene::SensorState& sensor = scene_.sensors.at(name);
+  const bool has_time = !name.starts_with(untimed_prefix);
+  const contract::Reading reading{sensor.number, has_time ? time : time - clock_margin, scene_.new_value(), has_time};
+  if (scene_.world.verbose)
+    scene_.world.log(name, fmt::format("reads {} in round {}", reading.value, time / scene_.clock.period));
+  if (device.logger != nullptr) return device.logger->add(name, reading);
+  // A broker may deliver it many times, so one refusal says nothing.
+  scene_.contract.send(reading);
+  broker_of(name).publish("site/" + name,
+                          has_time ? fmt::format(R"({{"value":{},"ts":{}}})", reading.value,
+                                                 (scene_.clock.origin_unix + time) / millisecond)
+                                   : std::to_string(reading.value),
+                          [this, &sensor, reading](bool is_success, Answer answer) {
+                            if (is_success) scene_.acknowledge(sensor, reading, answer.journal);
+                          });
+}
+
+void Devices::send_end(const std::string& name, const Device& device, Micros time) {
+  const contract::Sensor number = scene_.sensors.at(name).number;
+  const bool dies = device.logger == nullptr && !random_.one_in(3);
+  scene_.world.log(name, dies ? "dies" : "reads nonsense");
+  // A death takes effect as it arrives, by a clock that may be behind.
+  scene_.contract.send_end(number, dies ? time - clock_margin : time, time);
+  if (device.logger != nullptr) return device.logger->add(name, {number, time, out_of_range}, true);
+  const auto on_puback = [=, this](bool is_success, Answer) {
+    if (is_success) scene_.contract.acknowledge_end(number, time, scene_.now() + clock_margin);
+  };
+  if (dies) {
+    broker_of(name).publish(device.has_mapped_will ? "gone/" + name : "site/" + name + "/availability", "offline", on_puback);
   } else {
-    broker_->publish("site/" + sensor.name,
-                     sensor.has_times
-                         ? fmt::format(R"({{"value":{},"ts":{}}})", said.value, said.time / millisecond)
-                         : std::to_string(said.value),
-                     on_puback);
+    broker_of(name).publish("site/" + name,
+                            fmt::format(R"({{"value":{},"ts":{}}})", out_of_range, (scene_.clock.origin_unix + time) / millisecond),
+                            on_puback);
   }
-}
-
-void Devices::calm_down() {
-  is_calm_ = true;
-  std::ranges::for_each(loggers_, &Logger::hurry);
-}
-
-bool Devices::have_answers_before(Micros time) const {
-  return stragglers_ == 0 && (broker_ == nullptr || broker_->is_idle() || !is_stopped_) &&
-         std::ranges::all_of(loggers_, [&](const Logger& logger) { return logger.oldest() >= time; });
 }
 
 }  // namespace grove::sim

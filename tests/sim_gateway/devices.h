@@ -8,43 +8,37 @@ namespace grove::sim {
 // The sensors of the gateways' segments, each with its habits and its way to the gateways.
 class Devices {
  public:
-  // Keeps the references. The broker may be null.
-  Devices(Stage& stage, Diary& diary, std::deque<GatewayNode>& gateways, BrokerNode* broker,
-          Micros longest_flush);
+  // Keeps the references. Each device reports at most once a round, from the next on.
+  Devices(Scene& scene, std::deque<Gateway>& gateways);
 
-  // Each reports at most once a round. Requires the diary's clock.
-  void start();
-  // None dies or straggles from now on, and the loggers hurry.
+  // None dies or straggles from now on, and all hurry.
   void calm_down();
   void stop() { is_stopped_ = true; }
-  // Everything from before this time that still can be answered has been.
-  bool have_answers_before(Micros time) const;
 
  private:
   struct Device {
-    SensorDiary* diary = nullptr;
     Logger* logger = nullptr;  // Or else it publishes.
     std::uint64_t reports_one_in = 1;
     Micros longest_delay = 0;
+    Micros lead = 0;  // Of its clock.
     bool has_faults = false;
     bool has_mapped_will = false;
   };
 
-  void follow_campus();
-  void add_device(SensorDiary& sensor);
+  Device random_device(const std::string& name);
+  // The one that the operator has pointed the sensor's device at.
+  BrokerNode& broker_of(const std::string& name);
   void run_round(Round round);
-  void act(const Device& device, Micros time);
-  void send(const Device& device, Utterance& said);
+  void act(const std::string& name, const Device& device, Micros time);
+  void send(const std::string& name, const Device& device, Micros time);
+  void send_end(const std::string& name, const Device& device, Micros time);
 
-  Stage& stage_;
-  Random& random_;
-  Diary& diary_;
-  BrokerNode* broker_;
+  Scene& scene_;
+  Random& random_ = scene_.random;
+  std::deque<Gateway>& gateways_;
   std::deque<Logger> loggers_;
-  std::deque<Device> devices_;
+  std::map<std::string, Device> devices_;
   std::optional<EdgeNode> edge_;
-  std::size_t known_ids_ = 0;
-  std::size_t stragglers_ = 0;
   bool is_calm_ = false;
   bool is_stopped_ = false;
 };

@@ -1,36 +1,38 @@
 #pragma once
 
-#include "sim_gateway/gateway_node.h"
+#include "sim_gateway/gateway_machine.h"
 
 namespace grove::sim {
 
-// A sender of line protocol, like Telegraf. It flushes at its own period, to every gateway, and keeps its
-// lines until it has had a reply.
+// A sender of line protocol, like Telegraf. It flushes at its own period, to every machine of every gateway.
+// It keeps a line until one has judged it, or for a while if they do not know its sensor.
 class Logger {
  public:
-  Logger(Stage& stage, std::deque<GatewayNode>& gateways, Micros period);
+  // Keeps the references.
+  Logger(Scene& scene, std::deque<Gateway>& gateways, Micros period);
 
-  void add(const SensorDiary& sensor, Utterance& said) { lines_.push_back({&sensor, &said}); }
+  void add(const std::string& sensor, const contract::Reading& reading, bool is_bad = false);
   // It flushes often from now on.
   void hurry();
-  // The time of the oldest line that it has, or never.
-  Micros oldest() const;
 
  private:
   struct Line {
-    const SensorDiary* sensor = nullptr;
-    Utterance* said = nullptr;
+    std::string sensor;
+    contract::Reading reading;
+    bool is_bad = false;
+    Micros kept_until = 0;
+    bool is_done = false;
   };
 
   void flush();
   void flush_after(Micros delay);
+  void post(GatewayProcess& process);
 
-  Stage& stage_;
-  std::deque<GatewayNode>& gateways_;
+  Scene& scene_;
+  std::deque<Gateway>& gateways_;
   Micros period_;
   std::uint64_t schedule_ = 0;  // Only the latest counts.
-  std::deque<Line> lines_;
-  std::uint64_t dropped_ = 0;  // How many lines came before those.
+  std::vector<std::shared_ptr<Line>> lines_;
 };
 
 }  // namespace grove::sim

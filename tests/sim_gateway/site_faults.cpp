@@ -2,179 +2,169 @@
 
 #include <fmt/core.h>
 
-#include "sim_gateway/site_plan.h"
+#include "sim_gateway/gateway_process.h"
 #include "sim_gateway/tally.h"
 
 namespace grove::sim {
 
-Micros SiteFaults::outage() {
-  return random_.between(1, random_.pick({20, 500, 500, 3000, 6000, 15'000})) * millisecond;
+SiteFaults::SiteFaults(Scene& scene, Operator& person, std::deque<Gateway>& gateways)
+    : scene_(scene), operator_(person), gateways_(gateways) {
+  // A run with few kinds repeats each, and so reaches what an even mix seldom does.
+  const std::uint64_t rarity = random_.pick({1, 2, 4});
+  for (const std::vector<Fault>& kinds : {faults_of_machines(), faults_of_campus()})
+    std::ranges::copy_if(kinds, std::back_inserter(faults_), [&](const Fault&) { return random_.one_in(rarity); });
+  const std::vector<Fault> own = deeds();
+  for (std::uint64_t left = 4 / rarity; left > 0; --left) faults_.insert(faults_.end(), own.begin(), own.end());
 }
 
-void SiteFaults::later(Micros delay, std::function<void()> action) {
-  ++unfinished_;
-  world_.network.after(delay, [this, action = std::move(action)] {
-    --unfinished_;
-    action();
+std::vector<SiteFaults::Fault> SiteFaults::faults_of_machines() {
+  return {
+      [this](GatewayMachine& machine, Micros duration) {
+        if (keep_away(machine, duration, "is killed")) machine.kill();
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        if (keep_away(machine, duration, "loses power")) machine.cut_power();
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        if (keep_away(machine, duration, "freezes", false)) machine.process()->set_frozen(true);
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        if (keep_away(machine, duration, "is told to stop")) machine.process()->stop();
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        if (keep_away(machine, duration, "is told to hand over")) machine.process()->hand_over();
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        cut_uplink(machine, duration);
+        cut_from_hosts(machine, duration, true);
+      },
+      std::bind_front(&SiteFaults::lose_disk, this)};
+}
+
+std::vector<SiteFaults::Fault> SiteFaults::faults_of_campus() {
+  return {
+      [this](GatewayMachine& machine, Micros duration) {
+        if (keep_away(machine, duration, "will lose power in a write")) machine.disk.journal.fail_after(random_.below(6));
+        later(duration, [&machine] { machine.disk.journal.fail_after(std::numeric_limits<unsigned>::max()); });
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        for (GatewayMachine& each : machine.gateway.machines) {
+          if (keep_away(each, duration, "loses power with its site")) each.cut_power();
+        }
+      },
+      std::bind_front(&SiteFaults::cut_uplink, this),
+      [this](GatewayMachine& machine, Micros duration) {
+        for (GatewayMachine& each : machine.gateway.machines) cut_uplink(each, duration);
+      },
+      [this](GatewayMachine& machine, Micros duration) { cut_from_hosts(machine, duration, random_.one_in(2)); },
+      [this](GatewayMachine& machine, Micros duration) {
+        machine.clock_error = random_.pick({-3600 * second, -slow_clock_error, slow_clock_error, 3600 * second});
+        machine.log(fmt::format("has a clock that is off by {} s for {} ms", machine.clock_error / second, duration / millisecond));
+        later(duration, [&machine] { machine.clock_error = 0; });
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        if (BrokerNode* const broker = machine.gateway.broker.get())
+          random_.one_in(3) ? broker->go_out_of_reach(duration) : broker->lose_pubacks(duration);
+        later(duration, [] {});
+      },
+      [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.relays), duration); },
+      [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.replicas), duration); },
+      [this](GatewayMachine&, Micros duration) {
+        auto& [ends, path] = *std::next(world_.network.paths().begin(), random_.between(0, std::ssize(world_.network.paths()) - 1));
+        world_.log(ends.first.name + " to " + ends.second.name, fmt::format("is cut for {} ms", duration / millisecond));
+        cut({&path}, duration);
+      }};
+}
+
+std::vector<SiteFaults::Fault> SiteFaults::deeds() {
+  std::vector<Fault> deeds(random_.between(1, 3), [this](GatewayMachine&, Micros) { operator_.edit(); });
+  const auto add_to_one_in = [&](std::uint64_t runs, Fault deed) {
+    if (random_.one_in(runs)) deeds.push_back(std::move(deed));
+  };
+  add_to_one_in(3, [this](GatewayMachine&, Micros) { operator_.merge_or_split(); });
+  add_to_one_in(3, [this](GatewayMachine&, Micros) { operator_.restore(); });
+  add_to_one_in(6, [this](GatewayMachine& machine, Micros) { operator_.retire(machine.gateway); });
+  add_to_one_in(4, [this](GatewayMachine&, Micros duration) {
+    operator_.start_rival(duration);
+    later(duration, [] {});
   });
-}
-
-void SiteFaults::once(const std::function<bool()>& has_come, const std::function<void()>& action) {
-  if (has_come()) return action();
-  later(23 * millisecond, [=, this] { once(has_come, action); });
-}
-
-void SiteFaults::occupy(GatewayNode& gateway, const std::function<bool()>& has_come, Micros delay,
-                        const std::function<void()>& action) {
-  occupied_.insert(&gateway);
-  once(has_come, [=, this, &gateway] {
-    later(delay, [=, this, &gateway] {
-      occupied_.erase(&gateway);
-      action();
-    });
-  });
+  return deeds;
 }
 
 void SiteFaults::strike() {
-  const auto serving = std::ranges::find_if(gateways_, &GatewayNode::serves);
-  GatewayNode& gateway =
-      serving != gateways_.end() && random_.one_in(2) ? *serving : random_.among(gateways_);
-  const Micros duration = outage();
-  const auto at_once = [] { return true; };
-  const auto tell = [&](std::string_view what) {
-    world_.log(gateway.name(), fmt::format("{} for {} ms", what, duration / millisecond));
-  };
-  const std::uint64_t kind = random_.below(20);
-  if (kind < 4) return faults_.edit();
-  if (kind < 6) {
-    const std::vector<SensorId> sensors =
-        gateway::SensorChoice{{fmt::format("{}*", gateway_prefix)}}.in(*world_.campus);
-    const Segment& segment = world_.campus->segments[world_.campus->sensors[random_.among(sensors)].segment];
-    return faults_.cut_off({Peer::Role::source, segment.name}, true, true, duration);
-  }
-  if (kind < 9 && broker_ != nullptr) {
-    later(duration, [] {});
-    return kind == 6 ? broker_->go_out_of_reach(duration) : broker_->lose_pubacks(duration);
-  }
-  if (!gateway.runs() || occupied_.contains(&gateway)) return;
-  if (kind < 14) {
-    tell(kind == 13 ? "freezes" : "crashes");
-    kind == 13 ? gateway.set_frozen(true) : gateway.crash();
-    return occupy(gateway, at_once, duration,
-                  [&gateway] { gateway.up() ? gateway.set_frozen(false) : gateway.start(); });
-  }
-  if (kind < 18) return send_away(gateway, kind > 14);
-  if (kind == 18) return retire(gateway);
-  if (!random_.one_in(2)) return;
-  gateway.clock_error = random_.pick({-3600 * second, -slow_clock_error, slow_clock_error, 3600 * second});
-  tell(fmt::format("has a clock that is off by {} s", gateway.clock_error / second));
-  watch_.upset_all(true_clock_offset + world_.network.now() + duration);
-  later(duration, [&gateway] { gateway.clock_error = 0; });
+  Gateway& gateway = random_.among(gateways_);
+  GatewayMachine& machine = gateway.primary() != nullptr && random_.one_in(3) ? *gateway.primary() : random_.among(gateway.machines);
+  if (random_.one_in(4)) operator_.back_up();
+  if (random_.one_in(4)) random_.among(world_.replicas).request_checkpoint();
+  random_.among(faults_)(machine, random_.between(1, random_.pick({20, 500, 500, 3000, 6000, 15'000})) * millisecond);
+  if (const GatewayMachine& other = random_.among(gateway.machines); !old_disks_.contains(other.name()) || random_.one_in(8))
+    old_disks_[other.name()] = other.disk;
 }
 
-// Other faults may strike it on its way out.
-void SiteFaults::send_away(GatewayNode& gateway, bool hands_over) {
-  world_.log(gateway.name(), hands_over ? "is told to hand over" : "is told to stop");
-  if (hands_over && broker_ != nullptr && random_.one_in(3)) broker_->lose_pubacks(second);
-  later(random_.between(0, 500) * millisecond, [this, &gateway, hands_over] {
-    if (!gateway.runs()) return;
-    if (hands_over && gateway.serves() && gateways_.size() > 1) tally(Sight::takeover);
-    hands_over ? gateway.hand_over() : gateway.stop();
-    once([&gateway] { return !gateway.is_ordered_away(); },
-         [this, &gateway] {
-           if (!gateway.up() && !occupied_.contains(&gateway))
-             occupy(gateway, [] { return true; }, outage(), [&gateway] { gateway.start(); });
-         });
+void SiteFaults::strike_down(GatewayMachine& machine, Micros duration) {
+  const std::vector<Fault> kinds = faults_of_machines();
+  random_.among(kinds)(machine, duration);
+}
+
+void SiteFaults::later(Micros delay, std::function<void()> action) {
+  over_at_ = std::max(over_at_, world_.network.now() + delay);
+  world_.network.after(delay, std::move(action));
+}
+
+bool SiteFaults::keep_away(GatewayMachine& machine, Micros duration, std::string_view why, bool ends_process) {
+  if (!machine.runs() || (ends_process && machine.gateway.mending == Gateway::Mending::lost_machine)) return false;
+  machine.log(fmt::format("{} for {} ms", why, duration / millisecond));
+  machine.away_until = world_.network.now() + duration;
+  later(duration, [] {});
+  return true;
+}
+
+void SiteFaults::cut(std::vector<Network::Path*> paths, Micros duration) {
+  for (Network::Path* const path : paths) path->cut = true;
+  later(duration, [this, paths = std::move(paths)] {
+    for (Network::Path* const path : paths) path->cut = false;
+    world_.network.release_held();
   });
 }
 
-void SiteFaults::retire(GatewayNode& gateway) {
-  world_.log(gateway.name(), "seems lost");
-  retired_.insert(&gateway);
-  random_.one_in(2) ? gateway.set_frozen(true) : gateway.crash();
-  const auto is_retired = [this, &gateway] {
-    return try_to_retire([&](const Lease& lease) { return gateway.has_made(lease.token); });
-  };
-  occupy(gateway, is_retired, outage(), [this, &gateway] {
-    world_.log(gateway.name(), "comes back");
-    gateway.come_back();
-  });
+void SiteFaults::cut_uplink(GatewayMachine& machine, Micros duration) {
+  machine.log(fmt::format("loses its uplink for {} ms", duration / millisecond));
+  machine.set_uplink_cut(true);
+  later(duration, [&machine] { machine.set_uplink_cut(false); });
 }
 
-bool SiteFaults::try_to_retire(const std::function<bool(const Lease&)>& is_meant) {
-  ReplicaNode* leader = world_.leader();
-  if (leader == nullptr || !leader->is_up_to_date()) return false;
-  bool one_stands = false;
-  for (const auto& [token, lease] : leader->collector().ledger().leases().active()) {
-    if (!is_meant(lease)) continue;
-    one_stands = true;
-    if (!retirements_.emplace(leader->disk.term(), token).second) continue;
-    world_.log("the operator", "retires " + world_.campus->segments[lease.segment].name);
-    tally(Sight::retirement);
-    // The gateway may have had the only notes, and parked readings of segments that it did not hold.
-    watch_.upset_all(true_clock_offset + world_.network.now());
-    try {
-      leader->propose_expiry(lease.sensors);
-    } catch (const UserError&) {
-      retirements_.erase({leader->disk.term(), token});  // An heir with more sensors is on its way.
-    }
+void SiteFaults::cut_from_hosts(GatewayMachine& machine, Micros duration, bool both_ways) {
+  machine.log(fmt::format("is {} the other hosts for {} ms", both_ways ? "cut off from" : "not heard by", duration / millisecond));
+  std::vector<Network::Path*> paths;
+  const Peer& self = machine.among_hosts->identity();
+  for (const GatewayMachine& other : machine.gateway.machines) {
+    paths.push_back(&world_.network.path(self, other.among_hosts->identity()));
+    if (both_ways) paths.push_back(&world_.network.path(other.among_hosts->identity(), self));
   }
-  return !one_stands;
+  cut(paths, duration);
 }
 
-bool SiteFaults::try_to_retire_plain_sensors() {
-  const Campus& campus = *world_.campus;
-  if (world_.leader() == nullptr || !world_.leader()->is_up_to_date()) return false;
-  SensorSet plain;
-  for (SensorId id = 0; id < world_.leader()->collector().ledger().campus()->sensors.size(); ++id) {
-    if (!is_for_gateways(campus.metric_of(id).name) && world_.leader()->collector().ledger().expected(id))
-      plain.append(id);
-  }
-  if (!plain.empty()) world_.leader()->propose_expiry(plain);
-  return plain.empty();
+void SiteFaults::lose_disk(GatewayMachine& machine, Micros duration) {
+  const auto old = old_disks_.find(machine.name());
+  const bool gets_old = old != old_disks_.end() && old->second.record.journal == machine.disk.record.journal && !random_.one_in(3);
+  if (!machine.gateway.has_two_copies(operator_.history()) || !keep_away(machine, duration, gets_old ? "gets an old disk" : "is lost"))
+    return;
+  tally(gets_old ? Sight::old_disk : Sight::lost_machine);
+  machine.gateway.mending = gets_old ? Gateway::Mending::old_disk : Gateway::Mending::lost_machine;
+  for (GatewayMachine& each : machine.gateway.machines) each.disk.journal.fail_after(std::numeric_limits<unsigned>::max());
+  if (!gets_old) return machine.replace();
+  machine.disk = old->second;
+  machine.cut_power();
 }
 
-void SiteFaults::back_up_and_restore(Micros deadline) {
-  const auto is_too_late = [this, deadline] { return world_.network.now() >= deadline; };
-  const auto can_back_up = [=, this] {
-    const ReplicaNode* leader = world_.leader();
-    return is_too_late() || (leader != nullptr && leader->has_applied_its_log() && leader->is_up_to_date());
-  };
-  once(can_back_up, [=, this] {
-    if (is_too_late()) return;
-    world_.log("the operator", "takes a backup");
-    diary_.backup_end = world_.auditor.results_end();
-    later(random_.between(0, deadline - world_.network.now() - 1),
-          [this, backup = world_.leader()->disk, auditor = world_.auditor] { restore(backup, auditor); });
+template <class Node>
+void SiteFaults::crash(Node& node, Micros duration) {
+  if (!node.host.up()) return;
+  world_.log(node.host.identity().name, fmt::format("crashes for {} ms", duration / millisecond));
+  node.crash(random_.one_in(2));
+  later(duration, [&node] {
+    if (!node.host.up()) node.start();
   });
-}
-
-void SiteFaults::restore(const testing::MemoryStorage& backup, const Auditor& auditor) {
-  world_.log("the operator", "restores the backup");
-  tally(Sight::restore);
-  note_last_retirement();
-  faults_.restore(backup);
-  world_.auditor = auditor;
-  diary_.last_restore = true_clock_offset + world_.network.now();
-  watch_.upset_all(never, true);
-  later(outage(), [this] { once([this] { return try_to_apply_again(); }, [] {}); });
-}
-
-void SiteFaults::note_last_retirement() {
-  if (const Micros time = world_.auditor.last_retirement(); time >= 0)
-    diary_.last_retirement = std::max(diary_.last_retirement, true_clock_offset + time);
-}
-
-// True once the collector has every edit again.
-bool SiteFaults::try_to_apply_again() try {
-  ReplicaNode* leader = world_.leader();
-  if (leader == nullptr || !leader->is_up_to_date()) return false;
-  const std::uint32_t version = leader->collector().ledger().campus()->version;
-  if (version == world_.campus->version) return true;
-  leader->propose_campus(*world_.editions.at(version));
-  return false;
-} catch (const UserError&) {
-  return false;  // It is on its way.
 }
 
 }  // namespace grove::sim

@@ -1,61 +1,46 @@
 #pragma once
 
-#include "sim/faults.h"
-#include "sim_gateway/gateway_node.h"
-#include "sim_gateway/upset_watch.h"
+#include "sim_gateway/operator.h"
 
 namespace grove::sim {
 
-// What befalls the gateways and their broker, and what their operator does. Each undoes itself later.
+// Draws faults and the operator's deeds. Each fault undoes itself later. They stay inside what needs no person:
+// one disk at a time goes back, and never the only copy.
 class SiteFaults {
  public:
-  // Keeps the references. The broker may be null.
-  SiteFaults(World& world, Faults& faults, Diary& diary, UpsetWatch& watch, std::deque<GatewayNode>& gateways,
-             BrokerNode* broker)
-      : world_(world),
-        random_(world.random),
-        faults_(faults),
-        diary_(diary),
-        watch_(watch),
-        gateways_(gateways),
-        broker_(broker) {}
+  // Keeps the references.
+  SiteFaults(Scene& scene, Operator& person, std::deque<Gateway>& gateways);
+  SiteFaults(const SiteFaults&) = delete;
 
   void strike();
-  // These wait for a good moment, and give up at `deadline`. Plain sources would not outlive a restore.
-  void back_up_and_restore(Micros deadline);
-
-  // They would be a dead majority. True once none is left.
-  bool try_to_retire_plain_sensors();
-  void note_last_retirement();
-
-  bool are_over() const { return unfinished_ == 0; }
-  bool has_retired(const GatewayNode& gateway) const { return retired_.contains(&gateway); }
+  // One from which a pair must recover by itself, though it lasts this long.
+  void strike_down(GatewayMachine& machine, Micros duration);
+  bool are_over() const { return world_.network.now() > over_at_; }
 
  private:
-  Micros outage();
-  void later(Micros delay, std::function<void()> action);
-  void once(const std::function<bool()>& has_come, const std::function<void()>& action);
-  // Nothing else befalls the gateway until the action has been taken.
-  void occupy(GatewayNode& gateway, const std::function<bool()>& has_come, Micros delay,
-              const std::function<void()>& action);
-  void send_away(GatewayNode& gateway, bool hands_over);
-  void retire(GatewayNode& gateway);
-  // True once nothing of the kind is left.
-  bool try_to_retire(const std::function<bool(const Lease&)>& is_meant);
-  void restore(const testing::MemoryStorage& backup, const Auditor& auditor);
-  bool try_to_apply_again();
+  using Fault = std::function<void(GatewayMachine&, Micros duration)>;
 
-  World& world_;
-  Random& random_;
-  Faults& faults_;
-  Diary& diary_;
-  UpsetWatch& watch_;
-  std::deque<GatewayNode>& gateways_;
-  BrokerNode* broker_;
-  std::set<const GatewayNode*> occupied_;
-  std::set<const GatewayNode*> retired_;
-  std::set<std::pair<Term, std::uint64_t>> retirements_;  // The tokens for which each leader has been asked.
-  std::size_t unfinished_ = 0;
+  std::vector<Fault> faults_of_machines();
+  std::vector<Fault> faults_of_campus();
+  std::vector<Fault> deeds();
+  void later(Micros delay, std::function<void()> action);
+  // False if its process must not end now.
+  bool keep_away(GatewayMachine& machine, Micros duration, std::string_view why, bool ends_process = true);
+  void cut(std::vector<Network::Path*> paths, Micros duration);
+  void cut_uplink(GatewayMachine& machine, Micros duration);
+  void cut_from_hosts(GatewayMachine& machine, Micros duration, bool both_ways);
+  void lose_disk(GatewayMachine& machine, Micros duration);
+  template <class Node>
+  void crash(Node& node, Micros duration);
+
+  Scene& scene_;
+  World& world_ = scene_.world;
+  Random& random_ = scene_.random;
+  Operator& operator_;
+  std::deque<Gateway>& gateways_;
+  std::vector<Fault> faults_;
+  std::map<std::string, SpoolDisk> old_disks_;
+  Micros over_at_ = 0;
 };
 
 }  // namespace grove::sim

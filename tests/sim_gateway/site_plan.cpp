@@ -3,99 +3,124 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <charconv>
 
-#include "sim/edits.h"
-#include "sim_gateway/diary.h"
+#include "sim_gateway/scene.h"
+#include "sim_gateway/tally.h"
 
 namespace grove::sim {
 namespace {
 
-using SegmentEntry = CampusFile::SegmentEntry;
+using SensorEntry = CampusFile::SensorEntry;
 
-// Takes out the entries that are the gateways'.
-template <class Entry>
-std::vector<Entry> split_off(std::vector<Entry>& entries) {
-  const auto is_theirs = [](const Entry& entry) { return is_for_gateways(entry.name); };
-  std::vector<Entry> taken;
-  std::ranges::copy_if(entries, std::back_inserter(taken), is_theirs);
-  std::erase_if(entries, is_theirs);
-  return taken;
+constexpr std::int64_t highest_value = 2 * Scene::value_count;
+constexpr Scale coarse{-1000, 2};
+
+void rescale(CampusFile::MetricEntry& metric, Scale scale) {
+  metric.min = {scale.least};
+  metric.max = {highest_value};
+  metric.resolution = {scale.step};
 }
 
-SegmentEntry new_segment(const CampusFile& file, std::size_t number, Random& random) {
-  SegmentEntry segment = random.among(file.segments);
-  segment.name = fmt::format("{}{}", gateway_prefix, number);
-  segment.sensors.clear();
-  return segment;
+Tags random_group(Random& random) { return {{"room", random.pick({"x", "y", "z"})}}; }
+
+Micros random_hold(const CampusFile& file, const SitePlan& plan, Random& random) {
+  return plan.has_holds ? random.pick({0, 0, 3, 10, 40}) * *file.round_period : 0;
 }
 
-CampusFile::SensorEntry new_sensor(std::string_view prefix, const std::vector<SegmentEntry>& segments,
-                                   Random& random) {
-  std::string name;
-  const auto has_it = [&](const SegmentEntry& segment) {
-    return std::ranges::count(segment.sensors, name, &CampusFile::SensorEntry::name) > 0;
-  };
-  while (name.empty() || std::ranges::any_of(segments, has_it))
-    name = fmt::format("{}d{}", prefix, random.below(1'000'000));
-  return {name, random.pick({"gw-plain", "gw-plain", "gw-ranged", "gw-held", "gw-held", "gw-held-ranged"})};
+void add_sensor(CampusFile& file, CampusFile::SegmentEntry& segment, std::string_view prefix, std::uint64_t number,
+                const SitePlan& plan, Random& random) {
+  segment.sensors.push_back({.name = fmt::format("{}{}", prefix, number),
+                             .metric = random.among(file.metrics).name,
+                             .tags = random_group(random),
+                             .hold = prefix == untimed_prefix ? 0 : random_hold(file, plan, random)});
 }
 
-std::string_view edit_segments(std::vector<SegmentEntry>& segments, const CampusFile& rest, Random& random) {
-  const std::uint64_t kind = random.below(8);
-  if (kind < 2) segments.push_back(new_segment(rest, segments.size(), random));
-  auto& target = (kind < 2 ? segments.back() : random.among(segments)).sensors;
-  auto& source = random.among(segments).sensors;
-  if (kind == 0 || kind == 2 || kind == 3 || source.empty()) {
-    target.push_back(new_sensor("", segments, random));
-    return kind < 2 ? "adds a gateway's segment" : "adds a gateway's sensor";
-  }
-  const auto chosen = source.begin() + static_cast<std::ptrdiff_t>(random.below(source.size()));
-  const CampusFile::SensorEntry sensor = std::move(*chosen);
-  // A Sparkplug message is a success though one of its metrics names no sensor.
-  const bool retires = kind == 4 && source.size() > 1 && !sensor.name.starts_with(sparkplug_prefix);
-  source.erase(chosen);
-  if (!retires) target.push_back(sensor);
-  return retires ? "retires a gateway's sensor" : "moves a gateway's sensor";
+CampusFile::SegmentEntry& add_segment(CampusFile& file, char owner, Random& random) {
+  std::vector relays{random.among(file.relays), random.among(file.relays)};
+  if (relays[0] == relays[1]) relays.pop_back();
+  file.segments.push_back({fmt::format("{}{}", owner, file.segments.size()), relays, random.pick({0.1, 10.0})});
+  return file.segments.back();
+}
+
+// A sensor may come back under a name that was removed.
+std::string add_any_sensor(CampusFile& file, const SitePlan& plan, Random& random) {
+  CampusFile::SegmentEntry& segment = random.among(file.segments);
+  add_sensor(file, segment, "d", random.below(14), plan, random);
+  return fmt::format("adds {} to {}", segment.sensors.back().name, segment.name);
 }
 
 }  // namespace
 
-void add_gateway_segments(CampusFile& file, bool has_broker, Random& random) {
-  const Micros hold = random.pick({3, 10, 40}) * *file.round_period;
-  const auto add_metric = [&](std::string_view name, std::optional<Micros> held_for, bool has_extremes) {
-    file.metrics.push_back(
-        {std::string(name), "", {least_value}, {-least_value - 1}, {1}, {}, held_for, has_extremes});
-  };
-  add_metric("gw-plain", std::nullopt, false);
-  add_metric("gw-ranged", std::nullopt, true);
-  add_metric("gw-held", hold, false);
-  add_metric("gw-held-ranged", hold, true);
-  add_metric(untimed_metric, std::nullopt, false);
-
-  std::vector<SegmentEntry> segments;
-  for (int left = random.pick({1, 2, 2, 3}); left > 0; --left) {
-    segments.push_back(new_segment(file, segments.size(), random));
-    segments.back().sensors.push_back(new_sensor("", segments, random));
-  }
-  segments.front().sensors.front().metric = "gw-plain";
-  const auto scatter = [&](std::string_view prefix, std::int64_t count) {
-    for (; count > 0; --count) random.among(segments).sensors.push_back(new_sensor(prefix, segments, random));
-  };
-  scatter("", random.between(0, 6));
-  if (has_broker && random.one_in(2)) scatter(fmt::format("{}edge.", sparkplug_prefix), random.between(2, 4));
-  if (has_broker && random.one_in(2))
-    random.among(segments).sensors.push_back({"untimed", std::string(untimed_metric)});
-  file.segments.insert(file.segments.end(), segments.begin(), segments.end());
+contract::Sensor number_of(std::string_view sensor) {
+  contract::Sensor number = 0;
+  std::from_chars(&sensor[sensor.find_first_of("0123456789")], std::to_address(sensor.end()), number);
+  return number;
 }
 
-std::string_view edit_site(CampusFile& file, Random& random) {
-  std::vector<SegmentEntry> segments = split_off(file.segments);
-  const std::vector<CampusFile::MetricEntry> metrics = split_off(file.metrics);
-  const std::string_view change =
-      random.one_in(4) ? edit_campus(file, random) : edit_segments(segments, file, random);
-  file.segments.insert(file.segments.end(), segments.begin(), segments.end());
-  file.metrics.insert(file.metrics.end(), metrics.begin(), metrics.end());
-  return change;
+Scale scale_of(const Metric& metric) { return metric.steps == highest_value ? Scale{} : coarse; }
+
+CampusFile random_site(const SitePlan& plan, Micros round_period, Random& random) {
+  const Micros grace = random.pick({1, 4}) * second;
+  CampusFile file{.name = "site", .grace = grace, .outage = grace, .round_period = round_period, .group_by = {"room"}};
+  file.metrics = {{.name = "plain"}, {.name = "ranged", .has_extremes = true}};
+  for (CampusFile::MetricEntry& metric : file.metrics) rescale(metric, {});
+  for (int left = random.pick({1, 1, 2, 3}); left > 0; --left) {
+    const std::string name = fmt::format("r{}", file.relays.size());
+    if (!file.relays.empty()) file.links.push_back({name, random.among(file.relays), random.pick({0.1, 10.0})});
+    if (file.relays.empty() || random.one_in(2)) file.links.push_back({name, file.collector, random.pick({0.1, 10.0})});
+    file.relays.push_back(name);
+  }
+  std::string owners(random.between(1, 2), 'a');
+  if (plan.has_second_gateway) owners += 'b';
+  if (plan.has_direct_segment) owners += direct_owner;
+  std::uint64_t number = 0;
+  for (const char owner : owners) {
+    CampusFile::SegmentEntry& segment = add_segment(file, owner, random);
+    for (std::int64_t left = owner == direct_owner ? 1 : random.between(1, 3); left > 0; --left)
+      add_sensor(file, segment, "d", number++, plan, random);
+  }
+  if (plan.has_broker && random.one_in(2)) add_sensor(file, file.segments.front(), untimed_prefix, 20, plan, random);
+  for (int left = plan.has_broker && random.one_in(3) ? 2 : 0; left > 0; --left)
+    add_sensor(file, file.segments.front(), sparkplug_prefix, 20 + left, plan, random);
+  return file;
+}
+
+std::string edit_site(CampusFile& file, const SitePlan& plan, Random& random) {
+  const std::uint64_t kind = random.below(12);
+  const char owner = owner_of(random.among(file.segments).name);
+  if (kind == 0 && owner != direct_owner) add_segment(file, owner, random);
+  CampusFile::SegmentEntry& source = random.among(file.segments);
+  if (source.sensors.empty() || kind > 9) return add_any_sensor(file, plan, random);
+  std::swap(random.among(source.sensors), source.sensors.back());
+  SensorEntry& sensor = source.sensors.back();
+  const std::string name = sensor.name;
+  if (kind == 9) {
+    CampusFile::MetricEntry& metric = random.among(file.metrics);
+    rescale(metric, metric.min == Decimal{} ? coarse : Scale{});
+    return "rescales " + metric.name;
+  }
+  if (kind == 8 && !name.starts_with(untimed_prefix)) {
+    sensor.hold = random_hold(file, plan, random);
+    return fmt::format("holds {} for {} ms", name, *sensor.hold / millisecond);
+  }
+  CampusFile::SegmentEntry& target = kind == 0 ? file.segments.back() : random.among(file.segments);
+  // An edge node has one broker, and its message is a success though one of its metrics names no sensor.
+  const bool must_stay = (name.starts_with(sparkplug_prefix) && (kind == 5 || owner_of(target.name) != 'a')) ||
+ (name.starts_with(untimed_prefix) && owner_of(target.name) == direct_owner);
+  // Gateways that ask for the same sensors become one.
+  const bool is_last = &source == &file.segments.front() && source.sensors.size() == 1;
+  if (kind > 5 || must_stay || is_last) {
+    sensor.tags = random_group(random);
+    if (kind == 7) sensor.metric = random.among(file.metrics).name;
+    return "regroups " + name;
+  }
+  SensorEntry moved = std::move(sensor);
+  source.sensors.pop_back();
+  if (kind == 5) return "removes " + name;
+  target.sensors.push_back(std::move(moved));
+  tally(Sight::move, owner_of(source.name) != owner_of(target.name));
+  return fmt::format("moves {} to {}", name, target.name);
 }
 
 }  // namespace grove::sim

@@ -1,21 +1,37 @@
 #pragma once
 
+#include "contract/sensor_record.h"
 #include "model/campus/campus_file.h"
 #include "sim/network.h"
 
-// The gateways' part of a campus file: its segments, sensors and metrics, and the edits of those.
+// The campus of a run. Its names tell who serves each segment, and what kind of device each sensor is.
 namespace grove::sim {
 
-inline constexpr std::string_view gateway_prefix = "gw-";  // Of its segments and metrics.
-inline constexpr std::string_view untimed_metric = "gw-untimed";
-inline constexpr std::string_view sparkplug_prefix = "plant.";
+// A segment's name starts with its owner: a gateway's letter, or this.
+inline constexpr char direct_owner = 'p';
+inline char owner_of(std::string_view segment) { return segment.empty() ? '\0' : segment.front(); }
 
-inline bool is_for_gateways(std::string_view name) { return name.starts_with(gateway_prefix); }
+inline constexpr std::string_view untimed_prefix = "untimed";
+inline constexpr std::string_view sparkplug_prefix = "plant.edge.d";
+// A sensor's name ends with it.
+contract::Sensor number_of(std::string_view sensor);
 
-// The first sensor of its first segment has no hold, and is no Sparkplug node's.
-void add_gateway_segments(CampusFile& file, bool has_broker, Random& random);
+// A value is `least` and so many of `step`.
+struct Scale {
+  std::int64_t least = 0;
+  std::int64_t step = 1;
+};
+Scale scale_of(const Metric& metric);
 
-// Edits that part or the rest, and says how. The result may be no valid campus.
-std::string_view edit_site(CampusFile& file, Random& random);
+struct SitePlan {
+  bool has_second_gateway = false;
+  bool has_direct_segment = false;
+  bool has_broker = false;
+  bool has_holds = false;
+};
+
+CampusFile random_site(const SitePlan& plan, Micros round_period, Random& random);
+// Returns what it has changed.
+std::string edit_site(CampusFile& file, const SitePlan& plan, Random& random);
 
 }  // namespace grove::sim

@@ -21,7 +21,25 @@ std::shared_ptr<const Campus> completed(const Campus& campus, SegmentIds segment
       next.version, sensor));
 }
 
+// An id is never dropped or brought back, so such a campus cannot be the backup's.
+bool adds_or_retires_ids(const Campus& next, const Campus& own) {
+  bool retires = false;
+  own.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    retires |= !sensor.retired() && next.sensors.stores(id) && next.sensors[id].retired();
+  });
+  return retires || !keeps_ids(next, own);
+}
+
 }  // namespace
+
+bool follows_restore(const Campus& next, const Campus& own) {
+  return keeps_ids(own, next) && encode_numbered(next) != encode_numbered(own);
+}
+
+// The backup's own campus would bring back scales that have been corrected since.
+bool supersedes(const Campus& next, const Campus& own) {
+  return next.version > own.version || (follows_restore(next, own) && adds_or_retires_ids(next, own));
+}
 
 std::shared_ptr<const Campus> with_segments_of(const Campus& campus, const Campus& other) {
   return completed(campus, keeps_ids(other, campus) ? own_segments(other) : SegmentIds(), other);

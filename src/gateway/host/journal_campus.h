@@ -6,6 +6,11 @@
 
 namespace grove::gateway {
 
+// A restore takes the collector's version back, and edits from an old directory count up from there.
+bool follows_restore(const Campus& next, const Campus& own);
+// Whether the collector's campus is sure to be newer than a host's own.
+bool supersedes(const Campus& next, const Campus& own);
+
 // The same slice, with the segments that only `other` has. The collector tells a machine nothing of a segment
 // whose key it lacks.
 std::shared_ptr<const Campus> with_segments_of(const Campus& campus, const Campus& other);

@@ -9,7 +9,6 @@
 #include "base/errors.h"
 #include "gateway/host/journal_campus.h"
 #include "io/deploy/files.h"
-#include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
 
 namespace grove::gateway {
@@ -19,20 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds look_period{1};
 constexpr std::chrono::seconds api_patience{2};
-
-// A restore takes the collector's version back, and edits from an old directory count up from there.
-bool follows_restore(const Campus& next, const Campus& own) {
-  return keeps_ids(own, next) && encode_numbered(next) != encode_numbered(own);
-}
-
-// An id is never dropped or brought back, so such a campus cannot be the backup's.
-bool adds_or_retires_ids(const Campus& next, const Campus& own) {
-  bool retires = false;
-  own.sensors.for_each([&](SensorId id, const Sensor& sensor) {
-    retires |= !sensor.retired() && next.sensors.stores(id) && next.sensors[id].retired();
-  });
-  return retires || !keeps_ids(next, own);
-}
 
 }  // namespace
 
@@ -96,10 +81,7 @@ void CampusWatcher::look() {
   const auto next = std::make_shared<const Campus>(
       cut(ApiClient(api_addresses(deployment_), api_patience).campus(), own.get()));
   const std::string stored = encode_numbered(*next);
-  // The backup's own campus would bring back scales that have been corrected since.
-  const bool is_edit_after_restore =
-      follows_restore(*next, *own) && (adds_or_retires_ids(*next, *own) || stored == installed_);
-  if (next->version <= own->version && !is_edit_after_restore) return;
+  if (!supersedes(*next, *own) && !(follows_restore(*next, *own) && stored == installed_)) return;
   gateway_.follow(next);
   installed_.clear();
   // A restart needs it to find its relays.

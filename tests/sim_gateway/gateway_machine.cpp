@@ -1,0 +1,79 @@
+#include "sim_gateway/gateway_machine.h"
+
+#include <fmt/core.h>
+
+#include "sim_gateway/gateway_process.h"
+#include "sim_gateway/tally.h"
+
+namespace grove::sim {
+
+void SpoolDisk::keep(const gateway::UndeliveredReadings& readings, const Campus& /*campus*/) {
+  tally(Sight::undelivered, readings.size());
+}
+
+GatewayMachine::GatewayMachine(Scene& scene, Gateway& gateway) : scene(scene), gateway(gateway) { replace(); }
+
+bool GatewayMachine::runs() const { return process_ && !process_->is_frozen(); }
+
+void GatewayMachine::start() {
+  if (process_) return process_->set_frozen(false);
+  log("starts");
+  has_left = false;
+  process_ = std::make_shared<GatewayProcess>(*this);
+  process_->start();
+}
+
+void GatewayMachine::end(bool peers_notice) {
+  if (!process_) return;
+  process_->hang_up(peers_notice);
+  ended_ = std::exchange(process_, nullptr);
+}
+
+void GatewayMachine::cut_power() {
+  end(false);
+  disk.journal.lose_unsynced(scene.random);
+  disk.served_at.reset();
+}
+
+void GatewayMachine::replace() {
+  end(false);
+  disk = {};
+  disk.record.name = fmt::format("{}-{:07}", gateway.settings.gateway, scene.random.below(10'000'000));
+  disk.fetched_campus = scene.world.campus;
+  among_hosts = &scene.world.network.add_host({Peer::Role::source, name()});
+}
+
+void GatewayMachine::set_uplink_cut(bool is_cut) {
+  is_uplink_cut_ = is_cut;
+  if (process_) process_->follow_cut();
+}
+
+GatewayMachine* Gateway::primary() {
+  const auto found = std::ranges::find_if(machines, [](const GatewayMachine& machine) {
+    return machine.runs() && machine.process()->host().leads() && machine.process()->host().role().can_write;
+  });
+  return found == machines.end() ? nullptr : &*found;
+}
+
+GatewayMachine* Gateway::find(std::string_view name) {
+  const auto found = std::ranges::find(machines, name, &GatewayMachine::name);
+  return found == machines.end() ? nullptr : &*found;
+}
+
+bool Gateway::has_two_copies(HistoryId history) {
+  const GatewayMachine* const first = primary();
+  if (first == nullptr) return false;
+  const gateway::Host::Role& role = first->process()->host().role();
+  const JournalId journal = first->disk.record.journal;
+  std::size_t members = 0;
+  for (const GatewayMachine& machine : machines) {
+    if (!machine.runs() || machine.process()->is_ordered_away() || machine.disk.record.journal != journal)
+      return false;
+    const gateway::Host::Role& own = machine.process()->host().role();
+    members += own.is_member && own.is_current && own.roster == role.roster;
+  }
+  return members == 2 && role.members == 2 && role.roster.history == history &&
+         !shrinking.contains({journal, role.roster});
+}
+
+}  // namespace grove::sim

@@ -1,0 +1,246 @@
+#include "sim_gateway/gateway_process.h"
+
+#include <fmt/core.h>
+
+#include "gateway/host/journal_campus.h"
+#include "gateway/payloads/line_protocol.h"
+#include "model/campus/slice.h"
+
+namespace grove::sim {
+
+using Order = gateway::Steward::Order;
+
+GatewayProcess::Link::Link(GatewayProcess& process, SegmentId segment, Host& host)
+    : process(process), cable(host), uplink(segment, *process.host_.campus(), process.host_, cable) {
+  cable.drive(*this);
+  cable.set_cut(process.machine_.is_uplink_cut());
+}
+
+Micros GatewayProcess::Link::poll(Micros now) {
+  const Micros wake = uplink.exchange(process.now());
+  return std::min(wake, uplink.transmit(now));
+}
+
+GatewayProcess::GatewayProcess(GatewayMachine& machine)
+    : machine_(machine),
+      directory_(scene_.world.campus),
+      host_(gateway_.settings, machine.disk.record,
+            cut(machine.sees_directory ? *directory_ : *machine.disk.fetched_campus),
+            machine.disk.served_at ? now().steady - *machine.disk.served_at : never, surroundings(), now()),
+      scribe_(machine, host_, [this] { poll_inputs(); }) {}
+
+gateway::Surroundings GatewayProcess::surroundings() {
+  return {.random = [this] { return scene_.random.bits() / 4 | 1; },
+          .note = [this](const std::string& text) { machine_.log(text); },
+          .verdict_lines = [this](std::string_view lines) { machine_.log(lines.substr(0, lines.size() - 1)); },
+          .request_campus = [this] { is_campus_requested_ = true; },
+          .wake_scribe = [this] { machine_.among_hosts->wake(); },
+          .wake_uplink =
+              [this](SegmentId segment) {
+                if (const auto link = links_.find(segment); link != links_.end()) link->second.cable.host.wake();
+              }};
+}
+
+gateway::Instant GatewayProcess::now() {
+  const Micros steady = scene_.world.network.now();
+  return {steady, true_clock_offset + steady + machine_.clock_error};
+}
+
+void GatewayProcess::start() {
+  host_.set_address(gateway_.settings.gateway, machine_.name());
+  machine_.among_hosts->start(scribe_);
+  review();
+  every(100 * millisecond, &GatewayProcess::review);
+  every(second, &GatewayProcess::look_for_campus);
+  if (machine_.asks_api) every(250 * millisecond, &GatewayProcess::ask_api);
+}
+
+void GatewayProcess::hang_up(bool peers_notice) {
+  has_ended_ = true;
+  if (input_) input_->hang_up(peers_notice);
+  machine_.among_hosts->crash(peers_notice);
+  for (auto& [segment, link] : links_) link.cable.host.crash(peers_notice);
+}
+
+void GatewayProcess::set_frozen(bool is_frozen) {
+  is_frozen_ = is_frozen;
+  machine_.among_hosts->set_paused(is_frozen);
+  for (auto& [segment, link] : links_) link.cable.host.set_paused(is_frozen);
+  // Its threads wake in any order.
+  for (std::function<void()>& action : std::exchange(overdue_, {}))
+    later(scene_.random.between(0, millisecond), std::move(action));
+}
+
+void GatewayProcess::follow_cut() {
+  for (auto& [segment, link] : links_) link.cable.set_cut(machine_.is_uplink_cut());
+}
+
+void GatewayProcess::stop() {
+  steward_.stop();
+  stop_taking();
+}
+
+void GatewayProcess::later(Micros delay, std::function<void()> action) {
+  scene_.world.network.after(delay, [weak = weak_from_this(), action = std::move(action)] {
+    if (const auto self = weak.lock(); self && !self->has_ended_)
+      self->is_frozen_ ? self->overdue_.push_back(action) : action();
+  });
+}
+
+void GatewayProcess::every(Micros period, void (GatewayProcess::*action)()) {
+  later(period, [=, this] {
+    every(period, action);
+    (this->*action)();
+  });
+}
+
+std::shared_ptr<const Campus> GatewayProcess::cut(const Campus& campus, const Campus* earlier) const {
+  const Slicer slicer(campus);
+  SegmentIds segments = slicer.segments().matching(gateway_.settings.choice.segments);
+  if (earlier != nullptr) segments.merge(own_segments(*earlier));
+  return std::make_shared<const Campus>(slicer.slice(segments));
+}
+
+void GatewayProcess::look_for_campus() {
+  scribe_.knock();
+  const std::shared_ptr<const Campus> own = host_.campus();
+  if (machine_.sees_directory && std::exchange(directory_, scene_.world.campus) != scene_.world.campus &&
+      directory_->version > own->version)
+    return host_.follow(cut(*directory_, own.get()), now());
+  const ReplicaNode* const leader = scene_.leader();
+  if (!std::exchange(is_campus_requested_, false) || machine_.is_uplink_cut() || leader == nullptr) return;
+  const std::shared_ptr<const Campus> next = cut(*leader->collector().ledger().campus(), own.get());
+  if (!gateway::supersedes(*next, *own)) return;
+  host_.follow(next, now());
+  machine_.disk.fetched_campus = leader->collector().ledger().campus();
+}
+
+void GatewayProcess::follow_campus() {
+  if (std::exchange(campus_, host_.campus()) != host_.campus()) {
+    machine_.log(fmt::format("has version {}", campus_->version));
+    table_ = std::make_shared<const gateway::SensorTable>(*campus_, host_.settings.choice.in(*campus_),
+                                                          std::map<std::string, std::string>(), gateway_.mappings);
+  }
+  open_term_ = host_.admission().term;
+  std::erase_if(links_, [&](const auto& each) {
+    if (!host_.segments().contains(each.first)) each.second.cable.host.crash(true);
+    return !each.second.cable.host.up();
+  });
+  for (const SegmentId id : host_.segments()) {
+    if (!links_.contains(id))
+      links_.try_emplace(id, *this, id, scene_.world.network.add_host({Peer::Role::source, campus_->segments[id].name}));
+  }
+}
+
+void GatewayProcess::ask_api() {
+  const std::optional<gateway::Membership::Question>& question = host_.membership.question();
+  if (!question || machine_.is_uplink_cut() || now().steady - host_.membership.unanswered_since() < 250 * millisecond)
+    return;
+  const auto on_answer = [weak = weak_from_this(), number = question->number](const GatewayAnswer& answer) {
+    if (GatewayProcess* const self = weak.lock().get())
+      self->later(self->scene_.random.between(1, 100) * millisecond, [=] { self->host_.hear(number, answer, self->now()); });
+  };
+  ReplicaNode* const leader = scene_.leader();
+  if (leader != nullptr && host_.asking_segment() < leader->collector().ledger().campus()->segments.size())
+    leader->answer({host_.asking_segment(), question->report}, on_answer);
+}
+
+void GatewayProcess::review() {
+  follow_campus();
+  const gateway::Steward::Brokers brokers{.one_is_away = gateway_.broker && !(input_ && input_->is_caught_up()),
+                                          .all_are_left = !input_ || input_->has_left()};
+  const gateway::Steward::Steps steps = steward_.review(host_, brokers, now());
+  const gateway::Phase phase = host_.phase(now());
+  if (scene_.world.verbose) {
+    const gateway::Host::Role& role = host_.role();
+    const std::string text = fmt::format("{}, as {} of journal {}, whose roster {} has {}", to_string(phase),
+                                         host_.leads() ? "primary" : role.is_member ? "member" : "spare",
+                                         answer().journal % 1000, role.roster.number, role.members);
+    if (std::exchange(described_, text) != text) machine_.log(text);
+  }
+  if (phase == gateway::Phase::serving) machine_.disk.served_at = now().steady;
+  if (phase == gateway::Phase::retired) machine_.disk.served_at.reset();
+  if (steps.stop_inputs) input_.reset();
+  if (steps.leave_brokers && input_) input_->leave();
+  if (steps.hand_over) {
+    stop_taking();
+    host_.hand_over();
+  }
+  // With its last host the gateway itself goes.
+  if (host_.is_leaving() && host_.leads() && host_.role().members == 1) scene_.doubt_all_holds();
+  if (steps.start_inputs && gateway_.broker)
+    input_.emplace(*this, *gateway_.broker, gateway_.mqtt, scene_.random.bits());
+  poll_inputs();
+  if (steward_.order() == Order::stop || (steward_.order() == Order::hand_over && host_.has_left(now())))
+    exit_when_done();
+}
+
+void GatewayProcess::stop_taking() {
+  requests_.clear();
+  input_.reset();
+}
+
+void GatewayProcess::exit_when_done() {
+  if (!exit_by_) exit_by_ = now().steady + (host_.withdraw(now()) ? 2 * second : 0);
+  if ((now().steady < *exit_by_ && !host_.has_left(now())) || std::exchange(is_flushing_, true)) return;
+  host_.admission().spool.flush();
+  host_.request_write();
+  later(3 * scene_.world.max_sync_time, [this] {
+    machine_.log("exits");
+    machine_.has_left = steward_.order() == Order::hand_over;
+    machine_.kill();
+  });
+}
+
+bool GatewayProcess::has_room(std::optional<std::uint64_t> term) {
+  return steward_.order() < Order::hand_over && open_term_ == host_.admission().term && host_.has_room(now(), term);
+}
+
+void GatewayProcess::post(std::string_view lines, OnReply on_reply) {
+  Request& request = requests_.emplace_back(table_, gateway::Batch(*table_, now().unix_time), std::move(on_reply));
+  gateway::parse_lines(lines, 1000, std::nullopt, request.batch);
+  request.batch.order_hold_ends_by_time();
+  request.batch.can_be_resent = true;
+  request.errand.emplace(host_, request.batch, request.batch.arrival());
+  later(0, [this] { poll_inputs(); });
+}
+
+bool GatewayProcess::is_finished(Request& request) try {
+  if (request.errand->advance(now()) != gateway::Errand::Need::nothing) return false;
+  const gateway::Batch& batch = request.batch;
+  const gateway::Refusals& refusals = request.errand->refusals();
+  Reply reply;
+  for (std::size_t index = 0; index < batch.offers.size(); ++index) {
+    const gateway::Batch::Offer& offer = batch.offers[index];
+    reply[{batch.table().sensors()[offer.sensor].name, offer.unix_time}] =
+        !std::ranges::binary_search(refusals.offers, index) ? Outcome::success
+        : std::ranges::count(refusals.undecided, index) > 0 ? Outcome::undecided
+                                                            : Outcome::refusal;
+  }
+  request.on_reply(reply, answer());
+  return true;
+} catch (const gateway::NotServing&) {
+  return true;
+}
+
+void GatewayProcess::poll_inputs() {
+  if (is_frozen_ || has_ended_) return;
+  requests_.remove_if([this](Request& request) { return is_finished(request); });
+  if (input_) input_->poll();
+}
+
+void GatewayProcess::log_state() {
+  machine_.log(fmt::format("{}; {}; current {}, writes {}", described_, host_.describe(now()), host_.role().is_current,
+                           host_.role().can_write));
+  if (!host_.leads()) return;
+  host_.admission().spool.for_each_lease([&](const gateway::SpooledLease& lease) {
+    const gateway::LeaseProgress& progress = lease.progress();
+    if (!host_.admission().seats.is_undelivered(lease)) return;
+    machine_.log(fmt::format("segment {} from {}: answered {}, passed {} of {}, sealed {}, {} additions{}",
+                             lease.terms().segment, lease.span().first, progress.answered.row, progress.passed_below,
+                             lease.rows_end(), progress.sealed_below, lease.additions().size(),
+                             lease.terms().is_closed ? ", closed" : ""));
+  });
+}
+
+}  // namespace grove::sim

@@ -1,0 +1,217 @@
+#include "sim_gateway/operator.h"
+
+#include <fmt/core.h>
+
+#include "model/campus/restored_ids.h"
+#include "protocol/brief_absence.h"
+#include "sim_gateway/gateway_process.h"
+#include "sim_gateway/tally.h"
+
+namespace grove::sim {
+
+Operator::Operator(Scene& scene, Reader& reader, std::deque<Gateway>& gateways, const SitePlan& plan,
+                   const CampusFile& file)
+    : scene_(scene), reader_(reader), gateways_(gateways), plan_(plan), files_{{file.name, file}} {
+  tend();
+}
+
+void Operator::tend() {
+  world_.network.after(random_.between(1, 400) * millisecond, [this] { tend(); });
+  for (Gateway& gateway : gateways_) {
+    if (gateway.mending != Gateway::Mending::nothing && gateway.has_two_copies(history_))
+      gateway.mending = Gateway::Mending::nothing;
+    for (GatewayMachine& machine : gateway.machines) supervise(machine);
+  }
+  serve_direct_segments();
+  ReplicaNode* const leader = scene_.leader();
+  if (leader == nullptr) return;
+  if (applies_again_at_) return apply_again(*leader);
+  std::erase_if(retirements_, [&](const Retirement& each) { return finish(each, *leader); });
+  if (history_ != 0) retire_the_lost(*leader);
+}
+
+void Operator::supervise(GatewayMachine& machine) {
+  const Gateway& gateway = machine.gateway;
+  if (world_.network.now() < machine.away_until || (gateway.is_dismissed && machine.has_left)) return;
+  if (!machine.runs()) machine.start();
+  if (gateway.mending == Gateway::Mending::lost_machine) return;
+  GatewayProcess& process = *machine.process();
+  if (gateway.is_dismissed) {
+    process.hand_over();
+  } else if (process.host().settings.choice.segments != gateway.settings.choice.segments && random_.one_in(5)) {
+    process.stop();
+  }
+}
+
+void Operator::serve_direct_segments() {
+  world_.campus->segments.for_each([&](SegmentId id, const Segment& segment) {
+    if (owner_of(segment.name) != direct_owner || is_closing_ || !random_.one_in(3)) return;
+    DirectSender*& sender = own_senders_[id];
+    if (sender != nullptr && sender->sensors() != segment.sensors) sender->say_goodbye();
+    if ((sender == nullptr || sender->is_over()) && !segment.sensors.empty())
+      sender = &senders_.emplace_back(scene_, segment.sensors, random_.one_in(3));
+  });
+}
+
+void Operator::edit() try {
+  ReplicaNode* const leader = scene_.leader();
+  if (leader == nullptr || applies_again_at_) return;
+  CampusFile file = files_.at(world_.campus->name);
+  file.name = fmt::format("edit {}", files_.size());
+  std::string change = edit_site(file, plan_, random_);
+  if (random_.one_in(4)) change += " and " + edit_site(file, plan_, random_);
+  leader->propose_campus(apply_edit(*world_.campus, build_campus(file)));
+  world_.log("the operator", change);
+  files_[file.name] = file;
+} catch (const UserError& error) {
+  world_.log("an edit is refused", error.what());
+}
+
+void Operator::merge_or_split() {
+  if (gateways_.size() < 2) return;
+  const bool merges = gateways_.back().is_dismissed ^= true;
+  world_.log("the operator", merges ? "merges the gateways" : "splits the gateway");
+  tally(merges ? Sight::merge : Sight::split);
+  std::vector<std::string>& segments = gateways_.front().settings.choice.segments;
+  merges ? segments.push_back(gateways_.back().settings.choice.segments.front()) : segments.pop_back();
+  scene_.doubt_all_holds();
+}
+
+void Operator::start_rival(Micros duration) {
+  std::vector<SensorId> sensors = world_.campus->segments[random_.below(world_.campus->segments.size())].sensors;
+  if (sensors.empty()) return;
+  sensors.resize(1 + random_.below(sensors.size()));
+  DirectSender& sender = senders_.emplace_back(scene_, sensors, random_.one_in(2));
+  world_.network.after(duration, [&sender] { sender.say_goodbye(); });
+}
+
+void Operator::back_up() {
+  const ReplicaNode* const leader = scene_.leader();
+  if (leader == nullptr || leader->disk.last().index != reader_.results().index) return;
+  world_.log("the operator", fmt::format("takes backup {}", backups_.size()));
+  backups_.push_back({leader->disk, reader_.results()});
+}
+
+void Operator::restore() {
+  // A member that is lost with the collector needs a person.
+  const auto is_mending = [](const Gateway& gateway) { return gateway.mending != Gateway::Mending::nothing; };
+  if (backups_.empty() || std::ranges::any_of(gateways_, is_mending)) return;
+  backups_.resize(1 + random_.below(backups_.size()));
+  world_.log("the operator", fmt::format("restores backup {}", backups_.size() - 1));
+  tally(Sight::restore);
+  history_ = std::max<HistoryId>(history_ + 1, true_clock_offset / second);
+  const Micros outage = random_.between(1, random_.pick({100, 8000})) * millisecond;
+  for (ReplicaNode& replica : world_.replicas) {
+    replica.crash(false);
+    replica.disk = backups_.back().disk;
+    replica.disk.sync();
+    replica.disk.save_term(first_term_of(history_));
+    world_.network.after(outage, [&replica] {
+      if (!replica.host.up()) replica.start();
+    });
+  }
+  reader_.restore(backups_.back().results);
+  applies_again_at_ = world_.network.now() + outage + random_.between(0, random_.pick({1, 5, 40}) * second);
+  std::ranges::for_each(senders_, &DirectSender::quit);
+  for (const contract::Giver giver : scene_.givers) {
+    if (!is_kept(giver) || gateways_.front().limits.kept_bytes == 0) scene_.contract.give_up(giver);
+  }
+}
+
+void Operator::apply_again(ReplicaNode& leader) try {
+  const Campus& current = *leader.collector().ledger().campus();
+  if (current.version == world_.campus->version) return applies_again_at_.reset();
+  if (world_.network.now() >= applies_again_at_)
+    leader.propose_campus(apply_edit_knowing(current, *world_.campus, build_campus(files_.at(world_.campus->name))));
+} catch (const UserError& error) {
+  world_.log("an edit is refused", error.what());
+}
+
+bool Operator::is_kept(contract::Giver journal) const {
+  return std::ranges::any_of(gateways_, [&](const Gateway& gateway) {
+    return std::ranges::any_of(gateway.machines, [&](const GatewayMachine& machine) { return machine.disk.record.journal == journal; });
+  });
+}
+
+void Operator::retire_the_lost(ReplicaNode& leader) {
+  const Ledger& ledger = leader.collector().ledger();
+  if (!random_.one_in(10)) return;
+  for (const auto& [journal, entry] : ledger.journals().all()) {
+    if (!is_kept(journal)) try_to_retire(journal, leader);
+  }
+  for (const DirectSender& sender : senders_) {
+    const Lease* const lease = ledger.leases().find(sender.token());
+    if (!sender.is_over() || lease == nullptr || !lease->binds()) continue;
+    world_.log("the operator", fmt::format("retires sender {}", sender.token() % 1000));
+    expire(lease->sensors, leader);
+  }
+}
+
+void Operator::retire(Gateway& gateway) {
+  if (gateway.mending != Gateway::Mending::nothing || gateway.primary() == nullptr) return;
+  world_.log(gateway.settings.gateway, "seems lost");
+  for (GatewayMachine& machine : gateway.machines) {
+    machine.away_until = never;
+    machine.process() != nullptr && random_.one_in(3) ? machine.process()->set_frozen(true) : machine.cut_power();
+  }
+  retirements_.push_back({&gateway, world_.network.now() + brief_absence});
+}
+
+bool Operator::finish(const Retirement& retirement, ReplicaNode& leader) {
+  if (world_.network.now() < retirement.due) return false;
+  bool is_done = true;
+  for (const GatewayMachine& machine : retirement.gateway->machines) {
+    scene_.contract.give_up(machine.disk.record.journal);
+    is_done &= try_to_retire(machine.disk.record.journal, leader);
+  }
+  scene_.doubt_all_holds();
+  if (!is_done) return false;
+  tally(Sight::retirement);
+  const bool has_lost_disks = random_.one_in(2);
+  for (GatewayMachine& machine : retirement.gateway->machines) {
+    if (has_lost_disks) machine.replace();
+    machine.away_until = world_.network.now() + random_.between(0, 3 * second);
+  }
+  return true;
+}
+
+bool Operator::try_to_retire(JournalId journal, ReplicaNode& leader) {
+  const Ledger& ledger = leader.collector().ledger();
+  SensorSet sensors;
+  ledger.campus()->sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    const auto account = ledger.seats().accounts().find({sensor.segment, journal});
+    if (account != ledger.seats().accounts().end() && account->second.holds_rounds()) sensors.append(id);
+  });
+  if (sensors.empty()) return true;
+  world_.log("the operator", fmt::format("retires journal {}", journal % 1000));
+  scene_.doubt_all_holds();
+  expire(sensors, leader);
+  return false;
+}
+
+void Operator::expire(const SensorSet& sensors, ReplicaNode& leader) try {
+  leader.propose_expiry(sensors);
+} catch (const UserError& error) {
+  world_.log("a retirement is refused", error.what());
+}
+
+void Operator::close_down() {
+  is_closing_ = true;
+  scene_.doubt_all_holds();
+  std::ranges::for_each(senders_, &DirectSender::say_goodbye);
+  for (Gateway& gateway : gateways_) gateway.is_dismissed = true;
+}
+
+bool Operator::is_idle() const {
+  const auto is_settled = [](const GatewayMachine& machine) {
+    const Gateway& gateway = machine.gateway;
+    return gateway.is_dismissed ? machine.has_left
+                                : machine.runs() && !machine.process()->is_ordered_away() &&
+                                      machine.process()->host().settings.choice.segments == gateway.settings.choice.segments;
+  };
+  return !applies_again_at_ && retirements_.empty() && std::ranges::all_of(gateways_, [&](const Gateway& gateway) {
+    return std::ranges::all_of(gateway.machines, is_settled);
+  });
+}
+
+}  // namespace grove::sim

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <list>
+
+#include "sim_gateway/direct_sender.h"
+#include "sim_gateway/gateway_machine.h"
+#include "sim_gateway/reader.h"
+#include "sim_gateway/site_plan.h"
+
+namespace grove::sim {
+
+// The person, and the service manager that starts processes again. The person steps in only after a restore, or
+// when all copies of a journal are lost.
+class Operator {
+ public:
+  // Keeps the references.
+  Operator(Scene& scene, Reader& reader, std::deque<Gateway>& gateways, const SitePlan& plan, const CampusFile& file);
+  Operator(const Operator&) = delete;
+
+  void edit();
+  // Gives the second gateway's segments to the first, or back.
+  void merge_or_split();
+  // For a while a program sends some of a gateway's sensors by itself.
+  void start_rival(Micros duration);
+  void back_up();
+  void restore();
+  // All of its machines seem lost. They return once it is retired, with their disks or without.
+  void retire(Gateway& gateway);
+  // Sends all gateways and senders away.
+  void close_down();
+
+  bool is_idle() const;
+  HistoryId history() const { return history_; }
+
+ private:
+  struct Backup {
+    testing::MemoryStorage disk;
+    Reader::Results results;
+  };
+  struct Retirement {
+    Gateway* gateway = nullptr;
+    Micros due = 0;
+  };
+
+  void tend();
+  void supervise(GatewayMachine& machine);
+  void serve_direct_segments();
+  void apply_again(ReplicaNode& leader);
+  void retire_the_lost(ReplicaNode& leader);
+  bool finish(const Retirement& retirement, ReplicaNode& leader);
+  // True if the journal holds no round.
+  bool try_to_retire(JournalId journal, ReplicaNode& leader);
+  void expire(const SensorSet& sensors, ReplicaNode& leader);
+  bool is_kept(contract::Giver journal) const;
+
+  Scene& scene_;
+  World& world_ = scene_.world;
+  Random& random_ = scene_.random;
+  Reader& reader_;
+  std::deque<Gateway>& gateways_;
+  const SitePlan& plan_;
+  std::map<std::string, CampusFile> files_;  // By the campus name, which each edit changes.
+  std::vector<Backup> backups_;
+  HistoryId history_ = 0;
+  std::optional<Micros> applies_again_at_;
+  std::vector<Retirement> retirements_;
+  std::list<DirectSender> senders_;
+  std::map<SegmentId, DirectSender*> own_senders_;
+  bool is_closing_ = false;
+};
+
+}  // namespace grove::sim

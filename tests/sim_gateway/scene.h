@@ -1,0 +1,65 @@
+#pragma once
+
+#include "contract/contract.h"
+#include "sim/world.h"
+
+namespace grove::sim {
+
+// The Unix time at which the network's time is 0.
+inline constexpr Micros true_clock_offset = 1'800'000'000 * second;
+// The greatest error of a replica's clock, and the lesser one of a gateway's.
+inline constexpr Micros replica_clock_error = second;
+inline constexpr Micros slow_clock_error = 2 * second;
+// How far from the truth a gateway may date an arrival.
+inline constexpr Micros clock_margin = slow_clock_error + replica_clock_error;
+
+// A gateway's word that it has stored a message.
+struct Answer {
+  contract::Giver journal = 0;
+};
+
+// What all parts of one run share. Its times count from the start of round 0.
+struct Scene {
+  struct SensorState {
+    contract::Sensor number = 0;
+    std::string segment;  // In the operator's campus. Empty if that lacks it.
+    Micros hold = 0;
+    Micros newest_success = -1;
+  };
+
+  explicit Scene(World& world) : world(world) {}
+
+  Micros now() const { return true_clock_offset + world.network.now() - clock.origin_unix; }
+  Round round() const { return std::max<Micros>(now(), 0) / clock.period; }
+  // It fits every metric, and sums of such values are seldom equal.
+  contract::Value new_value() { return 2 * random.below(value_count); }
+  // Null unless a replica leads and knows all that is committed.
+  ReplicaNode* leader() {
+    const auto found = std::ranges::find_if(world.replicas, [&](const ReplicaNode& replica) {
+      return replica.leads() && replica.applied_index() >= std::max<LogIndex>(committed_index, 1) &&
+             replica.collector().ledger().campus() &&
+             replica.collector().ledger().roll_call().history() == history_of(replica.disk.term());
+    });
+    return found == world.replicas.end() ? nullptr : &*found;
+  }
+  void acknowledge(SensorState& sensor, const contract::Reading& reading, contract::Giver giver) {
+    sensor.newest_success = std::max(sensor.newest_success, reading.time);
+    givers.insert(giver);
+    contract.acknowledge(reading, giver, now() + clock_margin);
+  }
+  void doubt_all_holds() {
+    for (const auto& [name, sensor] : sensors) contract.doubt_holds(sensor.number);
+  }
+
+  static constexpr std::uint64_t value_count = 500'000'000;
+
+  World& world;
+  Random& random = world.random;
+  contract::Contract contract{world.campus->round_period};
+  RoundClock clock;
+  LogIndex committed_index = 0;
+  std::map<std::string, SensorState, std::less<>> sensors;
+  std::set<contract::Giver> givers;
+};
+
+}  // namespace grove::sim
