@@ -7,7 +7,6 @@
 namespace grove::sim {
 namespace {
 
-constexpr SensorNumber sensor_count = 4;
 constexpr Micros max_pause_of_intake = 10 * second;
 constexpr Micros max_time_to_heal = 60 * second;
 constexpr Micros step = 100 * millisecond;
@@ -18,8 +17,6 @@ class JournalScenario : public Surroundings {
     sites_.emplace_back(*this, 0, random.pick({2, 3, 3, 4}));
     sites_.emplace_back(*this, 1, random.pick({1, 2}));
     for (Site& site : sites_) site.hosts.front().is_reserve = seed % 3 == 0;
-    for (SensorNumber sensor = 0; sensor < sensor_count; ++sensor)
-      collector.edit(sensor, sensor % 2, random.below(PlainCollector::series_count));
   }
 
   std::uint64_t run() {
@@ -29,7 +26,7 @@ class JournalScenario : public Surroundings {
     if (random.one_in(2)) ride_out_one_fault();
     storm();
     heal();
-    await_all_sensors();
+    await_intake();
     ride_out_one_fault();
     is_sending_ = false;
     const Round end = present() + 12;
@@ -66,10 +63,9 @@ class JournalScenario : public Surroundings {
 
   // Readings are punctual, late or early, and some cells get a second value.
   void begin_round() {
-    collector.publish(present());
-    for (SensorNumber sensor = 0; sensor < sensor_count && is_sending_; ++sensor) {
+    for (SensorId sensor = 0; sensor < PlainCollector::sensor_count && is_sending_; ++sensor) {
       const auto send_soon = [&](Round round) {
-        const contract::Reading reading{sensor, round, random.below(std::uint64_t{1} << 40)};
+        const contract::Reading reading{sensor, static_cast<contract::Time>(round), random.below(std::uint64_t{1} << 40)};
         network.after(random.between(0, step), [this, reading] { send(reading, 4); });
       };
       send_soon(present());
@@ -79,16 +75,11 @@ class JournalScenario : public Surroundings {
     network.after(round_period, [this] { begin_round(); });
   }
 
-  // A sender tries every machine of every site, and may do so again whatever it has heard.
+  // A sender tries every machine of its site, and may do so again whatever it has heard.
   void send(const contract::Reading& reading, unsigned tries) {
-    for (Site& site : sites_) {
-      for (SiteHost& one : site.hosts) {
-        one.take(reading, [this, &site, reading, sent_at = network.now()] {
-          site.last_success = std::max(site.last_success, sent_at);
-          if (collector.journal_of(reading.sensor) == site.id) taken_at_[reading.sensor] = sent_at;
-        });
-      }
-    }
+    Site& site = sites_[PlainCollector::journal_of(reading.sensor)];
+    for (SiteHost& one : site.hosts)
+      one.take(reading, [&site, sent_at = network.now()] { site.last_success = std::max(site.last_success, sent_at); });
     if (tries > 1 && random.one_in(2))
       network.after(random.between(0, 2 * second), [=, this] { send(reading, tries - 1); });
   }
@@ -135,12 +126,9 @@ class JournalScenario : public Surroundings {
           [&] { return std::ranges::all_of(sites_, &Site::is_whole); });
   }
 
-  void await_all_sensors() {
+  void await_intake() {
     const Micros since = network.now();
-    for (SensorNumber sensor = 0; sensor < sensor_count; ++sensor) {
-      await("a sensor gets no success", max_time_to_heal,
-            [&] { return !collector.journal_of(sensor) || taken_at_[sensor] > since; });
-    }
+    for (const Site& site : sites_) await("intake does not resume", max_time_to_heal, [&] { return site.last_success > since; });
   }
 
   struct Event {
@@ -157,8 +145,7 @@ class JournalScenario : public Surroundings {
 
   void ride_out_one_fault() {
     Site& site = sites_.front();
-    collector.edit(0, site.id, 0);
-    await_all_sensors();
+    await_intake();
     await_wholeness();
     SiteHost& victim = random.one_in(2) ? *site.serving() : random.among(site.hosts);
     const auto restart_in_outage = [&] {
@@ -216,18 +203,9 @@ class JournalScenario : public Surroundings {
   }
 
   void operate() {
-    const auto edit = [&] {
-      const auto journal = random.one_in(6) ? std::nullopt : std::optional<JournalId>(random.below(2));
-      collector.edit(random.below(sensor_count), journal, random.below(PlainCollector::series_count));
-    };
-    const std::vector<Event> events{
-        {"edits", edit},
-        {"edits", edit},
-        {"backs up", [&] { backups_.push_back(collector.log()); }},
-        {"restores", [&] { collector.restore(random.among(backups_), present()); }}};
-    const Event& event = events[random.below(has_restores_ ? events.size() : 1)];
-    say("the operator", event.name);
-    event.happen();
+    const bool restores = has_restores_ && random.one_in(3);
+    say("the operator", restores ? "restores" : "backs up");
+    restores ? collector.restore(random.among(backups_)) : backups_.push_back(collector.log());
   }
 
   void storm() {

@@ -2,8 +2,6 @@
 
 namespace grove::sim {
 
-using Answer = contract::Contract::Answer;
-
 void PlainGateway::Fold::read_through(LogIndex index, const journal::Copy& copy) {
   if (!copy.outline().holds(last)) *this = {.last = {.index = copy.outline().first_index() - 1}};
   while (last.index < index) {
@@ -12,14 +10,13 @@ void PlainGateway::Fold::read_through(LogIndex index, const journal::Copy& copy)
     if (record.content.empty()) continue;
     ByteReader in(record.content);
     const auto change = decoded<Change>(in);
-    if (change.seats) seats = *change.seats;
-    for (const SeatCell& cell : change.cells) cells[{cell.round, cell.seat}] = cell.value;
+    for (const PlainCell& cell : change.cells) cells[{cell.round, cell.sensor}] = cell.value;
     sealed_below = std::max(sealed_below, change.sealed_below);
   }
 }
 
-std::vector<SeatCell> PlainGateway::Fold::cells_from(Round round) const {
-  std::vector<SeatCell> found;
+std::vector<PlainCell> PlainGateway::Fold::cells_from(Round round) const {
+  std::vector<PlainCell> found;
   for (auto cell = cells.lower_bound({round, 0}); cell != cells.end(); ++cell)
     found.push_back({cell->first.first, cell->first.second, cell->second});
   return found;
@@ -40,28 +37,16 @@ void PlainGateway::write(const Change& change) {
 void PlainGateway::take(const contract::Reading& reading, std::function<void()> on_success) {
   if (!prepare()) return;
   contract_.send(reading);
-  const Seat* const seat = written_.seats.find(reading.sensor, reading.round);
-  if (seat == nullptr) return contract_.answer(reading, Answer::refusal);
-  const auto cell = written_.cells.find({reading.round, seat->id});
+  const auto round = static_cast<Round>(reading.time);
+  const auto cell = written_.cells.find({round, reading.sensor});
   const bool is_new = cell == written_.cells.end();
-  if (is_new ? reading.round < written_.sealed_below : cell->second != reading.value)
-    return contract_.answer(reading, Answer::refusal);
-  if (is_new) write({.cells = {{reading.round, seat->id, reading.value}}});
+  if (is_new ? round < written_.sealed_below : cell->second != reading.value)
+    return contract_.refuse(reading);
+  if (is_new) write({.cells = {{round, reading.sensor, reading.value}}});
   waiting_.push_back({journal_.copy().last(), [this, reading, on_success = std::move(on_success)] {
-                        contract_.answer(reading, Answer::success);
+                        contract_.acknowledge(reading);
                         on_success();
                       }});
-}
-
-void PlainGateway::take(const DeliveryAnswer& answer, Round earliest_end) {
-  lacks_from_ = answer.lacks_from;
-  if (!prepare()) return;
-  std::optional<SeatTable> seats = written_.seats.after(answer.offer, [&](const Seat& seat) {
-    Round end = std::max(earliest_end, written_.sealed_below);
-    for (const SeatCell& cell : written_.cells_from(end)) end = cell.seat == seat.id ? cell.round + 1 : end;
-    return end;
-  });
-  if (seats) write({.seats = std::move(seats)});
 }
 
 void PlainGateway::seal(Round below) {
@@ -70,7 +55,7 @@ void PlainGateway::seal(Round below) {
 
 void PlainGateway::write_snapshot() {
   if (!prepare()) return;
-  write({written_.seats, written_.cells_from(0), written_.sealed_below});
+  write({written_.cells_from(0), written_.sealed_below});
   waiting_.push_back({journal_.copy().last(), [this, index = journal_.copy().last().index] {
                         if (journal_.is_serving()) journal_.forget_before(index);
                       }});
@@ -88,7 +73,7 @@ void PlainGateway::follow_journal() {
 
 std::optional<Delivery> PlainGateway::delivery() const {
   if (!journal_.is_serving()) return std::nullopt;
-  return Delivery{committed_.seats, lacks_from_, committed_.cells_from(lacks_from_), committed_.sealed_below};
+  return Delivery{lacks_from_, committed_.cells_from(lacks_from_), committed_.sealed_below};
 }
 
 }  // namespace grove::sim

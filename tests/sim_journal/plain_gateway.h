@@ -5,7 +5,7 @@
 
 namespace grove::sim {
 
-// The least gateway that can keep the contract: real seats, a table of cells and a seal, on the real journal.
+// The least gateway that can keep the contract: a table of cells and a seal, on the real journal.
 class PlainGateway {
  public:
   // Keeps the references. It gives its answers to the contract.
@@ -13,7 +13,7 @@ class PlainGateway {
       : journal_(journal), contract_(contract) {}
 
   void take(const contract::Reading& reading, std::function<void()> on_success);
-  void take(const DeliveryAnswer& answer, Round earliest_end);
+  void deliver_from(Round round) { lacks_from_ = round; }
   void seal(Round below);
   void write_snapshot();
   // Call it after each poll of the journal.
@@ -23,20 +23,18 @@ class PlainGateway {
  private:
   // A record. Applying a snapshot to the state that it was made of changes nothing.
   struct Change {
-    std::optional<SeatTable> seats;
-    std::vector<SeatCell> cells;
+    std::vector<PlainCell> cells;
     Round sealed_below = 0;
 
-    GROVE_FIELDS(seats, cells, sealed_below)
+    GROVE_FIELDS(cells, sealed_below)
   };
   struct Fold {
     journal::Position last;
-    SeatTable seats;
     std::map<std::pair<Round, SensorId>, std::uint64_t> cells;
     Round sealed_below = 0;
 
     void read_through(LogIndex index, const journal::Copy& copy);
-    std::vector<SeatCell> cells_from(Round round) const;
+    std::vector<PlainCell> cells_from(Round round) const;
   };
   struct Waiting {
     journal::Position position;
