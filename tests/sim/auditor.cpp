@@ -65,7 +65,6 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
 
   const Micros proposed_at = entry.unix_time - term.clock_offset;
   roll_.begin_entry(entry.term, entry.unix_time);
-  note_open_rounds();
   for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
     if (std::ranges::count(applied.rejected, position) == 0)
       follow(entry.commands[position], proposed_at, ledger);
@@ -101,23 +100,15 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
   if (const auto* request = std::get_if<AttachSource>(&command)) {
     // A binding lease may begin with a lower seal, and reopens nothing by that.
     if (request->binding) note_closed_rounds();
-    if (request->binding) note_open_rounds();
     attach(*request, ledger);
   } else if (const auto* expire = std::get_if<Expire>(&command)) {
-    if (expire->by_operator) {
-      expire->sensors.for_each([&](SensorId id) {
-        if (roll_.is_bound(id)) last_retirement_ = network_->now();
-      });
-    } else {
-      check_expiry(*expire);
-    }
+    if (!expire->by_operator) check_expiry(*expire);
     roll_.follow(*expire);
   } else if (const auto* supplement = std::get_if<Supplement>(&command)) {
     take(*supplement);
   } else if (std::holds_alternative<AwaitEdit>(command)) {
     roll_.await_edit();
   } else if (const auto* edit = std::get_if<SetCampus>(&command)) {
-    note_open_rounds();  // An edit ends a bequest whose ids it retires.
     campus_ = edit->campus;
     reported_at_.resize(campus_->sensors.size());
     // Rounds past a gap may be a wrong clock's, and new sensors need not wait for those. They may not wait
@@ -135,41 +126,6 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
     roll_.follow(*campus_, first_round);
   }
   note_majority(proposed_at);
-}
-
-void Auditor::note_open_rounds() {
-  for (SensorId id = 0; id < roll_.seats().size(); ++id) {
-    if (roll_.is_bound(id))
-      left_open_[id] = {roll_.tenure_of(roll_.seats()[id].holder)->seal.below,
-                        history_.rbegin()->second.unix_time};
-  }
-}
-
-// A gateway's bequest has gone to a successor that did not take this sensor.
-bool Auditor::is_left_behind(SensorId sensor) const {
-  const std::uint64_t token = roll_.seats()[sensor].holder;
-  const Roll::Tenure* const last = roll_.tenure_of(token);
-  if (last == nullptr || !last->is_gateways || !last->bequeathed_at || last->state != LeaseState::released)
-    return false;
-  bool has_successor = last->heir != 0;
-  last->sensors.for_each([&](SensorId id) { has_successor |= roll_.seats()[id].holder != token; });
-  return has_successor;
-}
-
-// A sensor that has got a new id, or is left behind, is awaited for 10 s after its gateway has
-// let go of it.
-Round Auditor::first_round_of_moves() const {
-  Round first = no_round;
-  for (const auto& [former, left] : left_open_) {
-    const Sensor& old = campus_->sensors[former];
-    if (std::abs(history_.rbegin()->second.unix_time - left.unix_time) >= 10 * second) continue;
-    if (!old.retired() && is_left_behind(former)) first = std::min(first, left.below);
-    for (SensorId id = former; old.retired() && id < campus_->sensors.size(); ++id) {
-      const Sensor& next = campus_->sensors[id];
-      if (next.name == old.name && roll_.seats()[id].holder == 0) first = std::min(first, left.below);
-    }
-  }
-  return first;
 }
 
 void Auditor::note_closed_rounds() {
@@ -201,55 +157,11 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
   if (!by_position.empty())
     request.attach.sensors.for_each([&](SensorId id) { starts.emplace(id, by_position.at(starts.size())); });
   const std::vector<Roll::Seat> before = starts.empty() ? std::vector<Roll::Seat>() : roll_.seats();
-  const bool may_inherit = request.claim.has_value();
-  // The first round that each sensor has open at the lease that this one succeeds.
-  std::map<SensorId, Round> inherited_from;
-  for (const auto& [id, start] : starts) {
-    for (SensorId former = 0; may_inherit && former <= id; ++former) {
-      if (!roll_.is_bound(former) || campus_->lasting_name(former) != campus_->lasting_name(id)) continue;
-      const Roll::Tenure& last = *roll_.tenure_of(before[former].holder);
-      if (last.history == roll_.roll_call().history() &&
-          (last.heir == token || last.sensors.overlaps(request.attach.sensors)))
-        inherited_from[id] =
-            std::min(before[former].spoken_until, last.seal.trails ? last.seal.below : no_round);
-    }
-  }
-  Round left_behind_from = no_round;
-  for (const auto& [id, start] : starts) {
-    if (is_left_behind(id)) left_behind_from = std::min(left_behind_from, left_open_.at(id).below);
-  }
-  roll_.follow(request, *campus_, final_below_, history_.rbegin()->second.unix_time, starts);
+  roll_.follow(request, *campus_, final_below_, starts);
   const Roll::Tenure* tenure = roll_.tenure_of(token);
   if (tenure == nullptr || tenure->before.empty()) return;
-  // Nobody waits for a retired id, so one that is taken up again may start after the rounds that are closed.
   for (const auto& [id, start] : starts) {
-    if (before[id].is_retired) roll_.skip_to(id, std::min(start, closed_by_any_));
-  }
-  if (lease != nullptr && lease->seal.trails &&
-      (!tenure->seal.trails || lease->seal.below < tenure->seal.below)) {
-    Round open_from = std::min(tenure->seal.trails ? tenure->seal.below : 0, left_behind_from);
-    for (const auto& [former, left] : left_open_) {
-      if (former < before.size() && before[former].is_retired) open_from = std::min(open_from, left.below);
-    }
-    demand(lease->seal.below >= open_from, "a lease reopens rounds of no moved sensor", lease->seal.below);
-    demand(may_inherit && lease->seal.below >= final_below_, "a lease reopens rounds that are not its own",
-           lease->seal.below);
-    roll_.keep_open(token, lease->seal);
-  }
-  for (const auto& [id, round] : inherited_from) {
-    // A seal that does not trail stands where the lease does, at its first start, and may trail from there.
-    const Round sealed_below = tenure->seal.trails ? tenure->seal.below : std::ranges::min(by_position);
-    demand(std::min(starts.at(id), sealed_below) <= std::max(round, final_below_),
-           "a successor closes open rounds", round, id);
-  }
-  for (const auto& [id, start] : starts) {
-    demand(may_inherit || may_be_credible(start), "a sensor is locked out of the present", start, id);
-    for (SensorId former = 0; may_inherit && before[id].holder == 0 && former < id; ++former) {
-      const bool is_same =
-          before[former].holder != 0 && campus_->lasting_name(former) == campus_->lasting_name(id);
-      demand(!is_same || start >= std::min(before[former].spoken_until, unbroken_end_),
-             "a new id gets its former id's rounds", start, id);
-    }
+    demand(may_be_credible(start), "a sensor is locked out of the present", start, id);
     if (start >= before[id].spoken_until) continue;
     demand(start >= unbroken_end_, "a sensor gets rounds again that may be complete", start, id);
   }
@@ -294,35 +206,20 @@ void Auditor::take_wave(const Partial& wave) {
     demand(round >= final_below_, "a final round changes", round);
     record_of(round).has_wave[wave.cover->series[index].series] = true;
   });
-  counts_.in_waves += reading_count(wave);
   add_sums(wave);
 }
 
 void Auditor::take(const Supplement& supplement) {
   for (const Partial& partial : supplement.partials) note_credible(partial.rounds);
-  // What is withdrawn comes last, and makes room for the rest.
-  for (const Partial& partial : supplement.partials | std::views::reverse) {
+  for (const Partial& partial : supplement.partials) {
     for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
       RoundRecord& record = record_of(round);
       partial.cover->sensors.for_each([&](SensorId sensor) {
-        if (partial.is_withdrawn) {
-          demand(record.cells[sensor] >= Cell::unnamed || record.has_wave[campus_->sensors[sensor].series],
-                 "an empty cell is withdrawn", round, sensor);
-        } else {
-          demand(record.cells[sensor] <= Cell::unnamed, "a sensor counts twice", round, sensor);
-        }
+        demand(record.cells[sensor] <= Cell::unnamed, "a sensor counts twice", round, sensor);
         demand(round >= final_below_, "a final round changes", round, sensor);
-        record.cells[sensor] = partial.is_withdrawn ? Cell::skipped : Cell::counted;
-        const auto& series = partial.cover->series;
-        if (!campus_->metric_of(sensor).has_extremes ||
-            std::ranges::find(series, campus_->sensors[sensor].series, &CoverSeries::series)->has_extremes)
-          return;
-        auto& count = unconfirmed_[{round, sensor}];
-        count += partial.is_withdrawn ? -1 : 1;
-        if (count == 0) unconfirmed_.erase({round, sensor});
+        record.cells[sensor] = Cell::counted;
       });
     }
-    (partial.is_withdrawn ? counts_.withdrawn : counts_.supplemented) += reading_count(partial);
     add_sums(partial);
   }
   if (supplement.token != 0) roll_.follow(supplement);
@@ -351,10 +248,9 @@ void Auditor::add_sums(const Partial& partial) {
   });
   for_each_record(partial, [&](std::size_t series, std::uint32_t offset, const Record& record) {
     Totals& totals = record_of(partial.rounds.first + offset).result[partial.cover->series[series].series];
-    const auto change = [&](auto& total, auto part) { partial.is_withdrawn ? total -= part : total += part; };
-    change(totals.count, record.count);
-    change(totals.sum, record.sum);
-    change(totals.sum_squares, record.sum_squares);
+    totals.count += record.count;
+    totals.sum += record.sum;
+    totals.sum_squares += record.sum_squares;
   });
   for_each_extremes(partial, partial.rounds,
                     [&](std::size_t series, std::uint32_t offset, const Extremes& more) {
@@ -365,8 +261,7 @@ void Auditor::add_sums(const Partial& partial) {
   for_each_bands(partial, partial.rounds, [&](std::size_t series, std::uint32_t offset, auto counts) {
     auto& bands = record_of(partial.rounds.first + offset).result[partial.cover->series[series].series].bands;
     for (std::size_t band = 0; band < counts.size(); ++band) {
-      if ((partial.is_withdrawn ? bands[band] -= counts[band] : bands[band] += counts[band]) == 0)
-        bands.erase(band);
+      if (counts[band] > 0) bands[band] += counts[band];
     }
   });
   taken_end_ = std::max(taken_end_, partial.rounds.end);
@@ -403,14 +298,13 @@ Round Auditor::reached_by_most_in_service() const {
 }
 
 void Auditor::check_finality(Round final_below) {
-  Round lowest = roll_.roll_call().holds_rounds() ? final_below_ : roll_.closed_below();
-  if (!unconfirmed_.empty()) lowest = std::min(lowest, unconfirmed_.begin()->first.first);
+  const Round lowest = roll_.roll_call().holds_rounds() ? final_below_ : roll_.closed_below();
   const Round due = std::max(final_below_, lowest == no_round ? taken_end_ : lowest);
   demand(final_below >= final_below_, "a final round opens again", final_below);
   demand(final_below <= due, "a round is final before an expected sensor has spoken", due);
   // Only a leap that a minority has made may stay open: it could be a wrong clock's.
   demand(final_below >=
-             std::min({due, first_round_of_moves(), std::max(unbroken_end_, reached_by_most_in_service())}),
+             std::min(due, std::max(unbroken_end_, reached_by_most_in_service())),
          "a round stays open though nobody is awaited", final_below);
   credible_ = std::max(credible_, reached_by_most_in_service());
   note_credible({due, due});
@@ -463,10 +357,10 @@ void Auditor::on_verdict(std::uint64_t token, Round round, SensorId sensor, std:
   ++saved_count_;
 }
 
-void Auditor::check_results(const std::function<bool(SeriesId)>& is_left_out) const {
+void Auditor::check_results() const {
   for (const auto& [round, record] : rounds_) {
     for (SeriesId series = 0; series < record.result.size(); ++series) {
-      demand(record.result[series] == record.saved[series] || (is_left_out && is_left_out(series)),
+      demand(record.result[series] == record.saved[series],
              "a result is not made of the saved readings", round);
     }
   }

@@ -24,12 +24,6 @@ class Auditor {
     void add(const Metric& metric, SensorId sensor, std::uint64_t steps);
     bool operator==(const Totals&) const = default;
   };
-  // Of the readings that missed their rows.
-  struct Counts {
-    std::uint64_t in_waves = 0;
-    std::uint64_t supplemented = 0;
-    std::uint64_t withdrawn = 0;
-  };
 
   explicit Auditor(const Network& network) : network_(&network) {}
 
@@ -41,14 +35,11 @@ class Auditor {
   void on_restored(LogIndex index, const Ledger& ledger) const;
   void on_verdict(std::uint64_t token, Round round, SensorId sensor, std::uint64_t value, Verdict verdict);
   // Once every reading has its verdict: each result must be made of exactly the saved ones.
-  void check_results(const std::function<bool(SeriesId)>& is_left_out = {}) const;
+  void check_results() const;
   // What the log has made of them so far.
   Totals result(Round round, SeriesId series) const;
   Round results_end() const { return taken_end_; }
-  const Counts& counts() const { return counts_; }
   const Roll& roll() const { return roll_; }
-  // When the operator last retired a lease, or -1.
-  Micros last_retirement() const { return last_retirement_; }
 
   LogIndex committed_index() const { return history_.empty() ? 0 : history_.rbegin()->first; }
   Round final_below() const { return final_below_; }
@@ -77,18 +68,10 @@ class Auditor {
     Micros clock_offset = 0;
   };
 
-  struct LastSeal {
-    Round below = 0;
-    Micros unix_time = 0;
-  };
-
   RoundRecord& record_of(Round round);
   void follow(const Command& command, Micros proposed_at, const Ledger& ledger);
   void attach(const AttachSource& request, const Ledger& ledger);
   bool may_be_credible(Round round) const;
-  void note_open_rounds();
-  bool is_left_behind(SensorId sensor) const;
-  Round first_round_of_moves() const;
   void note_closed_rounds();
   void note_credible(RoundRange rounds);
   void take(const Partial& partial, Micros proposed_at);
@@ -108,10 +91,7 @@ class Auditor {
   std::map<LogIndex, EntryRecord> history_;
   std::map<std::uint64_t, TermRecord> terms_;
   std::map<Round, RoundRecord> rounds_;
-  std::map<std::pair<Round, SensorId>, int> unconfirmed_;  // Repeats that the extremes lack.
-  std::map<SensorId, LastSeal> left_open_;  // As of the last entry in which the sensor was bound.
   Roll roll_;
-  Counts counts_;
   std::vector<Micros> reported_at_;          // By sensor.
   std::map<Round, Micros> majority_passed_;  // When most sensors first stood at each round, in this term.
   Round final_below_ = 0;
@@ -123,7 +103,6 @@ class Auditor {
   Round complete_in_any_ = 0;  // Before this, readers may have been told that a row is complete.
   std::vector<Round> complete_below_;  // By series. Empty after a restore, which breaks that promise.
   std::uint64_t saved_count_ = 0;
-  Micros last_retirement_ = -1;
 };
 
 }  // namespace grove::sim

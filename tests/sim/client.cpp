@@ -34,7 +34,7 @@ void Client::start() {
   }
   source_->skip_to(passed_);
   if (config_.binding) {
-    for (const LateReading& late : late_) source_->supplement(late.round, late.position, late.steps);
+    for (const Addition& late : late_) source_->supplement(late);
     source_->seal(config_.binding->sealed_below);
     if (stopped_) source_->say_goodbye();
   }
@@ -82,7 +82,7 @@ void Client::offer(Round round) {
                                             : random.below(sensor.steps + 1));
     if (skips && config_.binding)
       holes_.push_back(
-          {round, static_cast<std::uint32_t>(row.answered.size()), random.below(sensor.steps + 1)});
+          Addition::reading(round, row.answered.size(), random.below(sensor.steps + 1)));
     row.answered.push_back(skips);
   }
   if (source_->submit(round, row.values)) throw Violation("a running source refuses a plain round");
@@ -92,20 +92,20 @@ void Client::offer(Round round) {
 
 void Client::supplement_and_seal() {
   Round& sealed_below = config_.binding->sealed_below;
-  std::erase_if(holes_, [&](const LateReading& hole) {
-    if (hole.round < sealed_below) return true;
-    if (!source_->attached() || hole.round < source_->start_of(hole.position) || !stage_.random.one_in(4))
+  std::erase_if(holes_, [&](const Addition& hole) {
+    if (hole.rounds.first < sealed_below) return true;
+    if (!source_->attached() || hole.rounds.first < source_->start_of(hole.position) || !stage_.random.one_in(4))
       return false;
     std::uint32_t end = 0;
     const auto run = std::ranges::find_if(
         source_->runs(), [&](const LeaseRun& one) { return (end += one.count) > hole.position; });
-    if (run->taken.contains(hole.round)) return true;
+    if (run->taken.contains(hole.rounds.first)) return true;
     late_.push_back(hole);
-    source_->supplement(hole.round, hole.position, hole.steps);
+    source_->supplement(hole);
     return true;
   });
   const Round patience = passed_ - std::min(passed_, next_tick_ < end_tick_ ? seal_lag_ : 0);
-  sealed_below = std::max({sealed_below, patience, holes_.empty() ? passed_ : holes_.front().round});
+  sealed_below = std::max({sealed_below, patience, holes_.empty() ? passed_ : holes_.front().rounds.first});
   source_->seal(sealed_below);
 }
 
@@ -114,8 +114,8 @@ void Client::on_supplement_verdicts(std::uint64_t first, std::uint64_t end, Verd
     throw Violation("verdicts are out of order");
   if (verdict != Verdict::saved) throw Violation("a supplement is refused");
   for (; first < end; ++first, late_.pop_front()) {
-    const auto& [round, position, steps, withdraws] = late_.front();
-    if (stage_.audited) stage_.auditor.on_verdict(config_.token, round, sensors_[position], steps, verdict);
+    const auto& [rounds, steps, position, kind] = late_.front();
+    if (stage_.audited) stage_.auditor.on_verdict(config_.token, rounds.first, sensors_[position], steps, verdict);
   }
   config_.binding->first_supplement = end;
 }

@@ -64,8 +64,8 @@ class Client {
   SourceConfig config_;
   std::optional<Source> source_;
   std::map<Round, Row> spool_;
-  std::deque<LateReading> late_;  // From config_.binding->first_supplement on.
-  std::deque<LateReading> holes_;
+  std::deque<Addition> late_;  // From config_.binding->first_supplement on.
+  std::deque<Addition> holes_;
   Round seal_lag_ = 0;
   std::vector<Round> answered_below_;  // By position.
   std::uint64_t next_tick_;
