@@ -109,10 +109,12 @@ void Contract::judge(Round round) {
     const std::size_t places = seen.expected.count(sensor);
     require(places <= 1, "a sensor is expected twice", round, "sensor", sensor);
     const auto series = places == 1 ? std::optional(seen.expected.find(sensor)->second) : std::nullopt;
-    require(record.may_be_in(series, round), "a sensor is not expected where its edits put it", round, "sensor", sensor);
+    require(record.may_be_in(series, round), "a sensor is not expected where its edits put it", round,
+            "sensor", sensor);
     Cell cell = record.cell(round);
     cell.sensor = sensor;
-    require(cell.may_be_empty || !cell.values.empty(), "two readings of one cell are acknowledged", round, "sensor", sensor);
+    require(cell.may_be_empty || !cell.values.empty(), "two readings of one cell are acknowledged", round,
+            "sensor", sensor);
     require(series || cell.may_be_empty, "an acknowledged reading is not expected", round, "sensor", sensor);
     repeat_count_ += cell.is_repeat;
     if (series) cells[*series].push_back(std::move(cell));
@@ -128,10 +130,12 @@ void Contract::judge_row(Round round, Series series, const std::vector<Cell>& ce
                              describe(cells, row)));
   }
   std::ranges::sort(choice);
-  require(!row.extremes || (!choice.empty() && row.extremes == std::pair(choice.front().first, choice.back().first)),
+  require(!row.extremes ||
+              (!choice.empty() && row.extremes == std::pair(choice.front().first, choice.back().first)),
           "the extremes are of other readings", round, "series", series);
   for (const auto& [value, sensor] : choice)
-    require(sensors_.at(sensor).count(round, series, value), "a reading without a time counts twice", round, "sensor", sensor);
+    require(sensors_.at(sensor).count(round, series, value), "a reading without a time counts twice", round,
+            "sensor", sensor);
 }
 
 }  // namespace grove::contract

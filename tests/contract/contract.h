@@ -23,8 +23,8 @@ struct Totals {
 // The series in which a round expects each sensor.
 using Expected = std::multimap<Sensor, Series>;
 
-// What gateways promise, judged only by what senders, readers and the operator see and do. It includes nothing
-// of the product, and knows of no fault that could excuse a breach. Any call may throw a Breach.
+// What gateways promise, judged only by what senders, readers and the operator see and do. It includes
+// nothing of the product, and knows of no fault that could excuse a breach. Any call may throw a Breach.
 class Contract {
  public:
   explicit Contract(Time round_period = 1) : period_(round_period) {}

@@ -44,7 +44,8 @@ bool SensorRecord::acknowledge(const Reading& reading, Giver giver, Time now) {
 }
 
 std::optional<std::size_t> SensorRecord::find_place(std::optional<Series> series, Round round) const {
-  for (std::size_t index = std::prev(least_place_from_.upper_bound(round))->second; index < places_.size(); ++index) {
+  for (std::size_t index = std::prev(least_place_from_.upper_bound(round))->second; index < places_.size();
+       ++index) {
     if (places_[index].series == series) return index;
   }
   return std::nullopt;
@@ -102,7 +103,8 @@ void SensorRecord::add_repeats(Round round, Cell& cell) const {
 }
 
 bool SensorRecord::is_doubted(Time time, Round round) const {
-  return std::ranges::any_of(doubts_, [&](const Doubt& doubt) { return doubt.first_round <= round && time < doubt.until; });
+  return std::ranges::any_of(
+      doubts_, [&](const Doubt& doubt) { return doubt.first_round <= round && time < doubt.until; });
 }
 
 bool SensorRecord::count(Round round, Series series, Value value) {

@@ -57,10 +57,14 @@ class SensorRecord {
   bool acknowledge(const Reading& reading, Giver giver, Time now);
   void refuse(const Reading& reading) { --sent_.at({reading.time, reading.value}).unrefused; }
   void send_end(Time earliest, Time time) { ends_.try_emplace(time, End{earliest}); }
-  void acknowledge_end(Time time, Time now) { ends_.at(time).heard_at = std::min(ends_.at(time).heard_at, now); }
+  void acknowledge_end(Time time, Time now) {
+    ends_.at(time).heard_at = std::min(ends_.at(time).heard_at, now);
+  }
 
   Cell cell(Round round) const;
-  bool may_be_in(std::optional<Series> series, Round round) const { return find_place(series, round).has_value(); }
+  bool may_be_in(std::optional<Series> series, Round round) const {
+    return find_place(series, round).has_value();
+  }
   // False if that reading may count only once, and has counted in another round.
   bool count(Round round, Series series, Value value);
   // The first round of a reading that has had a success, and is in no final round.

@@ -303,8 +303,7 @@ void Auditor::check_finality(Round final_below) {
   demand(final_below >= final_below_, "a final round opens again", final_below);
   demand(final_below <= due, "a round is final before an expected sensor has spoken", due);
   // Only a leap that a minority has made may stay open: it could be a wrong clock's.
-  demand(final_below >=
-             std::min(due, std::max(unbroken_end_, reached_by_most_in_service())),
+  demand(final_below >= std::min(due, std::max(unbroken_end_, reached_by_most_in_service())),
          "a round stays open though nobody is awaited", final_below);
   credible_ = std::max(credible_, reached_by_most_in_service());
   note_credible({due, due});
@@ -360,8 +359,8 @@ void Auditor::on_verdict(std::uint64_t token, Round round, SensorId sensor, std:
 void Auditor::check_results() const {
   for (const auto& [round, record] : rounds_) {
     for (SeriesId series = 0; series < record.result.size(); ++series) {
-      demand(record.result[series] == record.saved[series],
-             "a result is not made of the saved readings", round);
+      demand(record.result[series] == record.saved[series], "a result is not made of the saved readings",
+             round);
     }
   }
 }

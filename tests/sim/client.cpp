@@ -81,8 +81,7 @@ void Client::offer(Round round) {
                          : random.one_in(8) ? sensor.steps
                                             : random.below(sensor.steps + 1));
     if (skips && config_.binding)
-      holes_.push_back(
-          Addition::reading(round, row.answered.size(), random.below(sensor.steps + 1)));
+      holes_.push_back(Addition::reading(round, row.answered.size(), random.below(sensor.steps + 1)));
     row.answered.push_back(skips);
   }
   if (source_->submit(round, row.values)) throw Violation("a running source refuses a plain round");
@@ -94,7 +93,8 @@ void Client::supplement_and_seal() {
   Round& sealed_below = config_.binding->sealed_below;
   std::erase_if(holes_, [&](const Addition& hole) {
     if (hole.rounds.first < sealed_below) return true;
-    if (!source_->attached() || hole.rounds.first < source_->start_of(hole.position) || !stage_.random.one_in(4))
+    if (!source_->attached() || hole.rounds.first < source_->start_of(hole.position) ||
+        !stage_.random.one_in(4))
       return false;
     std::uint32_t end = 0;
     const auto run = std::ranges::find_if(
@@ -115,7 +115,8 @@ void Client::on_supplement_verdicts(std::uint64_t first, std::uint64_t end, Verd
   if (verdict != Verdict::saved) throw Violation("a supplement is refused");
   for (; first < end; ++first, late_.pop_front()) {
     const auto& [rounds, steps, position, kind] = late_.front();
-    if (stage_.audited) stage_.auditor.on_verdict(config_.token, rounds.first, sensors_[position], steps, verdict);
+    if (stage_.audited)
+      stage_.auditor.on_verdict(config_.token, rounds.first, sensors_[position], steps, verdict);
   }
   config_.binding->first_supplement = end;
 }

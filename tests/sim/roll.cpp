@@ -78,8 +78,7 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   }
   if (is_new) {
     for (const auto& [id, earlier] : renumbered(attach.sensors, campus)) {
-      if (last_incarnations[id] < last_incarnation_of(earlier))
-        seats_[id].go_on_from(seats_[earlier]);
+      if (last_incarnations[id] < last_incarnation_of(earlier)) seats_[id].go_on_from(seats_[earlier]);
     }
   }
   attach.sensors.for_each([&](SensorId id) {
@@ -118,7 +117,8 @@ std::vector<std::pair<SensorId, SensorId>> Roll::renumbered(const SensorSet& sen
 }
 
 bool Roll::must_wait(const SensorSet& sensors, const Campus& campus) const {
-  bool must = std::ranges::any_of(renumbered(sensors, campus), [&](const auto& ids) { return is_bound(ids.second); });
+  bool must =
+      std::ranges::any_of(renumbered(sensors, campus), [&](const auto& ids) { return is_bound(ids.second); });
   sensors.for_each([&](SensorId id) { must |= is_bound(id); });
   return must;
 }

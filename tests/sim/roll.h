@@ -21,8 +21,8 @@ class Roll {
     bool is_retired = false;
     std::uint64_t holder = 0;
     std::set<Round> spoken_ahead;
-    std::set<Round> left_ahead;      // By its last lease, when that ended.
-    Round leapt_to = 0;              // The furthest that it has been brought back from.
+    std::set<Round> left_ahead;  // By its last lease, when that ended.
+    Round leapt_to = 0;          // The furthest that it has been brought back from.
 
     bool has_spoken(Round round) const { return round < spoken_until || spoken_ahead.contains(round); }
     void skip_to(Round round);

@@ -122,15 +122,13 @@ void BrokerInput::fail() {
   step_ = Step::dial;
 }
 
-bool BrokerInput::has_room() {
-  return process_.has_room(reader_.term());
-}
+bool BrokerInput::has_room() { return process_.has_room(reader_.term()); }
 
 Burst& BrokerInput::new_burst() { return burst_.emplace(reader_, process_.table(), process_.now()); }
 
 void BrokerInput::store() {
   if (!burst_->needs_storing()) return;
-  errand_.emplace(process_.host().admission(), burst_->batch, burst_->batch.arrival(),
+  errand_.emplace(process_.host(), burst_->batch, burst_->batch.arrival(),
                   std::bind_front(&Burst::take_notes, &*burst_), reader_.term());
 }
 

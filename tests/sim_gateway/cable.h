@@ -4,8 +4,8 @@
 
 namespace grove::sim {
 
-// One machine's way to a segment's relays. The network's paths go by segment, so only this can cut off a single
-// machine. What it holds back meanwhile arrives later, as with TCP.
+// One machine's way to a segment's relays. The network's paths go by segment, so only this can cut off a
+// single machine. What it holds back meanwhile arrives later, as with TCP.
 class Cable final : public Transport, public Machine {
  public:
   // Keeps the reference.
@@ -19,7 +19,8 @@ class Cable final : public Transport, public Machine {
   ConnectionId dial(const Peer& peer) override { return *open_.insert(host.dial(peer)).first; }
   void send(ConnectionId connection, ByteView bytes) override {
     if (flows()) return host.send(connection, bytes);
-    held_.emplace_back([this, connection, copy = Bytes(bytes.begin(), bytes.end())] { host.send(connection, copy); });
+    held_.emplace_back(
+        [this, connection, copy = Bytes(bytes.begin(), bytes.end())] { host.send(connection, copy); });
   }
   void close(ConnectionId connection) override {
     open_.erase(connection);

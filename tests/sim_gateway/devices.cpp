@@ -37,20 +37,27 @@ Devices::Device Devices::random_device(const std::string& name) {
   }
   scene_.world.log(name, fmt::format("{}, with a hold of {} ms, up to {} ms late and {} ms early",
                                      device.logger != nullptr ? "has a logger" : "publishes",
-                                     scene_.sensors.at(name).hold / millisecond, device.longest_delay / millisecond,
-                                     device.lead / millisecond));
+                                     scene_.sensors.at(name).hold / millisecond,
+                                     device.longest_delay / millisecond, device.lead / millisecond));
   return device;
 }
 
 BrokerNode& Devices::broker_of(const std::string& name) {
-  const bool is_of_second = owner_of(scene_.sensors.at(name).segment) == 'b' && !gateways_.back().is_dismissed;
+  const bool is_of_second =
+      owner_of(scene_.sensors.at(name).segment) == 'b' && !gateways_.back().is_dismissed;
   return *(is_of_second ? gateways_.back() : gateways_.front()).broker;
+}
+
+void Devices::calm_down() {
+  is_calm_ = true;
+  std::ranges::for_each(loggers_, &Logger::hurry);
 }
 
 void Devices::run_round(Round round) {
   // Stamps are whole milliseconds, and leave room for a second one.
   const Micros period = scene_.clock.period;
-  const Micros time = static_cast<Micros>(round) * period + random_.between(0, period / millisecond - 2) * millisecond;
+  const Micros time =
+      static_cast<Micros>(round) * period + random_.between(0, period / millisecond - 2) * millisecond;
   scene_.world.network.after(time - scene_.now(), [=, this] {
     if (is_stopped_) return;
     for (const auto& [name, sensor] : scene_.sensors) {
@@ -65,7 +72,8 @@ void Devices::run_round(Round round) {
 
 void Devices::act(const std::string& name, const Device& device, Micros time) {
   const bool is_removed = scene_.sensors.at(name).segment.empty();
-  if (!random_.one_in(is_removed ? 20 : std::min<std::uint64_t>(device.reports_one_in, is_calm_ ? 2 : 20))) return;
+  if (!random_.one_in(is_removed ? 20 : std::min<std::uint64_t>(device.reports_one_in, is_calm_ ? 2 : 20)))
+    return;
   if (device.has_faults && !is_calm_ && random_.one_in(4)) return send_end(name, device, time);
   if (is_calm_ || device.longest_delay == 0) {
     send(name, device, time + device.lead);
@@ -79,7 +87,8 @@ void Devices::act(const std::string& name, const Device& device, Micros time) {
 void Devices::send(const std::string& name, const Device& device, Micros time) {
   Scene::SensorState& sensor = scene_.sensors.at(name);
   const bool has_time = !name.starts_with(untimed_prefix);
-  const contract::Reading reading{sensor.number, has_time ? time : time - clock_margin, scene_.new_value(), has_time};
+  const contract::Reading reading{sensor.number, has_time ? time : time - clock_margin, scene_.new_value(),
+                                  has_time};
   if (scene_.world.verbose)
     scene_.world.log(name, fmt::format("reads {} in round {}", reading.value, time / scene_.clock.period));
   if (device.logger != nullptr) return device.logger->add(name, reading);
@@ -105,10 +114,12 @@ void Devices::send_end(const std::string& name, const Device& device, Micros tim
     if (is_success) scene_.contract.acknowledge_end(number, time, scene_.now() + clock_margin);
   };
   if (dies) {
-    broker_of(name).publish(device.has_mapped_will ? "gone/" + name : "site/" + name + "/availability", "offline", on_puback);
+    broker_of(name).publish(device.has_mapped_will ? "gone/" + name : "site/" + name + "/availability",
+                            "offline", on_puback);
   } else {
     broker_of(name).publish("site/" + name,
-                            fmt::format(R"({{"value":{},"ts":{}}})", out_of_range, (scene_.clock.origin_unix + time) / millisecond),
+                            fmt::format(R"({{"value":{},"ts":{}}})", out_of_range,
+                                        (scene_.clock.origin_unix + time) / millisecond),
                             on_puback);
   }
 }

@@ -8,7 +8,8 @@
 namespace grove::sim {
 namespace {
 
-SourceConfig config_of(const Campus& campus, const std::vector<SensorId>& sensors, std::uint64_t token, bool binds) {
+SourceConfig config_of(const Campus& campus, const std::vector<SensorId>& sensors, std::uint64_t token,
+                       bool binds) {
   SourceConfig config = source_config(campus, sensors, token);
   if (binds) config.binding.emplace();
   return config;
@@ -21,7 +22,8 @@ DirectSender::DirectSender(Scene& scene, const std::vector<SensorId>& sensors, b
       ids_(sensors),
       host_(scene.world.network.add_host(
           {Peer::Role::source, campus_->segments[campus_->sensors[sensors.front()].segment].name})),
-      source_(config_of(*campus_, sensors, token_, binds), host_, std::bind_front(&DirectSender::on_verdicts, this)) {
+      source_(config_of(*campus_, sensors, token_, binds), host_,
+              std::bind_front(&DirectSender::on_verdicts, this)) {
   scene.world.log(fmt::format("sender {}", token_ % 1000),
                   fmt::format("{} #{}", binds ? "binds" : "takes", fmt::join(sensors, " #")));
   host_.start(source_);

@@ -30,15 +30,16 @@ GatewayProcess::GatewayProcess(GatewayMachine& machine)
       scribe_(machine, host_, [this] { poll_inputs(); }) {}
 
 gateway::Surroundings GatewayProcess::surroundings() {
-  return {.random = [this] { return scene_.random.bits() / 4 | 1; },
-          .note = [this](const std::string& text) { machine_.log(text); },
-          .verdict_lines = [this](std::string_view lines) { machine_.log(lines.substr(0, lines.size() - 1)); },
-          .request_campus = [this] { is_campus_requested_ = true; },
-          .wake_scribe = [this] { machine_.among_hosts->wake(); },
-          .wake_uplink =
-              [this](SegmentId segment) {
-                if (const auto link = links_.find(segment); link != links_.end()) link->second.cable.host.wake();
-              }};
+  return {
+      .random = [this] { return scene_.random.bits() / 4 | 1; },
+      .note = [this](const std::string& text) { machine_.log(text); },
+      .verdict_lines = [this](std::string_view lines) { machine_.log(lines.substr(0, lines.size() - 1)); },
+      .request_campus = [this] { is_campus_requested_ = true; },
+      .wake_scribe = [this] { machine_.among_hosts->wake(); },
+      .wake_uplink =
+          [this](SegmentId segment) {
+            if (const auto link = links_.find(segment); link != links_.end()) link->second.cable.host.wake();
+          }};
 }
 
 gateway::Instant GatewayProcess::now() {
@@ -118,8 +119,9 @@ void GatewayProcess::look_for_campus() {
 void GatewayProcess::follow_campus() {
   if (std::exchange(campus_, host_.campus()) != host_.campus()) {
     machine_.log(fmt::format("has version {}", campus_->version));
-    table_ = std::make_shared<const gateway::SensorTable>(*campus_, host_.settings.choice.in(*campus_),
-                                                          std::map<std::string, std::string>(), gateway_.mappings);
+    table_ =
+        std::make_shared<const gateway::SensorTable>(*campus_, host_.settings.choice.in(*campus_),
+                                                     std::map<std::string, std::string>(), gateway_.mappings);
   }
   open_term_ = host_.admission().term;
   std::erase_if(links_, [&](const auto& each) {
@@ -128,17 +130,20 @@ void GatewayProcess::follow_campus() {
   });
   for (const SegmentId id : host_.segments()) {
     if (!links_.contains(id))
-      links_.try_emplace(id, *this, id, scene_.world.network.add_host({Peer::Role::source, campus_->segments[id].name}));
+      links_.try_emplace(id, *this, id,
+                         scene_.world.network.add_host({Peer::Role::source, campus_->segments[id].name}));
   }
 }
 
 void GatewayProcess::ask_api() {
   const std::optional<gateway::Membership::Question>& question = host_.membership.question();
-  if (!question || machine_.is_uplink_cut() || now().steady - host_.membership.unanswered_since() < 250 * millisecond)
+  if (!question || machine_.is_uplink_cut() ||
+      now().steady - host_.membership.unanswered_since() < 250 * millisecond)
     return;
   const auto on_answer = [weak = weak_from_this(), number = question->number](const GatewayAnswer& answer) {
     if (GatewayProcess* const self = weak.lock().get())
-      self->later(self->scene_.random.between(1, 100) * millisecond, [=] { self->host_.hear(number, answer, self->now()); });
+      self->later(self->scene_.random.between(1, 100) * millisecond,
+                  [=] { self->host_.hear(number, answer, self->now()); });
   };
   ReplicaNode* const leader = scene_.leader();
   if (leader != nullptr && host_.asking_segment() < leader->collector().ledger().campus()->segments.size())
@@ -147,14 +152,17 @@ void GatewayProcess::ask_api() {
 
 void GatewayProcess::review() {
   follow_campus();
-  const gateway::Steward::Brokers brokers{.one_is_away = gateway_.broker && !(input_ && input_->is_caught_up()),
-                                          .all_are_left = !input_ || input_->has_left()};
+  const gateway::Steward::Brokers brokers{
+      .one_is_away = gateway_.broker && !(input_ && input_->is_caught_up()),
+      .all_are_left = !input_ || input_->has_left()};
   const gateway::Steward::Steps steps = steward_.review(host_, brokers, now());
   const gateway::Phase phase = host_.phase(now());
   if (scene_.world.verbose) {
     const gateway::Host::Role& role = host_.role();
     const std::string text = fmt::format("{}, as {} of journal {}, whose roster {} has {}", to_string(phase),
-                                         host_.leads() ? "primary" : role.is_member ? "member" : "spare",
+                                         host_.leads()    ? "primary"
+                                         : role.is_member ? "member"
+                                                          : "spare",
                                          answer().journal % 1000, role.roster.number, role.members);
     if (std::exchange(described_, text) != text) machine_.log(text);
   }
@@ -193,11 +201,13 @@ void GatewayProcess::exit_when_done() {
 }
 
 bool GatewayProcess::has_room(std::optional<std::uint64_t> term) {
-  return steward_.order() < Order::hand_over && open_term_ == host_.admission().term && host_.has_room(now(), term);
+  return steward_.order() < Order::hand_over && open_term_ == host_.admission().term &&
+         host_.has_room(now(), term);
 }
 
 void GatewayProcess::post(std::string_view lines, OnReply on_reply) {
-  Request& request = requests_.emplace_back(table_, gateway::Batch(*table_, now().unix_time), std::move(on_reply));
+  Request& request =
+      requests_.emplace_back(table_, gateway::Batch(*table_, now().unix_time), std::move(on_reply));
   gateway::parse_lines(lines, 1000, std::nullopt, request.batch);
   request.batch.order_hold_ends_by_time();
   request.batch.can_be_resent = true;
@@ -230,16 +240,16 @@ void GatewayProcess::poll_inputs() {
 }
 
 void GatewayProcess::log_state() {
-  machine_.log(fmt::format("{}; {}; current {}, writes {}", described_, host_.describe(now()), host_.role().is_current,
-                           host_.role().can_write));
+  machine_.log(fmt::format("{}; {}; current {}, writes {}", described_, host_.describe(now()),
+                           host_.role().is_current, host_.role().can_write));
   if (!host_.leads()) return;
   host_.admission().spool.for_each_lease([&](const gateway::SpooledLease& lease) {
     const gateway::LeaseProgress& progress = lease.progress();
     if (!host_.admission().seats.is_undelivered(lease)) return;
     machine_.log(fmt::format("segment {} from {}: answered {}, passed {} of {}, sealed {}, {} additions{}",
-                             lease.terms().segment, lease.span().first, progress.answered.row, progress.passed_below,
-                             lease.rows_end(), progress.sealed_below, lease.additions().size(),
-                             lease.terms().is_closed ? ", closed" : ""));
+                             lease.terms().segment, lease.span().first, progress.answered.row,
+                             progress.passed_below, lease.rows_end(), progress.sealed_below,
+                             lease.additions().size(), lease.terms().is_closed ? ", closed" : ""));
   });
 }
 

@@ -44,7 +44,9 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   struct Link final : Machine {
     Link(GatewayProcess& process, SegmentId segment, Host& host);
 
-    void on_connected(ConnectionId id, const Peer& peer, Micros now) override { uplink.on_connected(id, peer, now); }
+    void on_connected(ConnectionId id, const Peer& peer, Micros now) override {
+      uplink.on_connected(id, peer, now);
+    }
     void on_bytes(ConnectionId id, ByteView bytes, Micros now) override { uplink.on_bytes(id, bytes, now); }
     void on_closed(ConnectionId id, Micros now) override { uplink.on_closed(id, now); }
     Micros poll(Micros now) override;

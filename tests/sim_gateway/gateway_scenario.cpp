@@ -28,7 +28,8 @@ class Site {
  private:
   void add_gateway(const std::string& name, bool has_broker, const gateway::JournalLimits& limits);
   void pass(Micros time) { world_.network.run_until(world_.network.now() + time); }
-  void await(std::string_view what, const std::function<bool()>& has_happened, Micros patience = recovery_time);
+  void await(std::string_view what, const std::function<bool()>& has_happened,
+             Micros patience = recovery_time);
   void await_successes();
   bool has_followed_edits();
   void log_state();
@@ -48,9 +49,11 @@ Site::Site(World& world, const SitePlan& plan, const CampusFile& file) : world_(
   await("the rounds have a clock", [&] { return scene_.leader() != nullptr && scene_.now() > 0; });
   gateway::JournalLimits limits{.slack_bytes = random_.pick<std::uint64_t>({300, 20'000, 1'000'000})};
   if (random_.one_in(4)) limits.kept_bytes = 0;
-  world.log("scenario", fmt::format("rounds of {} ms from {} ms on, a lateness of {} s, and journals that keep {} bytes",
-                                    scene_.clock.period / millisecond, (scene_.clock.origin_unix - true_clock_offset) / millisecond,
-                                    lateness_ / second, limits.kept_bytes));
+  world.log("scenario",
+            fmt::format("rounds of {} ms from {} ms on, a lateness of {} s, and journals that keep {} bytes",
+                        scene_.clock.period / millisecond,
+                        (scene_.clock.origin_unix - true_clock_offset) / millisecond, lateness_ / second,
+                        limits.kept_bytes));
   add_gateway("a", plan.has_broker, limits);
   if (plan.has_second_gateway) add_gateway("b", plan.has_broker, limits);
   operator_.emplace(scene_, reader_, gateways_, plan, file);
@@ -63,19 +66,24 @@ void Site::add_gateway(const std::string& name, bool has_broker, const gateway::
   gateway.settings = {name, {{name + '*'}}, {.lateness = lateness_, .reported = gateway::Reported::none}};
   if (world_.verbose) gateway.settings.intake.reported = gateway::Reported::refused;
   // Room for a few seconds, so that it fills in an outage and not before.
-  if (random_.one_in(6)) gateway.settings.intake.max_spooled_readings = 100 + 60 * second / scene_.clock.period;
+  if (random_.one_in(6))
+    gateway.settings.intake.max_spooled_readings = 100 + 60 * second / scene_.clock.period;
   gateway.limits = limits;
   for (int left = random_.pick({1, 2, 2, 3}); left > 0; --left)
-    gateway.machines.emplace_back(scene_, gateway).away_until = random_.between(0, random_.pick({1, 1, 5}) * second);
+    gateway.machines.emplace_back(scene_, gateway).away_until =
+        random_.between(0, random_.pick({1, 1, 5}) * second);
   if (!has_broker) return;
   // Enough to gain on a backlog over the slowest connection.
   const std::size_t least_window = 8 * second / scene_.clock.period;
   using enum mqtt::ModelBroker::Ids;
   gateway.broker = std::make_unique<BrokerNode>(
-      world_, mqtt::ModelBroker::Habits{random_.one_in(5) ? lowest_free : count_up, least_window + random_.pick({0, 20, 200})});
-  gateway.mqtt.broker = {.host = "broker", .client_id = name, .filters = {"site/+", "site/+/availability", "spBv1.0/#"}};
+      world_, mqtt::ModelBroker::Habits{random_.one_in(5) ? lowest_free : count_up,
+                                        least_window + random_.pick({0, 20, 200})});
+  gateway.mqtt.broker = {
+      .host = "broker", .client_id = name, .filters = {"site/+", "site/+/availability", "spBv1.0/#"}};
   gateway.settings.intake.sessions = {session_name(gateway.mqtt.broker)};
-  gateway.mappings.add(R"({"topics": "site/+", "wills": {"topic": "gone/+", "payload": "offline", "ends": "site/+"}})");
+  gateway.mappings.add(
+      R"({"topics": "site/+", "wills": {"topic": "gone/+", "payload": "offline", "ends": "site/+"}})");
 }
 
 void Site::await(std::string_view what, const std::function<bool()>& has_happened, Micros patience) {
@@ -94,12 +102,15 @@ void Site::log_state() {
     }
   }
   for (const auto& [name, sensor] : scene_.sensors)
-    world_.log(name, fmt::format("of '{}' had a success in round {}", sensor.segment, sensor.newest_success / scene_.clock.period));
+    world_.log(name, fmt::format("of '{}' had a success in round {}", sensor.segment,
+                                 sensor.newest_success / scene_.clock.period));
   if (scene_.leader() == nullptr) return;
   const Ledger& ledger = scene_.leader()->collector().ledger();
-  world_.log("the leader", fmt::format("version {}, final below {}, spoken below {}, present {}, in round {}{}", ledger.campus()->version,
-                                       ledger.final_below(), ledger.spoken_below(), ledger.present(), scene_.round(),
-                                       ledger.roll_call().awaits_edit() ? ", awaits an edit" : ""));
+  world_.log(
+      "the leader",
+      fmt::format("version {}, final below {}, spoken below {}, present {}, in round {}{}",
+                  ledger.campus()->version, ledger.final_below(), ledger.spoken_below(), ledger.present(),
+                  scene_.round(), ledger.roll_call().awaits_edit() ? ", awaits an edit" : ""));
 }
 
 void Site::suffer() {
@@ -113,7 +124,8 @@ void Site::suffer() {
 
 void Site::await_successes() {
   std::map<std::string, Micros> before;
-  for (const auto& [name, sensor] : scene_.sensors) before[name] = std::max(sensor.newest_success, scene_.now());
+  for (const auto& [name, sensor] : scene_.sensors)
+    before[name] = std::max(sensor.newest_success, scene_.now());
   await("every sensor has a success", [&] {
     return std::ranges::all_of(scene_.sensors, [&](const auto& each) {
       const Micros margin = each.first.starts_with(untimed_prefix) ? clock_margin : 0;
@@ -128,7 +140,8 @@ bool Site::has_followed_edits() {
   const Timeline timeline = timeline_of(leader->collector().ledger());
   bool has = true;
   timeline.campus->sensors.for_each([&](SensorId id, const Sensor& sensor) {
-    has &= sensor.retired() ? timeline.last_end_of(id) <= scene_.round() : timeline.expects(id, scene_.round());
+    has &=
+        sensor.retired() ? timeline.last_end_of(id) <= scene_.round() : timeline.expects(id, scene_.round());
   });
   return has;
 }
@@ -143,7 +156,8 @@ void Site::recover() {
   scene_.contract.settle(scene_.round() + 1);
   const Round calm_round = scene_.round() + 4;
   await("calm rounds become final", [&] {
-    return (lateness_ > longest_awaited_lateness ? scene_.round() : reader_.results().final_below) > calm_round;
+    return (lateness_ > longest_awaited_lateness ? scene_.round() : reader_.results().final_below) >
+           calm_round;
   });
 }
 
@@ -160,7 +174,8 @@ void Site::ride_out_one_fault() {
     const std::uint64_t ended = machine.process()->host().admission().spool.writes_ended();
     return ended > writes.emplace(&machine, ended + 1).first->second;
   };
-  await("intake resumes", [&] { return std::ranges::any_of(gateway.machines, goes_on); }, max_pause_of_intake);
+  await(
+      "intake resumes", [&] { return std::ranges::any_of(gateway.machines, goes_on); }, max_pause_of_intake);
   tally(Sight::takeover);
   await("the machine is back", [&] { return gateway.has_two_copies(operator_->history()); });
 }
@@ -187,12 +202,14 @@ std::uint64_t run_gateway_scenario(std::uint64_t seed, bool verbose) {
                       .has_broker = choices.one_in(2),
                       .has_holds = choices.one_in(2)};
   const CampusFile file = random_site(plan, choices.pick({100, 250, 250, 1000, 1000}) * millisecond, choices);
-  World world(choices.bits(), build_campus(file), choices.one_in(5) ? 3 : 1, choices.pick({50, 500, 3000, 30'000}));
+  World world(choices.bits(), build_campus(file), choices.one_in(5) ? 3 : 1,
+              choices.pick({50, 500, 3000, 30'000}));
   Random& random = world.random;
   world.verbose = verbose;
   world.max_sync_time = random.pick({1, 3, 30}) * millisecond;
   for (ReplicaNode& replica : world.replicas)
-    replica.set_clock_offset(true_clock_offset + random.between(-replica_clock_error, replica_clock_error) * random.between(0, 1));
+    replica.set_clock_offset(true_clock_offset + random.between(-replica_clock_error, replica_clock_error) *
+                                                     random.between(0, 1));
 
   Site site(world, plan, file);
   site.suffer();

@@ -38,7 +38,8 @@ void Operator::supervise(GatewayMachine& machine) {
   GatewayProcess& process = *machine.process();
   if (gateway.is_dismissed) {
     process.hand_over();
-  } else if (process.host().settings.choice.segments != gateway.settings.choice.segments && random_.one_in(5)) {
+  } else if (process.host().settings.choice.segments != gateway.settings.choice.segments &&
+             random_.one_in(5)) {
     process.stop();
   }
 }
@@ -78,7 +79,8 @@ void Operator::merge_or_split() {
 }
 
 void Operator::start_rival(Micros duration) {
-  std::vector<SensorId> sensors = world_.campus->segments[random_.below(world_.campus->segments.size())].sensors;
+  std::vector<SensorId> sensors =
+      world_.campus->segments[random_.below(world_.campus->segments.size())].sensors;
   if (sensors.empty()) return;
   sensors.resize(1 + random_.below(sensors.size()));
   DirectSender& sender = senders_.emplace_back(scene_, sensors, random_.one_in(2));
@@ -122,14 +124,17 @@ void Operator::apply_again(ReplicaNode& leader) try {
   const Campus& current = *leader.collector().ledger().campus();
   if (current.version == world_.campus->version) return applies_again_at_.reset();
   if (world_.network.now() >= applies_again_at_)
-    leader.propose_campus(apply_edit_knowing(current, *world_.campus, build_campus(files_.at(world_.campus->name))));
+    leader.propose_campus(
+        apply_edit_knowing(current, *world_.campus, build_campus(files_.at(world_.campus->name))));
 } catch (const UserError& error) {
   world_.log("an edit is refused", error.what());
 }
 
 bool Operator::is_kept(contract::Giver journal) const {
   return std::ranges::any_of(gateways_, [&](const Gateway& gateway) {
-    return std::ranges::any_of(gateway.machines, [&](const GatewayMachine& machine) { return machine.disk.record.journal == journal; });
+    return std::ranges::any_of(gateway.machines, [&](const GatewayMachine& machine) {
+      return machine.disk.record.journal == journal;
+    });
   });
 }
 
@@ -152,7 +157,8 @@ void Operator::retire(Gateway& gateway) {
   world_.log(gateway.settings.gateway, "seems lost");
   for (GatewayMachine& machine : gateway.machines) {
     machine.away_until = never;
-    machine.process() != nullptr && random_.one_in(3) ? machine.process()->set_frozen(true) : machine.cut_power();
+    machine.process() != nullptr&& random_.one_in(3) ? machine.process()->set_frozen(true)
+                                                     : machine.cut_power();
   }
   retirements_.push_back({&gateway, world_.network.now() + brief_absence});
 }
@@ -205,13 +211,15 @@ void Operator::close_down() {
 bool Operator::is_idle() const {
   const auto is_settled = [](const GatewayMachine& machine) {
     const Gateway& gateway = machine.gateway;
-    return gateway.is_dismissed ? machine.has_left
-                                : machine.runs() && !machine.process()->is_ordered_away() &&
-                                      machine.process()->host().settings.choice.segments == gateway.settings.choice.segments;
+    return gateway.is_dismissed
+               ? machine.has_left
+               : machine.runs() && !machine.process()->is_ordered_away() &&
+                     machine.process()->host().settings.choice.segments == gateway.settings.choice.segments;
   };
-  return !applies_again_at_ && retirements_.empty() && std::ranges::all_of(gateways_, [&](const Gateway& gateway) {
-    return std::ranges::all_of(gateway.machines, is_settled);
-  });
+  return !applies_again_at_ && retirements_.empty() &&
+         std::ranges::all_of(gateways_, [&](const Gateway& gateway) {
+           return std::ranges::all_of(gateway.machines, is_settled);
+         });
 }
 
 }  // namespace grove::sim

@@ -9,12 +9,13 @@
 
 namespace grove::sim {
 
-// The person, and the service manager that starts processes again. The person steps in only after a restore, or
-// when all copies of a journal are lost.
+// The person, and the service manager that starts processes again. The person steps in only after a restore,
+// or when all copies of a journal are lost.
 class Operator {
  public:
   // Keeps the references.
-  Operator(Scene& scene, Reader& reader, std::deque<Gateway>& gateways, const SitePlan& plan, const CampusFile& file);
+  Operator(Scene& scene, Reader& reader, std::deque<Gateway>& gateways, const SitePlan& plan,
+           const CampusFile& file);
   Operator(const Operator&) = delete;
 
   void edit();

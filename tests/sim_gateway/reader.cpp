@@ -51,7 +51,8 @@ void Reader::follow(const AppliedEntry& applied, const LogEntry& entry, const Le
     if (const auto* partial = std::get_if<Partial>(&command)) tally(Sight::wave, partial->waves.size());
     if (const auto* supplement = std::get_if<Supplement>(&command))
       tally(Sight::supplement, supplement->partials.size());
-    if (const auto* edit = std::get_if<SetCampus>(&command); edit != nullptr && edit->campus == ledger.campus()) {
+    if (const auto* edit = std::get_if<SetCampus>(&command);
+        edit != nullptr && edit->campus == ledger.campus()) {
       follow_edit(*edit->campus);
       world.campus = edit->campus;
       if (edit->campus->version > 1) world.network.after(0, world.on_campus_changed);
@@ -76,7 +77,8 @@ void Reader::follow_edit(const Campus& campus) {
   for (auto& [name, state] : scene_.sensors) {
     const Sensor* const sensor = in_service[name];
     const std::string segment = sensor != nullptr ? campus.segments[sensor->segment].name : "";
-    const contract::Place place = sensor != nullptr ? contract::Place{sensor->series, sensor->hold} : contract::Place{};
+    const contract::Place place =
+        sensor != nullptr ? contract::Place{sensor->series, sensor->hold} : contract::Place{};
     scene_.contract.place(state.number, place);
     if (!state.segment.empty() && owner_of(state.segment) != owner_of(segment))
       scene_.contract.doubt_holds(state.number);
@@ -87,7 +89,8 @@ void Reader::follow_edit(const Campus& campus) {
 
 Reader::Row& Reader::change(Round round, SeriesId series) {
   const std::vector<Round>& complete = results_.complete_below;
-  if (round < (series < complete.size() ? complete[series] : results_.final_below)) changed_.emplace(round, series);
+  if (round < (series < complete.size() ? complete[series] : results_.final_below))
+    changed_.emplace(round, series);
   return results_.rows[{round, series}];
 }
 
@@ -102,9 +105,10 @@ void Reader::add(const Partial& partial) {
     row.sum += record.sum;
     row.sum_squares += record.sum_squares;
   });
-  for_each_extremes(partial, partial.rounds, [&](std::size_t index, std::uint32_t offset, const Extremes& more) {
-    row_at(index, offset).extremes.merge(more);
-  });
+  for_each_extremes(partial, partial.rounds,
+                    [&](std::size_t index, std::uint32_t offset, const Extremes& more) {
+                      row_at(index, offset).extremes.merge(more);
+                    });
 }
 
 void Reader::add(const Repeat& repeat, const Campus& campus) {
@@ -113,7 +117,8 @@ void Reader::add(const Repeat& repeat, const Campus& campus) {
     ++row.count;
     row.sum += repeat.steps;
     row.sum_squares += Uint128{repeat.steps} * repeat.steps;
-    if (campus.metric_of(repeat.sensor).has_extremes) row.extremes.merge(Extremes::of(repeat.steps, repeat.sensor));
+    if (campus.metric_of(repeat.sensor).has_extremes)
+      row.extremes.merge(Extremes::of(repeat.steps, repeat.sensor));
   }
 }
 
@@ -124,8 +129,9 @@ void Reader::show(Round round, SeriesId series, const Campus& campus) {
   const auto [least, step] = scale_of(metric);
   const Int128 count = row.count;
   const auto sum = static_cast<Int128>(row.sum) * step;
-  contract::Totals totals{row.count, static_cast<Uint128>(count * least + sum),
-                          static_cast<Uint128>(count * least * least + 2 * sum * least) + row.sum_squares * step * step};
+  contract::Totals totals{
+      row.count, static_cast<Uint128>(count * least + sum),
+      static_cast<Uint128>(count * least * least + 2 * sum * least) + row.sum_squares * step * step};
   if (metric.has_extremes && (row.count > 0 || !row.extremes.empty()))
     totals.extremes = {least + row.extremes.min * step, least + row.extremes.max * step};
   scene_.contract.see_complete(series, round, totals);
@@ -139,7 +145,8 @@ void Reader::show_complete(const Ledger& ledger) {
   for (SeriesId series = 0; series < ends.size(); ++series) {
     Round& round = results_.complete_below[series];
     if (ends[series] < round)
-      throw Violation(fmt::format("a complete row is so no longer, in round {} of series {}", ends[series], series));
+      throw Violation(
+          fmt::format("a complete row is so no longer, in round {} of series {}", ends[series], series));
     for (; round < ends[series]; ++round) show(round, series, campus);
   }
 }
@@ -150,7 +157,8 @@ void Reader::show_final(const Ledger& ledger) {
   const Campus& campus = *ledger.campus();
   const Timeline timeline = timeline_of(ledger);
   if (scene_.world.verbose)
-    scene_.world.log("the log", fmt::format("is final below {} in round {}", ledger.final_below(), scene_.round()));
+    scene_.world.log("the log",
+                     fmt::format("is final below {} in round {}", ledger.final_below(), scene_.round()));
   for (Round& round = results_.final_below; round < ledger.final_below(); ++round) {
     contract::Expected expected;
     campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
@@ -163,8 +171,9 @@ void Reader::show_final(const Ledger& ledger) {
 void Reader::tell_seats(const Ledger& ledger) {
   const Campus& campus = *ledger.campus();
   for (const auto& [key, account] : ledger.seats().accounts()) {
-    std::string text = fmt::format("{}{}{}", account.is_retired ? "retired;" : "", account.has_waiting_lease ? "waits;" : "",
-                                   ledger.seats().awaited().contains(key) ? "awaited;" : "");
+    std::string text =
+        fmt::format("{}{}{}", account.is_retired ? "retired;" : "", account.has_waiting_lease ? "waits;" : "",
+                    ledger.seats().awaited().contains(key) ? "awaited;" : "");
     for (const std::uint64_t token : account.leases)
       text += describe(ledger.leases().find(token)->seating->seats, campus) + ';';
     if (account.offer) text += " offered" + describe(account.offer->seats, campus);

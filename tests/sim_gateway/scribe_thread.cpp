@@ -8,8 +8,8 @@ ScribeThread::ScribeThread(GatewayMachine& machine, gateway::Host& host, std::fu
     : machine_(machine),
       host_(host),
       on_written_(std::move(on_written)),
-      scribe_(machine.disk.record, machine.scene.random.bits() | 1, machine.gateway.limits, *machine.among_hosts,
-              machine.disk, [](const gateway::HostRecord&) {}) {}
+      scribe_(machine.disk.record, machine.scene.random.bits() | 1, machine.gateway.limits,
+              *machine.among_hosts, machine.disk, [](const gateway::HostRecord&) {}) {}
 
 void ScribeThread::knock() {
   Network& network = machine_.scene.world.network;
@@ -18,7 +18,8 @@ void ScribeThread::knock() {
     GatewayMachine* const other = machine_.gateway.find(name);
     if (name > self.name || !shares_journal(other) || !other->runs()) continue;
     const Peer& peer = other->among_hosts->identity();
-    if (!network.path(self, peer).cut && !network.path(peer, self).cut) other->process()->host().membership.ask_again();
+    if (!network.path(self, peer).cut && !network.path(peer, self).cut)
+      other->process()->host().membership.ask_again();
   }
 }
 
@@ -45,7 +46,8 @@ Micros ScribeThread::poll(Micros now) try {
   scribe_.exchange(host_, instant);
   const Micros wake = scribe_.work(now);
   const bool has_more = scribe_.exchange(host_, instant);
-  if (const auto& question = host_.membership.question(); question && question->report.roster.wanted.size() == 1)
+  if (const auto& question = host_.membership.question();
+      question && question->report.roster.wanted.size() == 1)
     machine_.gateway.shrinking.emplace(question->report.journal, question->report.roster.roster.revision);
   if (host_.admission().spool.writes_ended() != writes_ended) on_written_();
   // A sync takes time, in which all else goes on.

@@ -12,68 +12,76 @@ SiteFaults::SiteFaults(Scene& scene, Operator& person, std::deque<Gateway>& gate
   // A run with few kinds repeats each, and so reaches what an even mix seldom does.
   const std::uint64_t rarity = random_.pick({1, 2, 4});
   for (const std::vector<Fault>& kinds : {faults_of_machines(), faults_of_campus()})
-    std::ranges::copy_if(kinds, std::back_inserter(faults_), [&](const Fault&) { return random_.one_in(rarity); });
+    std::ranges::copy_if(kinds, std::back_inserter(faults_),
+                         [&](const Fault&) { return random_.one_in(rarity); });
   const std::vector<Fault> own = deeds();
-  for (std::uint64_t left = 4 / rarity; left > 0; --left) faults_.insert(faults_.end(), own.begin(), own.end());
+  for (std::uint64_t left = 4 / rarity; left > 0; --left)
+    faults_.insert(faults_.end(), own.begin(), own.end());
 }
 
 std::vector<SiteFaults::Fault> SiteFaults::faults_of_machines() {
-  return {
-      [this](GatewayMachine& machine, Micros duration) {
-        if (keep_away(machine, duration, "is killed")) machine.kill();
-      },
-      [this](GatewayMachine& machine, Micros duration) {
-        if (keep_away(machine, duration, "loses power")) machine.cut_power();
-      },
-      [this](GatewayMachine& machine, Micros duration) {
-        if (keep_away(machine, duration, "freezes", false)) machine.process()->set_frozen(true);
-      },
-      [this](GatewayMachine& machine, Micros duration) {
-        if (keep_away(machine, duration, "is told to stop")) machine.process()->stop();
-      },
-      [this](GatewayMachine& machine, Micros duration) {
-        if (keep_away(machine, duration, "is told to hand over")) machine.process()->hand_over();
-      },
-      [this](GatewayMachine& machine, Micros duration) {
-        cut_uplink(machine, duration);
-        cut_from_hosts(machine, duration, true);
-      },
-      std::bind_front(&SiteFaults::lose_disk, this)};
+  return {[this](GatewayMachine& machine, Micros duration) {
+            if (keep_away(machine, duration, "is killed")) machine.kill();
+          },
+          [this](GatewayMachine& machine, Micros duration) {
+            if (keep_away(machine, duration, "loses power")) machine.cut_power();
+          },
+          [this](GatewayMachine& machine, Micros duration) {
+            if (keep_away(machine, duration, "freezes", false)) machine.process()->set_frozen(true);
+          },
+          [this](GatewayMachine& machine, Micros duration) {
+            if (keep_away(machine, duration, "is told to stop")) machine.process()->stop();
+          },
+          [this](GatewayMachine& machine, Micros duration) {
+            if (keep_away(machine, duration, "is told to hand over")) machine.process()->hand_over();
+          },
+          [this](GatewayMachine& machine, Micros duration) {
+            cut_uplink(machine, duration);
+            cut_from_hosts(machine, duration, true);
+          },
+          std::bind_front(&SiteFaults::lose_disk, this)};
 }
 
 std::vector<SiteFaults::Fault> SiteFaults::faults_of_campus() {
-  return {
-      [this](GatewayMachine& machine, Micros duration) {
-        if (keep_away(machine, duration, "will lose power in a write")) machine.disk.journal.fail_after(random_.below(6));
-        later(duration, [&machine] { machine.disk.journal.fail_after(std::numeric_limits<unsigned>::max()); });
-      },
-      [this](GatewayMachine& machine, Micros duration) {
-        for (GatewayMachine& each : machine.gateway.machines) {
-          if (keep_away(each, duration, "loses power with its site")) each.cut_power();
-        }
-      },
-      std::bind_front(&SiteFaults::cut_uplink, this),
-      [this](GatewayMachine& machine, Micros duration) {
-        for (GatewayMachine& each : machine.gateway.machines) cut_uplink(each, duration);
-      },
-      [this](GatewayMachine& machine, Micros duration) { cut_from_hosts(machine, duration, random_.one_in(2)); },
-      [this](GatewayMachine& machine, Micros duration) {
-        machine.clock_error = random_.pick({-3600 * second, -slow_clock_error, slow_clock_error, 3600 * second});
-        machine.log(fmt::format("has a clock that is off by {} s for {} ms", machine.clock_error / second, duration / millisecond));
-        later(duration, [&machine] { machine.clock_error = 0; });
-      },
-      [this](GatewayMachine& machine, Micros duration) {
-        if (BrokerNode* const broker = machine.gateway.broker.get())
-          random_.one_in(3) ? broker->go_out_of_reach(duration) : broker->lose_pubacks(duration);
-        later(duration, [] {});
-      },
-      [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.relays), duration); },
-      [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.replicas), duration); },
-      [this](GatewayMachine&, Micros duration) {
-        auto& [ends, path] = *std::next(world_.network.paths().begin(), random_.between(0, std::ssize(world_.network.paths()) - 1));
-        world_.log(ends.first.name + " to " + ends.second.name, fmt::format("is cut for {} ms", duration / millisecond));
-        cut({&path}, duration);
-      }};
+  return {[this](GatewayMachine& machine, Micros duration) {
+            if (keep_away(machine, duration, "will lose power in a write"))
+              machine.disk.journal.fail_after(random_.below(6));
+            later(duration,
+                  [&machine] { machine.disk.journal.fail_after(std::numeric_limits<unsigned>::max()); });
+          },
+          [this](GatewayMachine& machine, Micros duration) {
+            for (GatewayMachine& each : machine.gateway.machines) {
+              if (keep_away(each, duration, "loses power with its site")) each.cut_power();
+            }
+          },
+          std::bind_front(&SiteFaults::cut_uplink, this),
+          [this](GatewayMachine& machine, Micros duration) {
+            for (GatewayMachine& each : machine.gateway.machines) cut_uplink(each, duration);
+          },
+          [this](GatewayMachine& machine, Micros duration) {
+            cut_from_hosts(machine, duration, random_.one_in(2));
+          },
+          [this](GatewayMachine& machine, Micros duration) {
+            machine.clock_error =
+                random_.pick({-3600 * second, -slow_clock_error, slow_clock_error, 3600 * second});
+            machine.log(fmt::format("has a clock that is off by {} s for {} ms", machine.clock_error / second,
+                                    duration / millisecond));
+            later(duration, [&machine] { machine.clock_error = 0; });
+          },
+          [this](GatewayMachine& machine, Micros duration) {
+            if (BrokerNode* const broker = machine.gateway.broker.get())
+              random_.one_in(3) ? broker->go_out_of_reach(duration) : broker->lose_pubacks(duration);
+            later(duration, [] {});
+          },
+          [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.relays), duration); },
+          [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.replicas), duration); },
+          [this](GatewayMachine&, Micros duration) {
+            auto& [ends, path] = *std::next(world_.network.paths().begin(),
+                                            random_.between(0, std::ssize(world_.network.paths()) - 1));
+            world_.log(ends.first.name + " to " + ends.second.name,
+                       fmt::format("is cut for {} ms", duration / millisecond));
+            cut({&path}, duration);
+          }};
 }
 
 std::vector<SiteFaults::Fault> SiteFaults::deeds() {
@@ -93,11 +101,15 @@ std::vector<SiteFaults::Fault> SiteFaults::deeds() {
 
 void SiteFaults::strike() {
   Gateway& gateway = random_.among(gateways_);
-  GatewayMachine& machine = gateway.primary() != nullptr && random_.one_in(3) ? *gateway.primary() : random_.among(gateway.machines);
+  GatewayMachine& machine = gateway.primary() != nullptr && random_.one_in(3)
+                                ? *gateway.primary()
+                                : random_.among(gateway.machines);
   if (random_.one_in(4)) operator_.back_up();
   if (random_.one_in(4)) random_.among(world_.replicas).request_checkpoint();
-  random_.among(faults_)(machine, random_.between(1, random_.pick({20, 500, 500, 3000, 6000, 15'000})) * millisecond);
-  if (const GatewayMachine& other = random_.among(gateway.machines); !old_disks_.contains(other.name()) || random_.one_in(8))
+  random_.among(faults_)(machine,
+                         random_.between(1, random_.pick({20, 500, 500, 3000, 6000, 15'000})) * millisecond);
+  if (const GatewayMachine& other = random_.among(gateway.machines);
+      !old_disks_.contains(other.name()) || random_.one_in(8))
     old_disks_[other.name()] = other.disk;
 }
 
@@ -111,8 +123,10 @@ void SiteFaults::later(Micros delay, std::function<void()> action) {
   world_.network.after(delay, std::move(action));
 }
 
-bool SiteFaults::keep_away(GatewayMachine& machine, Micros duration, std::string_view why, bool ends_process) {
-  if (!machine.runs() || (ends_process && machine.gateway.mending == Gateway::Mending::lost_machine)) return false;
+bool SiteFaults::keep_away(GatewayMachine& machine, Micros duration, std::string_view why,
+                           bool ends_process) {
+  if (!machine.runs() || (ends_process && machine.gateway.mending == Gateway::Mending::lost_machine))
+    return false;
   machine.log(fmt::format("{} for {} ms", why, duration / millisecond));
   machine.away_until = world_.network.now() + duration;
   later(duration, [] {});
@@ -134,7 +148,8 @@ void SiteFaults::cut_uplink(GatewayMachine& machine, Micros duration) {
 }
 
 void SiteFaults::cut_from_hosts(GatewayMachine& machine, Micros duration, bool both_ways) {
-  machine.log(fmt::format("is {} the other hosts for {} ms", both_ways ? "cut off from" : "not heard by", duration / millisecond));
+  machine.log(fmt::format("is {} the other hosts for {} ms", both_ways ? "cut off from" : "not heard by",
+                          duration / millisecond));
   std::vector<Network::Path*> paths;
   const Peer& self = machine.among_hosts->identity();
   for (const GatewayMachine& other : machine.gateway.machines) {
@@ -146,12 +161,15 @@ void SiteFaults::cut_from_hosts(GatewayMachine& machine, Micros duration, bool b
 
 void SiteFaults::lose_disk(GatewayMachine& machine, Micros duration) {
   const auto old = old_disks_.find(machine.name());
-  const bool gets_old = old != old_disks_.end() && old->second.record.journal == machine.disk.record.journal && !random_.one_in(3);
-  if (!machine.gateway.has_two_copies(operator_.history()) || !keep_away(machine, duration, gets_old ? "gets an old disk" : "is lost"))
+  const bool gets_old = old != old_disks_.end() &&
+                        old->second.record.journal == machine.disk.record.journal && !random_.one_in(3);
+  if (!machine.gateway.has_two_copies(operator_.history()) ||
+      !keep_away(machine, duration, gets_old ? "gets an old disk" : "is lost"))
     return;
   tally(gets_old ? Sight::old_disk : Sight::lost_machine);
   machine.gateway.mending = gets_old ? Gateway::Mending::old_disk : Gateway::Mending::lost_machine;
-  for (GatewayMachine& each : machine.gateway.machines) each.disk.journal.fail_after(std::numeric_limits<unsigned>::max());
+  for (GatewayMachine& each : machine.gateway.machines)
+    each.disk.journal.fail_after(std::numeric_limits<unsigned>::max());
   if (!gets_old) return machine.replace();
   machine.disk = old->second;
   machine.cut_power();

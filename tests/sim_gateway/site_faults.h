@@ -4,8 +4,8 @@
 
 namespace grove::sim {
 
-// Draws faults and the operator's deeds. Each fault undoes itself later. They stay inside what needs no person:
-// one disk at a time goes back, and never the only copy.
+// Draws faults and the operator's deeds. Each fault undoes itself later. They stay inside what needs no
+// person: one disk at a time goes back, and never the only copy.
 class SiteFaults {
  public:
   // Keeps the references.

@@ -28,8 +28,8 @@ Micros random_hold(const CampusFile& file, const SitePlan& plan, Random& random)
   return plan.has_holds ? random.pick({0, 0, 3, 10, 40}) * *file.round_period : 0;
 }
 
-void add_sensor(CampusFile& file, CampusFile::SegmentEntry& segment, std::string_view prefix, std::uint64_t number,
-                const SitePlan& plan, Random& random) {
+void add_sensor(CampusFile& file, CampusFile::SegmentEntry& segment, std::string_view prefix,
+                std::uint64_t number, const SitePlan& plan, Random& random) {
   segment.sensors.push_back({.name = fmt::format("{}{}", prefix, number),
                              .metric = random.among(file.metrics).name,
                              .tags = random_group(random),
@@ -39,7 +39,8 @@ void add_sensor(CampusFile& file, CampusFile::SegmentEntry& segment, std::string
 CampusFile::SegmentEntry& add_segment(CampusFile& file, char owner, Random& random) {
   std::vector relays{random.among(file.relays), random.among(file.relays)};
   if (relays[0] == relays[1]) relays.pop_back();
-  file.segments.push_back({fmt::format("{}{}", owner, file.segments.size()), relays, random.pick({0.1, 10.0})});
+  file.segments.push_back(
+      {fmt::format("{}{}", owner, file.segments.size()), relays, random.pick({0.1, 10.0})});
   return file.segments.back();
 }
 
@@ -62,13 +63,16 @@ Scale scale_of(const Metric& metric) { return metric.steps == highest_value ? Sc
 
 CampusFile random_site(const SitePlan& plan, Micros round_period, Random& random) {
   const Micros grace = random.pick({1, 4}) * second;
-  CampusFile file{.name = "site", .grace = grace, .outage = grace, .round_period = round_period, .group_by = {"room"}};
+  CampusFile file{
+      .name = "site", .grace = grace, .outage = grace, .round_period = round_period, .group_by = {"room"}};
   file.metrics = {{.name = "plain"}, {.name = "ranged", .has_extremes = true}};
   for (CampusFile::MetricEntry& metric : file.metrics) rescale(metric, {});
   for (int left = random.pick({1, 1, 2, 3}); left > 0; --left) {
     const std::string name = fmt::format("r{}", file.relays.size());
-    if (!file.relays.empty()) file.links.push_back({name, random.among(file.relays), random.pick({0.1, 10.0})});
-    if (file.relays.empty() || random.one_in(2)) file.links.push_back({name, file.collector, random.pick({0.1, 10.0})});
+    if (!file.relays.empty())
+      file.links.push_back({name, random.among(file.relays), random.pick({0.1, 10.0})});
+    if (file.relays.empty() || random.one_in(2))
+      file.links.push_back({name, file.collector, random.pick({0.1, 10.0})});
     file.relays.push_back(name);
   }
   std::string owners(random.between(1, 2), 'a');
@@ -80,7 +84,8 @@ CampusFile random_site(const SitePlan& plan, Micros round_period, Random& random
     for (std::int64_t left = owner == direct_owner ? 1 : random.between(1, 3); left > 0; --left)
       add_sensor(file, segment, "d", number++, plan, random);
   }
-  if (plan.has_broker && random.one_in(2)) add_sensor(file, file.segments.front(), untimed_prefix, 20, plan, random);
+  if (plan.has_broker && random.one_in(2))
+    add_sensor(file, file.segments.front(), untimed_prefix, 20, plan, random);
   for (int left = plan.has_broker && random.one_in(3) ? 2 : 0; left > 0; --left)
     add_sensor(file, file.segments.front(), sparkplug_prefix, 20 + left, plan, random);
   return file;
@@ -106,8 +111,9 @@ std::string edit_site(CampusFile& file, const SitePlan& plan, Random& random) {
   }
   CampusFile::SegmentEntry& target = kind == 0 ? file.segments.back() : random.among(file.segments);
   // An edge node has one broker, and its message is a success though one of its metrics names no sensor.
-  const bool must_stay = (name.starts_with(sparkplug_prefix) && (kind == 5 || owner_of(target.name) != 'a')) ||
- (name.starts_with(untimed_prefix) && owner_of(target.name) == direct_owner);
+  const bool must_stay =
+      (name.starts_with(sparkplug_prefix) && (kind == 5 || owner_of(target.name) != 'a')) ||
+      (name.starts_with(untimed_prefix) && owner_of(target.name) == direct_owner);
   // Gateways that ask for the same sensors become one.
   const bool is_last = &source == &file.segments.front() && source.sensors.size() == 1;
   if (kind > 5 || must_stay || is_last) {

@@ -9,14 +9,31 @@
 namespace grove::sim {
 namespace {
 
-constexpr std::array names{"connections that lost PUBACKs", "redeliveries", "takeovers within 10 s", "lost machines", "old disks", "retirements", "undelivered readings", "restores", "moves between gateways", "merges", "splits", "Sparkplug births", "demanded repeats", "readings of direct senders", "waves", "supplements"};
+constexpr std::array names{"connections that lost PUBACKs",
+                           "redeliveries",
+                           "takeovers within 10 s",
+                           "lost machines",
+                           "old disks",
+                           "retirements",
+                           "undelivered readings",
+                           "restores",
+                           "moves between gateways",
+                           "merges",
+                           "splits",
+                           "Sparkplug births",
+                           "demanded repeats",
+                           "readings of direct senders",
+                           "waves",
+                           "supplements"};
 static_assert(names.size() == static_cast<std::size_t>(Sight::last) + 1);
 
 std::array<std::atomic<std::uint64_t>, names.size()> counts;
 
 }  // namespace
 
-void tally(Sight sight, std::uint64_t count) { if (count > 0) counts.at(static_cast<std::size_t>(sight)) += count; }
+void tally(Sight sight, std::uint64_t count) {
+  if (count > 0) counts.at(static_cast<std::size_t>(sight)) += count;
+}
 
 bool print_tallies() {
   for (std::size_t index = 0; index < names.size(); ++index)

@@ -65,7 +65,8 @@ class JournalScenario : public Surroundings {
   void begin_round() {
     for (SensorId sensor = 0; sensor < PlainCollector::sensor_count && is_sending_; ++sensor) {
       const auto send_soon = [&](Round round) {
-        const contract::Reading reading{sensor, static_cast<contract::Time>(round), random.below(std::uint64_t{1} << 40)};
+        const contract::Reading reading{sensor, static_cast<contract::Time>(round),
+                                        random.below(std::uint64_t{1} << 40)};
         network.after(random.between(0, step), [this, reading] { send(reading, 4); });
       };
       send_soon(present());
@@ -79,7 +80,9 @@ class JournalScenario : public Surroundings {
   void send(const contract::Reading& reading, unsigned tries) {
     Site& site = sites_[PlainCollector::journal_of(reading.sensor)];
     for (SiteHost& one : site.hosts)
-      one.take(reading, [&site, sent_at = network.now()] { site.last_success = std::max(site.last_success, sent_at); });
+      one.take(reading, [&site, sent_at = network.now()] {
+        site.last_success = std::max(site.last_success, sent_at);
+      });
     if (tries > 1 && random.one_in(2))
       network.after(random.between(0, 2 * second), [=, this] { send(reading, tries - 1); });
   }
@@ -128,7 +131,8 @@ class JournalScenario : public Surroundings {
 
   void await_intake() {
     const Micros since = network.now();
-    for (const Site& site : sites_) await("intake does not resume", max_time_to_heal, [&] { return site.last_success > since; });
+    for (const Site& site : sites_)
+      await("intake does not resume", max_time_to_heal, [&] { return site.last_success > since; });
   }
 
   struct Event {
@@ -228,7 +232,6 @@ class JournalScenario : public Surroundings {
   bool is_sending_ = true;
   std::deque<Site> sites_;
   std::vector<PlainCollector::Log> backups_;
-  std::array<Micros, sensor_count> taken_at_{};
 };
 
 }  // namespace

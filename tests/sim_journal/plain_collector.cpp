@@ -15,7 +15,8 @@ void PlainCollector::restore(const Log& backup) {
 Round PlainCollector::take(JournalId journal, const Delivery& delivery) {
   Round& sealed_below = log_.sealed_below.at(journal);
   if (delivery.from > sealed_below) return sealed_below;
-  for (const PlainCell& cell : delivery.cells) log_.cells.emplace(std::pair(cell.round, cell.sensor), cell.value);
+  for (const PlainCell& cell : delivery.cells)
+    log_.cells.emplace(std::pair(cell.round, cell.sensor), cell.value);
   sealed_below = std::max(sealed_below, delivery.sealed_below);
   while (log_.final_below < std::ranges::min(log_.sealed_below)) publish(log_.final_below++);
   return sealed_below;
@@ -33,7 +34,8 @@ void PlainCollector::publish(Round round) {
     row.sum += cell->second;
     row.sum_squares += Uint128{cell->second} * cell->second;
   }
-  for (SeriesId series = 0; series < journal_count; ++series) contract_.see_complete(series, round, rows.at(series));
+  for (SeriesId series = 0; series < journal_count; ++series)
+    contract_.see_complete(series, round, rows.at(series));
   contract_.see_final(round, expected);
 }
 

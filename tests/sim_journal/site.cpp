@@ -119,9 +119,8 @@ void SiteHost::do_chores() {
   std::optional<Delivery> delivery = gateway_->delivery();
   if (!delivery) return;
   cross_uplink([this, delivery = std::move(*delivery)] {
-    answer_process([this, round = around_.collector.take(site_.id, delivery)] {
-      gateway_->deliver_from(round);
-    });
+    answer_process(
+        [this, round = around_.collector.take(site_.id, delivery)] { gateway_->deliver_from(round); });
   });
 }
 
