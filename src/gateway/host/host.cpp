@@ -188,7 +188,14 @@ bool Host::hear(const CollectorNews& news, Instant now) {
 
 void Host::hear(std::uint64_t number, const GatewayAnswer& answer, Instant now) {
   const JournalId journal = membership.record().journal;
-  if (!hear(answer.news, now) || !membership.hear(number, std::get<HostAnswer>(answer.content), now.steady))
+  const bool is_other_log = std::get<HostAnswer>(answer.content).journal == 0;
+  if (!std::exchange(meets_other_log_, is_other_log) && is_other_log) {
+    around.note(
+        "the collector has begun again with nothing, so the spool waits for `grove restore`. To go on "
+        "without the old results, empty the replicas and run `grove bootstrap`");
+  }
+  if (is_other_log || !hear(answer.news, now) ||
+      !membership.hear(number, std::get<HostAnswer>(answer.content), now.steady))
     return;
   if (membership.record().journal != journal) {
     step_down();

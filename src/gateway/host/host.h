@@ -137,6 +137,7 @@ class Host {
   std::map<journal::HostName, Micros> absent_since_;
 
   std::optional<std::pair<CollectorNews, Instant>> news_;
+  bool meets_other_log_ = false;
   std::uint32_t told_version_ = 0;
   SegmentId asking_segment_ = 0;
   Micros asking_since_ = 0;

@@ -59,8 +59,6 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   last_answered_ = number;
   if (number == last_number_) question_.reset();
   unanswered_since_ = question_ ? now : never;
-  is_unknown_ = answer.journal == 0;
-  if (is_unknown_) return true;
 
   if (answer.journal != record_.journal) {
     if (free_since_ == 0 || number < free_since_) return true;

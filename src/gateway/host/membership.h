@@ -33,8 +33,6 @@ class Membership {
 
   const HostRecord& record() const { return record_; }
   bool is_retired() const { return is_retired_; }
-  // Its journal is of another log than the collector's.
-  bool is_unknown() const { return is_unknown_; }
 
   // It has been away for so long, or `never` if that is not known. A retirement may have fitted into that.
   void doubt(Micros now, Micros absence = 0);
@@ -71,7 +69,6 @@ class Membership {
 
   HostRecord record_;
   bool is_retired_ = false;
-  bool is_unknown_ = false;
   std::uint64_t goodbye_number_ = 0;
   std::optional<Doubt> doubt_;
   std::optional<Instant> ran_at_;

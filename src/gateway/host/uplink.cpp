@@ -1,5 +1,7 @@
 #include "gateway/host/uplink.h"
 
+#include <fmt/format.h>
+
 namespace grove::gateway {
 namespace {
 
@@ -103,12 +105,37 @@ void Uplink::take_replies(Instant now) {
       host_.hear(reply.number, reply.answer, now);
     } else if (host_.leads() && asked_serial_ && reply.number == last_number_) {
       told_serial_ = *std::exchange(asked_serial_, std::nullopt);
+      const bool lacked_cargo = host_.admission().spool.lacks_cargo();
       host_.hear_seats(segment_, reply.answer, now);
+      note_answer(std::get<SeatAnswer>(reply.answer.content), lacked_cargo);
       const Micros lacked_for = now.steady - host_.admission().seats.heard(segment_).lacks_seats_since;
       next_report_ =
           now.steady + (lacked_for >= 0 && lacked_for < Admission::stall_time ? eager_gap : patient_gap);
     }
   }
+}
+
+void Uplink::note(std::string_view text) const {
+  host_.around.note(fmt::format("{}: {}", host_.campus()->segments[segment_].name, text));
+}
+
+void Uplink::note_answer(const SeatAnswer& answer, bool lacked_cargo) {
+  const auto has = [&](LeaseStanding::State state) {
+    return std::ranges::count(answer.leases, state, &LeaseStanding::state) > 0;
+  };
+  std::string_view text;
+  if (has(LeaseStanding::State::retired)) {
+    text = "the lease was ended (refused:retired)";
+  } else if (has(LeaseStanding::State::waiting)) {
+    text =
+        "the collector was restored, and takes these readings once it has the newest campus and has heard "
+        "the gateway that had the sensors before";
+  } else if (!lacked_cargo && host_.admission().spool.lacks_cargo()) {
+    text = "the collector was restored, and has lost readings that it had saved. They are sent again";
+  } else if (!answer.held.empty()) {
+    text = "standing by for the sensors that another gateway or a binding sender has";
+  }
+  if (std::exchange(noted_, text) != text && !text.empty()) note(text);
 }
 
 Micros Uplink::ask_for_seats(Instant now) {
@@ -176,6 +203,8 @@ Micros Uplink::tend(SpooledLease& lease, Session& session, Instant now) {
   }
   Micros wake = never;
   if (source.attached()) {
+    if (!session.heard_at && lease.rows_end() == no_round)
+      note(fmt::format("the collector granted {} sensors", lease.sensors().size()));
     if (std::exchange(session.heard_at, source.heard_at()) != source.heard_at()) {
       admission.seats.heard(segment_).in_touch_at = now.steady;
       host_.note_campus_version(source.campus_version());

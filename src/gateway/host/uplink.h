@@ -36,10 +36,12 @@ class Uplink {
 
     Admission& admission;  // Only while its term lasts.
     RoundFeed feed;
-    Micros heard_at = 0;
+    std::optional<Micros> heard_at;
   };
 
   void take_replies(Instant now);
+  void note(std::string_view text) const;
+  void note_answer(const SeatAnswer& answer, bool lacked_cargo);
   Micros ask_for_seats(Instant now);
   Micros tend_leases(Instant now);
   Micros tend(SpooledLease& lease, Session& session, Instant now);
@@ -60,6 +62,7 @@ class Uplink {
   std::optional<std::uint64_t> asked_serial_;  // While that one is unanswered.
   std::uint64_t told_serial_ = 0;
   Micros next_report_ = 0;
+  std::string_view noted_;
 };
 
 }  // namespace grove::gateway

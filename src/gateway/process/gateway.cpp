@@ -203,7 +203,7 @@ Gateway::Edition Gateway::edition() const {
 Surroundings Gateway::surroundings() {
   const bool publishes = !settings_.brokers.empty() && !settings_.brokers.front().verdict_topic.empty();
   return {.random = random_id,
-          .note = [](const std::string& text) { spdlog::warn("{}", text); },
+          .note = [](const std::string& text) { spdlog::info("{}", text); },
           .verdict_lines =
               [this, publishes](std::string_view lines) {
                 printer_.print(lines);
