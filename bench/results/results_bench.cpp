@@ -2,8 +2,7 @@
 //
 // The segments whose names start with AWAY are away for all of those rounds, and then catch up.
 //
-// A day of 840 series is a log of 18 GB, so the log here repeats a partial or two.
-// The ledger, the index on disk, the summaries and the HTTP server are the real ones.
+// The entries repeat a partial or two. The ledger, the blocks on disk and the HTTP server are the real ones.
 #include <fmt/format.h>
 
 #include <fstream>
@@ -21,67 +20,23 @@ namespace {
 using namespace std::string_literals;
 
 constexpr Round rounds_per_entry = 32;
-// Queries that decode every record are timed over so many rounds, whose entries are encoded beforehand.
+// Queries that decode every record are timed over so many rounds.
 constexpr Round scanned_rounds = 265'000;
 
-// Runs of entries. In each, every entry holds the next rounds of the same partial, from round 0 on.
-class RepeatingLog final : public LogReader, public ApiHost {
- public:
-  struct Run {
-    Partial partial;
-    LogIndex first = 0;
-    LogIndex end = 0;
+// Each of these entries holds the next rounds of the same partial, from round 0 on.
+struct Run {
+  Partial partial;
+  LogIndex first = 0;
+  LogIndex end = 0;
 
-    // Chapters differ only in their first entries, since later ones give their rounds as a step.
-    std::vector<Bytes> first_chapter;
-    std::map<LogIndex, Bytes> openings;
-
-    LogIndex chapter_of(LogIndex index) const { return index - (index - first) % first_chapter.size(); }
-    // The first entries of a chapter.
-    std::vector<Bytes> encode(LogIndex chapter, std::size_t most) const {
-      EntryWriter writer;
-      std::vector<Command> commands = {partial};
-      std::vector<Bytes> entries;
-      do {
-        std::get<Partial>(commands[0]).rounds = rounds_at(chapter + entries.size());
-        entries.push_back(writer.write(1, 0, commands));
-      } while (entries.size() < most && !writer.opens_chapter());
-      return entries;
-    }
-    RoundRange rounds_at(LogIndex index) const {
-      return {(index - first) * rounds_per_entry, (index - first + 1) * rounds_per_entry};
-    }
-  };
-
-  RepeatingLog(const std::vector<Partial>& partials, Round end) {
-    for (const Partial& partial : partials) {
-      const LogIndex first = runs.empty() ? 1 : runs.back().end;
-      Run& run = runs.emplace_back(partial, first, first + (end + rounds_per_entry - 1) / rounds_per_entry);
-      run.first_chapter = run.encode(first, EntryWriter::max_chapter_entries);
-      for (LogIndex index = first; index < run.end && run.rounds_at(index).first < scanned_rounds;
-           index += run.first_chapter.size()) {
-        run.openings[index] = run.encode(index, 1).front();
-      }
-    }
+  RoundRange rounds_at(LogIndex index) const {
+    return {(index - first) * rounds_per_entry, (index - first + 1) * rounds_per_entry};
   }
+};
 
-  LogIndex first_index() const override { return 1; }
-  // Readers never ask across a chapter.
-  bool read(LogIndex first, LogIndex end, const Visit& visit) const override {
-    const Run& run = *std::ranges::upper_bound(runs, first, {}, &Run::end);
-    const LogIndex chapter = run.chapter_of(first);
-    if (first == chapter) {
-      const auto opening = run.openings.find(chapter);
-      visit(first++, opening != run.openings.end() ? opening->second : run.encode(chapter, 1).front());
-    }
-    for (; first < end; ++first) visit(first, run.first_chapter[first - chapter]);
-    return true;
-  }
-
+struct LoneHost final : ApiHost {
   bool read_barrier(Micros) override { return true; }
   void post(std::function<void(Collector&, const ReplicaStatus&)>) override {}
-
-  std::vector<Run> runs;
 };
 
 template <class Work>
@@ -149,14 +104,13 @@ double resident_mb() {
 }
 
 // Prints the processor time and the memory of each quarter, which should be level.
-void apply_run(const RepeatingLog::Run& run, Ledger& ledger, ResultStore& store) {
+void apply_run(const Run& run, Ledger& ledger, ResultStore& store) {
   constexpr LogIndex parts = 4;
-  constexpr LogIndex entries_between_upkeep = 256;
   LogEntry entry{.commands = {run.partial}};
   auto& partial = std::get<Partial>(entry.commands[0]);
   const double records =
       static_cast<double>((run.end - run.first) * rounds_per_entry * partial.cover->series.size());
-  fmt::print("{} series, a log of {:.0f} MB, applied and summarized:\n", partial.cover->series.size(),
+  fmt::print("{} series, a log of {:.0f} MB, applied and flushed:\n", partial.cover->series.size(),
              static_cast<double>(partial.records.size() * (run.end - run.first)) / 1e6);
   LogIndex index = run.first;
   for (LogIndex part = 1; part <= parts; ++part) {
@@ -165,8 +119,8 @@ void apply_run(const RepeatingLog::Run& run, Ledger& ledger, ResultStore& store)
       partial.rounds = run.rounds_at(index);
       ledger.offer(partial);
       ledger.finish_entry(false, 0);
-      store.on_applied({.index = index, .opens_chapter = run.chapter_of(index) == index}, entry, ledger);
-      if (index % entries_between_upkeep == 0) store.keep_up();
+      store.on_applied({.index = index}, entry, ledger);
+      if (!store.can_apply()) store.keep_up();
     }
     store.keep_up();
     const double cpu_s = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
@@ -191,15 +145,16 @@ void run(const Campus& campus, Round end, std::string_view away) {
     if (!segments.empty()) partials.push_back(setup.partial(segments, {0, rounds_per_entry}, value_of));
   }
 
-  RepeatingLog log(partials, end);
-  ResultStore store(folder / "day", log);
-  const ApiServer server({}, store, log);
+  LoneHost host;
+  ResultStore store(folder / "day");
+  const ApiServer server({}, store, host);
   Ledger ledger = setup.ledger();
   const std::string to = fmt::format("&to={}", end - 7);
-  for (const RepeatingLog::Run& run : log.runs) {
+  for (const Partial& partial : partials) {
+    const LogIndex first = store.flushed() + 1;
+    const Run run{partial, first, first + (end + rounds_per_entry - 1) / rounds_per_entry};
     apply_run(run, ledger, store);
-    fmt::print("index {:.1f} MB\n",
-               static_cast<double>(file_size(folder / "day/results/index.sqlite")) / 1e6);
+    fmt::print("blocks {:.1f} MB\n", static_cast<double>(measure_disk(folder / "day", {}).used_bytes) / 1e6);
     time_recent(server.port());
     for (const char* query :
          {"&window=all", "&window=all&group_by=", "&window=1h", "&window=10m",

@@ -31,7 +31,7 @@ struct Case {
   Campus campus;
   LinkRates rates;
   Assessment found;
-  DiskEstimate disk = estimate_disk(campus, found.plan);
+  DiskEstimate disk = estimate_disk(campus);
 
   const std::string& name(NodeId node) const { return campus.nodes[node].name; }
   bool is_idle() const { return found.bound.links.empty() && found.bound.segments.empty(); }
@@ -52,7 +52,7 @@ Json to_json(const Case& studied) {
             {"single_tree", rate(found.single_tree_rounds_per_s)},
             {"disk_bytes_per_day", std::llround(studied.disk.tidy)},
             {"untidy_disk_bytes_per_day", std::llround(studied.disk.untidy)},
-            {"archive_bytes_per_day", std::llround(studied.disk.archived)},
+            {"archive_bytes_per_day", studied.campus.retention == 0 ? 0 : std::llround(studied.disk.minutes)},
             {"most_hops", found.most_hops},
             {"sensors_cut_off", found.sensors_cut_off},
             {"limiting_links", Json::array()},
@@ -95,14 +95,19 @@ std::string rate_text(double rounds_per_s) {
 
 void print_disk(const DiskEstimate& disk, const Campus& campus) {
   fmt::print(
-      "Disk:     about {} a day on each replica at {}, with every reading on time; less if they are calm\n",
+      "Disk:     about {} a day on each replica at {}, with every sensor in every round; less if they are "
+      "calm\n",
       size_text(disk.tidy),
       rate_text(static_cast<double>(second) / static_cast<double>(campus.round_period)));
-  fmt::print("          up to about {} through gateways, with gaps and with readings up to {} late\n",
-             size_text(disk.untidy), length_text(DiskEstimate::lateness));
-  if (campus.retention == 0) return;
-  fmt::print("          after {}, retention replaces that with {} a day, which it keeps for ever\n",
-             length_text(campus.retention), size_text(disk.archived));
+  fmt::print("          up to about {} with gaps and late readings\n", size_text(disk.untidy));
+  for (const auto& [after, bytes] :
+       {std::pair(campus.retention, disk.minutes), {campus.minute_retention, disk.hours}}) {
+    if (after != 0)
+      fmt::print("          after {}, retention replaces that with {} a day\n", length_text(after),
+                 size_text(bytes));
+  }
+  if (campus.hour_retention != 0)
+    fmt::print("          after {}, it keeps nothing\n", length_text(campus.hour_retention));
 }
 
 void print(const Case& studied) {

@@ -75,8 +75,8 @@ void add_command(CLI::App& grove, const Description& description, std::string (*
 
 const Command upkeep_commands([](CLI::App& grove) {
   add_command(grove,
-              {"backup", "Copy the collector's log, which holds every result. It may be running.", "BACKUP",
-               "A folder to make", "grove backup monday --dir run"},
+              {"backup", "Copy all that the collector has saved. It may be running.", "BACKUP",
+               "A folder to make, or an earlier backup to bring up to date", "grove backup monday --dir run"},
               [](const Options& options) { return back_up_collector(options.replicas(), options.operand); });
   add_command(grove,
               {"restore", "Put a backup into the collector's replicas, which must be stopped.", "BACKUP",

@@ -1,19 +1,18 @@
 #pragma once
 
-#include "planner/plan.h"
+#include "model/campus/campus.h"
 
 namespace grove {
 
-// What each replica writes in a day, in bytes, with values that are noise. Readings that change slowly are
-// coded in less.
+// What each replica's blocks grow by in a day, in bytes, with values that are noise. Readings that change
+// slowly are coded in less.
 struct DiskEstimate {
-  static constexpr Micros lateness = 10 * second;
-
-  double tidy = 0;      // Every sensor is in every round, on time.
-  double untidy = 0;    // Gateways pass on readings with any gaps, and up to `lateness` late.
-  double archived = 0;  // What retention keeps for ever in their place. 0 without one.
+  double tidy = 0;     // Every sensor is in every round.
+  double untidy = 0;   // Readings have any gaps, and are however late.
+  double minutes = 0;  // What is left once retention has dropped the rounds.
+  double hours = 0;    // And the minutes.
 };
 
-DiskEstimate estimate_disk(const Campus& campus, const Plan& plan);
+DiskEstimate estimate_disk(const Campus& campus);
 
 }  // namespace grove

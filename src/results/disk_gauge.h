@@ -4,27 +4,30 @@
 #include <filesystem>
 #include <optional>
 
-#include "base/units.h"
+#include "store/levels.h"
 
 namespace grove {
+
+namespace store {
+struct Manifest;
+}
 
 // What a replica's data takes, and what it may still take.
 struct DiskUse {
   std::uint64_t used_bytes = 0;
   std::uint64_t free_bytes = 0;
-  std::uint64_t lasting_bytes = 0;  // The part of used_bytes that retention never frees.
+  // The parts of used_bytes that are kept as long as minutes and as hours.
+  std::uint64_t minute_bytes = 0;
+  std::uint64_t hour_bytes = 0;
 };
 
-DiskUse measure_disk(const std::filesystem::path& data_dir);
+DiskUse measure_disk(const std::filesystem::path& data_dir, const store::Manifest& manifest);
 
 struct DiskOutlook : DiskUse {
   Micros measured_for = 0;
   std::optional<double> growth_bytes_per_s;  // Nothing until it has been measured.
   std::optional<Micros> full_in;             // Nothing unless that is within a century.
-  bool levels_off = false;  // Retention will end the log's growth in time, so full_in is the archive's doing.
-
-  // While no round becomes final, nothing that is written now will be freed.
-  void expect_no_retention();
+  bool levels_off = false;  // Retention ends the rounds' growth in time, so full_in is the summaries' doing.
 };
 
 // Tells from the growth of the last hour when the disk will be full.
@@ -35,8 +38,7 @@ class DiskGauge {
 
   // A measurement looks at every file, so they grow rarer: from each second to each minute.
   bool is_due(Micros now) const;
-  // `retention` is 0 if results are kept for ever.
-  DiskOutlook add(Micros now, const DiskUse& use, Micros retention);
+  DiskOutlook add(Micros now, const DiskUse& use, const store::Retention& retention);
 
  private:
   struct Sample {

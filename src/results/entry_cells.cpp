@@ -8,10 +8,7 @@
 namespace grove {
 
 void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry& entry) {
-  const auto is_rejected = [&](std::uint32_t position) {
-    return std::ranges::binary_search(applied.rejected, position);
-  };
-  for_each_accepted_partial(entry, is_rejected, [&](const Partial& partial) {
+  for_each_accepted_partial(entry, applied.rejected, [&](const Partial& partial) {
     if (partial.is_withdrawn) {  // WITHDRAWALS
       Partial plain = partial;
       plain.is_withdrawn = false;
@@ -22,12 +19,14 @@ void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry&
   });
 }
 
+store::Retention retention_of(const Campus& campus) {
+  const auto time = [](Micros setting) { return setting == 0 ? never : setting; };
+  return {time(campus.retention), time(campus.minute_retention), time(campus.hour_retention)};
+}
+
 store::Entry store_entry(LogIndex index, Micros unix_time, const Ledger& ledger) {
-  const Micros retention = ledger.campus() ? ledger.campus()->retention : 0;
-  return {index,
-          unix_time,
-          ledger.clock(),
-          {.rounds = retention == 0 ? never : retention},
+  return {index, unix_time, ledger.clock(),
+          ledger.campus() ? retention_of(*ledger.campus()) : store::Retention(),
           std::max(ledger.final_below(), std::min(ledger.present(), ledger.readings_end()))};
 }
 

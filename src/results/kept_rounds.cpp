@@ -21,7 +21,8 @@ Round first_kept(const View& view, Micros length) {
   const store::Levels& levels = view.snapshot->levels();
   std::size_t level = levels.count() - 1;
   while (level > 0 && levels.length(level) > length) --level;
-  return std::min(view.snapshot->kept_from(level), view.first_round);
+  const Round earliest = view.snapshot->manifest().horizon.earliest();
+  return std::min(std::max(view.snapshot->kept_from(level), earliest), view.first_round);
 }
 
 Round edge_from(const View& view, Round round) {

@@ -6,62 +6,75 @@
 #include <string>
 
 #include "base/units.h"
-#include "io/storage/log_reader.h"
 #include "model/moments/round_set.h"
+#include "protocol/consensus/replicated_log.h"
 #include "results/disk_gauge.h"
+#include "results/expiry.h"
+#include "results/replica_peers.h"
 
 namespace grove {
 
-class History;
 class Ledger;
-class RoundReader;
-class Summaries;
 class Turns;
 struct AppliedEntry;
 struct LogEntry;
 struct View;
 
-// A replica's results. They are read from the log, with an index that a replay rebuilds, and from an archive
-// of what retention has dropped.
+class ResultsAhead : public LogsDiverge {
+ public:
+  ResultsAhead()
+      : LogsDiverge(
+            "this replica's blocks hold the results of entries that the log does not have. Move its data "
+            "directory aside and start it again: it will copy the leader. If it is the only replica, restore "
+            "a backup") {}
+};
+
+// A replica's results: it turns the log's entries into blocks, and shows readers views of them.
 class ResultStore {
  public:
-  // Called on any thread, with a message for another replica's store. Peer 0 is all of them.
-  using SendToPeer = std::function<void(std::uint32_t peer, Bytes message)>;
-
-  // Keeps the reference, and does not use it before on_restored or on_applied.
-  ResultStore(const std::filesystem::path& data_dir, const LogReader& log, std::size_t peer_count = 0,
-              SendToPeer send = {}, Micros upkeep_period = second);
+  // Calls `wake` on any thread when is_whole(), can_apply() or is_current() may have changed. Throws
+  // UserError.
+  explicit ResultStore(
+      const std::filesystem::path& data_dir, PeerLine peers = {}, std::function<void()> wake = [] {},
+      Micros upkeep_period = second);
   ~ResultStore();
 
-  // The collector's events. on_applied never waits for the disk.
+  // For the event loop. None waits for the disk.
+
+  // These two throw UserError if the blocks and the log do not belong together.
   void on_restored(LogIndex index, const Ledger& ledger);
+  // Only while it is whole and can apply.
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger);
+  // False while it copies the results of entries that its log does not have.
+  bool is_whole() const;
+  // False while flushes are too far behind.
+  bool can_apply() const;
+  // Whether views have all that was applied.
+  bool is_current() const;
   // Brings the view's `complete_below` up to the last entry, which otherwise it trails by up to 0.1 s.
   void refresh_completeness(const Ledger& ledger);
-  void on_peer_message(std::uint32_t peer, Bytes message);
+  // Lets the last entries be flushed although no more come. True if it did.
+  bool seal_if_idle(Micros now);
+  void set_standing(PeerStanding standing);
+  void on_peer_message(std::uint32_t peer, const Bytes& message);
 
-  // The index on disk covers the log up to here, and trails it by about a second. A restart must replay
-  // from a checkpoint at or before this entry, or from the oldest one kept if there is no such checkpoint.
-  LogIndex indexed_through() const;
-  // The same for the blocks.
+  // The entries up to this one are flushed, or due to be.
+  LogIndex sealed() const;
+  // The blocks have the entries up to this one. A restart must replay from a checkpoint at or before it, or
+  // from the oldest one kept if there is none.
   LogIndex flushed() const;
-  // Results that were final at this Unix time may go. None does before the first call.
-  void drop_final_before(Micros unix_time);
-  // Retention lets the log drop the entries before this one. 0 while results are kept for ever.
-  LogIndex droppable_before() const;
+  // Nothing is dropped before the first call.
+  void set_expiry(const Expiry& expiry);
+  // About when the oldest rounds that are kept were saved. Nothing before the first flush.
+  std::optional<Micros> kept_since() const;
 
   // For any thread.
   View view() const;
   // Returns early once final_below has passed `round`.
   View wait_for_final(Round round, Micros timeout) const;
-  // Those of these rounds that may have a reading. Where the index does not reach, any may.
+  // Those of these rounds that may have a reading. Where the blocks cannot tell, any may.
   RoundSet occupied(RoundRange rounds) const;
-  const RoundReader& reader() const;
   Turns& turns() const;
-  const Summaries& summaries() const;
-  const History& history() const;
-  // Whether the history lacks some of these rounds, which another replica has or may have.
-  bool awaits_history(const View& view, RoundRange rounds = {0, no_round}) const;
   // The recent rate at which rounds with readings became final.
   double rounds_per_s() const;
   // The same for those that the campus reached, whether or not they wait for a source.
@@ -69,10 +82,11 @@ class ResultStore {
   DiskOutlook disk_outlook() const;
   // Rises with each applied retirement.
   std::uint64_t expiries_applied() const;
-  // Why the index cannot be kept up, or nothing.
+  // What keeps the results from being whole or kept up, or nothing.
   std::string trouble() const;
 
-  // Brings the index, the summaries and retention up to date, as a thread of the store does each period.
+  // For tests and benchmarks: flushes all that was applied, and does the merges and the retention that are
+  // due.
   void keep_up();
 
  private:

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <tuple>
 
-#include "results/chapter.h"
+#include "store/cells.h"
 
 namespace grove {
 
@@ -48,7 +48,7 @@ void sum_corrections(const Timeline& timeline, Timeline::StandInRounds& stand_in
       ++sums[{range.first, range.end, campus.sensors[sensor].series}];
       timeline.namesakes->for_each(sensor, [&](SensorId id) {
         const Sensor& other = campus.sensors[id];
-        const RoundRange replaced = overlap(range, service_of(other, timeline.version_starts));
+        const RoundRange replaced = store::intersection(range, service_of(other, timeline.version_starts));
         if (!replaced.empty()) --sums[{replaced.first, replaced.end, other.series}];
       });
     }

@@ -32,6 +32,8 @@ struct View {
   std::shared_ptr<const store::Snapshot> snapshot;  // The sums. Null without a timeline.
   std::shared_ptr<const RecentChanges> changes;     // It also learns of later entries.
   Pace* pace = nullptr;                             // Of the reader, if it is a client's.
+  // If set, only the readings of these series make a round occupied.
+  std::shared_ptr<const std::vector<SeriesId>> visible;
 
   // Reads call it between short pieces of work, under no lock. Throws Cancelled.
   void step() const {
@@ -48,13 +50,6 @@ struct View {
                     complete_below && series < complete_below->size() ? (*complete_below)[series] : 0);
   }
   bool is_complete(SeriesId series, Round end) const { return end <= complete_end(series); }
-};
-
-class RoundsGone : public UserError {
- public:
-  RoundsGone(Round asked, Round first_kept)
-      : UserError("retention has dropped round " + std::to_string(asked) + "; the oldest round kept is " +
-                  std::to_string(first_kept)) {}
 };
 
 }  // namespace grove

@@ -3,27 +3,51 @@
 #include <fmt/format.h>
 
 namespace grove::store {
+namespace {
 
-std::uint64_t copy_store(const Folder& from, Folder& to, Step step) {
-  Store copy(to);
-  copy.scrub(step);
-  const Snapshot source = Snapshot::of_folder(from);
-  if (source.applied() < copy.flushed()) {
-    throw UserError(fmt::format("the copy has results up to log entry {}, and the original only up to {}",
-                                copy.flushed(), source.applied()));
+void copy_block(const Block& block, Store& copy, std::span<const std::unique_ptr<Folder>> spares) try {
+  copy.receive(block.info(), [&](absl::FunctionRef<void(ByteView)> take) { block.read_all(take); });
+} catch (const DamagedBlock&) {
+  for (; !spares.empty(); spares = spares.subspan(1)) {
+    if (const Block spare(*spares.front(), block.info()); !spare.is_damaged())
+      return copy_block(spare, copy, spares.subspan(1));
   }
+  throw;
+}
+
+}  // namespace
+
+std::uint64_t copy_store(const Snapshot& source, Folder& to,
+                         std::span<const std::unique_ptr<Folder>> spares) {
+  const Manifest& manifest = source.manifest();
+  Store copy(to);
+  if (manifest.flushed < copy.flushed()) {
+    throw UserError(fmt::format("the copy has results up to log entry {}, and the original only up to {}",
+                                copy.flushed(), manifest.flushed));
+  }
+  copy.scrub();
   std::uint64_t bytes = 0;
-  for (const BlockInfo& block : copy.lacking(source.manifest())) {
-    copy.receive(block, [&](absl::FunctionRef<void(ByteView)> take) {
-      source.flushed().find(block)->read_all([&](ByteView piece) {
-        step();
-        take(piece);
-      });
-    });
+  for (const BlockInfo& block : copy.lacking(manifest)) {
+    copy_block(*source.flushed().find(block), copy, spares);
     bytes += block.bytes;
   }
-  if (!copy.install(source.manifest())) throw UserError("something else changed the copy while it was made");
+  if (!copy.install(manifest)) throw UserError("something else changed the copy while it was made");
   return bytes;
+}
+
+std::vector<BlockInfo> salvage_store(const Snapshot& source, Folder& to) {
+  std::vector<BlockInfo> damaged;
+  for (const auto& block : source.flushed().blocks) {
+    Draft draft(to);
+    try {
+      block->read_all([&](ByteView piece) { draft.append(piece); });
+    } catch (const DamagedBlock&) {
+      damaged.push_back(block->info());
+    }
+    draft.publish(block->info().name());
+  }
+  write_manifest(to, source.manifest());
+  return damaged;
 }
 
 }  // namespace grove::store

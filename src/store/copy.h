@@ -4,9 +4,19 @@
 
 namespace grove::store {
 
-// Makes `to` hold what is flushed in `from`, which may be in use, and returns how many bytes that took.
-// Blocks that `to` has are checked and kept. If it is cut short, `to` holds what it held, or the new copy.
-// Throws UserError, as it does if `to` is ahead of `from`.
-std::uint64_t copy_store(const Folder& from, Folder& to, Step step = uninterrupted);
+// Makes `to` hold what is flushed in the source, and returns how many bytes that took. Blocks that `to` has
+// are checked and kept, and a damaged one is looked for in the spare folders. If it is cut short, `to` holds
+// what it held, or the new copy. Throws UserError, as it does if `to` is ahead of the source.
+std::uint64_t copy_store(const Snapshot& source, Folder& to,
+                         std::span<const std::unique_ptr<Folder>> spares = {});
+
+// `from` may be in use.
+inline std::uint64_t copy_store(const Folder& from, Folder& to) {
+  return copy_store(Snapshot::of_folder(from), to);
+}
+
+// The same into an empty folder, but damaged blocks are taken as they are, for their sound pages. Returns
+// them.
+std::vector<BlockInfo> salvage_store(const Snapshot& source, Folder& to);
 
 }  // namespace grove::store

@@ -100,6 +100,14 @@ std::string draft_name() {
 
 std::unique_ptr<Folder> disk_folder(fs::path path) { return std::make_unique<DiskFolder>(std::move(path)); }
 
+std::unique_ptr<Folder> make_disk_folder(const fs::path& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  require(error, "make", path);
+  storage::sync_folder(path / "..");
+  return disk_folder(path);
+}
+
 Draft::Draft(Folder& folder) : folder_(folder), name_(draft_name()), file_(folder.create(name_)) {}
 
 Draft::~Draft() {

@@ -45,6 +45,11 @@ class Folder {
 
 // The folder must exist, and have one writer at most.
 std::unique_ptr<Folder> disk_folder(std::filesystem::path path);
+// The same, but it is made if need be.
+std::unique_ptr<Folder> make_disk_folder(const std::filesystem::path& path);
+
+// Within a replica's data directory, or a backup.
+inline constexpr std::string_view folder_name = "blocks";
 
 // A file that gets its name only once it is whole and synced. It is removed if that never happens.
 class Draft {

@@ -53,10 +53,10 @@ class Levels {
   // It starts a slot of the next level, which thus takes over without a gap.
   Round kept_from(std::size_t level, const Horizon& horizon) const;
 
- private:
   // How many of rounds, minutes and hours are finer than the next level.
   std::size_t resolutions_served(std::size_t level) const;
 
+ private:
   Micros period_;
   Micros phase_;  // From midnight to the start of round 0.
   std::span<const Micros> lengths_;

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/assert.h"
-#include "store/store.h"
+#include "store/marks.h"
 #include "upgrade/old_archive.h"
 
 namespace grove::upgrade {
@@ -16,8 +16,8 @@ class BlockWriter {
     if (const Micros retention = ledger.campus()->retention; retention != 0) retention_.rounds = retention;
   }
 
-  void append(LogIndex index, Micros unix_time, absl::FunctionRef<void(store::Batch&)> fill) {
-    const bool is_taken = store_.append({index, unix_time, clock_, retention_}, fill);
+  void append(LogIndex index, Micros unix_time, Round present, absl::FunctionRef<void(store::Batch&)> fill) {
+    const bool is_taken = store_.append({index, unix_time, clock_, retention_, present}, fill);
     GROVE_ASSERT(is_taken);
     flush();
   }
@@ -49,7 +49,7 @@ void write_minutes(const old::Archive& archive, LogIndex last_index, BlockWriter
   std::vector<old::Archive::Minute> minutes;
   LogIndex index = 0;
   const auto append = [&] {
-    blocks.append(++index, 0, [&](store::Batch& batch) {
+    blocks.append(++index, 0, 0, [&](store::Batch& batch) {
       for (const auto& [round, cells] : std::exchange(minutes, {})) {
         for (SeriesId series = 0; series < cells.size(); ++series) batch.add(series, round, cells[series]);
       }
@@ -76,25 +76,32 @@ store::Horizon write_archive(const old::Archive& archive, const OldLog& log, con
   return horizon;
 }
 
+Round present_of(const old::Ledger& ledger) {
+  return std::max(ledger.final_below(), std::min(ledger.present(), ledger.readings_end()));
+}
+
 void write_entries(const OldLog& log, NetCells& cells, Round first_round, BlockWriter& blocks) {
   old::Replay replay;
   log.start(replay);
   Micros unix_time = 0;
   log.read(replay, [&](LogIndex index, const old::LogEntry& entry) {
     unix_time = entry.unix_time;
-    blocks.append(index, unix_time, [&](store::Batch& batch) {
+    blocks.append(index, unix_time, present_of(replay.ledger), [&](store::Batch& batch) {
       const auto write = [&](SeriesId series, Round round, const store::Cell& cell) {
         if (round >= first_round) batch.add(series, round, cell);
       };
       replay.ledger.apply(entry, [&](const old::Command& command) {
-        old::for_each_added(command, [&](const Partial& partial) { cells.add(index, partial, write); });
+        old::for_each_added(command, [&](const Partial& partial) {
+          cells.add(index, partial, write);
+          store::add_marks(batch, partial);
+        });
         for (const Partial& partial : old::withdrawals_of(command)) cells.withdraw(partial);
       });
       cells.end_entry(index, write);
     });
   });
   // The last may be one with which a leader opened its term.
-  blocks.append(log.last().index, unix_time, [](store::Batch&) {});
+  blocks.append(log.last().index, unix_time, present_of(replay.ledger), [](store::Batch&) {});
 }
 
 }  // namespace

@@ -47,8 +47,8 @@ void convert_replica(const fs::path& data_dir, bool has_peers) try {
     const storage::File lock = DiskLog::lock_directory(data_dir);
     settle_replacement(data_dir, old_names);
   }
-  // Opening it would use up a founder's mark.
-  if (is_empty(end_of_log(data_dir))) return;
+  // Opening an empty log would use up a founder's mark.
+  if (exists(data_dir / "blocks") || is_empty(end_of_log(data_dir))) return;
   DiskLog disk(data_dir, has_peers ? storage::OnLoss::cut : storage::OnLoss::refuse,
                {.note = [](std::string_view line) { spdlog::warn("{}", line); }});
   convert_log(data_dir, disk);

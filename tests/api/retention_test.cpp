@@ -22,7 +22,7 @@ class Queries : public testing::Test, ApiHost {
   explicit Queries(std::string_view retention = "")
       : logged(two_floors(plain_metric, 2, fmt::format(R"("round_ms": 100, {})", retention)),
                scratch_folder()) {
-    logged.store().drop_final_before(0);
+    logged.store().set_expiry({});
     logged.attach_all();
     server_.emplace(ApiSettings{}, logged.store(), static_cast<ApiHost&>(*this));
   }
@@ -37,11 +37,12 @@ class Queries : public testing::Test, ApiHost {
 
   // Reports these rounds, and has retention drop the earlier ones.
   void move_on(RoundRange rounds) {
+    logged.store().keep_up();
     logged.unix_time += 10 * second;
     logged.start_chapter();
     for (Round first = rounds.first; first < rounds.end; first += 100)
       report_all(logged, intersection({first, first + 100}, rounds));
-    logged.store().drop_final_before(logged.unix_time);
+    logged.store().set_expiry({logged.unix_time});
     logged.store().keep_up();
   }
 

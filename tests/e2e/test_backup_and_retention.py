@@ -1,12 +1,13 @@
 """Backups of a running collector, and the dropping of old results."""
-import sqlite3
-from contextlib import closing
+import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 
+from block_checks import block_files, flip_bit, total_count
 from conftest import Clusters
-from harness import Cluster, grove, small_campus, wait_until
+from harness import GROVE, Cluster, grove, sensor_names, small_campus, wait_until
 from replica_checks import (REPLICAS, data_dir, expect_results, final_below, followers, get, save,
                             segment_files, under_load)
 from site_steps import apply
@@ -18,7 +19,8 @@ def test_a_backup_taken_under_load_is_restored_while_the_relays_run(cluster: Clu
     with under_load(cluster, range(100, 400)):
         final_before_backup = final_below(cluster)
         cluster.run("backup", backup)
-    assert "already exists" in cluster.run("backup", backup, check=False).stderr
+    for other in tmp_path, data_dir(cluster, REPLICAS[0]):
+        assert "already exists" in cluster.run("backup", other, check=False).stderr
     assert "is running" in cluster.run("restore", backup, check=False).stderr
     leader = cluster.leader()
     cluster.fault("kill", leader)  # The relays then see a later term than the backup's.
@@ -126,80 +128,114 @@ def test_retention_frees_the_disk_of_a_campus_that_writes_few_entries(clusters: 
     pytest.fail("the oldest entries stay")
 
 
-def test_a_backup_takes_a_whole_archive_or_says_what_it_lacks(clusters: Clusters, tmp_path: Path) -> None:
-    cluster = clusters.up({**small_campus(), "retention_s": 1})
-    first_segments = [segment_files(cluster, replica)[0] for replica in REPLICAS]
-    with under_load(cluster, range(1000)):
-        wait_until(lambda: not any(path.exists() for path in first_segments), "the oldest entries to go")
-    cluster.down()
-    for number, replica in enumerate(REPLICAS, 1):
-        (data_dir(cluster, replica) / "archive.sqlite").rename(tmp_path / replica)
-        assert "lacks summaries" not in cluster.run("backup", tmp_path / f"whole-{number}").stdout
-        (tmp_path / replica).rename(data_dir(cluster, replica) / "archive.sqlite")
-    for replica in REPLICAS:
-        (data_dir(cluster, replica) / "archive.sqlite").unlink()
-    assert "lacks summaries" in cluster.run("backup", tmp_path / "lacking").stdout
-    assert "lacks summaries" not in cluster.run("restore", tmp_path / "whole-1").stdout
-    assert "lacks summaries" in cluster.run("restore", tmp_path / "lacking").stdout
-
-
-@pytest.mark.parametrize("has_checked_pages", [True, False])
-def test_a_backup_takes_no_damaged_archive(clusters: Clusters, tmp_path: Path,
-                                           has_checked_pages: bool) -> None:
-    cluster = clusters.up({**small_campus(), "retention_s": 1})
-    first_segments = [segment_files(cluster, replica)[0] for replica in REPLICAS]
-    with under_load(cluster, range(1000)):
-        wait_until(lambda: not any(path.exists() for path in first_segments), "the oldest entries to go")
-    cluster.down()
-    files = [data_dir(cluster, replica) / "archive.sqlite" for replica in REPLICAS]
-
-    def damage(file: Path) -> bytes:
-        whole = file.read_bytes()
-        with closing(sqlite3.connect(file)) as database:
-            (body,) = database.execute("SELECT body FROM summaries").fetchone()
-            dump = "".join(database.iterdump())
-        if not has_checked_pages:  # As release 0.4.0 wrote it.
-            file.unlink()
-            with closing(sqlite3.connect(file)) as database:
-                database.executescript(dump + "PRAGMA user_version = 1;")
-        file.write_bytes(file.read_bytes().replace(body, body[:-1] + bytes([body[-1] ^ 1])))
-        return whole
-
-    for number, file in enumerate(files):
-        whole = damage(file)
-        assert "Warning" not in cluster.run("backup", tmp_path / f"whole-{number}").stdout
-        file.write_bytes(whole)
-    for file in files:
-        damage(file)
-    assert "is damaged" in cluster.run("backup", tmp_path / "damaged", check=False).stderr
-    assert not list(tmp_path.glob("damaged*"))
-
-
-def test_a_flipped_bit_in_a_backups_archive_does_not_stop_the_restore(clusters: Clusters,
-                                                                      tmp_path: Path) -> None:
+def test_retention_frees_the_disk_behind_a_reading_far_ahead(clusters: Clusters) -> None:
     cluster = clusters.up({**small_campus(), "retention_s": 1}, "--replicas", 1)
     first_segment = segment_files(cluster, REPLICAS[0])[0]
+    verdicts = cluster.send((20_000, name, 1) for name in sensor_names(cluster.campus()))
+    assert set(verdicts.values()) == {"saved"}
+    with under_load(cluster, range(100, 1100)):
+        pass
+    wait_until(lambda: not first_segment.exists(), "the oldest entries to go", timeout_s=5)
+    blocks = data_dir(cluster, REPLICAS[0]) / "blocks"
+    wait_until(lambda: min(int(file.name.split("-")[1]) for file in blocks.glob("0-*.block")) > 500,
+               "the oldest rounds to go", timeout_s=5)
+
+
+def stopped_with_a_cut_log(clusters: Clusters, count: int) -> Cluster:
+    """It has 1,000 rounds."""
+    cluster = clusters.up({**small_campus(), "retention_s": 1}, "--replicas", count)
     with under_load(cluster, range(1000)):
-        wait_until(lambda: not first_segment.exists(), "the oldest entries to go")
+        early = [segment_files(cluster, replica)[-1] for replica in REPLICAS[:count]]
+        wait_until(lambda: not any(path.exists() for path in early), "the oldest entries to go")
     cluster.down()
+    return cluster
+
+
+def test_a_backup_takes_sound_blocks_from_any_replica_or_fails(clusters: Clusters, tmp_path: Path) -> None:
+    cluster = stopped_with_a_cut_log(clusters, 3)
+    folders = [data_dir(cluster, replica) for replica in REPLICAS]
+    cluster.up()
+    wait_until(lambda: not any(get(cluster, name, "/v1/results?from=999") for name in REPLICAS), "retention")
+    wait_until(lambda: len({tuple(file.name for file in block_files(folder)) for folder in folders}) == 1,
+               "the same files everywhere")
+    cluster.down()
+    shared = set.intersection(*({file.name for file in block_files(folder)} for folder in folders))
+    files = [folder / "blocks" / max(shared) for folder in folders]
+    for number, file in enumerate(files):
+        flip_bit(file)
+        cluster.run("backup", tmp_path / f"whole-{number}")
+        flip_bit(file)
+        assert (tmp_path / f"whole-{number}/blocks" / file.name).read_bytes() == file.read_bytes()
+    for file in files:
+        flip_bit(file)
+    assert "are damaged" in cluster.run("backup", tmp_path / "failed", check=False).stderr
+    for folder in folders:
+        shutil.rmtree(folder / "blocks")
+    assert "is not whole" in cluster.run("backup", tmp_path / "failed", check=False).stderr
+    assert not list(tmp_path.glob("failed*"))
+
+
+def test_a_flipped_bit_in_a_backups_block_does_not_stop_the_restore(clusters: Clusters,
+                                                                    tmp_path: Path) -> None:
+    cluster = stopped_with_a_cut_log(clusters, 1)
     cluster.run("backup", tmp_path / "backup")
-    file = tmp_path / "backup/archive.sqlite"
-    with closing(sqlite3.connect(file)) as database:
-        (body,) = database.execute("SELECT body FROM summaries").fetchone()
-    file.write_bytes(file.read_bytes().replace(body, body[:-1] + bytes([body[-1] ^ 1])))
-    assert "lacks summaries" in cluster.run("restore", tmp_path / "backup").stdout
+    file = block_files(tmp_path / "backup")[-1]
+    flip_bit(file)
+    assert f"{file.name} is damaged" in cluster.run("restore", tmp_path / "backup").stdout
     cluster.up()
     save(cluster, range(1000, 1010))
-
-
-def test_a_backup_that_fails_at_its_archive_leaves_nothing_to_restore(clusters: Clusters,
-                                                                      tmp_path: Path) -> None:
-    cluster = clusters.up(None, "--replicas", 1)
-    save(cluster, range(10))
+    wait_until(lambda: f"{file.name} is damaged" in cluster.run("status", check=False).stdout, "word of it")
+    shutil.rmtree(tmp_path / "backup/blocks")
     cluster.down()
-    (data_dir(cluster, REPLICAS[0]) / "archive.sqlite").write_text("This is no database. " * 100)
-    assert cluster.run("backup", tmp_path / "backup", check=False).returncode != 0
-    assert not list(tmp_path.glob("backup*"))
+    assert "is not whole" in cluster.run("restore", tmp_path / "backup", check=False).stderr
+
+
+def test_a_later_backup_adds_to_the_earlier_one_of_the_same_history(clusters: Clusters,
+                                                                    tmp_path: Path) -> None:
+    campus = {**small_campus(), "round_ms": 3_600_000, "retention_s": 1, "origin": "2020-01-01T00:00:00Z",
+              "minute_retention_s": 3600, "hour_retention_s": 3600}  # For short partitions.
+    cluster, backup = clusters.up(campus, "--replicas", 1), tmp_path / "backup"
+    files = []
+    for end in 200, 400, 600:
+        save(cluster, range(end - 200, end))
+        wait_until(lambda: not get(cluster, REPLICAS[0], f"/v1/results?from={end - 1}"), "a flush")
+        cluster.run("backup", backup)
+        files.append({(file.name, file.stat().st_mtime_ns) for file in block_files(backup)})
+    assert files[1] & files[2] and files[2] - files[1]
+
+    stranger = clusters.up(campus, "--replicas", 1)
+    save(stranger, range(1))
+    assert "another deployment" in stranger.run("backup", backup, check=False).stderr
+    cluster.down()
+    cluster.run("restore", backup)
+    cluster.up()
+    assert total_count(cluster, REPLICAS[0]) == 6 * 600
+    assert "a restore or an override" in cluster.run("backup", backup, check=False).stderr
+
+
+def test_a_backup_that_is_killed_at_any_rename_is_the_old_one_or_the_new(clusters: Clusters,
+                                                                         tmp_path: Path) -> None:
+    cluster = stopped_with_a_cut_log(clusters, 1)
+    cluster.run("backup", tmp_path / "old")
+    cluster.up()
+    with under_load(cluster, range(1000, 2000)):
+        pass
+    cluster.down()
+    copies: list[Path] = []
+    while True:
+        copies.append(shutil.copytree(tmp_path / "old", tmp_path / f"copy-{len(copies)}"))
+        if subprocess.run(["strace", "-o", "/dev/null", "-e", f"inject=rename:signal=KILL:when={len(copies)}",
+                           GROVE, "backup", copies[-1], "--dir", cluster.dir]).returncode == 0:
+            break
+        assert len(copies) < 100
+        cluster.run("backup", shutil.copytree(copies[-1], tmp_path / f"resumed-{len(copies)}"))
+    counts = []
+    for copy in copies[:3] + copies[-7:]:  # Those between differ only in blocks that no manifest lists.
+        cluster.run("restore", copy)
+        cluster.up()
+        counts.append(total_count(cluster, REPLICAS[0]))
+        cluster.down()
+    assert counts == sorted(counts) and set(counts) == {6000, 12_000}
 
 
 def test_each_restore_puts_aside_what_it_replaces(clusters: Clusters, tmp_path: Path) -> None:

@@ -152,7 +152,11 @@ def test_a_replica_that_has_lost_only_its_log_files_founds_nothing(clusters: Clu
     assert set(outcome()) == {"no replica holds a log"}
 
     stop_all(machines)
-    grove("bootstrap", "collector-1", "--settings", machines.root / "1/settings.json")
+    bootstrap = ("bootstrap", "collector-1", "--settings", machines.root / "1/settings.json")
+    assert "keeps results of the earlier history" in grove(*bootstrap, check=False).stderr
+    for blocks in list(machines.root.rglob("blocks")):
+        shutil.rmtree(blocks)
+    grove(*bootstrap)
     for name in machines.processes:
         machines.restart(name)
     site.send_and_check(range(3))

@@ -94,12 +94,12 @@ def test_a_tag_that_joins_group_by_keeps_its_history(clusters: Clusters) -> None
 
 
 @needs_tracing
-def test_a_failed_sync_of_the_archive_counts_nothing_twice(clusters: Clusters, cleanup: ExitStack) -> None:
+def test_a_failed_sync_of_the_blocks_counts_nothing_twice(clusters: Clusters, cleanup: ExitStack) -> None:
     site = clusters.up({**small_campus(), "retention_s": 1}, "--replicas", 1)
     with under_load(site, range(1500)):
         wait_until(lambda: not get(site, REPLICAS[0], FIRST_ROUND), "retention to begin")
-        # A commit syncs the folder for its new journal, and again for the journal's removal.
-        trace = inject(cleanup, site.nodes()[REPLICAS[0]]["pid"], data_dir(site, REPLICAS[0]),
+        # A commit syncs the folder for its new blocks, and again for its manifest.
+        trace = inject(cleanup, site.nodes()[REPLICAS[0]]["pid"], data_dir(site, REPLICAS[0]) / "blocks",
                        "fsync,fdatasync", "error=EIO:when=2")
     end = 1500
     for _ in range(2):
@@ -112,18 +112,18 @@ def test_a_failed_sync_of_the_archive_counts_nothing_twice(clusters: Clusters, c
 
 
 @needs_tracing
-def test_no_answer_counts_twice_while_the_archive_cannot_sync(clusters: Clusters, cleanup: ExitStack) -> None:
+def test_no_answer_counts_twice_while_the_blocks_cannot_sync(clusters: Clusters, cleanup: ExitStack) -> None:
     site = clusters.up({**small_campus(), "retention_s": 1}, "--replicas", 1)
     with under_load(site, range(1500)):
         wait_until(lambda: not get(site, REPLICAS[0], FIRST_ROUND), "retention to begin")
-        trace = inject(cleanup, site.nodes()[REPLICAS[0]]["pid"], data_dir(site, REPLICAS[0]),
+        trace = inject(cleanup, site.nodes()[REPLICAS[0]]["pid"], data_dir(site, REPLICAS[0]) / "blocks",
                        "fsync,fdatasync", "error=EIO:when=2+")
     end = 1500
     while "INJECTED" not in trace.read_text():
         end += 1
         assert end < 10_000
         save(site, range(end - 1, end))
-    wait_until(lambda: "archive.sqlite" in site.run("status", check=False).stdout, "word of the failure")
+    wait_until(lambda: " results: cannot sync" in site.run("status", check=False).stdout, "word of it")
     assert sum(row["count"] for row in final_rows(site, 0, end, "--window", "all")) == 6 * end
 
 

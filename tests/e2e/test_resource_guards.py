@@ -99,17 +99,9 @@ def test_results_are_private_in_a_directory_that_is_not(clusters: Clusters, clea
     site = clusters.prepare()
     site.dir.mkdir()
     site.up("--replicas", 1)
-
-    def modes() -> set[int]:
-        return {file.stat().st_mode & 0o777 for file in site.dir.rglob("*.sqlite*")
-                if "journal" not in file.name}
     site.send_and_check(range(3))
-    assert modes() == {0o600}
     site.down()
-    for file in site.dir.rglob("*.sqlite*"):
-        file.chmod(0o644)  # As an earlier release left them.
-    site.up()
-    wait_until(lambda: modes() == {0o600}, "the files to be private again")
+    assert {file.stat().st_mode & 0o777 for file in site.dir.glob("data/*/blocks/*")} == {0o600}
 
 
 def test_a_list_of_sensors_keeps_to_the_memory_limit(clusters: Clusters) -> None:

@@ -68,10 +68,10 @@ def test_a_replica_with_no_majority_gives_its_status_but_no_results(cluster: Clu
     assert text.count("does not answer") == 2 and "cannot reach replica" in text
 
 
-def test_a_lost_index_and_an_empty_disk_give_the_same_results(cluster: Cluster) -> None:
+def test_lost_blocks_and_an_empty_disk_give_the_same_results(cluster: Cluster) -> None:
     cluster.send_and_check(range(2000))
     rows = cluster.results()
-    for part in ["results", ""]:
+    for part in ["blocks", ""]:
         cluster.fault("kill", "collector-2")
         shutil.rmtree(Path(cluster.nodes()["collector-2"]["data_dir"]) / part)
         cluster.run("start", "collector-2")
@@ -103,7 +103,7 @@ def test_rounds_past_retention_are_said_to_be_gone(clusters: Clusters) -> None:
     assert cluster.results()[0]["round"] == 100
 
 
-def test_minutes_outlive_retention_a_lost_index_an_empty_disk_and_a_restore(
+def test_minutes_outlive_retention_lost_blocks_an_empty_disk_and_a_restore(
         clusters: Clusters, tmp_path: Path) -> None:
     cluster = clusters.up({**small_campus(), "round_ms": 1000, "retention_s": 3})
     oldest_segment = min((Path(cluster.nodes()["collector-1"]["data_dir"]) / "log").glob("*.log"))
@@ -122,7 +122,7 @@ def test_minutes_outlive_retention_a_lost_index_an_empty_disk_and_a_restore(
         wait_until(listed, "the minutes of the dropped rounds")
 
     expect_minutes(cluster.api_urls()[0])
-    for part in ["results", ""]:
+    for part in ["blocks", ""]:
         cluster.fault("kill", "collector-2")
         shutil.rmtree(Path(cluster.nodes()["collector-2"]["data_dir"]) / part)
         cluster.run("start", "collector-2")

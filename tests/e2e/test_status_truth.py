@@ -75,7 +75,7 @@ def test_sites_that_are_away_are_summed_up_and_listed(clusters: Clusters, cleanu
     wait_until(lambda: len(cluster.status()["rounds"]["absent"]) == 6, "the sites to be missed", 60)
     text = cluster.run("status").stdout
     assert "Rounds wait for 5 sites with 12 sensors." in text and "5 sites away since 20" in text
-    assert "until retention frees as much" not in text
+    assert "until retention frees as much" in text  # It does not wait for them.
     listed = cluster.run("status", "--away").stdout
     assert listed.count("\n") == 5 and "b4: 2 of 2 segments, 4 sensors\n" in listed
 

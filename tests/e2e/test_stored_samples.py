@@ -46,7 +46,8 @@ def check_results(site: Cluster, folder: Path) -> int:
 
 
 def test_a_replica_and_a_spool_open_whole(stopped: Cluster, tmp_path: Path, cleanup: ExitStack) -> None:
-    assert all(list(tmp_path.glob(f"replica/{folder}/*")) for folder in ("log", "checkpoints", "results"))
+    folders = {file.parent.name for file in tmp_path.glob("replica/*/*")}
+    assert folders >= {"log", "checkpoints"} and folders & {"results", "blocks"}
     shutil.move(tmp_path / "replica", stopped.dir / "data/collector-1")
     stopped.up()
     check_results(stopped, tmp_path)

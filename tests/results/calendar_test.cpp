@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "results/chapter.h"
-
 namespace grove {
 namespace {
 

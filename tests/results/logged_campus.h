@@ -14,23 +14,22 @@
 namespace grove {
 
 // A real ledger and result store over a log in memory, with no network.
-class LoggedCampus : public LogReader {
+class LoggedCampus {
  public:
   // A sensor's steps in a round, or nothing for a skip.
   using ValueOf = std::function<std::optional<std::uint64_t>(SensorId, Round)>;
 
-  // The store's thread reads the log and empties caches, which a test must not meet by chance.
+  // A test must not meet retention or a merge by chance.
   static constexpr Micros no_upkeep = 86'400 * second;
 
   LoggedCampus(Campus campus, std::filesystem::path folder, Micros upkeep_period = no_upkeep)
       : folder_(std::move(folder)), upkeep_period_(upkeep_period) {
     std::filesystem::remove_all(folder_);
-    store_.emplace(folder_, *this, 2, outbox(), upkeep_period_);
     if (campus.retention != 0) retained_from_ = EventLoop::unix_time() - campus.retention;
-    store_->drop_final_before(retained_from_);
+    open();
     commit({SetCampus{std::make_shared<Campus>(std::move(campus))}});
   }
-  ~LoggedCampus() override {
+  ~LoggedCampus() {
     store_.reset();
     std::filesystem::remove_all(folder_);
   }
@@ -44,9 +43,7 @@ class LoggedCampus : public LogReader {
 
   void commit(const std::vector<Command>& commands) {
     last_index_ += 2;  // Consensus keeps entries of its own in between.
-    std::unique_lock lock(mutex_);
     const Bytes& entry = entries_[last_index_] = writer_.write(1, unix_time, commands);
-    lock.unlock();
     apply(last_index_, entry);
   }
   void start_chapter() { writer_ = {}; }
@@ -147,10 +144,8 @@ class LoggedCampus : public LogReader {
       const std::optional<Checkpoint>& from,
       const std::function<void(const std::filesystem::path&)>& tamper = [](const auto&) {}) {
     store_.reset();
-    tamper(folder_ / "results");
-    store_.emplace(folder_, *this, 2, outbox(), upkeep_period_);
-    store_->drop_final_before(retained_from_);
-    indexed_at_start = store_->indexed_through();
+    tamper(folder_ / "blocks");
+    open();
     ledger_ = from ? from->ledger : Ledger();
     if (from) {
       ByteReader in(from->reader);
@@ -163,43 +158,16 @@ class LoggedCampus : public LogReader {
   }
   // As an operator's override does. Restart from that checkpoint next.
   void cut_log_after(const Checkpoint& checkpoint) {
-    const std::lock_guard lock(mutex_);
     entries_.erase(entries_.upper_bound(last_index_ = checkpoint.index), entries_.end());
     start_chapter();
   }
-  // What the store has sent to other replicas since the last call.
-  std::vector<Bytes> take_sent() {
-    const std::lock_guard lock(mutex_);
-    return std::exchange(sent_, {});
-  }
-  void cut_log_before(LogIndex index) {
-    const std::lock_guard lock(mutex_);
-    entries_.erase(entries_.begin(), entries_.lower_bound(first_index_ = index));
-  }
 
-  LogIndex first_index() const override { return first_index_; }
-  bool read(LogIndex first, LogIndex end, const Visit& visit) const override {
-    const std::lock_guard lock(mutex_);
-    if (first < first_index_) return false;
-    for (auto entry = entries_.lower_bound(first); entry != entries_.lower_bound(end); ++entry) {
-      ++entries_read;
-      if (entry->first == damaged_entry) throw DamagedEntry(entry->first);
-      visit(entry->first, entry->second);
-    }
-    return true;
-  }
-
-  Micros unix_time = 1'700'000'003'217'000;  // On no boundary of a summary.
-  LogIndex indexed_at_start = 0;
-  std::atomic<LogIndex> damaged_entry = 0;
-  mutable std::atomic<std::size_t> entries_read = 0;
+  Micros unix_time = 1'700'000'003'217'000;  // On no boundary of a slot.
 
  private:
-  ResultStore::SendToPeer outbox() {
-    return [this](std::uint32_t, Bytes message) {
-      const std::lock_guard lock(mutex_);
-      sent_.push_back(std::move(message));
-    };
+  void open() {
+    store_.emplace(folder_, PeerLine(), [] {}, upkeep_period_);
+    store_->set_expiry({retained_from_});
   }
   std::uint64_t token_of(SegmentId segment) const {
     return segment + 1 + (std::uint64_t{ledger_.campus()->version} << 32);
@@ -224,20 +192,18 @@ class LoggedCampus : public LogReader {
       }
     }
     ledger_.finish_entry(entry.opens_chapter, entry.unix_time);
+    if (!store_->can_apply()) store_->keep_up();
     store_->on_applied(applied, entry, ledger_);
   }
 
   std::filesystem::path folder_;
   Micros upkeep_period_;
-  mutable std::mutex mutex_;
   std::map<LogIndex, Bytes> entries_;
-  std::atomic<LogIndex> first_index_ = 1;
   LogIndex last_index_ = 0;
   EntryWriter writer_;
   EntryReader reader_;
   Ledger ledger_;
   std::map<SegmentId, std::uint64_t> incarnations_;
-  std::vector<Bytes> sent_;
   Micros retained_from_ = 0;
   std::optional<ResultStore> store_;
 };

@@ -213,12 +213,12 @@ TEST_F(OpenRounds, StraySkipsHideNoRoundFromAReplicaThatStartsAtACheckpoint) {
   logged.report(0, {0, 10}, mixed_value);
   logged.attach(1, stray, true);
   logged.report(1, {stray, stray + 1}, [](SensorId, Round) { return std::nullopt; });
+  logged.store().keep_up();
   const LoggedCampus::Checkpoint base = logged.checkpoint();
   logged.start_chapter();
   logged.report(0, {10, 20}, [](SensorId, Round) { return 1; });
-  logged.cut_log_before(base.index + 1);
-  logged.restart(base, [](const auto& index) { std::filesystem::remove_all(index); });
-  EXPECT_EQ(logged.view().first_round, 10);
+  logged.restart(base);
+  EXPECT_EQ(logged.view().first_round, 0);
   EXPECT_EQ(total({10, 20})[0].count, 30);
 }
 

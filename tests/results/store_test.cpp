@@ -6,6 +6,11 @@
 namespace grove {
 namespace {
 
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+void lose(const std::filesystem::path& blocks) { remove_all(blocks); }
+
 class Store : public testing::Test {
  protected:
   Store() { logged.attach_all(); }
@@ -13,7 +18,7 @@ class Store : public testing::Test {
   LoggedCampus logged{two_floors(), scratch_folder()};
 };
 
-TEST_F(Store, ReplaysFromAnyCheckpointThatItHasIndexed) {
+TEST_F(Store, ReplaysFromAnyCheckpointThatItHasFlushed) {
   std::vector<LoggedCampus::Checkpoint> checkpoints;
   for (Round first = 0; first < 6000; first += 1000) {
     report_untidily(logged, {first, first + 1000}, first);
@@ -23,70 +28,101 @@ TEST_F(Store, ReplaysFromAnyCheckpointThatItHasIndexed) {
   for (const std::size_t i : {5, 0, 3, 3, 1}) {
     logged.store().keep_up();
     logged.restart(checkpoints[i]);
-    EXPECT_EQ(logged.indexed_at_start, checkpoints.back().index);
+    EXPECT_EQ(logged.store().flushed(), checkpoints.back().index);
     expect_exact(logged, {0, 6000});
   }
 }
 
-TEST_F(Store, RebuildsAnIndexThatIsLostOrDamaged) {
+TEST_F(Store, MakesLostBlocksAgainFromAWholeLog) {
   report_untidily(logged, {0, 3000}, 3);
   logged.store().keep_up();
-  logged.restart({}, [](const auto& folder) { std::filesystem::remove_all(folder); });
-  EXPECT_EQ(logged.indexed_at_start, 0);
-  expect_exact(logged, {0, 3000});
-
-  logged.store().keep_up();
-  logged.restart(
-      {}, [](const auto& folder) { std::ofstream(folder / "index.sqlite") << std::string(9999, 'x'); });
-  EXPECT_EQ(logged.indexed_at_start, 0);
-  logged.store().keep_up();
+  logged.restart({}, lose);
   expect_exact(logged, {0, 3000});
 }
 
-TEST_F(Store, NeverShowsPartOfARoundAfterACopyOfACutLog) {
+TEST_F(Store, WithoutPeersRefusesToStartWithoutItsResults) {
   report_all(logged, {0, 100});
-  logged.report(0, {100, 150}, mixed_value);
+  logged.store().keep_up();
   const LoggedCampus::Checkpoint cut = logged.checkpoint();
-  logged.report(1, {100, 160}, mixed_value);  // In a chapter whose start is gone.
-  logged.start_chapter();
-  logged.report(0, {150, 160}, mixed_value);
-  report_untidily(logged, {160, 3000}, 4);
-  for (const bool index_is_lost : {false, true}) {
+  const auto ruin = [](const auto& blocks) { std::ofstream(blocks / "manifest") << std::string(999, 'x'); };
+  EXPECT_THAT([&] { logged.restart(cut, ruin); }, ThrowsMessage<UserError>(HasSubstr("manifest")));
+  EXPECT_THAT([&] { logged.restart(cut, lose); }, ThrowsMessage<UserError>(HasSubstr("lacks the results")));
+}
+
+TEST_F(Store, ShowsNothingOfBlocksThatAreAheadAndRefusesAnotherLog) {
+  report_all(logged, {0, 100});
+  const LoggedCampus::Checkpoint fork = logged.checkpoint();
+  report_all(logged, {100, 200});
+  logged.store().keep_up();
+  logged.cut_log_after(fork);
+  logged.restart(fork);
+  logged.unix_time += second;
+  logged.report(0, {100, 110}, mixed_value);
+  EXPECT_FALSE(logged.store().is_current());
+  EXPECT_EQ(logged.view().snapshot, nullptr);
+  EXPECT_THROW(logged.report(1, {100, 110}, mixed_value), ResultsAhead);
+}
+
+class Retention : public testing::Test {
+ protected:
+  Retention() {
+    logged.store().set_expiry({});
+    logged.attach_all();
+  }
+
+  static constexpr Round hour = 3600;
+
+  // Returns the time just after.
+  Micros pass_an_hour(std::initializer_list<SegmentId> present) {
+    logged.unix_time += hour * second;
+    for (const Round end = next + hour; next < end; next += 900) {
+      for (const SegmentId segment : present) logged.report(segment, {next, next + 900}, mixed_value);
+    }
     logged.store().keep_up();
-    logged.cut_log_before(cut.index + 1);
-    logged.restart(cut, [&](const auto& folder) {
-      if (index_is_lost) std::filesystem::remove_all(folder);
-    });
+    return logged.unix_time + 1;
+  }
+  void expire(const Expiry& expiry) {
+    logged.store().set_expiry(expiry);
     logged.store().keep_up();
-    EXPECT_EQ(logged.view().first_round, 160);
-    EXPECT_THROW(list(logged, {159, 200}), store::RoundsDropped);
-    expect_exact(logged, {160, 3000});
+  }
+  bool has(RoundRange rounds) try {
+    return total_of(logged.view(), rounds) == true_totals(rounds);
+  } catch (const store::RoundsDropped&) {
+    return false;
+  }
+
+  LoggedCampus logged{
+      two_floors(plain_metric, 2,
+                 R"("round_ms": 1000, "origin": "2023-11-14T22:00:00Z", "retention_s": 3600,)"),
+      scratch_folder()};
+  Round next = 0;
+};
+
+TEST_F(Retention, DoesNotWaitForASiteWhoseBacklogThenCountsInWhatIsKept) {
+  const Micros after_first = pass_an_hour({0});
+  pass_an_hour({0});
+  const std::size_t blocks = logged.view().snapshot->manifest().blocks.size();
+  expire({after_first});
+  EXPECT_EQ(logged.view().final_below, 0);
+  EXPECT_LT(logged.view().snapshot->manifest().blocks.size(), blocks);
+
+  for (Round first = 0; first < next; first += 900) logged.report(1, {first, first + 900}, mixed_value);
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_THROW(list(logged, {hour - 1, next}), store::RoundsDropped);
+    expect_exact(logged, {hour, next});
+    EXPECT_TRUE(has({0, next}) && has({60, 120}));
+    logged.store().keep_up();
+    logged.restart(logged.checkpoint());
   }
 }
 
-TEST(Retention, DropsOldFinalRoundsAndKeepsOpenOnes) {
-  LoggedCampus logged(
-      two_floors(R"("min": -40, "max": 125, "resolution": 0.01)", 2, R"("retention_s": 3600,)"),
-      scratch_folder());
-  logged.attach_all();
-  report_untidily(logged, {0, 1000}, 5);
-  logged.start_chapter();
-  logged.report(0, {1000, 1500}, mixed_value);
-  const LogIndex holds_open_rounds = logged.view().applied;
-  logged.unix_time = EventLoop::unix_time();
-  logged.start_chapter();
-  logged.report(1, {1000, 1500}, mixed_value);
-  report_untidily(logged, {1500, 3000}, 6);
-  const LoggedCampus::Checkpoint checkpoint = logged.checkpoint();
-  logged.store().keep_up();
-
-  EXPECT_EQ(logged.store().droppable_before(), holds_open_rounds);
-  logged.cut_log_before(holds_open_rounds);
-  for (int start = 0; start < 2; ++start) {
-    EXPECT_THROW(list(logged, {999, 2000}), store::RoundsDropped);
-    EXPECT_THROW(total_of(logged.view(), {1, 2000}), store::RoundsDropped);
-    expect_exact(logged, {1000, 3000});
-    logged.restart(checkpoint);
+TEST_F(Retention, KeepsEachResolutionForItsOwnTime) {
+  const std::array times{pass_an_hour({0, 1}), pass_an_hour({0, 1}), pass_an_hour({0, 1}),
+                         pass_an_hour({0, 1})};
+  expire({times[2], times[1], times[0]});
+  for (const auto [first, length] : {std::pair<Round, Round>(3 * hour, 1), {2 * hour, 60}, {hour, hour}}) {
+    EXPECT_TRUE(has({first, first + length})) << length;
+    EXPECT_THROW(total_of(logged.view(), {first - length, first}), store::RoundsDropped) << length;
   }
 }
 

@@ -192,21 +192,22 @@ TEST_F(LogFolder, IsReadByOtherThreadsWhileItGrows) {
 
 TEST_F(LogFolder, IsCopiedWhileInUse) {
   write_four_segments();
-  EXPECT_EQ(back_up_log(data_dir, root / "backup").index, 400);
-  EXPECT_THAT([&] { back_up_log(data_dir, root / "backup"); }, ThrowsMessage<UserError>(HasSubstr("exists")));
+  EXPECT_EQ(copy_log({&data_dir, 1}, root / "backup").last.index, 400);
+  EXPECT_THAT([&] { copy_log({&data_dir, 1}, root / "backup"); },
+              ThrowsMessage<UserError>(HasSubstr("exists")));
   data_dir = root / "restored";
   namespace fs = std::filesystem;
   for (const auto& file : fs::recursive_directory_iterator(root / "backup")) {
     if (file.is_regular_file()) permissions(file, fs::perms::owner_read);
   }
-  restore_log(root / "backup", data_dir, 99);
+  copy_log(std::array{root / "backup"}, data_dir, 99);
   for (const auto& file : fs::recursive_directory_iterator(data_dir))
     EXPECT_NE(file.status().permissions() & fs::perms::owner_write, fs::perms::none) << file;
   reopen();
   EXPECT_EQ(log->term(), 99);
   expect_readable(2, 401);
   flip_byte(segment(101), 10);
-  EXPECT_THAT([&] { back_up_log(data_dir, root / "second"); },
+  EXPECT_THAT([&] { copy_log({&data_dir, 1}, root / "second"); },
               ThrowsMessage<UserError>(HasSubstr("entry 101")));
   EXPECT_FALSE(exists(root / "second"));
 }

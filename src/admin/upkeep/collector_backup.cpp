@@ -1,19 +1,21 @@
 #include "admin/upkeep/collector_backup.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <functional>
 #include <set>
 
+#include "admin/upkeep/backup_folder.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
+#include "io/net/event_loop.h"
 #include "io/storage/backup.h"
 #include "io/storage/disk_log.h"
 #include "nodes/api/api_client.h"
+#include "nodes/api/phrases.h"
 #include "nodes/replica/override.h"
 #include "protocol/ledger/ledger.h"
-#include "results/archive.h"
-#include "results/chapter.h"
 
 namespace grove {
 namespace {
@@ -36,25 +38,6 @@ void move_contents(const fs::path& from, const fs::path& to, const fs::path& exc
     create_directories(to);
     rename(path, to / name);
   }
-}
-
-// The rounds whose readings retention has cut from the log.
-RoundRange dropped_rounds(const fs::path& data_dir) {
-  DiskLog log(data_dir, storage::OnLoss::refuse);
-  const std::optional<Checkpoint> base = log.load_checkpoint(log.base().index);
-  if (!base) return {};
-  Ledger ledger;
-  ByteReader in(base->state);
-  ledger.load_checkpoint(in);
-  return {0, ledger.readings_end()};
-}
-
-bool archive_holds(const fs::path& folder, RoundRange dropped) {
-  if (dropped.empty()) return true;
-  const Archive archive(folder);
-  archive.check();
-  const std::vector<RoundRange> held = archive.held();
-  return !held.empty() && overlap(held.front(), dropped) == dropped;
 }
 
 // The first that fits, from the newest checkpoint on, or else the last. Null if the log has none.
@@ -99,42 +82,30 @@ void require_own_backup(const ReplicaSettings& replica, const fs::path& restored
   };
   const std::shared_ptr<const Campus> theirs = a_campus_of(restored, fits);
   if (!theirs || fits(*theirs)) return;
-  remove_all(restored);
   throw UserError(fmt::format(
       R"(this backup is of another deployment, "{}": its collector, round_ms, origin or all its sensors differ)",
       theirs->name));
 }
 
-// One with a damaged page is taken as it is, for its other summaries.
-void restore_archive(const fs::path& backup, const fs::path& folder) try {
-  Archive::copy(backup, folder);
-} catch (const MalformedInput&) {
-  copy_writable(backup / Archive::file_name, folder / Archive::file_name);
-  storage::File(folder / Archive::file_name, storage::File::Mode::read).sync();
-}
-
-// Returns whether the backup has the summaries of all dropped rounds.
-bool restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term) {
+// Returns the names of the backup's damaged blocks.
+std::vector<std::string> restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term) {
   const fs::path& data_dir = replica.data_dir;
   const storage::File lock = DiskLog::lock_directory(data_dir);
   const fs::path restored = data_dir / "restored";
   remove_all(restored);
-  remove_all(data_dir / "restored.unfinished");
-  restore_log(backup, restored, term);
-  require_own_backup(replica, restored);
-  restore_archive(backup, restored);
-  const RoundRange dropped = dropped_rounds(restored);
-  bool has_all_minutes = false;
+  std::vector<std::string> damaged;
   try {
-    has_all_minutes = archive_holds(restored, dropped);
-  } catch (const MalformedInput&) {
-    has_all_minutes = false;  // The backup may be all that is left, and its other summaries are good.
+    damaged = unpack_backup(backup, restored, term);
+    require_own_backup(replica, restored);
+  } catch (const std::runtime_error&) {
+    remove_all(restored);
+    throw;
   }
   move_contents(data_dir, aside_folder(replica, term), restored);
   move_contents(restored, data_dir, {});
   remove_all(restored);
   storage::sync_folder(data_dir);
-  return has_all_minutes;
+  return damaged;
 }
 
 // Why the replica may lack saved readings. It answers a read only once it holds all that was committed.
@@ -152,48 +123,26 @@ std::optional<std::string> why_it_may_be_behind(const ReplicaSettings& replica) 
   }
 }
 
-// Copies the first archive that has every dropped round, or else the source's. Returns whether one had.
-// Throws if that leaves a damaged one.
-bool back_up_archive(std::span<const ReplicaSettings> replicas, const ReplicaSettings& source,
-                     const fs::path& backup) {
-  const RoundRange dropped = dropped_rounds(backup);
-  const auto copy_is_whole = [&](const ReplicaSettings& replica) {
-    fs::remove(backup / Archive::file_name);
-    Archive::copy(replica.data_dir, backup);
-    return archive_holds(backup, dropped);
-  };
-  const auto is_sound_and_whole = [&](const ReplicaSettings& replica) {
-    try {
-      return copy_is_whole(replica);
-    } catch (const MalformedInput&) {
-      return false;
-    }
-  };
-  return is_sound_and_whole(source) || std::ranges::any_of(replicas, is_sound_and_whole) ||
-         copy_is_whole(source);
-}
-
 }  // namespace
 
 std::string back_up_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
+  raise_descriptor_limit();
+  std::vector<fs::path> data_dirs;
   std::vector<LogPosition> ends;
-  for (const ReplicaSettings& replica : replicas) ends.push_back(end_of_log(replica.data_dir));
+  for (const ReplicaSettings& replica : replicas)
+    ends.push_back(end_of_log(data_dirs.emplace_back(replica.data_dir)));
   const ReplicaSettings& source = replicas[std::ranges::max_element(ends) - ends.begin()];
   const bool may_miss_every_majority = replicas.size() == 1 && source.count > 1;
   const std::optional<std::string> doubt =
       may_miss_every_majority ? why_it_may_be_behind(source) : std::nullopt;
-  bool has_all_minutes = false;
-  // After the log, so that it has all that retention took from that.
-  const LogPosition last = back_up_log(source.data_dir, backup, [&](const fs::path& copy) {
-    has_all_minutes = back_up_archive(replicas, source, copy);
-  });
+  BackupFolder folder(backup);
+  const bool is_new = folder.is_new();
+  const auto [last, new_bytes] = folder.update_from(source.data_dir, data_dirs);
   std::string done =
-      fmt::format("Copied and checked the log of {}, up to entry {}.", source.name, last.index);
-  if (!has_all_minutes) {
+      fmt::format("Copied and checked the log and results of {}, up to entry {}.", source.name, last);
+  if (!is_new)
     done +=
-        " Warning: the copy lacks summaries of rounds that retention has dropped. A wiped replica gets them "
-        "from the others, so back up again later, or back up another replica.";
-  }
+        fmt::format(" The earlier backup lacked {} of blocks.", size_text(static_cast<double>(new_bytes)));
   if (!doubt) return done;
   throw UserError(
       fmt::format("{} The copy may lack saved readings, so back up another replica too. This one could not "
@@ -202,7 +151,8 @@ std::string back_up_collector(std::span<const ReplicaSettings> replicas, const f
 }
 
 std::string restore_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
-  Term term = term_above_any_earlier(storage::SyncedFile::load(backup).term);
+  raise_descriptor_limit();
+  Term term = term_above_any_earlier(end_of_backup(backup).term);
   for (const ReplicaSettings& replica : replicas) {
     if (DiskLog::is_in_use(replica.data_dir)) {
       throw UserError(fmt::format("{} is running: stop every replica first", replica.name));
@@ -214,13 +164,15 @@ std::string restore_collector(std::span<const ReplicaSettings> replicas, const f
     return exists(aside_folder(replica, term));
   };
   while (std::ranges::any_of(replicas, has_used_term)) term = term_above_any_earlier(term);
-  bool has_all_minutes = true;
-  for (const ReplicaSettings& replica : replicas) has_all_minutes &= restore_replica(replica, backup, term);
+  std::vector<std::string> damaged;
+  for (const ReplicaSettings& replica : replicas) damaged = restore_replica(replica, backup, term);
   return fmt::format(
       "Restored {} of {} replicas. What each held is in the folder {}{} of its data directory. Once every "
       "replica is restored, start them, and restart every source.{}",
       replicas.size(), replicas.front().count, aside_prefix, term,
-      has_all_minutes ? "" : " Warning: this backup lacks summaries of rounds that retention had dropped.");
+      damaged.empty() ? ""
+                      : fmt::format(" Warning: the backup's {} is damaged, so some queries will fail.",
+                                    fmt::join(damaged, " and ")));
 }
 
 }  // namespace grove

@@ -10,8 +10,9 @@
 // throw UserError.
 namespace grove {
 
-// Copies the most advanced log. Of two replicas or more, that one holds every saved reading. If the
-// only one here cannot show that it has caught up, the copy is made and an error says so.
+// Copies the most advanced replica, into a new folder or an earlier backup. Of two replicas or more, that one
+// holds every saved reading. If the only one here cannot show that it has caught up, the copy is made and an
+// error says so.
 std::string back_up_collector(std::span<const ReplicaSettings> replicas, const std::filesystem::path& backup);
 
 // The replicas must be stopped. What they held is moved aside, not deleted.

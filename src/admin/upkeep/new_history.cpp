@@ -4,7 +4,7 @@
 
 #include "io/storage/disk_log.h"
 #include "nodes/replica/override.h"
-#include "results/archive.h"
+#include "store/manifest.h"
 
 namespace grove {
 
@@ -15,11 +15,10 @@ std::string begin_new_history(const ReplicaSettings& founder, std::span<const Re
         "{} already holds a log. Start the replicas, and `grove status` says what they need", replica.name));
   }
   for (const ReplicaSettings& replica : replicas) {
-    const auto archive = replica.data_dir / Archive::file_name;
-    if (exists(archive) && !Archive(replica.data_dir).held().empty()) {
+    const auto blocks = replica.data_dir / store::folder_name;
+    if (exists(blocks / store::manifest_name))
       throw UserError(
-          fmt::format("{} keeps summaries of the earlier history: move it away first", archive.string()));
-    }
+          fmt::format("{} keeps results of the earlier history: move it away first", blocks.string()));
   }
   // Relays that are still running have seen the terms of the lost history.
   bootstrap_replica(founder.data_dir, term_above_any_earlier());

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <ranges>
 
 #include "io/storage/disk_log.h"
@@ -11,83 +12,88 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Retention may delete a file under the copy.
+using storage::File;
+
+// The replica may cut its log while the files are being opened.
 constexpr int max_attempts = 3;
 
-// Every file that vouches for entries is listed before the segments are.
-std::vector<fs::path> list_files(const fs::path& data_dir) {
-  std::vector<fs::path> files;
-  for (const char* folder : {"checkpoints", "log"}) {
-    for (const auto& file : fs::directory_iterator(data_dir / folder)) {
-      if (file.path().has_extension()) files.push_back(folder / file.path().filename());
-    }
-  }
-  // Oldest first, to stay ahead of retention.
-  std::ranges::sort(files, {}, [](const fs::path& file) { return file.filename(); });
-  return files;
+// By name within the data directory. They stay readable when the replica removes them.
+using OpenFiles = std::map<fs::path, File>;
+
+fs::path locate(std::span<const fs::path> folders, std::string_view name) {
+  const auto found =
+      std::ranges::find_if(folders, [&](const fs::path& folder) { return exists(folder / name); });
+  return (found == folders.end() ? folders.back() : *found) / name;
 }
 
-void copy_files(const fs::path& from, const fs::path& to) {
+void open_new_files(const fs::path& folder, OpenFiles& files) {
+  for (const auto& file : fs::directory_iterator(folder)) {
+    if (file.path().has_extension())
+      files.try_emplace(folder.filename() / file.path().filename(), file.path(), File::Mode::read);
+  }
+}
+
+void copy_content(const File& from, const fs::path& to) {
+  File copy(to, File::Mode::create_or_update);
+  copy.resize(0);
+  Bytes piece(1 << 20);
+  for (std::uint64_t offset = 0; const std::size_t count = from.read_at(offset, piece); offset += count)
+    copy.write_at(offset, std::span(piece).first(count));
+  copy.sync();
+}
+
+// Every file that vouches for entries is taken before the segments are.
+void copy_files(std::span<const fs::path> from, const fs::path& to, const std::function<void()>& meanwhile) {
   create_directories(to);
   permissions(to, fs::perms::owner_all);
-  const auto copy_one = [&](const fs::path& file) {
-    create_directories((to / file).parent_path());
-    copy_writable(from / file, to / file);
-    storage::File(to / file, storage::File::Mode::read).sync();
-  };
-  copy_one(storage::StateFile::name);
-  copy_one(storage::SyncedFile::name);
-  for (const fs::path& file : list_files(from)) copy_one(file);
-  for (const auto& entry : fs::directory_iterator(to)) {
-    if (entry.is_directory()) storage::sync_folder(entry);
-  }
+  for (const std::string_view name : {storage::StateFile::name, storage::SyncedFile::name})
+    copy_writable(locate(from, name), to / name);
+  constexpr std::array folders{"checkpoints", "log"};
+  OpenFiles files;
+  for (const char* folder : folders) open_new_files(locate(from, folder), files);
+  meanwhile();
+  open_new_files(locate(from, "log"), files);
+  for (const char* folder : folders) create_directory(to / folder);
+  for (const auto& [name, file] : files) copy_content(file, to / name);
+  for (const char* folder : folders) storage::sync_folder(to / folder);
 }
 
-LogPosition check_and_raise_term(const fs::path& copy, Term term) {
+CopiedLog check_and_raise_term(const fs::path& copy, Term term) {
   DiskLog log(copy, storage::OnLoss::refuse);
   if (is_empty(log.last())) throw UserError("it is empty, so this is not the disk of a replica that has run");
   log.read(log.first_index(), log.last().index + 1, [](LogIndex, ByteView) {});
   log.save_term(std::max(term, log.term()));
-  return log.last();
-}
-
-LogPosition copy_log(const fs::path& from, const fs::path& named_to, Term term,
-                     const std::function<void(const fs::path&)>& complete) {
-  const fs::path to = (absolute(named_to) / "").parent_path();
-  if ((absolute(from) / "").parent_path().extension() == ".unfinished")
-    throw UserError(fmt::format("{} is a copy that was interrupted", from.string()));
-  if (!exists(from / storage::StateFile::name))
-    throw UserError(fmt::format("{} holds no log", from.string()));
-  const fs::path unfinished = to.string() + ".unfinished";
-  for (const fs::path& path : {to, unfinished}) {
-    if (exists(path)) throw UserError(fmt::format("{} already exists", path.string()));
-  }
-  for (int attempt = 1;; ++attempt) {
-    try {
-      copy_files(from, unfinished);
-      const LogPosition last = check_and_raise_term(unfinished, term);
-      if (complete) complete(unfinished);
-      storage::sync_folder(unfinished);
-      rename(unfinished, to);
-      storage::sync_folder(to.parent_path());
-      return last;
-    } catch (const std::runtime_error& error) {
-      std::error_code ignored;
-      remove_all(unfinished, ignored);
-      const auto* file_error = dynamic_cast<const fs::filesystem_error*>(&error);
-      const bool file_vanished =
-          file_error != nullptr && file_error->code() == std::errc::no_such_file_or_directory;
-      if (file_vanished && attempt < max_attempts) continue;
-      throw UserError(fmt::format("cannot copy the log in {}: {}", from.string(), error.what()));
-    }
-  }
+  return {log.base(), log.last()};
 }
 
 }  // namespace
 
+CopiedLog copy_log(std::span<const fs::path> from, const fs::path& to, Term term,
+                   const std::function<void()>& meanwhile) {
+  if (!exists(locate(from, storage::StateFile::name)))
+    throw UserError(fmt::format("{} holds no log", from.back().string()));
+  if (exists(to)) throw UserError(fmt::format("{} already exists", to.string()));
+  const fs::path unfinished = fs::path(to) += unfinished_extension;
+  remove_all(unfinished);
+  for (int attempt = 1;; ++attempt) {
+    try {
+      copy_files(from, unfinished, meanwhile);
+      const CopiedLog copied = check_and_raise_term(unfinished, term);
+      storage::sync_folder(unfinished);
+      rename(unfinished, to);
+      storage::sync_folder(to.parent_path());
+      return copied;
+    } catch (const std::runtime_error& error) {
+      std::error_code ignored;
+      remove_all(unfinished, ignored);
+      if (attempt == max_attempts)
+        throw UserError(fmt::format("cannot copy the log in {}: {}", from.back().string(), error.what()));
+    }
+  }
+}
+
 void copy_writable(const fs::path& from, const fs::path& to) {
-  copy_file(from, to, fs::copy_options::overwrite_existing);
-  permissions(to, fs::perms::owner_read | fs::perms::owner_write, fs::perm_options::add);
+  copy_content(File(from, File::Mode::read), to);
 }
 
 LogPosition end_of_log(const fs::path& data_dir) {
@@ -105,15 +111,6 @@ LogPosition end_of_log(const fs::path& data_dir) {
     if (stop.index > first) break;
   }
   return end;
-}
-
-LogPosition back_up_log(const fs::path& data_dir, const fs::path& backup,
-                        const std::function<void(const fs::path&)>& complete) {
-  return copy_log(data_dir, backup, 0, complete);
-}
-
-void restore_log(const fs::path& backup, const fs::path& data_dir, Term term) {
-  copy_log(backup, data_dir, term, {});
 }
 
 }  // namespace grove

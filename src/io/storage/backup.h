@@ -2,25 +2,32 @@
 
 #include <filesystem>
 #include <functional>
+#include <span>
 
 #include "protocol/consensus/log_storage.h"
 
-// Each copy is checked entry by entry and synced before it gets its name, which must be free.
-// Both throw UserError.
 namespace grove {
+
+inline constexpr std::string_view unfinished_extension = ".unfinished";
 
 // It changes nothing. After a power loss this may be far past what the file `synced` says.
 LogPosition end_of_log(const std::filesystem::path& data_dir);
 
-// Copies a log that may be in use, with at least all that was synced when the call began.
-// `complete` adds what belongs with it, before the copy has its name. Returns its last entry.
-LogPosition back_up_log(const std::filesystem::path& data_dir, const std::filesystem::path& backup,
-                        const std::function<void(const std::filesystem::path& copy)>& complete = {});
+struct CopiedLog {
+  LogPosition base;
+  LogPosition last;
+};
 
-// Makes a data directory from a backup, in a term of at least `term`.
-void restore_log(const std::filesystem::path& backup, const std::filesystem::path& data_dir, Term term);
+// Copies a log that may be in use, in a term of at least `term`. Each of its files and folders comes from the
+// first of `from` that has it. The copy has every entry that the log had synced and not dropped during the
+// last call of `meanwhile`. It is checked entry by entry and synced before it gets its name, which must be
+// free. Throws UserError.
+CopiedLog copy_log(
+    std::span<const std::filesystem::path> from, const std::filesystem::path& to, Term term = 0,
+    const std::function<void()>& meanwhile = [] {});
 
-// Copies one file, unchecked. A backup may be write-protected, and a replica must write to its copy.
+// Copies and syncs one file, unchecked. A backup may be write-protected, and a replica must write to its
+// copy.
 void copy_writable(const std::filesystem::path& from, const std::filesystem::path& to);
 
 }  // namespace grove

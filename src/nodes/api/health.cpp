@@ -116,10 +116,6 @@ std::string explain_wait(const Health& health) {
   return why;
 }
 
-bool rounds_stand_still(const Health& health) {
-  return health.sensors.stalled_for > 0 || !health.sensors.absences.empty() || !health.behind.empty();
-}
-
 void list_gateways_behind(Health& health) {
   if (health.behind.empty()) return;
   std::vector<std::string> names;
@@ -157,10 +153,8 @@ void list_disk_outlook(Health& health) {
   if (!health.replica.has_room || disk.measured_for < min_disk_measurement ||
       disk.full_in.value_or(never) > disk_notice)
     return;
-  const bool is_held_up = health.view.campus().retention != 0 && rounds_stand_still(health);
-  health.problems.push_back(fmt::format("The disk of replica {} will be full in about {}{}.",
-                                        health.replica.id, length_text(*disk.full_in),
-                                        is_held_up ? ": retention frees only final rounds" : ""));
+  health.problems.push_back(fmt::format("The disk of replica {} will be full in about {}.", health.replica.id,
+                                        length_text(*disk.full_in)));
 }
 
 void list_replica_problems(const ReplicaStatus& replica, std::vector<std::string>& problems) {
@@ -305,7 +299,6 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   sensors = SensorHealth(view, states, activity, now, last_outage(*this));
   if (clock_doubt.is_worth_telling()) sensors.unsealed.clear();
   set_apart_heard_gateways(*this);
-  if (rounds_stand_still(*this)) disk.expect_no_retention();
   list_disk_outlook(*this);
   try {
     arriving_per_s = std::max({final_per_s, store.begun_rounds_per_s(), open_rounds_per_s(*this, store)});

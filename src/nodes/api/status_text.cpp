@@ -44,7 +44,7 @@ std::string disk_line(const json& replica) {
   if (disk.value("levels_off", false)) line += " until retention frees as much";
   if (const json& full_in_s = disk["full_in_s"]; !full_in_s.is_null()) {
     line += fmt::format("; {} in about {}, on {:.10}",
-                        disk.value("levels_off", false) ? "the archive fills it" : "full",
+                        disk.value("levels_off", false) ? "summaries fill it" : "full",
                         length_text(full_in_s.get<Micros>() * second), text_of(disk["full_at"]));
   }
   return line;

@@ -10,7 +10,6 @@
 #include "nodes/replica/override.h"
 #include "planner/plan.h"
 #include "protocol/tuning.h"
-#include "results/round_reader.h"
 
 namespace grove {
 namespace {
@@ -48,7 +47,8 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       api_url_(ApiAddress{settings.api.host, settings.api.port, settings.api_tls}.url()),
       log_(data_dir_, settings.count == 1 ? storage::OnLoss::refuse : storage::OnLoss::cut,
            {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}),
-      results_(data_dir_, log_, settings.count - 1, std::bind_front(&Replica::send_aside, this)),
+      results_(data_dir_, {settings.count - 1, std::bind_front(&Replica::send_aside, this)},
+               [this] { wake_from_any_thread(); }),
       // Both machines bound what they send, but an entry of the largest size must pass.
       transport_(loop, settings.network, {.max_unsent_bytes = 2 * max_entry_bytes}),
       first_campus_(std::make_shared<const Campus>(decode_numbered(read_text_file(settings.first_campus)))),
@@ -56,7 +56,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       collector_(first_campus_, transport_, consensus_, *this),
       housekeeping_(loop, [this] { keep_house(); }) {
   consensus_.on_aside(std::bind_front(&ResultStore::on_peer_message, &results_));
-  consensus_.start(collector_, std::min(results_.indexed_through(), results_.flushed()));
+  consensus_.start(collector_, results_.flushed());
   transport_.on_note(log_line);
   transport_.drive(*this);
   scrubber_.set_applied(consensus_.applied_index());
@@ -95,7 +95,7 @@ bool Replica::read_barrier(Micros timeout) {
 
 void Replica::serve_reads() {
   const std::scoped_lock lock(reads_.mutex);
-  if (consensus_.reads_passed() < reads_.ticket) return;
+  if (consensus_.reads_passed() < reads_.ticket || !results_.is_current()) return;
   if (std::exchange(reads_.passed, reads_.ticket_serves) != reads_.ticket_serves) {
     results_.refresh_completeness(collector_.ledger());
     reads_.changed.notify_all();
@@ -125,6 +125,38 @@ void Replica::found_log() {
 
 void Replica::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
   results_.on_applied(applied, entry, ledger);
+  // A leader's log has every committed entry. The store would ignore its new ones.
+  if (consensus_.leading_term() != 0 && results_.flushed() > log_.last().index) throw ResultsAhead();
+  checkpoint_at_seal(applied.index);
+}
+
+// A restart then replays only what is not flushed, and the log can be cut there.
+void Replica::checkpoint_at_seal(LogIndex applied) {
+  const Micros now = EventLoop::now();
+  if (results_.sealed() != applied || now < checkpoint_due_) return;
+  checkpoint_due_ = now + LogMargin::length(retention()) / checkpoints_per_retention;
+  consensus_.request_checkpoint();
+}
+
+void Replica::cut_log(Micros now) {
+  // Until the replay has reached them, the blocks may be of another log.
+  if (results_.is_current())
+    consensus_.drop_before(log_margin_.advance(results_.flushed(), now, retention()) + 1);
+}
+
+void Replica::share_standing(const ReplicaStatus& status) {
+  PeerStanding standing{.has_leader = status.leader != 0, .is_in_step = consensus_.is_in_step()};
+  for (const ReplicaStatus::PeerStatus& peer : status.peers) {
+    if (peer.connected) standing.connected.push_back(peer.id);
+  }
+  // The leader has the most to do.
+  std::ranges::partition(standing.connected, [&](ReplicaId peer) { return peer != status.leader; });
+  results_.set_standing(std::move(standing));
+}
+
+Micros Replica::retention() const {
+  const auto& campus = collector_.ledger().campus();
+  return campus ? campus->retention : 0;
 }
 
 void Replica::on_restored(LogIndex index, const Ledger& ledger) { results_.on_restored(index, ledger); }
@@ -152,6 +184,8 @@ void Replica::keep_house() {
     consensus_.override_restart_rule(term_above_any_earlier());
   }
   scrubber_.set_applied(consensus_.applied_index());
+  if (results_.seal_if_idle(now)) consensus_.request_checkpoint();
+  cut_log(now);
   enforce_retention(now);
   read_bulletins(now);
   compare_clocks();
@@ -159,7 +193,9 @@ void Replica::keep_house() {
   if (const auto& campus = collector_.ledger().campus())
     collector_.outlier_watch().advance(campus, collector_.samples(), now);
   post_bulletin();
-  note_changes(consensus_.status());
+  const ReplicaStatus status = consensus_.status();
+  share_standing(status);
+  note_changes(status);
 }
 
 void Replica::read_bulletins(Micros now) {
@@ -237,11 +273,11 @@ void Replica::enforce_retention(Micros now) {
   const auto& campus = collector_.ledger().campus();
   if (!campus) return;
   if (!retention_clock_) {
-    const std::vector<Chapter> oldest = results_.reader().catalog().chapters_from(0, 1);
-    if (oldest.empty()) return;
+    const std::optional<Micros> oldest = results_.kept_since();
+    if (!oldest) return;
     // A start cannot tell a long stop from a wrong clock. After a restore this also leaves time to end the
     // backup's retention.
-    retention_clock_.emplace(oldest.front().written_unix, now);
+    retention_clock_.emplace(*oldest, now);
   }
   if (campus->retention == 0 && retention_in_force_ == 0) {
     retention_clock_->follow(unix_time(), now, retention_patience);
@@ -256,14 +292,11 @@ void Replica::enforce_retention(Micros now) {
       retention_clock_->believe(asked_unix, asked_at);
     const Micros time = std::min(retention_clock_->follow(asked_unix, asked_at, retention_patience),
                                  sealing_clock_.time(asked_at));
-    results_.drop_final_before(campus->retention == 0 ? 0 : time - campus->retention);
+    const auto expiry = [&](Micros kept_for) { return kept_for == 0 ? 0 : time - kept_for; };
+    results_.set_expiry(
+        {expiry(campus->retention), expiry(campus->minute_retention), expiry(campus->hour_retention)});
   }
   if (!retention_check_) retention_check_ = {consensus_.begin_read(), unix_time(), now};
-  if (campus->retention == 0) return;
-  consensus_.drop_before(results_.droppable_before());
-  if (now - checkpoint_requested_at_ < campus->retention / checkpoints_per_retention) return;
-  checkpoint_requested_at_ = now;
-  consensus_.request_checkpoint();
 }
 
 void Replica::note_changes(const ReplicaStatus& status) {

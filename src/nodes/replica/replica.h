@@ -12,6 +12,7 @@
 #include "nodes/api/api_host.h"
 #include "nodes/replica/agreed_clock.h"
 #include "nodes/replica/clock_file.h"
+#include "nodes/replica/log_margin.h"
 #include "nodes/replica/reach_watch.h"
 #include "nodes/replica/replica_machine.h"
 #include "nodes/replica/settled_clock.h"
@@ -42,8 +43,9 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
 
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
+  bool is_whole() const override { return results_.is_whole(); }
+  bool can_apply() const override { return results_.can_apply(); }
   void start_planning(PlanJob job) override;
-  RoundSet occupied(RoundRange rounds) override { return results_.occupied(rounds); }
   Micros unix_time() override { return clock_.unix_time(EventLoop::unix_time(), EventLoop::now()); }
   Micros unsettled_leap() override;
   void note(std::string_view line) override;
@@ -57,7 +59,11 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void watch_for_leaps();
   void compare_reach(std::span<const std::vector<NodeId>> rivals, Micros now);
   void post_bulletin();
+  Micros retention() const;
   void enforce_retention(Micros now);
+  void checkpoint_at_seal(LogIndex applied);
+  void cut_log(Micros now);
+  void share_standing(const ReplicaStatus& status);
   void note_changes(const ReplicaStatus& status);
 
   // Reads are numbered as they begin.
@@ -101,7 +107,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   Collector collector_;
   Reads reads_;
   Timer housekeeping_;
-  Micros checkpoint_requested_at_ = 0;
+  LogMargin log_margin_;
+  Micros checkpoint_due_ = 0;
   std::string last_status_line_;
   std::map<PlanJob::Kind, std::future<void>> planning_;
 };

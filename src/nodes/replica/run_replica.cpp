@@ -4,7 +4,9 @@
 
 #include "io/http/server_certificate.h"
 #include "io/process/error_log.h"
+#include "io/process/upgrade.h"
 #include "nodes/api/api_server.h"
+#include "nodes/replica/converted_fork.h"
 #include "nodes/replica/replica.h"
 
 namespace grove {
@@ -25,11 +27,7 @@ ApiSettings api_settings(const ReplicaSettings& settings) {
   return api;
 }
 
-}  // namespace
-
-void run_replica(const std::filesystem::path& settings_file) {
-  log_to_standard_error("collector");
-  spdlog::set_pattern("%Y-%m-%dT%T.%eZ %v", spdlog::pattern_time_type::utc);
+void serve(const std::filesystem::path& settings_file) {
   EventLoop loop;
   std::function<void()> reload;
   loop.on_signal(SIGHUP, [&] { reload(); });
@@ -67,6 +65,22 @@ void run_replica(const std::filesystem::path& settings_file) {
   log_tick.set(EventLoop::now());
   loop.run();
   replica.stop_reads();
+}
+
+}  // namespace
+
+void run_replica(const std::filesystem::path& settings_file) {
+  log_to_standard_error("collector");
+  spdlog::set_pattern("%Y-%m-%dT%T.%eZ %v", spdlog::pattern_time_type::utc);
+  std::signal(SIGHUP, SIG_IGN);  // The settings are read again after a conversion.
+  const ReplicaSettings settings = read_replica_settings(settings_file);
+  upgrade_replica(settings.data_dir, settings.count > 1);
+  try {
+    serve(settings_file);
+  } catch (const LogsDiverge&) {
+    if (!set_aside_converted_fork(settings.data_dir)) throw;
+    serve(settings_file);
+  }
 }
 
 }  // namespace grove

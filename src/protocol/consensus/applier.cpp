@@ -16,6 +16,7 @@ void Applier::restore(const Checkpoint& checkpoint) {
 }
 
 bool Applier::apply_through(LogIndex index) {
+  if (checkpoint_requested_) checkpoint_if_due();
   if (applied_.index >= index || !can_apply()) return false;
   const std::vector<StoredEntry> entries = storage_.read(applied_.index + 1, batch_bytes);
   stuck_at_ = entries.empty() ? std::optional(applied_.index) : std::nullopt;

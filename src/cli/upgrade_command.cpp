@@ -1,0 +1,48 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "io/deploy/deployment.h"
+#include "io/deploy/settings.h"
+#include "io/process/upgrade.h"
+
+namespace grove::cli {
+namespace {
+
+struct Options {
+  std::string dir;
+  std::vector<std::string> backups;
+};
+
+void upgrade_replicas(const std::filesystem::path& folder) {
+  if (!exists(folder)) return;
+  for (const std::filesystem::path& replica : std::filesystem::directory_iterator(folder)) {
+    if (!exists(replica / "settings.json")) continue;
+    const ReplicaSettings settings = read_replica_settings(replica / "settings.json");
+    upgrade_replica(settings.data_dir, settings.count > 1);
+  }
+}
+
+void upgrade(const Options& options) {
+  upgrade_replicas(Deployment(options.dir).dir() / "replicas");
+  for (const std::string& backup : options.backups) upgrade_replica(backup, false);
+  fmt::print("Nothing is left to convert.\n");
+}
+
+const Command upgrade_command([](CLI::App& grove) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command =
+      grove.add_subcommand("upgrade", "Convert what an earlier release stored on this machine");
+  command->add_option("--dir", options->dir, "A deployment's directory")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command->add_option("--backup", options->backups, "A backup to convert in place")
+      ->check(CLI::ExistingDirectory);
+  command->footer(
+      "It is safe to repeat or interrupt, and refuses a folder that is in use. A replica, a gateway or a "
+      "restore\n"
+      "that finds an earlier format converts it too.\n\nExample:\n  grove upgrade --dir /var/lib/grove");
+  command->callback([options] { upgrade(*options); });
+});
+
+}  // namespace
+}  // namespace grove::cli

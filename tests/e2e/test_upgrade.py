@@ -1,0 +1,143 @@
+"""The conversion of a site that release 0.7.0 left in the middle of its work: see busy_sample.py."""
+import fcntl
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from busy_sample import final_answers
+from conftest import Clusters
+from harness import GROVE, Cluster, Json, grove, wait_until
+
+
+class Sample:
+    def __init__(self, clusters: Clusters) -> None:
+        self.clusters, self.folder = clusters, clusters.folder / "sample"
+        shutil.unpack_archive(Path(__file__).with_name("busy-0.7.0.tar.xz"), self.folder)
+        self.then = json.loads((self.folder / "answers.json").read_text())
+        self.kept = range(*self.then["kept"])
+
+    def stopped_lab(self, *disks: str) -> Cluster:
+        campus = json.loads((self.folder / "campus.json").read_text())
+        site = self.clusters.up(campus, "--replicas", len(disks))
+        site.down()
+        shutil.copy(self.folder / "campus.numbered", site.dir)
+        shutil.rmtree(site.dir / "data")
+        for number, disk in enumerate(disks, 1):
+            shutil.copytree(self.folder / disk, site.dir / f"data/collector-{number}")
+        return site
+
+    def check_answers(self, site: Cluster) -> None:
+        now = final_answers(site, self.kept)
+        for kind, rows in self.then["final"].items():
+            assert rows and like(rows, now[kind]) == rows, kind
+        # Repeats of held values join the extremes of their open rounds.
+        assert sums(site.results("--from", self.kept.stop)) == sums(self.then["open"])
+
+
+def like(old_rows: list[Json], rows: list[Json]) -> list[Json]:
+    return [{field: row[field] for field in old} for old, row in zip(old_rows, rows, strict=True)]
+
+
+def sums(rows: list[Json]) -> list[Json]:
+    return [[row[field] for field in ("round", "group", "count", "sum", "variance")] for row in rows]
+
+
+def files_of(folder: Path) -> dict[Path, bytes]:
+    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def results_of(url: str) -> str:
+    def answer() -> str:
+        done = grove("results", "--url", url, "--format", "jsonl", check=False)
+        return "" if done.returncode else str(sums([json.loads(line) for line in done.stdout.splitlines()]))
+
+    return str(wait_until(answer, url))
+
+
+@pytest.fixture
+def sample(clusters: Clusters) -> Sample:
+    return Sample(clusters)
+
+
+def test_rounds_minutes_and_missing_sensors_stay_as_they_were(sample: Sample) -> None:
+    site = sample.stopped_lab("replica")
+    data = site.dir / "data/collector-1"
+    site.run("upgrade")
+    converted = files_of(data)
+    assert not list(data.rglob("*.sqlite"))
+    site.run("upgrade")
+    assert files_of(data) == converted
+    site.up()
+    sample.check_answers(site)
+    held = site.results("--from", sample.kept.stop, "--tag", "floor=held-peak")
+    assert {row["min"] == row["max"] == row["sum"] for row in held if row["count"]} == {True}
+    assert "retention has dropped" in site.run("results", "--from", sample.kept.start - 1, check=False).stderr
+
+
+@pytest.mark.parametrize("call", ["fdatasync", "rename", "unlinkat"])
+def test_a_kill_at_any_step_changes_nothing(sample: Sample, tmp_path: Path, call: str) -> None:
+    converter, folder = GROVE.with_name("grove-upgrade"), tmp_path / "killed"
+    subprocess.run([converter, shutil.copytree(sample.folder / "replica", tmp_path / "whole")], check=True)
+    for step in itertools.count(1):
+        shutil.copytree(sample.folder / "replica", folder)
+        kill = ["strace", "-o", os.devnull, "-e", f"inject={call}:signal=KILL:when={step}"]
+        if subprocess.run([*kill, converter, folder]).returncode == 0:
+            break
+        grove("upgrade", "--dir", tmp_path, "--backup", folder)
+        assert files_of(folder) == files_of(tmp_path / "whole"), step
+        shutil.rmtree(folder)
+    assert step > 3
+
+
+def test_a_folder_in_use_is_refused(sample: Sample) -> None:
+    site = sample.stopped_lab("replica")
+    with (site.dir / "data/collector-1/lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        refusal = site.run("upgrade", check=False)
+    assert refusal.returncode == 1 and "another process is using" in refusal.stderr
+    assert files_of(site.dir / "data/collector-1") == files_of(sample.folder / "replica")
+
+
+@pytest.mark.parametrize("trouble", ["log/*.log", "archive.sqlite", "no room"])
+def test_a_conversion_that_fails_leaves_the_old_files(sample: Sample, trouble: str) -> None:
+    folder = sample.folder / "replica"
+    for file in sorted(folder.glob(trouble))[:1]:
+        file.write_bytes(file.read_bytes()[:-9] + b"scratched")
+    before = {**files_of(folder), Path("state"): b""}
+    limit = ["prlimit", "--fsize=4096"] if trouble == "no room" else []
+    failure = grove("upgrade", "--dir", sample.folder, "--backup", folder, check=False, prefix=limit)
+    assert failure.returncode == 1 and ("too large" if limit else "damaged") in failure.stderr
+    assert {**files_of(folder), Path("state"): b""} == before
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs a second user")
+def test_the_files_stay_their_owners(sample: Sample, cleanup: ExitStack) -> None:
+    home = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+    folder = shutil.copytree(sample.folder / "replica", home / "replica")
+    subprocess.run(["chown", "-R", "nobody", home], check=True)
+    grove("upgrade", "--dir", sample.folder, "--backup", folder)
+    assert {path.owner() for path in folder.rglob("*")} == {"nobody"} and (folder / "blocks").exists()
+
+
+def test_replicas_that_were_behind_get_the_rest(sample: Sample) -> None:
+    site = sample.stopped_lab("behind", "behind", "replica")
+    site.up()
+    assert len({results_of(url) for url in site.api_urls()}) == 1
+    sample.check_answers(site)
+
+
+def test_a_late_replica_gives_up_what_was_never_committed(sample: Sample) -> None:
+    site = sample.stopped_lab("replica", "replica", "replica", "ahead")
+    for number in 1, 2, 3:
+        site.fault("start", f"collector-{number}")
+    agreed = results_of(site.api_urls()[0])
+    site.fault("start", "collector-4")
+    assert results_of(site.api_urls()[3]) == agreed
+    sample.check_answers(site)
