@@ -35,6 +35,11 @@ struct Bundle {
   bool has_site_token() const { return files.contains(site_token_path); }
 };
 
+// A bundle has this file if the replica is to back up each day. It names the folder.
+inline std::string backup_folder_file(const std::string& replica) {
+  return "replicas/" + replica + "/backup-folder";
+}
+
 // Adds the files that lie directly in the folder, below `place`.
 void add_folder(Bundle& bundle, const std::filesystem::path& folder, const std::filesystem::path& place);
 

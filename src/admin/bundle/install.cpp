@@ -195,7 +195,44 @@ void take_back_dismissal(const Unit& gateway) {
   if (fs::remove(dismissal_of(gateway))) storage::sync_folder(dismissal_of(gateway).parent_path());
 }
 
+std::string backup_timer(const Unit& replica) {
+  return fmt::format("grove-backup@{}.timer", replica.instance);
+}
+
+fs::path backup_settings(const Unit& replica) {
+  return fs::path(settings_folder) / fmt::format("backup-{}.conf", replica.instance);
+}
+
+// These two return whether that is a change.
+bool start_backups(const Unit& replica, const std::string& folder) {
+  if (!fs::exists(folder)) run_tools({{{"install", "-d", "--owner=grove", "--mode=700", "--", folder}}});
+  if (const AsGroveUser user; ::eaccess(folder.c_str(), W_OK | X_OK) != 0)
+    throw UserError(
+        fmt::format("the user grove cannot write backups to {}: {}", folder, std::strerror(errno)));
+  const bool is_new =
+      replace_file(backup_settings(replica), fmt::format("FOLDER={}\n", in_quotes(folder)), Sync::yes);
+  systemctl({"enable", "--now"}, {backup_timer(replica)});
+  return is_new;
+}
+
+bool end_backups(const Unit& replica) {
+  if (!fs::exists(backup_settings(replica))) return false;
+  systemctl({"disable", "--now"}, {backup_timer(replica)});
+  return fs::remove(backup_settings(replica));
+}
+
+void set_backup_timers(const Bundle& bundle, Names& changes) {
+  for (const Unit& unit : bundle.units) {
+    if (unit.program != "collector") continue;
+    const auto folder = bundle.files.find(backup_folder_file(unit.instance));
+    const bool has_folder = folder != bundle.files.end();
+    if (has_folder ? start_backups(unit, folder->second) : end_backups(unit))
+      changes.push_back(backup_timer(unit) + (has_folder ? " set" : " stopped"));
+  }
+}
+
 std::string end_unit(const Unit& unit) {
+  if (unit.program == "collector") end_backups(unit);
   // Stopped, it would keep its lease and the readings that it has acknowledged.
   const bool hands_over = unit.program == "gateway" && is_active(unit.name());
   if (unit.program == "gateway") dismiss(unit);
@@ -277,6 +314,7 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   systemctl({"restart"}, to_restart);
   write_bundle(record, {bundle.host, bundle.campus_version, bundle.units, earlier.files});
   take_units_from_other_records(bundle);
+  set_backup_timers(bundle, changes);
   ::syncfs(Descriptor(::open(settings_folder, O_RDONLY | O_CLOEXEC)).get());
   require_running(all);
   return changes;

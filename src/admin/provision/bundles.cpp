@@ -102,6 +102,10 @@ struct BundleWriter {
   Bundle pack(const Job& job, const Bundle& before) const {
     Bundle bundle{job.host.empty() ? before.host : job.host};
     for (const Member* member : job.members) add_node(bundle, deployment, *member, addresses);
+    for (const Unit& unit : bundle.units) {
+      if (unit.program == "collector" && !campus.backup_folder.empty())
+        bundle.files[backup_folder_file(unit.instance)] = campus.backup_folder;
+    }
     for (const GatewayEntry* gateway : job.gateways) bundle.units.push_back(unit_of(*gateway));
     if (!job.gateways.empty()) site_files.add_to(bundle, before);
     return bundle;
