@@ -9,11 +9,6 @@ namespace grove {
 
 void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry& entry) {
   for_each_accepted_partial(entry, applied.rejected, [&](const Partial& partial) {
-    if (partial.is_withdrawn) {  // WITHDRAWALS
-      Partial plain = partial;
-      plain.is_withdrawn = false;
-      return batch.withdraw([&] { store::add_partial(batch, plain); });
-    }
     store::add_partial(batch, partial);
     store::add_marks(batch, partial);
   });

@@ -21,8 +21,6 @@ constexpr SeriesId in_family(std::size_t family, SeriesId number) {
   return static_cast<SeriesId>(family << family_shift) | number;
 }
 constexpr std::size_t family_of(SeriesId series) { return series >> family_shift; }
-// WITHDRAWALS: what is taken out of a series again. Reads subtract it.
-inline constexpr std::size_t withdrawn_family = 2;
 
 // A series that the store keeps by itself: the count of all readings, which shows where there are any.
 inline constexpr SeriesId all_series = std::numeric_limits<SeriesId>::max();

@@ -40,35 +40,6 @@ class Plan {
   }
 
   void run(std::size_t row_count) {
-    add_up(row_count);
-    subtract_withdrawn(row_count);  // WITHDRAWALS
-  }
-
- private:
-  // WITHDRAWALS
-  void subtract_withdrawn(std::size_t row_count) {
-    const auto has_any = [](const Tail& tail) { return tail.series_end(withdrawn_family) != 0; };
-    if ((snapshot_.manifest().families >> withdrawn_family & 1) == 0 &&
-        std::ranges::none_of(snapshot_.tails(), has_any))
-      return;
-    std::vector<Columns::Member> members;
-    for (const auto [series, column] : columns_.members()) {
-      if (family_of(series) == 0) members.push_back({in_family(withdrawn_family, series), column});
-    }
-    const Columns columns(std::move(members), columns_.count());
-    Cells withdrawn;
-    Plan plan(snapshot_, columns, withdrawn, step_);
-    plan.in_tails_ = in_tails_;
-    plan.in_blocks_ = in_blocks_;
-    plan.add_up(row_count);
-    for (Sums& sums : withdrawn.sums)
-      sums = {-sums.sum, -sums.sum_squares, -sums.sum_squares_carry - (sums.sum_squares == 0 ? 0 : 1),
-              -sums.count};
-    for (std::uint64_t& count : withdrawn.bands) count = -count;
-    for (std::size_t i = 0; i < withdrawn.size(); ++i) out_.add(i, withdrawn[i]);
-  }
-
-  void add_up(std::size_t row_count) {
     out_.clear();
     out_.resize(row_count * columns_.count());
     if (in_tails_.empty()) return;
@@ -81,6 +52,7 @@ class Plan {
     for (const Tail& tail : snapshot_.tails()) read_tail(tail);
   }
 
+ private:
   void add_piece(std::size_t level, const Piece& piece) {
     if (in_blocks_[level].empty()) {
       const Round first = snapshot_.levels().first_round(level, piece.slots.first);

@@ -17,7 +17,6 @@ constexpr Micros tails_per_retention = 8;
 void Batch::add(SeriesId series, Round round, const Cell& cell) {
   GROVE_ASSERT(series != all_series);
   if (cell.sums.count == 0) return;
-  series = in_family(family_, series);  // WITHDRAWALS
   tail_.add(series, round, cell);
   if (family_of(series) == 0) counts_[round] += cell.sums.count;
 }

@@ -24,12 +24,6 @@ class Batch {
  public:
   // A cell with a count of 0 is ignored.
   void add(SeriesId series, Round round, const Cell& cell);
-  // WITHDRAWALS: the cells that `fill` adds are taken out instead. They have no extremes.
-  void withdraw(absl::FunctionRef<void()> fill) {
-    family_ = withdrawn_family;
-    fill();
-    family_ = 0;
-  }
 
  private:
   friend class Store;
@@ -37,7 +31,6 @@ class Batch {
   void finish();
 
   Tail& tail_;
-  std::size_t family_ = 0;  // WITHDRAWALS
   absl::flat_hash_map<Round, std::uint64_t> counts_;
 };
 

@@ -14,14 +14,14 @@ namespace {
 namespace fs = std::filesystem;
 
 // A stopped replica's directory looks the same otherwise, and must not be overwritten.
-constexpr std::string_view mark_name = "backup";
+constexpr std::string_view mark_name = "grove-backup";
 constexpr std::string_view new_log_prefix = "log-for-";
 
 fs::path without_last_slash(const fs::path& path) { return (absolute(path) / "").parent_path(); }
 
 fs::path working_path(const fs::path& name) {
   const fs::path path = exists(name) ? name : fs::path(name) += unfinished_extension;
-  if (exists(path) && !exists(path / mark_name)) {
+  if (exists(path) && !is_regular_file(path / mark_name)) {
     throw UserError(
         fmt::format("{} already exists, and is no backup that this release can add to", path.string()));
   }

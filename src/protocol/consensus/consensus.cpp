@@ -140,7 +140,8 @@ Micros Consensus::poll(Micros now) {
   if (now >= election_at_) campaign();
   if (applier_->apply_through(std::min(commit_index_, synced))) next = now;
   core_->forget_through(applier_->checkpointed());
-  if (members_.empty() && leading_term() != 0) reads_.confirm(probe_number_, commit_index_);
+  // Nobody has heard of what a lone replica has yet to apply.
+  if (members_.empty() && leading_term() != 0) reads_.confirm(probe_number_, applied_index());
   reads_.on_applied(applied_index());
   return std::min(next, election_at_);
 }
