@@ -71,7 +71,7 @@ def queries(series: int, end: int, round_ms: int) -> dict[str, str]:
 
 def fetch(connection: HTTPConnection, path: str) -> tuple[float, bytes]:
     """The milliseconds that all pages took, and a digest of their rows."""
-    pages, headers = [], dict[str, str]()
+    pages, headers = list[bytes](), dict[str, str]()
     started_s = time.perf_counter()
     while not pages or headers["Last-Event-ID"]:
         connection.request("GET", path, headers=headers)

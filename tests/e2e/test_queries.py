@@ -24,7 +24,8 @@ Sums = tuple[int, Fraction, Fraction]
 
 
 def campus() -> Json:
-    made = {**small_campus(FLOORS), "round_ms": 1000, "origin": "2020-03-01T00:00:37Z", "grace_s": 600}
+    made: Json = {**small_campus(FLOORS), "round_ms": 1000, "origin": "2020-03-01T00:00:37Z",
+                  "grace_s": 600}
     made["metrics"].append({"name": "humidity", "unit": "%RH", "min": 0, "max": 100, "resolution": 0.01})
     for floor, segment in enumerate(made["segments"], 1):
         segment["tags"]["building"] = "AB"[floor % 2]
