@@ -52,6 +52,20 @@ TEST(CampusFile, OptionalFieldsSurviveWritingAndReading) {
   EXPECT_EQ(encode_numbered(campus), encode_numbered(parse_campus(json)));
 }
 
+TEST(CampusFile, KeepsCoarserResultsNoShorterThanFinerOnes) {
+  const auto with = [](const std::string& fields) {
+    const std::string json = replaced(two_floors, R"("name": "two-floors")", fields);
+    return decode_numbered(encode_numbered(parse_campus(to_json(read_campus_file(json)))));
+  };
+  const Campus campus = with(R"("retention_s": 1, "minute_retention_s": 2, "hour_retention_s": 3)");
+  EXPECT_EQ(campus.minute_retention, 2 * second);
+  EXPECT_EQ(campus.hour_retention, 3 * second);
+  EXPECT_EQ(with(R"("backup_folder": "/b")").backup_folder, "/b");
+  for (const char* fields : {R"("minute_retention_s": 2)", R"("retention_s": 3, "minute_retention_s": 2)",
+                             R"("retention_s": 1, "hour_retention_s": 3)", R"("backup_folder": "b")"})
+    EXPECT_THROW(with(fields), UserError) << fields;
+}
+
 TEST(CampusFile, MetricsAndGroupsThatDifferOnlyInUnicodeFormAreOne) {
   std::string json = replaced(two_floors, R"("floor": "1")", R"("floor": "caf\u00e9")");
   json = replaced(json, R"("floor": 2)", R"("floor": "cafe\u0301")");

@@ -153,6 +153,34 @@ def test_a_disk_that_fills_between_flushes_loses_nothing(clusters: Clusters, cle
     expect_everywhere(cluster, range(1500))
 
 
+def test_a_lone_replica_outlives_a_flipped_bit_in_its_newest_checkpoint(clusters: Clusters) -> None:
+    cluster = clusters.up(BRISK, "--replicas", 1)
+    with under_load(cluster, range(600)):
+        pass
+    pause(5)  # For the last flush and cut.
+    cluster.fault("kill", REPLICAS[0])
+    flip_bit(max(data_dir(cluster, REPLICAS[0]).glob("checkpoints/*.checkpoint")))
+    cluster.fault("start", REPLICAS[0])
+    expect_everywhere(cluster, range(600))
+
+
+def test_an_emptied_replica_reads_the_blocks_from_before_an_edit_as_the_others_do(clusters: Clusters) -> None:
+    cluster = clusters.up(BRISK)
+    victim, other = followers(cluster)
+    save(cluster, range(90))
+    edited = {**BRISK, **small_campus(floors=4, sensors=3)}
+    edited["metrics"][0] |= {"resolution": 0.5, "extremes": True}
+    apply(cluster, edited)
+    with under_load(cluster, range(90, 1500)):
+        wait_for_a_cut(cluster, other)
+        cluster.fault("wipe", victim)
+        cluster.fault("start", victim)
+    assert total_count(cluster, victim) == 6 * 90 + 12 * 1410
+    minutes = [wait_until(lambda: get(cluster, name, "/v1/results?window=1m"), name)["results"]
+               for name in (victim, other)]
+    assert minutes[0] == minutes[1] and "copied its results" in logged(cluster, victim)
+
+
 def test_retention_goes_on_without_a_site_and_its_backlog_counts(clusters: Clusters) -> None:
     cluster = clusters.up({**BRISK, "grace_s": 3600})
     away = sensor_names(cluster.campus())[4:]

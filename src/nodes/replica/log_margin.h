@@ -13,7 +13,7 @@ class LogMargin {
   // `retention` is 0 if rounds are kept for ever.
   static Micros length(Micros retention) { return retention == 0 ? longest : std::min(retention, longest); }
 
-  // The last entry that may be dropped.
+  // The last entry that has been flushed for that long.
   LogIndex advance(LogIndex flushed, Micros now, Micros retention) {
     if (flushed != (flushes_.empty() ? droppable_ : flushes_.back().index))
       flushes_.push_back({flushed, now});

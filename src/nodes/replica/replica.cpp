@@ -140,8 +140,9 @@ void Replica::checkpoint_at_seal(LogIndex applied) {
 
 void Replica::cut_log(Micros now) {
   // Until the replay has reached them, the blocks may be of another log.
-  if (results_.is_current())
-    consensus_.drop_before(log_margin_.advance(results_.flushed(), now, retention()) + 1);
+  if (!results_.is_current()) return;
+  // That entry stays, and with it an earlier checkpoint, in case its own gets damaged.
+  consensus_.drop_before(log_margin_.advance(results_.flushed(), now, retention()));
 }
 
 void Replica::share_standing(const ReplicaStatus& status) {

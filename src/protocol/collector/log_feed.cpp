@@ -38,7 +38,7 @@ Micros LogFeed::next_entry() const {
 
 void LogFeed::propose(Micros now) {
   if (!unix_time_) return;
-  // Retention cuts the log only between chapters, which a slow campus would take days to fill.
+  // Old leases are forgotten only between chapters, which a slow campus would take days to fill.
   const Micros retention = ahead_.campus() ? ahead_.campus()->retention : 0;
   if (retention != 0 && now - chapter_start_ >= std::max(retention / checkpoints_per_retention, second))
     writer_ = {};
