@@ -44,7 +44,6 @@ const LimitedToken* TokenList::find(const std::string& digest) const {
 }
 
 void TokenList::save(ByteWriter& out) const {
-  if (by_name_.empty()) return;
   encode(out, history_);
   out.number(by_name_.size());
   for (const auto& [name, token] : by_name_) {
@@ -60,7 +59,6 @@ void TokenList::save(ByteWriter& out) const {
 void TokenList::load(ByteReader& in) {
   for (auto& [name, token] : by_name_) token.withdrawal.request_stop();
   *this = {};
-  if (in.done()) return;
   decode(in, history_);
   for (std::size_t left = in.count(); left > 0; --left) {
     const auto added = decoded<ChangeToken>(in);
