@@ -17,7 +17,7 @@ struct Unit {
   std::string program;  // "collector", "relay" or "gateway".
   std::string instance;
   // What a reload cannot change, or may fail to without a word.
-  std::string address;                 // A replica's, or a relay's port.
+  std::string address;                 // A replica's, a relay's port, or a gateway's --copy-address.
   std::vector<std::string> arguments;  // A gateway's.
 
   std::string name() const { return "grove-" + program + "@" + instance; }

@@ -7,6 +7,7 @@
 
 #include "admin/bundle/bundle.h"
 #include "admin/bundle/rollout.h"
+#include "admin/provision/gateway_plan.h"
 #include "admin/provision/site_files.h"
 #include "base/parallel.h"
 #include "gateway/host/sensor_choice.h"
@@ -28,12 +29,6 @@ void add_node(Bundle& bundle, const Deployment& deployment, const Member& member
   if (member.replica == 0)
     return bundle.units.push_back({"relay", instance, std::to_string(addresses.listen(member).front().port)});
   bundle.units.push_back({"collector", instance, addresses.api(member).url()});
-}
-
-Unit unit_of(const GatewayEntry& gateway) {
-  Unit unit{.program = "gateway", .instance = instance_for(gateway.name), .arguments = gateway.segments};
-  unit.arguments.insert(unit.arguments.end(), gateway.options.begin(), gateway.options.end());
-  return unit;
 }
 
 enum class Change : std::uint8_t { none, only_campus, needs_install };
@@ -64,13 +59,12 @@ struct Job {
   fs::path file;
   std::string host;  // Empty if it has only an earlier bundle.
   std::vector<const Member*> members;
-  std::vector<const GatewayEntry*> gateways;
   std::uint32_t version = 0;
   std::optional<ChangedBundle> changed;
 };
 
 std::vector<Job> jobs_for(const Deployment& deployment, const Topology& topology,
-                          const StatedAddresses& addresses) {
+                          const StatedAddresses& addresses, const GatewayPlan& gateways) {
   std::map<std::string, Job> by_name;
   for (const fs::path& file : fs::directory_iterator(deployment.bundles_folder())) {
     if (file.extension() == bundle_extension) by_name.try_emplace(file.stem());
@@ -82,8 +76,7 @@ std::vector<Job> jobs_for(const Deployment& deployment, const Topology& topology
   };
   for (const Member& member : topology.members())
     job_of(addresses.listen(member).front().host).members.push_back(&member);
-  for (const GatewayEntry& gateway : topology.campus().gateways)
-    job_of(gateway.host).gateways.push_back(&gateway);
+  for (const std::string& host : gateways.hosts()) job_of(host);
   std::vector<Job> jobs;
   jobs.reserve(by_name.size());
   for (auto& [name, job] : by_name)
@@ -95,6 +88,7 @@ struct BundleWriter {
   const Deployment& deployment;
   const Campus& campus;
   const StatedAddresses& addresses;
+  const GatewayPlan& gateways;
   NodeState state;
   std::uint32_t highest_version;  // That any bundle has had.
   SiteFiles site_files{deployment, campus};
@@ -106,8 +100,9 @@ struct BundleWriter {
       if (unit.program == "collector" && !campus.backup_folder.empty())
         bundle.files[backup_folder_file(unit.instance)] = campus.backup_folder;
     }
-    for (const GatewayEntry* gateway : job.gateways) bundle.units.push_back(unit_of(*gateway));
-    if (!job.gateways.empty()) site_files.add_to(bundle, before);
+    const std::vector<Unit> units = gateways.units_at(job.host, before.units);
+    bundle.units.insert(bundle.units.end(), units.begin(), units.end());
+    if (!units.empty()) site_files.add_to(bundle, before);
     return bundle;
   }
 
@@ -133,8 +128,22 @@ struct BundleWriter {
 };
 
 void check_gateway(const GatewayEntry& gateway, const Campus& campus, const SegmentIndex& index) try {
-  if (gateway.host.empty() || gateway.host.find_first_of(" /") != std::string::npos)
-    throw UserError(R"("host" must be its machine's name or address)");
+  for (const std::string& host : gateway.named_hosts()) {
+    if (host.empty() || host.find_first_of(" /,;") != std::string::npos ||
+        std::ranges::count(host, ':') == 1) {
+      throw UserError(gateway.hosts.empty()
+                          ? R"("host" must be its machine's name or address. Several go in "hosts")"
+                          : R"("hosts" must be its machines' names or addresses, without ports)");
+    }
+  }
+  const GatewayOptions options(gateway.options);
+  for (const char* name : {"--dir", "--spool", "--name", "--reserve"}) {
+    if (options.has(name)) throw UserError(fmt::format("leave out {}, which is set for it", name));
+  }
+  for (const std::string& address : options.values("--copy-address")) {
+    if (address.find(':') != std::string::npos && gateway.hosts.size() != 1)
+      throw UserError("all its hosts get its options, so give --copy-address only a port");
+  }
   gateway::SensorChoice{gateway.segments}.check_in_service(campus, index);
 } catch (const UserError& error) {
   throw UserError(fmt::format(R"(gateway "{}": {})", gateway.name, error.what()));
@@ -166,8 +175,10 @@ std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Top
   if (fs::exists(counter) && !absl::SimpleAtoi(read_text_file(counter), &highest))
     throw UserError(fmt::format("{} is damaged: delete it", counter.string()));
   fs::create_directories(deployment.bundles_folder());
-  std::vector<Job> jobs = jobs_for(deployment, topology, addresses);
-  for_each_in_parallel(jobs, BundleWriter{deployment, topology.campus(), addresses, state, highest});
+  const GatewayPlan gateways(topology.campus());
+  std::vector<Job> jobs = jobs_for(deployment, topology, addresses, gateways);
+  for_each_in_parallel(jobs,
+                       BundleWriter{deployment, topology.campus(), addresses, gateways, state, highest});
 
   std::vector<ChangedBundle> changed;
   for (Job& job : jobs) {
