@@ -26,7 +26,7 @@ readings were in no result: stale repeats had taken their rounds. Ends went by t
 later value, and a will did not end a value from a clock that was ahead. And reports lay in a vector, so 400,000 lines, newest
 first, stopped the gateway for 93 s.
 
-`bench/holds/hold_designs.cpp` runs each option in simulated time, with the real classes: one sensor that reads each second,
+`bench/holds/hold_designs.cpp`, last in 0.7.0, runs each option in simulated time, with the real classes: one sensor that reads each second,
 rounds of 25 ms, a hold of 3 s, 30 minutes. Columns are the share of readings that are not in their own round, the share of
 cells that had to be amended, and the mean wait from a round's end until its cell is first filled. A prompt sender scores 0 in
 all three, except that it waits 292 s under the third design.

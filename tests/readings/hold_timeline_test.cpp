@@ -11,33 +11,21 @@ using Outcome = HoldTimeline::Outcome;
 using Kind = HoldTimeline::End::Kind;
 using Values = std::map<Round, std::uint64_t>;
 
-// It objects to whatever the spool and the results could not do.
-class CheckedCells final : public HoldTimeline::Cells {
- public:
-  bool add(Round round, std::uint64_t steps, bool is_repeat) override {
-    if (round < sealed_below || !filled.insert(round).second) return false;
-    values[round] = steps;
-    verdicts += is_repeat ? 0 : 1;
-    return true;
-  }
-  bool can_amend(Round round) override { return round < answered_below; }
-  void amend(Round round, std::uint64_t former, std::uint64_t steps, bool is_repeat) override {
-    EXPECT_TRUE(round >= sealed_below && round < answered_below && filled.contains(round));
-    EXPECT_EQ(values.contains(round) ? values[round] : no_reading, former);
-    values.erase(round);
-    ++amendments;
-    if (steps == no_reading) return;
-    values[round] = steps;
-    verdicts += is_repeat ? 0 : 1;
-  }
-  void lose(Round /*round*/) override { ++verdicts; }
-
+// What has been counted. A report's own cell is for good, and so is any before the seal.
+struct Cells {
   Values values;
   std::set<Round> filled;
   Round sealed_below = 0;
-  Round answered_below = no_round;
   int verdicts = 0;
   int amendments = 0;
+
+  bool set(Round round, std::uint64_t steps) {
+    if (round < sealed_below || filled.contains(round)) return false;
+    amendments += values.contains(round) && values[round] != steps ? 1 : 0;
+    values[round] = steps;
+    if (steps == no_reading) values.erase(round);
+    return true;
+  }
 };
 
 // Rounds last 10.
@@ -49,7 +37,16 @@ class HoldTimelineTest : public testing::Test {
   }
   void end(Kind kind, Micros stamp, Micros arrival) { timeline.end({kind, at(stamp), at(arrival).round}); }
   const Values& count(Round end) {
-    timeline.repeat(timeline.count_reports(end, cells), cells);
+    for (Round round = 0; (round = timeline.next_report()) < end;) {
+      const bool has_cell = cells.set(round, timeline.value_of(round));
+      if (has_cell) cells.filled.insert(round), ++cells.verdicts;
+      timeline.count_report(has_cell);
+    }
+    for (; timeline.next_unanswered() != no_round; ++cells.verdicts)
+      timeline.answer(timeline.next_unanswered());
+    timeline.for_each_run({0, end}, [&](RoundRange run, std::uint64_t steps) {
+      for (Round round = run.first; round < run.end; ++round) cells.set(round, steps);
+    });
     return cells.values;
   }
   void seal(Round round) { timeline.close_before(cells.sealed_below = round); }
@@ -70,7 +67,7 @@ class HoldTimelineTest : public testing::Test {
 
   Micros hold = 1000;
   HoldTimeline timeline;
-  CheckedCells cells;
+  Cells cells;
 };
 
 TEST_F(HoldTimelineTest, ALateReportTakesItsRoundsBackFromRepeats) {
@@ -78,20 +75,8 @@ TEST_F(HoldTimelineTest, ALateReportTakesItsRoundsBackFromRepeats) {
   EXPECT_EQ(rounds(8), "11111111");
   add(50, 3);
   add(20, 2);
-  EXPECT_EQ(timeline.next_repeat(), 2) << "no round from here on may be sealed";
   EXPECT_EQ(rounds(9), "112223333");
   EXPECT_EQ(cells.verdicts, 3);
-}
-
-TEST_F(HoldTimelineTest, ARepeatIsAmendedOnlyOnceItIsSaved) {
-  add(0, 1);
-  count(5);
-  cells.answered_below = 3;
-  add(20, 2);
-  EXPECT_EQ(rounds(6), "11211.");
-  EXPECT_EQ(timeline.next_repeat(), 3);
-  cells.answered_below = 5;
-  EXPECT_EQ(rounds(6), "112222");
 }
 
 TEST_F(HoldTimelineTest, AReportThatHasCountedInItsOwnRoundStays) {
@@ -241,20 +226,10 @@ TEST_F(HoldTimelineTest, AValueOfASealedRoundCountsInTheOpenOnes) {
 TEST_F(HoldTimelineTest, ASensorThatReportsInEachRoundTakesNoMemory) {
   for (Micros round = 200'000; round-- > 0;) add(round * 10, 1);
   EXPECT_EQ(count(200'000).size(), 200'000);
-  EXPECT_EQ(timeline.size(), 2);
-}
-
-TEST_F(HoldTimelineTest, GoesOnFromAHeldValueOfTheLastRelease) {
-  HeldValue former;
-  former.add(HeldValue::report(at(0), 1, hold, 10));
-  former.add(HeldValue::report(at(50), 2, hold, 10));
-  former.take(
-      {0, 3},
-      [&](Round round, std::uint64_t steps, bool is_repeat) { return cells.add(round, steps, is_repeat); },
-      [](const HeldValue::Report&) {});
-  timeline = HoldTimeline(former);
-  EXPECT_EQ(rounds(7), "1111122");
-  EXPECT_EQ(cells.verdicts, 2);
+  Bytes bytes;
+  ByteWriter out(bytes);
+  encode(out, timeline);
+  EXPECT_LT(bytes.size(), 64);
 }
 
 // Values and bad values come up to 20 rounds late and some twice, while counting, sealing and restarts go on.
@@ -295,12 +270,8 @@ TEST_F(HoldTimelineTest, AnyOrderOfArrivalGivesTheCellsOfThePlainRule) {
           EXPECT_EQ(add(time, truth[time]) == Outcome::held, taken.insert(time).second) << seed;
         }
       }
-      cells.answered_below = now - std::min<Round>(now, random() % 4);
-      const Round counted = timeline.count_reports(now, cells);
-      timeline.repeat(counted - std::min<Round>(counted, random() % 8), cells);
-      if (now > lateness)
-        seal(std::max(cells.sealed_below,
-                      std::min({now - lateness, timeline.next_report(), timeline.next_repeat()})));
+      count(now);
+      if (now > lateness) seal(now - lateness);
       if (random() % 10 == 0) store_and_load();
     }
     Values expected;
@@ -310,7 +281,6 @@ TEST_F(HoldTimelineTest, AnyOrderOfArrivalGivesTheCellsOfThePlainRule) {
       const auto [time, steps] = *std::prev(later);
       if (steps != no_reading && static_cast<Micros>(round) * 10 < time + hold) expected[round] = steps;
     }
-    cells.answered_below = no_round;
     EXPECT_EQ(count(last), expected) << seed;
     EXPECT_EQ(cells.verdicts, taken.size()) << seed;
     amendments += cells.amendments;

@@ -20,7 +20,10 @@ RoundRange within(RoundRange rounds, RoundRange limits) {
 
 HoldKeeper::HoldKeeper(Spool& spool, const Sealer& sealer, VerdictReport& report)
     : spool_(spool), sealer_(sealer), report_(report) {
-  for (const auto& [sensor, held] : spool.holds()) note_change(sensor, 0);
+  for (const auto& [sensor, held] : spool.holds()) {
+    note_change(sensor, 0);
+    for (const Spool::SeatRef seat : spool.seats_of(sensor)) note_taken_back(seat, {0, no_round});
+  }
 }
 
 const HoldTimeline* HoldKeeper::timeline_of(SensorNumber sensor) const {
@@ -66,6 +69,13 @@ void HoldKeeper::note_change(SensorNumber sensor, Round from) {
   Chore& chore = chores_[sensor];
   chore.changed = {std::min(chore.changed.first, from), no_round};
   schedule(sensor, chore, 0);
+}
+
+void HoldKeeper::note_taken_back(Spool::SeatRef seat, RoundRange rounds) {
+  const RoundRange shown = within(rounds, {0, seat.lease->progress().repeated_below});
+  if (shown.empty()) return;
+  Round& below = chores_[spool_.number_of(seat.id())].taken_back_below;
+  below = std::max(below, shown.end);
 }
 
 void HoldKeeper::schedule(SensorNumber sensor, Chore& chore, Round due) {
@@ -198,9 +208,11 @@ bool HoldKeeper::count_report(SensorNumber sensor, Round round, std::uint64_t he
   const auto [lease, position] = *seat;
   const std::uint64_t steps = steps_in(*seat, sensor, held);
   if (steps == no_reading || lease->is_filled(round, position)) return false;
-  if (lease->repeats_of(position).at(round) == no_reading) return spool_.add(*seat, round, steps);
+  const bool is_repeated = lease->repeats_of(position).at(round) != no_reading;
+  if (!is_repeated && round >= chores_[sensor].taken_back_below) return spool_.add(*seat, round, steps);
   spool_.fill(*seat, round);
-  tell(*seat, {round, std::max(round + 1, timeline_of(sensor)->repeats_of(round).end)}, steps);
+  tell(*seat, {round, std::max(round + 1, is_repeated ? timeline_of(sensor)->repeats_of(round).end : 0)},
+       steps);
   spool_.add(*lease, {{round, round + 1}, steps, position, Addition::Kind::receipt});
   return true;
 }
@@ -224,7 +236,9 @@ void HoldKeeper::tell(Spool::SeatRef seat, RoundRange rounds, std::uint64_t step
   if (rounds.empty()) return;
   seat.seat().taken.for_each_gap_in(rounds, [&](RoundRange free) {
     const RoundRange wrong = seat.lease->repeats_of(seat.position).differing(free, steps);
-    if (!wrong.empty()) spool_.add(*seat.lease, {wrong, steps, seat.position, Addition::Kind::repeat});
+    if (wrong.empty()) return;
+    spool_.add(*seat.lease, {wrong, steps, seat.position, Addition::Kind::repeat});
+    if (steps == no_reading) note_taken_back(seat, wrong);
   });
 }
 

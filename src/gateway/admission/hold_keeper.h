@@ -54,12 +54,14 @@ class HoldKeeper {
     RoundRange changed{0, no_round};  // The repeats of other rounds are as they were told.
     Round reports_before = 0;         // The end of the last report that was counted.
     bool is_dense = false;            // That one followed another at once.
+    Round taken_back_below = 0;  // The collector may still show repeats before this that have been ended.
     HoldDelay delay;
   };
 
   const RoundClock& clock() const { return spool_.collector()->clock; }
   const HoldTimeline& prepare(SensorNumber sensor);
   void note_change(SensorNumber sensor, Round from);
+  void note_taken_back(Spool::SeatRef seat, RoundRange rounds);
   void schedule(SensorNumber sensor, Chore& chore, Round due);
   void review(SensorNumber sensor, Round ended, bool is_leaving, Instant now);
   void count_reports(SensorNumber sensor, Chore& chore, Round end);

@@ -14,6 +14,8 @@ constexpr std::size_t min_batch_size = 64;
 
 void SupplementQueue::add(const Addition& addition) {
   GROVE_ASSERT(addition.kind == Addition::Kind::receipt || addition.rounds.first >= given_.sealed);
+  while (!earliest_.empty() && earliest_.back().second >= addition.rounds.first) earliest_.pop_back();
+  earliest_.emplace_back(end(), addition.rounds.first);
   additions_.push(addition);
 }
 
@@ -33,7 +35,13 @@ void SupplementQueue::seal(Round round, Round repeated_below) {
 SupplementQueue::Limits SupplementQueue::limits_after(std::uint64_t number) const {
   const auto pending = pending_.items();
   const auto later = std::ranges::upper_bound(pending, number, {}, &PendingLimits::after);
-  return later == pending.begin() ? settled_ : std::prev(later)->limits;
+  const Limits limits = later == pending.begin() ? settled_ : std::prev(later)->limits;
+  if (given_.repeated == 0 || number == end()) return limits;
+  // A gateway that starts with a backlog gives one seal for all of it, and replicas keep unsealed repeats in
+  // memory.
+  const Round untouched_below = std::ranges::lower_bound(earliest_, std::pair(number, Round{0}))->second;
+  return {std::clamp(untouched_below, limits.sealed, given_.sealed),
+          std::clamp(untouched_below, limits.repeated, given_.repeated)};
 }
 
 void SupplementQueue::on_state(const BindingState& state, bool is_answer, Micros now) {
@@ -53,6 +61,7 @@ SupplementQueue::Numbers SupplementQueue::take_saved() {
   const Numbers saved{first_, std::clamp(committed_.supplements, first_, end())};
   additions_.pop(saved.end - saved.first);
   first_ = saved.end;
+  while (!earliest_.empty() && earliest_.front().first < first_) earliest_.pop_front();
   for (; !pending_.empty() && pending_.front().after <= first_; pending_.pop())
     settled_ = pending_.front().limits;
   return saved;
@@ -61,6 +70,7 @@ SupplementQueue::Numbers SupplementQueue::take_saved() {
 SupplementQueue::Numbers SupplementQueue::take_rest() {
   const Numbers rest{first_, end()};
   additions_.clear();
+  earliest_.clear();
   first_ = rest.end;
   return rest;
 }

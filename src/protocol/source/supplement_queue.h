@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "base/fifo.h"
@@ -33,7 +34,7 @@ struct Addition {
 //
 // The log seals each round as it comes unless it has been told that the seal trails. So a round that may
 // still get a reading is sent only once the log is known to trail, with no older word to the contrary on its
-// way. A seal never overtakes the additions that were given before it.
+// way. A seal never passes the round of an addition that the log lacks.
 class SupplementQueue {
  public:
   struct Numbers {
@@ -92,6 +93,8 @@ class SupplementQueue {
   Fifo<Addition> additions_;
   std::uint64_t first_;
   Fifo<PendingLimits> pending_;
+  // The number and first round of each addition that starts before all later ones.
+  std::deque<std::pair<std::uint64_t, Round>> earliest_;
   Limits given_;
   Limits settled_;         // The log holds every addition before these.
   Round last_plain_seal_;  // The highest that may have told the log to stop trailing.

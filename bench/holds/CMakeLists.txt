@@ -1,3 +1,0 @@
-add_executable(hold_designs hold_designs.cpp)
-target_link_libraries(hold_designs PRIVATE grove_readings)
-set_target_properties(hold_designs PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
