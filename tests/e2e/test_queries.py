@@ -152,8 +152,8 @@ def as_final(rows: list[Json]) -> list[Json]:
 class Floors:
     """A sender for each floor. Rounds wait for one that falls behind."""
 
-    def __init__(self, clusters: Clusters, cleanup: ExitStack) -> None:
-        self.cluster = clusters.up(campus())
+    def __init__(self, clusters: Clusters, cleanup: ExitStack, **settings: object) -> None:
+        self.cluster = clusters.up({**campus(), **settings})
         self.names = {floor: [name for name in NAMES if name[1] == floor] for floor in "1234"}
         self.senders = {floor: cleanup.enter_context(Sender(self.cluster.dir, names))
                         for floor, names in self.names.items()}
@@ -215,3 +215,21 @@ def test_another_run_goes_on_from_a_position_and_ends_with_the_last_floor(
         rounds[row.metric, row.group["floor"]].append(row.round)
     assert list(rounds.values()) == [list(range(40))] * 2 * FLOORS
     assert sum(event["data"].count('"end_round": 50') for event in events(whole)) == 2 * FLOORS
+
+
+def test_a_floor_that_is_away_past_the_retention_ends_no_stream(
+        clusters: Clusters, cleanup: ExitStack) -> None:
+    floors = Floors(clusters, cleanup, retention_s=2)
+    cluster = floors.cluster
+    rows = cleanup.enter_context(following(cluster, "--complete"))
+    minutes = cleanup.enter_context(following(cluster, "--complete", "--window", "1m", "--from", "0"))
+    wait_until(lambda: rows, "the first rows")
+    floors.send("123", range(10, 200))
+    wait_until(lambda: all(get_json(f"{url}/v1/status")["rounds"]["first_kept"] >= 100
+                           for url in cluster.api_urls()), "retention")
+    floors.send("4", range(10, 200))
+    floors.send("1234", range(200, 210))
+    wait_until(lambda: sums_of(minutes) == true_rows(range(203), 60), "all of the absence in its minutes")
+    wait_until(lambda: true_rows(range(200, 210)).items() <= sums_of(rows).items(), "the newest rows")
+    assert true_rows(range(210), floors="123").items() <= sums_of(rows).items()
+    assert sums_of(rows).items() < true_rows(range(210)).items()
