@@ -138,13 +138,11 @@ void Ledger::for_each_cohort(const std::function<void(SensorRange)>& visit) cons
 }
 
 Round Ledger::added_at(SensorId sensor) const {
-  const std::uint32_t version = campus()->sensors[sensor].added_in;
-  if (version <= 1) return 0;
-  // An edit that is applied again after a restore may be dated later than the first time.
+  // Its earlier seats have their own waits.
   const Lease* const binder = leases_.binder_of(sensor);
-  const Round seated_from =
-      binder != nullptr && binder->seating ? binder->seating->seats.find(sensor)->rounds.first : no_round;
-  return std::min(effective_round(version), seated_from);
+  if (binder != nullptr && binder->seating) return binder->seating->seats.find(sensor)->rounds.first;
+  const std::uint32_t version = campus()->sensors[sensor].added_in;
+  return version <= 1 ? 0 : effective_round(version);
 }
 
 std::vector<Round> Ledger::complete_below() const {
