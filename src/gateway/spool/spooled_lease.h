@@ -117,6 +117,8 @@ class SpooledLease {
 
   // The rest only chooses how readings travel, and is not stored.
   const WaveLadder& ladder() const { return ladder_; }
+  // For a load whose rounds are not the clock's.
+  void set_ladder(WaveLadder ladder) { ladder_ = ladder; }
   // The first round that has not ended.
   void note_ended(Round round) { ended_ = round; }
   // After a wrong clock its next row may be far ahead, and then no reading should wait for that.

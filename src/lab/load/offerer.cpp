@@ -26,10 +26,10 @@ void Offerer::note_attachment(Workbench& bench, const Lane& lane, bool is_first)
 
 void Offerer::check_end(Workbench& bench, const Lane& lane, std::optional<Verdict> expected) {
   const std::string& segment = bench.campus.segments[lane.segment].name;
-  if (const auto reason = source().stop_reason(); reason && reason != expected) {
-    bench.record.problems.add(fmt::format("a source of {} stopped: {}", segment, to_string(*reason)));
-  } else if (!was_attached_) {
+  if (!was_attached_) {
     bench.record.problems.add(fmt::format("a source of {} never attached", segment));
+  } else if (const auto reason = source().stop_reason(); reason && reason != expected) {
+    bench.record.problems.add(fmt::format("a source of {} stopped: {}", segment, to_string(*reason)));
   }
 }
 

@@ -35,7 +35,7 @@ class Offerer : public Machine {
   virtual void close() = 0;
 
   bool was_attached() const { return was_attached_; }
-  bool finished() { return source().stopped(); }
+  virtual bool finished() { return source().stopped(); }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
     source().on_connected(connection, peer, now);

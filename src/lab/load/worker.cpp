@@ -7,6 +7,7 @@
 #include <map>
 
 #include "lab/load/feeder.h"
+#include "lab/load/logged_segment.h"
 
 namespace grove::load {
 namespace {
@@ -23,13 +24,15 @@ class Worker {
       : bench_{campus, options, board, loop_} {}
 
   void add_lanes(const Deployment& deployment, std::span<const Lane> lanes) {
-    if (!bench_.options.loggers.empty()) throw UserError("--loggers is being ported");
+    if (!bench_.options.loggers.empty())
+      spool_.emplace(bench_, lanes, deployment.dir() / fmt::format("load-spool-{}", getpid()));
     NetworkSettings network;
     for (const Lane& lane : lanes) {
       const auto [leader, is_first] = leaders_.emplace(lane.segment, feeders_.size());
       if (is_first) network = deployment.source_network(bench_.campus.segments[lane.segment].name);
       make_room_to_attach();
       if (spool_) {
+        feeders_.push_back(std::make_unique<LoggedSegment>(bench_, lane, network, *spool_));
       } else {
         feeders_.push_back(std::make_unique<Feeder>(bench_, lane, network));
       }
@@ -110,7 +113,7 @@ class Worker {
 
   EventLoop loop_;
   Workbench bench_;
-  std::optional<int> spool_;
+  std::optional<LoadSpool> spool_;
   std::vector<std::unique_ptr<Offerer>> feeders_;
   std::map<SegmentId, std::size_t> leaders_;  // Where each segment's first lane is in feeders_.
   std::map<const Offerer*, Micros> attaching_;
