@@ -1,6 +1,7 @@
 #include "results/missing.h"
 
 #include "results/cell_reader.h"
+#include "results/repeat_cells.h"
 #include "store/marks.h"
 
 namespace grove {
@@ -33,6 +34,7 @@ std::vector<bool> heard_in(const View& view, Round round) {
     std::fill(heard.begin() + sensors.first, heard.begin() + sensors.end, true);
   };
   store::for_each_heard(*view.snapshot, {round, round + 1}, note, [&] { view.step(); });
+  for (const SensorId id : previewed_sensors(view, round)) heard[id] = true;
   add_late_senders(view, round, heard);
   return heard;
 }

@@ -10,6 +10,7 @@
 #include "results/block_upkeep.h"
 #include "results/entry_cells.h"
 #include "results/recent_changes.h"
+#include "results/repeat_cells.h"
 #include "results/result_gauges.h"
 #include "results/turns.h"
 
@@ -89,7 +90,7 @@ struct ResultStore::Parts {
   }
 
   void note_changes(const AppliedEntry& outcome, const LogEntry& entry) {
-    RoundSet changed;
+    RoundSet changed = outcome.repeated;
     for_each_accepted_partial(entry, outcome.rejected, [&](const Partial& partial) {
       // Sources go on skipping while their sensors are away, and readers should not look through that.
       if (has_reading(partial) || !partial.waves.empty()) changed.add(partial.rounds);
@@ -144,7 +145,8 @@ ResultStore::ResultStore(const std::filesystem::path& data_dir, PeerLine peers, 
 
 ResultStore::~ResultStore() = default;
 
-void ResultStore::on_restored(LogIndex index, const Ledger& ledger) {
+void ResultStore::on_restored(LogIndex index, const Ledger& ledger,
+                              std::shared_ptr<const Previews> previews) {
   Parts& parts = *parts_;
   const store::Snapshot stored = parts.blocks.snapshot();
   if (stored.applied() < index) {
@@ -162,7 +164,8 @@ void ResultStore::on_restored(LogIndex index, const Ledger& ledger) {
                   .final_below = ledger.final_below(),
                   .present_end = ledger.present(),
                   .reached = ledger.readings_end(),
-                  .timeline = timeline_of(ledger)});
+                  .timeline = timeline_of(ledger),
+                  .previews = std::move(previews)});
   parts.completeness_is_stale = true;
 }
 
@@ -173,6 +176,7 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
   const LogIndex sealed_before = sealed();
   const bool is_taken = is_whole() && parts.blocks.append(stored, [&](store::Batch& batch) {
     add_entry(batch, applied, entry);
+    if (!applied.repeats.empty()) add_repeats(batch, applied.repeats, *ledger.campus());
   });
   GROVE_ASSERT(is_taken);
   require_same_log(parts.blocks.snapshot().manifest(), std::exchange(parts.applied, applied.index), stored);
@@ -181,7 +185,10 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
 
   parts.follow_timeline(ledger);
   parts.note_changes(applied, entry);
-  parts.views.update([&](View& view) { parts.advance(view, entry.unix_time, ledger); });
+  parts.views.update([&](View& view) {
+    parts.advance(view, entry.unix_time, ledger);
+    view.previews = applied.previews;
+  });
   parts.completeness_is_stale = true;
   if (EventLoop::now() >= parts.completeness_due) refresh_completeness(ledger);
 }
@@ -236,6 +243,7 @@ RoundSet ResultStore::occupied(RoundRange rounds) const try {
   if (const std::optional<Round> last = stored.last_occupied({listed_end, rounds.end}))
     found.add({listed_end, *last + 1});
   found.add(store::intersection(rounds, {0, stored.manifest().horizon.rounds}));
+  found.add_all(previewed(view(), rounds));
   return found;
 } catch (const store::DamagedBlock&) {
   return RoundSet(rounds);

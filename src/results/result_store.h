@@ -15,6 +15,7 @@
 namespace grove {
 
 class Ledger;
+class Previews;
 class Turns;
 struct AppliedEntry;
 struct LogEntry;
@@ -42,7 +43,7 @@ class ResultStore {
   // For the event loop. None waits for the disk.
 
   // These two throw UserError if the blocks and the log do not belong together.
-  void on_restored(LogIndex index, const Ledger& ledger);
+  void on_restored(LogIndex index, const Ledger& ledger, std::shared_ptr<const Previews> previews = nullptr);
   // Only while it is whole and can apply.
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger);
   // False while it copies the results of entries that its log does not have.

@@ -12,6 +12,7 @@
 
 namespace grove {
 
+class Previews;
 class RecentChanges;
 namespace store {
 class Snapshot;
@@ -30,6 +31,7 @@ struct View {
   // By series, as of this entry or a recent one: no reading can be added before that round.
   std::shared_ptr<const std::vector<Round>> complete_below;
   std::shared_ptr<const store::Snapshot> snapshot;  // The sums. Null without a timeline.
+  std::shared_ptr<const Previews> previews;         // Repeats to add to those. May be null.
   std::shared_ptr<const RecentChanges> changes;     // It also learns of later entries.
   Pace* pace = nullptr;                             // Of the reader, if it is a client's.
   // If set, only the readings of these series make a round occupied.

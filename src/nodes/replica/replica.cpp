@@ -160,7 +160,9 @@ Micros Replica::retention() const {
   return campus ? campus->retention : 0;
 }
 
-void Replica::on_restored(LogIndex index, const Ledger& ledger) { results_.on_restored(index, ledger); }
+void Replica::on_restored(LogIndex index, const Ledger& ledger) {
+  results_.on_restored(index, ledger, collector_.previews());
+}
 
 void Replica::note(std::string_view line) { log_line(line); }
 

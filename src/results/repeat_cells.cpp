@@ -1,0 +1,89 @@
+#include "results/repeat_cells.h"
+
+#include "protocol/collector/previews.h"
+#include "results/repeat_sums.h"
+#include "store/marks.h"
+
+namespace grove {
+namespace {
+
+// Neighbours with the same rounds share a mark, whatever their values.
+void add_marks(store::Batch& batch, std::span<const Repeat> repeats) {
+  SensorRange sensors;
+  RoundRange rounds;
+  for (auto next = repeats.begin(); next != repeats.end();) {
+    Repeat run = *next++;
+    for (; next != repeats.end() && next->sensor == run.sensor && next->rounds.first == run.rounds.end;
+         ++next)
+      run.rounds.end = next->rounds.end;
+    if (run.sensor != sensors.end || run.rounds != rounds) {
+      store::add_heard(batch, sensors, std::exchange(rounds, run.rounds));
+      sensors.first = run.sensor;
+    }
+    sensors.end = run.sensor + 1;
+  }
+  store::add_heard(batch, sensors, rounds);
+}
+
+void add_stretch(store::Table& table, std::size_t column, RoundRange rounds, const store::Cell& cell) {
+  for (auto row = std::ranges::upper_bound(table.rows, rounds.first, {}, &RoundRange::end);
+       row != table.rows.end() && row->first < rounds.end; ++row) {
+    if (row->empty()) continue;
+    add_times(table.cells, (row - table.rows.begin()) * table.column_count + column, cell,
+              common_rounds(*row, rounds).size());
+  }
+}
+
+}  // namespace
+
+void add_repeats(store::Batch& batch, std::span<const Repeat> repeats, const Campus& campus) {
+  add_marks(batch, repeats);
+  for (auto first = repeats.begin(); first != repeats.end();) {
+    const SeriesId series = campus.sensors[first->sensor].series;
+    const auto end = std::find_if(first, repeats.end(), [&](const Repeat& each) {
+      return campus.sensors[each.sensor].series != series;
+    });
+    for_each_stretch({first, end}, campus.metric_of(first->sensor),
+                     [&](RoundRange rounds, const store::Cell& cell) {
+                       for (Round round = rounds.first; round < rounds.end; ++round)
+                         batch.add(series, round, cell);
+                     });
+    first = end;
+  }
+}
+
+void add_previews(const View& view, const store::Columns& columns, store::Table& table) {
+  if (!view.previews || table.rows.empty()) return;
+  const auto members_of = [&](SeriesId series) {
+    return std::ranges::equal_range(columns.members(), series, {}, &store::Columns::Member::series);
+  };
+  const auto add = [&](SeriesId series, std::span<const Repeat> repeats) {
+    view.step();
+    const auto members = members_of(series);
+    for_each_stretch(repeats, view.campus().metric_of(repeats.front().sensor),
+                     [&](RoundRange rounds, const store::Cell& cell) {
+                       for (const auto member : members) add_stretch(table, member.column, rounds, cell);
+                     });
+  };
+  view.previews->for_each(
+      {table.rows.front().first, table.rows.back().end},
+      [&](SeriesId series) { return !members_of(series).empty(); }, add);
+}
+
+RoundSet previewed(const View& view, RoundRange rounds) {
+  const auto is_visible = [&](SeriesId series) {
+    return !view.visible || std::ranges::binary_search(*view.visible, series);
+  };
+  return view.previews ? view.previews->occupied(rounds, is_visible) : RoundSet();
+}
+
+std::vector<SensorId> previewed_sensors(const View& view, Round round) {
+  std::vector<SensorId> sensors;
+  const auto add = [&](SeriesId, std::span<const Repeat> repeats) {
+    for (const Repeat& repeat : repeats) sensors.push_back(repeat.sensor);
+  };
+  if (view.previews) view.previews->for_each({round, round + 1}, [](SeriesId) { return true; }, add);
+  return sensors;
+}
+
+}  // namespace grove
