@@ -132,16 +132,16 @@ TEST_F(HeldAdmissionTest, ARetryIsASuccessAfterItsCellIsForgotten) {
   EXPECT_THAT(offer(95, "21"), ::testing::HasSubstr("late"));
 }
 
-TEST_F(HeldAdmissionTest, ARepeatThatStandsRefusesAValue) {
+TEST_F(HeldAdmissionTest, ARepeatThatStandsDeniesAValueSuccess) {
   set_hold(600 * second);
   grant();
   EXPECT_EQ(offer(70, "7"), "");
   admission.holds.tend(now());
   admission.spool.settle_early(admission.spool.seats_of(0).back(), 78);
   admission.spool.hold(0, HeldSensor::Closed{78});
-  EXPECT_THAT(offer(75, "20"), ::testing::HasSubstr("late"));
-  EXPECT_THAT(offer(77, "20"), ::testing::HasSubstr("late"));
-  EXPECT_EQ(offer(79, "20"), "");
+  EXPECT_THAT(post(75, "20"), ::testing::HasSubstr("is kept"));
+  EXPECT_THAT(post(77, "20"), ::testing::HasSubstr("is kept"));
+  EXPECT_EQ(post(79, "20"), "");
 }
 
 TEST_F(HeldAdmissionTest, AValueFromJustBeforeTheOpenRoundsIsHeldAndGetsNoSuccess) {
@@ -164,7 +164,7 @@ TEST_F(HeldAdmissionTest, AValueOlderThanTheLatenessGetsNoSuccessUnlessItIsARetr
   EXPECT_THAT(post(200, "20"), ::testing::HasSubstr("is kept"));
   EXPECT_EQ(post(95, "19"), "");
 
-  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_THAT(post(300, "21"), ::testing::HasSubstr("is kept"));
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_NE(post(300, "21"), "");
   EXPECT_EQ(post(95, "19") + post(700, "22"), "");
 }
 

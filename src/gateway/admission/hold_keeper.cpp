@@ -111,6 +111,11 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
   return {};
 }
 
+Round HoldKeeper::held_from(SensorNumber sensor) {
+  prepare(sensor);
+  return spool_.holds().at(sensor).held_from;
+}
+
 void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now) {
   if (spool_.seats_of(sensor).empty()) return;
   // A time from a wrong clock says nothing.

@@ -34,6 +34,8 @@ class HoldKeeper {
 
   // The sensor must have a seat. `hold` may be 0, for one whose earlier values may still stand.
   Taken take(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now);
+  // Its readings before this round came without a hold. The sensor must have a seat.
+  Round held_from(SensorNumber sensor);
   // The sensor is dead or bad. `horizon` is the latest time that a reading may have.
   void end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now);
   // How a value that is refused ends the hold of the one before it, if it does.
