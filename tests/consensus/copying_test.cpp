@@ -80,6 +80,14 @@ TEST_F(Copying, TheLastWholeReplicaGivesEntriesWhoseCommitOnlyTheLostLeaderKnewO
   EXPECT_TRUE(commits());
 }
 
+TEST_F(Copying, ACheckpointThatCannotBeReadStopsTheReplica) {
+  leave_one_behind();
+  const LogPosition applied{cluster[leader].disk.term(), cluster[leader].consensus->applied_index()};
+  cluster[leader].disk.save_checkpoint({applied, {}});
+  cluster[leader].disk.sync(no_round);
+  EXPECT_THROW(bring_back_after_a_cut(), UserError);
+}
+
 TEST_F(Copying, ALeaderThatCannotApplyHandsOnAndCatchesUpLater) {
   cluster[leader].is_busy = true;
   cluster.run(8 * second);

@@ -8,11 +8,15 @@ constexpr std::size_t min_log_bytes_per_checkpoint_byte = 16;
 
 }  // namespace
 
-void Applier::restore(const Checkpoint& checkpoint) {
+void Applier::restore(const Checkpoint& checkpoint) try {
   applied_ = checkpointed_ = checkpoint.position;
   checkpoint_bytes_ = checkpoint.state.size();
   applied_since_checkpoint_bytes_ = 0;
   application_.restore(checkpoint.position.index, checkpoint.state);
+} catch (const MalformedInput& error) {
+  // The transport would only drop the connection, and the replica would go on with half of the state.
+  throw UserError("the checkpoint at entry " + std::to_string(checkpoint.position.index) +
+                  " cannot be read: " + error.what());
 }
 
 bool Applier::apply_through(LogIndex index) {
