@@ -29,6 +29,8 @@ paths:
         - $ref: "#/components/parameters/top"
         - $ref: "#/components/parameters/by"
         - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/hours"
+        - $ref: "#/components/parameters/quantile"
         - $ref: "#/components/parameters/format"
         - name: limit
           in: query
@@ -112,6 +114,8 @@ paths:
         - $ref: "#/components/parameters/top"
         - $ref: "#/components/parameters/by"
         - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/hours"
+        - $ref: "#/components/parameters/quantile"
         - $ref: "#/components/parameters/format"
         - name: follow
           in: query
@@ -380,6 +384,18 @@ paths:
       responses:
         "200": {description: The text format., content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/read:
+    post:
+      summary: Prometheus's remote read, as monitoring.md describes
+      parameters:
+        - {name: lookback, in: query, description: Prometheus's lookback., schema: {type: string, default: 5m}}
+      requestBody:
+        required: true
+        description: A ReadRequest of up to 256 KiB, in Snappy's block format.
+        content: {application/x-protobuf: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {description: A ReadResponse of samples., content: {application/x-protobuf: {schema: {type: string, format: binary}}}}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
@@ -448,6 +464,13 @@ components:
       {name: by, in: query, description: What `top` ranks by., schema: {type: string, enum: [mean, variance], default: mean}}
     order:
       {name: order, in: query, description: Which rows `top` keeps., schema: {type: string, enum: [highest, lowest], default: highest}}
+    hours:
+      name: hours
+      in: query
+      description: Only the rounds that start at times such as `mon-fri 08:00-18:00`, in a series' tag `time_zone`, or else in `time_zone`.
+      schema: {type: string}
+    quantile:
+      {name: quantile, in: query, description: Name the band that holds it., schema: {type: number, minimum: 0, maximum: 1}}
     format:
       name: format
       in: query
@@ -511,6 +534,16 @@ components:
         max: {type: string, nullable: true}
         min_sensor: {type: string, nullable: true, description: The sensor that read `min`.}
         max_sensor: {type: string, nullable: true}
+        bands:
+          type: array
+          nullable: true
+          items: {type: integer}
+          description: >
+            Only for a metric with `bands`. The counts below the first edge, from each edge to below the next, and from
+            the last on. Null for a window across an edit that kept no edge.
+        band_edges: {type: array, nullable: true, items: {type: number}}
+        quantile_from: {type: number, nullable: true, description: The lower edge of the band that holds `quantile`.}
+        quantile_below: {type: number, nullable: true, description: Its upper edge.}
     Names:
       type: object
       description: How many there are, and the first 100.

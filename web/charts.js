@@ -3,7 +3,7 @@
 
 import { drawChart, middleOf, timeAt, timeScale } from "./chart_drawing.js";
 import {
-  countText, element, extremesText, find, isOld, isOpen, lagText, meanAndDeviation, quantitiesOf, setText, statusText,
+  bandTexts, countText, element, extremesText, find, isOld, isOpen, lagText, meanAndDeviation, quantitiesOf, setText, statusText,
 } from "./display.js";
 import { noteShownAxis, zoomTo } from "./period.js";
 import { ageText, clock, coverText, startOf } from "./time.js";
@@ -12,7 +12,7 @@ const LEAST_DRAG_PX = 6;
 
 class MetricFigure {
   node = element("figure", "", element("h3"), element("b"), element("span", "status"), element("span", "age"),
-    element("canvas"), element("figcaption"));
+    element("canvas"), element("span", "bands"), element("figcaption"));
   #canvas = find("canvas", this.node);
   #shown = { windows: [] };
   #pointedRound = null;
@@ -94,6 +94,7 @@ class MetricFigure {
     setText(find("b", this.node), meanAndDeviation(row));
     setText(find(".status", this.node), statusText(row));
     find(".status", this.node).classList.toggle("warn", isOpen(row));
+    setText(find(".bands", this.node), bandTexts(row).join(", "));
     const caption = row ? [extremesText(row), coverText(row), countText(row)] : ["no readings in this time"];
     setText(find("figcaption", this.node), caption.filter(Boolean).join(" · "));
     if (extremesText(row)) find("figcaption", this.node).classList.add("long"); // For good, so that nothing jumps.

@@ -66,6 +66,18 @@ export function meanAndDeviation(row) {
 export const rangeText = (row) => (row?.min ? `${row.min} to ${row.max}` : "");
 export const extremesText = (row) => (row?.min ? `min ${row.min} (${row.min_sensor}), max ${row.max} (${row.max_sensor})` : "");
 
+// Only none and all read 0% and 100%.
+const shareText = (part, all) => `${part === 0 || part === all ? (100 * part) / all : +Math.min(99.9, Math.max(0.1, (100 * part) / all)).toFixed(1)}%`;
+
+// For a metric with bands: the share of the readings between its outer edges, and then those below and above.
+export function bandTexts(row) {
+  if (!row?.bands || !row.count) return [];
+  const [{ band_edges: edges, count }, below, above] = [row, row.bands[0], row.bands.at(-1)];
+  if (edges.length === 1) return [`${shareText(below, count)} below ${edges[0]}`];
+  return [`${shareText(count - below - above, count)} in ${edges[0]} to ${edges.at(-1)}`,
+    `${shareText(below, count)} below`, `${shareText(above, count)} above`];
+}
+
 export const countText = ({ count, missing }) => `${whole(count)} readings, ${missing ? whole(missing) : "none"} missing`;
 
 // Whether readings can still be added to a row.

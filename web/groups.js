@@ -1,7 +1,7 @@
 // The table of the chosen time: a row for each group and a column for each metric.
 
 import {
-  deviationOf, element, extremesText, find, holdsPresent, isOld, isOpen, lagText, meanAndDeviation, naturalOrder,
+  bandTexts, deviationOf, element, extremesText, find, holdsPresent, isOld, isOpen, lagText, meanAndDeviation, naturalOrder,
   quantitiesOf, rangeText, setText, statusText, whole,
 } from "./display.js";
 import { coverText, lengthText } from "./time.js";
@@ -47,7 +47,7 @@ function noteOf(total, age, period) {
   if (age.age_s === null) return "no reading yet";
   const missing = total?.missing ? `${whole(total.missing)} missing` : "";
   const ago = holdsPresent(period) && `${lengthText(age.age_s)} ago`;
-  return [rangeText(total), lagText(total, period) || ago, statusText(total), missing].filter(Boolean).join(" · ");
+  return [bandTexts(total)[0], rangeText(total), lagText(total, period) || ago, statusText(total), missing].filter(Boolean).join(" · ");
 }
 
 function showCell(cell, total, age, { paintSpread, period }) {
@@ -55,7 +55,7 @@ function showCell(cell, total, age, { paintSpread, period }) {
   setText(value, meanAndDeviation(total));
   spread.style.background = paintSpread(total);
   setText(note, noteOf(total, age, period));
-  cell.title = extremesText(total);
+  cell.title = [...bandTexts(total), extremesText(total)].filter(Boolean).join(", ");
   note.classList.toggle("warn", isOpen(total));
   cell.classList.toggle("old", isOld(total, age, period));
 }

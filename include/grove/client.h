@@ -32,6 +32,8 @@ class Client {
   std::vector<std::string> segments() const;
   std::vector<std::string> sensors(std::string_view segment) const;
   std::optional<std::string> segment_of(std::string_view sensor) const;
+  // The edges of the bands in which results count its readings, as decimals in its metric's unit.
+  std::vector<std::string> bands(std::string_view sensor) const;
 
   // Sends what was submitted, waits up to `timeout` for something to happen, and handles it.
   void poll(std::chrono::microseconds timeout = {});

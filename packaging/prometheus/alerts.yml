@@ -103,15 +103,42 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The gateway of {{ $labels.segment }} reports {{ $labels.kind }}. `grove status` says more."}
   # An example to adapt: the limit, the metric's name and the tags are the campus's own.
+  # They read scraped series. Those of remote read have no job, and would fire each a second time.
   - name: grove-rooms
     rules:
       - alert: GroveFloorTooWarm
         expr: >-
-          max without (instance) (grove_mean{metric="temperature"}) > 26
-          and on (metric) grove_metric_info{unit=~"degC|°C|C"}
+          max without (instance) (grove_mean{job!="", metric="temperature"}) > 26
+          and on (metric) grove_metric_info{job!="", unit=~"degC|°C|C"}
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: >-
             {{ range $name, $text := $labels }}{{ if match "^tag_" $name }}{{ reReplaceAll "^tag_" "" $name }}
             {{ $text }}, {{ end }}{{ end }}mean {{ $value | printf "%.1f" }} °C: too warm for 10 minutes.
+      - alert: GroveFloorOutOfRange
+        # The range is from a metric's first edge to its last, or below its only one. A mean would hide single rooms.
+        expr: >-
+          max without (instance) (
+            sum without (from, below) (
+              grove_band_readings{job!="", below="+Inf"}
+              or grove_band_readings{job!="", from="-Inf"}
+              and ignoring (from, below) grove_band_readings{job!="", from!="-Inf", below!="+Inf"})
+            / grove_readings{job!=""}) > 0.2
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ range $name, $text := $labels }}{{ if match "^tag_" $name }}{{ reReplaceAll "^tag_" "" $name }}
+            {{ $text }}, {{ end }}{{ end }}{{ $labels.metric }}: {{ $value | humanizePercentage }} of the readings are out of range.
+      - alert: GroveVarianceJumped
+        # The deviation is three times that of the hours before. Sensors that all agreed are no yardstick.
+        expr: >-
+          max without (instance) (grove_variance{job!=""})
+          / (max without (instance) (avg_over_time(grove_variance{job!=""}[3h] offset 30m)) > 0) > 9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ range $name, $text := $labels }}{{ if match "^tag_" $name }}{{ reReplaceAll "^tag_" "" $name }}
+            {{ $text }}, {{ end }}{{ end }}{{ $labels.metric }}: the variance is {{ $value | printf "%.0f" }} times its usual.

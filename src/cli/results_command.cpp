@@ -71,6 +71,9 @@ const Command results([](CLI::App& grove) {
   query.add("--window", "window", "LENGTH", "Add up over windows such as 1h, 1d, 1w or 1mo, or over `all`");
   query.add("--time-zone", "time_zone", "ZONE",
             "Days, weeks, dates and times follow this zone, such as Europe/Brussels");
+  query.add("--hours", "hours", "TIMES",
+            "Only such as 'mon-fri 08:00-18:00', in each series' tag time_zone, or else in --time-zone");
+  query.add("--quantile", "quantile", "SHARE", "Name the band that holds this quantile, such as 0.95");
   command->add_flag_callback(
       "--final", [options] { options->query.emplace_back("status", "final"); },
       "Leave out provisional rounds, from windows and --last too");
@@ -90,6 +93,7 @@ const Command results([](CLI::App& grove) {
       "Examples:\n"
       "  grove results --dir run --format jsonl --from 100 --follow\n"
       "  grove results --dir run --last 1h --window 1m --metric temperature --group-by building\n"
+      "  grove results --dir run --window 1mo --hours 'mon-fri 08:00-18:00' --time-zone Europe/Brussels\n"
       "  grove results --dir run --last 7d --metric temperature --top 10 --by variance");
   command->callback([options] { print_results(*options); });
 });

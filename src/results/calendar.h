@@ -12,6 +12,7 @@ struct Calendar {
   absl::TimeZone zone;
   bool counts_from_monday = false;  // And not from Thursday, 1 January 1970.
   std::int64_t months = 0;  // Unless it is 0, a window is so many months, whatever its length is said to be.
+  Micros grain_of_hours = 0;  // If only some hours count, they start and end at multiples of it.
 
   // The rounds that start in the same window as `round`.
   RoundRange window_of(const Timeline& timeline, Round round, Micros length) const;

@@ -28,6 +28,11 @@ GroupTotals of_one_definition(const Campus& campus, MetricId id, const store::Ce
   group.metric = id;
   group.sums = cell.sums;
   group.has_extremes = metric.has_extremes;
+  group.has_bands = !metric.bands.empty();
+  if (group.has_bands) {
+    group.bands = {metric.bands, {cell.bands.begin(), cell.bands.end()}};
+    group.bands.counts.resize(metric.bands.size() + 1);
+  }
   if (cell.sums.sum_squares_carry != 0) group.wide = exact_sums(metric, cell.sums);
   if (const Extremes& steps = cell.extremes; !steps.empty())
     group.extremes = {value_of(metric, steps.min), value_of(metric, steps.max), steps.min_sensor,
@@ -39,6 +44,8 @@ void add_definition(const Campus& campus, const GroupTotals& more, GroupTotals& 
   if (!group.wide) group.wide = exact_sums(campus.metrics[group.metric], group.sums);
   *group.wide += exact_sums(campus.metrics[more.metric], more.sums);
   group.sums.count += more.sums.count;
+  group.has_bands |= more.has_bands;
+  group.bands.merge(more.bands);
   group.has_extremes |= more.has_extremes;
   if (!more.extremes) group.extremes.reset();
   if (group.extremes && more.extremes) merge(*group.extremes, *more.extremes);

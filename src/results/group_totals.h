@@ -5,6 +5,7 @@
 
 #include "model/campus/exact_sums.h"
 #include "results/listing.h"
+#include "results/row_bands.h"
 #include "results/selection.h"
 
 namespace grove {
@@ -26,6 +27,8 @@ struct GroupTotals {
   bool has_extremes = false;  // In a definition that the readings have.
   // Only if all of the readings have them: those of a part would pass for the whole row's.
   std::optional<RowExtremes> extremes;
+  bool has_bands = false;  // In a definition that the readings have.
+  RowBands bands;
 
   // `converters` is by metric.
   Statistics statistics(std::span<const UnitConverter> converters) const {

@@ -1,5 +1,7 @@
 #include "results/listing.h"
 
+#include <numeric>
+
 #include "results/kept_rounds.h"
 
 namespace grove {
@@ -42,6 +44,12 @@ void Listing::choose(store::Columns columns, std::size_t likely_items) {
   likely_items_ = likely_items;
 }
 
+void Listing::choose(const Selection& selection, std::span<const std::uint32_t> places,
+                     std::size_t likely_items) {
+  choose(selection.columns(places), likely_items);
+  hours_ = selection.hours();
+}
+
 Round Listing::list_final(const View& view, RoundRange rounds, const Visit& visit) {
   if (view.final_below < rounds.end) rounds.end = window_of(view, view.final_below, rounds).first;
   return list_complete(view, rounds, visit);
@@ -69,14 +77,15 @@ RoundRange Listing::window_of(const View& view, Round round, RoundRange rounds) 
 }
 
 Micros Listing::grain(const View& view) const {
-  if (window_ == whole_range) return store::hour;
-  if (window_ == 0 || window_ % store::minute != 0) return 0;
+  if (window_ == whole_range && calendar_.grain_of_hours == 0) return store::hour;
+  const Micros length = std::gcd(window_ == whole_range ? 0 : window_, calendar_.grain_of_hours);
+  if (window_ == 0 || length % store::minute != 0) return 0;
   const auto is_on_the_hour = [&](Micros time) {
     return calendar_.zone.At(absl::FromUnixMicros(time)).offset * second % store::hour == 0;
   };
   const bool in_both_seasons = is_on_the_hour(view.timeline->origin_unix) &&
                                is_on_the_hour(view.timeline->origin_unix + 183 * store::day);
-  return window_ % store::hour == 0 && in_both_seasons ? store::hour : store::minute;
+  return length % store::hour == 0 && in_both_seasons ? store::hour : store::minute;
 }
 
 Round Listing::kept_start(const View& view, Round round) const {
@@ -103,6 +112,19 @@ std::size_t Listing::next_table_rows(RoundRange rounds, const View& view, std::o
   return rows;
 }
 
+void Listing::read(const View& view, const RoundSet& rounds, store::Table& table) const {
+  if (!hours_) return read_rounds(view, columns_, rounds, table);
+  std::vector<RoundRange> singles;
+  for (const RoundRange run : rounds.ranges()) {
+    for (Round round = run.first; round < run.end; ++round) singles.push_back({round, round + 1});
+  }
+  read(view, singles, table);
+}
+
+void Listing::read(const View& view, std::span<const RoundRange> windows, store::Table& table) const {
+  hours_ ? hours_->read(view, columns_, windows, table) : read_windows(view, columns_, windows, table);
+}
+
 Round Listing::list_rounds(const View& view, RoundRange rounds, Round trail, const Visit& visit) {
   require_start(view, rounds);
   std::optional<Quota::Share> room;
@@ -110,7 +132,7 @@ Round Listing::list_rounds(const View& view, RoundRange rounds, Round trail, con
   while (!rounds.empty()) {
     const RoundSet listed = listed_rounds(view, rounds, trail, next_table_rows(rounds, view, room));
     if (listed.empty()) break;
-    read_rounds(view, columns_, listed, table);
+    read(view, listed, table);
     for (std::size_t row = 0; row < table.rows.size(); ++row) {
       const Item item{&table, row, table.rows[row].end <= view.final_below};
       if (!visit(item)) return item.closes_at;
@@ -140,7 +162,7 @@ Round Listing::list_windows(const View& view, RoundRange rounds, Round horizon, 
       ends.push_back(rounds.first = window.end);
     }
     read_windows(view, all_readings, windows, counts);
-    read_windows(view, columns_, windows, table);
+    read(view, windows, table);
     for (std::size_t row = 0; row < windows.size(); ++row) {
       const Item item{&table, row, ends[row] <= view.final_below, windows[row], ends[row]};
       if (counts.at(row, 0).sums.count != 0 && !visit(item)) return item.closes_at;

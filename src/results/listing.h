@@ -4,7 +4,7 @@
 
 #include "io/http/quota.h"
 #include "results/calendar.h"
-#include "results/cell_reader.h"
+#include "results/selection.h"
 
 namespace grove {
 
@@ -41,6 +41,9 @@ class Listing {
 
   // From now on, items have these columns. The caller will probably stop after `likely_items`.
   void choose(store::Columns columns, std::size_t likely_items = SIZE_MAX);
+  // Likewise for the groups at these places, in the selection's hours.
+  void choose(const Selection& selection, std::span<const std::uint32_t> places,
+              std::size_t likely_items = SIZE_MAX);
 
   // Each lists from the start of `rounds`, and returns the round to go on from.
   Round list_final(const View& view, RoundRange rounds, const Visit& visit);
@@ -61,6 +64,8 @@ class Listing {
   Micros grain(const View& view) const;
   // How many rows the next table may have. It takes what they need from the spare memory.
   std::size_t next_table_rows(RoundRange rounds, const View& view, std::optional<Quota::Share>& room);
+  void read(const View& view, const RoundSet& rounds, store::Table& table) const;
+  void read(const View& view, std::span<const RoundRange> windows, store::Table& table) const;
   Round list_rounds(const View& view, RoundRange rounds, Round trail, const Visit& visit);
   // Lists the windows that start before `horizon`, and counts their rounds up to it. From `counted_below` on,
   // it counts them only up to a window's last reading.
@@ -71,6 +76,7 @@ class Listing {
   Calendar calendar_;
   Quota* spare_bytes_;
   store::Columns columns_{{}, 0};
+  std::shared_ptr<const LocalHours> hours_;
   std::size_t likely_items_ = SIZE_MAX;
 };
 

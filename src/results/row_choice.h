@@ -15,6 +15,7 @@ struct RowChoice {
   std::size_t top = 0;  // Unless it is 0, only so many rows of each metric and unit, in order of rank.
   By by = By::mean;
   bool lowest_first = false;
+  std::optional<Decimal> quantile;  // Rows then name the band that holds it.
 
   // Rows come in rising order of it. Nothing for a row without a reading.
   std::optional<double> rank_of(const Statistics& statistics) const {

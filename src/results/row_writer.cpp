@@ -55,9 +55,10 @@ std::string tag_or_empty(const Tags& tags, const std::string& name) {
 // A tag gives way to Grove's own columns, also to those that this query lacks.
 std::string csv_title_of(const std::string& tag, const std::vector<std::string>& tags) {
   constexpr std::string_view own_titles[] = {
-      "round",       "end_round",  "time",     "status",          "metric",  "count",    "expected", "sum",
-      "sum_squares", "mean",       "variance", "sample_variance", "missing", "complete", "min",      "max",
-      "min_sensor",  "max_sensor", "unit",     "time_zone"};
+      "round",    "end_round", "time",        "status",     "metric",        "count",
+      "expected", "sum",       "sum_squares", "mean",       "variance",      "sample_variance",
+      "missing",  "complete",  "min",         "max",        "min_sensor",    "max_sensor",
+      "unit",     "time_zone", "bands",       "band_edges", "quantile_from", "quantile_below"};
   if (std::ranges::count(own_titles, tag) == 0) return tag;
   std::string title = tag;
   while (std::ranges::count(tags, title) != 0) title.insert(0, "tag.");
@@ -101,8 +102,9 @@ void RowWriter::label_packed() {
   std::vector<std::string> labels;
   for (const Selection::Group& group : selection_.groups())
     labels.push_back(fmt::format("{{{}}}", json_label(*timeline().campus, group)));
-  header_ = fmt::format(R"({{"fields": [{}{}], "labels": [{}]}})", PackedRow::fields,
-                        has_extremes_ ? extremes_packed_fields : "", fmt::join(labels, ", "));
+  header_ = fmt::format(R"({{"fields": [{}{}{}], "labels": [{}]}})", PackedRow::fields,
+                        has_extremes_ ? extremes_packed_fields : "", bands_.packed_fields(),
+                        fmt::join(labels, ", "));
 }
 
 void RowWriter::label_csv(const std::string& zone_name) {
@@ -114,6 +116,7 @@ void RowWriter::label_csv(const std::string& zone_name) {
   if (has_extremes_) header_ += extremes_csv_titles;
   header_ += ",unit";  // Last, since programs may take the older columns by their places.
   if (!zone_name.empty()) header_ += ",time_zone";
+  header_ += bands_.csv_titles();
   const std::string zone = zone_name.empty() ? "" : ',' + csv_text(zone_name);
   for (const Metric& metric : timeline().campus->metrics)
     csv_units_.push_back(',' + csv_text(metric.unit) + zone);
@@ -146,6 +149,7 @@ void RowWriter::label_table() {
   if (windows_) header_ += fmt::format(table_missing, "missing");
   header_ += "  complete";
   if (has_extremes_) header_ += extremes_table_titles();
+  header_ += bands_.table_titles();
 }
 
 std::string RowWriter::opening_of(const Item& item) const {
@@ -221,7 +225,8 @@ void RowWriter::write_numbers(const GroupTotals& totals, std::uint64_t expected,
 void RowWriter::write_ending(std::uint64_t missing, bool complete, std::string& out) const {
   if (format_ == Format::table) {
     if (windows_) out += fmt::format(table_missing, missing);
-    out += fmt::format("  {:<{}}", complete ? "yes" : "no", has_extremes_ ? std::size("complete") - 1 : 0);
+    out += fmt::format("  {:<{}}", complete ? "yes" : "no",
+                       has_extremes_ || bands_.any() ? std::size("complete") - 1 : 0);
   } else if (format_ == Format::csv) {
     if (windows_) append_number(out += ',', missing);
     out += complete ? ",true" : ",false";
@@ -237,6 +242,13 @@ void RowWriter::write_extremes(const GroupTotals& totals, std::string& out) cons
   if (format_ == Format::csv) append_extremes_csv(campus, totals, out);
   if (format_ == Format::table) append_extremes_table(campus, totals, out);
   if (format_ == Format::packed) append_extremes_packed(totals, out);
+}
+
+void RowWriter::write_bands(const GroupTotals& totals, std::string& out) const {
+  if (format_ == Format::json) bands_.append_json(totals, out);
+  if (format_ == Format::csv) bands_.append_csv(totals.bands, out);
+  if (format_ == Format::table) bands_.append_table(totals.bands, out);
+  if (format_ == Format::packed) bands_.append_packed(totals.bands, out);
 }
 
 void RowWriter::choose_rows(const View& view, const Item& item) {
@@ -289,6 +301,7 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
     if (format_ == Format::packed) {
       write_packed(item, i, totals, expected[i], complete, out);
       if (has_extremes_) write_extremes(totals, out);
+      if (bands_.any()) write_bands(totals, out);
       continue;
     }
     out += opening;
@@ -297,8 +310,9 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
     // A sensor that an edit removed still counts until its gateway has heard of that.
     write_ending(expected[i] - std::min(expected[i], totals.sums.count), complete, out);
     if (has_extremes_) write_extremes(totals, out);
-    if (format_ == Format::json) out += '}';
     if (format_ == Format::csv) out += csv_units_[group.metric];
+    if (bands_.any()) write_bands(totals, out);
+    if (format_ == Format::json) out += '}';
     out += after;
   }
   return row_count;

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "model/campus/statistics.h"
-#include "results/group_totals.h"
+#include "results/band_columns.h"
 #include "results/row_choice.h"
 
 namespace grove {
@@ -52,6 +52,7 @@ class RowWriter {
   std::string opening_of(const Item& item) const;
   void write_ending(std::uint64_t missing, bool complete, std::string& out) const;
   void write_extremes(const GroupTotals& totals, std::string& out) const;
+  void write_bands(const GroupTotals& totals, std::string& out) const;
   void write_numbers(const GroupTotals& totals, std::uint64_t expected, std::string& out) const;
 
   Selection selection_;
@@ -62,6 +63,7 @@ class RowWriter {
   std::span<const std::uint32_t> places_ = selection_.places();
   std::vector<Row> rows_;  // Of the item at hand.
   bool has_extremes_ = selection_.has_extremes();
+  BandColumns bands_{selection_, choice_.quantile};
   std::vector<UnitConverter> converters_;  // By metric.
   std::vector<std::string> csv_units_;     // By metric: the end of its rows.
   std::vector<std::string> labels_;        // By group: its metric and tags, ready to be copied.

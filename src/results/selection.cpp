@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <unordered_map>
 #include <utility>
 
 #include "base/nearest_word.h"
@@ -192,6 +193,7 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
     members.emplace_back(place->second, id);
   }
   fill_groups(std::move(members));
+  if (filter.hours) hours_ = std::make_shared<LocalHours>(*filter.hours, filter.zone, campus, series());
 }
 
 void Selection::fill_groups(std::vector<std::pair<std::size_t, SeriesId>> members) {
@@ -253,31 +255,42 @@ MetricId Selection::definition_in(const Group& group, Round round) {
   return staffed == group.series.end() ? group.metric : timeline_->campus->series[*staffed].metric;
 }
 
+std::vector<Round> Selection::counted_rounds(RoundRange rounds) const {
+  if (!hours_) return {rounds.size()};
+  std::vector<Round> counts;
+  std::ranges::transform(hours_->within(*timeline_, rounds), std::back_inserter(counts), &RoundSet::size);
+  return counts;
+}
+
 const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
   if (std::exchange(expected_rounds_, rounds) == rounds && !expected_.empty()) return expected_;
   const std::uint32_t first_version = timeline_->version_of(rounds.first);
-  const auto corrections = timeline_->corrections_for(rounds);
-  const bool is_corrected = !corrections.empty();
-  const std::uint32_t only_version = rounds.size() == 1 && !is_corrected ? first_version : 0;
-  if (std::exchange(expected_version_, only_version) == first_version && only_version != 0) return expected_;
-  expected_.assign(groups_.size(), 0);
-  for (std::uint32_t version = first_version; version <= timeline_->version_of(rounds.end - 1); ++version) {
-    const Round round_count = store::intersection(timeline_->rounds_of(version), rounds).size();
-    const std::vector<std::uint32_t>& sensors = sensors_in(version);
-    for (std::size_t group = 0; group < groups_.size(); ++group) {
-      for (const SeriesId series : groups_[group].series) expected_[group] += sensors[series] * round_count;
+  const bool is_plain = rounds.size() == 1 && !hours_ && timeline_->corrections_for(rounds).empty();
+  if (std::exchange(expected_version_, is_plain ? first_version : 0) == first_version && is_plain)
+    return expected_;
+  return expected_ = expected(rounds, places());
+}
+
+std::vector<std::uint64_t> Selection::expected(RoundRange rounds, std::span<const std::uint32_t> places) {
+  std::vector<std::uint64_t> counts(places.size());
+  const auto add = [&](const auto& count_of) {
+    for (std::size_t i = 0; i < places.size(); ++i) {
+      for (const SeriesId series : groups_[places[i]].series) counts[i] += count_of(series);
     }
+  };
+  for (auto version = timeline_->version_of(rounds.first); version <= timeline_->version_of(rounds.end - 1);
+       ++version) {
+    const std::vector<Round> counted = counted_rounds(intersection(timeline_->rounds_of(version), rounds));
+    const std::vector<std::uint32_t>& sensors = sensors_in(version);
+    add([&](SeriesId series) { return sensors[series] * counted[zone_of(series)]; });
   }
-  if (!is_corrected) return expected_;
-  std::vector<std::int64_t> more(timeline_->campus->series.size());
-  for (const auto& [corrected, series, sensors] : corrections) {
-    if (const RoundRange both = store::intersection(corrected, rounds); !both.empty())
-      more[series] += sensors * static_cast<std::int64_t>(both.size());
+  std::unordered_map<SeriesId, std::int64_t> more;
+  for (const auto& [corrected, series, sensors] : timeline_->corrections_for(rounds)) {
+    if (const RoundRange both = intersection(corrected, rounds); !both.empty())
+      more[series] += sensors * static_cast<std::int64_t>(counted_rounds(both)[zone_of(series)]);
   }
-  for (std::size_t group = 0; group < groups_.size(); ++group) {
-    for (const SeriesId series : groups_[group].series) expected_[group] += more[series];
-  }
-  return expected_;
+  if (!more.empty()) add([&](SeriesId series) { return more.contains(series) ? more[series] : 0; });
+  return counts;
 }
 
 }  // namespace grove

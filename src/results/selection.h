@@ -8,8 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "results/timeline.h"
-#include "store/query.h"
+#include "results/local_hours.h"
 
 namespace grove {
 
@@ -18,6 +17,8 @@ struct Filter {
   std::set<std::string> metrics;                      // Empty: all.
   std::map<std::string, std::set<std::string>> tags;  // One of the values, for each name.
   std::optional<std::vector<std::string>> group_by;   // The tags to keep. Unset: each series by itself.
+  std::optional<Hours> hours;                         // Unset: all.
+  absl::TimeZone zone;                                // Of the hours, for a series without its own.
 
   bool admits(const std::string& metric, const Tags& tagged) const;
   // Throws UserError for a metric that the campus never had.
@@ -46,6 +47,8 @@ class Selection {
   // What a table needs for the groups at these places: the columns of one after those of the other.
   store::Columns columns(std::span<const std::uint32_t> places) const;
   store::Columns columns() const { return columns(places()); }
+  // Null if all hours count.
+  const std::shared_ptr<const LocalHours>& hours() const { return hours_; }
   bool has_extremes() const;  // In any group.
   // The names of the groups' tags.
   const std::vector<std::string>& tag_names() const { return tag_names_; }
@@ -59,6 +62,8 @@ class Selection {
   MetricId definition_in(const Group& group, Round round);
   // By group, the readings that the rounds would hold if every sensor then in service had reported.
   const std::vector<std::uint64_t>& expected(RoundRange rounds);
+  // The same for the groups at these places.
+  std::vector<std::uint64_t> expected(RoundRange rounds, std::span<const std::uint32_t> places);
 
  private:
   // What the groups point into. Every reader has a selection, so it copies no tags that the campus has.
@@ -69,6 +74,9 @@ class Selection {
     std::vector<std::uint32_t> places;
   };
 
+  // For each zone of the hours, or once without any: how many of these rounds count.
+  std::vector<Round> counted_rounds(RoundRange rounds) const;
+  std::size_t zone_of(SeriesId series) const { return hours_ ? hours_->zone_of(series) : 0; }
   // Each member is a group's place and one of its series.
   void fill_groups(std::vector<std::pair<std::size_t, SeriesId>> members);
   // By series.
@@ -77,6 +85,7 @@ class Selection {
   std::shared_ptr<const Timeline> timeline_;
   std::shared_ptr<Contents> contents_ = std::make_shared<Contents>();
   std::vector<Group> groups_;
+  std::shared_ptr<const LocalHours> hours_;
   std::string hint_;
   std::pair<Round, std::string> mixed_;  // Before this round, a series mixed the values of this tag.
   std::vector<std::string> tag_names_;

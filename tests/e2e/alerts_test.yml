@@ -117,22 +117,56 @@ tests:
     interval: 1m
     input_series:
       - {series: 'grove_metric_info{job="grove", metric="temperature", unit="degC"}', values: 1x20}
-      - {series: 'grove_mean{instance="a", metric="temperature", tag_floor="1"}', values: 22x5 30x3 22x11}
-      - {series: 'grove_mean{instance="a", metric="temperature", tag_floor="2"}', values: 27x5 stale}
-      - {series: 'grove_mean{instance="b", metric="temperature", tag_floor="2"}', values: 27x20}
-      - {series: 'grove_mean{instance="b", metric="humidity", tag_floor="2"}', values: 50x20}
+      - {series: 'grove_mean{job="grove", instance="a", metric="temperature", tag_floor="1"}', values: 22x5 30x3 22x11}
+      - {series: 'grove_mean{job="grove", instance="a", metric="temperature", tag_floor="2"}', values: 27x5 stale}
+      - {series: 'grove_mean{job="grove", instance="b", metric="temperature", tag_floor="2"}', values: 27x20}
+      - {series: 'grove_mean{job="grove", instance="b", metric="humidity", tag_floor="2"}', values: 50x20}
     alert_rule_test:
       - {alertname: GroveFloorTooWarm, eval_time: 9m, exp_alerts: []}
       - alertname: GroveFloorTooWarm
         eval_time: 12m
         exp_alerts:
-          - exp_labels: {metric: temperature, tag_floor: "2", severity: warning}
+          - exp_labels: {job: grove, metric: temperature, tag_floor: "2", severity: warning}
             exp_annotations: {summary: "floor 2, mean 27.0 °C: too warm for 10 minutes."}
 
   - name: 70 degF is not too warm
     interval: 1m
     input_series:
-      - {series: 'grove_metric_info{metric="temperature", unit="degF"}', values: 1x20}
-      - {series: 'grove_mean{instance="a", metric="temperature", tag_floor="1"}', values: 70x20}
+      - {series: 'grove_metric_info{job="grove", metric="temperature", unit="degF"}', values: 1x20}
+      - {series: 'grove_mean{job="grove", instance="a", metric="temperature", tag_floor="1"}', values: 70x20}
     alert_rule_test:
       - {alertname: GroveFloorTooWarm, eval_time: 20m, exp_alerts: []}
+
+  - name: floor 1 has cold and hot rooms, floor 2 for a moment, and CO2 is below its only edge
+    interval: 1m
+    input_series:
+      - {series: 'grove_readings{job="g", instance="a", metric="t", tag_floor="1"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="t", tag_floor="1", from="-Inf", below="20"}', values: 2x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="t", tag_floor="1", from="20", below="24"}', values: 15x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="t", tag_floor="1", from="24", below="+Inf"}', values: 3x40}
+      - {series: 'grove_readings{job="g", instance="a", metric="t", tag_floor="2"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="t", tag_floor="2", from="20", below="24"}', values: 0x9 20x30}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="t", tag_floor="2", from="24", below="+Inf"}', values: 20x9 0x30}
+      - {series: 'grove_readings{job="g", instance="a", metric="co2", tag_floor="1"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="co2", tag_floor="1", from="-Inf", below="900"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="co2", tag_floor="1", from="900", below="+Inf"}', values: 0x40}
+    alert_rule_test:
+      - {alertname: GroveFloorOutOfRange, eval_time: 29m, exp_alerts: []}
+      - alertname: GroveFloorOutOfRange
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {job: g, metric: t, tag_floor: "1", severity: warning}
+            exp_annotations: {summary: "floor 1, t: 25% of the readings are out of range."}
+
+  - name: the variance of floor 1 jumps, and that of floor 2 was always high
+    interval: 1m
+    input_series:
+      - {series: 'grove_variance{job="g", instance="a", metric="t", tag_floor="1"}', values: 0.5x99 8x20}
+      - {series: 'grove_variance{job="g", instance="a", metric="t", tag_floor="2"}', values: 8x120}
+    alert_rule_test:
+      - {alertname: GroveVarianceJumped, eval_time: 105m, exp_alerts: []}
+      - alertname: GroveVarianceJumped
+        eval_time: 115m
+        exp_alerts:
+          - exp_labels: {job: g, metric: t, tag_floor: "1", severity: warning}
+            exp_annotations: {summary: "floor 1, t: the variance is 16 times its usual."}

@@ -152,3 +152,17 @@ def test_pages_from_both_sides_of_an_edit_join(cluster: Cluster) -> None:
         sender.send(10**6, [1, 2])
     numbers, texts = read_columns([*before, *fetch(Query(from_round=10**6), 100, "packed")])
     assert list(texts["group.floor"].expanded()[numbers["count"] > 0]) == [*"123", *"123", "0"]
+
+
+def test_rows_and_frames_have_bands(clusters: Clusters) -> None:
+    campus = small_campus()
+    campus["metrics"][0]["bands"] = [-0.5, 24]
+    cluster = clusters.up(campus, "--replicas", 1)
+    with Sender(cluster.dir, SENSORS) as sender:
+        sender.send(0, [-1, -0.5, 3, 23.99, 24, 30])
+    reader, query = Reader.of(cluster.dir), Query(group_by=[], quantile=0.9, hours="mon-sun")
+    row, = reader.results(query)
+    assert (row.bands, row.band_edges) == ([1, 3, 2], [-0.5, 24])
+    assert (row.quantile_from, row.quantile_below) == (24, None)
+    columns = ["bands.0", "bands.1", "bands.2", "band_edges.0", "band_edges.1", "quantile_from"]
+    assert reader.frame(query)[columns].values.tolist() == [[1, 3, 2, -0.5, 24, 24]]

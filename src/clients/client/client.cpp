@@ -60,6 +60,14 @@ std::optional<std::string> Client::segment_of(std::string_view sensor) const {
   return state_->campus.segments[state_->campus.sensors[*found].segment].name;
 }
 
+std::vector<std::string> Client::bands(std::string_view sensor) const {
+  const std::optional<SensorId> found = state_->sensors.find(sensor);
+  if (!found) throw UserError(fmt::format("the campus has no sensor \"{}\"", sensor));
+  std::vector<std::string> edges;
+  for (const Decimal edge : state_->campus.metric_of(*found).bands) edges.push_back(to_string(edge));
+  return edges;
+}
+
 void Client::poll(std::chrono::microseconds timeout) {
   state_->loop.run_once(deadline_after(timeout));
   state_->follow_edit();

@@ -69,15 +69,20 @@ std::shared_ptr<Receipt> parse_array(const BackgroundSender& sender, const py::a
       });
 }
 
+py::list texts_of(const std::vector<Decimal>& numbers) {
+  py::list texts;
+  for (const Decimal number : numbers) texts.append(to_string(number));
+  return texts;
+}
+
 // The metrics, the segments and the sensors in service, as tuples.
 py::tuple read_campus(const std::string& directory) {
   const Campus campus = Deployment(directory).campus();
   py::list metrics;
   for (const Metric& metric : campus.metrics) {
-    py::list codes;
-    for (const Decimal code : metric.error_codes) codes.append(to_string(code));
     metrics.append(py::make_tuple(metric.name, metric.unit, to_string(metric.min),
-                                  to_string(metric.resolution), metric.steps, codes));
+                                  to_string(metric.resolution), metric.steps, texts_of(metric.error_codes),
+                                  texts_of(metric.bands)));
   }
   py::list segments;
   for (const Segment& segment : campus.segments) {

@@ -260,7 +260,7 @@ void apply(const Backend& backend, const Request& request, Response& response) {
             return collector.propose_campus(next, token);
           }));
       wait_for_commit(request, [&] {
-        view = backend.catalog().view();
+        view = backend.store.view();
         if (view.campus().version >= next->version) return true;
         // A large campus can cost a replica the lead, and the client must then ask the next.
         require_leading(backend.on_loop(

@@ -5,6 +5,7 @@
 #include "nodes/api/routes.h"
 #include "nodes/api/site_routes.h"
 #include "nodes/api/streams.h"
+#include "nodes/remote_read/read_request.h"
 #include "nodes/web/embedded_files.h"
 #include "protocol/consensus/replicated_log.h"
 #include "store/query.h"
@@ -38,6 +39,8 @@ class ApiServer::Routes {
         {"GET", "/v1/ages", handler(std::bind_front(&HealthRoutes::ages, &health_))},
         {"GET", "/v1/zone", handler(routes::zone)},
         {"GET", "/metrics", handler(std::bind_front(&HealthRoutes::metrics, &health_))},
+        {"POST", "/api/v1/read", handler(routes::prometheus_read), Access::token,
+         remote_read::max_request_bytes, /*is_query=*/true},
         {"GET", "/v1/campus", handler(std::bind_front(&SiteRoutes::campus, &sites_)), Access::site},
         {"POST", "/v1/hosts", handler(std::bind_front(&SiteRoutes::hosts, &sites_)), Access::gateway,
          SiteRoutes::max_report_bytes},

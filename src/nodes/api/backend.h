@@ -21,8 +21,6 @@ struct Backend {
   mutable WorkingRoom room;
   mutable UnsentAnswers unsent;
 
-  const ResultStore& catalog() const { return store; }
-
   // Later views have everything that was committed when the call began. Throws a 503.
   void require_current() const {
     if (!host.read_barrier(barrier_timeout)) {

@@ -62,7 +62,7 @@ void CompleteEvents::pass_dropped_rounds() {
 }
 
 void CompleteEvents::write_batch() {
-  listing_.choose(rows_.selection().columns(batch_.places));
+  listing_.choose(rows_.selection(), batch_.places);
   rows_.narrow_to(batch_.places);
   listing_.list_complete(view_, batch_.rounds, [&](const Item& item) {
     view_.step();

@@ -119,6 +119,15 @@ std::vector<std::string> parse_tag_names(const std::string& text, const Campus& 
   return names;
 }
 
+std::optional<Decimal> quantile_of(const HttpRequest& request) {
+  const auto text = text_parameter(request, "quantile");
+  if (!text) return std::nullopt;
+  const std::optional<Decimal> share = parse_decimal(*text);
+  if (!share || share->units < 0 || share->units > power_of_ten(share->scale))
+    throw UserError(fmt::format("quantile must be from 0 to 1, such as 0.95, not '{}'", *text));
+  return share;
+}
+
 RowChoice choice_of(const HttpRequest& request) {
   const std::optional<std::uint64_t> top = number_parameter(request, "top");
   if (top == 0U) throw UserError("top must be at least 1");
@@ -128,7 +137,8 @@ RowChoice choice_of(const HttpRequest& request) {
   return {.only_complete = flag_parameter(request, "complete", false),
           .top = top.value_or(0),
           .by = by_mean ? RowChoice::By::mean : RowChoice::By::variance,
-          .lowest_first = choice_parameter(request, "order", {"highest", "lowest"}) == "lowest"};
+          .lowest_first = choice_parameter(request, "order", {"highest", "lowest"}) == "lowest",
+          .quantile = quantile_of(request)};
 }
 
 }  // namespace
@@ -246,7 +256,7 @@ Query::Query(const HttpRequest& request, const View& view, std::initializer_list
       choice(choice_of(request)) {
   allow_only(request,
              {"from", "to", "since", "until", "last", "metric", "tag", "group_by", "window", "time_zone",
-              "status", "format", "complete", "top", "by", "order"},
+              "status", "format", "complete", "top", "by", "order", "hours", "quantile"},
              more_names);
   const std::string name = choice_parameter(request, "format", {"json", "jsonl", "csv", "table", "packed"});
   if (name == "csv") format = Format::csv;
@@ -262,6 +272,10 @@ Query::Query(const HttpRequest& request, const View& view, std::initializer_list
     calendar.counts_from_monday = length->ends_with('w');
   } else if (choice.top != 0) {
     window = Listing::whole_range;
+  }
+  if (const auto hours = text_parameter(request, "hours")) {
+    calendar.grain_of_hours = filter.hours.emplace(*hours).grain();
+    filter.zone = calendar.zone;
   }
   choose_rounds(request, view);
   if (const auto start = start_given(request); start && start->find('.') != std::string::npos)

@@ -12,6 +12,7 @@ constexpr std::size_t max_short_work = 1 << 16;
 // With the names of its fields, and without its labels.
 constexpr std::size_t bare_row_bytes = 384;
 constexpr std::size_t extremes_bytes = 384;
+constexpr std::size_t bytes_per_band = 32;
 // A series' group and totals, or a sensor's sample and its place in a list.
 constexpr std::size_t bytes_per_series = 512;
 constexpr std::size_t bytes_per_sensor = 256;
@@ -27,7 +28,7 @@ std::size_t longest_row_bytes(const Campus& campus, const Ids& ids) {
   for (const std::size_t id : ids) {
     const Series& series = campus.series[id];
     const Metric& metric = campus.metrics[series.metric];
-    std::size_t bytes = metric.name.size() + metric.unit.size();
+    std::size_t bytes = metric.name.size() + metric.unit.size() + metric.bands.size() * bytes_per_band;
     for (const auto& [name, value] : series.group) bytes += name.size() + value.size() + punctuation_per_tag;
     longest = std::max(longest, bytes);
   }

@@ -177,7 +177,8 @@ void results(const Backend& backend, const Request& request, Response& response)
       reading, [&] { return Question(request, view, {"limit"}); },
       [&](const Question& question) { return page_size(question, view, limit); });
   Listing listing = query.listing(&backend.room.spare_bytes);
-  listing.choose(selection.columns(), 1 + (limit - 1) / std::max<std::size_t>(1, selection.groups().size()));
+  listing.choose(selection, selection.places(),
+                 1 + (limit - 1) / std::max<std::size_t>(1, selection.groups().size()));
   Page page(query, std::move(selection), reading, limit);
   const auto add = [&](const Item& item) { return page.add(item); };
   RoundRange rest = query.rounds;

@@ -15,7 +15,7 @@ constexpr std::chrono::milliseconds slow_ripening_time{500};
 }  // namespace
 
 void RoundEvents::write_rows() {
-  listing_.choose(rows_.selection().columns());
+  listing_.choose(rows_.selection(), rows_.selection().places());
   follows_ ? follow() : write_what_exists();
 }
 
@@ -28,7 +28,7 @@ void RoundEvents::follow() {
   for (write_final(); !query_.rounds.empty(); write_final()) {
     if (!query_.only_final && has_passed(ripening_time(), last_tick)) write_overdue();
     if (wait(query_.only_final ? Stream::heartbeat : std::min(Stream::heartbeat, ripening_time())))
-      listing_.choose(rows_.selection().columns());
+      listing_.choose(rows_.selection(), rows_.selection().places());
   }
 }
 

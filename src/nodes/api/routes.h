@@ -14,6 +14,7 @@ inline constexpr const char* binary_type = "application/octet-stream";
 void results(const Backend& backend, const Request& request, Response& response);
 void latest(const Backend& backend, const Request& request, Response& response);
 void missing(const Backend& backend, const Request& request, Response& response);
+void prometheus_read(const Backend& backend, const Request& request, Response& response);
 void zone(const Backend& backend, const Request& request, Response& response);
 
 void found(const Backend& backend, const Request& request, Response& response);

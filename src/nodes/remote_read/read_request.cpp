@@ -118,8 +118,10 @@ ReadQuery read_query(pbf_reader in) {
 
 }  // namespace
 
-bool ReadQuery::admits(const Labels& labels) const {
+bool ReadQuery::admits_apart_from(std::initializer_list<std::string_view> ignored,
+                                  const Labels& labels) const {
   return std::ranges::all_of(matchers, [&](const Matcher& matcher) {
+    if (std::ranges::count(ignored, matcher.label) != 0) return true;
     const auto found = std::ranges::find(labels, matcher.label, &Labels::value_type::first);
     return matcher.admits(found == labels.end() ? "" : found->second);
   });

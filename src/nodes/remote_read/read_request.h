@@ -27,7 +27,7 @@ struct ReadQuery {
   std::vector<Matcher> matchers;
 
   // A label that a series lacks is empty.
-  bool admits(const Labels& labels) const;
+  bool admits_apart_from(std::initializer_list<std::string_view> ignored, const Labels& labels) const;
   // By the matchers of this label alone.
   bool admits(const std::string& label, const std::string& value) const;
 };

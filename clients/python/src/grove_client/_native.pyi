@@ -6,7 +6,7 @@ _Named = TypeVar("_Named")
 VERDICTS: list[str]
 
 
-def read_campus(directory: bytes) -> tuple[list[tuple[str, str, str, str, int, list[str]]],
+def read_campus(directory: bytes) -> tuple[list[tuple[str, str, str, str, int, list[str], list[str]]],
                                            list[tuple[str, list[str], float]],
                                            list[tuple[int, str, int, int]]]: ...
 

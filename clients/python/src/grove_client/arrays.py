@@ -31,8 +31,8 @@ def read_columns(pages: Iterable[bytes]) -> tuple[dict[str, NDArray[Any]], dict[
             splitting.append(pool.submit(_split, numpy.frombuffer(page, row_type, offset=len(header)),
                                          first_label))
     parts = [each.result() for each in splitting]
-    columns = max(parts, key=len).keys()
-    for part in parts:  # An edit may have brought `min` and `max`.
+    columns = {name: None for part in parts for name in part}.keys()
+    for part in parts:  # An edit may have brought extremes or bands.
         part.update({name: numpy.full(len(part["label"]), numpy.nan) for name in columns - part.keys()})
     numbers = {name: numpy.concatenate([part.pop(name) for part in parts]) for name in list(columns)}
     label_of_row = numbers.pop("label")

@@ -16,6 +16,7 @@ class Metric:
     resolution: Decimal
     steps: int
     error_codes: tuple[Decimal, ...]
+    bands: tuple[Decimal, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -35,8 +36,9 @@ class Sensor(NamedTuple):
 def read_sensors(directory: Path) -> list[Sensor]:
     """The sensors in service, in order of id."""
     metric_rows, segment_rows, sensor_rows = _native.read_campus(os.fsencode(directory))
-    metrics = [Metric(name, unit, Decimal(lowest), Decimal(resolution), steps, tuple(map(Decimal, codes)))
-               for name, unit, lowest, resolution, steps, codes in metric_rows]
+    metrics = [Metric(name, unit, Decimal(lowest), Decimal(resolution), steps, tuple(map(Decimal, codes)),
+                      tuple(map(Decimal, bands)))
+               for name, unit, lowest, resolution, steps, codes, bands in metric_rows]
     segments = [Segment(name, tuple(relays), mbps) for name, relays, mbps in segment_rows]
     return [Sensor(sensor_id, name, metrics[metric], segments[segment])
             for sensor_id, name, metric, segment in sensor_rows]

@@ -5,6 +5,7 @@ from decimal import Decimal
 from typing import Any, Literal, Mapping, NamedTuple, Optional, Sequence, Union
 
 Names = Union[str, Sequence[str]]
+_BAND_FIELDS = "bands", "band_edges", "quantile_from", "quantile_below"
 
 
 def _listed(names: Names) -> Sequence[str]:
@@ -29,6 +30,8 @@ class Query:
     top: Optional[int] = None  # Only so many rows of each metric, over the whole range or in each window.
     by: Optional[Literal["mean", "variance"]] = None
     order: Optional[Literal["highest", "lowest"]] = None
+    hours: Optional[str] = None  # Such as "mon-fri 08:00-18:00".
+    quantile: Optional[float] = None
 
     def _time_parameter(self, when: Union[datetime, str, float, None]) -> Union[str, float, None]:
         if not isinstance(when, datetime):
@@ -50,7 +53,8 @@ class Query:
             "window": self.window, "time_zone": self.time_zone,
             "status": "final" if self.final_only else None,
             "complete": "true" if self.complete_only else None,
-            "top": self.top, "by": self.by, "order": self.order}
+            "top": self.top, "by": self.by, "order": self.order, "hours": self.hours,
+            "quantile": self.quantile}
         return {name: value for name, value in given.items() if value is not None}
 
 
@@ -77,6 +81,12 @@ class Row:
     min_sensor: Optional[str] = None
     max_sensor: Optional[str] = None
     unit: str = ""
+    # For a metric with `bands`: the counts below the first edge, between the edges, and from the last on.
+    bands: Optional[list[int]] = None
+    band_edges: Optional[list[float]] = None
+    # The edges of the band that holds the query's `quantile`. An open end is None.
+    quantile_from: Optional[float] = None
+    quantile_below: Optional[float] = None
 
     @property
     def missing(self) -> int:
@@ -123,5 +133,6 @@ def read_rows(objects: list[dict[str, Any]]) -> list[Row]:
                 Decimal(row["sum"]), Decimal(row["sum_squares"]), row["mean"], row["variance"],
                 row["sample_variance"], row.get("end_round"),
                 datetime.fromisoformat(row["time"].replace("Z", "+00:00")) if "time" in row else None,
-                row["complete"], *_extremes(row), row.get("unit", ""))
+                row["complete"], *_extremes(row), row.get("unit", ""),
+                *(map(row.get, _BAND_FIELDS) if "bands" in row else ()))
             for row in objects]

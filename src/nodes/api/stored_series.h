@@ -1,0 +1,59 @@
+#pragma once
+
+#include "nodes/api/series_figures.h"
+#include "nodes/remote_read/read_response.h"
+#include "nodes/remote_read/steps.h"
+
+namespace grove {
+
+// Answers one query of a remote read from the stored results. Keeps the references.
+class StoredSeries {
+ public:
+  // Prometheus asks about every metric that it is asked for, and for scraped series too.
+  static bool may_answer(const remote_read::ReadQuery& query);
+
+  StoredSeries(const remote_read::ReadQuery& query, Micros lookback, const View& view, Selection& selection);
+
+  // At most. A series counts for as many samples as take the memory of its labels.
+  std::size_t sample_count() const;
+  std::vector<remote_read::TimeSeries> read();
+
+ private:
+  struct Window {
+    Micros time = 0;  // Of its point.
+    Round closes_at = 0;
+  };
+  struct BandLine {
+    RowBands::Band band;
+    std::vector<remote_read::Sample> points;
+  };
+  // The series of one group, as they grow.
+  struct Lines {
+    std::vector<std::vector<remote_read::Sample>> of_kinds;
+    std::vector<BandLine> of_bands;
+  };
+
+  bool wants(const Selection::Group& group) const;
+  // The steps from `first` on that have rounds, for one table.
+  void find_windows(std::size_t first);
+  void read_groups(std::span<const std::uint32_t> places);
+  void add_point(Micros time, const SeriesFigures& figures, Lines& lines) const;
+  void add_units();
+  // If the query wants it. It ends the series after each run of points.
+  void offer(const char* name, remote_read::Labels labels, std::span<const remote_read::Sample> points);
+
+  const remote_read::ReadQuery& query_;
+  const View& view_;
+  Selection& selection_;
+  remote_read::Steps steps_;
+  RoundRange stored_;
+  std::vector<UnitConverter> converters_;  // By metric.
+  std::vector<SeriesFigures::Kind> kinds_;
+  bool wants_bands_;
+  std::vector<std::uint32_t> places_;
+  std::vector<RoundRange> rounds_;
+  std::vector<Window> windows_;  // For each of those.
+  std::vector<remote_read::TimeSeries> found_;
+};
+
+}  // namespace grove
