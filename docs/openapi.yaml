@@ -177,6 +177,9 @@ paths:
   /v1/status:
     get:
       summary: Health as this replica sees it, even while it cannot answer about results
+      description: >
+        A token that is limited by tags gets only `limited_to`, `unix_us`, and of `campus`, `rounds` and `sensors` what
+        concerns its own sensors.
       parameters:
         - name: map
           in: query
@@ -378,6 +381,43 @@ paths:
                   leases: {type: array, items: {type: integer}, description: The gateways' leases that are meant.}
                   spared: {type: array, items: {type: string}, description: Segments in which another lease was left alone.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      summary: The tokens that are limited by tags
+      security: [{bearer: []}]
+      responses:
+        "200":
+          description: In order of name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        tags: {type: object, additionalProperties: {type: array, items: {type: string}}}
+                        suspended: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Add or revoke such a token, or resume those that a restore has suspended. It is safe to repeat.
+      security: [{bearer: []}]
+      parameters:
+        - {name: action, in: query, schema: {type: string, enum: [add, revoke, resume], default: add}}
+        - {name: name, in: query, schema: {type: string, maxLength: 64}}
+        - {name: sha256, in: query, description: "In hex, of the new token: `limited.` and then a random text.", schema: {type: string}}
+        - $ref: "#/components/parameters/tag"
+      responses:
+        "200":
+          description: Committed.
+          content:
+            application/json:
+              schema: {type: object, properties: {sensors: {type: integer, description: How many a new token reads.}}}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       summary: Prometheus metrics, which monitoring.md lists
@@ -479,7 +519,7 @@ components:
   responses:
     Error:
       description: >
-        400 a wrong request, 401 a missing or wrong token, 403 a request from another site, 404 no such
+        400 a wrong request, 401 a missing or wrong token, 403 a request from another site or beyond its token, 404 no such
         path, 409 not the next campus version, 410 rounds that retention has dropped, 503 ask another replica.
       content:
         application/json:

@@ -87,6 +87,32 @@ function showRelays({ total, failed, failovers, detours }) {
     failed.count ? "bad" : "");
 }
 
+function showCampus(campus, now) {
+  Object.assign(clock, { now: now / 1000, origin: campus.origin_unix_us / 1000, period: campus.round_us / 1000 });
+  document.title = `${campus.name} · Grove`;
+  setText(find("#campus"), campus.name);
+}
+
+function showSensors(sensors) {
+  showFigure("#sensors", outOf(sensors.silent.count, sensors.total), ageText(sensors.age_s),
+    sensors.silent.count ? "warn" : "");
+  setText(find("#list-silent"), `${whole(sensors.silent.count)} silent`);
+}
+
+// A token that is limited by tags is told nothing of the network.
+export function showOwnPart({ limited_to: limit, unix_us: now, campus, rounds, sensors }) {
+  answeredAt = performance.now();
+  find("#login").hidden = true;
+  find("main").classList.add("limited");
+  setText(find("#replicas"), Object.entries(limit).map(([tag, values]) => `${tag} ${someOf(values)}`).join(" · "));
+  showCampus(campus, now);
+  showSensors(sensors);
+  const until = startOf(rounds.final_below);
+  showFigure("#rounds", rounds.final_below ? timeFormat(until, until)(until) : "none yet", "");
+  if (sensors.silent.count === 0) showState("Healthy", "good", []);
+  else showState("Degraded", "warn", [`Silent sensors: ${whole(sensors.silent.count)} of ${whole(sensors.total)}.`]);
+}
+
 export function showHealth({ problems, unix_us: now, replica, campus, rounds, relays, links, sensors }) {
   answeredAt = performance.now();
   peers = replica.replicas.filter(({ url, connected }) => url && connected);
@@ -101,9 +127,7 @@ export function showHealth({ problems, unix_us: now, replica, campus, rounds, re
   else showState("Healthy", "good", problems);
   if (!campus) return;
 
-  Object.assign(clock, { now: now / 1000, origin: campus.origin_unix_us / 1000, period: campus.round_us / 1000 });
-  document.title = `${campus.name} · Grove`;
-  setText(find("#campus"), campus.name);
+  showCampus(campus, now);
   showRounds(rounds);
   find("#network").classList.toggle("unwatched", isWaiting);
   if (isWaiting) {
@@ -113,9 +137,7 @@ export function showHealth({ problems, unix_us: now, replica, campus, rounds, re
     showRelays(relays);
     showLinks(links);
   }
-  showFigure("#sensors", outOf(sensors.silent.count, sensors.total), ageText(sensors.age_s),
-    sensors.silent.count ? "warn" : "");
-  setText(find("#list-silent"), `${whole(sensors.silent.count)} silent`);
+  showSensors(sensors);
   find("#list-outliers").hidden = sensors.outliers.count === 0;
   setText(find("#list-outliers"), `${whole(sensors.outliers.count)} far off`);
 }

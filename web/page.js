@@ -2,7 +2,7 @@
 
 import { get, setToken } from "./api.js";
 import { find } from "./display.js";
-import { showHealth, showUnreachable } from "./health.js";
+import { showHealth, showOwnPart, showUnreachable } from "./health.js";
 import { watchLists } from "./lists.js";
 import { CampusMap } from "./map.js";
 import { poll } from "./poll.js";
@@ -17,6 +17,7 @@ let overdue;
 function startPanels() {
   watchResults(() => latestStatus);
   watchLists(() => latestStatus);
+  if (latestStatus.limited_to) return;
   const map = new CampusMap();
   poll({
     periodMs: 3000,
@@ -52,7 +53,7 @@ poll({
   onError: keepShowingUnreachable,
   show(status) {
     expectStatus();
-    showHealth(status);
+    (status.limited_to ? showOwnPart : showHealth)(status);
     if (!status.campus) return;
     const isFirst = latestStatus === null;
     latestStatus = status;

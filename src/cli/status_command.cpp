@@ -6,6 +6,8 @@
 #include "admin/upkeep/founding.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
+#include "io/keys/limited_token.h"
+#include "nodes/api/phrases.h"
 #include "nodes/api/status_text.h"
 
 namespace grove::cli {
@@ -18,11 +20,20 @@ struct Options {
   bool away = false;
 };
 
+void print_limited_status(const Options& options) {
+  const nlohmann::json status = ApiClient(options.cluster.addresses()).status();
+  if (options.json) return fmt::print("{}\n", status.dump());
+  const nlohmann::json& sensors = status.at("sensors");
+  fmt::print("This token reads {}. Silent: {}.\n", counted(sensors.at("total"), "sensor"),
+             sensors.at("silent").at("count").dump());
+}
+
 void print_status(const Options& options) {
   if (!options.cluster.dir().empty()) {
     const std::string line = admin::found_log_if_first(Deployment(options.cluster.dir()));
     if (!line.empty()) fmt::print(stderr, "{}\n", line);
   }
+  if (looks_like_limited_token(options.cluster.addresses().token)) return print_limited_status(options);
   const std::vector<ReplicaReport> reports = ask_each_replica(options.cluster.addresses(), options.map);
   if (options.json) {
     fmt::print("{}\n", best_status(reports).dump());

@@ -4,6 +4,18 @@
 #include "results/recent_changes.h"
 
 namespace grove {
+namespace {
+
+// Of its first `count` rounds, or no_round if it has fewer.
+Round end_of_first(const RoundSet& set, Round count) {
+  for (const RoundRange run : set.ranges()) {
+    if (run.size() >= count) return run.first + count;
+    count -= run.size();
+  }
+  return no_round;
+}
+
+}  // namespace
 
 void read_rounds(const View& view, const store::Columns& columns, const RoundSet& rounds, store::Table& out) {
   if (!rounds.empty()) require_kept(view, rounds.ranges().front().first);
@@ -19,16 +31,37 @@ void read_windows(const View& view, const store::Columns& columns, std::span<con
   store::read_windows(*view.snapshot, columns, windows, out, [&] { view.step(); });
 }
 
+std::span<const SeriesId> occupying_series(const View& view) {
+  return view.visible ? std::span(*view.visible) : std::span(&store::all_series, 1);
+}
+
 std::optional<Round> first_occupied(const View& view, RoundRange rounds) {
-  return view.snapshot->first_occupied(rounds);
+  const Round none = rounds.end;
+  for (const SeriesId series : occupying_series(view))
+    rounds.end = view.snapshot->first_occupied(rounds, series).value_or(rounds.end);
+  return rounds.end == none ? std::nullopt : std::optional(rounds.end);
 }
 
 std::optional<Round> last_occupied(const View& view, RoundRange rounds) {
-  return view.snapshot->last_occupied(intersection(rounds, {view.first_round, no_round}));
+  std::optional<Round> last;
+  for (const SeriesId series : occupying_series(view)) {
+    const RoundRange later = intersection(rounds, {last ? *last + 1 : view.first_round, no_round});
+    if (!later.empty()) last = std::max(last, view.snapshot->last_occupied(later, series));
+  }
+  return last;
 }
 
 RoundSet occupied(const View& view, RoundRange rounds, std::size_t most) {
-  return view.snapshot->occupied(intersection(rounds, {view.first_round, no_round}), most);
+  rounds = intersection(rounds, {view.first_round, no_round});
+  RoundSet found;
+  for (const SeriesId series : occupying_series(view)) {
+    const RoundRange unknown{found.first_missing(rounds.first), rounds.end};
+    if (unknown.empty()) break;
+    found.add_all(view.snapshot->occupied(unknown, most, series));
+    rounds.end = std::min(rounds.end, end_of_first(found, most));
+    view.step();
+  }
+  return intersection(found, RoundSet(rounds));
 }
 
 RoundSet changed_since(const View& view, LogIndex index) {

@@ -14,6 +14,8 @@ void read_rounds(const View& view, const store::Columns& columns, const RoundSet
 void read_windows(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,
                   store::Table& out);
 
+// For the calls below, the readings of these series are all that there are.
+std::span<const SeriesId> occupying_series(const View& view);
 // The first of these rounds with a reading. Among dropped rounds, the first whose minute or hour has one.
 std::optional<Round> first_occupied(const View& view, RoundRange rounds);
 // The last of these rounds that is kept and has a reading.

@@ -135,7 +135,7 @@ Round Listing::list_rounds(const View& view, RoundRange rounds, Round trail, con
     read(view, listed, table);
     for (std::size_t row = 0; row < table.rows.size(); ++row) {
       const Item item{&table, row, table.rows[row].end <= view.final_below};
-      if (!visit(item)) return item.closes_at;
+      if (!visit(item)) return table.rows[row].end;
     }
     rounds.first = listed.end();
   }
@@ -145,7 +145,7 @@ Round Listing::list_rounds(const View& view, RoundRange rounds, Round trail, con
 Round Listing::list_windows(const View& view, RoundRange rounds, Round horizon, Round counted_below,
                             const Visit& visit) {
   require_start(view, intersection(rounds, {0, horizon}));
-  const store::Columns all_readings({{store::all_series, 0}}, 1);
+  const store::Columns all_readings = store::Columns::sum_of(occupying_series(view));
   std::optional<Quota::Share> room;
   store::Table table;
   store::Table counts;
@@ -165,7 +165,7 @@ Round Listing::list_windows(const View& view, RoundRange rounds, Round horizon, 
     read(view, windows, table);
     for (std::size_t row = 0; row < windows.size(); ++row) {
       const Item item{&table, row, ends[row] <= view.final_below, windows[row], ends[row]};
-      if (counts.at(row, 0).sums.count != 0 && !visit(item)) return item.closes_at;
+      if (counts.at(row, 0).sums.count != 0 && !visit(item)) return ends[row];
     }
   }
 }

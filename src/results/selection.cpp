@@ -8,7 +8,6 @@
 
 #include "base/nearest_word.h"
 #include "model/campus/lookup.h"
-#include "model/campus/names.h"
 
 namespace grove {
 namespace {
@@ -22,7 +21,7 @@ std::set<std::string> tags_named_by(const Filter& filter) {
 
 // Each series' group, with those of `wanted` on which its sensors agree: a floor knows its building. Empty if
 // that adds nothing. `mixed` gets the round before which the filter would answer wrongly, and the tag.
-std::vector<Tags> widened_groups(const Timeline& timeline, const Filter& filter,
+std::vector<Tags> widened_groups(const Timeline& timeline, const Filter& filter, const VisibleSeries& visible,
                                  std::pair<Round, std::string>& mixed) {
   const Campus& campus = *timeline.campus;
   std::set<std::string> wanted = tags_named_by(filter);
@@ -43,6 +42,7 @@ std::vector<Tags> widened_groups(const Timeline& timeline, const Filter& filter,
     bool known = false;
     for (SensorId id = 0; id < campus.sensors.size(); ++id) {
       const SeriesId series = campus.sensors[id].series;
+      if (!visible.has(series)) continue;
       if (campus.sensors[id].retired() && campus.series[series].sensor_count != 0) continue;
       const std::string value = sensor_tags(campus, id)[name];
       is_mixed[series] = is_mixed[series] || values[series].value_or(value) != value;
@@ -56,7 +56,7 @@ std::vector<Tags> widened_groups(const Timeline& timeline, const Filter& filter,
     }
     for (SensorId id = 0; id < campus.sensors.size(); ++id) {
       const Sensor& sensor = campus.sensors[id];
-      if (!sensor.retired()) continue;
+      if (!sensor.retired() || !visible.has(sensor.series)) continue;
       const Series& series = campus.series[sensor.series];
       if (is_mixed[sensor.series] && !series.group.contains(name)) tags[sensor.series].erase(name);
       // A series that goes on has the value of its present sensors, which a former one may not have shared.
@@ -77,11 +77,6 @@ Tags keep_only(const Tags& tags, const std::vector<std::string>& names) {
     if (const auto found = tags.find(name); found != tags.end()) kept.insert(*found);
   }
   return kept;
-}
-
-bool has_in_any_form(const std::set<std::string>& names, const std::string& name) {
-  if (names.contains(name)) return true;
-  return !is_ascii(name) && std::ranges::count(names, normalized(name), normalized) > 0;
 }
 
 std::string advice_for(const std::string& value, const std::set<std::string>& known) {
@@ -134,16 +129,18 @@ struct GroupKey {
 }  // namespace
 
 bool Filter::admits(const std::string& metric, const Tags& tagged) const {
-  if (!metrics.empty() && !has_in_any_form(metrics, metric)) return false;
-  return std::ranges::all_of(tags, [&](const auto& wanted) {
-    const auto found = tagged.find(wanted.first);
-    return found != tagged.end() && has_in_any_form(wanted.second, found->second);
-  });
+  return (metrics.empty() || has_in_any_form(metrics, metric)) && grove::admits(tags, tagged);
 }
 
-void Filter::check_metrics(const Campus& campus) const {
+void Filter::check_metrics(const Campus& campus, const VisibleSeries& visible) const {
+  if (metrics.empty()) return;
   std::set<std::string> known;
-  for (const Metric& metric : campus.metrics) known.insert(metric.name);
+  if (!visible.is_limited) {
+    for (const Metric& metric : campus.metrics) known.insert(metric.name);
+  }
+  for (SeriesId id = 0; id < visible.series.size(); ++id) {
+    if (visible.has(id)) known.insert(campus.metrics[campus.series[id].metric].name);
+  }
   for (const std::string& name : metrics) {
     if (has_in_any_form(known, name)) continue;
     throw UserError(fmt::format("there is no metric '{}'; the campus has {}", name, fmt::join(known, ", ")));
@@ -151,6 +148,7 @@ void Filter::check_metrics(const Campus& campus) const {
 }
 
 void Selection::require_exact_from(Round first) const {
+  visible_.require(first);
   if (first >= mixed_.first) return;
   if (mixed_.first == no_round) {
     throw UserError(fmt::format("the tag '{}' differs within a series until a source has followed an edit",
@@ -163,16 +161,18 @@ void Selection::require_exact_from(Round first) const {
 }
 
 Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& filter)
-    : timeline_(std::move(timeline)) {
+    : timeline_(std::move(timeline)), visible_(*timeline_, filter.limit.get()) {
   const Campus& campus = *timeline_->campus;
-  filter.check_metrics(campus);
+  filter.check_metrics(campus, visible_);
   const auto add_tag_name = [&](const std::string& name) {
     if (std::ranges::find(tag_names_, name) == tag_names_.end()) tag_names_.push_back(name);
   };
   std::ranges::for_each(filter.group_by.value_or(campus.group_by), add_tag_name);
 
-  const std::vector<Tags> widened = widened_groups(*timeline_, filter, mixed_);
+  const std::vector<Tags> widened = widened_groups(*timeline_, filter, visible_, mixed_);
+  static const Tags hidden;
   const auto tags_of = [&](SeriesId id) -> const Tags& {
+    if (!visible_.has(id)) return hidden;
     return widened.empty() ? campus.series[id].group : widened[id];
   };
   hint_ = hint_for(filter, campus.series.size(), tags_of);
@@ -182,7 +182,7 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
   std::vector<std::pair<std::size_t, SeriesId>> members;
   for (SeriesId id = 0; id < campus.series.size(); ++id) {
     const Series& series = campus.series[id];
-    if (!filter.admits(campus.metrics[series.metric].name, tags_of(id))) continue;
+    if (!visible_.has(id) || !filter.admits(campus.metrics[series.metric].name, tags_of(id))) continue;
     const Tags& kept = filter.group_by
                            ? contents_->tags.emplace_back(keep_only(tags_of(id), *filter.group_by))
                            : series.group;

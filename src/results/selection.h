@@ -9,20 +9,22 @@
 #include <vector>
 
 #include "results/local_hours.h"
+#include "results/visible_series.h"
 
 namespace grove {
 
 // Which series a reader wants, and how they are added together.
 struct Filter {
-  std::set<std::string> metrics;                      // Empty: all.
-  std::map<std::string, std::set<std::string>> tags;  // One of the values, for each name.
-  std::optional<std::vector<std::string>> group_by;   // The tags to keep. Unset: each series by itself.
-  std::optional<Hours> hours;                         // Unset: all.
-  absl::TimeZone zone;                                // Of the hours, for a series without its own.
+  std::set<std::string> metrics;  // Empty: all.
+  TagChoice tags;
+  std::optional<std::vector<std::string>> group_by;  // The tags to keep. Unset: each series by itself.
+  std::optional<Hours> hours;                        // Unset: all.
+  absl::TimeZone zone;                               // Of the hours, for a series without its own.
+  std::shared_ptr<const TagChoice> limit;  // Of the reader's token. To it, other series do not exist.
 
   bool admits(const std::string& metric, const Tags& tagged) const;
   // Throws UserError for a metric that the campus never had.
-  void check_metrics(const Campus& campus) const;
+  void check_metrics(const Campus& campus, const VisibleSeries& visible) const;
 };
 
 // A filter applied to a campus. All definitions of a metric that have the same unit add up in one group.
@@ -55,7 +57,10 @@ class Selection {
 
   // Says which values of the filter's tags no series has, or nothing. It is no error: an edit may bring them.
   const std::string& hint() const { return hint_; }
-  // Throws UserError if the filter names a tag whose values a series has mixed since that round.
+  // The first round that the limit allows.
+  Round first_visible() const { return visible_.first; }
+  // Throws UserError if the filter names a tag whose values a series has mixed since that round, or the limit
+  // does.
   void require_exact_from(Round first) const;
 
   // The definition that the group's sensors had in a round, or its first if it had no sensor.
@@ -83,6 +88,7 @@ class Selection {
   const std::vector<std::uint32_t>& sensors_in(std::uint32_t version);
 
   std::shared_ptr<const Timeline> timeline_;
+  VisibleSeries visible_;
   std::shared_ptr<Contents> contents_ = std::make_shared<Contents>();
   std::vector<Group> groups_;
   std::shared_ptr<const LocalHours> hours_;

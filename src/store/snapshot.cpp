@@ -95,7 +95,7 @@ std::optional<Round> Snapshot::last_occupied(RoundRange rounds, SeriesId series)
   return last;
 }
 
-RoundSet Snapshot::occupied(RoundRange rounds, std::size_t most) const {
+RoundSet Snapshot::occupied(RoundRange rounds, std::size_t most, SeriesId series) const {
   rounds = intersection(rounds, {kept_from(), no_round});
   std::vector<Round> found;
   const auto keep_first = [&] {
@@ -108,7 +108,7 @@ RoundSet Snapshot::occupied(RoundRange rounds, std::size_t most) const {
   Run run;
   for (const Block* block : blocks_in(0, rounds)) {
     BlockCursor cursor(*block);
-    for (SlotRange rest = block->info().slots; cursor.seek(all_series, intersection(rest, rounds));) {
+    for (SlotRange rest = block->info().slots; cursor.seek(series, intersection(rest, rounds));) {
       cursor.read(rounds, run);
       found.insert(found.end(), run.slots.begin(), run.slots.end());
       if (found.size() / 2 >= most) keep_first();
@@ -120,10 +120,10 @@ RoundSet Snapshot::occupied(RoundRange rounds, std::size_t most) const {
     RoundRange rest = intersection(rounds, tail.rounds());
     for (Round length = std::min<Round>(most, rest.size()) + 1; !rest.empty(); length *= 2) {
       const RoundRange part{rest.first, rest.first + std::min(length, rest.size())};
-      tail.for_each(all_series, part, [&](Round round, const Cell&) { found.push_back(round); });
+      tail.for_each(series, part, [&](Round round, const Cell&) { found.push_back(round); });
       keep_first();
       rest = intersection({part.end, rest.end}, rounds);
-      rest.first = tail.first_round(all_series, rest).value_or(rest.end);
+      rest.first = tail.first_round(series, rest).value_or(rest.end);
     }
   }
   keep_first();

@@ -47,7 +47,7 @@ class Snapshot {
   // The last of these rounds that is kept and has a reading.
   std::optional<Round> last_occupied(RoundRange rounds, SeriesId series = all_series) const;
   // Those of these rounds that are kept and have a reading, or the first `most` of them.
-  RoundSet occupied(RoundRange rounds, std::size_t most) const;
+  RoundSet occupied(RoundRange rounds, std::size_t most, SeriesId series = all_series) const;
 
  private:
   std::size_t finest_level_at(Round round) const;

@@ -136,6 +136,5 @@ def test_what_cannot_be_answered_is_refused(prometheus: Prometheus, year: Cluste
     for body in b"", b"text", b"\x03\x08\x0a\x7f\x00", b"\xff\xff\xff\x7f":
         with request(year.api_urls()[0] + "/api/v1/read", {"Content-Encoding": "snappy"}, body) as answer:
             assert answer.status == 400
-    seconds = prometheus.answer("max_over_time(grove_mean[300d:1d])", start=ORIGIN + 301 * DAY,
-                                end=ORIGIN + 301 * DAY + 1, step=1)
+    seconds = prometheus.answer("max_over_time(grove_mean[20d:1s])", time=ORIGIN + 301 * DAY)
     assert "choose fewer series or a longer step" in str(seconds)

@@ -9,6 +9,7 @@
 #include "io/deploy/files.h"
 #include "io/http/header_values.h"
 #include "io/http/url.h"
+#include "io/keys/limited_token.h"
 #include "io/keys/site_token.h"
 
 namespace grove {
@@ -60,6 +61,11 @@ std::string_view token_of(const HttpRequest& request) {
   return bearer.empty() ? credentials_in(authorization, "Token") : bearer;
 }
 
+std::optional<std::string> limited_token_of(const HttpRequest& request) {
+  const std::string token = request.basic_password().value_or(std::string(token_of(request)));
+  return looks_like_limited_token(token) ? std::optional(token) : std::nullopt;
+}
+
 AccessCheck::AccessCheck(const ApiSettings& settings)
     : read_tokens_(read_tokens(settings.read_token_file)),
       admin_tokens_(read_tokens(settings.admin_token_file)) {
@@ -76,6 +82,10 @@ void AccessCheck::admit(const HttpRequest& request, Access access,
   if (access == Access::open) return;
   if (is_from_another_site(request)) throw HttpError(403, "requests from other sites are refused");
 
+  if (limited_token_of(request)) {
+    if (access == Access::limited) return;
+    throw HttpError(403, "this path is closed to tokens that are limited by tags");
+  }
   const auto presents = [&](const std::vector<std::string>& tokens) {
     return std::ranges::any_of(tokens, [&](const std::string& token) {
       return is_token(token_of(request), token) || (login && is_token(*login, token));

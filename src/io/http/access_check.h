@@ -9,6 +9,8 @@ namespace grove {
 
 // From its header `Authorization`, or empty.
 std::string_view token_of(const HttpRequest& request);
+// If it bears one that is limited by tags, there or as a password.
+std::optional<std::string> limited_token_of(const HttpRequest& request);
 
 // Decides from a request's head whether it may use a route.
 class AccessCheck {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "model/campus/tag_choice.h"
 
 namespace grove {
 
@@ -44,8 +45,9 @@ struct HttpRequest {
   std::vector<std::string> wildcards;              // What each * of the route's path stands for.
   std::multimap<std::string, std::string> params;  // Of the URL.
   HttpHeaders headers;
-  std::string body;              // Whole, and inflated if it came in gzip.
-  std::stop_token cancellation;  // Set once the client has hung up or the server stops.
+  std::string body;                        // Whole, and inflated if it came in gzip.
+  std::stop_token cancellation;            // Set once the client has hung up or the server stops.
+  std::shared_ptr<const TagChoice> limit;  // If set, it may learn only of the sensors that have these tags.
 };
 
 struct HttpResponse {

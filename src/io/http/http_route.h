@@ -16,6 +16,7 @@ enum class Access : std::uint8_t {
   token,    // Needs the read token or the admin token, if the server has a read token.
   site,     // The same, or a site's token, to whose scope the handler must keep.
   gateway,  // Needs the admin token or a site's, likewise.
+  limited,  // As for `token`, or one that is limited by tags, which the handler must check and keep to.
   admin,
 };
 
@@ -27,7 +28,8 @@ struct HttpRoute {
   Handler handler;     // Called on many threads at once.
   Access access = Access::token;
   std::size_t max_body_bytes = 0;  // Both before and after it is inflated.
-  bool is_query = false;  // May run long, so it takes turns with its like and holds up no other route.
+  bool is_query = false;     // May run long, so it takes turns with its like and holds up no other route.
+  std::string own_encoding;  // A Content-Encoding that the handler unpacks.
 };
 
 // Writes {"error": message}.

@@ -148,7 +148,7 @@ void HttpSession::handle(const HttpHead& head, HttpRequest& request, Quota::Shar
   secrets_->access.admit(request, route.access,
                          service.find_login ? service.find_login(request) : std::nullopt);
 
-  RequestBody body(head, request, route.max_body_bytes, shared_.body_bytes);
+  RequestBody body(head, request, route, shared_.body_bytes);
   if (!reader_.is_message_whole()) {
     if (head.knows_chunks && absl::EqualsIgnoreCase(std::string(request.header("Expect")), "100-continue")) {
       socket_.write({"HTTP/1.1 100 Continue\r\n\r\n"}, limits_.stall);

@@ -16,12 +16,12 @@ constexpr std::size_t free_bytes = 64 << 10;
 
 }  // namespace
 
-RequestBody::RequestBody(const HttpHead& head, const HttpRequest& request, std::size_t max_bytes,
+RequestBody::RequestBody(const HttpHead& head, const HttpRequest& request, const HttpRoute& route,
                          Quota& memory)
-    : max_bytes_(max_bytes), stated_bytes_(head.content_length.value_or(0)), memory_(memory) {
+    : max_bytes_(route.max_body_bytes), stated_bytes_(head.content_length.value_or(0)), memory_(memory) {
   const std::string encoding = absl::AsciiStrToLower(std::string(request.header("Content-Encoding")));
   is_zipped_ = encoding == "gzip" || encoding == "x-gzip";
-  if (!is_zipped_ && !encoding.empty() && encoding != "identity") {
+  if (!is_zipped_ && !encoding.empty() && encoding != "identity" && encoding != route.own_encoding) {
     throw HttpError(415, "send the body plain or in gzip");
   }
   if (stated_bytes_ > max_bytes_) refuse_as_too_large();

@@ -4,6 +4,7 @@
 
 #include "io/http/http_limits.h"
 #include "io/http/http_reader.h"
+#include "io/http/http_route.h"
 #include "io/http/quota.h"
 
 namespace grove {
@@ -12,7 +13,7 @@ namespace grove {
 class RequestBody {
  public:
   // Refuses what the head alone shows to be wrong.
-  RequestBody(const HttpHead& head, const HttpRequest& request, std::size_t max_bytes, Quota& memory);
+  RequestBody(const HttpHead& head, const HttpRequest& request, const HttpRoute& route, Quota& memory);
 
   // All of it, inflated. Also throws ConnectionLost.
   std::string read(RequestReader& reader, const HttpLimits& limits);

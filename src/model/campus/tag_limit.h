@@ -1,14 +1,9 @@
 #pragma once
 
-#include <map>
-#include <set>
-
 #include "model/campus/campus.h"
+#include "model/campus/tag_choice.h"
 
 namespace grove {
-
-// One of the values, for each name.
-using TagChoice = std::map<std::string, std::set<std::string>>;
 
 // Accents may be in any Unicode form.
 bool has_in_any_form(const std::set<std::string>& names, const std::string& name);

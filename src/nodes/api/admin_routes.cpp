@@ -7,6 +7,7 @@
 
 #include "io/net/event_loop.h"
 #include "model/campus/lookup.h"
+#include "nodes/api/commit_wait.h"
 #include "nodes/api/query.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/sensor_health.h"
@@ -17,18 +18,12 @@
 namespace grove::routes {
 namespace {
 
-constexpr std::chrono::seconds commit_timeout{10};
-constexpr std::chrono::milliseconds commit_poll{10};
 // News that comes this long after a request cannot have been on its way when the gateway was stopped.
 constexpr Micros news_travel_time = 500 * millisecond;
 static_assert(brief_absence > Trouble::repeat_period + 2 * news_travel_time);
 constexpr std::chrono::milliseconds silence_poll{100};
 // A gateway that is cut off from its relays asks this API twice a second whether its leases stand.
 constexpr std::chrono::milliseconds notice_time{1200};
-
-void require_leading(bool proposed) {
-  if (!proposed) throw HttpError(503, "this replica is not the leader");
-}
 
 // A change may wait outside the log, for room on the disks or for a lease to be recalled. If its request
 // fails meanwhile it is withdrawn, or it could strike hours after the operator has thought better of it.
@@ -41,18 +36,6 @@ void make_change(const Request& request, Make make) {
   } catch (...) {
     withdrawal.request_stop();
     throw;
-  }
-}
-
-template <class Condition>
-void wait_for_commit(const Request& request, Condition committed,
-                     std::string_view advice = "it is safe to send it again") {
-  const auto deadline = std::chrono::steady_clock::now() + commit_timeout;
-  while (!committed()) {
-    if (std::chrono::steady_clock::now() > deadline || request.cancellation.stop_requested()) {
-      throw HttpError(503, fmt::format("the change has not been committed yet; {}", advice));
-    }
-    std::this_thread::sleep_for(commit_poll);
   }
 }
 

@@ -18,7 +18,10 @@ using nlohmann::json;
 // Admin calls wait for a commit, and a window over rounds that have no summary yet takes a while.
 constexpr std::chrono::seconds long_silence{15};
 
-bool is_from_leader(const json& status) { return status.at("replica").at("role") == "leader"; }
+// A limited token is answered only by a replica that knows what the leader does.
+bool is_from_leader(const json& status) {
+  return status.contains("limited_to") || status.at("replica").at("role") == "leader";
+}
 
 void follow_sums(ReplicaCaller& caller, const QueryParameters& query, RoundRange rounds,
                  const std::function<void()>& choose_replica,

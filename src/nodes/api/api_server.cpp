@@ -5,9 +5,11 @@
 #include "nodes/api/routes.h"
 #include "nodes/api/site_routes.h"
 #include "nodes/api/streams.h"
+#include "nodes/api/token_routes.h"
 #include "nodes/remote_read/read_request.h"
 #include "nodes/web/embedded_files.h"
 #include "protocol/consensus/replicated_log.h"
+#include "results/visible_series.h"
 #include "store/query.h"
 
 namespace grove {
@@ -27,20 +29,24 @@ class ApiServer::Routes {
 
   std::vector<HttpRoute> all_routes() {
     return {
-        {"GET", "/v1/results", handler(routes::results), Access::token, 0, /*is_query=*/true},
-        {"GET", "/v1/latest", handler(routes::latest), Access::token, 0, /*is_query=*/true},
-        {"GET", "/v1/rounds/*/missing", handler(routes::missing), Access::token, 0, /*is_query=*/true},
-        {"GET", "/v1/events", handler(std::bind_front(&Streams::events, &streams_))},
+        open_to_limited(
+            {"GET", "/v1/results", handler(routes::results), Access::token, 0, /*is_query=*/true}),
+        open_to_limited({"GET", "/v1/latest", handler(routes::latest), Access::token, 0, /*is_query=*/true}),
+        open_to_limited(
+            {"GET", "/v1/rounds/*/missing", handler(routes::missing), Access::token, 0, /*is_query=*/true}),
+        open_to_limited({"GET", "/v1/events", handler(std::bind_front(&Streams::events, &streams_))}),
+        open_to_limited({"GET", "/v1/status", handler(std::bind_front(&HealthRoutes::status, &health_))}),
+        open_to_limited({"GET", "/v1/silent", handler(std::bind_front(&HealthRoutes::silent, &health_))}),
+        open_to_limited({"GET", "/v1/sensors", handler(std::bind_front(&HealthRoutes::sensors, &health_)),
+                         Access::token, 0, /*is_query=*/true}),
+        open_to_limited({"GET", "/v1/ages", handler(std::bind_front(&HealthRoutes::ages, &health_))}),
+        open_to_limited({"GET", "/v1/zone", handler(routes::zone)}),
+        open_to_limited({"POST", "/api/v1/read", handler(routes::prometheus_read), Access::token,
+                         remote_read::max_request_bytes, /*is_query=*/true, "snappy"}),
         {"GET", "/v1/sums", handler(std::bind_front(&Streams::sums, &streams_))},
-        {"GET", "/v1/status", handler(std::bind_front(&HealthRoutes::status, &health_))},
-        {"GET", "/v1/silent", handler(std::bind_front(&HealthRoutes::silent, &health_))},
-        {"GET", "/v1/sensors", handler(std::bind_front(&HealthRoutes::sensors, &health_)), Access::token, 0,
-         /*is_query=*/true},
-        {"GET", "/v1/ages", handler(std::bind_front(&HealthRoutes::ages, &health_))},
-        {"GET", "/v1/zone", handler(routes::zone)},
         {"GET", "/metrics", handler(std::bind_front(&HealthRoutes::metrics, &health_))},
-        {"POST", "/api/v1/read", handler(routes::prometheus_read), Access::token,
-         remote_read::max_request_bytes, /*is_query=*/true},
+        {"GET", "/v1/tokens", handler(routes::list_tokens), Access::admin},
+        {"POST", "/v1/tokens", handler(routes::change_tokens), Access::admin},
         {"GET", "/v1/campus", handler(std::bind_front(&SiteRoutes::campus, &sites_)), Access::site},
         {"POST", "/v1/hosts", handler(std::bind_front(&SiteRoutes::hosts, &sites_)), Access::gateway,
          SiteRoutes::max_report_bytes},
@@ -52,6 +58,15 @@ class ApiServer::Routes {
     };
   }
 
+  // For a route that keeps to HttpRequest::limit in all that it says, errors too.
+  HttpRoute open_to_limited(HttpRoute route) {
+    route.access = Access::limited;
+    route.handler = [this, handler = route.handler](const HttpRequest& request, HttpResponse& response) {
+      routes::with_limit(backend_, request, response, handler);
+    };
+    return route;
+  }
+
   template <class Route>
   HttpRoute::Handler handler(Route route) {
     return [this, route](const HttpRequest& request, HttpResponse& response) {
@@ -59,6 +74,8 @@ class ApiServer::Routes {
         route(backend_, request, response);
       } catch (const store::RoundsDropped& dropped) {
         throw HttpError(410, dropped.what());
+      } catch (const SplitSeries& split) {
+        throw HttpError(403, split.what());
       } catch (const store::DamagedBlock& damage) {
         throw HttpError(503, damage.what());
       }

@@ -24,6 +24,7 @@ void CompleteEvents::write_rows() {
     const std::vector<Round> ends = complete_below();
     while (std::optional<CompleteCursor::Batch> batch = cursor_.next(rows_.selection().groups(), ends)) {
       batch_ = std::move(*batch);
+      rows_.selection().require_exact_from(batch_.rounds.first);  // An id can go back further than the query.
       pass_dropped_rounds();
       write_batch();
     }

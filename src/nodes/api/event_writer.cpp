@@ -94,6 +94,7 @@ bool EventWriter::wait(std::chrono::milliseconds patience) {
   if (view_.timeline.get() == &rows_.timeline()) return false;
   view_.step();
   const bool is_edited = view_.timeline->campus != rows_.timeline().campus;
+  keep_to_limit(view_, query_.filter.limit.get());
   rows_ = query_.writer(query_.selection(view_));
   if (is_edited && !rows_.header().empty()) add_event("header", rows_.header());
   return true;

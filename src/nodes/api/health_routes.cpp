@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "io/net/event_loop.h"
+#include "nodes/api/limited_status.h"
 #include "nodes/api/metrics.h"
 #include "nodes/api/query.h"
 #include "nodes/api/reading.h"
@@ -14,10 +15,14 @@
 namespace grove {
 namespace {
 
-std::vector<SensorId> search_silent(const Health& health, const SensorSearch& search) {
+std::vector<SensorId> search_silent(const Health& health, const SensorSearch& search,
+                                    const TagChoice* limit) {
+  const Campus& campus = health.view.campus();
+  const VisibleSeries visible(*health.view.timeline, limit);
   std::vector<SensorId> found;
-  std::ranges::copy_if(health.sensors.silent, std::back_inserter(found),
-                       [&](SensorId id) { return search.finds(health.view.campus(), id); });
+  std::ranges::copy_if(health.sensors.silent, std::back_inserter(found), [&](SensorId id) {
+    return visible.has(campus.sensors[id].series) && search.finds(campus, id);
+  });
   return found;
 }
 
@@ -37,6 +42,10 @@ std::string silent_csv(const Health& health, std::span<const SensorId> sensors) 
 
 std::shared_ptr<const Health> HealthRoutes::with_campus(const Backend& backend) {
   std::shared_ptr<const Health> health = monitor_.current(backend);
+  // An edit may have taken sensors from a limited token.
+  if (const View now = backend.store.view();
+      health->view.timeline && now.timeline && &now.campus() != &health->view.campus())
+    health = monitor_.current(backend, now.applied);
   if (!health->view.timeline) throw HttpError(503, "this replica does not know the campus yet; try again");
   return health;
 }
@@ -44,10 +53,13 @@ std::shared_ptr<const Health> HealthRoutes::with_campus(const Backend& backend) 
 void HealthRoutes::status(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"map"});
   const bool with_map = flag_parameter(request, "map", false);
-  const std::shared_ptr<const Health> health = monitor_.current(backend);
+  const std::shared_ptr<const Health> health =
+      request.limit ? with_campus(backend) : monitor_.current(backend);
   Pace pace(backend.store.turns(), request.cancellation);
   pace.step();
-  response.set_content(status_json(*health, with_map), routes::json_type);
+  response.set_content(
+      request.limit ? limited_status_json(*health, *request.limit) : status_json(*health, with_map),
+      routes::json_type);
 }
 
 void HealthRoutes::silent(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
@@ -56,7 +68,8 @@ void HealthRoutes::silent(const Backend& backend, const HttpRequest& request, Ht
   const std::shared_ptr<const Health> health = with_campus(backend);
   const std::size_t most = number_parameter(request, "limit").value_or(max_sensor_ids);
   const Reading reading(backend, request, {.sensor_rows = most});
-  const std::vector<SensorId> found = search_silent(*health, SensorSearch(request.param("search")));
+  const std::vector<SensorId> found =
+      search_silent(*health, SensorSearch(request.param("search")), request.limit.get());
   const std::size_t limit = std::min(most, found.size());
   if (as_csv) {
     response.set_content(silent_csv(*health, std::span(found).first(limit)), "text/csv; charset=utf-8");

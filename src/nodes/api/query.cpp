@@ -77,8 +77,9 @@ Round end_of_readings(const View& view, bool only_final) {
   return newest ? *newest + 1 : only_final ? view.final_below : view.final_rounds().end;
 }
 
-std::set<std::string> tag_names_of(const Campus& campus) {
+std::set<std::string> tag_names_of(const Campus& campus, bool is_limited) {
   std::set<std::string> names(campus.group_by.begin(), campus.group_by.end());
+  if (is_limited) return names;
   const auto add = [&](const Tags& tags) {
     for (const auto& [name, value] : tags) names.insert(name);
   };
@@ -100,18 +101,20 @@ std::optional<std::size_t> leading_name(std::string_view text, char separator,
 }
 
 // A name may hold an equals sign, so only the campus can tell where it ends.
-std::pair<std::string, std::string> parse_condition(const std::string& text, const Campus& campus) {
+std::pair<std::string, std::string> parse_condition(const std::string& text, const Campus& campus,
+                                                    bool is_limited) {
   std::size_t equals = text.find('=');
   if (equals == std::string::npos) throw UserError(fmt::format("tag must be NAME=VALUE, not '{}'", text));
-  if (equals != text.rfind('=')) equals = leading_name(text, '=', tag_names_of(campus)).value_or(equals);
+  if (equals != text.rfind('='))
+    equals = leading_name(text, '=', tag_names_of(campus, is_limited)).value_or(equals);
   return {text.substr(0, equals), text.substr(equals + 1)};
 }
 
 // Likewise for commas.
-std::vector<std::string> parse_tag_names(const std::string& text, const Campus& campus) {
+std::vector<std::string> parse_tag_names(const std::string& text, const Campus& campus, bool is_limited) {
   if (text.empty()) return {};
   if (text.find(',') == std::string::npos) return {text};
-  const std::set<std::string> known = tag_names_of(campus);
+  const std::set<std::string> known = tag_names_of(campus, is_limited);
   const std::string ended = text + ',';
   std::vector<std::string> names;
   for (std::string_view rest = ended; !rest.empty(); rest.remove_prefix(names.back().size() + 1))
@@ -227,15 +230,16 @@ std::optional<absl::TimeZone> zone_of(const HttpRequest& request) {
 }
 
 Filter filter_of(const HttpRequest& request, const Campus& campus) {
-  Filter filter;
+  Filter filter{.limit = request.limit};
+  const bool is_limited = request.limit != nullptr;
   for (const auto& [name, value] : request.params) {
     if (name == "metric") filter.metrics.insert(value);
     if (name != "tag") continue;
-    const auto [tag, wanted] = parse_condition(value, campus);
+    const auto [tag, wanted] = parse_condition(value, campus, is_limited);
     filter.tags[tag].insert(wanted);
   }
   if (const auto names = text_parameter(request, "group_by"))
-    filter.group_by = parse_tag_names(*names, campus);
+    filter.group_by = parse_tag_names(*names, campus, is_limited);
   return filter;
 }
 
@@ -300,7 +304,7 @@ void Query::choose_rounds(const HttpRequest& request, const View& view) {
   const Timeline& timeline = *view.timeline;
   const bool is_whole = window == Listing::whole_range;
   const bool has_first = first_round_given(request).has_value();
-  rounds = rounds_of(request, listing().kept_start(view, 0));
+  rounds = rounds_of(request, listing().kept_start(view, VisibleSeries(timeline, filter.limit.get()).first));
   if (has_first) listing().require_start(view, {rounds.first, no_round});
   const auto start_at = [&](Round round) {
     rounds.first = std::max(rounds.first, listing().kept_start(view, round));

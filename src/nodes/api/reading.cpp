@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "results/visible_series.h"
+
 namespace grove {
 namespace {
 
@@ -40,6 +42,7 @@ std::size_t longest_row_bytes(const Campus& campus, const Ids& ids) {
 Reading::Reading(const Backend& backend, const HttpRequest& request)
     : backend_(backend),
       cancellation_(request.cancellation),
+      limit_(request.limit),
       long_answer_(backend.room.long_answers),
       pace_(backend.store.turns(), request.cancellation) {
   take_view();
@@ -54,6 +57,7 @@ void Reading::take_view() {
   pace_.step();
   view_ = backend_.store.view();
   view_.pace = &pace_;
+  keep_to_limit(view_, limit_.get());
 }
 
 bool Reading::try_room(const Size& size) {

@@ -128,9 +128,12 @@ class Page {
 // A sensor without a name counts if any of its series passes the filter.
 Missing missing_sensors(const View& view, Round round, const Filter& filter) {
   const Campus& campus = view.campus();
-  filter.check_metrics(campus);
+  const VisibleSeries visible(*view.timeline, filter.limit.get());
+  visible.require(round);
+  filter.check_metrics(campus, visible);
   const auto admits = [&](SensorId sensor) {
-    return filter.admits(campus.metric_of(sensor).name, sensor_tags(campus, sensor));
+    return visible.has(campus.sensors[sensor].series) &&
+           filter.admits(campus.metric_of(sensor).name, sensor_tags(campus, sensor));
   };
   Missing all = missing_in(view, round);
   Missing admitted{.unnamed = std::vector<std::uint64_t>(all.unnamed.size())};
@@ -151,7 +154,7 @@ Round steadiest_round(const View& view, Round newest) {
   if (!was_just_now(timeline.start_of(newest)) && !was_just_now(timeline.start_of(newest + 1))) return newest;
   const Round settled = timeline.first_round_at(now - arrival_spread - 2 * timeline.period);
   store::Table counts;
-  read_rounds(view, store::Columns({{store::all_series, 0}}, 1),
+  read_rounds(view, store::Columns::sum_of(occupying_series(view)),
               RoundSet(intersection(view.open_rounds(), {settled, newest + 1})), counts);
   Round fullest = newest;
   std::uint64_t most = 0;
@@ -202,6 +205,7 @@ void latest(const Backend& backend, const Request& request, Response& response) 
   Page page(query, std::move(selection), reading, max_page_rows);
   const store::Columns columns = page.selection().columns();
   const auto add = [&](Round round) {
+    if (round < page.selection().first_visible()) return;
     store::Table table;
     read_rounds(view, columns, RoundSet({round, round + 1}), table);
     page.add({&table, 0, round < view.final_below});

@@ -29,11 +29,12 @@ StoredSeries::StoredSeries(const remote_read::ReadQuery& query, Micros lookback,
       view_(view),
       selection_(selection),
       steps_(query, lookback),
-      stored_{first_kept(view, store::hour), newest_end(view)},
+      stored_{std::max(first_kept(view, store::hour), edge_from(view, selection.first_visible())),
+              newest_end(view)},
       converters_(view.campus().metrics.begin(), view.campus().metrics.end()),
       wants_bands_(query.admits(name_label, SeriesFigures::bands_name)) {
-  steps_.narrow(view.timeline->start_of(stored_.first), view.timeline->start_of(stored_.end));
-  if (steps_.count != 0) selection.require_exact_from(view.timeline->first_round_at(steps_.first_start));
+  steps_.narrow(view.timeline->start_of(std::min(stored_.first, stored_.end)),
+                view.timeline->start_of(stored_.end));
   for (const SeriesFigures::Kind& kind : SeriesFigures::kinds) {
     if (query.admits(name_label, kind.name)) kinds_.push_back(kind);
   }

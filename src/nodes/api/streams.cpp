@@ -76,6 +76,7 @@ bool Stream::wait(View& view, std::chrono::milliseconds patience) {
     next = backend_.store.view();
   }
   next.pace = view.pace;
+  next.visible = view.visible;
   view = std::move(next);
   return true;
 }
@@ -98,6 +99,7 @@ void Streams::events(const Backend& backend, const HttpRequest& request, HttpRes
   Pace pace(backend.store.turns(), request.cancellation);
   view.pace = &pace;
   view.step();
+  keep_to_limit(view, request.limit.get());
   const Query query(request, view, {"follow"});
   if (query.format == Format::packed) throw UserError("events are text: ask /v1/results for packed rows");
   std::shared_ptr<EventWriter> writer;

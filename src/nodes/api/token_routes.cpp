@@ -1,0 +1,122 @@
+#include "nodes/api/token_routes.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "io/http/access_check.h"
+#include "io/keys/limited_token.h"
+#include "nodes/api/commit_wait.h"
+#include "nodes/api/query.h"
+#include "nodes/api/status_json.h"
+#include "protocol/collector/collector.h"
+
+namespace grove::routes {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Kind = ChangeToken::Kind;
+
+constexpr std::size_t max_name_bytes = 64;
+
+std::optional<LimitedToken> token_with(const Backend& backend, const std::string& digest) {
+  return backend.on_loop([digest](Collector& collector, const ReplicaStatus&) {
+    const LimitedToken* token = collector.tokens().find(digest);
+    return token == nullptr ? std::nullopt : std::optional(*token);
+  });
+}
+
+// Throws UserError unless the limit takes whole series, and at least one.
+std::size_t sensors_within(const Campus& campus, const TagChoice& limit) {
+  if (limit.empty()) throw UserError("a token needs at least one tag");
+  const VisiblePart part(campus, limit);
+  if (part.intruder) {
+    throw UserError(
+        fmt::format("that would split a series: {} lacks these tags, and is added up with sensors that have "
+                    "them. Add the "
+                    "tags to the campus's group_by, which is [{}]",
+                    campus.sensors[*part.intruder].name, fmt::join(campus.group_by, ", ")));
+  }
+  std::size_t sensors = 0;
+  for (SeriesId id = 0; id < part.series.size(); ++id)
+    sensors += part.series[id] ? campus.series[id].sensor_count : 0;
+  if (sensors == 0) throw UserError("no sensor has these tags");
+  return sensors;
+}
+
+ChangeToken change_in(const Request& request, const TagChoice& limit) {
+  const std::string action = choice_parameter(request, "action", {"add", "revoke", "resume"});
+  if (action == "resume") return {Kind::resume};
+  ChangeToken change{action == "add" ? Kind::add : Kind::revoke, std::string(request.param("name")),
+                     std::string(request.param("sha256"))};
+  if (change.name.empty() || change.name.size() > max_name_bytes || printable(change.name) != change.name)
+    throw UserError(fmt::format("a token's name must be a line of 1 to {} bytes", max_name_bytes));
+  if (change.kind == Kind::revoke) return change;
+  if (change.digest.size() != digest_of_token("").size() ||
+      change.digest.find_first_not_of("0123456789abcdef") != std::string::npos)
+    throw UserError("sha256 must be the token's digest in lower-case hex");
+  for (const auto& [name, values] : limit) {
+    for (const std::string& value : values) change.tags.push_back({name, value});
+  }
+  return change;
+}
+
+void commit(const Backend& backend, const Request& request, const ChangeToken& change) {
+  const auto is_made = [&] {
+    return backend.on_loop([change](Collector& collector, const ReplicaStatus&) {
+      return collector.tokens().has_applied(change);
+    });
+  };
+  if (is_made()) return;
+  require_leading(backend.on_loop(
+      [change](Collector& collector, const ReplicaStatus&) { return collector.propose_token(change); }));
+  wait_for_commit(request, is_made);
+}
+
+}  // namespace
+
+void list_tokens(const Backend& backend, const Request& request, Response& response) {
+  allow_only(request, {});
+  backend.require_current();
+  const auto tokens = backend.on_loop(
+      [](Collector& collector, const ReplicaStatus&) { return collector.tokens().by_name(); });
+  Json list = Json::array();
+  for (const auto& [name, token] : tokens)
+    list.push_back({{"name", name}, {"tags", token.tags}, {"suspended", token.is_suspended}});
+  response.set_content(answer_text({{"tokens", std::move(list)}}), json_type);
+}
+
+void change_tokens(const Backend& backend, const Request& request, Response& response) {
+  allow_only(request, {"action", "name", "sha256", "tag"});
+  const View view = backend.current_view();
+  const TagChoice limit = filter_of(request, view.campus()).tags;
+  const ChangeToken change = change_in(request, limit);
+  Json answer = Json::object();
+  if (change.kind == Kind::add) answer["sensors"] = sensors_within(view.campus(), limit);
+  commit(backend, request, change);
+  if (change.kind == Kind::add) {
+    const std::optional<LimitedToken> token = token_with(backend, change.digest);
+    if (!token || token->tags != limit)
+      throw HttpError(409, fmt::format("there is a token '{}' already: revoke it first", change.name));
+  }
+  response.set_content(answer_text(answer), json_type);
+}
+
+void with_limit(const Backend& backend, const Request& request, Response& response,
+                const std::function<void(const Request&, Response&)>& handler) {
+  const std::optional<std::string> text = limited_token_of(request);
+  if (!text) return handler(request, response);
+  backend.require_current();  // Or a replica that is cut off would honour a revoked one.
+  const std::optional<LimitedToken> token = token_with(backend, digest_of_token(*text));
+  if (!token) throw HttpError(401, "the token is wrong, revoked or suspended");
+  Request limited = request;
+  limited.limit = std::make_shared<const TagChoice>(token->tags);
+  handler(limited, response);
+  if (!response.stream) return;
+  response.stream = [stream = std::move(response.stream),
+                     withdrawal = token->withdrawal.get_token()](const Response::Sink& sink) {
+    stream([&](std::string_view bytes) { return !withdrawal.stop_requested() && sink(bytes); });
+  };
+}
+
+}  // namespace grove::routes

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "model/campus/tag_limit.h"
+#include "results/view.h"
+
+namespace grove {
+
+// It names nothing of the campus, since the limited reader gets it.
+class SplitSeries : public UserError {
+ public:
+  SplitSeries()
+      : UserError(
+            "since an edit, a series adds up this token's sensors with others, so it can read nothing: "
+            "the operator must add its tags to the campus's group_by") {}
+};
+
+// What a reader may read.
+struct VisibleSeries {
+  // Everything if there is no limit. Throws SplitSeries.
+  VisibleSeries(const Timeline& timeline, const TagChoice* limit);
+
+  bool has(SeriesId id) const { return !is_limited || series[id]; }
+  // Throws UserError if it is before `first`.
+  void require(Round round) const;
+
+  bool is_limited;
+  std::vector<bool> series;
+  Round first = 0;  // Earlier rounds of these series have readings of other sensors too.
+};
+
+// So that not even the times of others' readings show. Throws SplitSeries.
+void keep_to_limit(View& view, const TagChoice* limit);
+
+}  // namespace grove
