@@ -67,13 +67,14 @@ bool Gateway::has_two_copies(HistoryId history) {
   const JournalId journal = first->disk.record.journal;
   std::size_t members = 0;
   for (const GatewayMachine& machine : machines) {
-    if (!machine.runs() || machine.process()->is_ordered_away() || machine.disk.record.journal != journal)
+    if (!machine.runs() || machine.away_until > machine.scene.world.network.now() ||
+        machine.process()->is_ordered_away() || machine.disk.record.journal != journal)
       return false;
     const gateway::Host::Role& own = machine.process()->host().role();
     members += own.is_member && own.is_current && own.roster == role.roster;
   }
   return members == 2 && role.members == 2 && role.roster.history == history &&
-         !shrinking.contains({journal, role.roster});
+         shrinking[{journal, role.roster}] < first->scene.world.network.now();
 }
 
 }  // namespace grove::sim

@@ -81,9 +81,10 @@ struct Gateway {
   std::unique_ptr<BrokerNode> broker;  // May be null.
   std::deque<GatewayMachine> machines;
   Mending mending = Mending::nothing;
+  bool has_lost_machine = false;
   bool is_dismissed = false;  // Another gateway has its segments.
-  // The rosters under which a member has asked to leave one copy.
-  std::set<std::pair<JournalId, Revision>> shrinking;
+  // The rosters under which a member has asked to leave one copy, and until when that may reach the keeper.
+  std::map<std::pair<JournalId, Revision>, Micros> shrinking;
 };
 
 }  // namespace grove::sim

@@ -195,7 +195,8 @@ void GatewayProcess::exit_when_done() {
   host_.request_write();
   later(3 * scene_.world.max_sync_time, [this] {
     machine_.log("exits");
-    machine_.has_left = steward_.order() == Order::hand_over;
+    machine_.has_left =
+        steward_.order() == Order::hand_over && scene_.world.network.now() > scene_.restored_at + 3 * second;
     machine_.kill();
   });
 }

@@ -136,7 +136,7 @@ void Site::await_successes() {
 
 bool Site::has_followed_edits() {
   const ReplicaNode* const leader = scene_.leader();
-  if (leader == nullptr) return false;
+  if (leader == nullptr || leader->collector().ledger().roll_call().is_open()) return false;
   const Timeline timeline = timeline_of(leader->collector().ledger());
   bool has = true;
   timeline.campus->sensors.for_each([&](SensorId id, const Sensor& sensor) {

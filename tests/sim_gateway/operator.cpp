@@ -95,8 +95,12 @@ void Operator::back_up() {
 }
 
 void Operator::restore() {
-  // A member that is lost with the collector needs a person.
-  const auto is_mending = [](const Gateway& gateway) { return gateway.mending != Gateway::Mending::nothing; };
+  // A member that is lost with the collector needs a person, and so do those that restart without a former
+  // one.
+  const auto is_mending = [&](Gateway& gateway) {
+    return gateway.mending != Gateway::Mending::nothing ||
+           (gateway.has_lost_machine && !gateway.has_two_copies(history_));
+  };
   if (backups_.empty() || std::ranges::any_of(gateways_, is_mending)) return;
   backups_.resize(1 + random_.below(backups_.size()));
   world_.log("the operator", fmt::format("restores backup {}", backups_.size() - 1));
@@ -115,6 +119,11 @@ void Operator::restore() {
   reader_.restore(backups_.back().results);
   applies_again_at_ = world_.network.now() + outage + random_.between(0, random_.pick({1, 5, 40}) * second);
   std::ranges::for_each(senders_, &DirectSender::quit);
+  for (Gateway& gateway : gateways_) {
+    if (gateway.has_lost_machine) gateway.mending = Gateway::Mending::lost_machine;
+    // One that has left since the backup must run once more.
+    for (GatewayMachine& machine : gateway.machines) machine.has_left = false;
+  }
   for (const contract::Giver giver : scene_.givers) {
     if (!is_kept(giver) || gateways_.front().limits.kept_bytes == 0) scene_.contract.give_up(giver);
   }

@@ -11,8 +11,8 @@ namespace {
 std::string describe(const Seats& seats, const Campus& campus) {
   std::string text;
   seats.for_each([&](SensorId id, const Seat& seat) {
-    text += fmt::format(" {}#{}:{}-{}", campus.sensors[id].name, id, seat.rounds.first,
-                        seat.is_open() ? "" : std::to_string(seat.rounds.end));
+    text += fmt::format(" {}#{}/{}:{}-{}", campus.sensors[id].name, id, campus.sensors[id].series,
+                        seat.rounds.first, seat.is_open() ? "" : std::to_string(seat.rounds.end));
   });
   return text;
 }
@@ -36,6 +36,7 @@ void Reader::restore(const Results& backup) {
   results_ = backup;
   results_.complete_below.clear();
   scene_.committed_index = backup.index;
+  scene_.restored_at = scene_.world.network.now();
   scene_.contract.restore(backup.final_below);
 }
 

@@ -58,6 +58,7 @@ struct Scene {
   contract::Contract contract{world.campus->round_period};
   RoundClock clock;
   LogIndex committed_index = 0;
+  Micros restored_at = -never;
   std::map<std::string, SensorState, std::less<>> sensors;
   std::set<contract::Giver> givers;
 };

@@ -48,7 +48,8 @@ Micros ScribeThread::poll(Micros now) try {
   const bool has_more = scribe_.exchange(host_, instant);
   if (const auto& question = host_.membership.question();
       question && question->report.roster.wanted.size() == 1)
-    machine_.gateway.shrinking.emplace(question->report.journal, question->report.roster.roster.revision);
+    machine_.gateway.shrinking[{question->report.journal, question->report.roster.roster.revision}] =
+        now + 20 * second;
   if (host_.admission().spool.writes_ended() != writes_ended) on_written_();
   // A sync takes time, in which all else goes on.
   if (wake == now) busy_until_ = now + machine_.scene.random.between(1, machine_.scene.world.max_sync_time);

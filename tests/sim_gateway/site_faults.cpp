@@ -168,8 +168,7 @@ void SiteFaults::lose_disk(GatewayMachine& machine, Micros duration) {
     return;
   tally(gets_old ? Sight::old_disk : Sight::lost_machine);
   machine.gateway.mending = gets_old ? Gateway::Mending::old_disk : Gateway::Mending::lost_machine;
-  for (GatewayMachine& each : machine.gateway.machines)
-    each.disk.journal.fail_after(std::numeric_limits<unsigned>::max());
+  machine.gateway.has_lost_machine |= !gets_old;
   if (!gets_old) return machine.replace();
   machine.disk = old->second;
   machine.cut_power();

@@ -39,7 +39,7 @@ void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   }
   roll_call_.begin(history, unix_time);
   may_lack_edits_ = true;
-  seats_.begin_history();
+  seats_.begin_history(campus()->version);
   if (!journals_.all().empty() || !campus()->gateways.empty()) roll_call_.hold_rounds(present());
 }
 
@@ -165,7 +165,8 @@ std::vector<Round> Ledger::complete_below() const {
 
 Round Ledger::first_editable_round() const {
   const Round latest = std::min(present(), roll_call_.held_present());
-  Round round = std::max(final_below(), effective_rounds_.empty() ? 0 : effective_rounds_.back());
+  Round round =
+      std::max({final_below(), editable_from_, effective_rounds_.empty() ? 0 : effective_rounds_.back()});
   if (round >= latest) return latest;
   for_each_cohort([&](SensorRange cohort) {
     const SensorId id = cohort.first;
@@ -224,6 +225,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   make_room_for(request.dating);
   const Lease* before = leases().find(attach.token);
   if (request.pass || (before != nullptr && before->seating)) {
+    keep_editable_round();
     return dated(
         may_deliver(request) ? seats_.attach(attach, seat_context(unix_time)) : Grant{LeaseState::held},
         request.segment, unix_time);
@@ -347,7 +349,7 @@ void Ledger::save(ByteWriter& out) const {
   frontiers_.save(out);
   leases_.save(out);
   encode_all(out, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
-             journals_);
+             journals_, editable_from_);
   stand_ins_.save(out);
   seats_.save(out);
 }
@@ -367,7 +369,7 @@ void Ledger::load(ByteReader& in) {
   frontiers_.load(in);
   leases_.load(in, frontiers_);
   decode_all(in, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
-             journals_);
+             journals_, editable_from_);
   stand_ins_.load(in, frontiers_.size());
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&

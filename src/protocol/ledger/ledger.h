@@ -102,6 +102,8 @@ class Ledger {
   Round closed_below_all(Micros unix_time) const;
   // No row from here on has been complete, so an edit may add a sensor to it. It never falls.
   Round first_editable_round() const;
+  // Call it before seats change, since a new lease may begin before the last one stood.
+  void keep_editable_round() { editable_from_ = first_editable_round(); }
   Round first_round_of_new_sensors(Micros unix_time) const;
   bool has_series_of(const Partial& partial) const;
   Grant dated(Grant grant, SegmentId segment, Micros unix_time) const;
@@ -141,6 +143,7 @@ class Ledger {
   SetPlan plan_;
   Present present_;
   Round readings_end_ = 0;
+  Round editable_from_ = 0;
   Strays strays_;
   RollCall roll_call_;
   StandIns stand_ins_;

@@ -58,7 +58,7 @@ std::optional<GatewayAnswer> Ledger::peek(const GatewayReport& report, Micros un
 
 GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
-    if (roll_call_.is_open() && of_host->journal != 0 && !journals_.all().contains(of_host->journal))
+    if (roll_call_.is_open() && !journals_.all().contains(of_host->journal))
       roll_call_.hold_rounds(present());
     return answer(journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time), *of_host,
                   unix_time);
@@ -66,6 +66,7 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
   const auto& of_seats = std::get<SeatReport>(report.content);
   if (is_current(of_seats, report.segment)) {
     const SeatBook::Key key{report.segment, of_seats.journal};
+    keep_editable_round();
     seats_.open_account(key);
     // A bootstrap has numbered the rounds anew.
     if (!of_seats.leases.empty() && of_seats.origin_unix != clock_.origin_unix)
@@ -80,6 +81,7 @@ bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
 }
 
 void Ledger::retire_gateways(const SensorSet& sensors, Micros unix_time) {
+  keep_editable_round();
   for (const SeatBook::Key key : seats_.accounts_for(sensors, seat_view())) {
     if (journals_.all().at(key.journal).hosts.size() > 1)
       seats_.keep_open_for_successor(key, seat_context(unix_time));

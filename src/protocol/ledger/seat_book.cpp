@@ -71,20 +71,29 @@ bool SeatBook::is_wanted_elsewhere(SensorId sensor, JournalId journal, const Vie
   return found;
 }
 
-bool SeatBook::may_have(Key key, SensorId sensor, const View& view) const {
-  bool has_it = false;
-  for (const Holding& holding : holdings_of(sensor, view)) {
-    const bool is_own = holding.key.journal == key.journal;
-    if (!is_own && holding.seat.is_open()) return false;
-    has_it |= is_own && holding.id == sensor && holding.seat.is_open();
-  }
-  if (has_it) return true;
-  // After a restore, a gateway that has yet to be heard may have it.
-  const Account& account = accounts_.at(key);
+// After a restore, a gateway that has yet to be heard may have taken any sensor since the backup, except one
+// that is new since this gateway was first heard.
+bool SeatBook::may_be_anothers(Key key, SensorId sensor, const View& view) const {
+  if (awaited_.empty() && !view.roll_call.holds_rounds()) return false;
   const auto awaited = awaited_.lower_bound({key.segment, 0});
-  if (awaited != awaited_.end() && awaited->segment == key.segment) return false;
-  if (view.roll_call.holds_rounds() && account.serial == account.first_serial) return false;
-  return !view.campus.sensors[sensor].retired() && !view.leases.is_bound_by_sender(sensor, view.namesakes);
+  const Account& account = accounts_.at(key);
+  return (awaited != awaited_.end() && awaited->segment == key.segment) ||
+         account.serial == account.first_serial ||
+         view.campus.sensors[sensor].added_in <= restored_version_ || view.namesakes.has_any(sensor);
+}
+
+bool SeatBook::may_have(Key key, SensorId sensor, const View& view) const {
+  bool has_id = false;
+  bool has_sensor = false;
+  for (const Holding& holding : holdings_of(sensor, view)) {
+    if (!holding.seat.is_open()) continue;
+    if (holding.key.journal != key.journal) return false;
+    has_id |= holding.id == sensor;
+    has_sensor |= holding.account.heard_in == view.roll_call.history();
+  }
+  return has_id ||
+         ((has_sensor || !may_be_anothers(key, sensor, view)) && !view.campus.sensors[sensor].retired() &&
+          !view.leases.is_bound_by_sender(sensor, view.namesakes));
 }
 
 SensorSet SeatBook::sensors_to_offer(Key key, std::uint64_t wanted_digest, const View& view) const {
@@ -193,11 +202,11 @@ Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
 }
 
 void SeatBook::save(ByteWriter& out) const {
-  encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_);
+  encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_);
 }
 
 void SeatBook::load(ByteReader& in, const View& view) {
-  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_);
+  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_);
   for (const auto& [key, account] : accounts_) {
     segments_of_[key.journal].push_back(key.segment);
     if (const std::optional<SeatOffer>& offer = account.offer) {

@@ -69,7 +69,7 @@ class SeatBook {
   Grant attach(const Attach& attach, const Context& context);
   void follow_seal(const Lease& lease, const View& view);
   void follow_edit(const Context& context) const;
-  void begin_history();
+  void begin_history(std::uint32_t campus_version);
   void expire(Micros unix_time);
   void forget_below(Round final_below);
 
@@ -125,6 +125,7 @@ class SeatBook {
   bool is_wanted_elsewhere(SensorId sensor, JournalId journal, const View& view) const;
   // Empty unless it is due an offer.
   SensorSet sensors_to_offer(Key key, std::uint64_t wanted_digest, const View& view) const;
+  bool may_be_anothers(Key key, SensorId sensor, const View& view) const;
   bool may_have(Key key, SensorId sensor, const View& view) const;
 
   // False if the lease must wait.
@@ -136,15 +137,17 @@ class SeatBook {
   Seat free_seat(SensorId sensor, const Context& context);
   void take_from_senders(SensorId sensor, const Context& context);
   void end_lease(Key key, std::uint64_t token, LeaseState reason, const Context& context);
+  void note_used(SensorId sensor, RoundRange rounds, const Lease& ended, const Context& context);
   static void note_stand_ins(const Lease& lease, const Context& context);
 
   std::map<Key, Account> accounts_;
   std::set<JournalId> retired_;
   std::set<Key> awaited_;
-  // By id: the rounds that ended seats and other sources may have filled. Only a restore needs them.
+  // By id: the rounds that ended seats and other sources may have filled.
   std::map<SensorId, RoundSet> used_;
   std::vector<Vacancy> vacancies_;
   std::uint64_t last_offer_ = 0;
+  std::uint32_t restored_version_ = 0;
 
   // Not stored.
   std::map<JournalId, std::vector<SegmentId>> segments_of_;

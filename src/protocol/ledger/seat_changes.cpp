@@ -153,6 +153,10 @@ Seat SeatBook::free_seat(SensorId sensor, const Context& context) {
     if (earlier.id == sensor) first = std::max(first, earlier.lease->closed_below(view.frontiers));
     seat.taken.add_all(earlier.seat.taken);
   }
+  // A lease may end before an earlier one of the sensor.
+  view.namesakes.for_all(sensor, [&](SensorId id) {
+    if (const auto used = used_.find(id); used != used_.end()) first = std::max(first, used->second.end());
+  });
   seat.taken.drop_before(first);
   return seat;
 }
@@ -171,9 +175,7 @@ void SeatBook::end_lease(Key key, std::uint64_t token, LeaseState reason, const 
   note_stand_ins(lease, context);
 
   lease.seating->seats.for_each([&](SensorId id, const Seat& seat) {
-    const Round end = std::min(seat.rounds.end, std::max(lease.seating->rows.end(), lease.supplements_end));
-    if (end > std::max(seat.rounds.first, view.frontiers.final_below()))
-      used_[id].add({seat.rounds.first, end});
+    note_used(id, seat.rounds, lease, context);
     bool has_taker = is_wanted_elsewhere(id, key.journal, view);
     view.namesakes.for_each(id, [&](SensorId next) {
       has_taker |= !view.campus.sensors[next].retired() && !view.leases.was_ever_leased(next);
@@ -181,6 +183,17 @@ void SeatBook::end_lease(Key key, std::uint64_t token, LeaseState reason, const 
     if (has_taker && holdings_of(id, view).empty()) vacancy.sensors.append(id);
   });
   if (!vacancy.sensors.empty()) vacancies_.push_back(std::move(vacancy));
+}
+
+// The successor of a retired gateway gets the rounds that are empty, and is back at the present after a leap.
+void SeatBook::note_used(SensorId sensor, RoundRange rounds, const Lease& ended, const Context& context) {
+  const bool is_retired = ended.state == LeaseState::retired;
+  if (is_retired)
+    rounds.end = std::min(rounds.end, std::max(ended.seating->rows.end(), ended.supplements_end));
+  if (rounds.end > std::max(rounds.first, context.view.frontiers.final_below())) used_[sensor].add(rounds);
+  if (!is_retired || rounds.end <= context.of_leases.credible_until) return;
+  context.view.namesakes.for_all(
+      sensor, [&](SensorId id) { used_[id].remove({context.of_leases.open_from, no_round}); });
 }
 
 void SeatBook::retire(Key key, const Context& context) {
@@ -225,6 +238,13 @@ void SeatBook::note_stand_ins(const Lease& lease, const Context& context) {
 }
 
 void SeatBook::follow_edit(const Context& context) const {
+  const View& view = context.view;
+  for (const auto& [id, used] : used_) {
+    if (view.campus.sensors[id].retired_in != view.campus.version) continue;
+    const RoundRange service = service_of(view.campus.sensors[id], view.version_starts);
+    for (const RoundRange rounds : used.ranges())
+      context.stand_ins.follow_seat(id, rounds, service, service.end, view.namesakes);
+  }
   std::map<Revision, const Lease*> in_order;
   for (const auto& [key, account] : accounts_) {
     for (const std::uint64_t token : account.leases) {
@@ -235,7 +255,8 @@ void SeatBook::follow_edit(const Context& context) const {
   for (const auto& [order, lease] : in_order) note_stand_ins(*lease, context);
 }
 
-void SeatBook::begin_history() {
+void SeatBook::begin_history(std::uint32_t campus_version) {
+  restored_version_ = campus_version;
   for (const auto& [key, account] : accounts_) {
     if (account.holds_rounds()) awaited_.insert(key);
   }
