@@ -101,7 +101,7 @@ def ages_ms(site: Cluster, expected: dict[int, Row], first: int, start_ms: int) 
         url = f"{site.api_urls()[0]}/v1/results?from={first + min(expected.keys() - ages.keys())}"
         request = urllib.request.Request(url, headers={"Authorization": f"Bearer {site.api_token().strip()}"})
         with urllib.request.urlopen(request) as answer:
-            for row in json.load(answer)["rows"]:
+            for row in json.load(answer)["results"]:
                 step = row["round"] - first
                 if step in expected and row["count"] and row_of(row)[:2] == expected[step][:2]:
                     ages.setdefault(step, now_ms() - start_ms - (step + 1) * ROUND_MS)

@@ -139,7 +139,7 @@ std::optional<Verdict> Admission::accept(Judging& judging, const Batch::Offer& o
     if (is_overtaken(judging, offer)) return Verdict::late;
     // A new value in the round of the last reading without a hold is the sensor's state.
     if (table.is_held(offer.sensor) && round + 1 == holds.held_from(number) &&
-        !recent_.has(proof_of(sensor, offer.unix_time, offer.value.steps)))
+        !recent_.has_reading(proof_of(sensor, offer.unix_time, offer.value.steps)))
       spool.hold(number, HeldSensor::Begun{round});
     const HoldKeeper::Taken taken = holds.take(sensor, campus().sensors[sensor].hold, offer, judging.now);
     if (!taken.is_plain) return taken.refusal;

@@ -32,7 +32,6 @@ class RecentReadings {
   }
   // Says which of these are retries. Give it all of the present batch's readings that may be.
   std::vector<bool> prove(std::span<const std::uint64_t> digests);
-  bool has(std::uint64_t digest) { return readings_.contains(digest); }
   bool has_reading(std::uint64_t digest) { return readings_.contains(digest); }
   // Store the note with the batch's readings.
   std::optional<InputNote> end_batch(Micros now);
