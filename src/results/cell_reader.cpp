@@ -2,6 +2,7 @@
 
 #include "results/kept_rounds.h"
 #include "results/recent_changes.h"
+#include "results/repeat_cells.h"
 
 namespace grove {
 namespace {
@@ -20,6 +21,7 @@ Round end_of_first(const RoundSet& set, Round count) {
 void read_rounds(const View& view, const store::Columns& columns, const RoundSet& rounds, store::Table& out) {
   if (!rounds.empty()) require_kept(view, rounds.ranges().front().first);
   store::read_rounds(*view.snapshot, columns, rounds.ranges(), out, [&] { view.step(); });
+  add_previews(view, columns, out);
 }
 
 void read_windows(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,
@@ -29,6 +31,7 @@ void read_windows(const View& view, const store::Columns& columns, std::span<con
     require_edge(view, window.end);
   }
   store::read_windows(*view.snapshot, columns, windows, out, [&] { view.step(); });
+  add_previews(view, columns, out);
 }
 
 std::span<const SeriesId> occupying_series(const View& view) {
@@ -39,6 +42,8 @@ std::optional<Round> first_occupied(const View& view, RoundRange rounds) {
   const Round none = rounds.end;
   for (const SeriesId series : occupying_series(view))
     rounds.end = view.snapshot->first_occupied(rounds, series).value_or(rounds.end);
+  if (const RoundSet repeated = previewed(view, rounds); !repeated.empty())
+    return repeated.ranges().front().first;
   return rounds.end == none ? std::nullopt : std::optional(rounds.end);
 }
 
@@ -48,12 +53,15 @@ std::optional<Round> last_occupied(const View& view, RoundRange rounds) {
     const RoundRange later = intersection(rounds, {last ? *last + 1 : view.first_round, no_round});
     if (!later.empty()) last = std::max(last, view.snapshot->last_occupied(later, series));
   }
-  return last;
+  const RoundSet repeated =
+      previewed(view, intersection(rounds, {last ? *last + 1 : view.first_round, no_round}));
+  return repeated.empty() ? last : repeated.end() - 1;
 }
 
 RoundSet occupied(const View& view, RoundRange rounds, std::size_t most) {
   rounds = intersection(rounds, {view.first_round, no_round});
-  RoundSet found;
+  RoundSet found = previewed(view, rounds);
+  rounds.end = std::min(rounds.end, end_of_first(found, most));
   for (const SeriesId series : occupying_series(view)) {
     const RoundRange unknown{found.first_missing(rounds.first), rounds.end};
     if (unknown.empty()) break;
