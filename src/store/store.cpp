@@ -11,6 +11,9 @@ namespace {
 
 // Retention goes by the times of flushes.
 constexpr Micros tails_per_retention = 8;
+// Those that may wait for a flush. Small ones let a store ride out a failing disk for longer.
+constexpr std::size_t max_full_tails = 2;
+constexpr std::size_t max_sealed_tails = 16;
 
 }  // namespace
 
@@ -51,7 +54,7 @@ bool Store::append(const Entry& entry, absl::FunctionRef<void(Batch&)> fill) noe
   const std::lock_guard lock(state_mutex_);
   if (entry.index <= last_.index) return true;
   GROVE_ASSERT(refused_ <= last_.index || entry.index == refused_);
-  if (sealed_.size() >= max_sealed_tails) {
+  if (is_full()) {
     refused_ = entry.index;
     return false;
   }
@@ -75,7 +78,13 @@ bool Store::append(const Entry& entry, absl::FunctionRef<void(Batch&)> fill) noe
 
 bool Store::has_room() const {
   const std::lock_guard lock(state_mutex_);
-  return sealed_.size() < max_sealed_tails;
+  return !is_full();
+}
+
+bool Store::is_full() const {
+  std::size_t bytes = 0;
+  for (const SealedTail& sealed : sealed_) bytes += std::min(sealed.tail.bytes(), tuning_.tail_bytes);
+  return sealed_.size() >= max_sealed_tails || bytes >= max_full_tails * tuning_.tail_bytes;
 }
 
 Micros Store::tail_period() const {
@@ -109,7 +118,7 @@ void Store::seal_if_idle(Micros unix_time) {
 
 Snapshot Store::snapshot() const {
   std::vector<Tail> tails;
-  tails.reserve(max_sealed_tails + 1);
+  tails.reserve(max_full_tails + 1);
   const std::lock_guard lock(state_mutex_);
   for (const SealedTail& sealed : sealed_) tails.push_back(sealed.tail);
   tails.push_back(tail_);

@@ -40,8 +40,6 @@ class Batch {
 // long merge holds up no flush. A call that throws has changed no answer, and may be made again.
 class Store {
  public:
-  static constexpr std::size_t max_sealed_tails = 2;
-
   // Keeps the reference. Reads only the manifest. The log must then be replayed from after flushed().
   explicit Store(Folder& folder, const Tuning& tuning = {});
 
@@ -105,6 +103,7 @@ class Store {
   void seal_tail();
   LogIndex sealed_through() const;
   Micros tail_period() const;
+  bool is_full() const;
 
   Folder& folder_;
   const Tuning tuning_;

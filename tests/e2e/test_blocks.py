@@ -117,19 +117,19 @@ def test_power_cuts_of_all_replicas_lose_nothing(clusters: Clusters, tmp_path: P
 def test_blocks_that_cannot_be_written_hold_up_only_a_lone_replica(clusters: Clusters, count: int) -> None:
     cluster = clusters.up(BRISK, "--replicas", count)
     victim = cluster.leader()
-    with under_load(cluster, range(3000 if count == 3 else 1500)), ExitStack() as failing:
+    with under_load(cluster, range(3000), 100), ExitStack() as failing:
         inject(failing, cluster.nodes()[victim]["pid"], data_dir(cluster, victim) / "blocks",
                "fsync,fdatasync", "error=ENOSPC")
         wait_until(lambda: "cannot write results" in cluster.run("status", check=False).stdout, "word of it")
         if count == 3:
-            wait_until(lambda: cluster.leader() != victim, "another leader")
+            wait_until(lambda: cluster.leader() != victim, "another leader", 60)
             wait_for_progress(cluster)
         else:
-            pause(3)
-            stopped_at, kept = final_below(cluster), segment_files(cluster, victim)[-2:]
-            pause(1)
-            assert final_below(cluster) == stopped_at < 1500 and all(file.exists() for file in kept)
-    expect_everywhere(cluster, range(3000 if count == 3 else 1500))
+            kept, stopped_at = segment_files(cluster, victim)[-1], 0
+            while stopped_at != (stopped_at := final_below(cluster)):
+                pause(2)
+            assert stopped_at < 3000 and kept.exists()
+    expect_everywhere(cluster, range(3000))
 
 
 @needs_root
