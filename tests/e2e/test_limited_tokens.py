@@ -153,6 +153,7 @@ def test_a_revocation_holds_at_once_and_for_good(clusters: Clusters, tmp_path: P
     cluster.down()
     cluster.run("restore", tmp_path / "backup")
     cluster.up()
+    assert cluster.run("token", "list").stdout.count("suspended") == 2
     assert statuses(revoked) == statuses(kept) == {401}
     cluster.run("token", "revoke", "acme")
     assert cluster.run("token", "resume").stdout == "rival  tenant=rival\n"

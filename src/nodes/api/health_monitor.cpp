@@ -18,6 +18,7 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const R
                   .clock_doubt = host.clock_doubt(),
                   .link_use = collector.link_use(),
                   .view = store.view()};
+  state.view.snapshot.reset();  // It would keep freed blocks for as long as nobody asks again.
   if (!state.view.timeline) return state;
   const Ledger& ledger = collector.ledger();
   state.plan = ledger.plan();

@@ -116,7 +116,7 @@ std::string HealthRoutes::metrics_text(const Backend& backend) {
   Pace pace(backend.store.turns(), {});
   pace.step();
   add_health_metrics(*health, out);
-  if (is_current && health->view.timeline) add_result_metrics(*health, pace, out);
+  if (is_current && health->view.timeline) add_result_metrics(*health, backend.store.view(), pace, out);
   return std::move(out).text();
 }
 

@@ -83,8 +83,8 @@ void add_bands(std::span<const SeriesResult> results, PrometheusText& out) {
 
 }  // namespace
 
-void add_result_metrics(const Health& health, Pace& pace, PrometheusText& out) {
-  View view = health.view;
+void add_result_metrics(const Health& health, View view, Pace& pace, PrometheusText& out) {
+  view.timeline = health.view.timeline;
   view.pace = &pace;
   Selection selection(view.timeline, {});
   out.metric(SeriesFigures::units_name, "Always 1. Its labels give each metric's unit.");

@@ -10,6 +10,7 @@
 #include "nodes/api/query.h"
 #include "nodes/api/status_json.h"
 #include "protocol/collector/collector.h"
+#include "protocol/consensus/replica_status.h"
 
 namespace grove::routes {
 namespace {
@@ -19,9 +20,21 @@ using Kind = ChangeToken::Kind;
 
 constexpr std::size_t max_name_bytes = 64;
 
+// The answer of work(const TokenList&). A new history suspends them with its first entry, which an idle
+// campus may not have yet.
+template <class Work>
+auto ask_tokens(const Backend& backend, Work work) {
+  return backend.on_loop([work](Collector& collector, const ReplicaStatus& replica) {
+    if (collector.tokens().history() == history_of(replica.term)) return work(collector.tokens());
+    TokenList suspended = collector.tokens();
+    suspended.enter_history(history_of(replica.term));
+    return work(suspended);
+  });
+}
+
 std::optional<LimitedToken> token_with(const Backend& backend, const std::string& digest) {
-  return backend.on_loop([digest](Collector& collector, const ReplicaStatus&) {
-    const LimitedToken* token = collector.tokens().find(digest);
+  return ask_tokens(backend, [digest](const TokenList& tokens) {
+    const LimitedToken* token = tokens.find(digest);
     return token == nullptr ? std::nullopt : std::optional(*token);
   });
 }
@@ -63,9 +76,7 @@ ChangeToken change_in(const Request& request, const TagChoice& limit) {
 
 void commit(const Backend& backend, const Request& request, const ChangeToken& change) {
   const auto is_made = [&] {
-    return backend.on_loop([change](Collector& collector, const ReplicaStatus&) {
-      return collector.tokens().has_applied(change);
-    });
+    return ask_tokens(backend, [change](const TokenList& tokens) { return tokens.has_applied(change); });
   };
   if (is_made()) return;
   require_leading(backend.on_loop(
@@ -78,8 +89,7 @@ void commit(const Backend& backend, const Request& request, const ChangeToken& c
 void list_tokens(const Backend& backend, const Request& request, Response& response) {
   allow_only(request, {});
   backend.require_current();
-  const auto tokens = backend.on_loop(
-      [](Collector& collector, const ReplicaStatus&) { return collector.tokens().by_name(); });
+  const auto tokens = ask_tokens(backend, [](const TokenList& all) { return all.by_name(); });
   Json list = Json::array();
   for (const auto& [name, token] : tokens)
     list.push_back({{"name", name}, {"tags", token.tags}, {"suspended", token.is_suspended}});

@@ -21,6 +21,7 @@ class TokenList {
  public:
   // A restore or an override may have lost a revocation, so a new history suspends every token.
   void enter_history(HistoryId history);
+  HistoryId history() const { return history_; }
   void apply(const ChangeToken& change);
   // Whether applying it would change nothing.
   bool has_applied(const ChangeToken& change) const;
@@ -29,7 +30,6 @@ class TokenList {
   const LimitedToken* find(const std::string& digest) const;
   const std::map<std::string, LimitedToken>& by_name() const { return by_name_; }
 
-  // A list without a token takes no byte, so it must come last.
   void save(ByteWriter& out) const;
   void load(ByteReader& in);
 
