@@ -29,7 +29,7 @@ void Logger::flush_after(Micros delay) {
 }
 
 void Logger::flush() {
-  flush_after(period_);
+  flush_after(scene_.random.between(period_ / 2, period_));
   std::erase_if(lines_, [](const auto& line) { return line->is_done; });
   if (lines_.empty()) return;
   for (Gateway& gateway : gateways_) {

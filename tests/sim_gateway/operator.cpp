@@ -79,8 +79,12 @@ void Operator::merge_or_split() {
 }
 
 void Operator::start_rival(Micros duration) {
+  // A restored log cannot know the gateways that are newer than its backup.
+  if (scene_.leader() == nullptr || scene_.leader()->collector().ledger().roll_call().is_open()) return;
   std::vector<SensorId> sensors =
       world_.campus->segments[random_.below(world_.campus->segments.size())].sensors;
+  std::erase_if(sensors,
+                [&](SensorId id) { return world_.campus->sensors[id].name.starts_with(untimed_prefix); });
   if (sensors.empty()) return;
   sensors.resize(1 + random_.below(sensors.size()));
   DirectSender& sender = senders_.emplace_back(scene_, sensors, random_.one_in(2));
@@ -90,6 +94,8 @@ void Operator::start_rival(Micros duration) {
 void Operator::back_up() {
   const ReplicaNode* const leader = scene_.leader();
   if (leader == nullptr || leader->disk.last().index != reader_.results().index) return;
+  // A log that knows of no gateway waits for none.
+  if (leader->collector().ledger().journals().all().empty()) return;
   world_.log("the operator", fmt::format("takes backup {}", backups_.size()));
   backups_.push_back({leader->disk, reader_.results()});
 }

@@ -81,9 +81,12 @@ void Reader::follow_edit(const Campus& campus) {
     const contract::Place place =
         sensor != nullptr ? contract::Place{sensor->series, sensor->hold} : contract::Place{};
     scene_.contract.place(state.number, place);
-    if (!state.segment.empty() && owner_of(state.segment) != owner_of(segment))
+    const std::string metric =
+        sensor != nullptr ? campus.metrics[campus.series[sensor->series].metric].name : "";
+    if (!state.segment.empty() && (owner_of(state.segment) != owner_of(segment) || state.metric != metric))
       scene_.contract.doubt_holds(state.number);
     state.segment = segment;
+    state.metric = metric;
     state.hold = place.hold;
   }
 }
@@ -146,8 +149,8 @@ void Reader::show_complete(const Ledger& ledger) {
   for (SeriesId series = 0; series < ends.size(); ++series) {
     Round& round = results_.complete_below[series];
     if (ends[series] < round)
-      throw Violation(
-          fmt::format("a complete row is so no longer, in round {} of series {}", ends[series], series));
+      throw Violation(fmt::format("a complete row is so no longer, in round {} of series {}, up to {}",
+                                  ends[series], series, round));
     for (; round < ends[series]; ++round) show(round, series, campus);
   }
 }

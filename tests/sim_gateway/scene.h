@@ -23,6 +23,7 @@ struct Scene {
   struct SensorState {
     contract::Sensor number = 0;
     std::string segment;  // In the operator's campus. Empty if that lacks it.
+    std::string metric;
     Micros hold = 0;
     Micros newest_success = -1;
   };
