@@ -290,27 +290,49 @@ paths:
                         from_unix_s: {type: integer}
                         offset_s: {type: integer}
         default: {$ref: "#/components/responses/Error"}
-  /v1/leases:
+  /v1/hosts:
     get:
-      summary: The gateways' leases on some segments. Only the leader answers, and a gateway's token only for its own.
+      summary: The gateways' journals that a segment's rounds wait for, and their hosts. It needs the API token.
+      security: [{bearer: []}]
       parameters:
-        - {name: segments, in: query, description: "Ids, with commas between them.", schema: {type: string}}
+        - {name: segment, in: query, required: true, description: The segment's id., schema: {type: integer}}
       responses:
         "200":
-          description: The leases that stand, and the leader's time.
+          description: The journals.
           content:
             application/json:
               schema:
                 type: object
-                required: [unix_us, leases]
+                required: [journals]
                 properties:
-                  unix_us: {type: integer}
-                  leases:
+                  journals:
                     type: array
                     items:
                       type: object
-                      required: [segment, number]
-                      properties: {segment: {type: integer}, number: {type: integer}}
+                      required: [gateway, hosts]
+                      properties:
+                        gateway: {type: string}
+                        hosts:
+                          type: array
+                          items:
+                            type: object
+                            required: [name, address, machine, member]
+                            properties:
+                              name: {type: string}
+                              address: {type: string}
+                              machine: {type: string, description: As its bundle names it. Empty if it runs from none.}
+                              member: {type: boolean, description: False for a spare.}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: >-
+        The report of a gateway's host, which it sends here while its relays are silent. Only the leader answers. It needs the
+        API token, or a gateway's token for that segment.
+      security: [{bearer: []}]
+      parameters:
+        - {name: segment, in: query, required: true, description: The id of one of the gateway's segments., schema: {type: integer}}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: "Its journal, the other hosts and the roster.", content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/campus:
     get:

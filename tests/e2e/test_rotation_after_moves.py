@@ -3,13 +3,20 @@ from contextlib import ExitStack
 
 import pytest
 
+from bundle_steps import unpack
 from conftest import Clusters, Machines
-from gateway_harness import Gateway, readable
+from gateway_harness import HTTP, Gateway, readable
 from harness import Cluster, wait_until
 from site_steps import apply, end, put
-from test_moved_gateway import entries, gateway_of, start, with_held_sensor
+from test_moved_gateway import entries, start, with_held_sensor
 
 BEFORE = {"one": ["a", "b"]}
+
+
+def gateway_of(cleanup: ExitStack, site: Cluster, name: str, *segments: str) -> Gateway:
+    own = unpack(site, name)
+    return Gateway(cleanup, own, *segments[1:], *HTTP, "--lateness", 600, "--spool", own.dir / "spool",
+                   "--name", name, name=name, segment=segments[0])
 
 
 def with_stopped_gateway(cleanup: ExitStack, clusters: Clusters, machines: Machines) -> Cluster:
@@ -33,7 +40,7 @@ def is_refused(site: Cluster, *what: str) -> bool:
     before = key.read_bytes()
     done = site.run("rotate", *what, check=False)
     if done.returncode != 0:
-        assert '"b" has left the gateway on one' in done.stderr and key.read_bytes() == before
+        assert '"b" has left the gateway on ' in done.stderr and key.read_bytes() == before
     return done.returncode != 0
 
 
@@ -71,7 +78,7 @@ def test_a_later_lease_of_a_former_machine_stops_a_rotation_too(
     apply(site, with_held_sensor(sensors, BEFORE if way == "an earlier edit" else {**BEFORE, "spare": ["b"]}))
     apply(site, with_held_sensor(sensors, {"one": ["a"], "two": ["b"]}))
     if way == "an earlier edit":
-        gateway_of(cleanup, site, "one", "a", "b").logged("b: the collector granted 2 sensors")
+        put(gateway_of(cleanup, site, "one", "a", "b"), z=1)
     else:
         gateway_of(cleanup, site, "one", "a")
         serving(gateway_of(cleanup, site, "spare", "b"))

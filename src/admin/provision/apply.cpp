@@ -140,7 +140,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
         fmt::format("{}. Nothing was changed: take a backup, then confirm with --delete-results", *loss));
   }
   issue_keys(deployment, next);
-  if (!deployment.is_lab()) note_moved_segments(deployment, api, current, next.campus());
+  if (!deployment.is_lab()) note_moved_segments(deployment, current, next.campus());
 
   if (std::optional<Campus> other = commit(api, current, next.campus()))
     next = Topology(std::move(*other), next.replica_count());

@@ -5,83 +5,68 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/bundle/bundle.h"
+#include "admin/bundle/rollout.h"
 #include "io/deploy/json_file.h"
-#include "model/campus/patterns.h"
+#include "model/campus/gateway_hosts.h"
 
 namespace grove::admin {
 namespace {
 
-using Leases = std::set<std::uint64_t>;
-
 struct Move {
   std::string segment;
   std::string host;  // The machine that it has left.
-  Leases leases;
-  bool may_be_renewed = false;  // A former machine may have had later leases.
 
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Move, segment, host, leases, may_be_renewed)
+  auto operator<=>(const Move&) const = default;
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Move, segment, host)
 };
+using Moves = std::set<Move>;
 
 std::filesystem::path file_of(const Deployment& deployment) {
   return deployment.dir() / "moved-segments.json";
 }
 
-std::vector<Move> read_moves(const Deployment& deployment) {
+Moves read_moves(const Deployment& deployment) {
   if (!exists(file_of(deployment))) return {};
-  return read_json_file(file_of(deployment), [](const nlohmann::json& stored) {
-    return stored.at("moves").get<std::vector<Move>>();
-  });
+  return read_json_file(file_of(deployment),
+                        [](const nlohmann::json& stored) { return stored.at("moves").get<Moves>(); });
 }
 
-void write_moves(const Deployment& deployment, const std::vector<Move>& moves) {
+void write_moves(const Deployment& deployment, const Moves& moves) {
   if (!moves.empty() || exists(file_of(deployment)))
     write_json_file(file_of(deployment), {{"moves", moves}}, Sync::yes);
 }
 
-// Each with a machine whose gateways serve it.
-std::set<std::pair<SegmentId, std::string>> served_segments(const Campus& campus) {
-  std::set<std::pair<SegmentId, std::string>> served;
+// As moves: each segment with each machine whose gateways serve it.
+Moves places_in(const Campus& campus) {
+  Moves places;
   const SegmentIndex index(campus);
+  const ReserveChoice choice(campus, index);
   for (const GatewayEntry& gateway : campus.gateways) {
+    const std::vector<std::string_view> hosts = choice.hosts_of(gateway);
     for (const SegmentId id : index.matching(gateway.segments)) {
-      if (!campus.segments[id].sensors.empty()) served.emplace(id, gateway.host);
+      if (campus.segments[id].sensors.empty()) continue;
+      for (const std::string_view host : hosts) places.insert({campus.segments[id].name, std::string(host)});
     }
   }
-  return served;
+  return places;
 }
 
-SegmentId id_of(const Move& move, const Campus& campus) {
-  return std::ranges::find(campus.segments, move.segment, &Segment::name) - campus.segments.begin();
+bool bundle_has_key(const Deployment& deployment, const Move& move) {
+  const std::filesystem::path file =
+      deployment.bundles_folder() / (file_name_for(move.host) + bundle_extension);
+  const std::filesystem::path key = deployment.credentials({Peer::Role::source, move.segment}).key;
+  return exists(file) && read_bundle(file).files.contains(key.lexically_relative(deployment.dir()));
 }
 
-Leases leases_in(ApiClient& api, const std::string& segment) {
-  return api.retire({}, {segment}, /*dry_run=*/true, /*force=*/false).value("leases", Leases());
-}
-
-// False if its gateway may have yet to follow an edit, and so to take another lease. New ids are the highest.
-bool is_leased_as_it_stands(ApiClient& api, const Campus& campus, SegmentId id) {
-  const Segment& segment = campus.segments[id];
-  const auto newest = api.retire({campus.sensors[segment.sensors.back()].name}, {}, true, false);
-  return !newest.value("leases", Leases()).empty() &&
-         api.retire({}, {segment.name}, true, false).at("retired") == segment.sensors.size();
-}
-
-std::vector<Move> unfinished_moves(const Deployment& deployment, ApiClient& api, const Campus& campus) {
-  std::vector<Move> moves = read_moves(deployment);
-  if (moves.empty()) return moves;
-  const auto served = served_segments(campus);
-  std::erase_if(moves, [&](const Move& move) {
-    const SegmentId id = id_of(move, campus);
-    // An edit that failed, or a restore, leaves notes of what this campus never had.
-    if (id == campus.segments.size() || campus.segments[id].relays.empty() ||
-        served.contains({id, move.host}) ||
-        std::ranges::find(campus.sensors, id, &Sensor::segment) == campus.sensors.end())
-      return true;
-    return std::ranges::none_of(leases_in(api, move.segment), [&](std::uint64_t lease) {
-      return move.may_be_renewed || move.leases.contains(lease);
-    });
-  });
-  return moves;
+// A host that runs from no bundle, or from one of 0.7.0, could be on any machine.
+bool may_have_copy(ApiClient& api, SegmentId segment, const std::string& machine) {
+  for (const nlohmann::json& journal : api.journals_on(segment)) {
+    for (const nlohmann::json& host : journal.at("hosts")) {
+      if (host.at("member") && (host.at("machine") == machine || host.at("machine") == "")) return true;
+    }
+  }
+  return false;
 }
 
 bool is_among(const Move& move, const std::set<Peer>& peers) {
@@ -90,44 +75,24 @@ bool is_among(const Move& move, const std::set<Peer>& peers) {
 
 }  // namespace
 
-void note_moved_segments(const Deployment& deployment, ApiClient& api, const Campus& current,
-                         const Campus& next) {
-  const std::vector<Move> unfinished = unfinished_moves(deployment, api, current);
-  std::vector<Move> moves = unfinished;
-  const auto still_served = served_segments(next);
-  std::map<SegmentId, std::size_t> former_hosts;
-  for (const Move& move : unfinished) ++former_hosts[id_of(move, current)];
-  for (const auto& [id, host] : served_segments(current)) {
-    // A gateway's bundle keeps a segment that was emptied.
-    const bool keeps_key =
-        next.segments[id].sensors.empty() && std::ranges::count(next.gateways, host, &GatewayEntry::host) > 0;
-    if (keeps_key || still_served.contains({id, host})) continue;
-    const std::string& name = current.segments[id].name;
-    ++former_hosts[id];
-    Leases leases = leases_in(api, name);
-    // These are an earlier machine's, which has yet to hand over to this one.
-    for (const Move& earlier : unfinished)
-      std::erase_if(leases, [&](std::uint64_t lease) { return earlier.leases.contains(lease); });
-    if (leases.empty()) continue;
-    moves.push_back({name, host, std::move(leases), !is_leased_as_it_stands(api, current, id)});
-  }
-  for (Move& move : moves) {
-    const SegmentId id = id_of(move, current);
-    // One former machine may hand over to another.
-    move.may_be_renewed |= former_hosts[id] > 1 || current.segments[id].sensors != next.segments[id].sensors;
-  }
+void note_moved_segments(const Deployment& deployment, const Campus& current, const Campus& next) {
+  Moves moves = read_moves(deployment);
+  std::ranges::set_difference(places_in(current), places_in(next), std::inserter(moves, moves.end()));
   write_moves(deployment, moves);
 }
 
 void require_moves_finished(const Deployment& deployment, ApiClient& api, const Campus& campus,
                             const std::set<Peer>& peers) {
-  for (const Move& move : unfinished_moves(deployment, api, campus)) {
-    if (!is_among(move, peers)) continue;
+  for (const Move& move : read_moves(deployment)) {
+    // A bundle keeps the key of a segment that was emptied, and gets that of one that has come back.
+    if (!is_among(move, peers) || bundle_has_key(deployment, move)) continue;
+    const SegmentId id =
+        std::ranges::find(campus.segments, move.segment, &Segment::name) - campus.segments.begin();
+    if (!may_have_copy(api, id, move.host)) continue;
     throw UserError(fmt::format(
         "the segment \"{}\" has left the gateway on {}, which may still have acknowledged readings of it and "
         "would get no new key. Nothing was changed: install that machine's bundle and let it hand over. If "
-        "it "
-        "has done so, or is to be shut out, give --force",
+        "it has done so, or is to be shut out, give --force",
         move.segment, move.host));
   }
 }
@@ -139,7 +104,7 @@ std::map<std::string, std::vector<std::string>> moved_segments_by_host(const Dep
 }
 
 void forget_moved_segments(const Deployment& deployment, const std::set<Peer>& peers) {
-  std::vector<Move> moves = read_moves(deployment);
+  Moves moves = read_moves(deployment);
   std::erase_if(moves, [&](const Move& move) { return is_among(move, peers); });
   write_moves(deployment, moves);
 }

@@ -6,13 +6,12 @@
 #include "io/deploy/deployment.h"
 #include "nodes/api/api_client.h"
 
-// A machine whose gateways have lost a segment gets no new key for it, and may still have its readings. The
-// collector does not know whose a lease is, so the directory remembers those that stood at each such edit.
+// A machine whose gateways have lost a segment gets no new key for it, and may still have its readings. So
+// the directory remembers it until that key is replaced.
 namespace grove::admin {
 
 // Call it before the edit is committed.
-void note_moved_segments(const Deployment& deployment, ApiClient& api, const Campus& current,
-                         const Campus& next);
+void note_moved_segments(const Deployment& deployment, const Campus& current, const Campus& next);
 
 // Throws UserError if new keys for these peers may shut out a gateway that has yet to hand over.
 void require_moves_finished(const Deployment& deployment, ApiClient& api, const Campus& campus,

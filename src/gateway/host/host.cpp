@@ -127,8 +127,8 @@ void Host::list_segments() {
   std::ranges::for_each(segments_, around.wake_uplink);
 }
 
-void Host::set_address(std::string segment, std::string address) {
-  entry_ = {{}, std::move(segment), std::move(address)};
+void Host::set_address(std::string segment, std::string address, std::string machine) {
+  entry_ = {{}, std::move(segment), std::move(address), std::move(machine)};
 }
 
 void Host::set_role(Role role, Micros now) {
@@ -242,7 +242,8 @@ void Host::review_primary(Instant now) {
         [&](const SpooledLease& lease) { was_retired_ |= admission.seats.is_undelivered(lease); });
   }
   const bool is_alone = role_.members == 1 && role_.absent.size() == membership.record().others.size();
-  if (!is_closing_ && (was_retired_ || (is_leaving_ && is_alone))) {
+  const bool is_last = is_leaving_ && is_alone && (!awaits_successor || has_successor(now.steady));
+  if (!is_closing_ && (was_retired_ || is_last)) {
     is_closing_ = true;
     note_rival(admission.spool);
     serve(now);

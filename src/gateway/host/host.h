@@ -72,7 +72,7 @@ class Host {
   void follow(std::shared_ptr<const Campus> campus, Instant now);
   // Those that need an uplink.
   const std::set<SegmentId>& segments() const { return segments_; }
-  void set_address(std::string segment, std::string address);
+  void set_address(std::string segment, std::string address, std::string machine = "");
 
   // Call it several times a second.
   void review(Instant now);
@@ -110,6 +110,8 @@ class Host {
   VerdictReport report;
   Membership membership;
   std::uint64_t undelivered_count = 0;
+  // It ends no seat until it has one, even if the host that it took for one has left too.
+  bool awaits_successor = false;
 
  private:
   bool hear(const CollectorNews& news, Instant now);

@@ -21,7 +21,9 @@
 #include "gateway/process/segment_links.h"
 #include "gateway/process/service_mark.h"
 #include "gateway/process/spool_folder.h"
+#include "io/deploy/files.h"
 #include "io/deploy/node_address.h"
+#include "io/keys/site_token.h"
 #include "io/net/line_printer.h"
 #include "io/process/error_log.h"
 
@@ -72,6 +74,8 @@ class Gateway {
   void stop_inputs();
   void stop_taking();
   bool is_dismissed() const { return is_regular_file(deployment_.dismissal_mark(settings_.spool_folder)); }
+  bool has_named_successor() const;
+  void order_handover(bool awaits_successor);
   void ask_for_handover();
   void hand_over();
   void run_until(Micros deadline, const std::function<bool(Host&)>& is_done);
@@ -83,6 +87,7 @@ class Gateway {
   const Deployment deployment_;
   EventLoop loop_;
   Steward steward_;
+  bool awaits_successor_ = false;
   CampusWatcher watcher_;
   mutable std::mutex edition_mutex_;
   Edition edition_;
@@ -138,6 +143,11 @@ IntakeSettings intake_settings(const GatewaySettings& settings) {
   IntakeSettings intake = settings.intake;
   for (const MqttSettings& broker : settings.brokers) intake.sessions.push_back(session_name(broker.broker));
   return intake;
+}
+
+std::string machine_of(const Deployment& deployment) {
+  const std::filesystem::path token = deployment.dir() / site_token_path;
+  return exists(token) ? scope_of_site_token(read_first_line(token)).value_or(SiteScope()).host : "";
 }
 
 void rethrow_unless_stopped(const std::exception_ptr& input_error) try {
@@ -262,6 +272,8 @@ void Gateway::follow_campus() {
     }
     if (campus->version != last.campus->version)
       spdlog::info("the campus is now at version {}", campus->version);
+    // Its bundle may have come before the edit did.
+    if (awaits_successor_ && !has_named_successor()) order_handover(false);
     if (modbus_) modbus_->follow(*campus, sensors);
     if (bacnet_) bacnet_->follow(*campus, sensors);
     needs_links = true;
@@ -274,7 +286,9 @@ void Gateway::renew_links() try {
   const std::shared_ptr<const Campus> campus = edition().campus;
   auto [segment, network] = first_key(*campus);
   journal_->reconfigure(std::move(network), campus);
-  intake_.with_host([&, &segment = segment](Host& host) { host.set_address(segment, journal_->address()); });
+  const std::string machine = machine_of(deployment_);
+  intake_.with_host(
+      [&, &segment = segment](Host& host) { host.set_address(segment, journal_->address(), machine); });
   links_.follow_host();
 } catch (const UserError& error) {
   if (std::exchange(link_problem_, error.what()) != error.what())
@@ -338,12 +352,21 @@ void Gateway::stop_taking() {
   stop_inputs();
 }
 
-void Gateway::ask_for_handover() {
-  // A lab runs none of the campus's gateways.
+// A lab runs none of the campus's gateways.
+bool Gateway::has_named_successor() const {
   const std::shared_ptr<const Campus> campus = edition().campus;
   const auto is_named = [&](SensorId sensor) { return names_gateway_for(*campus, sensor); };
-  steward_.ask_for_handover(is_dismissed() && !deployment_.is_lab() &&
-                            std::ranges::any_of(settings_.choice.in(*campus), is_named));
+  return !deployment_.is_lab() && std::ranges::any_of(settings_.choice.in(*campus), is_named);
+}
+
+void Gateway::order_handover(bool awaits_successor) {
+  awaits_successor_ = awaits_successor;
+  intake_.with_host([&](Host& host) { host.awaits_successor = awaits_successor; });
+  steward_.ask_for_handover(awaits_successor);
+}
+
+void Gateway::ask_for_handover() {
+  order_handover(steward_.order() == Order::run && is_dismissed() && has_named_successor());
   review();
   if (steward_.order() == Order::await_successor)
     spdlog::warn(

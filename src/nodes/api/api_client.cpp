@@ -106,6 +106,11 @@ GatewayAnswer ApiClient::report_host(SegmentId segment, const HostReport& report
   return decoded<GatewayAnswer>(in);
 }
 
+json ApiClient::journals_on(SegmentId segment) {
+  prefer_leader();
+  return json::parse(caller_->fetch({"/v1/hosts", {{"segment", std::to_string(segment)}}})).at("journals");
+}
+
 void ApiClient::apply(const Campus& next_version) {
   caller_->fetch({"/v1/campus", {}, encode_numbered(next_version), long_silence});
 }

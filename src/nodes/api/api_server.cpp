@@ -48,6 +48,7 @@ class ApiServer::Routes {
         {"GET", "/v1/tokens", handler(routes::list_tokens), Access::admin},
         {"POST", "/v1/tokens", handler(routes::change_tokens), Access::admin},
         {"GET", "/v1/campus", handler(std::bind_front(&SiteRoutes::campus, &sites_)), Access::site},
+        {"GET", "/v1/hosts", handler(SiteRoutes::list_hosts), Access::admin},
         {"POST", "/v1/hosts", handler(std::bind_front(&SiteRoutes::hosts, &sites_)), Access::gateway,
          SiteRoutes::max_report_bytes},
         {"POST", "/v1/campus", handler(routes::apply), Access::admin, max_entry_bytes},

@@ -19,6 +19,25 @@ namespace {
 // A reset or an election drops the answer.
 constexpr std::chrono::seconds answer_patience{2};
 
+SegmentId segment_of(const HttpRequest& request) {
+  allow_only(request, {"segment"});
+  SegmentId segment = 0;
+  if (!absl::SimpleAtoi(std::string(request.param("segment")), &segment))
+    throw UserError("segment must be an id");
+  return segment;
+}
+
+nlohmann::json describe(const Journals::Entry& journal) {
+  nlohmann::json hosts = nlohmann::json::array();
+  for (const journal::HostEntry& host : journal.hosts) {
+    hosts.push_back({{"name", host.name},
+                     {"address", host.address},
+                     {"machine", host.machine},
+                     {"member", journal.keeper.roster().has(host.name)}});
+  }
+  return {{"gateway", journal.gateway}, {"hosts", std::move(hosts)}};
+}
+
 }  // namespace
 
 void SiteRoutes::campus(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
@@ -34,10 +53,7 @@ void SiteRoutes::campus(const Backend& backend, const HttpRequest& request, Http
 }
 
 void SiteRoutes::hosts(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
-  allow_only(request, {"segment"});
-  GatewayReport report;
-  if (!absl::SimpleAtoi(std::string(request.param("segment")), &report.segment))
-    throw UserError("segment must be an id");
+  GatewayReport report{segment_of(request)};
   if (const std::optional<SiteScope> scope = scope_of_site_token(token_of(request))) {
     const std::optional<SegmentIds> own =
         scope->segments(edition_of(backend.current_view().timeline->campus)->slicer);
@@ -61,6 +77,21 @@ void SiteRoutes::hosts(const Backend& backend, const HttpRequest& request, HttpR
   ByteWriter out(body);
   encode(out, answer.get());
   response.set_content(std::string(as_text(body)), routes::binary_type);
+}
+
+void SiteRoutes::list_hosts(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
+  const SegmentId segment = segment_of(request);
+  backend.require_current();
+  const nlohmann::json answer = backend.on_loop([segment](Collector& collector, const ReplicaStatus&) {
+    const Ledger& ledger = collector.ledger();
+    nlohmann::json journals = nlohmann::json::array();
+    for (const auto& [key, account] : ledger.seats().accounts_in(segment)) {
+      if (account.holds_rounds()) journals.push_back(describe(ledger.journals().all().at(key.journal)));
+    }
+    return nlohmann::json{{"journals", std::move(journals)}};
+  });
+  response.set_content(answer.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+                       routes::json_type);
 }
 
 auto SiteRoutes::edition_of(const std::shared_ptr<const Campus>& campus) -> std::shared_ptr<const Edition> {

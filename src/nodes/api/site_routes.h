@@ -15,6 +15,8 @@ class SiteRoutes {
 
   void campus(const Backend& backend, const HttpRequest& request, HttpResponse& response);
   void hosts(const Backend& backend, const HttpRequest& request, HttpResponse& response);
+  // Not for a site. The journals that have open leases on a segment, with their hosts.
+  static void list_hosts(const Backend& backend, const HttpRequest& request, HttpResponse& response);
 
  private:
   struct Edition {

@@ -20,8 +20,8 @@ Bytes bytes_of(const Journals::Entry& entry) {
 bool is_within_limits(const HostReport& report) {
   const HostEntry& host = report.host;
   return report.proposal != 0 && report.roster.wanted.size() <= Journals::max_hosts &&
-         std::max({report.gateway.size(), host.name.size(), host.segment.size(), host.address.size()}) <=
-             max_report_text_bytes;
+         std::max({report.gateway.size(), host.name.size(), host.segment.size(), host.address.size(),
+                   host.machine.size()}) <= max_report_text_bytes;
 }
 
 void list_host(Journals::Entry& entry, const HostReport& report) {

@@ -12,9 +12,10 @@ struct HostEntry {
   HostName name;
   std::string segment;  // It proves itself with this segment's key.
   std::string address;  // HOST:PORT or [IPV6]:PORT.
+  std::string machine;  // As its bundle names it. Empty if it runs from none.
 
   bool operator==(const HostEntry&) const = default;
-  GROVE_FIELDS(name, segment, address)
+  GROVE_FIELDS(name, segment, address, machine)
 };
 
 }  // namespace grove::journal
