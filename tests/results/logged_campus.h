@@ -113,7 +113,8 @@ class LoggedCampus {
                         const std::vector<LateReading>& readings) const {
     const Campus& campus = *ledger_.campus();
     const std::uint64_t token = token_of(segment);
-    Supplement made{segment, token, ledger_.leases().active().at(token).supplements, {sealed_below, true}};
+    const std::uint64_t first = ledger_.leases().active().at(token).supplements;
+    Supplement made{segment, token, first, first + readings.size(), {sealed_below, true}};
     for (const LateReading& late : readings) {
       Partial& added = made.partials.emplace_back(RoundRange{late.round, late.round + 1});
       added.cover = make_cover(*SensorSet::from_disjoint({{late.sensor, late.sensor + 1}}), 0,
@@ -149,7 +150,7 @@ class LoggedCampus {
     ledger_ = from ? from->ledger : Ledger();
     if (from) {
       ByteReader in(from->reader);
-      reader_.load(in, entry_format_version);
+      reader_.load(in);
       store_->on_restored(from->index, ledger_);
     }
     for (auto entry = entries_.upper_bound(from ? from->index : 0); entry != entries_.end(); ++entry) {
@@ -180,7 +181,7 @@ class LoggedCampus {
   }
 
   void apply(LogIndex index, ByteView bytes) {
-    const LogEntry entry = reader_.read(bytes, ledger_.campus().get());
+    const LogEntry entry = reader_.read(bytes);
     AppliedEntry applied{.index = index, .opens_chapter = entry.opens_chapter};
     for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
       const Command& command = entry.commands[position];

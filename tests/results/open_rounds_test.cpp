@@ -94,7 +94,6 @@ TEST_F(OpenRounds, AWaveDoesNotMakeASensorMissingBeforeItWasAdded) {
   next.segments[1].sensors.push_back(5);
   AttachSource goodbye{1, {logged.ledger().leases().binder_of(4)->token, true, true}, true};
   goodbye.attach.sensors.append({3, 5});
-  goodbye.bequest = {2 + (std::uint64_t{2} << 32), {1}};
   logged.commit({SetCampus{std::make_shared<Campus>(next)}, goodbye});
   logged.attach(1, 43, true);
 

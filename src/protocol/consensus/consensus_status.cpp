@@ -68,8 +68,7 @@ std::string Consensus::trouble() const {
   if (disk_hangs()) return "its disk does not answer: no write has ended for several seconds";
   if (const auto damaged = storage_.damaged_index()) {
     return fmt::format("entry {} is damaged on its disk: {}", *damaged,
-                       members_.empty() ? "its rounds cannot be read. Restore a backup only if they matter "
-                                          "more than all that was saved since, which that loses"
+                       members_.empty() ? "restore a backup if the replica does not get past it"
                                         : "fetching it from another replica");
   }
   if (tenure_.leader == 0) {
