@@ -109,7 +109,7 @@ void GatewayProcess::look_for_campus() {
       directory_->version > own->version)
     return host_.follow(cut(*directory_, own.get()), now());
   const ReplicaNode* const leader = scene_.leader();
-  if (!std::exchange(is_campus_requested_, false) || machine_.is_uplink_cut() || leader == nullptr) return;
+  if (machine_.is_uplink_cut() || leader == nullptr || !std::exchange(is_campus_requested_, false)) return;
   const std::shared_ptr<const Campus> next = cut(*leader->collector().ledger().campus(), own.get());
   if (!gateway::supersedes(*next, *own)) return;
   host_.follow(next, now());

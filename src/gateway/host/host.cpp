@@ -169,8 +169,9 @@ void Host::request_write() const {
 }
 
 void Host::note_campus_version(std::uint32_t version) {
-  if (version > campus_->version ||
-      (std::exchange(told_version_, version) != version && version != campus_->version))
+  // After a restore, an equal version may be another campus.
+  const bool may_differ = version != campus_->version || (news_ && news_->first.history != 0);
+  if ((std::exchange(told_version_, version) != version && may_differ) || version > campus_->version)
     around.request_campus();
 }
 
@@ -181,6 +182,7 @@ bool Host::hear(const CollectorNews& news, Instant now) {
     admission_->sealer.note_collector_time(news.unix_time, now, news.unsettled_leap);
     if (history != news.history) std::ranges::for_each(segments_, around.wake_uplink);
   }
+  if (news_ && news_->first.history != news.history) told_version_ = 0;
   news_ = {news, now};
   note_campus_version(news.campus_version);
   return true;
@@ -265,7 +267,8 @@ void Host::review_question(Instant now) {
                  .sensors_digest = sensors_digest_,
                  .host = entry_,
                  .is_primary = leads_,
-                 .is_free = is_free(now)};
+                 .is_free = is_free(now),
+                 .is_doubtful = membership.is_retired() && !role_.is_current && !role_.is_following};
   for (const auto& [host, since] : absent_since_) {
     if (leads_ && now.steady - since > spare_memory) own.gone.push_back(host);
   }

@@ -46,7 +46,7 @@ bool Membership::review(HostReport own, bool is_urgent, Micros now) {
   own.journal = record_.journal;
   own.host.name = record_.name;
   own.roster = request_;
-  own.is_doubtful = doubt_.has_value();
+  own.is_doubtful |= doubt_.has_value();
   question_ = {++last_number_, std::move(own)};
   if (question_->report.is_free && free_since_ == 0) free_since_ = last_number_;
   asked_at_ = now;

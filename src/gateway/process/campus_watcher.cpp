@@ -64,7 +64,7 @@ void CampusWatcher::watch(const std::stop_token& stop) {
 
 void CampusWatcher::look() {
   const std::shared_ptr<const Campus> own = gateway_.campus();
-  bool is_requested = is_requested_.exchange(false);
+  bool is_requested = is_requested_.exchange(false) || is_owed_;
   const fs::file_time_type written_at = fs::last_write_time(deployment_.numbered_campus_file());
   if (std::exchange(written_at_, written_at) != written_at) {
     auto written = std::make_shared<const Campus>(cut(deployment_.campus(), own.get()));
@@ -78,8 +78,11 @@ void CampusWatcher::look() {
   }
   if (!is_requested) return;
 
+  // A request stands until the collector has answered it.
+  is_owed_ = true;
   const auto next = std::make_shared<const Campus>(
       cut(ApiClient(api_addresses(deployment_), api_patience).campus(), own.get()));
+  is_owed_ = false;
   const std::string stored = encode_numbered(*next);
   if (!supersedes(*next, *own) && !(follows_restore(*next, *own) && stored == installed_)) return;
   gateway_.follow(next);

@@ -45,6 +45,7 @@ class CampusWatcher {
   std::string
       installed_;  // The directory's campus, if it came after the one in use and has no higher version.
   std::atomic<bool> is_requested_ = false;
+  bool is_owed_ = false;
   std::jthread thread_;
 };
 
