@@ -60,8 +60,7 @@ def test_a_goodbye_waits_for_the_rows_that_an_edit_has_hastened(clusters: Cluste
     assert final_below(site) <= present(site) + 12
 
 
-def test_a_value_is_refused_if_an_edit_has_closed_its_empty_round(clusters: Clusters,
-                                                                  cleanup: ExitStack) -> None:
+def test_a_value_gets_its_empty_round_from_before_an_edit(clusters: Clusters, cleanup: ExitStack) -> None:
     before, after = on_floor(1, HELD), on_floor(2, HELD | WIDER)
     for campus in (before, after):
         campus["segments"][0]["sensors"].append({"name": "y", "metric": "t", "tags": {"floor": "0"}})
@@ -70,7 +69,9 @@ def test_a_value_is_refused_if_an_edit_has_closed_its_empty_round(clusters: Clus
     assert gateway.write(f"y value=1 {start}") == 204
     await_repeats(site, 1, round_at(site, start) + 10)
     edit(site, gateway, after)
-    assert [gateway.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [400] * 3
+    assert [gateway.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [204] * 3
+    rows = [row for row in ten_final_rows(site, gateway, start) if row["group"]["floor"] == "1"]
+    assert [(row["count"], row["mean"]) for row in rows] == [(1, 50), (1, 51)] + [(1, 52)] * 8
 
 
 def test_a_value_from_a_wrong_clock_draws_no_repeats_at_an_edit(clusters: Clusters, cleanup: ExitStack,
@@ -109,7 +110,6 @@ def test_a_value_that_gets_success_after_a_restore_is_in_its_final_round(
     site.down()
     site.run("restore", tmp_path / "backup")
     site.up()
-    standby.logged(r"(?s)asking for a new one.*granted")
     wait_until(lambda: standby.request("/ready")[0] == 200, "the standby to serve")
     assert [standby.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [204] * 3
     standby.hand_over()

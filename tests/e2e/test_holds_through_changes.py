@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, now_ms, round_at
+from gateway_harness import HTTP, Gateway, final_below, now_ms, round_at
 from harness import Cluster, Json, wait_until
 from site_steps import WIDER, apply, await_round, campus_of, final_rows, pause, present, put
 
@@ -124,3 +124,15 @@ def test_an_edit_ends_after_many_bad_values(clusters: Clusters, cleanup: ExitSta
                            for step in range(2001) for name in names)) == 400
     apply(site, campus_of({"s": [*names, "added"]}, 2, metric, **shape))
     await_renewal(gateway)
+
+
+def test_rounds_of_24000_held_sensors_with_extremes_become_final(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    segments = {f"s{group}": [f"s{group}-{index}" for index in range(3000)] for group in range(8)}
+    site = clusters.up(campus_of(segments, 25, {"hold_s": 900, "extremes": True}, group_by=[]),
+                       "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 1, segment="*").ready()
+    put(gateway, **{name: 1 for names in segments.values() for name in names})
+    after_15_s = present(site) + 600
+    wait_until(lambda: final_below(site) >= after_15_s, "15 s of rounds to be final", 25)

@@ -1,5 +1,6 @@
-"""A held value follows its sensor through new ids, other gateways and handovers of parts of a segment."""
+"""A held value follows its sensor through new ids, and ends when another gateway takes it."""
 from contextlib import ExitStack
+from itertools import groupby
 from pathlib import Path
 
 import pytest
@@ -24,25 +25,33 @@ def test_a_value_is_held_through_two_edits_in_a_row(clusters: Clusters, cleanup:
     assert [row["sum"] for row in final_rows(site, first, last)] == ["90.00"] * (last - first)
 
 
-def assert_held(site: Cluster, sensor: str, value: str, first: int) -> None:
-    last = await_round(site, 30)
-    rows = final_rows(site, first, last, "--tag", f"id={sensor}")
-    assert [row["sum"] for row in rows] == [value] * (last - first)
+def assert_ends_and_resumes(site: Cluster, receiver: Gateway, sensor: str, value: int, first: int) -> None:
+    """The value stands where it was shown. Then the sensor is missing until its next value, which is held."""
+    gap = await_round(site, 20)
+    await_round(site, 2)
+    put(receiver, **{sensor: 55})
+    resumed = present(site)
+    rows = final_rows(site, first, resumed + 10, "--tag", f"id={sensor}")
+    means = {row["round"]: row["mean"] for row in rows}
+    assert {row["count"] for row in rows} == {1}
+    assert [mean for mean, _ in groupby(map(means.get, range(first, resumed + 10)))] == [value, None, 55]
+    assert gap not in means and resumed in means
 
 
-def test_a_value_is_held_through_a_move_to_another_gateway(clusters: Clusters, cleanup: ExitStack) -> None:
+def test_a_hold_ends_at_a_move_to_another_gateway(clusters: Clusters, cleanup: ExitStack) -> None:
     campus = campus_of({"s": ["hot", "cold"], "t": ["other"]}, 100, HELD)
     site, gateway = serving(clusters, cleanup, campus, 3)
-    Gateway(cleanup, site, *HTTP, "--lateness", 3, segment="t", name="receiver").ready()
+    receiver = Gateway(cleanup, site, *HTTP, "--lateness", 3, segment="t", name="receiver").ready()
     put(gateway, hot=90)
     first = present(site) + 1
     await_repeats(site, 1, first)
     apply(site, campus_of({"s": ["cold"], "t": ["other", "hot"]}, 100, HELD))
-    assert_held(site, "hot", "90.00", first)
+    receiver.logged("granted 2 sensors")
+    assert_ends_and_resumes(site, receiver, "hot", 90, first)
 
 
 @pytest.mark.parametrize("before, after", [(["a", "b"], ["?"]), (["?"], ["a", "b"])], ids=["merge", "split"])
-def test_values_are_held_through_a_handover_of_other_parts(
+def test_holds_end_at_a_handover_of_other_parts(
     clusters: Clusters, cleanup: ExitStack, tmp_path: Path, before: list[str], after: list[str]
 ) -> None:
     site = clusters.up(campus_of({"s": ["a", "b"]}, 100, HELD), "--replicas", 1)
@@ -56,12 +65,13 @@ def test_values_are_held_through_a_handover_of_other_parts(
     put(holders[-1], b=10)
     first = present(site) + 1
     await_repeats(site, 2, first)
-    for number, sensors in enumerate(after):
-        start(f"standby{number}", sensors).logged("standing by")
+    standbys = [start(f"standby{number}", sensors) for number, sensors in enumerate(after)]
+    for standby in standbys:
+        standby.logged("standing by")
     for holder in holders:
         holder.hand_over()
-    assert_held(site, "a", "90.00", first)
-    assert_held(site, "b", "10.00", first)
+    assert_ends_and_resumes(site, standbys[0], "a", 90, first)
+    assert_ends_and_resumes(site, standbys[-1], "b", 10, first)
 
 
 @pytest.mark.parametrize("before, after", [(["fast*", "slow*"], ["*"]), (["*"], ["fast*", "slow*"])],

@@ -103,7 +103,7 @@ def test_repeats_that_a_new_range_excludes_stand(clusters: Clusters, cleanup: Ex
     assert [row["mean"] for row in ten_final_rows(site, gateway, start)] == [1] * 5 + [50] * 5
 
 
-def test_another_gateway_amends_the_repeats_of_a_moved_sensor(clusters: Clusters, cleanup: ExitStack) -> None:
+def test_a_moved_sensors_earlier_values_get_no_success(clusters: Clusters, cleanup: ExitStack) -> None:
     site, gateway = serving(clusters, cleanup, campus_of({"s": ["x", "a"], "t": ["b"]}, 100, RANGED), 300)
     receiver = Gateway(cleanup, site, *HTTP, "--lateness", 300, segment="t", name="receiver").ready()
     put(receiver, b=1)
@@ -113,15 +113,15 @@ def test_another_gateway_amends_the_repeats_of_a_moved_sensor(clusters: Clusters
     await_repeats(site, 2, round_at(site, start) + 10)
     apply(site, campus_of({"s": ["a"], "t": ["b", "x"]}, 100, RANGED))
     receiver.logged("granted 2 sensors")
-    flush(receiver, start)
+    assert [receiver.write(f"x value=5{step} {start + 100 * step}") for step in range(10)] == [400] * 10
     gateway.hand_over()
     rows = ten_final_rows(site, receiver, start)
-    assert_flushed([row for row in rows if row["group"]["id"] == "x"], RANGED)
+    assert [(row["count"], row["max"]) for row in rows if row["group"]["id"] == "x"] == [(1, "1.00")] * 10
 
 
-def test_a_value_is_refused_if_an_edit_has_closed_its_round(clusters: Clusters, cleanup: ExitStack) -> None:
+def test_a_value_counts_from_before_an_edit_of_two_settings(clusters: Clusters, cleanup: ExitStack) -> None:
     site, gateway = serving(clusters, cleanup, on_floor(1, HELD), 300)
     start = repeat_ten_rounds(site, gateway)
     edit(site, gateway, on_floor(2, HELD | WIDER))
-    assert [gateway.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [400] * 3
-    assert [row["mean"] for row in ten_final_rows(site, gateway, start)] == [1] * 10
+    assert [gateway.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [204] * 3
+    assert [row["mean"] for row in ten_final_rows(site, gateway, start)] == [50, 51] + [52] * 8

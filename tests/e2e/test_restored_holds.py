@@ -1,4 +1,4 @@
-"""A held sensor's late values replace the repeats of a backup whose lease the gateway no longer has."""
+"""A held sensor's late values replace the repeats of a backup from before an edit or a handover."""
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -44,7 +44,7 @@ def test_a_timely_held_value_counts_after_its_lease_was_lost(
     site.fault("kill", "collector-1")
     site.run("restore", tmp_path / "backup")
     site.fault("start", "collector-1")
-    gateway.logged("the lease was ended")
+    site.first_status()
     site.run("apply", site.campus_file)
     put(gateway, x=3)
     assert gateway.write(f"x value=2 {late_ms}") == 204
