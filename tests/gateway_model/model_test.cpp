@@ -54,25 +54,23 @@ TEST(Rosters, Restore) {
                      {RosterFault::restore_believes_one_member, RosterFault::restore_keeps_copies_current});
 }
 
-TEST(Seats, MovesThereAndBack) {
-  check<SeatModel>({.journal_of = {0, 1, 0}, .edits = 2, .rounds = 3},
-                   {SeatFault::taker_is_offered_at_once, SeatFault::seat_ends_at_the_present,
-                    SeatFault::seat_starts_in_complete_rounds, SeatFault::offered_seat_is_not_awaited,
-                    SeatFault::seal_passes_undelivered_reading});
+TEST(Seats, EditsAndMoves) {
+  check<SeatModel>(
+      {.edits = 3, .rounds = 2},
+      {SeatFault::taker_is_offered_at_once, SeatFault::seat_ends_at_its_seal,
+       SeatFault::seat_starts_in_complete_rounds, SeatFault::delivered_seat_is_forgotten,
+       SeatFault::offered_seat_is_not_awaited, SeatFault::seal_passes_undelivered_reading,
+       SeatFault::journal_takes_an_earlier_offer, SeatFault::unadopted_seat_is_awaited_for_ever});
 }
 
-TEST(Seats, MoveAndTwoRestores) {
-  check<SeatModel>({.journal_of = {0, 1}, .edits = 1, .rounds = 2, .restores = 2},
-                   {SeatFault::journal_takes_an_earlier_offer, SeatFault::restore_trusts_the_backup,
-                    SeatFault::restore_takes_an_earlier_report, SeatFault::restore_reopens_the_past,
-                    SeatFault::unadopted_seat_is_awaited_for_ever});
+TEST(Seats, MoveAndRestore) {
+  check<SeatModel>({.edits = 2, .rounds = 1, .restores = 1},
+                   {SeatFault::restore_trusts_the_backup, SeatFault::restore_takes_an_earlier_report});
 }
 
-TEST(Seats, TwoEditsAndRestore) {
-  for (const std::uint8_t second : {0, 1}) {
-    for (const std::uint8_t third : {0, 1})
-      expect_sound<SeatModel>({.journal_of = {0, second, third}, .edits = 2, .rounds = 1, .restores = 1});
-  }
+TEST(Seats, ThreeEditsAndRestore) {
+  check<SeatModel>({.edits = 3, .rounds = 1, .restores = 1},
+                   {SeatFault::restore_offers_before_all_are_heard});
 }
 
 // These take minutes and some gigabytes, so ctest leaves them out.
@@ -87,10 +85,9 @@ TEST(Deep, Rosters) {
 }
 
 TEST(Deep, Seats) {
-  for (const std::uint8_t second : {0, 1}) {
-    for (const std::uint8_t third : {0, 1})
-      expect_sound<SeatModel>({.journal_of = {0, second, third}, .edits = 2, .rounds = 2, .restores = 1});
-  }
+  expect_sound<SeatModel>({.edits = 3, .rounds = 3});
+  expect_sound<SeatModel>({.edits = 2, .rounds = 2, .restores = 1});
+  expect_sound<SeatModel>({.edits = 2, .rounds = 1, .restores = 2});
 }
 
 }  // namespace
