@@ -55,7 +55,25 @@ class LoggedCampus {
                          .sensors = sensors,
                          .sensors_digest = sensors_digest(*ledger_.campus(), sensors),
                          .offered = {first, first + 1}};
-    commit({AttachSource{segment, request, binding}});
+    commit(
+        {AttachSource{.segment = segment, .attach = request, .binding = binding, .pass = passes_[segment]}});
+  }
+  // The same for a gateway, which alone may send supplements.
+  void attach_gateway(SegmentId segment) {
+    SeatReport report{.journal = segment + 1};
+    commit({GatewayReport{segment, HostReport{.proposal = report.journal}}});
+    report.wanted = sensors_of(segment);
+    report.wanted_digest = sensors_digest(*ledger_.campus(), report.wanted);
+    report.origin_unix = ledger_.clock().origin_unix;
+    ++report.serial;
+    commit({GatewayReport{segment, report}});
+    const GatewayAnswer answer = ledger_.peek(GatewayReport{segment, report}, unix_time).value();
+    const SeatOffer offer = std::get<SeatAnswer>(answer.content).offer.value();
+    report.leases = {{token_of(segment), offer.order, report.wanted_digest, offer.seats}};
+    ++report.serial;
+    commit({GatewayReport{segment, report}});
+    passes_[segment] = report.pass;
+    attach(segment, 0, true);
   }
   void attach_all(Round first = 0) {
     for (SegmentId segment = 0; segment < ledger_.campus()->segments.size(); ++segment)
@@ -103,7 +121,7 @@ class LoggedCampus {
     commit({partial({&segment, 1}, rounds, value_of)});
   }
 
-  // Under a binding lease: the seal trails at `sealed_below`, and these readings are added to sent rounds.
+  // Under a gateway's lease: the seal trails at `sealed_below`, and these readings are added to sent rounds.
   struct LateReading {
     SensorId sensor = 0;
     Round round = 0;
@@ -188,7 +206,7 @@ class LoggedCampus {
       const Ledger::Outcome outcome = ledger_.apply(command, entry.unix_time);
       if (const auto* grant = std::get_if<Grant>(&outcome)) {
         incarnations_[std::get<AttachSource>(command).segment] = grant->incarnation;
-      } else if (!std::get<bool>(outcome)) {
+      } else if (const auto* is_taken = std::get_if<bool>(&outcome); is_taken != nullptr && !*is_taken) {
         applied.rejected.push_back(position);
       }
     }
@@ -205,6 +223,7 @@ class LoggedCampus {
   EntryReader reader_;
   Ledger ledger_;
   std::map<SegmentId, std::uint64_t> incarnations_;
+  std::map<SegmentId, std::optional<Pass>> passes_;
   Micros retained_from_ = 0;
   std::optional<ResultStore> store_;
 };

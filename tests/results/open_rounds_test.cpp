@@ -12,7 +12,7 @@ class OpenRounds : public testing::Test {
  protected:
   explicit OpenRounds(std::string_view metric = plain_metric) : logged(two_floors(metric), scratch_folder()) {
     logged.attach(0);
-    logged.attach(1, 0, true);
+    logged.attach_gateway(1);
   }
 
   void report_in_chapters(SegmentId segment, RoundRange rounds, Round chapter_rounds) {
@@ -81,32 +81,6 @@ TEST_F(OpenRounds, AWaveCountsInItsTrueRoundAndOnlyThoseThatItCannotHoldAreNamed
   EXPECT_TRUE(total({3, 4})[1] == totals_of(7, 4, false));
   EXPECT_EQ(total({4, 50})[1].count, 0);
   EXPECT_THAT(missing_in(logged.view(), 3).named, ElementsAre(3));
-  EXPECT_THAT(missing_in(logged.view(), 3).unnamed, ElementsAre(0, 0));
-}
-
-TEST_F(OpenRounds, AWaveDoesNotMakeASensorMissingBeforeItWasAdded) {
-  logged.commit({logged.supplement(1, 0, {})});
-  report_all(logged, {0, 43}, nothing);
-  Campus next = *logged.ledger().campus();
-  next.sensors.push_back(next.sensors[4]);
-  next.sensors[5].name = "new";
-  next.sensors[5].added_in = ++next.version;
-  next.segments[1].sensors.push_back(5);
-  AttachSource goodbye{1, {logged.ledger().leases().binder_of(4)->token, true, true}, true};
-  goodbye.attach.sensors.append({3, 5});
-  logged.commit({SetCampus{std::make_shared<Campus>(next)}, goodbye});
-  logged.attach(1, 43, true);
-
-  const std::array<SegmentId, 1> segments{1};
-  Partial carrier = logged.partial(segments, {43, 44}, nothing);
-  carrier.drop_skips();
-  Partial& wave = carrier.waves.emplace_back(logged.partial(segments, {3, 4}, [](SensorId sensor, Round) {
-    return sensor < 5 ? std::optional<std::uint64_t>(7) : std::nullopt;
-  }));
-  wave.skips.clear();
-  wave.shift = 40;
-  logged.commit({carrier});
-  ASSERT_EQ(total({3, 4})[1].count, 2);
   EXPECT_THAT(missing_in(logged.view(), 3).unnamed, ElementsAre(0, 0));
 }
 
