@@ -150,6 +150,7 @@ void Spool::fill(SeatRef seat, Round round) {
 }
 
 void Spool::settle_early(SeatRef seat, Round below) {
+  log_cargo(*seat.lease);  // A replay must have the same repeats by now.
   RepeatRuns& runs = seat.lease->repeats_[seat.position];
   runs.for_each({seat.lease->progress().sealed_below, below}, [&](RoundRange rounds, std::uint64_t) {
     seat.lease->filled_.fill_all(rounds, seat.position);

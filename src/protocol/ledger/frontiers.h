@@ -61,6 +61,8 @@ class Frontiers {
   }
   // All that the lease of this sensor has reported or skipped, and the rounds before its start.
   const RoundSet& rounds_of(SensorId sensor) const { return tracks_.at(places_[sensor].track).rounds; }
+  // Earlier leases spoke for the rounds before this.
+  Round start_of(SensorId sensor) const { return places_[sensor].start; }
   bool expected(SensorId sensor) const { return places_[sensor].expected; }
   bool leased(SensorId sensor) const { return places_[sensor].track != no_track; }
   bool is_lease(const SensorSet& sensors, std::uint64_t incarnation) const;

@@ -127,7 +127,7 @@ bool Ledger::are_alike(SensorId one, SensorId other) const {
 
 Cohorts& Ledger::cohorts() const {
   const auto stake_of = [this](SensorId id) {
-    return Completeness::Stake{campus()->sensors[id].series, added_at(id)};
+    return Completeness::Stake{campus()->sensors[id].series, first_round_of(id)};
   };
   cohorts_.update(frontiers_, {std::bind_front(&Ledger::are_alike, this), stake_of});
   return cohorts_;
@@ -137,10 +137,9 @@ void Ledger::for_each_cohort(const std::function<void(SensorRange)>& visit) cons
   cohorts().for_each([&](const Cohorts::Cohort& cohort) { visit(cohort.sensors); });
 }
 
-Round Ledger::added_at(SensorId sensor) const {
-  // Its earlier seats have their own waits.
-  const Lease* const binder = leases_.binder_of(sensor);
-  if (binder != nullptr && binder->seating) return binder->seating->seats.find(sensor)->rounds.first;
+Round Ledger::first_round_of(SensorId sensor) const {
+  // Any earlier seats have their own waits.
+  if (leased(sensor)) return frontiers_.start_of(sensor);
   const std::uint32_t version = campus()->sensors[sensor].added_in;
   return version <= 1 ? 0 : effective_round(version);
 }
@@ -210,10 +209,12 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
   return true;
 }
 
-// Only before the first lease: from then on some source counts rounds by the clock as it is.
+// Only before the first lease or offer: from then on some source counts rounds by the clock as it is.
 void Ledger::make_room_for(const Dating& dating) {
   const Micros first = dating.history_first;
   if (campus()->origin || first <= 0 || std::max(first, dating.history_last) >= clock_.origin_unix) return;
+  if (std::ranges::any_of(seats_.accounts(), [](const auto& each) { return each.second.holds_rounds(); }))
+    return;
   for (SensorId id = 0; id < frontiers_.size(); ++id) {
     if (leases_.was_ever_leased(id)) return;
   }

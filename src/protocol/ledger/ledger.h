@@ -97,8 +97,8 @@ class Ledger {
   Present::Outlook outlook(Micros unix_time) const;
   bool are_alike(SensorId one, SensorId other) const;
   Cohorts& cohorts() const;
-  // A sensor has no reading from before it was added. Under a new id, those count in the old one's rows.
-  Round added_at(SensorId sensor) const;
+  // A sensor gets no reading from before its lease, or before it was added.
+  Round first_round_of(SensorId sensor) const;
   Round closed_below_all(Micros unix_time) const;
   // No row from here on has been complete, so an edit may add a sensor to it. It never falls.
   Round first_editable_round() const;

@@ -150,7 +150,8 @@ Seat SeatBook::free_seat(SensorId sensor, const Context& context) {
   Round& first = seat.rounds.first;
   for (const Holding& earlier : holdings) {
     if (!earlier.seat.is_open()) first = std::max(first, earlier.seat.rounds.end);
-    if (earlier.id == sensor) first = std::max(first, earlier.lease->closed_below(view.frontiers));
+    if (earlier.id == sensor)
+      first = std::max({first, earlier.seat.rounds.first, earlier.lease->closed_below(view.frontiers)});
     seat.taken.add_all(earlier.seat.taken);
   }
   // A lease may end before an earlier one of the sensor.
@@ -176,6 +177,9 @@ void SeatBook::end_lease(Key key, std::uint64_t token, LeaseState reason, const 
 
   lease.seating->seats.for_each([&](SensorId id, const Seat& seat) {
     note_used(id, seat.rounds, lease, context);
+    // A later seat may have ended first.
+    if (const auto used = used_.find(id); used != used_.end() && !view.frontiers.leased(id))
+      context.of_leases.frontiers.postpone(id, used->second.end());
     bool has_taker = is_wanted_elsewhere(id, key.journal, view);
     view.namesakes.for_each(id, [&](SensorId next) {
       has_taker |= !view.campus.sensors[next].retired() && !view.leases.was_ever_leased(next);
