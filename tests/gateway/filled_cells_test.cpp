@@ -5,31 +5,33 @@
 #include <random>
 #include <set>
 
-#include "support/memory_spool_disk.h"
-
 namespace grove::gateway {
 namespace {
 
 TEST(FilledCells, AgreeWithASetThroughCheckpointsAndRestarts) {
   std::mt19937 random(::testing::UnitTest::GetInstance()->random_seed());
-  testing::MemorySpoolDisk disk;
-  FilledCells cells(disk, 1);
+  constexpr std::uint32_t sensor_count = 200;
+  FilledCells cells(sensor_count);
   std::set<std::pair<SensorId, Round>> model;
   for (int step = 1; step <= 3000; ++step) {
-    const SensorId sensor = std::array<SensorId, 5>{0, 1, 63, 64, (1 << 22) - 1}.at(random() % 5);
+    const SensorId sensor = std::array<SensorId, 5>{0, 1, 63, 64, sensor_count - 1}.at(random() % 5);
     const Round first = random() % (8 * FilledCells::rounds_per_page);
     const RoundRange run{first, first + 1 + random() % (step < 100 ? 300 : 3)};
     const bool is_free = model.lower_bound({sensor, run.first}) == model.lower_bound({sensor, run.end});
-    ASSERT_EQ(run.size() == 1 ? cells.fill(first, sensor) : cells.fill(run, sensor), is_free);
+    ASSERT_EQ(run.size() == 1 ? cells.fill(first, sensor) : !cells.any_filled(run, sensor), is_free);
+    if (is_free) cells.fill_all(run, sensor);
     for (Round round = first; is_free && round < run.end; ++round) model.emplace(sensor, round);
     Round empty = first;
     while (model.contains({sensor, empty})) ++empty;
     ASSERT_EQ(cells.first_empty(first, sensor), empty);
     if (step % 10 != 0) continue;
-    SpoolWrite write;
-    cells.add_to(write.checkpoint.emplace());
-    disk.write(write);
-    if (step % 100 == 0) cells = {disk, 1};
+    cells.pack_unused();
+    if (step % 100 != 0) continue;
+    Bytes snapshot;
+    ByteWriter out(snapshot);
+    std::exchange(cells, FilledCells(sensor_count)).save(out);
+    ByteReader in(snapshot);
+    cells.load(in);
   }
   for (const auto& [sensor, round] : model) ASSERT_TRUE(cells.is_filled(round, sensor));
 }

@@ -1,86 +1,138 @@
 #include "gateway/admission/round_feed.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "campus/two_floors.h"
-#include "model/campus/campus.h"
-#include "protocol/source/source_config.h"
-#include "support/memory_spool_disk.h"
-#include "support/recording_transport.h"
+#include "support/gateway_rig.h"
 
 namespace grove::gateway {
 namespace {
 
-struct DeafListener final : FeedListener {
-  void on_answered(const SpooledLease&, const RowStore::Slice&, Verdict) override {}
-  void on_answered(const SpooledLease&, std::span<const HeldReading>, Verdict) override {}
+using ::testing::ElementsAre;
+using ::testing::Pair;
+
+// The feed of the first segment's lease. The test plays its relay.
+class FeedRig final : public GatewayRig, FeedListener {
+ public:
+  explicit FeedRig(const Campus& campus = two_floors_with(second)) : GatewayRig({}, campus) { settle(0); }
+
+  void attach(Round window = 1000) {
+    transport_ = {};
+    feed = std::make_unique<RoundFeed>(lease(), spool(),
+                                       Pass{admission().seats.history().value(), host->role().roster}, second,
+                                       static_cast<FeedListener&>(*this), transport_);
+    poll();
+    feed->source().on_connected(connection, transport_.dialled.back(), elapsed);
+    poll();
+    const Hello hello = transport_.take<Hello>(connection).at(0);
+    const AttachSource request{.attach = hello.attach, .binding = true, .pass = hello.pass};
+    hear(Welcome{hello.serial, 0, window, window, std::get<Grant>(collector.commit(request))});
+  }
+  template <class Message>
+  void hear(const Message& message) {
+    feed->source().on_bytes(connection, testing::frame(message), elapsed);
+    poll();
+    feed->take_verdicts(lease());
+  }
+  // Passes the rows before `ended`, and hears that they are saved.
+  void deliver(Round ended) {
+    feed->pass_and_seal(lease(), {.ended = ended, .sealable = ended}, elapsed);
+    write();
+    feed->feed_source(lease());
+    poll();
+    hear(Progress{ended, 1000});
+    spool().flush();
+    write();
+  }
+
+  SpooledLease& lease() const { return spool().leases_in(0).front(); }
+
+  std::vector<std::pair<Round, Verdict>> verdicts;
+
+ private:
+  static constexpr ConnectionId connection = testing::RecordingTransport::first_dial;
+
+  void poll() { feed->source().poll(elapsed += 25 * millisecond); }
+  void on_answered(const SpooledLease& /*lease*/, const RowStore::Slice& readings, Verdict verdict) override {
+    readings.for_each(
+        [&](Round row, std::uint64_t) { verdicts.emplace_back(row - readings.strip.shift, verdict); });
+  }
+  void on_answered(const SpooledLease& /*lease*/, std::span<const Addition> additions,
+                   Verdict verdict) override {
+    for (const Addition& each : additions) verdicts.emplace_back(each.rounds.first, verdict);
+  }
+
+  testing::RecordingTransport transport_;
+
+ public:
+  std::unique_ptr<RoundFeed> feed;
 };
 
-class RoundFeedTest : public ::testing::Test {
- protected:
-  static LeaseTerms terms_in(const Campus& campus) {
-    LeaseTerms terms{0, 77, campus.segments[0].sensors};
-    terms.sensors_digest = source_config(campus, terms.sensors, 77).sensors_digest;
-    terms.clock.period = second;
-    terms.starts.resize(terms.sensors.size());
-    return terms;
-  }
-  void add_supplement_for_round_40() {
-    spool.advance(lease, {.passed_below = 50});
-    EXPECT_TRUE(spool.add(lease, {40, 0, 7, true, Amendment::provisional}));
-  }
-  bool is_sent_by(RoundFeed& feed) {
-    disk.write(spool.begin_write());
-    spool.end_write();
-    feed.feed_source(lease);
-    return !feed.source().settled();
-  }
-
-  const Campus campus = parse_campus(two_floors);
-  testing::MemorySpoolDisk disk;
-  Spool spool{disk, campus, 1 << 20};
-  SpooledLease& lease = spool.set_terms(terms_in(campus));
-  testing::RecordingTransport transport;
-  DeafListener listener;
-};
-
-// A successor starts after the rows that the log holds, and would fill the supplement's cell again.
-TEST_F(RoundFeedTest, ASupplementWaitsUntilTheLogHoldsItsRowAndNoPromisePassesIt) {
-  RoundFeed feed(lease, spool, campus, second, listener, transport);
-  add_supplement_for_round_40();
-  spool.advance(lease, {.passed_below = 50, .answered_below = 40});
-  feed.pass_and_seal(lease, {.ended = 50, .sealable = 45}, 0);
-  EXPECT_FALSE(is_sent_by(feed));
-  EXPECT_EQ(lease.progress().promised_below, 40);
-  spool.advance(lease, {.passed_below = 50, .sealed_below = 45, .answered_below = 41, .promised_below = 40});
-  EXPECT_TRUE(is_sent_by(feed));
+TEST(RoundFeed, SendsNothingBeforeItIsCommitted) {
+  FeedRig rig;
+  rig.attach();
+  rig.offer("t.0", 40);
+  rig.feed->pass_and_seal(rig.lease(), {.ended = 50}, 0);
+  rig.feed->feed_source(rig.lease());
+  EXPECT_TRUE(rig.feed->source().settled());
+  rig.write();
+  rig.feed->feed_source(rig.lease());
+  EXPECT_FALSE(rig.feed->source().settled());
 }
 
-// Its row could not go before the promise, nor the promise before it.
-TEST_F(RoundFeedTest, OneBehindAnEarlierPromiseGoesAtOnce) {
-  add_supplement_for_round_40();
-  spool.advance(lease, {.passed_below = 50, .sealed_below = 45, .promised_below = 45});
-  RoundFeed feed(lease, spool, campus, second, listener, transport);
-  EXPECT_TRUE(is_sent_by(feed));
+TEST(RoundFeed, NoPromisePassesAWaveOrASupplementThatHasYetToGo) {
+  for (const Micros late : {10, 85}) {
+    FeedRig rig;
+    rig.attach();
+    rig.spool().advance(rig.lease(), {.passed_below = 90});
+    rig.offer("t.0", late);
+    ASSERT_EQ(rig.lease().additions().size(), late == 10 ? 1 : 0);
+    rig.feed->pass_and_seal(rig.lease(), {.ended = 90, .sealable = 88}, 0);
+    EXPECT_EQ(rig.lease().progress().sealed_below, 88);
+    EXPECT_EQ(rig.lease().progress().promised_below, late);
+  }
 }
 
-TEST_F(RoundFeedTest, FewWideRowsPassWithoutCreditHoweverSparseTheyAre) {
-  const Campus wide = parse_campus(R"({"round_ms": 1, "collector": "c", "relays": ["r"],
+TEST(RoundFeed, SealsFullRoundsWithoutWaitingForTheLateness) {
+  FeedRig rig;
+  rig.attach();
+  for (const char* sensor : {"t.0", "t.1", "t.2"}) rig.offer(sensor, 0), rig.offer(sensor, 1);
+  rig.offer("lobby", 0);
+  rig.feed->pass_and_seal(rig.lease(), {.ended = 2}, 0);
+  EXPECT_EQ(rig.lease().progress().sealed_below, 1);
+}
+
+TEST(RoundFeed, AfterARestoreTellsOnlyOfReadingsThatAreNewOrHaveLostTheirRounds) {
+  FeedRig rig;
+  rig.attach();
+  rig.offer("t.0", 20), rig.offer("t.0", 40), rig.offer("t.0", 60);
+  rig.deliver(50);
+  EXPECT_THAT(std::exchange(rig.verdicts, {}),
+              ElementsAre(Pair(20, Verdict::saved), Pair(40, Verdict::saved)));
+
+  rig.collector.restore(testing::LedgerRig(rig.host->campus()).checkpoint());
+  testing::Holder other = rig.collector.claim(1, 0, 4);
+  rig.collector.ask(other, {30, 30});
+  rig.exchange(0);
+  rig.host->membership.ask_again();
+  rig.settle(0);
+  rig.attach();
+  rig.deliver(70);
+  EXPECT_THAT(rig.verdicts, ElementsAre(Pair(20, Verdict::late), Pair(60, Verdict::saved)));
+}
+
+TEST(RoundFeed, FewWideRowsPassWithoutCreditHoweverSparseTheyAre) {
+  FeedRig rig(parse_campus(R"({"round_ms": 1, "collector": "c", "relays": ["r"],
     "metrics": [{"name": "t", "unit": "degC", "min": 0, "max": 100, "resolution": 1}],
     "links": [{"a": "r", "b": "c", "mbps": 100}],
     "segments": [{"name": "s", "relays": ["r"], "mbps": 100,
-                  "sensors": [{"name": "s", "metric": "t", "count": 3000}]}]})");
-  testing::MemorySpoolDisk wide_disk;
-  Spool wide_spool(wide_disk, wide, 64 << 20);
-  LeaseTerms terms = terms_in(wide);
-  terms.clock.period = millisecond;
-  SpooledLease& wide_lease = wide_spool.set_terms(terms);
+                  "sensors": [{"name": "s", "metric": "t", "count": 3000}]}]})"));
+  rig.attach(16);
   constexpr Round gap = 100;
-  for (Round row = 1; row <= 1000; ++row) ASSERT_TRUE(wide_spool.add(wide_lease, {row * gap, 0, 7}));
-  RoundFeed feed(wide_lease, wide_spool, wide, second, listener, transport);
-  feed.pass_and_seal(wide_lease, {.ended = 1001 * gap}, 0);
-  EXPECT_GT(wide_lease.progress().passed_below, gap);
-  EXPECT_LT(wide_lease.progress().passed_below, 100 * gap);
+  for (Round row = 1; row <= 1000; ++row) ASSERT_TRUE(rig.spool().add({&rig.lease(), 0}, row * gap, 7));
+  rig.feed->pass_and_seal(rig.lease(), {.ended = 1001 * gap}, 0);
+  EXPECT_GT(rig.lease().progress().passed_below, gap);
+  EXPECT_LT(rig.lease().progress().passed_below, 100 * gap);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "model/moments/settling_time.h"
+
 namespace grove::gateway {
 namespace {
 

@@ -4,10 +4,7 @@
 
 #include <random>
 
-#include "campus/two_floors.h"
-#include "gateway/admission/admission.h"
-#include "model/campus/campus_file.h"
-#include "support/memory_spool_disk.h"
+#include "support/gateway_rig.h"
 
 namespace grove::gateway {
 namespace {
@@ -16,37 +13,25 @@ constexpr RoundClock calendar{1'800'000'000 * second, second};
 constexpr Instant now{200 * second, calendar.origin_unix + 200 * second};
 const std::vector<SensorId> sensors = {0, 1, 2, 3, 4};
 
-struct Door {
-  explicit Door(const std::shared_ptr<const Campus>& campus)
-      : admission({}, disk, campus, [this](std::string_view text) { verdicts += text; }, now) {
-    admission.serve(campus, sensors, now);
-    for (const SegmentId segment : {0, 1}) {
-      SpooledLease& lease = admission.open(segment, 1 + segment, now);
-      admission.bind(lease, {calendar, std::vector<Round>(lease.terms().sensors.size(), 10 * segment)}, now);
-      admission.ownership.hear(segment, Ownership::Answer::granted, now.steady);
-    }
+struct Door : GatewayRig {
+  explicit Door(const Campus& campus) : GatewayRig({}, campus) {
+    elapsed = 200 * second;
+    testing::Holder earlier = collector.claim(1, 4, 5);
+    collector.ask(earlier, {10, 10});
+    settle(0), settle(1);
   }
 
-  std::set<std::tuple<SegmentId, Round, std::uint32_t, std::uint64_t>> readings() const {
-    std::set<std::tuple<SegmentId, Round, std::uint32_t, std::uint64_t>> all;
-    for (const auto& [segment, lease] : admission.spool.leases()) {
-      std::vector<HeldReading> held = lease.row_readings();
-      std::ranges::copy(lease.supplements(), std::back_inserter(held));
-      for (const HeldReading& one : held) all.emplace(segment, one.round, one.position, one.steps);
-    }
+  std::vector<CargoCells> readings() const {
+    std::vector<CargoCells> all;
+    spool().for_each_lease([&](const SpooledLease& lease) { all.push_back(readings_of(lease)); });
     return all;
   }
-
-  testing::MemorySpoolDisk disk;
-  std::string verdicts;
-  Admission admission;
 };
 
 TEST(SensorRuns, ChangeNoReadingAndNoVerdict) {
-  Campus with_hold = parse_campus(two_floors);
-  with_hold.sensors[1].hold = 5 * second;
-  const auto campus = std::make_shared<const Campus>(with_hold);
-  const SensorTable table(*campus, sensors);
+  Campus campus = two_floors_with(calendar.period);
+  campus.sensors[1].hold = 5 * second;
+  const SensorTable table(campus, sensors);
   std::mt19937 random(::testing::UnitTest::GetInstance()->random_seed());
   std::size_t run_count = 0;
   for (int trial = 0; trial < 200; ++trial) {
@@ -64,17 +49,17 @@ TEST(SensorRuns, ChangeNoReadingAndNoVerdict) {
       }
       const SensorRuns runs(batch);
       run_count += runs.all().size();
-      ASSERT_TRUE(by_runs.admission.can_admit(batch, now, runs.all()));
-      const Refusals expected = singly.admission.admit(batch, now);
-      const Refusals refusals = by_runs.admission.admit(batch, now, runs.all());
+      ASSERT_TRUE(by_runs.admission().can_admit(batch, now));
+      const Refusals expected = singly.admission().admit(batch, now);
+      const Refusals refusals = by_runs.admission().admit(batch, now, runs.all());
       ASSERT_EQ(refusals.offers, expected.offers);
       ASSERT_EQ(refusals.first, expected.first);
-      ASSERT_EQ(by_runs.verdicts, singly.verdicts);
+      ASSERT_EQ(by_runs.lines, singly.lines);
       ASSERT_EQ(by_runs.readings(), singly.readings());
       const LeaseProgress progress{
           .passed_below = 30 + 10 * post, .sealed_below = 10 + 10 * post, .promised_below = 10};
       for (Door* door : {&singly, &by_runs})
-        door->admission.spool.advance(*door->admission.spool.find(0), progress);
+        door->spool().advance(door->spool().leases_in(0).front(), progress);
     }
   }
   EXPECT_GT(run_count, 5000);

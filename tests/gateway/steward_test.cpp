@@ -1,57 +1,69 @@
-#include "gateway/admission/steward.h"
+#include "gateway/host/steward.h"
 
 #include <gtest/gtest.h>
 
-#include "campus/two_floors.h"
-#include "support/memory_spool_disk.h"
+#include "support/gateway_rig.h"
 
 namespace grove::gateway {
 namespace {
 
-Instant at(Micros steady) { return {steady, 1'800'000'000 * second + steady}; }
-
-TEST(Steward, SealingWaitsWhileAWriteIsStalledButNotWhileWritesFollowEachOther) {
-  testing::MemorySpoolDisk disk;
-  Admission admission({}, disk, std::make_shared<const Campus>(parse_campus(two_floors)), {}, at(0));
-  Steward steward;
-  Micros now = 0;
-  const auto run = [&](Micros length) {
-    for (const Micros end = now + length; now < end;) steward.review(admission, {}, at(now += second / 10));
-  };
-  for (int write = 0; write < 10; ++write) {
-    admission.spool.add_note({"input"});
-    admission.spool.begin_write();
-    run(write % 2 == 0 ? second / 2 : 2 * second);
-    admission.spool.end_write();
-    ASSERT_FALSE(admission.sealer.awaits_backlog(at(now)));
+struct StewardTest : ::testing::Test, GatewayRig {
+  Steward::Steps review(Steward::Brokers brokers = {}) { return steward.review(*host, brokers, now()); }
+  void run(Micros length) {
+    for (const Micros end = elapsed + length; elapsed < end; review()) elapsed += second / 10;
   }
-  admission.spool.add_note({"input"});
-  admission.spool.begin_write();
-  run(60 * second);
-  EXPECT_TRUE(admission.sealer.awaits_backlog(at(now)));
-  admission.spool.end_write();
-  run(Sealer::flush_patience);
-  EXPECT_FALSE(admission.sealer.awaits_backlog(at(now)));
+  void begin_write() {
+    spool().add_note({"input"});
+    spool().begin_write();
+  }
+  bool awaits_backlog() const { return admission().sealer.awaits_backlog(now()); }
 
-  admission.sealer.note_overdue(0, 0, at(now));
-  admission.spool.add_note({"input"});
-  admission.spool.begin_write();
+  Steward steward;
+};
+
+TEST_F(StewardTest, SealingWaitsWhileAWriteIsStalledButNotWhileWritesFollowEachOther) {
+  for (int count = 0; count < 10; ++count) {
+    begin_write();
+    run(count % 2 == 0 ? second / 2 : 2 * second);
+    spool().end_write();
+    ASSERT_FALSE(awaits_backlog());
+  }
+  begin_write();
+  run(60 * second);
+  EXPECT_TRUE(awaits_backlog());
+  spool().end_write();
+  run(Sealer::flush_patience);
+  EXPECT_FALSE(awaits_backlog());
+
+  admission().sealer.note_overdue(0, 0, now());
+  begin_write();
   run(9 * second);
-  EXPECT_TRUE(admission.sealer.awaits_backlog(at(now))) << "the rest of a backlog waits for this write";
+  EXPECT_TRUE(awaits_backlog()) << "the rest of a backlog waits for this write";
 }
 
-TEST(Steward, AGatewayThatHasHeardOfALeasesEndLeavesNoMarkForARestartToPresumeBy) {
-  testing::MemorySpoolDisk disk;
-  Admission admission({}, disk, std::make_shared<const Campus>(parse_campus(two_floors)), {}, at(0));
-  Steward steward;
-  for (const SegmentId segment : {0, 1}) admission.ownership.title(segment, 0).is_held = true;
-  admission.ownership.hear(0, Ownership::Answer::granted, 0);
-  admission.ownership.hear(1, Ownership::Answer::presumed, 0);
-  EXPECT_TRUE(steward.review(admission, {}, at(1)).mark_service);
-  admission.ownership.hear_witness({1}, 2, true);
-  const Steward::Steps steps = steward.review(admission, {}, at(3));
-  EXPECT_EQ(steward.phase(), Phase::serving);
-  EXPECT_TRUE(steps.erase_service_mark && !steps.mark_service);
+TEST_F(StewardTest, InputsRunOnlyWithSeatsAndBeginAnewInEachTerm) {
+  EXPECT_FALSE(review().start_inputs);
+  settle(0);
+  EXPECT_TRUE(review().start_inputs);
+  EXPECT_FALSE(review().start_inputs);
+  host->lead(std::move(spool()), now());
+  const Steward::Steps steps = review();
+  EXPECT_TRUE(steps.stop_inputs && steps.start_inputs);
+  host->step_down();
+  EXPECT_TRUE(review().stop_inputs);
+  EXPECT_FALSE(steward.runs_inputs());
+}
+
+TEST_F(StewardTest, AHandoverWaitsForASuccessorAndThenUntilTheBrokersAreLeft) {
+  settle(0);
+  review();
+  steward.ask_for_handover(true);
+  EXPECT_FALSE(review().leave_brokers);
+  testing::PlainJournal(collector, 2, 0).want(testing::sensor_range(0, 1)).tell();
+  exchange(0);
+  const Steward::Steps steps = review();
+  EXPECT_TRUE(steps.leave_brokers && !steps.hand_over);
+  EXPECT_TRUE(review({.all_are_left = true}).hand_over);
 }
 
 }  // namespace

@@ -3,13 +3,9 @@
 #include <map>
 #include <random>
 
-#include "campus/two_floors.h"
 #include "gateway/admission/thrift.h"
-#include "gateway/spool/spool.h"
-#include "model/campus/campus.h"
-#include "protocol/source/source_config.h"
 #include "protocol/wire/readings.h"
-#include "support/memory_spool_disk.h"
+#include "support/gateway_rig.h"
 
 namespace grove::gateway {
 namespace {
@@ -23,33 +19,21 @@ constexpr Round per_second = second / period;
 // By row, shift and position.
 using Rows = std::map<std::tuple<Round, Round, std::uint32_t>, std::uint64_t>;
 
-class WavesTest : public ::testing::Test {
- protected:
-  WavesTest() {
-    reopen();
-    LeaseTerms terms{0, 77, campus.segments[0].sensors};
-    terms.sensors_digest = source_config(campus, terms.sensors, 77).sensors_digest;
-    terms.clock.period = period;
-    terms.starts.resize(terms.sensors.size());
-    spool->set_terms(terms);
-  }
+struct WavesTest : ::testing::Test, GatewayRig {
+  WavesTest() : GatewayRig({}, two_floors_with(period), {.slack_bytes = 0}) { settle(0); }
 
-  void write() {
-    disk.write(spool->begin_write());
-    spool->end_write();
+  void reopen() {
+    write();
+    restart();
   }
-  void reopen(std::size_t slack_bytes = 1 << 20) {
-    if (spool) write();
-    spool.emplace(disk, campus, slack_bytes);
-  }
-  SpooledLease& lease() { return *spool->find(0); }
+  SpooledLease& lease() { return spool().leases_in(0).front(); }
   void pass(Round row, Round answered_below = 0) {
-    spool->advance(lease(), {.passed_below = row, .answered_below = answered_below});
+    spool().advance(lease(), {.passed_below = row, .answered = {answered_below}});
   }
   void flush(RoundRange rounds, std::uint32_t position = 0) {
     ASSERT_TRUE(
-        spool->add_run(lease(), position, rounds.first, std::vector<std::uint64_t>(rounds.size(), 7)));
-    spool->place(lease());
+        spool().add_run({&lease(), position}, rounds.first, std::vector<std::uint64_t>(rounds.size(), 7)));
+    spool().place(lease());
   }
   Rows rows() {
     Rows found;
@@ -66,10 +50,6 @@ class WavesTest : public ::testing::Test {
     return found;
   }
   Round end_row() { return lease().rows().end_before(no_round); }
-
-  const Campus campus = parse_campus(two_floors);
-  testing::MemorySpoolDisk disk;
-  std::optional<Spool> spool;
 };
 
 TEST(WaveLadder, EveryLatenessHasANearRungAndRelaysTakeThemAll) {
@@ -115,36 +95,27 @@ TEST_F(WavesTest, AThriftyFlushIsOneWaveEvenIfItComesInParts) {
 TEST_F(WavesTest, OnlyAFewReadingsOrThoseBeyondTheLadderAreSupplements) {
   pass(50'000);
   flush({45'000, 45'010});
-  EXPECT_EQ(lease().supplements().size(), 10);
+  EXPECT_EQ(lease().additions().size(), 10);
   flush({46'000, 47'000});
-  EXPECT_EQ(lease().supplements().size(), 10);
+  EXPECT_EQ(lease().additions().size(), 10);
   flush({0, 1000});
-  EXPECT_EQ(lease().supplements().size(), 1010);
-  EXPECT_EQ(spool->reading_count(), 2010);
+  EXPECT_EQ(lease().additions().size(), 1010);
+  EXPECT_EQ(spool().reading_count(), 2010);
 }
 
-TEST_F(WavesTest, ALeaseThatLeavesNeedsNoFarRow) {
+TEST_F(WavesTest, ALeaseThatEndsNeedsNoFarRow) {
   lease().set_thrifty(true);
   pass(1000);
   flush({0, 1000});
   pass(1100);
   LeaseTerms terms = lease().terms();
-  terms.leaving = true;
-  spool->set_terms(terms);
+  terms.lease.rows_end = 1100;
+  spool().set_terms(terms);
   const Rows before = rows();
-  EXPECT_LE(end_row(), 1100 + 4 * per_second) << "the rungs are 4 s apart here";
+  EXPECT_LE(end_row(), 1100);
   reopen();
   EXPECT_EQ(rows(), before);
-  EXPECT_EQ(before.size(), 1000);
-}
-
-TEST_F(WavesTest, ARestoredCollectorGetsNoWaveForARoundThatItHasClosed) {
-  pass(100);
-  flush({70, 100});
-  const std::vector<HeldReading> lost = spool->rewind(lease(), {.sealed_below = 90});
-  EXPECT_EQ(lost.size(), 20);
-  reopen();
-  EXPECT_EQ(lease().rows().oldest_late_round(), 90);
+  EXPECT_EQ(readings_of(lease()).size(), 1000);
 }
 
 TEST_F(WavesTest, EachCellIsInOneRowThatNeverChangesOnceItIsPassed) {
@@ -160,11 +131,11 @@ TEST_F(WavesTest, EachCellIsInOneRowThatNeverChangesOnceItIsPassed) {
     for (Round round = passed + 20 - random() % 300, left = random() % 100; left > 0;
          --left, round += 1 + random() % 2) {
       const std::uint64_t steps = random() % spread;
-      ASSERT_EQ(spool->add(lease(), {round, position, steps}), filled.emplace(round, position).second);
+      ASSERT_EQ(spool().add({&lease(), position}, round, steps), filled.emplace(round, position).second);
       if (filled.size() > unanswered.size() + answered) unanswered[{round, position}] = steps;
     }
-    spool->place(lease());
-    if (random() % 4 == 0) reopen(random() % 2 == 0 ? 0 : 1 << 20);
+    spool().place(lease());
+    if (random() % 4 == 0) reopen();
 
     std::map<std::pair<Round, std::uint32_t>, std::uint64_t> held;
     for (const auto& [place, steps] : rows()) {
@@ -173,23 +144,23 @@ TEST_F(WavesTest, EachCellIsInOneRowThatNeverChangesOnceItIsPassed) {
       ASSERT_TRUE(row >= passed || before.contains(place));
     }
     ASSERT_EQ(held, unanswered);
-    ASSERT_EQ(spool->reading_count(), unanswered.size());
+    ASSERT_EQ(spool().reading_count(), unanswered.size());
 
     passed += random() % 30;
-    const Round answered_below = std::max(lease().progress().answered_below, passed - random() % 50);
+    const Round answered_below = std::max(lease().progress().answered.row, passed - random() % 50);
     for (const auto& [place, steps] : rows()) {
       const auto [row, shift, sensor] = place;
       if (row < answered_below) answered += unanswered.erase({row - shift, sensor});
     }
     pass(passed, answered_below);
   }
-  EXPECT_THAT(lease().supplements(), IsEmpty());
+  EXPECT_THAT(lease().additions(), IsEmpty());
 }
 
 TEST_F(WavesTest, ARunStopsAtAFilledCellAndFirstEmptyFindsEachGap) {
   flush({0, 3000});
   flush({3001, 3100});
-  EXPECT_FALSE(spool->add_run(lease(), 0, 3000, std::vector<std::uint64_t>(2, 7)));
+  EXPECT_FALSE(spool().add_run({&lease(), 0}, 3000, std::vector<std::uint64_t>(2, 7)));
   EXPECT_EQ(lease().first_empty_round(5, 0), 3000);
   EXPECT_EQ(lease().first_empty_round(3001, 0), 3100);
   EXPECT_EQ(lease().first_empty_round(5, 1), 5);

@@ -54,8 +54,9 @@ TEST(Cohorts, OnlyAChangeOfLeasesLooksAtSensorsAndOnlyAtThoseNearIt) {
                                ++looks;
                                return frontiers.are_alike(one, other);
                              },
-                             [](SensorId) { return std::nullopt; }};
+                             [](SensorId) { return Completeness::Stake{}; }};
   Cohorts cohorts;
+  cohorts.completeness().set_series_count(1);
   cohorts.update(frontiers, rules);
 
   looks = 0;

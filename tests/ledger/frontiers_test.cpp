@@ -135,7 +135,7 @@ class Comparison {
     frontiers_.save(out);
     ByteReader in(bytes);
     frontiers_ = {};
-    frontiers_.load(in, 2);
+    frontiers_.load(in);
   }
 
   std::array<PlainSensor, sensor_count> plain_;

@@ -60,7 +60,7 @@ TEST_F(StintsTest, TheLedgerKnowsWhichRunPassedEachRound) {
   ByteWriter out(checkpoint);
   ledger.save(out);
   ByteReader in(checkpoint);
-  ledger.load(in, checkpoint_format_version);
+  ledger.load(in);
   EXPECT_THAT(runs_told_to(8), ElementsAre(7, 7, 8, 7, 8, 7));
 }
 

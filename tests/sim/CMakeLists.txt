@@ -19,7 +19,7 @@ function(change_line name file right wrong)
     set(code "${planted}")
     string(REPLACE "${ARGV${right_at}}" "${ARGV${wrong_at}}" planted "${code}")
     if(planted STREQUAL code)
-      message(WARNING "Cannot plant ${name}: ${file} no longer holds `${ARGV${right_at}}`")
+      message(FATAL_ERROR "Cannot plant ${name}: ${file} no longer holds `${ARGV${right_at}}`")
     endif()
   endforeach()
   file(CONFIGURE OUTPUT ${name}.cpp CONTENT "${planted}" @ONLY)
@@ -83,11 +83,11 @@ plant_bug(early_finality protocol/ledger/frontiers.cpp
           "lowest == no_round ? taken_end_ : lowest" "taken_end_"
           "a round is final before an expected sensor has spoken")
 plant_bug(unsealed_round_sent protocol/source/supplement_queue.cpp
-          "seal.trails && seal.below >= last_plain_seal_ ?" "true ?"
+          "if (seal.trails && seal.below >= last_plain_seal_)" "if (true)"
           "no progress|a supplement is refused")
 plant_bug(far_reading_forgotten protocol/ledger/strays.cpp
           "add_within(taken_[sensor], rounds_, rounds);" ""
           "a sensor counts twice|two readings are saved for one cell")
 plant_bug(never_brought_back protocol/ledger/leases.cpp
-          "if (has_strayed(id)) {" "if (false) {"
+          "if (!is_astray(sensor, context)) return" "return"
           "a sensor is locked out of the present")

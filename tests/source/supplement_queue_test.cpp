@@ -5,53 +5,53 @@
 namespace grove {
 namespace {
 
+const std::array<SourceSensor, 2> sensors{{{.id = 40}, {.id = 41}}};
+
 // What the relay reads of the queue's next message, which the log then takes.
 LateReadings deliver(SupplementQueue& queue) {
   Bytes bytes;
   ByteWriter out(bytes);
-  encode(out, queue.next_message(1000, 0).value());
+  encode(out, queue.next_message(1000, sensors, 0).value());
   ByteReader in(bytes);
   auto message = decoded<LateReadings>(in);
-  queue.on_state({.supplements = message.first + message.readings.size() + message.withdrawn.size()}, 0);
+  queue.on_state(
+      {message.seal, message.first + message.of_gateway.value_or(LateReadings::OfGateway{}).numbers}, true,
+      0);
   queue.take_saved();
   return message;
 }
 
-TEST(SupplementQueue, ACellThatIsAmendedTwiceTakesAMessageEachTime) {
+TEST(SupplementQueue, EachKindOfAdditionTakesANumber) {
   SupplementQueue queue({});
-  queue.add({5, 0, 1});
-  for (const std::uint64_t former : {1, 2}) {
-    queue.add({5, 0, former, LateReading::Kind::withdrawal});
-    queue.add({5, 0, former + 1});
-  }
-  EXPECT_TRUE(deliver(queue).withdrawn.empty());
-  for (const std::uint64_t former : {1, 2}) {
-    const LateReadings message = deliver(queue);
-    EXPECT_EQ(message.withdrawn.at(0).steps, former);
-    EXPECT_EQ(message.readings.at(0).steps, former + 1);
-  }
+  queue.add(Addition::reading(5, 0, 1));
+  queue.add({{5, 9}, 7, 1, Addition::Kind::repeat});
+  queue.add({{5, 6}, 7, 1, Addition::Kind::receipt});
+  const LateReadings message = deliver(queue);
+  EXPECT_EQ(message.readings.size(), 1);
+  EXPECT_THAT(message.of_gateway.value().repeats, ::testing::ElementsAre(Repeat{41, {5, 9}, 7}));
+  EXPECT_EQ(message.of_gateway.value().numbers, 3);
   EXPECT_TRUE(queue.empty());
 }
 
-TEST(SupplementQueue, AWithdrawalTravelsWithItsReplacement) {
+TEST(SupplementQueue, NoSealOvertakesAnEarlierAddition) {
   SupplementQueue queue({});
-  queue.add({0, 1, 7, LateReading::Kind::withdrawal});
-  for (Round round = 1; round < 900; ++round) {
-    queue.add({round, 0, 1, LateReading::Kind::withdrawal});
-    queue.add({round, 0, 2});
-  }
-  for (std::size_t lone = 1; !queue.empty(); lone = 0) {
+  for (Round round = 900; round > 0; --round) queue.add(Addition::reading(round, 0, 1));
+  queue.seal(950);
+  for (Round sealed_below = 0; !queue.empty();) {
     const LateReadings message = deliver(queue);
-    EXPECT_EQ(message.withdrawn.size(), message.readings.size() + lone);
+    EXPECT_GE(message.readings.at(0).round, std::exchange(sealed_below, message.seal.below));
   }
+  EXPECT_EQ(queue.committed().seal.below, 950);
 }
 
-TEST(SupplementQueue, ARepeatThatIsSentAgainFollowsItsWithdrawal) {
-  SupplementQueue queue({});
-  queue.add({5, 0, 7, LateReading::Kind::withdrawal});
-  queue.add({5, 0, 7, LateReading::Kind::provisional});
-  EXPECT_TRUE(deliver(queue).provisional.empty());
-  EXPECT_EQ(deliver(queue).provisional.size(), 1);
+TEST(SupplementQueue, TellsALogThatLacksWhatTheJournalHasForgotten) {
+  SupplementQueue queue({.first_supplement = 10});
+  queue.on_state({.supplements = 4}, false, 0);
+  queue.add(Addition::reading(5, 0, 1));
+  const LateReadings message = deliver(queue);
+  EXPECT_EQ(message.first, 4);
+  EXPECT_TRUE(message.of_gateway.value().has_gap);
+  EXPECT_EQ(queue.committed().supplements, 11);
 }
 
 }  // namespace

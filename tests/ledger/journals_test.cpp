@@ -1,0 +1,99 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/ledger_rig.h"
+
+namespace grove {
+namespace {
+
+using ::testing::ElementsAre;
+using testing::PlainJournal;
+using testing::sensor_range;
+
+// Host a is the primary of journal 1, of the gateway "east", whose sensors have the digest 1.
+struct JournalsTest : ::testing::Test, testing::LedgerRig {
+  JournalsTest() {
+    primary.is_primary = true;
+    primary.roster.wanted = {"a"};
+    primary.roster.roster = send(primary).roster.value().roster;
+    primary.roster.wanted.clear();
+  }
+
+  HostAnswer send(const HostReport& report, SegmentId segment = 1) {
+    return std::get<HostAnswer>(std::get<GatewayAnswer>(commit(GatewayReport{segment, report})).content);
+  }
+  JournalId journal_for(const std::string& gateway, std::uint64_t digest, SegmentId segment = 1) {
+    const Bytes before = checkpoint();
+    const JournalId journal = send({0, 7, gateway, digest, {"b"}}, segment).journal;
+    load(before);
+    return journal;
+  }
+  std::vector<std::string> hosts() const {
+    std::vector<std::string> names;
+    for (const journal::HostEntry& host : ledger.journals().all().at(1).hosts) names.push_back(host.name);
+    return names;
+  }
+
+  PlainJournal journal{*this, 1, 1};
+  HostReport primary{1, 9, "east", 1, {"a"}};
+};
+
+TEST_F(JournalsTest, ANewHostJoinsOneOfItsSegmentWithItsNameOrItsSensors) {
+  journal.serve(1, sensor_range(4, 6));
+  pass(3600 * second);
+  EXPECT_EQ(journal_for("east", 2), 1);
+  EXPECT_EQ(journal_for("west", 1), 1);
+  EXPECT_EQ(journal_for("west", 2), 7);
+  EXPECT_EQ(journal_for("east", 1, 0), 7);
+}
+
+TEST_F(JournalsTest, OneWithoutSeatsIsJoinedOnlyWhileItIsYoung) {
+  EXPECT_EQ(journal_for("east", 1), 1);
+  pass(10 * second);
+  EXPECT_EQ(journal_for("east", 1), 7);
+}
+
+TEST_F(JournalsTest, AHostLeavesARetiredOneOnlyOnceNothingDependsOnItsCopy) {
+  journal.serve(1, sensor_range(4, 6));
+  commit(Expire{sensor_range(4, 6), true});
+  EXPECT_EQ(journal_for("east", 1), 7);
+  EXPECT_TRUE(send(primary).is_retired);
+  primary.is_free = true;
+  EXPECT_EQ(send(primary).journal, 9);
+}
+
+TEST_F(JournalsTest, AnUnknownOneIsOfAnotherLogUnlessThisOneWasRestored) {
+  const HostReport stranger{5, 7, "west", 2, {"b"}};
+  EXPECT_EQ(send(stranger).journal, 0);
+  restore(checkpoint());
+  EXPECT_EQ(send(stranger).journal, 5);
+}
+
+TEST_F(JournalsTest, OnlyAReportWithNewsNeedsAnEntry) {
+  primary.roster.committed.index = 99;
+  EXPECT_TRUE(ledger.peek({1, primary}, now));
+  primary.host.address = "elsewhere:1";
+  EXPECT_FALSE(ledger.peek({1, primary}, now));
+}
+
+TEST_F(JournalsTest, TheListOfHostsIsBoundedAndNeverLosesAMember) {
+  for (char name = 'b'; name <= 'z'; ++name) send({1, 7, "east", 1, {{name}}});
+  EXPECT_THAT(hosts(), ElementsAre("a", "t", "u", "v", "w", "x", "y", "z"));
+  primary.gone = {"a", "t", "u", "v", "w", "x", "y"};
+  send(primary);
+  EXPECT_THAT(hosts(), ElementsAre("a", "z"));
+  EXPECT_EQ(send({1, 7, "east", 1, {std::string(max_report_text_bytes + 1, 'x')}}).journal, 0);
+}
+
+TEST_F(JournalsTest, ACopyThatAPersonHasGivenUpDeliversNothing) {
+  journal.serve(1, sensor_range(4, 6));
+  EXPECT_FALSE(std::get<bool>(commit(KeepCopy{1, "nobody"})));
+  EXPECT_TRUE(std::get<bool>(commit(KeepCopy{1, "a"})));
+  EXPECT_FALSE(journal.tell().is_taken);
+  EXPECT_EQ(journal.attach(1).grant.state, LeaseState::held);
+  journal.told.pass.roster = send(primary).roster.value().roster.revision;
+  EXPECT_EQ(journal.attach(1).grant.state, LeaseState::active);
+}
+
+}  // namespace
+}  // namespace grove

@@ -1,0 +1,131 @@
+#pragma once
+
+#include "base/assert.h"
+#include "campus/two_floors.h"
+#include "gateway/host/scribe.h"
+#include "sim_journal/memory_disk.h"
+#include "support/ledger_rig.h"
+
+namespace grove::gateway {
+
+inline Campus two_floors_with(Micros round_period) {
+  Campus campus = parse_campus(two_floors);
+  campus.round_period = round_period;
+  return campus;
+}
+
+// What a lease has yet to deliver, by round, position and steps.
+using CargoCells = std::multiset<std::tuple<Round, std::uint32_t, std::uint64_t>>;
+inline CargoCells readings_of(const SpooledLease& lease) {
+  CargoCells found;
+  lease.rows().for_each({0, no_round}, [&](const RowStore::Slice& slice) {
+    slice.for_each([&](Round row, std::uint64_t steps) {
+      found.emplace(row - slice.strip.shift, slice.strip.position, steps);
+    });
+  });
+  for (const Addition& each : lease.additions()) {
+    if (each.is_reading()) found.emplace(each.rounds.first, each.position, each.steps);
+  }
+  return found;
+}
+
+struct MemoryHostDisk final : HostDisk {
+  void save(const HostRecord& next) override { record = next; }
+  journal::JournalDisk& copy() override { return journal; }
+  void keep(const UndeliveredReadings& readings, const Campus& /*campus*/) override {
+    readings.for_each([&](const Undelivered& reading) { undelivered.push_back(reading); });
+  }
+
+  HostRecord record{"host"};
+  sim::MemoryDisk journal;
+  std::vector<Undelivered> undelivered;
+};
+
+// A journal's only host, which wants all sensors, and a real ledger. The test takes the uplinks' place.
+class GatewayRig {
+ public:
+  explicit GatewayRig(IntakeSettings intake = {}, const Campus& campus = two_floors_with(second),
+                      JournalLimits limits = {})
+      : collector(std::make_shared<const Campus>(campus)), intake_(std::move(intake)), limits_(limits) {
+    restart();
+  }
+
+  Instant now() const { return {elapsed, collector.ledger.clock().origin_unix + elapsed}; }
+  Admission& admission() const { return host->admission(); }
+  Spool& spool() const { return admission().spool; }
+
+  void restart() {
+    const auto ignore = [](auto&&...) {};
+    host = std::make_unique<Host>(
+        HostSettings{"gateway", {{"*"}}, intake_}, disk.record, collector.ledger.campus(), never,
+        Surroundings{[this] { return ++last_random_; }, ignore,
+                     [this](std::string_view text) { lines += text; }, ignore, ignore, ignore},
+        now());
+    scribe_ = std::make_unique<Scribe>(disk.record, ++last_random_, limits_, transport_, disk, ignore);
+    write();
+  }
+
+  // Commits all changes, and reads any cargo that the spool lacks.
+  void write() {
+    for (int turn = 0; turn == 0 || !host->leads() || spool().writes_needed() > spool().writes_ended() ||
+                       spool().lacks_cargo();
+         ++turn) {
+      GROVE_ASSERT(turn < 1000);
+      answer_host();
+      scribe_->exchange(*host, now());
+      scribe_->work(scribe_time_ += 100 * millisecond);
+      scribe_->exchange(*host, now());
+    }
+  }
+  void answer_host() {
+    host->review(now());
+    if (const auto question = host->membership.question())
+      host->hear(question->number, ask({0, question->report}), now());
+  }
+  // One report of seats, and its answer.
+  void exchange(SegmentId segment) {
+    write();
+    SeatReport report = admission().seats.report(segment).value();
+    report.journal = disk.record.journal;
+    report.pass.roster = host->role().roster;
+    host->hear_seats(segment, ask({segment, std::move(report)}), now());
+  }
+  // Returns the segment's newest lease.
+  SpooledLease& settle(SegmentId segment) {
+    for (int count = 0; count < 3; ++count) exchange(segment);
+    return spool().leases_in(segment).back();
+  }
+
+  // The refusal given on the spot, or "".
+  std::string offer(std::string_view sensor, Micros time_s, Sender sender = Sender::hears_refusals) {
+    const SensorTable table(*host->campus(), host->settings.choice.in(*host->campus()));
+    Batch batch(table, now().unix_time);
+    batch.add({sensor, "value", "1", now().unix_time - elapsed + time_s * second});
+    lines.clear();
+    last_refusals = admission().admit(batch, now(), {}, sender);
+    const std::size_t start = lines.find("refused:");
+    return lines.empty() ? "" : lines.substr(start + 8, lines.find('"', start) - start - 8);
+  }
+
+  Micros elapsed = 100 * second;
+  testing::LedgerRig collector;
+  MemoryHostDisk disk;
+  std::string lines;
+  Refusals last_refusals;
+  std::unique_ptr<Host> host;
+
+ private:
+  GatewayAnswer ask(const GatewayReport& report) {
+    collector.now = now().unix_time;
+    return std::get<GatewayAnswer>(collector.commit(report));
+  }
+
+  IntakeSettings intake_;
+  JournalLimits limits_;
+  testing::RecordingTransport transport_;
+  std::unique_ptr<Scribe> scribe_;
+  Micros scribe_time_ = 0;  // It runs ahead, so that a test's own time stands still during a write.
+  std::uint64_t last_random_ = 1000;
+};
+
+}  // namespace grove::gateway
