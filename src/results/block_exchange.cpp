@@ -29,6 +29,7 @@ void BlockExchange::on_message(store::PeerId peer, ByteView bytes) try {
 
 void BlockExchange::set_standing(PeerStanding standing) {
   const std::lock_guard lock(mutex_);
+  if (standing != standing_) taking_.wake();
   standing_ = std::move(standing);
 }
 

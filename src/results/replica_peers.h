@@ -18,6 +18,8 @@ struct PeerStanding {
   std::vector<std::uint32_t> connected;  // The one that is best asked comes first.
   bool has_leader = false;
   bool is_in_step = false;  // Its log has proved to be the leader's.
+
+  bool operator==(const PeerStanding&) const = default;
 };
 
 }  // namespace grove

@@ -1,11 +1,8 @@
 #include "store/partial_cells.h"
 
-#include "base/assert.h"
-
 namespace grove::store {
 
 void add_partial(Batch& batch, const Partial& partial) {
-  GROVE_ASSERT(!partial.is_withdrawn);
   auto extremes = partial.extremes.begin();
   const std::uint32_t* counts = partial.band_counts.data();
   std::vector<std::uint64_t> bands;

@@ -5,7 +5,7 @@
 
 namespace grove::store {
 
-// Adds the records and extremes of a partial that is not withdrawn. Its waves are partials of their own.
+// Adds the records and extremes of a partial. Its waves are partials of their own.
 void add_partial(Batch& batch, const Partial& partial);
 
 }  // namespace grove::store

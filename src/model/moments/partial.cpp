@@ -32,7 +32,6 @@ Partial slice(const Partial& partial, RoundRange rounds) {
                .silent = partial.silent,
                .names_all = partial.names_all,
                .shift = partial.shift};
-  part.is_withdrawn = partial.is_withdrawn;
   const auto first = static_cast<std::uint32_t>(rounds.first - partial.rounds.first);
   const std::uint32_t end = first + part.round_count();
   for (const Skip& skip : partial.skips) {

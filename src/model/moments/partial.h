@@ -41,7 +41,6 @@ struct Partial {
   std::vector<Extremes> extremes;
   // For each series that has bands, each round and then each band. A record's add up to its count.
   std::vector<std::uint32_t> band_counts;
-  bool is_withdrawn = false;  // Its readings leave the results again. Only a supplement can say so.
 
   // In increasing order of shift. Each has wave_rounds(), and this cover narrowed to the series in which it
   // has readings. It names no skips and has no waves.

@@ -41,8 +41,6 @@ class CollectorHost {
   virtual bool can_apply() const { return true; }
   // Runs it off the loop, and later has it take its plan on the loop. Never asked for two of a kind at once.
   virtual void start_planning(PlanJob job) = 0;
-  // Those of these rounds in which a reading may be saved.
-  virtual RoundSet occupied(RoundRange rounds) { return RoundSet(rounds); }
   virtual Micros unix_time() = 0;
   // How far that has lately leapt ahead of the steady clock.
   virtual Micros unsettled_leap() { return 0; }
