@@ -1,29 +1,33 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "io/deploy/deployment.h"
 #include "io/deploy/settings.h"
 #include "io/process/upgrade.h"
 
 namespace grove::cli {
 namespace {
 
+namespace fs = std::filesystem;
+
 struct Options {
   std::string dir;
+  std::vector<std::string> spools;
   std::vector<std::string> backups;
 };
 
-void upgrade_replicas(const std::filesystem::path& folder) {
-  if (!exists(folder)) return;
-  for (const std::filesystem::path& replica : std::filesystem::directory_iterator(folder)) {
+std::vector<fs::path> contents_of(const fs::path& folder) {
+  return exists(folder) ? std::vector<fs::path>(fs::directory_iterator(folder), {}) : std::vector<fs::path>();
+}
+
+void upgrade(const Options& options) {
+  const fs::path dir = options.dir;
+  for (const fs::path& replica : contents_of(dir / "replicas")) {
     if (!exists(replica / "settings.json")) continue;
     const ReplicaSettings settings = read_replica_settings(replica / "settings.json");
     upgrade_replica(settings.data_dir, settings.count > 1);
   }
-}
-
-void upgrade(const Options& options) {
-  upgrade_replicas(Deployment(options.dir).dir() / "replicas");
+  for (const fs::path& spool : contents_of(dir / "gateways")) upgrade_spool(spool, dir);
+  for (const std::string& spool : options.spools) upgrade_spool(spool, dir);
   for (const std::string& backup : options.backups) upgrade_replica(backup, false);
   fmt::print("Nothing is left to convert.\n");
 }
@@ -34,6 +38,8 @@ const Command upgrade_command([](CLI::App& grove) {
       grove.add_subcommand("upgrade", "Convert what an earlier release stored on this machine");
   command->add_option("--dir", options->dir, "A deployment's directory")
       ->required()
+      ->check(CLI::ExistingDirectory);
+  command->add_option("--spool", options->spools, "A gateway's spool that is not in DIR/gateways")
       ->check(CLI::ExistingDirectory);
   command->add_option("--backup", options->backups, "A backup to convert in place")
       ->check(CLI::ExistingDirectory);

@@ -1,5 +1,5 @@
 find_package(spdlog REQUIRED)
-grove_module(upgrade grove_collector grove_old_log grove_old_spool grove_process grove_storage grove_store
+grove_module(upgrade grove_collector grove_gateway grove_old_log grove_old_spool grove_process grove_storage grove_store
              spdlog::spdlog)
 
 add_executable(grove-upgrade main.cpp)

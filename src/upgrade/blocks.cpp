@@ -28,6 +28,11 @@ class BlockWriter {
     store_.expire(horizon);
   }
 
+  RoundSet occupied(RoundRange rounds) const {
+    constexpr std::size_t most_ranges = 1 << 16;
+    return store_.snapshot().occupied(rounds, most_ranges);
+  }
+
  private:
   // Nobody waits for a tail, so it need not be flushed as often as a replica's.
   static store::Tuning tuning() { return {.tail_period = store::day}; }
@@ -116,6 +121,7 @@ void write_blocks(const std::filesystem::path& data_dir, const OldLog& log, LogS
                                      : write_archive(old::Archive(data_dir), log, survey, blocks);
   write_entries(log, survey.cells, horizon.rounds, blocks);
   blocks.finish(horizon);
+  survey.end.ledger.conclude(std::bind_front(&BlockWriter::occupied, &blocks));
 }
 
 }  // namespace grove::upgrade

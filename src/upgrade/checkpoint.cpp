@@ -1,15 +1,98 @@
 #include "upgrade/checkpoint.h"
 
-namespace grove::upgrade {
+#include "protocol/collector/collector.h"
 
-Bytes first_checkpoint(const LogSurvey& survey) {
+namespace grove::upgrade {
+namespace {
+
+// The parts of the ledger have no other way in than their stored form.
+template <class Part, class... More>
+Part loaded(const std::function<void(ByteWriter&)>& save, const More&... more) {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.number(old::checkpoint_format_version);
-  survey.end.ledger.save(out);
-  survey.end.reader.save(out);
-  survey.activity.save(out);
-  return bytes;
+  save(out);
+  ByteReader in(bytes);
+  Part part;
+  if constexpr (HasFields<Part>) {
+    decode(in, part);
+  } else {
+    part.load(in, more...);
+  }
+  GROVE_ASSERT(in.done());
+  return part;
+}
+
+template <class Part, class... Fields>
+Part with_fields(const Fields&... fields) {
+  return loaded<Part>([&](ByteWriter& out) { encode_all(out, fields...); });
+}
+
+Lease converted(const old::Lease& former, const old::Ledger& ledger) {
+  Lease lease{.token = former.token,
+              .incarnation = former.incarnation,
+              .segment = former.segment,
+              .sensors = former.sensors,
+              .first_starter = former.first_starter,
+              .late = former.late,
+              .state = static_cast<LeaseState>(former.state),
+              .end_frontier = former.end_frontier,
+              .changed_unix = former.changed_unix,
+              .reported = former.reported,
+              .is_end_known = former.is_end_known,
+              .stints = with_fields<Stints>(former.stints),
+              .binding = former.binding,
+              .seal = with_fields<Seal>(former.seal),
+              .supplements = former.supplements};
+  for (const old::LeaseRun& run : former.runs)
+    lease.runs.push_back({run.count, run.series, run.steps, run.start, run.has_extremes, run.taken});
+  // That tells it from a binding sender's.
+  if (former.binds() && former.is_gateways && !former.seal.trails)
+    lease.seal = {ledger.closed_below(former), true, former.seal.lateness};
+  return lease;
+}
+
+void save_leases(const old::Ledger& ledger, ByteWriter& out) {
+  const old::Leases& leases = ledger.leases();
+  std::vector<Lease> all;
+  for (const old::Leases::ByToken* const some : {&leases.active(), &leases.ended()}) {
+    for (const auto& [token, lease] : *some) all.push_back(converted(lease, ledger));
+  }
+  encode_all(out, all, leases.last_holders(), leases.last_incarnation());
+}
+
+RollCall converted(const old::RollCall& former) {
+  RollCall roll_call(former.history());
+  if (former.is_open() || former.holds_rounds()) roll_call.begin(former.history(), former.began_unix());
+  roll_call.hold_rounds(former.held_present());
+  if (former.awaits_edit()) roll_call.await_edit(former.held_present());
+  return roll_call;
+}
+
+Ledger converted(const old::Ledger& former) {
+  Ledger::Parts parts{.campus = former.campus(),
+                      .effective_rounds = former.effective_rounds(),
+                      .clock = former.clock(),
+                      .founded_unix = former.founded_unix(),
+                      .plan = {former.plan(), former.link_rates()},
+                      .credible_round = former.credible_round(),
+                      .readings_end = former.readings_end(),
+                      .roll_call = converted(former.roll_call())};
+  const old::Strays& strays = former.strays();
+  parts.strays = with_fields<Strays>(strays.rounds(), strays.taken(), strays.doubted_leaps());
+  parts.frontiers = loaded<Frontiers>([&](ByteWriter& out) { former.frontiers().save(out); });
+  parts.leases = loaded<Leases>(std::bind_front(save_leases, std::cref(former)), parts.frontiers);
+  const auto save_stand_ins = [&](ByteWriter& out) {
+    const std::map<SensorId, Round> open_seats;
+    encode_all(out, former.stand_ins().rounds(), former.stand_ins().going_on(), open_seats);
+  };
+  parts.stand_ins = loaded<StandIns>(save_stand_ins, parts.frontiers.size());
+  return Ledger(std::move(parts));
+}
+
+}  // namespace
+
+Bytes first_checkpoint(const old::Ledger& ledger, const Activity& activity) {
+  return Collector::checkpoint_of(converted(ledger), activity);
 }
 
 }  // namespace grove::upgrade

@@ -5,6 +5,6 @@
 namespace grove::upgrade {
 
 // The collector's state at the end of an old log, as replicas store it now.
-Bytes first_checkpoint(const LogSurvey& survey);
+Bytes first_checkpoint(const old::Ledger& ledger, const Activity& activity);
 
 }  // namespace grove::upgrade

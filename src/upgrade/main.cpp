@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "io/net/event_loop.h"
 #include "upgrade/replica.h"
+#include "upgrade/spool.h"
 
 namespace {
 
@@ -38,16 +39,19 @@ int main(int argc, char** argv) try {
   CLI::App app("Converts one folder that an earlier release stored. `grove upgrade` runs it for you.",
                "grove-upgrade");
   std::string folder;
+  std::string spool_of;
   bool has_peers = false;
-  app.add_option("FOLDER", folder, "A replica's data directory, or a backup")
+  app.add_option("FOLDER", folder, "A replica's data directory, a backup or a spool")
       ->required()
       ->check(CLI::ExistingDirectory);
   app.add_flag("--has-peers", has_peers, "Other replicas have the log too, so a damaged end may be cut off");
+  app.add_option("--spool-of", spool_of, "It is a gateway's spool, of the deployment in this directory");
   app.set_version_flag("--version", "grove-upgrade " GROVE_VERSION);
   app.footer("Example:\n  grove-upgrade /var/backups/grove");
   CLI11_PARSE(app, argc, argv);
   prepare_process(folder);
-  grove::upgrade::convert_replica(folder, has_peers);
+  spool_of.empty() ? grove::upgrade::convert_replica(folder, has_peers)
+                   : grove::upgrade::convert_spool(folder, spool_of);
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "grove-upgrade: %s\n", error.what());

@@ -35,7 +35,7 @@ void convert_log(const fs::path& data_dir, DiskLog& disk) {
     LogSurvey survey(log);
     require_format(survey.end.ledger.campus() != nullptr, "its log has no campus");
     write_blocks(data_dir, log, survey, draft / "blocks");
-    write_log(draft, disk.term(), {log.last(), first_checkpoint(survey)});
+    write_log(draft, disk.term(), {log.last(), first_checkpoint(survey.end.ledger, survey.activity)});
   });
   spdlog::info("Converted {}", data_dir.string());
 }

@@ -1,4 +1,5 @@
 """The conversion of a site that release 0.7.0 left in the middle of its work: see busy_sample.py."""
+import csv
 import fcntl
 import itertools
 import json
@@ -6,13 +7,15 @@ import os
 import shutil
 import subprocess
 import tempfile
+from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from busy_sample import final_answers
+from busy_sample import HOLD_ROUNDS, final_answers
 from conftest import Clusters
+from gateway_harness import HTTP, QUICK, Gateway, final_below, now_ms, round_at
 from harness import GROVE, Cluster, Json, grove, wait_until
 
 
@@ -82,27 +85,32 @@ def test_rounds_minutes_and_missing_sensors_stay_as_they_were(sample: Sample) ->
 
 
 @pytest.mark.parametrize("call", ["fdatasync", "rename", "unlinkat"])
-def test_a_kill_at_any_step_changes_nothing(sample: Sample, tmp_path: Path, call: str) -> None:
-    converter, folder = GROVE.with_name("grove-upgrade"), tmp_path / "killed"
-    subprocess.run([converter, shutil.copytree(sample.folder / "replica", tmp_path / "whole")], check=True)
+@pytest.mark.parametrize("kind", ["replica", "spool"])
+def test_a_kill_at_any_step_changes_nothing(sample: Sample, tmp_path: Path, kind: str, call: str) -> None:
+    options = ["--spool-of", str(sample.folder)] if kind == "spool" else []
+    converter, folder = [str(GROVE.with_name("grove-upgrade")), *options], tmp_path / "killed"
+    subprocess.run([*converter, shutil.copytree(sample.folder / kind, tmp_path / "whole")], check=True)
     for step in itertools.count(1):
-        shutil.copytree(sample.folder / "replica", folder)
+        shutil.copytree(sample.folder / kind, folder)
         kill = ["strace", "-o", os.devnull, "-e", f"inject={call}:signal=KILL:when={step}"]
-        if subprocess.run([*kill, converter, folder]).returncode == 0:
+        if subprocess.run([*kill, *converter, folder]).returncode == 0:
             break
-        grove("upgrade", "--dir", tmp_path, "--backup", folder)
+        grove("upgrade", "--dir", sample.folder, "--spool" if options else "--backup", folder)
         assert files_of(folder) == files_of(tmp_path / "whole"), step
         shutil.rmtree(folder)
     assert step > 3
 
 
-def test_a_folder_in_use_is_refused(sample: Sample) -> None:
-    site = sample.stopped_lab("replica")
-    with (site.dir / "data/collector-1/lock").open() as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        refusal = site.run("upgrade", check=False)
-    assert refusal.returncode == 1 and "another process is using" in refusal.stderr
-    assert files_of(site.dir / "data/collector-1") == files_of(sample.folder / "replica")
+@pytest.mark.parametrize("option, kind, lock_name",
+                         [("--backup", "replica", "lock"), ("--spool", "spool", "")])
+def test_a_folder_in_use_is_refused(sample: Sample, option: str, kind: str, lock_name: str) -> None:
+    before = files_of(sample.folder)
+    lock = os.open(sample.folder / kind / lock_name, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    refusal = grove("upgrade", "--dir", sample.folder, option, sample.folder / kind, check=False)
+    os.close(lock)
+    assert refusal.returncode == 1 and " is using " in refusal.stderr
+    assert files_of(sample.folder) == before
 
 
 @pytest.mark.parametrize("trouble", ["log/*.log", "archive.sqlite", "no room"])
@@ -141,3 +149,37 @@ def test_a_late_replica_gives_up_what_was_never_committed(sample: Sample) -> Non
     site.fault("start", "collector-4")
     assert results_of(site.api_urls()[3]) == agreed
     sample.check_answers(site)
+
+
+def with_repeats(values: dict[int, int]) -> dict[int, int]:
+    return {number: values[first] for first in sorted(values) for number in range(first, first + HOLD_ROUNDS)}
+
+
+def test_each_reading_of_a_spool_counts_once(sample: Sample, cleanup: ExitStack) -> None:
+    site, spool = sample.stopped_lab("replica"), sample.folder / "spool"
+    site.up()
+    gateway = Gateway(cleanup, site, *HTTP, *QUICK, "--spool", spool, "--moved-spool", segment="bus2")
+    now = now_ms()
+    assert gateway.write(f"air,sensor=prompt value=77 {now}") == 204
+    wait_until(lambda: final_below(site) > round_at(site, now), "final rounds")
+
+    said: dict[str, dict[int, int]] = defaultdict(dict, prompt={round_at(site, now): 77})
+    for sensor, number, value in sample.then["acknowledged"]:
+        said[sensor][number] = value
+    counted: dict[str, dict[int, float]] = defaultdict(dict)
+    for row in site.results("--from", sample.kept.start):
+        if row["count"] and row["group"]["floor"] != "1":
+            assert row["count"] == 1 and row.get("max") in (None, row["sum"])
+            counted[row["group"]["floor"]][row["round"]] = float(row["sum"])
+    counted["mover"] = counted.pop("old") | counted.pop("new")
+    wanted = {sensor: with_repeats(values) if "held" in sensor else values for sensor, values in said.items()}
+
+    # The repeats that the old log has stand, and a value that came late for one is kept for a person.
+    for row in sample.then["open"]:
+        if row["count"] and "held" in row["group"]["floor"]:
+            wanted[row["group"]["floor"]][row["round"]] = int(float(row["sum"]))
+    assert counted == wanted
+    kept = [row for file in spool.glob("undelivered.csv") for row in csv.DictReader(file.read_text().split())]
+    assert {(row["sensor"], int(row["round"])) for row in kept} == {
+        (sensor, number) for sensor in said for number, value in said[sensor].items()
+        if counted[sensor][number] != value}

@@ -26,6 +26,7 @@
 #include "io/keys/site_token.h"
 #include "io/net/line_printer.h"
 #include "io/process/error_log.h"
+#include "io/process/upgrade.h"
 
 namespace grove::gateway {
 namespace {
@@ -448,6 +449,7 @@ void Gateway::log_summary() {
 
 void run_gateway(const GatewaySettings& settings) try {
   raise_descriptor_limit();
+  upgrade_spool(settings.spool_folder, settings.deployment);
   Gateway(settings).run();
 } catch (const MalformedInput& error) {
   throw UserError(fmt::format("the spool {} is damaged: {}", settings.spool_folder.string(), error.what()));

@@ -73,9 +73,6 @@ SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, const journal::
     : folder_(fs::absolute(folder)), lock_(locked(folder_)), record_{new_name} {
   refuse_copy(folder_, was_moved);
   if (!fs::exists(folder_ / "host")) {
-    if (fs::exists(folder_ / "spool"))
-      throw UserError(
-          fmt::format("the spool {} is of an earlier release: run `grove upgrade`", folder_.string()));
     require_format(!fs::exists(folder_ / "journal"), "its file `host` is missing");
     return;
   }
@@ -113,7 +110,7 @@ void SpoolFolder::save(const HostRecord& record) {
 journal::JournalDisk& SpoolFolder::copy() { return copy_ ? *copy_ : copy_.emplace(folder_ / "journal"); }
 
 // In pieces, since the file may be far larger than the memory.
-void SpoolFolder::keep(const UndeliveredReadings& readings, const Campus& campus) {
+void SpoolFolder::append_undelivered(const UndeliveredReadings& readings, const Campus& campus) {
   constexpr std::size_t piece_bytes = std::size_t{1} << 20;
   const fs::path file = folder_ / "undelivered.csv";
   const fs::path draft = folder_ / "undelivered.csv.new";
@@ -147,8 +144,12 @@ void SpoolFolder::keep(const UndeliveredReadings& readings, const Campus& campus
   out.sync();
   fs::rename(draft, file);
   storage::sync_folder(folder_);
+}
+
+void SpoolFolder::keep(const UndeliveredReadings& readings, const Campus& campus) {
+  append_undelivered(readings, campus);
   spdlog::error("{} acknowledged readings can no longer be delivered, and are kept in {}", readings.size(),
-                file.string());
+                (folder_ / "undelivered.csv").string());
 }
 
 }  // namespace grove::gateway

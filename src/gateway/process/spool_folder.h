@@ -23,6 +23,8 @@ class SpoolFolder final : public HostDisk {
   void save(const HostRecord& record) override;
   journal::JournalDisk& copy() override;
   void keep(const UndeliveredReadings& readings, const Campus& campus) override;
+  // The same, with no word in the log.
+  void append_undelivered(const UndeliveredReadings& readings, const Campus& campus);
 
  private:
   std::filesystem::path folder_;

@@ -100,6 +100,11 @@ class Spool {
   void add_undelivered(const Undelivered& reading);
   HoldTimeline::Outcome hold(SensorNumber sensor, const HeldSensor::Event& event);
   void add_note(const InputNote& note);
+  // For the converter. These two log nothing, so the journal must begin with a snapshot.
+  static void begin_with(SpooledLease& lease, FilledCells cells, std::uint64_t first_addition) {
+    std::tie(lease.filled_, lease.additions_end_) = std::pair(std::move(cells), first_addition);
+  }
+  void begin_with(SensorNumber sensor, HeldSensor held) { holds_[sensor] = std::move(held); }
 
   // The rest is in spool_log.cpp. One write at a time is under way.
   struct Write {

@@ -26,4 +26,14 @@ void upgrade_replica(const fs::path& data_dir, bool has_peers) {
   has_peers ? convert(data_dir, {"--has-peers"}) : convert(data_dir, {});
 }
 
+// The second file shows a spool that has lost its first.
+bool is_old_spool(const fs::path& folder) {
+  return exists(folder / "spool") || (exists(folder / "spool.synced") && !is_empty(folder / "spool.synced"));
+}
+
+void upgrade_spool(const fs::path& folder, const fs::path& deployment_dir) {
+  if (is_old_spool(folder) || exists(folder / upgrade_folder_name))
+    convert(folder, {"--spool-of", absolute(deployment_dir)});
+}
+
 }  // namespace grove

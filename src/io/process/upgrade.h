@@ -12,5 +12,8 @@ inline constexpr std::string_view converted_mark_name = "converted";
 
 // Runs that program if the data directory or the backup may need it, and waits. Throws UserError.
 void upgrade_replica(const std::filesystem::path& data_dir, bool has_peers);
+// The same for a gateway's spool.
+void upgrade_spool(const std::filesystem::path& folder, const std::filesystem::path& deployment_dir);
+bool is_old_spool(const std::filesystem::path& folder);
 
 }  // namespace grove

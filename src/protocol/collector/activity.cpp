@@ -93,8 +93,6 @@ void Activity::save(ByteWriter& out) const {
 
 void Activity::load(ByteReader& in) {
   *this = {};
-  // A checkpoint of format 1 ends before it.
-  if (in.done()) return;
   decode(in, histories_);
   decode(in, present_s_);
   const auto heard = decoded<SensorSet>(in);

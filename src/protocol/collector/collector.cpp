@@ -105,15 +105,16 @@ void Collector::finish_repeats(AppliedEntry& applied) {
   applied.previews = previews();
 }
 
-Bytes Collector::checkpoint() const {
+Bytes Collector::checkpoint_of(const Ledger& ledger, const Activity& activity, const EntryReader& reader,
+                               const TokenList& tokens, const RepeatBook& repeats) {
   Bytes bytes;
   ByteWriter out(bytes);
   out.number(checkpoint_format_version);
-  ledger_.save(out);
-  reader_.save(out);
-  activity_.save(out);
-  tokens_.save(out);
-  repeats_.save(out);
+  ledger.save(out);
+  reader.save(out);
+  activity.save(out);
+  tokens.save(out);
+  repeats.save(out);
   return bytes;
 }
 

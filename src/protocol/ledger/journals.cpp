@@ -43,7 +43,8 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
                                 HistoryId history, Micros unix_time) const {
   if (!is_within_limits(report)) return 0;
   const auto own = entries_.find(report.journal);
-  if (report.journal != 0 && own == entries_.end()) return history != 0 ? report.journal : 0;
+  if (report.journal != 0 && own == entries_.end())
+    return history != 0 || seats.accounts().contains({segment, report.journal}) ? report.journal : 0;
 
   const auto is_in_use = [&](JournalId id) {
     return !seats.is_retired(id) &&

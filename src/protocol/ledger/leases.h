@@ -49,6 +49,13 @@ class Leases {
   Grant attach_seated(const Attach& attach, const Context& context);
   void unseat(std::uint64_t token, LeaseState reason, const Context& context);
 
+  // These are for the leases of an earlier release's gateways, and are in converted_leases.cpp.
+  bool awaits_seats(const SeatedLease& terms, SegmentId segment) const;
+  // It goes on from the rows and supplements that the log has.
+  const Lease& seat_converted(SeatedLease terms, JournalId journal, const Context& context);
+  // A journal has these sensors under a later lease, so no journal will show those leases' tokens.
+  void end_converted_predecessors(const SensorSet& sensors, SegmentId segment, const Context& context);
+
   // Those that have a track.
   const ByToken& active() const { return active_; }
   // Gateways' leases that wait for their track, or have sent all their rows.

@@ -29,6 +29,21 @@ bool fits(const SetPlan& command, const Campus& campus) {
 
 }  // namespace
 
+Ledger::Ledger(Parts parts)
+    : effective_rounds_(std::move(parts.effective_rounds)),
+      clock_(parts.clock),
+      founded_unix_(parts.founded_unix),
+      frontiers_(std::move(parts.frontiers)),
+      leases_(std::move(parts.leases)),
+      plan_(std::move(parts.plan)),
+      readings_end_(parts.readings_end),
+      strays_(std::move(parts.strays)),
+      roll_call_(parts.roll_call),
+      stand_ins_(std::move(parts.stand_ins)) {
+  adopt({parts.campus});
+  present_.trust(parts.credible_round);
+}
+
 void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   doubted_leap_ = 0;
   const HistoryId history = history_of(term);

@@ -23,6 +23,25 @@ class Ledger {
   // A Grant or an answer for the commands that have one, and otherwise whether the command was taken.
   using Outcome = std::variant<bool, Grant, GatewayAnswer>;
 
+  // What a log of an earlier release has come to.
+  struct Parts {
+    std::shared_ptr<const Campus> campus;
+    std::vector<Round> effective_rounds;
+    RoundClock clock;
+    Micros founded_unix = 0;
+    SetPlan plan;
+    Round credible_round = 0;
+    Round readings_end = 0;
+    RollCall roll_call;
+    Frontiers frontiers;
+    Leases leases;
+    Strays strays;
+    StandIns stand_ins;
+  };
+
+  Ledger() = default;
+  explicit Ledger(Parts parts);
+
   // Call it first for each entry. A term of a later history opens a roll call.
   void enter_term(std::uint64_t term, Micros unix_time);
   Outcome apply(const Command& command, Micros unix_time);
@@ -111,6 +130,8 @@ class Ledger {
   bool is_current(const SeatReport& report, SegmentId segment) const;
   GatewayAnswer answer(HostAnswer content, const HostReport& report, Micros unix_time) const;
   GatewayAnswer answer(const SeatReport& report, SegmentId segment, Micros unix_time) const;
+  // For its first report. Its id is the token of one of its leases.
+  bool is_converted_journal(JournalId journal) const;
   CollectorNews news(Micros unix_time) const;
   void retire_gateways(const SensorSet& sensors, Micros unix_time);
   void note_taken(const Partial& partial, Micros unix_time);

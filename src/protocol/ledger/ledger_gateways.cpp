@@ -45,8 +45,13 @@ GatewayAnswer Ledger::answer(const SeatReport& report, SegmentId segment, Micros
   return {news(unix_time), SeatAnswer{account == seats_.accounts().end() ? 0 : account->second.serial}};
 }
 
+bool Ledger::is_converted_journal(JournalId journal) const {
+  return !journals_.all().contains(journal) && leases_.find(journal) != nullptr;
+}
+
 std::optional<GatewayAnswer> Ledger::peek(const GatewayReport& report, Micros unix_time) const {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
+    if (is_converted_journal(of_host->journal)) return std::nullopt;
     const auto content = journals_.peek(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
     return content ? std::optional(answer(*content, *of_host, unix_time)) : std::nullopt;
   }
@@ -60,6 +65,7 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
     if (roll_call_.is_open() && !journals_.all().contains(of_host->journal))
       roll_call_.hold_rounds(present());
+    if (is_converted_journal(of_host->journal)) seats_.open_account({report.segment, of_host->journal});
     return answer(journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time), *of_host,
                   unix_time);
   }

@@ -130,6 +130,7 @@ class SeatBook {
 
   // False if the lease must wait.
   bool learn(Key key, SeatedLease terms, const Context& context);
+  void enter(Account& account, const Lease& lease, const Context& context);
   bool settle_overlaps(Key key, const SeatedLease& terms, const Context& context);
   Round first_unused_round(SensorId sensor, RoundRange rounds, const Context& context);
   void make_offer(Key key, const SensorSet& sensors, const Context& context);
@@ -146,7 +147,7 @@ class SeatBook {
   // By id: the rounds that ended seats and other sources may have filled.
   std::map<SensorId, RoundSet> used_;
   std::vector<Vacancy> vacancies_;
-  std::uint64_t last_offer_ = 0;
+  std::uint64_t last_offer_ = last_converted_offer.number;
   std::uint32_t restored_version_ = 0;
 
   // Not stored.

@@ -59,8 +59,12 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
 bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
   const View& view = context.view;
   Account& account = accounts_.at(key);
+  if (view.leases.awaits_seats(terms, key.segment)) {
+    enter(account, context.leases.seat_converted(terms, key.journal, context.of_leases), context);
+    return true;
+  }
   const bool is_offered = follows(terms, account.offer);
-  const bool is_replayed = terms.order.history < view.roll_call.history();
+  const bool is_replayed = terms.order.history < view.roll_call.history() || terms.is_converted();
   if (terms.token == 0 || terms.seats.empty() || view.leases.find(terms.token) != nullptr ||
       !(is_offered || is_replayed)) {
     retire(key, context);
@@ -71,6 +75,7 @@ bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
       context.roll_call.await_edit(context.of_leases.open_from);
       return false;
     }
+    context.leases.end_converted_predecessors(terms.seats.sensors(), key.segment, context.of_leases);
     if (!settle_overlaps(key, terms, context)) return false;
     if (account.is_retired) return true;
     std::exchange(terms.seats, {}).for_each([&](SensorId id, Seat seat) {
@@ -79,13 +84,16 @@ bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
       terms.seats.append(id, seat);
     });
   }
-  withdraw_offer(account);
-  const Lease& lease = context.leases.seat(terms, key.journal, key.segment, context.of_leases);
-  account.leases.push_back(terms.token);
-  account.last_learned = terms.order;
-  follow_seal(lease, view);
-  note_stand_ins(lease, context);
+  enter(account, context.leases.seat(terms, key.journal, key.segment, context.of_leases), context);
   return true;
+}
+
+void SeatBook::enter(Account& account, const Lease& lease, const Context& context) {
+  withdraw_offer(account);
+  account.leases.push_back(lease.token);
+  account.last_learned = lease.seating->order;
+  follow_seal(lease, context.view);
+  note_stand_ins(lease, context);
 }
 
 // Seats of two journals overlap only if the earlier had been retired, which the restore has undone.

@@ -3,6 +3,8 @@
 namespace grove::journal {
 
 RosterAnswer RosterKeeper::take(const RosterRequest& request, HistoryId history) {
+  // A converted spool comes with its first roster.
+  if (roster_.revision == Revision{}) roster_ = request.roster;
   if (roster_.revision.history != history) {
     seek_newest(request, history);
   } else if (request.roster.revision == roster_.revision) {

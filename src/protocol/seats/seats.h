@@ -65,6 +65,9 @@ struct SeatOffer {
   GROVE_FIELDS(order, seats)
 };
 
+// The offers up to this one stand for leases of earlier releases, each after its first sensor.
+inline constexpr Revision last_converted_offer{0, max_sensor_ids};
+
 // An offer as its journal has adopted it. Only the journal decides this, so no restore can undo it.
 struct SeatedLease {
   std::uint64_t token = 0;
@@ -72,6 +75,8 @@ struct SeatedLease {
   std::uint64_t sensors_digest = 0;
   Seats seats;
   Round rows_end = no_round;  // Its cells from here on travel as supplements.
+
+  bool is_converted() const { return order <= last_converted_offer; }
 
   GROVE_FIELDS(token, order, sensors_digest, seats, rows_end)
 };

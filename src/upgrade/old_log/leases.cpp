@@ -275,6 +275,19 @@ void Leases::release_unwanted(const Context& context) {
   }
 }
 
+void Leases::end_successions(const Context& context) {
+  for (auto next = active_.begin(); next != active_.end();) {
+    Lease& lease = next++->second;
+    if (!lease.succession.is_bequeathed()) continue;
+    if (const std::uint64_t heir = lease.succession.bequest().heir; heir == 0) {
+      release(lease, context);
+    } else if (find(heir) == nullptr) {
+      lease.is_gateways = true;
+      bar({lease.segment, {.token = heir, .sensors = lease.sensors}}, LeaseState::retired, context);
+    }
+  }
+}
+
 // Of several bequests one is the lease's inheritance, and the others are its legacies.
 Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   Bytes note;
@@ -518,33 +531,6 @@ void Leases::forget_old(const Context& context) {
                                       lease.state == LeaseState::held || (retention > 0 && age > retention));
   });
   std::erase_if(with_legacies_, [&](const auto& each) { return find(each.second) == nullptr; });
-}
-
-void Leases::save(ByteWriter& out) const {
-  out.number(active_.size() + ended_.size());
-  for (const ByToken* leases : {&active_, &ended_}) {
-    for (const auto& [token, lease] : *leases) {
-      encode(out, lease);
-      encode(out, lease.reported);
-      encode(out, lease.binding);
-      encode(out, lease.seal);
-      encode(out, lease.supplements);
-      encode(out, lease.succession);
-      encode(out, lease.inheritance);
-      encode(out, lease.history);
-      encode(out, lease.is_outlived);
-      encode(out, lease.untouched_since);
-      lease.succession.save_since_format_4(out);
-      lease.succession.save_since_format_5(out);
-      encode(out, lease.legacies);
-      encode(out, lease.left);
-      encode(out, lease.is_end_known);
-      out.number((lease.is_gateways ? 1 : 0) | (lease.stints.empty() ? 0 : 2));
-      if (!lease.stints.empty()) encode(out, lease.stints);
-    }
-  }
-  encode(out, holder_);
-  encode(out, last_incarnation_);
 }
 
 void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t format_version) {

@@ -91,6 +91,9 @@ class Leases {
   void end_holder_of(SensorId sensor, LeaseState reason, const Context& context);
   // Ends the bequeathed leases that nobody will take over.
   void release_unwanted(const Context& context);
+  // Ends those that are left to any standby. One that is left to an heir stays, and the heir's token gets a
+  // record.
+  void end_successions(const Context& context);
   void end_roll_call(const Context& context);
   // Drops the records that no source can need any more.
   void forget_old(const Context& context);
@@ -116,7 +119,9 @@ class Leases {
   // The end of the last round that its leases have reported or skipped.
   Round spoken_end(SensorId sensor, const Frontiers& frontiers) const;
 
-  void save(ByteWriter& out) const;
+  const std::vector<std::uint64_t>& last_holders() const { return holder_; }
+  std::uint64_t last_incarnation() const { return last_incarnation_; }
+
   void load(ByteReader& in, const Frontiers& frontiers, std::uint64_t format_version);
 
  private:

@@ -63,6 +63,14 @@ void Ledger::apply(const LogEntry& entry, const std::function<void(const Command
       taken(command);
   }
   finish_entry(entry.opens_chapter, entry.unix_time);
+  last_entry_unix_ = entry.unix_time;
+}
+
+void Ledger::conclude(const std::function<RoundSet(RoundRange)>& occupied) {
+  begin_entry(entry_format_version);
+  if (!strays_.doubted().empty()) strays_.dispel_doubt(occupied(strays_.doubted()));
+  leases_.end_successions(context(last_entry_unix_));
+  stand_ins_.follow_leases(stand_in_context());
 }
 
 void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
@@ -476,34 +484,6 @@ void Ledger::stop_awaiting_edit(Micros unix_time) {
 bool Ledger::run(const FoundStrays& command, Micros /*unix_time*/) {
   strays_.dispel_doubt(command.rounds);
   return true;
-}
-
-void Ledger::save(ByteWriter& out) const {
-  encode(out, campus() != nullptr);
-  if (!campus()) return;
-  encode(out, campus_);
-  encode(out, effective_rounds_);
-  encode(out, clock_);
-  frontiers_.save(out);
-  leases_.save(out);
-  encode(out, plan_);
-  encode(out, present_);
-  encode(out, readings_end_);
-  strays_.save(out);
-  encode(out, notes_strays_);
-  encode(out, roll_call_);
-  encode(out, restored_readings_end_);
-  repeats_.save(out);
-  stand_ins_.save(out);
-  encode(out, founded_unix_);
-  encode(out, may_lack_edits_);
-  roll_call_.save_since_format_5(out);
-  encode(out, unnamed_repeats_end_);
-  out.number(closed_before_lease_.size());
-  for (const auto& [sensor, round] : closed_before_lease_) {
-    encode(out, sensor);
-    encode(out, round);
-  }
 }
 
 std::uint64_t Ledger::load_checkpoint(ByteReader& in) {

@@ -21,6 +21,9 @@ class Ledger {
  public:
   // By the rules of the release that wrote it. Calls `taken` for each command that it takes.
   void apply(const LogEntry& entry, const std::function<void(const Command&)>& taken);
+  // After the last entry. It ends the handovers that are under way, since standbys now share a journal, and
+  // asks which of the rounds that it is in doubt about have readings.
+  void conclude(const std::function<RoundSet(RoundRange)>& occupied);
 
   // Null until the first entry.
   const std::shared_ptr<const Campus>& campus() const { return campus_.campus; }
@@ -32,6 +35,7 @@ class Ledger {
   Round highest() const { return frontiers_.highest(); }
   // The same, without the stray rounds of a wrong clock.
   Round present() const { return std::max(final_below(), std::min(highest(), present_.round())); }
+  Round credible_round() const { return present_.round(); }
   // No round from here on has a reading. Skips may lie far past it.
   Round readings_end() const { return readings_end_; }
   // Every expected sensor has reported or skipped the rounds before this.
@@ -53,7 +57,6 @@ class Ledger {
   const Plan& plan() const { return plan_.plan; }
   const LinkRates& link_rates() const { return plan_.link_rates; }
 
-  void save(ByteWriter& out) const;
   void load(ByteReader& in, std::uint64_t format_version = checkpoint_format_version);
   // From the start of a checkpoint, which gives its format.
   std::uint64_t load_checkpoint(ByteReader& in);  // Returns its format.
@@ -134,6 +137,7 @@ class Ledger {
   bool notes_strays_ = true;     // Not under entries before format 3.
 
   // Not stored.
+  Micros last_entry_unix_ = 0;
   SensorSet retired_;
   std::vector<FormerId> moves_;  // Between segments. It may lack those whose new ids have had a lease.
   Round moves_open_from_ = no_round;

@@ -2,21 +2,8 @@
 
 namespace grove::old {
 
-void encode(ByteWriter& out, const SetCampus& command) { out.text(encode_numbered(*command.campus)); }
-
 void decode(ByteReader& in, SetCampus& command) {
   command.campus = std::make_shared<const Campus>(decode_numbered(as_text(in.blob())));
-}
-
-void encode(ByteWriter& out, const SetPlan& command) {
-  encode(out, command.plan.rounds_per_s);
-  out.number(command.plan.trees.size());
-  for (const Tree& tree : command.plan.trees) {
-    encode(out, tree.share);
-    encode(out, tree.parent);
-  }
-  encode(out, command.plan.home);
-  encode(out, command.link_rates);
 }
 
 void decode(ByteReader& in, SetPlan& command) {
@@ -85,11 +72,6 @@ LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
   }
   require_format(in.done(), "a log entry has bytes left over");
   return entry;
-}
-
-void EntryReader::save(ByteWriter& out) const {
-  format_1_partials_.save(out);
-  partials_.save(out);
 }
 
 void EntryReader::load(ByteReader& in, std::uint64_t checkpoint_format) {

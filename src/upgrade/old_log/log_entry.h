@@ -78,9 +78,7 @@ struct LogEntry {
   std::uint64_t format_version = entry_format_version;
 };
 
-void encode(ByteWriter& out, const SetCampus& command);
 void decode(ByteReader& in, SetCampus& command);
-void encode(ByteWriter& out, const SetPlan& command);
 void decode(ByteReader& in, SetPlan& command);
 
 // Decodes entries in order, from the start of any chapter. Throws MalformedInput.
@@ -89,7 +87,6 @@ class EntryReader {
   // `campus` is the one before the entry, if there is one, or any later version.
   LogEntry read(ByteView bytes, const Campus* campus);
 
-  void save(ByteWriter& out) const;
   void load(ByteReader& in, std::uint64_t checkpoint_format);
 
  private:

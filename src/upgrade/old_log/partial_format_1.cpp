@@ -57,11 +57,6 @@ Partial Format1PartialDecoder::decode(ByteReader& in, const Campus* campus) {
   return partial;
 }
 
-void Format1PartialDecoder::save(ByteWriter& out) const {
-  out.number(slots_.size());
-  for (const CoverRef& cover : slots_) encode(out, *cover);
-}
-
 void Format1PartialDecoder::load(ByteReader& in) {
   slots_.resize(in.number<std::size_t>(max_slots));
   for (CoverRef& cover : slots_) cover = decode_cover(in);

@@ -14,7 +14,6 @@ class Format1PartialDecoder {
   // `campus` gives each sensor's series, which no edit changes. Throws MalformedInput.
   Partial decode(ByteReader& in, const Campus* campus);
 
-  void save(ByteWriter& out) const;
   void load(ByteReader& in);
 
  private:

@@ -54,14 +54,6 @@ void ProvisionalRepeats::for_each(const std::function<void(SensorId, Round, std:
   }
 }
 
-void ProvisionalRepeats::save(ByteWriter& out) const {
-  out.number(by_sensor_.size());
-  for (const auto& [sensor, own] : by_sensor_) {
-    encode(out, sensor);
-    encode(out, own);
-  }
-}
-
 void ProvisionalRepeats::load(ByteReader& in, const Campus& campus) {
   for (std::size_t left = in.count(); left > 0; --left) {
     const auto sensor = decoded<SensorId>(in);

@@ -25,7 +25,6 @@ class ProvisionalRepeats {
   // Whether the log has every repeat that the supplement withdraws.
   bool has_all_of(const Supplement& supplement) const;
 
-  void save(ByteWriter& out) const;
   void load(ByteReader& in, const Campus& campus);
 
  private:

@@ -45,16 +45,6 @@ Round RepeatRuns::first_from(Round round) const {
   return later == runs_.end() ? no_round : later->first;
 }
 
-void encode(ByteWriter& out, const RepeatRuns& repeats) {
-  out.number(repeats.runs_.size());
-  Round previous = 0;
-  for (const auto& [first, run] : repeats.runs_) {
-    const Round start = std::exchange(previous, run.end);
-    encode(out, RoundRange{first - start, run.end - start});
-    out.number(run.steps);
-  }
-}
-
 void decode(ByteReader& in, RepeatRuns& repeats) {
   repeats.runs_.clear();
   for (std::size_t left = in.count(); left > 0; --left) {

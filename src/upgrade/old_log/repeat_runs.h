@@ -21,7 +21,6 @@ class RepeatRuns {
   Round first_from(Round round) const;
   Round end() const { return runs_.empty() ? 0 : runs_.rbegin()->second.end; }
 
-  friend void encode(ByteWriter& out, const RepeatRuns& repeats);
   friend void decode(ByteReader& in, RepeatRuns& repeats);
 
  private:

@@ -38,6 +38,7 @@ class RollCall {
   // The one that the backup was taken in.
   HistoryId former_history() const { return former_history_; }
   bool is_open() const { return is_open_; }
+  Micros began_unix() const { return began_unix_; }
   // A standby that has not asked since then is one from the backup, whichever leader's clock said so.
   Micros midpoint_unix() const { return began_unix_ + duration / 2; }
   // A gateway has sensors, or may have relays, that were added after the backup, and needs `grove apply`.
@@ -61,7 +62,6 @@ class RollCall {
   std::vector<FormerLease> heard_leases_;
 
  public:
-  void save_since_format_5(ByteWriter& out) const { encode(out, heard_leases_); }
   void load_since_format_5(ByteReader& in) { decode(in, heard_leases_); }
   GROVE_FIELDS(history_, former_history_, is_open_, awaits_edit_, began_unix_, asked_unix_, held_present_)
 };

@@ -64,15 +64,6 @@ void StandIns::remove(SensorId sensor, RoundRange rounds) {
   if (own->second.empty()) rounds_.erase(own);
 }
 
-void StandIns::save(ByteWriter& out) const {
-  out.number(rounds_.size());
-  for (const auto& [sensor, own] : rounds_) {
-    encode(out, sensor);
-    encode(out, own);
-  }
-  encode(out, std::vector(going_on_.begin(), going_on_.end()));
-}
-
 void StandIns::load(ByteReader& in, std::size_t sensor_count) {
   const auto checked = [&](SensorId sensor) {
     require_format(sensor < sensor_count, "a checkpoint has a stand-in outside its campus");

@@ -33,8 +33,8 @@ class StandIns {
   void follow_readings(SensorId sensor, RoundRange rounds, RoundRange service, const Namesakes& namesakes);
 
   const std::map<SensorId, RoundSet>& rounds() const { return rounds_; }
+  const std::set<SensorId>& going_on() const { return going_on_; }
 
-  void save(ByteWriter& out) const;
   void load(ByteReader& in, std::size_t sensor_count);
 
  private:

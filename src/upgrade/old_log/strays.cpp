@@ -75,21 +75,6 @@ void Strays::forget_leaps(const SensorSet& sensors) {
     doubted_leaps_.erase(doubted_leaps_.lower_bound(range.first), doubted_leaps_.lower_bound(range.end));
 }
 
-void Strays::save(ByteWriter& out) const {
-  encode(out, rounds_);
-  encode(out, doubted_);
-  out.number(taken_.size());
-  for (const auto& [sensor, rounds] : taken_) {
-    encode(out, sensor);
-    encode(out, rounds);
-  }
-  out.number(doubted_leaps_.size());
-  for (const auto& [sensor, to] : doubted_leaps_) {
-    encode(out, sensor);
-    encode(out, to);
-  }
-}
-
 void Strays::load(ByteReader& in, std::uint64_t format_version) {
   decode(in, rounds_);
   decode(in, doubted_);

@@ -34,7 +34,9 @@ class Strays {
   void doubt_leap(const SensorSet& sensors, Round to);
   void forget_leaps(const SensorSet& sensors);
 
-  void save(ByteWriter& out) const;
+  const RoundSet& rounds() const { return rounds_; }
+  const std::map<SensorId, RoundSet>& taken() const { return taken_; }
+
   void load(ByteReader& in, std::uint64_t format_version);
 
  private:

@@ -121,15 +121,10 @@ class Succession {
   Micros contested_unix_ = 0;
 
  public:
-  void save_since_format_4(ByteWriter& out) const {
-    encode(out, heirs_sensors_);
-    encode(out, recalled_for_);
-  }
   void load_since_format_4(ByteReader& in) {
     decode(in, heirs_sensors_);
     decode(in, recalled_for_);
   }
-  void save_since_format_5(ByteWriter& out) const { encode(out, contested_unix_); }
   void load_since_format_5(ByteReader& in) { decode(in, contested_unix_); }
   // Those of checkpoint format 2.
   GROVE_FIELDS(standbys_, bequest_, bequeathed_unix_)

@@ -110,6 +110,8 @@ void rewind(SpooledLease& lease, const LeaseProgress& collector, const std::opti
   progress.answered_supplements = std::min(progress.answered_supplements, collector.answered_supplements);
   progress.sealed_below =
       std::max(progress.sealed_below, std::min(collector.sealed_below, progress.passed_below));
+  progress.promised_below =
+      std::max(progress.promised_below, std::min(collector.sealed_below, progress.sealed_below));
   lease.rows.drop_waves_before_round(collector.sealed_below);
   std::set<std::pair<Round, std::uint32_t>> filled;
   const auto can_count = [&](const Reading& reading) {
@@ -213,7 +215,7 @@ void Replay::change_lease(Change kind, ByteReader& in, SpooledLease& lease) {
       return lease.deferred.clear();
     case Change::progress:
       advance(lease, decoded<LeaseProgress>(in));
-      if (format_ > 2) skip<Round>(in);
+      lease.progress.promised_below = format_ > 2 ? decoded<Round>(in) : lease.progress.sealed_below;
       return;
     case Change::rewind: {
       auto collector = decoded<LeaseProgress>(in);

@@ -7,8 +7,8 @@ constexpr Round rounds_per_page = 1024;
 
 }  // namespace
 
-void FilledCells::fill(Round round, SensorId sensor) {
-  pages_[round / rounds_per_page].add(sensor * rounds_per_page + round % rounds_per_page);
+bool FilledCells::fill(Round round, SensorId sensor) {
+  return pages_[round / rounds_per_page].addChecked(sensor * rounds_per_page + round % rounds_per_page);
 }
 
 void FilledCells::add_page(std::uint64_t number, ByteView stored) {

@@ -10,7 +10,8 @@ namespace grove::old {
 // Which sensors have had a reading in which rounds, by pages of rounds.
 class FilledCells {
  public:
-  void fill(Round round, SensorId sensor);
+  // False if the cell was filled already.
+  bool fill(Round round, SensorId sensor);
   // Throws MalformedInput.
   void add_page(std::uint64_t number, ByteView stored);
 

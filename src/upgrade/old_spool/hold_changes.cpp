@@ -45,8 +45,7 @@ void replay_fills(ByteReader& in, SpooledLease& lease) {
 
 Round first_open_round(const SpooledLease& lease, SensorId sensor) {
   const LeaseTerms& terms = lease.terms;
-  const auto position = std::ranges::lower_bound(terms.sensors, sensor) - terms.sensors.begin();
-  return terms.binds() ? std::max(terms.starts[position], lease.progress.sealed_below) : 0;
+  return terms.binds() ? std::max(terms.starts[terms.position_of(sensor)], lease.progress.sealed_below) : 0;
 }
 
 SensorId read_sensor(ByteReader& in, const SpooledLease& lease) {

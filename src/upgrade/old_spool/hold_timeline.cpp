@@ -281,6 +281,16 @@ std::vector<std::pair<Round, std::uint64_t>> HoldTimeline::unanswered() const {
   return found;
 }
 
+void HoldTimeline::save_without_repeats(ByteWriter& out) const {
+  out.number(reports_.size());
+  for (Round previous = 0; const auto& [round, report] : reports_) {
+    const unsigned stage = waiting_.contains(round) ? 4 : report.is_answered ? 1 : 2;
+    encode_all(out, round - std::exchange(previous, round), static_cast<unsigned>(report.origin) << 3 | stage,
+               report.offset, report.steps, report.end - round);
+  }
+  encode_all(out, faults_, open_from_, state_, present_at_, present_steps_, displaced_steps_, ended_in_);
+}
+
 void decode(ByteReader& in, HoldTimeline& timeline) {
   using Origin = HoldTimeline::Origin;
   timeline = {};

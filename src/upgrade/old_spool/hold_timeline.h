@@ -101,6 +101,8 @@ class HoldTimeline {
   const RepeatRuns& repeats() const { return repeats_; }
   Round open_from() const { return open_from_; }
 
+  // As format 8 has a timeline.
+  void save_without_repeats(ByteWriter& out) const;
   friend void decode(ByteReader& in, HoldTimeline& timeline);
 
  private:

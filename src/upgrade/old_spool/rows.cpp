@@ -15,7 +15,7 @@ std::uint64_t read_rows(ByteReader& in) {
 }
 
 // One sensor's readings in some rows, as their distances from the least of them.
-void read_strip(ByteReader& in, Round start, const Rows::Visit& visit) {
+void read_whole_strip(ByteReader& in, Round start, const Rows::Visit& visit) {
   const auto position = in.number<std::uint32_t>();
   const std::uint64_t travel = in.number(no_round);
   const Round shift = travel / 2;
@@ -32,13 +32,16 @@ void read_strip(ByteReader& in, Round start, const Rows::Visit& visit) {
 
 }  // namespace
 
-void Rows::Piece::for_each(Round start, const Visit& visit) const {
-  const Visit visit_if_left = [&](Round row, const Reading& reading) {
+void Rows::Piece::read_strip(ByteReader& in, Round start, const Visit& visit) const {
+  read_whole_strip(in, start, [&](Round row, const Reading& reading) {
     if (row >= first_row &&
         (row == reading.round || (row < wave_rows_end && reading.round >= first_wave_round)))
       visit(row, reading);
-  };
-  for (ByteReader in(strips); !in.done();) read_strip(in, start, visit_if_left);
+  });
+}
+
+void Rows::Piece::for_each(Round start, const Visit& visit) const {
+  for (ByteReader in(strips); !in.done();) read_strip(in, start, visit);
 }
 
 void Rows::add(Round start, ByteView strips, const Visit& visit) {
@@ -72,14 +75,22 @@ void Rows::drop_waves_before_round(Round round) {
   }
 }
 
+void Rows::for_each_strip(const std::function<void(Round, std::span<const RowReading>)>& visit) const {
+  std::vector<RowReading> strip;
+  for (const auto& [start, pieces] : blocks_) {
+    for (const Piece& piece : pieces) {
+      for (ByteReader in(piece.strips); !in.done(); strip.clear()) {
+        piece.read_strip(in, start,
+                         [&](Round row, const Reading& reading) { strip.push_back({row, reading}); });
+        if (!strip.empty()) visit(start, strip);
+      }
+    }
+  }
+}
+
 void Rows::for_each(const Visit& visit) const {
   for (const auto& [start, pieces] : blocks_) {
-    std::map<Round, std::vector<Reading>> by_row;
-    for (const Piece& piece : pieces)
-      piece.for_each(start, [&](Round row, const Reading& reading) { by_row[row].push_back(reading); });
-    for (const auto& [row, readings] : by_row) {
-      for (const Reading& reading : readings) visit(row, reading);
-    }
+    for (const Piece& piece : pieces) piece.for_each(start, visit);
   }
 }
 

@@ -21,6 +21,11 @@ struct Reading {
   GROVE_FIELDS(round, position, steps, is_repeat, amendment)
 };
 
+struct RowReading {
+  Round row = 0;
+  Reading reading;
+};
+
 // A lease's unanswered readings, by the row that carries each. One of an earlier round is in a wave. They
 // stay packed as they were stored, since they may fill a spool.
 class Rows {
@@ -34,7 +39,8 @@ class Rows {
   void drop_waves_from_row(Round row);
   void drop_waves_before_round(Round round);
 
-  // In order of rows.
+  // A strip has one sensor's readings in the block of rows from `start` on, in order and all equally late.
+  void for_each_strip(const std::function<void(Round start, std::span<const RowReading>)>& visit) const;
   void for_each(const Visit& visit) const;
 
  private:
@@ -45,6 +51,7 @@ class Rows {
     Round wave_rows_end = no_round;
     Round first_wave_round = 0;
 
+    void read_strip(ByteReader& in, Round start, const Visit& visit) const;
     void for_each(Round start, const Visit& visit) const;
   };
 

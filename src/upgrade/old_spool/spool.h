@@ -66,6 +66,13 @@ struct LeaseTerms {
 
   std::uint64_t cells_key() const { return former_cells != 0 ? former_cells : token; }
   bool binds() const { return !starts.empty(); }
+  std::uint32_t position_of(SensorId sensor) const {
+    return std::ranges::lower_bound(sensors, sensor) - sensors.begin();
+  }
+  RoundSet taken_rounds(SensorId sensor) const {
+    const auto cells = std::ranges::lower_bound(lineage.taken, sensor, {}, &TakenCells::last_sensor);
+    return cells != lineage.taken.end() && cells->first_sensor <= sensor ? cells->rounds : RoundSet();
+  }
   SensorSet sensor_set() const {
     SensorSet set;
     for (const SensorId sensor : sensors) set.append(sensor);
@@ -81,7 +88,9 @@ struct LeaseProgress {
   Round sealed_below = 0;  // These rounds take no more readings.
   Round answered_below = 0;
   std::uint64_t answered_supplements = 0;
+  Round promised_below = 0;  // The seal that the collector may have heard.
 
+  // Those of format 2.
   GROVE_FIELDS(passed_below, sealed_below, answered_below, answered_supplements)
 };
 

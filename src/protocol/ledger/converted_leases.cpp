@@ -1,0 +1,45 @@
+// A log and a spool of an earlier release are converted apart. The log has the gateway's lease without seats,
+// until a journal shows that lease's token: docs/dev/upgrade.md.
+#include "protocol/ledger/leases.h"
+
+namespace grove {
+
+bool Leases::awaits_seats(const SeatedLease& terms, SegmentId segment) const {
+  const Lease* const lease = find(terms.token);
+  return terms.is_converted() && lease != nullptr && !lease->seating && lease->state <= LeaseState::lapsed &&
+         lease->segment == segment && lease->sensors == terms.seats.sensors();
+}
+
+const Lease& Leases::seat_converted(SeatedLease terms, JournalId journal, const Context& context) {
+  const Lease former = *find(terms.token);
+  const RoundSet rows = former.passed(context.frontiers);
+  // The first gateways had ordinary leases. They did not store where those began, and those could lapse.
+  Round first = former.binding ? 0 : std::ranges::min(former.runs, {}, &LeaseRun::start).start;
+  if (former.state == LeaseState::lapsed) first = std::max(rows.end(), context.frontiers.final_below());
+  std::exchange(terms.seats, {}).for_each([&](SensorId id, Seat seat) {
+    seat.rounds = {std::max(seat.rounds.first, first), std::max(seat.rounds.end, first)};
+    terms.seats.append(id, seat);
+  });
+  end(*find(terms.token), LeaseState::released, context);
+  ended_.erase(terms.token);
+  context.frontiers.pass_on_holes(former.sensors, false);
+
+  Lease& lease = *find(seat(terms, journal, former.segment, context).token);
+  lease.seating->rows.add_all(rows);
+  lease.supplements = former.supplements;
+  lease.seal = {std::max(lease.seal.below, former.seal.below), former.seal.trails, former.seal.lateness};
+  return lease;
+}
+
+void Leases::end_converted_predecessors(const SensorSet& sensors, SegmentId segment, const Context& context) {
+  sensors.for_each([&](SensorId sensor) {
+    context.namesakes.for_all(sensor, [&](SensorId id) {
+      // Only a gateway's seal trails.
+      if (const Lease* const lease = binder_of(id);
+          lease != nullptr && lease->segment == segment && lease->seal.trails)
+        end_holder_of(id, LeaseState::released, context);
+    });
+  });
+}
+
+}  // namespace grove

@@ -1,0 +1,84 @@
+#include "upgrade/old_spool/settle.h"
+
+#include "upgrade/old_spool/hold_changes.h"
+
+namespace grove::old {
+namespace {
+
+class SensorCells final : public HoldTimeline::Cells {
+ public:
+  SensorCells(SpooledLease& lease, SensorId sensor)
+      : lease_(lease), sensor_(sensor), position_(lease.terms.position_of(sensor)) {}
+
+  bool add(Round round, std::uint64_t steps, bool is_repeat) override {
+    if (round < first_open_round(lease_, sensor_) || lease_.terms.taken_rounds(sensor_).contains(round) ||
+        !lease_.filled.fill(round, sensor_))
+      return false;
+    const Reading reading{round, position_, steps, is_repeat};
+    round < lease_.progress.passed_below ? lease_.supplements.push_back(reading)
+                                         : lease_.rows.add_to_own_row(reading);
+    return true;
+  }
+  bool can_amend(Round /*round*/) override { return true; }
+  void amend(Round round, std::uint64_t former, std::uint64_t steps, bool is_repeat) override {
+    if (former != no_reading)
+      lease_.supplements.push_back({round, position_, former, true, Amendment::withdrawal});
+    if (steps != no_reading)
+      lease_.supplements.push_back({round, position_, steps, is_repeat, Amendment::replacement});
+  }
+  void lose(Round /*round*/) override {}
+
+ private:
+  SpooledLease& lease_;
+  SensorId sensor_;
+  std::uint32_t position_;
+};
+
+void hold(const Deferred& item, Micros duration, RoundClock clock, HoldTimeline& timeline) {
+  const HoldTimeline::Moment at{clock.round_at(item.unix_time),
+                                std::max<Micros>(item.unix_time - clock.origin_unix, 0) % clock.period};
+  if (item.ends_hold)
+    return timeline.end({static_cast<HoldTimeline::End::Kind>(item.steps), at, clock.round_at(item.arrival)});
+  timeline.add({at, item.steps, at.round + (at.offset + duration + clock.period - 1) / clock.period});
+}
+
+}  // namespace
+
+void assume_grant(SpooledLease& lease) {
+  LeaseTerms& terms = lease.terms;
+  if (terms.binds()) return;
+  Round first = terms.token_was_granted ? lease.progress.answered_below : no_round;
+  for (const Rows* const rows : {&lease.rows, &lease.lost_rows}) {
+    rows->for_each([&](Round, const Reading& reading) {
+      first = std::min(first, reading.round);
+      lease.filled.fill(reading.round, terms.sensors[reading.position]);
+    });
+  }
+  for (const Deferred& item : lease.deferred) {
+    if (!item.ends_hold) first = std::min(first, item.round);
+  }
+  terms.starts = terms.lineage.open_from;
+  if (!terms.binds() && first != no_round) terms.starts.assign(terms.sensors.size(), first);
+}
+
+bool take_in(const Deferred& item, SensorId sensor, SpooledLease& lease, const Campus& campus) {
+  if (const Micros duration = campus.sensors[sensor].hold; duration > 0 && !item.was_stored) {
+    hold(item, duration, lease.terms.clock, lease.holds[sensor]);
+    return true;
+  }
+  return item.ends_hold || SensorCells(lease, sensor).add(item.round, item.steps, false);
+}
+
+void catch_up_holds(SpooledLease& lease) {
+  if (lease.holds.empty()) return;
+  std::map<SensorId, RoundSet> filled = lease.filled.from(lease.progress.sealed_below);
+  for (auto& [sensor, timeline] : lease.holds) {
+    SensorCells cells(lease, sensor);
+    const Round end = std::max(filled[sensor].end(), timeline.repeats().end());
+    timeline.close_before(first_open_round(lease, sensor));
+    timeline.repeat(timeline.count_reports(end, cells), cells);
+    timeline.close_before(end);
+  }
+}
+
+}  // namespace grove::old
