@@ -1,5 +1,6 @@
 #include "upgrade/journal_state.h"
 
+#include "gateway/admission/input_notes.h"
 #include "gateway/admission/scales.h"
 #include "model/campus/slice.h"
 #include "upgrade/lease_cargo.h"
@@ -141,6 +142,12 @@ JournalState::JournalState(old::Spool former, const Campus& campus) {
   }
   for (const auto& [input, notes] : former.notes) {
     for (const Bytes& note : notes) spool.add_note({input, false, note});
+  }
+  if (!former.receipts.empty()) {
+    gateway::InputNote note{gateway::first_receipts_key};
+    ByteWriter out(note.bytes);
+    encode(out, former.receipts);
+    spool.add_note(note);
   }
   spool.begin_write();
 }

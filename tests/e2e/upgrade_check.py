@@ -1,7 +1,7 @@
-"""Upgrades a loaded deployment of 0.3.0 by the steps of docs/operations.md, with systemd and without.
+"""Upgrades a loaded deployment of 0.3.0 or later by the steps of docs/operations.md, with systemd and not.
 
 It needs that release's package and the libraries that it depends on, so it runs only when named:
-    OLD_PACKAGE=grove_0.3.0_amd64.deb python3 -m pytest -s tests/e2e/upgrade_check.py
+    OLD_PACKAGE=grove_0.7.0_amd64.deb python3 -m pytest -s tests/e2e/upgrade_check.py
 """
 import json
 import os
@@ -89,6 +89,7 @@ class ByHand:
             self.commands[gateway["host"]].append(["grove", "gateway", *gateway["segments"], "--dir",
                                                    self.folder / gateway["host"], *gateway["options"]])
         self.running: dict[str, list["subprocess.Popen[bytes]"]] = {host: [] for host in self.commands}
+        self.interrupted: set[str] = set()
         self.verdicts = cleanup.enter_context((self.folder / "verdicts").open("a"))
         for host in self.commands:
             shutil.copytree(site.dir, self.folder / host)
@@ -109,8 +110,18 @@ class ByHand:
             process.terminate()
             assert process.wait(30) == 0
 
+    def interrupt_conversion(self, host: str) -> None:
+        """At another step on each machine."""
+        self.interrupted.add(host)
+        step = 1 + 2 * len(self.interrupted) if host in REPLICAS else 3
+        subprocess.run(["strace", "-f", "-o", os.devnull, "-e", f"inject=rename:signal=KILL:when={step}",
+                        GROVE, "upgrade", "--dir", self.folder / host])
+        assert list((self.folder / host).rglob("upgrading")) or host in RELAYS[1:]
+
     def restart(self, host: str) -> None:
         self.stop(host)
+        if self.programs == GROVE.parent and host not in self.interrupted:
+            self.interrupt_conversion(host)
         self.running[host] = [spawn(self.cleanup, [self.programs / program, *arguments], self.verdicts)
                               for program, *arguments in self.commands[host]]
 

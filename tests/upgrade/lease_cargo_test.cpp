@@ -26,10 +26,12 @@ struct Story {
       const Round round = random() % rounds;
       const auto cell = last.find(round);
       if (cell != last.end() && !cell->second.is_repeat) continue;
-      if (cell != last.end()) lease.supplements.push_back({round, 0, cell->second.steps, true, Amendment::withdrawal});
+      if (cell != last.end())
+        lease.supplements.push_back({round, 0, cell->second.steps, true, Amendment::withdrawal});
       last.erase(round);
       if (random() % 4 == 0) continue;
-      lease.supplements.push_back(last[round] = {round, 0, 6 + random() % 3, random() % 2 == 0, Amendment::replacement});
+      lease.supplements.push_back(
+          last[round] = {round, 0, 6 + random() % 3, random() % 2 == 0, Amendment::replacement});
     }
   }
 
@@ -38,7 +40,8 @@ struct Story {
 };
 
 // The old log has the rows and supplements before these, and the new one gets the others.
-std::multimap<Round, std::uint64_t> counted(const Story& story, const LeaseCargo& cargo, Round row, std::size_t number) {
+std::multimap<Round, std::uint64_t> counted(const Story& story, const LeaseCargo& cargo, Round row,
+                                            std::size_t number) {
   std::multimap<Round, std::uint64_t> cells;
   for (Round round = 0; round < row; ++round) cells.emplace(round, 7);
   for (std::size_t logged = 0; logged < number; ++logged) {
@@ -72,7 +75,8 @@ TEST(LeaseCargo, AValueCountsOnceOrIsKeptWhateverTheLogHas) {
     for (const auto& [round, reading] : story.last) {
       const bool counts = cells.contains(round) && cells.find(round)->second == reading.steps;
       const bool is_kept = std::ranges::count(cargo.displaced, reading) == 1;
-      ASSERT_TRUE(counts || (round < passed_below && (reading.is_repeat || is_kept))) << "seed " << seed << ", round " << round;
+      ASSERT_TRUE(counts || (round < passed_below && (reading.is_repeat || is_kept)))
+          << "seed " << seed << ", round " << round;
     }
   }
 }

@@ -29,6 +29,8 @@ inline constexpr auto detours_key_prefix = "detours ";
 inline constexpr auto client_id_key_prefix = "client id ";
 // Of the readings whose writers may not have had their answers. It belongs to no session.
 inline constexpr auto unanswered_writes_key = "unanswered writes";
+// Of the last MQTT deliveries that a spool of format 1 knew. They hold until a session has notes of its own.
+inline constexpr auto first_receipts_key = "first receipts";
 
 // One entry of a note of wills.
 void write_source(Bytes& note, std::string_view sensor, std::string_view topic);

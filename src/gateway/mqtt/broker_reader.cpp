@@ -55,7 +55,11 @@ void BrokerReader::restore(const Admission& admission) {
     return stored;
   };
   term_ = admission.term;
-  subscriber_.restore(notes(""), {});
+  std::vector<std::uint64_t> first_receipts;
+  for (const Bytes& note : admission.spool.notes(first_receipts_key)) {
+    if (ByteReader in(note); notes("").empty()) decode(in, first_receipts);
+  }
+  subscriber_.restore(notes(""), first_receipts);
   const KeptClientId id = kept_client_id(admission.spool, settings_.broker);
   subscriber_.set_client_id(id.used);
   // Brokers may be bridged, and an earlier gateway may have read only the others.
