@@ -21,18 +21,21 @@ class AmendedCells {
                           std::vector<old::Reading>& displaced) {
     const auto found = cells_.find({reading.round, reading.position});
     if (found == cells_.end()) return reading.steps;
-    auto& [last, is_written] = found->second;
-    if (std::exchange(is_written, true)) return no_reading;
-    const bool is_logged = reading.amendment == Amendment::withdrawal;
-    if ((is_logged || may_be_sent) && !last.is_repeat && last.steps != reading.steps)
+    auto& [last, is_written, is_displaced] = found->second;
+    const bool is_first = !std::exchange(is_written, true);
+    const bool withdraws = reading.amendment == Amendment::withdrawal;
+    const bool may_be_empty = withdraws && may_be_sent;
+    const bool may_differ = is_first && (withdraws || may_be_sent) && last.steps != reading.steps;
+    if ((may_be_empty || may_differ) && !last.is_repeat && !std::exchange(is_displaced, true))
       displaced.push_back(last);
-    return is_logged ? no_reading : last.steps;
+    return is_first && !withdraws ? last.steps : no_reading;
   }
 
  private:
   struct Cell {
     old::Reading last;
     bool is_written = false;
+    bool is_displaced = false;
   };
 
   std::map<std::pair<Round, std::uint32_t>, Cell> cells_;

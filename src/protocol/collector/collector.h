@@ -28,7 +28,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   void apply(LogIndex index, ByteView bytes) override;
   Bytes checkpoint() const override { return checkpoint_of(ledger_, activity_, reader_, tokens_, repeats_); }
   static Bytes checkpoint_of(const Ledger& ledger, const Activity& activity, const EntryReader& reader = {},
-                             const TokenList& tokens = {}, const RepeatBook& repeats = {});
+                             const TokenList& tokens = {}, const RepeatBook& repeats = RepeatBook());
   void restore(LogIndex index, ByteView checkpoint) override;
   bool is_whole() const override { return host_.is_whole(); }
   bool can_apply() const override { return host_.can_apply(); }
