@@ -98,6 +98,10 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
     return {false, Verdict::duplicate};
 
   const Campus& campus = *spool_.campus();
+  // A value of another metric cannot count in this round, so it must not displace one that can.
+  if (seat != nullptr && timeline.waits_for(round) &&
+      rescaled(held.steps, campus.metric_of(sensor), campus.metric_of(seat->id())).refusal)
+    return {false, Verdict::duplicate};
   const HeldSensor::Value value{{held.at, held.steps, held.end},
                                 campus.series[campus.sensors[sensor].series].metric};
   const HoldTimeline::Outcome outcome = spool_.hold(number, value);

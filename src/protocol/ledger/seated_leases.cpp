@@ -78,7 +78,10 @@ void Leases::leave_track(Lease& lease, Frontiers& frontiers) {
   lease.seating->has_track = false;
   frontiers.close(lease.sensors);
   frontiers.pass_on_holes(lease.sensors, false);
-  lease.sensors.for_each([&](SensorId id) { frontiers.set_expected(id, false); });
+  lease.sensors.for_each([&](SensorId id) {
+    frontiers.set_expected(id, false);
+    frontiers.postpone(id, lease.closed_below(frontiers));
+  });
   if (lease.seal.trails) trailing_seals_.erase(trailing_seals_.find(lease.seal.below));
   off_track_.insert(active_.extract(lease.token));
   movers_.clear();
