@@ -101,12 +101,6 @@ Micros Sealer::latest_present(Instant now) const {
   return present(now) + (is_still_unset || former_lag_ <= max_unproven_lag ? former_lag_ : 0);
 }
 
-bool Sealer::agrees_with_witness(Instant now) const {
-  if (collector_offset_ || !witness_offset_) return true;
-  const Micros told = now.steady + *witness_offset_;
-  return present(now) <= told + max_unheard_error && latest_present(now) >= told - max_unheard_error;
-}
-
 void Sealer::prolong_wait(Instant now) {
   if (now.steady < backlog_until_) backlog_until_ = std::max(backlog_until_, now.steady + backlog_pause);
 }

@@ -45,12 +45,6 @@ class Sealer {
   // Later, if the clock was behind and the collector has not been heard since. The clock may have been put
   // right, so this serves only to take readings. Likewise while both clocks have just leapt back.
   Micros latest_present(Instant now) const;
-  // The collector's API has told the leader's own time, which is not good enough to go by.
-  void note_witness_time(Micros unix_time, Instant now) { witness_offset_ = unix_time - now.steady; }
-  // False if only the gateway's clock tells the present, and is far from that. Readings would then be
-  // refused, or put into the wrong rounds.
-  bool agrees_with_witness(Instant now) const;
-
   // Its own wait may outlast that of the replicas.
   ClockDoubt doubt(Instant now) const;
 
@@ -111,8 +105,7 @@ class Sealer {
   Micros stepped(Instant now) const { return earliest_clock(now) / step() * step(); }
 
   Micros lateness_;
-  std::optional<Micros> collector_offset_;  // From the steady clock, like the next two.
-  std::optional<Micros> witness_offset_;
+  std::optional<Micros> collector_offset_;  // From the steady clock, like the next.
   Micros settled_offset_ = 0;
   // The highest of the collector's offsets in each of the last two periods, and when the later one began.
   std::array<Micros, 2> highest_offsets_{};

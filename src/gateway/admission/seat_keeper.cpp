@@ -167,7 +167,9 @@ void SeatKeeper::compare(SpooledLease& lease, const LeaseStanding& standing, Ins
   if (standing.state != State::open || was_open || spool_.collector()->founded_unix != news_->founded_unix)
     return;
   LeaseProgress progress = lease.progress();
-  const CargoMark logged{standing.rows.first_missing(), standing.supplements};
+  CargoMark logged{standing.rows.first_missing(), standing.supplements};
+  // The rows that a restored log has no room for are not in it, and their readings must go to the file.
+  if (logged.row <= standing.first_round) logged.row = lease.span().first;
   if (logged.has_reached(progress.answered)) return;
   progress.answered = {std::min(logged.row, progress.answered.row),
                        std::min(logged.addition, progress.answered.addition)};

@@ -102,6 +102,11 @@ SpooledLease& Spool::replay_terms(ByteReader& in) {
   terms.lease.seats.for_each(
       [&](SensorId id, const Seat&) { is_known = is_known && campus_->sensors.stores(id); });
   require_format(is_known, "a lease is outside its campus");
+  const SpooledLease* const before = find(terms.lease.token);
+  require_format(before == nullptr || (before->terms().segment == terms.segment &&
+                                       before->terms().is_closed <= terms.is_closed &&
+                                       before->terms().lease.seats.sensors() == terms.lease.seats.sensors()),
+                 "a lease becomes another");
   SpooledLease& lease = set_terms(terms);
   lease.lacks_cargo_ = true;
   lacking_.insert(lease.token());
@@ -128,8 +133,15 @@ void Spool::replay(Change kind, ByteReader& in) {
 }
 
 void Spool::replay(Change kind, SpooledLease& lease, ByteReader& in) {
-  if (kind == Change::progress) return advance(lease, decoded<LeaseProgress>(in));
-  if (kind == Change::forgotten) return forget(lease);
+  if (kind == Change::progress) {
+    const auto progress = decoded<LeaseProgress>(in);
+    require_format(lease.may_advance(progress), "a lease makes impossible progress");
+    return advance(lease, progress);
+  }
+  if (kind == Change::forgotten) {
+    require_format(lease.terms().is_closed, "an open lease is forgotten");
+    return forget(lease);
+  }
   const std::size_t sensor_count = lease.sensors().size();
   if (kind == Change::strips) {
     const Round start = in.number();

@@ -73,12 +73,14 @@ void SpooledLease::push(const Addition& addition) {
   ++unlogged_additions_;
 }
 
+bool SpooledLease::may_advance(const LeaseProgress& progress) const {
+  return progress.passed_below >= progress_.passed_below && progress.sealed_below >= progress_.sealed_below &&
+         progress.passed_below <= rows_end() && progress.promised_below <= progress.sealed_below &&
+         progress.answered.row <= progress.passed_below && progress.answered.addition <= additions_end_;
+}
+
 void SpooledLease::advance(const LeaseProgress& progress) {
-  GROVE_ASSERT(progress.passed_below >= progress_.passed_below &&
-               progress.sealed_below >= progress_.sealed_below);
-  GROVE_ASSERT(progress.passed_below <= rows_end() && progress.promised_below <= progress.sealed_below);
-  GROVE_ASSERT(progress.answered.row <= progress.passed_below &&
-               progress.answered.addition <= additions_end_);
+  GROVE_ASSERT(may_advance(progress));
   lacks_cargo_ |= !progress.answered.has_reached(progress_.answered);
   if (progress.answered.row > progress_.answered.row) cargo_.rows.drop_before(progress.answered.row);
   const std::size_t answered =
@@ -90,6 +92,8 @@ void SpooledLease::advance(const LeaseProgress& progress) {
 
 void SpooledLease::take_cargo(Cargo cargo) {
   GROVE_ASSERT(!changed_);
+  require_format(may_advance(progress_) && cargo.additions.size() <= additions_end_,
+                 "a lease has made impossible progress");
   cargo_ = std::move(cargo);
   cargo_.rows.take_from(rows_end(), [](const RowStore::Slice&) {});
   cargo_.rows.drop_before(progress_.answered.row);

@@ -64,7 +64,6 @@ class SpooledLease {
 
   const LeaseProgress& progress() const { return progress_; }
   const Durable& durable() const { return durable_; }
-  bool is_durable() const { return durable_ == current(); }
   // False from when a log is found to have lost something until that is committed.
   bool has_durable_answers() const {
     return progress_.answered.has_reached(durable_.progress.answered) &&
@@ -145,6 +144,7 @@ class SpooledLease {
   // What an addition means for the open cells.
   void apply(const Addition& addition);
   void push(const Addition& addition);
+  bool may_advance(const LeaseProgress& progress) const;
   void advance(const LeaseProgress& progress);
   void take_cargo(Cargo cargo);
   void tidy();

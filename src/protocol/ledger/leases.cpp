@@ -149,6 +149,12 @@ bool Leases::is_bound_by_sender(SensorId sensor, const Namesakes& namesakes) con
   return is_bound;
 }
 
+bool Leases::knows_binding_lease() const {
+  const auto is_binding = [](const auto& each) { return each.second.binding; };
+  return !off_track_.empty() || std::ranges::any_of(active_, is_binding) ||
+         std::ranges::any_of(ended_, is_binding);
+}
+
 bool Leases::any_bound(const SensorSet& sensors, const Namesakes& namesakes) const {
   bool found = false;
   sensors.for_each([&](SensorId id) { found = found || is_bound_by_sender(id, namesakes); });
@@ -196,11 +202,14 @@ bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
     return false;
   const Round closed_below = lease->seal.trails ? lease->seal.below : lease->frontier(frontiers);
   const auto may_fill = [&](SensorId sensor, RoundRange rounds) {
-    const Seat* const seat = lease->seating ? lease->seating->seats.find(sensor) : nullptr;
+    if (!lease->seating)
+      return lease->sensors.contains(sensor) &&
+             rounds.first >= std::max(closed_below, frontiers.start_of(sensor));
+    const Seat* const seat = lease->seating->seats.find(sensor);
     return seat != nullptr && rounds.first >= std::max(closed_below, seat->rounds.first) &&
            rounds.end <= seat->rounds.end;
   };
-  bool is_inside = true;
+  bool is_inside = lease->seating || (supplement.repeats.empty() && supplement.repeated_below == 0);
   for (const Partial& partial : supplement.partials)
     partial.cover->sensors.for_each([&](SensorId id) { is_inside &= may_fill(id, partial.rounds); });
   // A repeat may be from before its seat had an end. A later one then cuts it short.

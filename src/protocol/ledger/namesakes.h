@@ -18,14 +18,6 @@ class Namesakes {
   explicit Namesakes(const Campus& campus);
 
   bool has_any(SensorId sensor) const { return steps_[sensor] != 0; }
-  // The id that it had just before this one.
-  std::optional<SensorId> former_of(SensorId sensor) const {
-    std::optional<SensorId> former;
-    for_each(sensor, [&](SensorId other) {
-      if (other < sensor) former = std::max(former.value_or(0), other);
-    });
-    return former;
-  }
   // Calls visit(SensorId) for each of the sensor's other ids.
   template <class Visit>
   void for_each(SensorId sensor, Visit visit) const {

@@ -94,7 +94,6 @@ class Source final : public Machine {
   // It must not supplement the rounds that these list as taken, or put them into a wave.
   std::span<const LeaseRun> runs() const { return grant_->runs; }
   std::uint64_t incarnation() const { return grant_->incarnation; }
-  Round committed_seal() const { return supplements_->committed().seal.below; }
   // The leader's Unix time and campus, as it said within the last seconds unless it is out of reach.
   Micros collector_time(Micros now) const { return supplements_->collector_time(now); }
   Micros heard_at() const { return supplements_->heard_at(); }
