@@ -79,7 +79,7 @@ def test_the_repeats_of_a_backup_join_the_extremes_and_can_be_replaced(
     site.down()
     site.run("restore", tmp_path / "backup")
     site.up()
-    gateway.logged("was restored, and has lost")
+    gateway.logged("was restored")
     assert serving(gateway).write(f"late value=20 {stamp}") == 204
     gateway.hand_over()
     wait_until(lambda: final_below(site) >= last, "the roll call to end", 90)
@@ -106,7 +106,7 @@ def test_the_repeats_of_a_backup_join_the_extremes_after_a_clean_stop_with_a_sho
     site.down()
     site.run("restore", tmp_path / "backup")
     site.up()
-    gateway.logged("was restored, and has lost")
+    gateway.logged("was restored")
     answer = serving(gateway).write(f"late value=20 {stamp}")
     wait_until(lambda: final_below(site) >= last, "the roll call to end", 90)
     assert {row["max"] for row in final_rows(site, first, last, "--tag", "id=hot")} == {"90.00"}
@@ -182,7 +182,7 @@ def test_a_timely_reading_counts_after_its_lease_was_lost(
     site.fault("kill", "collector-1")
     site.run("restore", tmp_path / "backup")
     site.fault("start", "collector-1")
-    gateway.logged("the lease was ended")
+    gateway.logged("once it has the newest campus")
     site.run("apply", site.campus_file)
     put(gateway, x=5)
     assert gateway.write(f"y value=4 {filled_ms}") == 400

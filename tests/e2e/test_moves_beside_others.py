@@ -1,4 +1,5 @@
 """A sensor that moves and the sensors of its new segment cost each other nothing."""
+import signal
 from contextlib import ExitStack
 
 import pytest
@@ -33,8 +34,8 @@ def test_full_rows_ahead_of_the_clock_stay_open_to_a_moved_sensor(clusters: Clus
     assert target.write(f"x value=7 {time_ms}") == 204
     first = round_at(site, time_ms)
     options = "--from", first, "--to", first + 1, "--tag", "id=x"
-    # The next edit sends it early.
     apply(site, campus({"a": ["k"], "b": ["y", "x", "z"]}))
+    target.process.send_signal(signal.SIGUSR1)  # That sends it early.
     wait_until(lambda: [row["mean"] for row in site.results(*options)] == [7], "the reading")
 
 

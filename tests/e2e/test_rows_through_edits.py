@@ -25,7 +25,7 @@ def rows_of(site: Cluster, number: int) -> dict[str, Json]:
 
 
 @pytest.mark.parametrize("kind", ["range", "tag", "range and tag"])
-def test_a_late_reading_from_before_an_edit_counts_in_its_old_group_or_is_refused(
+def test_a_late_reading_from_before_an_edit_counts_in_its_old_group(
     cleanup: ExitStack, clusters: Clusters, kind: str
 ) -> None:
     site = clusters.up(campus_of(SEGMENTS), "--replicas", 1)
@@ -37,16 +37,14 @@ def test_a_late_reading_from_before_an_edit_counts_in_its_old_group_or_is_refuse
     wait_until(lambda: saved_count(gateway) == 2, "the prompt readings")
     apply(site, edited(kind))
     gateway.logged("granted(.|\n)*granted")
-    assert not rows_of(site, number)["logger"]["complete"] or kind == "range and tag"
-
-    counts = kind != "range and tag"
-    assert gateway.write(f"logger value=7 {unix_ms}") == (204 if counts else 400)
+    assert not rows_of(site, number)["logger"]["complete"]
+    assert gateway.write(f"logger value=7 {unix_ms}") == 204
     gateway.hand_over()
     wait_until(lambda: final_below(site) > number, "the round to be final")
     assert {name: (row["count"], row["expected"]) for name, row in rows_of(site, number).items()} == {
-        "logger": (int(counts), 1), "prompt": (1, 1)}
+        "logger": (1, 1), "prompt": (1, 1)}
     missing = get_json(f"{site.api_urls()[0]}/v1/rounds/{number}/missing")
-    assert len(missing["missing"]) + missing.get("unnamed", 0) == int(not counts)
+    assert len(missing["missing"]) + missing.get("unnamed", 0) == 0
 
 
 def test_count_stays_within_expected_while_a_gateway_misses_an_edit(

@@ -37,11 +37,11 @@ def test_a_standby_joins_no_second_founding(cleanup: ExitStack, clusters: Cluste
     found_again(site)
     twin.start()
     assert twin.logged("begun again with nothing|granted")[0] != "granted"
-    assert twin.write("x value=7") == 503
+    put(twin, x=7)
     site.down()
     site.run("restore", tmp_path / "backup")
     site.up()
-    wait_until(lambda: sums(site) == [("x", 5)], "the spooled reading", 60)
+    wait_until(lambda: sums(site) == [("x", 5), ("x", 7)], "the spooled readings", 60)
     twin.logged("was restored|standing by")
 
 

@@ -52,30 +52,29 @@ def finish(site: Cluster, gateway: Gateway) -> None:
     wait_until(lambda: final_below(site) >= last, "the rounds to be final")
 
 
-def test_parked_readings_count_after_a_second_edit(cleanup: ExitStack, clusters: Clusters) -> None:
+def test_readings_between_two_edits_count_or_get_no_success(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(campus_with(widened={}, rebuilt={}), "--replicas", 1)
     gateway = serving_gateway(cleanup, site)
     site.fault("kill", "r-a")
-    edit(site, campus_with(widened={"max": 200}, rebuilt={}, retagged={}, rescaled={}), gateway)
-    names = ["widened", "retagged", "rescaled"]
+    edit(site, campus_with(widened={"max": 200}, rebuilt={}, added={}), gateway)
     number = round_at(site, unix_ms := now_ms())
-    status, answer = gateway.request(
-        "/write?precision=ms", "\n".join(f"{name} value=7 {unix_ms}" for name in ["steady", *names]))
-    assert status == 400 and "is kept" in answer and "dropped=0" in answer
-    elsewhere = {"tags": {"id": "elsewhere"}}
-    edit(site, campus_with(widened={"max": 200}, rebuilt={"max": 200, **elsewhere}, retagged=elsewhere,
-                           rescaled={"max": 200}), gateway)
+    lines = [f"{name} value=7 {unix_ms}" for name in ("widened", "rebuilt", "added")]
+    status, answer = gateway.request("/write?precision=ms", "\n".join(lines))
+    assert status == 400 and "added: refused:overloaded" in answer and "dropped=1" in answer
+    assert gateway.write(lines[-1]) == 503
+    edit(site, campus_with(widened={"max": 200}, rebuilt={"max": 200, "tags": {"id": "elsewhere"}}, added={}),
+         gateway)
 
-    def parked_rows() -> list[Json]:
-        return [row for row in site.results("--from", number, "--to", number + 1) if row["metric"] in names]
+    def own_rows() -> list[Json]:
+        return [row for row in site.results("--from", number, "--to", number + 1) if row["metric"] != "t"]
 
-    assert not any(row["complete"] and row["expected"] for row in parked_rows())
+    assert not any(row["complete"] and row["expected"] for row in own_rows())
     site.fault("start", "r-a")
-    assert gateway.tally(5) == {"saved": 5}
+    wait_until(lambda: gateway.write(lines[-1]) == 204, "the sender's retry")
     finish(site, gateway)
-    rows = [row for row in parked_rows() if row["count"] or row["expected"]]
+    rows = [row for row in own_rows() if row["count"] or row["expected"]]
     assert sorted((row["group"]["id"], row["count"], row["expected"]) for row in rows) == [
-        (name, 1, 1) for name in sorted(names)]
+        (name, 1, 1) for name in ("added", "rebuilt", "widened")]
 
 
 def test_a_bad_value_between_two_leases_ends_a_hold_through_a_second_edit(

@@ -120,6 +120,7 @@ class Admission {
   void reject(Judging& judging, const Batch::Offer& offer, Verdict verdict, bool is_kept = false);
   Refusals refuse(const Judging& judging);
   std::uint64_t proof_of(SensorId sensor, Micros time, std::uint64_t steps) const;
+  std::uint64_t proof_as_retry(SensorId sensor, Micros time, std::uint64_t steps);
   bool lacks_own_round(const Judging& judging, const Batch::Offer& offer);
   bool is_overtaken(Judging& judging, const Batch::Offer& offer) const;
   void end_hold(const Judging& judging, const Batch::HoldEnd& end);

@@ -215,6 +215,28 @@ std::uint64_t Admission::proof_of(SensorId sensor, Micros time, std::uint64_t st
   return RecentReadings::digest_of(number, time, steps);
 }
 
+// A coarser scale has rounded the retry, so the reading may have been any of several.
+std::uint64_t Admission::proof_as_retry(SensorId sensor, Micros time, std::uint64_t steps) {
+  constexpr std::uint64_t widest_step = 1000;
+  const SensorNumber number = spool.number_of(sensor);
+  const Spool::SeatRef* const seat =
+      number == sensor ? nullptr : spool.seat_for(number, clock().round_at(time));
+  if (seat == nullptr || seat->id() == sensor) return proof_of(sensor, time, steps);
+  const Metric& own = campus().metric_of(sensor);
+  const Metric& former = campus().metric_of(seat->id());
+  const ParsedValue nearest = rescaled(steps, own, former);
+  for (const std::int64_t direction : {-1, 1}) {
+    for (std::uint64_t count = 0, other = nearest.steps; !nearest.refusal && count < widest_step / 2;
+         ++count, other += direction) {
+      if (other > former.steps || rescaled(other, former, own).steps != steps) break;
+      if (const std::uint64_t proof = RecentReadings::digest_of(number, time, other);
+          recent_.has_reading(proof))
+        return proof;
+    }
+  }
+  return proof_of(sensor, time, steps);
+}
+
 inline void Admission::note_accepted(Judging& judging, SensorId sensor, Micros time, std::uint64_t steps,
                                      bool is_sure) {
   if (time != judging.batch.arrival()) {
@@ -233,7 +255,7 @@ void Admission::reject(Judging& judging, const Batch::Offer& offer, Verdict verd
   judging.rejections.push_back({&offer, verdict, may_be_retry, is_kept});
   if (may_be_retry)
     judging.possible_retries.push_back(
-        proof_of(judging.batch.table().id_of(offer.sensor), offer.unix_time, offer.value.steps));
+        proof_as_retry(judging.batch.table().id_of(offer.sensor), offer.unix_time, offer.value.steps));
 }
 
 Refusals Admission::refuse(const Judging& judging) {

@@ -142,9 +142,12 @@ std::optional<End::Kind> HoldKeeper::end_by_refused(SensorNumber sensor, Micros 
 }
 
 void HoldKeeper::stop(SensorNumber sensor, Instant now) {
-  const Round round = clock().round_at(sealer_.present(now));
-  if (timeline_of(sensor)->is_live())
-    spool_.hold(sensor, End{.kind = End::Kind::unstamped, .arrival = round});
+  if (timeline_of(sensor)->is_live()) stop_at(sensor, clock().round_at(sealer_.present(now)));
+}
+
+void HoldKeeper::stop_at(SensorNumber sensor, Round round) {
+  if (timeline_of(sensor) == nullptr) return;
+  spool_.hold(sensor, End{.kind = End::Kind::unstamped, .arrival = round});
   note_change(sensor, round);
 }
 

@@ -42,6 +42,7 @@ class HoldKeeper {
   std::optional<Batch::HoldEnd::Kind> end_by_refused(SensorNumber sensor, Micros unix_time) const;
   // Nothing more will be heard of the sensor's value, or it has no `hold_s` any more.
   void stop(SensorNumber sensor, Instant now);
+  void stop_at(SensorNumber sensor, Round round);
 
   // Does all that is due. Call it with the same time before anything is sealed. Returns when it is next due.
   Micros tend(Instant now);

@@ -9,18 +9,36 @@ using State = LeaseStanding::State;
 
 constexpr Micros longest_silence = 30 * second;
 
+// By number: the first of the ids under which the sensor has been in service without a break.
+IdTable<SensorId> firsts_since_return(const Spool& spool) {
+  const IdTable<Sensor>& sensors = spool.campus()->sensors;
+  auto firsts = sensors.alike<SensorId>();
+  auto retired_in = sensors.alike<std::uint32_t>();
+  sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    const SensorNumber number = spool.number_of(id);
+    if (std::exchange(retired_in[number], sensor.retired_in) != sensor.added_in) firsts[number] = id;
+  });
+  return firsts;
+}
+
 }  // namespace
 
 void SeatKeeper::want(std::span<const SensorId> sensors, Instant now) {
   const Campus& campus = *spool_.campus();
-  wanted_ = campus.sensors.alike<std::uint8_t>();
+  wanted_ = campus.sensors.alike<SensorId>();
+  const IdTable<SensorId> firsts = firsts_since_return(spool_);
   std::map<SegmentId, SensorSet> by_segment;
   for (const auto& [segment, account] : spool_.accounts()) by_segment[segment];
   for (const SensorId id : sensors) {
     by_segment[campus.sensors[id].segment].append(id);
     const SensorNumber number = spool_.number_of(id);
-    wanted_[number] = 1;
-    if (campus.sensors[id].hold == 0 && holds_.timeline_of(number) != nullptr) holds_.stop(number, now);
+    wanted_[number] = firsts[number] + 1;
+    if (holds_.timeline_of(number) == nullptr || spool_.seats_of(number).empty()) continue;
+    // What would end the value comes under its old name.
+    const SensorId last = spool_.seats_of(number).back().id();
+    if (campus.sensors[id].hold == 0 || !goes_on(last) ||
+        campus.sensors[last].name != campus.sensors[id].name)
+      holds_.stop(number, now);
   }
   for (const auto& [number, held] : spool_.holds()) {
     if (!is_wanted(number)) holds_.stop(number, now);
@@ -44,7 +62,7 @@ void SeatKeeper::review_lack(SegmentId segment, Instant now) {
 
 bool SeatKeeper::has_open_seat(SensorNumber sensor) const {
   const std::span<const Spool::SeatRef> seats = spool_.seats_of(sensor);
-  return !seats.empty() && seats.back().seat().is_open();
+  return !seats.empty() && seats.back().seat().is_open() && goes_on(seats.back().id());
 }
 
 bool SeatKeeper::has_seat(SensorId sensor) const {
@@ -197,9 +215,12 @@ void SeatKeeper::give_up(SpooledLease& lease, const LeaseStanding& standing, Ins
   report({}, lease.additions(), Verdict::retired);
   spool_.give_up_cargo(lease);
 
-  end_seats(
-      lease, [&](std::uint32_t position) { return lease.open_rounds(position).first; },
-      progress.passed_below);
+  std::map<std::uint32_t, Seat> ends;
+  for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
+    if (lease.seats()[position].is_open())
+      (ends[position] = lease.seats()[position]).rounds.end = lease.open_rounds(position).first;
+  }
+  end_seats(lease, ends, progress.passed_below);
   LeaseTerms terms = lease.terms();
   terms.is_closed = terms.is_given_up = true;
   terms.delivered_in = history_;
@@ -208,25 +229,36 @@ void SeatKeeper::give_up(SpooledLease& lease, const LeaseStanding& standing, Ins
 }
 
 // As early as can be, so that a gateway that takes the sensor over refuses as little as can be.
+Seat SeatKeeper::ended_early(Spool::SeatRef ref, Round removed_at, Instant now) {
+  const SensorNumber number = spool_.number_of(ref.id());
+  holds_.follow_seats(number, false, now);
+  holds_.follow_seats(number, true, now);
+  const Round next_round = spool_.collector()->clock.round_at(sealer_.present(now)) + 1;
+  const Round repeats_end = ref.lease->repeats_of(ref.position).end();
+  // A value of its own may have gone as a repeat.
+  const Round taken_end = std::min(holds_.taken_end(number), std::max(next_round, repeats_end));
+  Seat seat = ref.seat();
+  seat.rounds.end =
+      std::max({ref.lease->open_rounds(ref.position).first, taken_end, std::min(repeats_end, removed_at)});
+  seat.ahead = ref.lease->filled_from(seat.rounds.end, ref.position);
+  holds_.stop_at(number, seat.rounds.end);
+  return seat;
+}
+
 void SeatKeeper::end_unwanted(SegmentId segment, const SeatAnswer& answer, Instant now) {
   for (SpooledLease& lease : spool_.leases_in(segment)) {
-    std::map<std::uint32_t, Round> ends;
+    std::map<std::uint32_t, Seat> ends;
     for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
       const SensorId id = lease.sensors()[position];
-      const SensorNumber number = spool_.number_of(id);
-      if (!lease.seats()[position].is_open() || is_wanted(number)) continue;
-      holds_.follow_seats(number, true, now);
-      Round repeats_end = lease.repeats_of(position).end();
-      for (const auto& [sensors, round] : answer.removals) {
-        if (sensors.contains(id)) repeats_end = std::min(repeats_end, round);
-      }
-      ends[position] = std::max(holds_.taken_end(number), repeats_end);
+      if (!lease.seats()[position].is_open() || goes_on(id)) continue;
+      const auto removal = std::ranges::find_if(
+          answer.removals, [&](const SensorsFrom& each) { return each.sensors.contains(id); });
+      ends[position] =
+          ended_early({&lease, position}, removal == answer.removals.end() ? no_round : removal->round, now);
     }
     if (ends.empty()) continue;
-    end_seats(
-        lease, [&](std::uint32_t position) { return ends.contains(position) ? ends[position] : no_round; },
-        no_round);
-    for (const auto& [position, end] : ends)
+    end_seats(lease, ends, no_round);
+    for (const auto& [position, seat] : ends)
       holds_.follow_seats(spool_.number_of(lease.sensors()[position]), true, now);
   }
 }
@@ -240,43 +272,40 @@ void SeatKeeper::adopt(SegmentId segment, const SeatOffer& offer, std::uint64_t 
   const Round rows_end = last != nullptr ? next_row(*last, now) : 0;
 
   SeatedLease next{token, offer.order, sensors_digest(*spool_.campus(), offer.seats.sensors())};
-  std::map<std::uint64_t, std::map<std::uint32_t, Round>> ends;  // By token and position.
+  std::map<std::uint64_t, std::map<std::uint32_t, Seat>> ends;  // By token and position.
   if (last != nullptr) ends[last->token()];
   offer.seats.for_each([&](SensorId id, Seat seat) {
     const SensorNumber number = spool_.number_of(id);
     Round& first = seat.rounds.first;
-    first = std::max(first, holds_.taken_end(number));
+    if (!spool_.seats_of(number).empty() && spool_.seats_of(number).back().seat().is_open())
+      first = std::max(first, holds_.taken_end(number));
     for (const Spool::SeatRef& earlier : spool_.seats_of(number)) {
       if (earlier.lease == last && earlier.id() == id) first = std::max(first, rows_end);
-      if (earlier.seat().is_open()) {
-        ends[earlier.lease->token()][earlier.position] = first;
-      } else {
-        first = std::max(first, earlier.seat().rounds.end);
+      Seat ended = earlier.seat();
+      if (ended.is_open()) {
+        ended.rounds.end = first;
+        if (!goes_on(earlier.id())) ended = ended_early(earlier, 0, now);
+        ends[earlier.lease->token()][earlier.position] = ended;
       }
+      first = std::max({first, ended.rounds.end, difference(ended.ahead, seat.taken).end()});
     }
     next.seats.append(id, seat);
   });
-  for (auto& [own_token, own] : ends) {
-    SpooledLease& lease = *spool_.find(own_token);
-    end_seats(
-        lease,
-        [&own = own](std::uint32_t position) { return own.contains(position) ? own[position] : no_round; },
-        &lease == last ? rows_end : no_round);
-  }
+  for (const auto& [own_token, own] : ends)
+    end_seats(*spool_.find(own_token), own, spool_.find(own_token) == last ? rows_end : no_round);
   spool_.set_terms({segment, next});
   next.seats.for_each(
       [&](SensorId id, const Seat&) { holds_.follow_seats(spool_.number_of(id), false, now); });
 }
 
-void SeatKeeper::end_seats(SpooledLease& lease, const std::function<Round(std::uint32_t)>& end_of,
-                           Round rows_end) {
+void SeatKeeper::end_seats(SpooledLease& lease, const std::map<std::uint32_t, Seat>& ends, Round rows_end) {
   LeaseTerms terms = lease.terms();
   terms.lease.seats = {};
   terms.lease.rows_end = std::min(terms.lease.rows_end, rows_end);
   for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
-    Seat seat = lease.seats()[position];
-    if (seat.is_open()) seat.rounds.end = std::max(seat.rounds.first, end_of(position));
-    terms.lease.seats.append(lease.sensors()[position], seat);
+    const auto ended = ends.find(position);
+    terms.lease.seats.append(lease.sensors()[position],
+                             ended == ends.end() ? lease.seats()[position] : ended->second);
   }
   spool_.set_terms(terms);
 }
@@ -293,8 +322,14 @@ void SeatKeeper::tend(SpooledLease& lease, Instant now) {
   if (lease.terms().is_closed || lease.span().end == no_round ||
       heard_[segment].serial != spool_.accounts().at(segment).serial)
     return;
+  const RoundClock& clock = spool_.collector()->clock;
+  const RoundRange soon{clock.round_at(sealer_.present(now)),
+                        clock.round_at(sealer_.present(now) + max_credible_lead) + 1};
   for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
-    if (lease.open_rounds(position).empty() || !is_wanted(spool_.number_of(lease.sensors()[position])))
+    // With no lease, the rounds before an early reading could become final ahead of the clock.
+    const bool is_early = lease.seats()[position].ahead.overlaps(soon);
+    if (!is_early &&
+        (lease.open_rounds(position).empty() || !is_wanted(spool_.number_of(lease.sensors()[position]))))
       continue;
     if (lease.rows_end() == no_round) end_seats(lease, {}, next_row(lease, now));
     return;

@@ -67,8 +67,13 @@ class SeatKeeper {
   void give_up(SpooledLease& lease, const LeaseStanding& standing, Instant now);
   void end_unwanted(SegmentId segment, const SeatAnswer& answer, Instant now);
   void adopt(SegmentId segment, const SeatOffer& offer, std::uint64_t token, Instant now);
-  // `end_of` gives the end for the seat at a position, or no_round if it is to stay open.
-  void end_seats(SpooledLease& lease, const std::function<Round(std::uint32_t)>& end_of, Round rows_end);
+  // Whether its sensor is wanted, and has not been out of service since it had this id.
+  bool goes_on(SensorId id) const {
+    return id + 1 >= wanted_[spool_.number_of(id)] && is_wanted(spool_.number_of(id));
+  }
+  Seat ended_early(Spool::SeatRef ref, Round removed_at, Instant now);
+  // `ends` has the seats that end, by position.
+  void end_seats(SpooledLease& lease, const std::map<std::uint32_t, Seat>& ends, Round rows_end);
   void close(SpooledLease& lease, Instant now);
   Round next_row(const SpooledLease& lease, Instant now) const;
   void review_lack(SegmentId segment, Instant now);
@@ -77,7 +82,8 @@ class SeatKeeper {
   HoldKeeper& holds_;
   const Sealer& sealer_;
   VerdictReport& report_;
-  IdTable<std::uint8_t> wanted_;  // By number.
+  // By number: one more than the id with which the sensor last came into service, or 0.
+  IdTable<SensorId> wanted_;
   std::map<SegmentId, Heard> heard_;
   std::set<SegmentId> lacking_;
   std::optional<HistoryId> history_;

@@ -182,7 +182,10 @@ bool Host::hear(const CollectorNews& news, Instant now) {
     admission_->sealer.note_collector_time(news.unix_time, now, news.unsettled_leap);
     if (history != news.history) std::ranges::for_each(segments_, around.wake_uplink);
   }
-  if (news_ && news_->first.history != news.history) told_version_ = 0;
+  if (news_ && news_->first.history != news.history) {
+    told_version_ = 0;
+    around.note("the collector was restored");
+  }
   news_ = {news, now};
   note_campus_version(news.campus_version);
   return true;

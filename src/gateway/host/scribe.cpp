@@ -82,7 +82,7 @@ Micros Scribe::work(Micros now) {
 
 // A primary keeps its spool from one of its terms to the next, since those commit all that it has written.
 void Scribe::review_office() {
-  if (!office_ || (journal_ && journal_->followings() == followings_ && journal_->is_current())) return;
+  if (!office_ || (journal_ && journal_->followings() == followings_ && journal_->is_member())) return;
   office_.reset();
   has_lost_office_ = true;
 }

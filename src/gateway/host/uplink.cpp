@@ -132,6 +132,9 @@ void Uplink::note_answer(const SeatAnswer& answer, bool lacked_cargo) {
         "the gateway that had the sensors before";
   } else if (!lacked_cargo && host_.admission().spool.lacks_cargo()) {
     text = "the collector was restored, and has lost readings that it had saved. They are sent again";
+  } else if (answer.awaits_others) {
+    text =
+        "the collector was restored, and gives out no further sensors until it has heard the other gateways";
   } else if (!answer.held.empty()) {
     text = "standing by for the sensors that another gateway or a binding sender has";
   }

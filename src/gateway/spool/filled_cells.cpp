@@ -114,6 +114,19 @@ Round FilledCells::first_empty(Round round, std::uint32_t position) {
   }
 }
 
+RoundSet FilledCells::filled_from(Round round, std::uint32_t position) {
+  RoundSet rounds;
+  for (; round < ends_[position]; ++round) {
+    const auto next_in = [&](const auto& pages) {
+      const auto page = pages.lower_bound(round / rounds_per_page);
+      return page == pages.end() ? no_round : page->first * rounds_per_page;
+    };
+    round = std::max(round, std::min(next_in(pages_), next_in(packed_)));
+    if (is_filled(round, position)) rounds.add({round, round + 1});
+  }
+  return rounds;
+}
+
 void FilledCells::forget_below(Round round) {
   pages_.erase(pages_.begin(), pages_.lower_bound(round / rounds_per_page));
   packed_.erase(packed_.begin(), packed_.lower_bound(round / rounds_per_page));

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "base/codec.h"
+#include "model/moments/round_set.h"
 
 namespace grove::gateway {
 
@@ -25,6 +25,7 @@ class FilledCells {
   bool any_filled(RoundRange rounds, std::uint32_t position);
   // The first round from this one on that the sensor has not filled.
   Round first_empty(Round round, std::uint32_t position);
+  RoundSet filled_from(Round round, std::uint32_t position);
   // The round after the last that it has ever filled, or 0.
   Round end_of(std::uint32_t position) const { return ends_[position]; }
 

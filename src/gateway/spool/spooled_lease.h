@@ -85,6 +85,7 @@ class SpooledLease {
     return is_taken({round, round + 1}, position) || filled_.is_filled(round, position);
   }
   Round first_empty_round(Round from, std::uint32_t position) { return filled_.first_empty(from, position); }
+  RoundSet filled_from(Round round, std::uint32_t position) { return filled_.filled_from(round, position); }
   Round filled_end(std::uint32_t position) const { return filled_.end_of(position); }
   // What its additions have said that each sensor repeats, by position. Sealed rounds may be missing.
   const std::map<std::uint32_t, RepeatRuns>& repeats() const { return repeats_; }

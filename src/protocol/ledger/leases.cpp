@@ -207,7 +207,7 @@ bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
              rounds.first >= std::max(closed_below, frontiers.start_of(sensor));
     const Seat* const seat = lease->seating->seats.find(sensor);
     return seat != nullptr && rounds.first >= std::max(closed_below, seat->rounds.first) &&
-           rounds.end <= seat->rounds.end;
+           seat->ahead.first_gap_in({std::max(rounds.first, seat->rounds.end), rounds.end}).empty();
   };
   bool is_inside = lease->seating || (supplement.repeats.empty() && supplement.repeated_below == 0);
   for (const Partial& partial : supplement.partials)

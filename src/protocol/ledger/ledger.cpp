@@ -186,6 +186,10 @@ Round Ledger::first_editable_round() const {
     const SensorId id = cohort.first;
     if (round >= latest || frontier(id) <= round) return;
     const Lease* const last = leases_.last_holder_of(id);
+    // Where a seat starts is no seal, and may lie past an early reading.
+    if (last != nullptr && last->seating &&
+        closed_below(*last) <= last->seating->seats.find(id)->rounds.first)
+      return;
     round = std::max(
         round, std::min(last != nullptr && last->binds() ? closed_below(*last) : no_round, frontier(id)));
   });

@@ -145,6 +145,8 @@ SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const V
     if (view.campus.sensors[id].segment == segment && (std::ranges::any_of(holdings_of(id, view), keeps_it) ||
                                                        view.leases.is_bound_by_sender(id, view.namesakes)))
       answer.held.append(id);
+    answer.awaits_others |=
+        may_be_anothers({segment, report.journal}, id, view) && holdings_of(id, view).empty();
   });
   return answer;
 }

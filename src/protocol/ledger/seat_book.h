@@ -132,7 +132,7 @@ class SeatBook {
   bool learn(Key key, SeatedLease terms, const Context& context);
   void enter(Account& account, const Lease& lease, const Context& context);
   bool settle_overlaps(Key key, const SeatedLease& terms, const Context& context);
-  Round first_unused_round(SensorId sensor, RoundRange rounds, const Context& context);
+  Round first_unused_round(SensorId sensor, const Seat& seat, const Context& context);
   void make_offer(Key key, const SensorSet& sensors, const Context& context);
   void withdraw_offer(Account& account);
   Seat free_seat(SensorId sensor, const Context& context);

@@ -79,7 +79,7 @@ bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
     if (!settle_overlaps(key, terms, context)) return false;
     if (account.is_retired) return true;
     std::exchange(terms.seats, {}).for_each([&](SensorId id, Seat seat) {
-      seat.rounds.first = first_unused_round(id, seat.rounds, context);
+      seat.rounds.first = first_unused_round(id, seat, context);
       seat.rounds.end = std::max(seat.rounds.first, seat.rounds.end);
       terms.seats.append(id, seat);
     });
@@ -114,12 +114,12 @@ bool SeatBook::settle_overlaps(Key key, const SeatedLease& terms, const Context&
   return true;
 }
 
-Round SeatBook::first_unused_round(SensorId sensor, RoundRange rounds, const Context& context) {
+Round SeatBook::first_unused_round(SensorId sensor, const Seat& seat, const Context& context) {
   take_from_senders(sensor, context);
-  Round first = std::max(rounds.first, context.view.frontiers.final_below());
+  Round first = std::max(seat.rounds.first, context.view.frontiers.final_below());
   context.view.namesakes.for_all(sensor, [&](SensorId id) {
     const auto used = used_.find(id);
-    if (used != used_.end()) first = std::max(first, intersection(used->second, RoundSet(rounds)).end());
+    if (used != used_.end()) first = std::max(first, intersection(used->second, seat.cells()).end());
   });
   return first;
 }
@@ -161,10 +161,15 @@ Seat SeatBook::free_seat(SensorId sensor, const Context& context) {
     if (earlier.id == sensor)
       first = std::max({first, earlier.seat.rounds.first, earlier.lease->closed_below(view.frontiers)});
     seat.taken.add_all(earlier.seat.taken);
+    seat.taken.add_all(earlier.seat.ahead);
   }
   // A lease may end before an earlier one of the sensor.
   view.namesakes.for_all(sensor, [&](SensorId id) {
-    if (const auto used = used_.find(id); used != used_.end()) first = std::max(first, used->second.end());
+    const auto used = used_.find(id);
+    if (holdings.empty() || used == used_.end()) return;
+    const RoundSet early = context.of_leases.strays.taken_for(id, first);
+    seat.taken.add_all(early);
+    first = std::max(first, difference(used->second, early).end());
   });
   seat.taken.drop_before(first);
   return seat;
@@ -184,10 +189,12 @@ void SeatBook::end_lease(Key key, std::uint64_t token, LeaseState reason, const 
   note_stand_ins(lease, context);
 
   lease.seating->seats.for_each([&](SensorId id, const Seat& seat) {
-    note_used(id, seat.rounds, lease, context);
+    const RoundSet cells = seat.cells();
+    for (const RoundRange rounds : cells.ranges()) note_used(id, rounds, lease, context);
     // A later seat may have ended first.
     if (const auto used = used_.find(id); used != used_.end() && !view.frontiers.leased(id))
-      context.of_leases.frontiers.postpone(id, used->second.end());
+      context.of_leases.frontiers.postpone(
+          id, difference(used->second, context.of_leases.strays.taken_for(id, 0)).end());
     bool has_taker = is_wanted_elsewhere(id, key.journal, view);
     view.namesakes.for_each(id, [&](SensorId next) {
       has_taker |= !view.campus.sensors[next].retired() && !view.leases.was_ever_leased(next);
@@ -244,7 +251,7 @@ void SeatBook::follow_seal(const Lease& lease, const View& view) {
 void SeatBook::note_stand_ins(const Lease& lease, const Context& context) {
   const View& view = context.view;
   lease.seating->seats.for_each([&](SensorId id, const Seat& seat) {
-    context.stand_ins.follow_seat(id, seat.rounds, service_of(view.campus.sensors[id], view.version_starts),
+    context.stand_ins.follow_seat(id, seat, service_of(view.campus.sensors[id], view.version_starts),
                                   view.frontiers.final_below(), view.namesakes);
   });
 }
@@ -255,7 +262,7 @@ void SeatBook::follow_edit(const Context& context) const {
     if (view.campus.sensors[id].retired_in != view.campus.version) continue;
     const RoundRange service = service_of(view.campus.sensors[id], view.version_starts);
     for (const RoundRange rounds : used.ranges())
-      context.stand_ins.follow_seat(id, rounds, service, service.end, view.namesakes);
+      context.stand_ins.follow_seat(id, {rounds}, service, service.end, view.namesakes);
   }
   std::map<Revision, const Lease*> in_order;
   for (const auto& [key, account] : accounts_) {

@@ -36,8 +36,10 @@ void Leases::set_ends(const SeatedLease& terms) {
   Seating& seating = *find(terms.token)->seating;
   seating.rows_end = std::min(seating.rows_end, terms.rows_end);
   std::exchange(seating.seats, {}).for_each([&](SensorId id, Seat seat) {
-    if (const Seat* const told = terms.seats.find(id); told != nullptr && seat.is_open())
+    if (const Seat* const told = terms.seats.find(id); told != nullptr && seat.is_open()) {
       seat.rounds.end = std::max(seat.rounds.first, told->rounds.end);
+      seat.ahead = told->ahead;
+    }
     seating.seats.append(id, seat);
   });
 }
@@ -98,6 +100,7 @@ void Leases::unseat(std::uint64_t token, LeaseState reason, const Context& conte
   std::exchange(seating.seats, {}).for_each([&](SensorId id, Seat seat) {
     if (seat.is_open()) seat.rounds.end = std::max(seat.rounds.first, cells_end);
     seating.seats.append(id, seat);
+    context.strays.take(id, seat.ahead);
     if (frontiers.leased(id)) return;
     const Round next = std::max(seat.rounds.end, closed_below);
     holder_[id] == token ? frontiers.bring_back(id, next) : frontiers.postpone(id, next);

@@ -42,8 +42,9 @@ void StandIns::follow_leases(const Context& context) {
   });
 }
 
-void StandIns::follow_seat(SensorId sensor, RoundRange rounds, RoundRange service, Round final_below,
+void StandIns::follow_seat(SensorId sensor, const Seat& seat, RoundRange service, Round final_below,
                            const Namesakes& namesakes) {
+  const RoundRange rounds = seat.rounds;
   if (!namesakes.has_any(sensor) && service.first <= rounds.first && service.end == no_round) return;
   const bool is_open = rounds.end == no_round;
   // An earlier seat of the id may be heard of again, and says nothing of this one's rounds.
@@ -53,10 +54,12 @@ void StandIns::follow_seat(SensorId sensor, RoundRange rounds, RoundRange servic
     open_seats_.erase(open);
   }
   if (is_open) open_seats_[sensor] = rounds.first;
-  rounds.first = std::max(rounds.first, final_below);
-  if (rounds.empty()) return;
-  namesakes.for_each(sensor, [&](SensorId other) { remove(other, rounds); });
-  RoundSet(service).for_each_gap_in(rounds, [&](RoundRange outside) { add(sensor, outside); });
+  RoundSet cells = seat.cells();
+  cells.drop_before(final_below);
+  for (const RoundRange own : cells.ranges()) {
+    namesakes.for_each(sensor, [&](SensorId other) { remove(other, own); });
+    RoundSet(service).for_each_gap_in(own, [&](RoundRange outside) { add(sensor, outside); });
+  }
 }
 
 void StandIns::add_unless_taken(SensorId sensor, RoundSet rounds, const Namesakes& namesakes) {

@@ -30,8 +30,8 @@ class StandIns {
   void follow_retired(SensorId sensor, Round first, const Context& context);
   // Call it whenever leases may have ended or begun.
   void follow_leases(const Context& context);
-  // A gateway has this id in these rounds, and no further. It is in service in those of `service`.
-  void follow_seat(SensorId sensor, RoundRange rounds, RoundRange service, Round final_below,
+  // A gateway has this id, which is in service in the rounds of `service`.
+  void follow_seat(SensorId sensor, const Seat& seat, RoundRange service, Round final_below,
                    const Namesakes& namesakes);
 
   // A copy that other threads may keep. Each late reading may add a range, so sensors that have not changed

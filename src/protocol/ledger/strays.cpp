@@ -35,6 +35,10 @@ void Strays::note(RoundRange rounds, Round present) {
 
 void Strays::reopen(SensorId sensor, RoundRange rounds) { add_within(taken_[sensor], rounds_, rounds); }
 
+void Strays::take(SensorId sensor, const RoundSet& rounds) {
+  if (!rounds.empty()) add_within(taken_[sensor], rounds, {0, no_round});
+}
+
 void Strays::pass_on(SensorId former, SensorId sensor) {
   if (const auto found = taken_.find(former); found != taken_.end())
     add_within(taken_[sensor], found->second, {0, no_round});

@@ -17,6 +17,7 @@ class Strays {
 
   // The sensor is to speak again for these rounds, which must not begin before the present.
   void reopen(SensorId sensor, RoundRange rounds);
+  void take(SensorId sensor, const RoundSet& rounds);
   // For a sensor that an edit has given a new id.
   void pass_on(SensorId former, SensorId sensor);
   // The rounds from `first` on that were reopened, and that may have a reading of the sensor.

@@ -101,8 +101,9 @@ struct SeatAnswer {
   std::vector<SensorsFrom> removals;  // The ids of its open seats that are out of service, and since when.
   SensorSet held;                     // Those that it wants, and that another means to keep.
   bool is_contested = false;          // Another gateway wants some of its sensors.
+  bool awaits_others = false;         // Since a restore. It gets no further sensors meanwhile.
 
-  GROVE_FIELDS(serial, is_taken, is_retired, leases, offer, removals, held, is_contested)
+  GROVE_FIELDS(serial, is_taken, is_retired, leases, offer, removals, held, is_contested, awaits_others)
 };
 
 // Part of every answer.

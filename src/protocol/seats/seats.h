@@ -15,11 +15,17 @@ using journal::JournalId;
 struct Seat {
   RoundRange rounds;  // They end at no_round while it is open.
   RoundSet taken;     // An earlier source that had leapt ahead may have filled these.
+  RoundSet ahead;     // It has early readings in these rounds past its end. The next seat has them as taken.
 
   bool is_open() const { return rounds.end == no_round; }
+  RoundSet cells() const {
+    RoundSet own = difference(RoundSet(rounds), taken);
+    own.add_all(ahead);
+    return own;
+  }
 
   bool operator==(const Seat&) const = default;
-  GROVE_FIELDS(rounds, taken)
+  GROVE_FIELDS(rounds, taken, ahead)
 };
 
 // The seats of some sensors of one segment. Neighbours that are alike take no more room than one.
