@@ -26,8 +26,14 @@ void run_retire(const Options& options) {
   for (const std::string cost : answer.at("gives_up")) fmt::print("{}\n", printable(cost));
   const std::vector<std::string> spared = answer.value("spared", std::vector<std::string>());
   for (const std::string& segment : spared)
-    fmt::print("\"{}\" has a new lease since this command began, which is left alone.\n", printable(segment));
-  if (!spared.empty() && answer.at("retired") == 0) return;
+    fmt::print("\"{}\" is served by a host that has taken over, which is left alone. Nothing is given up.\n",
+               printable(segment));
+  const std::vector<std::string> kept = answer.value("kept", std::vector<std::string>());
+  for (const std::string& segment : kept)
+    fmt::print(
+        "The gateway of \"{}\" goes on from the copy that is left. What only the other had is given up.\n",
+        printable(segment));
+  if (!(spared.empty() && kept.empty()) && answer.at("retired") == 0) return;
   const std::string sensors = counted(answer.at("retired"), "sensor");
   if (options.dry_run) {
     fmt::print("Nothing has changed. Without --dry-run, rounds stop waiting for {}.\n", sensors);
@@ -48,7 +54,8 @@ const Command retire([](CLI::App& grove) {
   command->footer(
       "Rounds then become final without them, and their unsent readings of those rounds are refused as "
       "late.\n"
-      "Retire a gateway by its segment. That gives up what it has acknowledged and not delivered.\n"
+      "Retire a gateway by its segment. If no copy of its journal is left, that gives up what it has "
+      "acknowledged and not delivered.\n"
       "A sensor that returns is expected again. To remove one for good, edit the campus and `grove apply` "
       "it.\n\n"
       "Example:\n  grove retire --dir run lobby-rh --segment f2-bus");

@@ -102,30 +102,12 @@ std::optional<LeaseNumbers> leases_named_in(const std::string& body) try {
 
 LeaseNumbers leases_binding(const SensorSet& sensors, const Ledger& ledger) {
   LeaseNumbers leases;
-  sensors.for_each([&](SensorId id) {
-    if (const Lease* lease = ledger.leases().binder_of(id)) leases.insert(lease->incarnation);
-  });
-  return leases;
-}
-
-// What is left of a retirement, given that a gateway which it did not mean may have taken over since.
-struct Retirement {
-  SensorSet sensors;
-  std::set<SegmentId> spared;
-};
-
-Retirement narrow_down(const SensorSet& sensors, const LeaseNumbers& meant, const Collector& collector) {
-  Retirement left;
-  std::set<SensorId> taken_over;
-  for (const Collector::SignOfLife& sign : collector.signs_of_life(sensors)) {
-    if (meant.contains(sign.incarnation)) continue;
-    left.spared.insert(sign.segment);
-    sign.sensors.for_each([&](SensorId id) { taken_over.insert(id); });
+  for (const Leases::ByToken* some : {&ledger.leases().active(), &ledger.leases().off_track()}) {
+    for (const auto& [token, lease] : *some) {
+      if (lease.binding && lease.sensors.overlaps(sensors)) leases.insert(lease.incarnation);
+    }
   }
-  sensors.for_each([&](SensorId id) {
-    if (!taken_over.contains(id)) left.sensors.append(id);
-  });
-  return left;
+  return leases;
 }
 
 nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeline,
@@ -147,11 +129,11 @@ nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeli
   return {{"retired", expected}, {"gives_up", costs}};
 }
 
-std::vector<Collector::SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors,
-                                                 const LeaseNumbers& meant) {
+std::vector<SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors,
+                                      const LeaseNumbers& meant) {
   auto signs = backend.on_loop(
       [sensors](Collector& collector, const ReplicaStatus&) { return collector.signs_of_life(sensors); });
-  std::erase_if(signs, [&](const Collector::SignOfLife& sign) { return !meant.contains(sign.incarnation); });
+  std::erase_if(signs, [&](const SignOfLife& sign) { return !meant.contains(sign.incarnation); });
   return signs;
 }
 
@@ -161,14 +143,59 @@ struct LifeCheck {
   bool is_forced = false;
   Micros asked_at = EventLoop::now();
 
-  bool is_live(const Collector::SignOfLife& sign) const {
+  bool is_live(const SignOfLife& sign) const {
     return meant.contains(sign.incarnation) && sign.heard_at >= asked_at + news_travel_time;
   }
-  std::optional<SegmentId> objection(std::span<const Collector::SignOfLife> signs) const {
-    const auto live = std::ranges::find_if(signs, [&](const auto& sign) { return is_live(sign); });
+  std::optional<SegmentId> objection(std::span<const SignOfLife> signs) const {
+    const auto live = std::ranges::find_if(
+        signs, [&](const auto& sign) { return is_live(sign) && !sign.has_dropped_host; });
     return live == signs.end() || is_forced ? std::nullopt : std::optional(live->segment);
   }
 };
+
+// What is left of a retirement. It spares a gateway that it did not mean, and one that has a copy left.
+struct Retirement {
+  SensorSet sensors;
+  std::set<SegmentId> spared;
+  std::map<SegmentId, KeepCopy> kept;
+};
+
+Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, const Collector& collector) {
+  Retirement left;
+  std::set<SensorId> staying;
+  for (const SignOfLife& sign : collector.signs_of_life(sensors)) {
+    if (!check.meant.contains(sign.incarnation) || (check.is_live(sign) && sign.has_dropped_host)) {
+      left.spared.insert(sign.segment);
+    } else if (sign.survivor && !check.is_live(sign)) {
+      left.kept.emplace(sign.segment, *sign.survivor);
+    } else {
+      continue;
+    }
+    sign.sensors.for_each([&](SensorId id) { staying.insert(id); });
+  }
+  sensors.for_each([&](SensorId id) {
+    if (!staying.contains(id)) left.sensors.append(id);
+  });
+  return left;
+}
+
+bool propose(const Retirement& retirement, Collector& collector, const std::stop_token& withdrawal) {
+  std::set<JournalId> journals;
+  for (const auto& [segment, copy] : retirement.kept) {
+    if (journals.insert(copy.journal).second && !collector.propose_copy(copy, withdrawal)) return false;
+  }
+  return retirement.sensors.empty() || collector.propose_expiry(retirement.sensors, withdrawal);
+}
+
+void await_kept_copies(const Backend& backend, const Request& request, const Retirement& retirement) {
+  const auto are_alone = [kept = retirement.kept](Collector& collector, const ReplicaStatus&) {
+    return std::ranges::all_of(std::views::values(kept), [&](const KeepCopy& copy) {
+      const journal::Roster& roster = collector.ledger().journals().all().at(copy.journal).keeper.roster();
+      return roster.has(copy.host) && roster.find(copy.host)->since == roster.given_up_before;
+    });
+  };
+  wait_for_commit(request, [&] { return backend.on_loop(are_alone); });
+}
 
 void refuse_if_live(std::optional<SegmentId> segment, const Campus& campus) {
   if (!segment) return;
@@ -184,7 +211,7 @@ void await_absence(const Backend& backend, const Request& request, const SensorS
                    const LifeCheck& check, const Campus& campus) {
   for (;; std::this_thread::sleep_for(silence_poll)) {
     if (request.cancellation.stop_requested()) throw HttpError(503, "the request was given up");
-    const std::vector<Collector::SignOfLife> signs = signs_of_life(backend, sensors, check.meant);
+    const std::vector<SignOfLife> signs = signs_of_life(backend, sensors, check.meant);
     refuse_if_live(check.objection(signs), campus);
     if (std::ranges::all_of(signs, [&](const auto& sign) { return check.is_live(sign); }) ||
         EventLoop::now() - check.asked_at >= brief_absence)
@@ -196,15 +223,14 @@ Retirement commit_retiring(const Backend& backend, const Request& request, const
                            const LifeCheck& check, const Campus& campus, const std::stop_source& withdrawal) {
   const std::uint64_t expiries_before = backend.store.expiries_applied();
   // In one step, since no claim overtakes a retirement that has been proposed.
-  const auto [left, is_proposed] =
-      backend.on_loop([sensors, meant = check.meant, token = withdrawal.get_token()](Collector& collector,
-                                                                                     const ReplicaStatus&) {
-        const Retirement narrowed = narrow_down(sensors, meant, collector);
-        return std::pair(narrowed,
-                         !narrowed.sensors.empty() && collector.propose_expiry(narrowed.sensors, token));
+  const auto [left, is_proposed] = backend.on_loop(
+      [sensors, check, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
+        const Retirement narrowed = narrow_down(sensors, check, collector);
+        return std::pair(narrowed, propose(narrowed, collector, token));
       });
-  if (left.sensors.empty()) return left;
   require_leading(is_proposed);
+  await_kept_copies(backend, request, left);
+  if (left.sensors.empty()) return left;
   // A lease has signs of life only until its retirement goes into the log.
   const auto withdraw_if_live = [sensors, check, withdrawal](Collector& collector, const ReplicaStatus&) {
     const std::optional<SegmentId> live = check.objection(collector.signs_of_life(sensors));
@@ -286,6 +312,9 @@ void retire(const Backend& backend, const Request& request, Response& response) 
   answer["spared"] = nlohmann::json::array();
   for (const SegmentId segment : done.spared)
     answer["spared"].push_back(view.campus().segments[segment].name);
+  answer["kept"] = nlohmann::json::array();
+  for (const auto& [segment, copy] : done.kept)
+    answer["kept"].push_back(view.campus().segments[segment].name);
   response.set_content(answer.dump(), json_type);
 }
 

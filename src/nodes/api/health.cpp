@@ -318,6 +318,8 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   list_full_links(*this);
   list_refusals(*this);
   std::ranges::move(trouble_problems(*this), std::back_inserter(problems));
+  report(*this, names_of(copies.with_lost_copy, view.campus().segments), "segment",
+         "whose gateway has lost its second copy");
   list_gateways_behind(*this);
   std::ranges::move(absence_problems(*this), std::back_inserter(problems));
   list_stall(*this);
@@ -328,7 +330,7 @@ std::set<std::pair<std::uint64_t, SegmentId>> Health::binding_leases() const {
   std::set<std::pair<std::uint64_t, SegmentId>> leases;
   auto last = leases.end();
   for (SensorId id = 0; id < states.size(); ++id) {
-    if (states[id].bound)
+    if (states[id].incarnation != 0)
       last = leases.insert(last, {states[id].incarnation, view.campus().sensors[id].segment});
   }
   return leases;

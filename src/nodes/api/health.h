@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/clock_doubt.h"
+#include "nodes/api/copy_health.h"
 #include "nodes/api/network_health.h"
 #include "nodes/api/sensor_health.h"
 #include "protocol/collector/detours.h"
@@ -32,6 +33,7 @@ struct LoopState {
   LinkRates link_rates;
   Detours::ByRelay detours;
   std::vector<SensorState> states;
+  CopyHealth copies;
   RollCall roll_call;
   Activity activity;
   std::vector<Outlier> outliers;

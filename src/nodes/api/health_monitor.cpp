@@ -25,6 +25,7 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const R
   state.link_rates = ledger.link_rates();
   state.detours = collector.detours().by_relay();
   state.states = sensor_states(ledger);
+  state.copies = CopyHealth(ledger, state.view.campus().segments.size());
   state.roll_call = ledger.roll_call();
   state.activity = collector.activity();
   state.outliers = collector.outlier_watch().outliers();

@@ -55,17 +55,28 @@ std::vector<SensorState> sensor_states(const Ledger& ledger) {
     const Round frontier = ledger.frontier(id);
     states[id] = {frontier, frontier, ledger.expected(id), ledger.leased(id)};
   }
-  for (const auto& [token, lease] : ledger.leases().active()) {
-    if (!lease.binding) continue;
-    const Round closed_below = ledger.closed_below(lease);
-    const Micros lateness = lease.seal.lateness;
-    const std::uint64_t incarnation = lease.incarnation;
-    lease.sensors.for_each([&](SensorId id) {
-      states[id].bound = true;
-      states[id].closed_below = closed_below;
-      states[id].lateness = lateness;
-      states[id].incarnation = incarnation;
-    });
+  const auto bind = [&](SensorId id, Round closed_below) -> SensorState& {
+    SensorState& state = states[id];
+    state.closed_below = state.bound ? std::min(state.closed_below, closed_below) : closed_below;
+    state.bound = state.expected = true;
+    return state;
+  };
+  // The lease that sends rows comes last, and so names the holder.
+  for (const Leases::ByToken* some : {&ledger.leases().off_track(), &ledger.leases().active()}) {
+    for (const Lease& lease : std::views::values(*some)) {
+      if (!lease.binding) continue;
+      const Round closed_below = ledger.closed_below(lease);
+      lease.sensors.for_each([&](SensorId id) {
+        if (lease.seating && lease.seating->seats.find(id)->rounds.end <= closed_below) return;
+        SensorState& state = bind(id, closed_below);
+        state.lateness = lease.seal.lateness;
+        state.incarnation = lease.incarnation;
+      });
+    }
+  }
+  for (const auto& [key, account] : ledger.seats().accounts()) {
+    if (account.offer)
+      account.offer->seats.for_each([&](SensorId id, const Seat& seat) { bind(id, seat.rounds.first); });
   }
   return states;
 }

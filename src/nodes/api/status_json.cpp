@@ -369,6 +369,8 @@ std::string status_json(const Health& health, bool with_map) {
                          {"uneven", uneven_json(health)},
                          {"outliers", outliers_json(health)}};
     status["gateway_troubles"] = gateway_troubles_json(health);
+    status["gateway_copies"] = {{"one", names_json(health.copies.with_one_copy, campus.segments)},
+                                {"lost", names_json(health.copies.with_lost_copy, campus.segments)}};
     status["binding_leases"] = binding_leases_json(health);
     if (with_map) status["map"] = map_json(health);
   }

@@ -146,6 +146,15 @@ std::string age_clause(const json& age_s) {
                          : "; the last reading came " + length_text(age_s.get<Micros>() * second) + " ago";
 }
 
+std::vector<std::string> copy_lines(const json& status) {
+  const std::size_t count = status.value("/gateway_copies/one/count"_json_pointer, std::size_t{0});
+  if (count == 0) return {};
+  std::vector<std::string> names = status["gateway_copies"]["one"]["names"];
+  names.resize(std::min<std::size_t>(names.size(), 5));
+  return {fmt::format("{} with a gateway on one machine: {}{}", counted(count, "segment"),
+                      fmt::join(names, ", "), names.size() < count ? " and others" : "")};
+}
+
 void add_campus(std::string& out, const json& status) {
   const auto at = [&](const char* path) { return text_of(status.at(json::json_pointer(path))); };
   std::vector<std::string> shares;
@@ -163,6 +172,7 @@ void add_campus(std::string& out, const json& status) {
   add_section(out, "Outliers", outlier_lines(status["sensors"]));
   add_section(out, "Uneven", uneven_lines(status["sensors"]));
   add_section(out, "Gateways", notice_lines(status.value("gateway_troubles", json::array())));
+  add_section(out, "Copies", copy_lines(status));
   // Only a leader watches the relays and the links.
   const char* const when = status["replica"]["leader"].is_null() ? " when there last was a leader" : "";
   add_section(

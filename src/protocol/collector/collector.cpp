@@ -180,17 +180,15 @@ bool Collector::propose_expiry(const SensorSet& sensors, std::stop_token withdra
   return true;
 }
 
-std::vector<Collector::SignOfLife> Collector::signs_of_life(const SensorSet& sensors) const {
-  std::vector<SignOfLife> signs;
-  if (!leads()) return signs;
-  const TroubleBoard& board = leader_->troubles();
-  for (const auto& [token, lease] : leader_->ahead().leases().active()) {
-    bool is_named = false;
-    lease.sensors.for_each([&](SensorId id) { is_named |= sensors.contains(id); });
-    if (!lease.binding || !is_named) continue;
-    signs.push_back({lease.segment, board.heard_at(token), lease.incarnation, lease.sensors});
-  }
-  return signs;
+std::vector<SignOfLife> Collector::signs_of_life(const SensorSet& sensors) const {
+  if (!leads()) return {};
+  return grove::signs_of_life(sensors, leader_->ahead(), leader_->troubles(), leader_->waiting_members(),
+                              host_.unix_time());
+}
+
+bool Collector::propose_copy(KeepCopy command, std::stop_token withdrawal) {
+  if (leads()) leader_->submit(std::move(command), std::move(withdrawal));
+  return leads();
 }
 
 bool Collector::answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer) {

@@ -38,6 +38,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   // Throws UserError for a campus that cannot follow the present one.
   bool propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal = {});
   bool propose_expiry(const SensorSet& sensors, std::stop_token withdrawal = {});
+  bool propose_copy(KeepCopy command, std::stop_token withdrawal);
 
   // Likewise, when tokens() shows it.
   bool propose_token(ChangeToken change);
@@ -45,13 +46,6 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   // come.
   bool answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer);
 
-  struct SignOfLife {
-    SegmentId segment = 0;
-    std::optional<Micros> heard_at;  // If that was lately.
-    std::uint64_t incarnation = 0;
-    SensorSet sensors;
-  };
-  // The last of each gateway's lease that has one of these sensors.
   std::vector<SignOfLife> signs_of_life(const SensorSet& sensors) const;
 
   const Ledger& ledger() const { return ledger_; }

@@ -76,6 +76,7 @@ class Leader final : private Epochs::Listener {
   const Campus& newest_campus() const;
   LeaderStatus status() const;
   const TroubleBoard& troubles() const { return troubles_; }
+  const WaitingMembers& waiting_members() const { return questions_.waiting_members(); }
   bool is_overloaded() const { return flow_.is_loaded(); }
 
  private:

@@ -6,6 +6,7 @@
 #include "protocol/collector/barrier.h"
 #include "protocol/collector/grace.h"
 #include "protocol/collector/log_feed.h"
+#include "protocol/collector/signs_of_life.h"
 
 namespace grove {
 
@@ -51,6 +52,7 @@ class Questions {
   bool expire(const SensorSet& sensors, Micros now);
 
   const std::deque<WaitingCommand>& commands() const { return commands_; }
+  const WaitingMembers& waiting_members() const { return waiting_members_; }
 
  private:
   struct WaitingInquiry {
@@ -77,6 +79,7 @@ class Questions {
   CollectorHost& host_;
   Grace& grace_;
   Barrier barrier_;
+  WaitingMembers waiting_members_;
   std::deque<WaitingCommand> commands_;
   std::deque<Request> requests_;
   std::set<std::uint64_t> with_gaps_;  // The tokens of those requests that name a gap.

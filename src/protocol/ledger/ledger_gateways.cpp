@@ -89,7 +89,8 @@ bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
 void Ledger::retire_gateways(const SensorSet& sensors, Micros unix_time) {
   keep_editable_round();
   for (const SeatBook::Key key : seats_.accounts_for(sensors, seat_view())) {
-    if (journals_.all().at(key.journal).hosts.size() > 1)
+    if (const auto entry = journals_.all().find(key.journal);
+        entry != journals_.all().end() && entry->second.hosts.size() > 1)
       seats_.keep_open_for_successor(key, seat_context(unix_time));
     seats_.retire(key, seat_context(unix_time));
   }

@@ -1,0 +1,19 @@
+#include "nodes/api/copy_health.h"
+
+namespace grove {
+
+CopyHealth::CopyHealth(const Ledger& ledger, std::size_t segment_count) {
+  const auto add = [](std::vector<SegmentId>& list, SegmentId segment) {
+    if (list.empty() || list.back() != segment) list.push_back(segment);
+  };
+  for (const auto& [key, account] : ledger.seats().accounts()) {
+    const auto entry = ledger.journals().all().find(key.journal);
+    if (key.segment >= segment_count || account.leases.empty() || entry == ledger.journals().all().end() ||
+        entry->second.keeper.roster().members.size() != 1)
+      continue;
+    add(with_one_copy, key.segment);
+    if (entry->second.hosts.size() > 1) add(with_lost_copy, key.segment);
+  }
+}
+
+}  // namespace grove

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/ledger/ledger.h"
+
+namespace grove {
+
+// The segments whose gateways acknowledge readings with one copy, in order.
+struct CopyHealth {
+  CopyHealth() = default;
+  // Only the first `segment_count` are listed.
+  CopyHealth(const Ledger& ledger, std::size_t segment_count);
+
+  std::vector<SegmentId> with_one_copy;
+  std::vector<SegmentId> with_lost_copy;  // Those of them that know of another host.
+};
+
+}  // namespace grove

@@ -1,0 +1,61 @@
+#include "protocol/collector/signs_of_life.h"
+
+#include <cstdlib>
+
+namespace grove {
+namespace {
+
+// One that waits asks twice a second.
+constexpr Micros waiting_memory = 3 * second;
+
+}  // namespace
+
+void WaitingMembers::note(const HostReport& report, const Journals& journals, Micros unix_time) {
+  const auto entry = journals.all().find(report.journal);
+  const std::pair member(report.journal, report.host.name);
+  if (report.is_free && !report.is_primary && entry != journals.all().end() &&
+      entry->second.keeper.roster().has(report.host.name)) {
+    heard_unix_[member] = unix_time;
+  } else {
+    heard_unix_.erase(member);
+  }
+}
+
+std::optional<KeepCopy> WaitingMembers::sole_one_of(JournalId journal, const journal::Roster& roster,
+                                                    Micros unix_time) const {
+  std::vector<journal::HostName> hosts = roster.names();
+  const std::size_t silent = std::erase_if(hosts, [&](const journal::HostName& host) {
+    const auto heard = heard_unix_.find({journal, host});
+    return heard == heard_unix_.end() || std::abs(unix_time - heard->second) > waiting_memory;
+  });
+  return hosts.size() == 1 && silent > 0 ? std::optional(KeepCopy{journal, hosts.front()}) : std::nullopt;
+}
+
+std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& ledger,
+                                      const TroubleBoard& board, const WaitingMembers& waiting,
+                                      Micros unix_time) {
+  std::vector<SignOfLife> signs;
+  for (const auto& [token, lease] : ledger.leases().active()) {
+    if (lease.binding && !lease.seating && lease.sensors.overlaps(sensors))
+      signs.push_back({lease.segment, board.heard_at(token), lease.incarnation, lease.sensors});
+  }
+  for (const SeatBook::Key key : ledger.seats().accounts_for(sensors, ledger.seat_view())) {
+    const std::vector<std::uint64_t>& tokens = ledger.seats().accounts().at(key).leases;
+    SignOfLife sign{key.segment};
+    for (const std::uint64_t token : tokens) sign.heard_at = std::max(sign.heard_at, board.heard_at(token));
+    if (const auto entry = ledger.journals().all().find(key.journal);
+        entry != ledger.journals().all().end()) {
+      const journal::Roster& roster = entry->second.keeper.roster();
+      sign.has_dropped_host = entry->second.hosts.size() > roster.members.size();
+      sign.survivor = waiting.sole_one_of(key.journal, roster, unix_time);
+    }
+    for (const std::uint64_t token : tokens) {
+      sign.incarnation = ledger.leases().find(token)->incarnation;
+      sign.sensors = ledger.leases().find(token)->sensors;
+      signs.push_back(sign);
+    }
+  }
+  return signs;
+}
+
+}  // namespace grove
