@@ -402,6 +402,7 @@ paths:
                   gives_up: {type: array, items: {type: string}, description: A sentence for each segment.}
                   leases: {type: array, items: {type: integer}, description: The gateways' leases that are meant.}
                   spared: {type: array, items: {type: string}, description: Segments in which another lease was left alone.}
+                  kept: {type: array, items: {type: string}, description: Segments whose gateway goes on from the one copy that is left.}
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
@@ -633,13 +634,16 @@ components:
         problems: {type: array, items: {type: string}, description: A sentence for each thing that is wrong.}
         binding_leases:
           type: array
-          description: The leases that gateways hold. One that cannot reach its relays looks for its own here.
+          description: The leases that gateways hold.
           items:
             type: object
             required: [segment, number]
             properties:
               segment: {type: string}
-              number: {type: integer, description: "0 after a restore, until its gateway is back."}
+              number: {type: integer}
+        gateway_copies:
+          type: object
+          description: The count and the first names of the segments whose gateway has `one` copy, and of those that have `lost` the other.
         gateway_troubles:
           type: array
           description: What gateways and senders report, such as refusals of the last 10 minutes. At most 100 of a kind.

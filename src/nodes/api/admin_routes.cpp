@@ -147,8 +147,8 @@ struct LifeCheck {
     return meant.contains(sign.incarnation) && sign.heard_at >= asked_at + news_travel_time;
   }
   std::optional<SegmentId> objection(std::span<const SignOfLife> signs) const {
-    const auto live = std::ranges::find_if(
-        signs, [&](const auto& sign) { return is_live(sign) && !sign.has_dropped_host; });
+    const auto live =
+        std::ranges::find_if(signs, [&](const auto& sign) { return is_live(sign) && !sign.has_lost_copy; });
     return live == signs.end() || is_forced ? std::nullopt : std::optional(live->segment);
   }
 };
@@ -164,7 +164,7 @@ Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, const C
   Retirement left;
   std::set<SensorId> staying;
   for (const SignOfLife& sign : collector.signs_of_life(sensors)) {
-    if (!check.meant.contains(sign.incarnation) || (check.is_live(sign) && sign.has_dropped_host)) {
+    if (!check.meant.contains(sign.incarnation) || (check.is_live(sign) && sign.has_lost_copy)) {
       left.spared.insert(sign.segment);
     } else if (sign.survivor && !check.is_live(sign)) {
       left.kept.emplace(sign.segment, *sign.survivor);

@@ -12,7 +12,7 @@ CopyHealth::CopyHealth(const Ledger& ledger, std::size_t segment_count) {
         entry->second.keeper.roster().members.size() != 1)
       continue;
     add(with_one_copy, key.segment);
-    if (entry->second.hosts.size() > 1) add(with_lost_copy, key.segment);
+    if (entry->second.has_lost_copy) add(with_lost_copy, key.segment);
   }
 }
 

@@ -13,7 +13,7 @@ struct CopyHealth {
   CopyHealth(const Ledger& ledger, std::size_t segment_count);
 
   std::vector<SegmentId> with_one_copy;
-  std::vector<SegmentId> with_lost_copy;  // Those of them that know of another host.
+  std::vector<SegmentId> with_lost_copy;  // Those of them that have had two.
 };
 
 }  // namespace grove

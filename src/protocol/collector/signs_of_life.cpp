@@ -46,7 +46,7 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
     if (const auto entry = ledger.journals().all().find(key.journal);
         entry != ledger.journals().all().end()) {
       const journal::Roster& roster = entry->second.keeper.roster();
-      sign.has_dropped_host = entry->second.hosts.size() > roster.members.size();
+      sign.has_lost_copy = entry->second.has_lost_copy;
       sign.survivor = waiting.sole_one_of(key.journal, roster, unix_time);
     }
     for (const std::uint64_t token : tokens) {

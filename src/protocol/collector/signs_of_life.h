@@ -11,7 +11,7 @@ struct SignOfLife {
   std::optional<Micros> heard_at;  // If that was lately.
   std::uint64_t incarnation = 0;
   SensorSet sensors;
-  bool has_dropped_host = false;  // Its journal goes on without one of its hosts.
+  bool has_lost_copy = false;  // Its journal goes on without it.
   // For the one member of its journal that is in touch, and waits for another.
   std::optional<KeepCopy> survivor;
 };

@@ -72,10 +72,13 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
     if (answer.is_retired && report.is_doubtful && !report.is_primary && roster.has(report.host.name) &&
         roster.members.size() > 1)
       entry.keeper.give_up_all_but(report.host.name, history);
+    const bool had_two = roster.members.size() > 1;
     answer.roster = entry.keeper.take(report.roster, history);
+    const bool says_goodbye = std::ranges::count(report.gone, report.host.name) > 0;
+    entry.has_lost_copy = (entry.has_lost_copy || had_two) && roster.members.size() == 1 && !says_goodbye;
     if (report.is_primary)
       std::tie(entry.gateway, entry.sensors_digest) = std::tie(report.gateway, report.sensors_digest);
-    if (report.is_primary && std::ranges::count(report.gone, report.host.name) > 0) entry.begun_unix = 0;
+    if (report.is_primary && says_goodbye) entry.begun_unix = 0;
   }
   list_host(entry, report);
   answer.hosts = entry.hosts;
@@ -116,6 +119,7 @@ bool Journals::give_up_all_but(JournalId journal, const journal::HostName& host,
   if (found == entries_.end() || std::ranges::count(found->second.hosts, host, &HostEntry::name) == 0)
     return false;
   found->second.keeper.give_up_all_but(host, history);
+  found->second.has_lost_copy = true;
   return true;
 }
 

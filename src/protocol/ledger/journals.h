@@ -20,8 +20,9 @@ class Journals {
     Micros begun_unix = 0;  // It is 0 once its last member has left.
     std::vector<journal::HostEntry> hosts;
     journal::RosterKeeper keeper;
+    bool has_lost_copy = false;  // A member was dropped, has not said goodbye, and has no successor.
 
-    GROVE_FIELDS(gateway, sensors_digest, begun_unix, hosts, keeper)
+    GROVE_FIELDS(gateway, sensors_digest, begun_unix, hosts, keeper, has_lost_copy)
   };
 
   // Nothing if take() could change something.
