@@ -171,7 +171,9 @@ std::vector<Round> Ledger::complete_below() const {
   });
   std::vector<Round> rounds = completeness.complete_below();
   const std::vector<Round>& of_seats = seats_.complete_below(*campus());
-  const Round editable = first_editable_round();
+  // After a restore, a gateway that has yet to be heard may have readings of any series.
+  const bool awaits_gateways = roll_call_.holds_rounds() || !seats_.awaited().empty();
+  const Round editable = awaits_gateways ? final_below() : first_editable_round();
   for (SeriesId series = 0; series < rounds.size(); ++series)
     rounds[series] = std::min(std::max(std::min(rounds[series], of_seats[series]), final_below()), editable);
   return rounds;
@@ -253,8 +255,13 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   const bool is_new = before == nullptr;
   const bool was_active = !is_new && before->state == LeaseState::active;
   const bool skips = is_new || attach.offered.first > frontier(before->first_starter);
-  Grant grant =
-      leases_.attach(request, is_new && seats_.has_any(attach.sensors, seat_view()), context(unix_time));
+  const bool is_seated = is_new && seats_.has_any(attach.sensors, present(), seat_view());
+  if (is_new && !is_seated && !seats_.accounts().empty() && attach.sensors.end_id() <= frontiers_.size()) {
+    attach.sensors.for_each([&](SensorId id) {
+      if (!leased(id)) frontiers_.postpone(id, seats_.free_from(id, seat_view()));
+    });
+  }
+  Grant grant = leases_.attach(request, is_seated, context(unix_time));
   stand_ins_.follow_leases(stand_in_context());
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
     if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);

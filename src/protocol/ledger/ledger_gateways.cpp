@@ -17,8 +17,8 @@ std::set<std::uint64_t> Ledger::disturbed_by(const AttachSource& request) const 
     const bool takes_track = !lease->has_track() && lease->has_rows_left(frontiers_);
     return takes_track ? leases_.holders_of(lease->sensors) : std::set{lease->token};
   }
-  const bool is_held =
-      lease != nullptr ? lease->seating.has_value() : seats_.has_any(request.attach.sensors, seat_view());
+  const bool is_held = lease != nullptr ? lease->seating.has_value()
+                                        : seats_.has_any(request.attach.sensors, present(), seat_view());
   return request.pass || is_held ? std::set<std::uint64_t>()
                                  : leases_.disturbed_by(request, *campus(), *namesakes_);
 }

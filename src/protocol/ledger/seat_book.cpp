@@ -55,11 +55,37 @@ std::vector<SeatBook::Holding> SeatBook::holdings_of(SensorId sensor, const View
   return found;
 }
 
-bool SeatBook::has_any(const SensorSet& sensors, const View& view) const {
+Round SeatBook::free_from(SensorId sensor, const View& view) const {
+  Round round = 0;
+  const std::vector<Holding> holdings = holdings_of(sensor, view);
+  for (const Holding& holding : holdings) {
+    const bool needs_track = holding.id == sensor && holding.lease != nullptr &&
+                             (holding.lease->has_track() || holding.lease->has_rows_left(view.frontiers));
+    round = std::max({round, needs_track ? no_round : holding.seat.rounds.end, holding.seat.ahead.end()});
+  }
+  view.namesakes.for_all(sensor, [&](SensorId id) {
+    if (const auto used = used_.find(id); used != used_.end() && !holdings.empty())
+      round = std::max(round, used->second.end());
+    // A gateway may have had it since the backup, and must deliver that first.
+    const Sensor& other = view.campus.sensors[id];
+    if (awaits_gateway_in(other.segment) ||
+        (view.roll_call.holds_rounds() && other.added_in > restored_version_ &&
+         other.segment != view.campus.sensors[sensor].segment))
+      round = no_round;
+  });
+  return round;
+}
+
+bool SeatBook::has_any(const SensorSet& sensors, Round present, const View& view) const {
   if (accounts_.empty() || sensors.end_id() > view.campus.sensors.size()) return false;
   bool found = false;
-  sensors.for_each([&](SensorId id) { found = found || !holdings_of(id, view).empty(); });
+  sensors.for_each([&](SensorId id) { found = found || free_from(id, view) > present; });
   return found;
+}
+
+bool SeatBook::awaits_gateway_in(SegmentId segment) const {
+  const auto awaited = awaited_.lower_bound({segment, 0});
+  return awaited != awaited_.end() && awaited->segment == segment;
 }
 
 bool SeatBook::is_wanted_elsewhere(SensorId sensor, JournalId journal, const View& view) const {
@@ -75,10 +101,8 @@ bool SeatBook::is_wanted_elsewhere(SensorId sensor, JournalId journal, const Vie
 // that is new since this gateway was first heard.
 bool SeatBook::may_be_anothers(Key key, SensorId sensor, const View& view) const {
   if (awaited_.empty() && !view.roll_call.holds_rounds()) return false;
-  const auto awaited = awaited_.lower_bound({key.segment, 0});
   const Account& account = accounts_.at(key);
-  return (awaited != awaited_.end() && awaited->segment == key.segment) ||
-         account.serial == account.first_serial ||
+  return awaits_gateway_in(key.segment) || account.serial == account.first_serial ||
          view.campus.sensors[sensor].added_in <= restored_version_ || view.namesakes.has_any(sensor);
 }
 

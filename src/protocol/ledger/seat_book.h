@@ -89,8 +89,10 @@ class SeatBook {
   const std::set<Key>& awaited() const { return awaited_; }
   bool holds_rounds(JournalId journal) const;
   bool is_retired(JournalId journal) const { return retired_.contains(journal); }
-  // Whether a gateway has any of these sensors under any id, or has been offered it.
-  bool has_any(const SensorSet& sensors, const View& view) const;
+  // The first round that a sender may have, under any id, or no_round.
+  Round free_from(SensorId sensor, const View& view) const;
+  // Whether that is still to come for any of these sensors.
+  bool has_any(const SensorSet& sensors, Round present, const View& view) const;
   // Whether the lease may go on in this history. Its rows follow those of its sensors' earlier leases.
   bool has_turn(const Lease& lease, const View& view) const;
 
@@ -126,6 +128,7 @@ class SeatBook {
   // Empty unless it is due an offer.
   SensorSet sensors_to_offer(Key key, std::uint64_t wanted_digest, const View& view) const;
   bool may_be_anothers(Key key, SensorId sensor, const View& view) const;
+  bool awaits_gateway_in(SegmentId segment) const;
   bool may_have(Key key, SensorId sensor, const View& view) const;
 
   // False if the lease must wait.

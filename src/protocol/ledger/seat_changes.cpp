@@ -157,7 +157,7 @@ Seat SeatBook::free_seat(SensorId sensor, const Context& context) {
     seat = context.leases.make_way(sensor, context.of_leases);
   Round& first = seat.rounds.first;
   for (const Holding& earlier : holdings) {
-    if (!earlier.seat.is_open()) first = std::max(first, earlier.seat.rounds.end);
+    first = std::max(first, earlier.seat.is_open() ? earlier.seat.rounds.first : earlier.seat.rounds.end);
     if (earlier.id == sensor)
       first = std::max({first, earlier.seat.rounds.first, earlier.lease->closed_below(view.frontiers)});
     seat.taken.add_all(earlier.seat.taken);
