@@ -55,7 +55,8 @@ void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   roll_call_.begin(history, unix_time);
   may_lack_edits_ = true;
   seats_.begin_history(campus()->version);
-  if (!journals_.all().empty() || !campus()->gateways.empty()) roll_call_.hold_rounds(present());
+  if (!journals_.all().empty() || !campus()->gateways.empty() || leases_.knows_binding_lease())
+    roll_call_.hold_rounds(present());
 }
 
 Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
