@@ -57,17 +57,20 @@ void add_previews(const View& view, const store::Columns& columns, store::Table&
   const auto members_of = [&](SeriesId series) {
     return std::ranges::equal_range(columns.members(), series, {}, &store::Columns::Member::series);
   };
+  const auto of_all = members_of(store::all_series);
   const auto add = [&](SeriesId series, std::span<const Repeat> repeats) {
     view.step();
     const auto members = members_of(series);
     for_each_stretch(repeats, view.campus().metric_of(repeats.front().sensor),
                      [&](RoundRange rounds, const store::Cell& cell) {
                        for (const auto member : members) add_stretch(table, member.column, rounds, cell);
+                       for (const auto member : of_all)
+                         add_stretch(table, member.column, rounds, {{.count = cell.sums.count}});
                      });
   };
   view.previews->for_each(
       {table.rows.front().first, table.rows.back().end},
-      [&](SeriesId series) { return !members_of(series).empty(); }, add);
+      [&](SeriesId series) { return !of_all.empty() || !members_of(series).empty(); }, add);
 }
 
 RoundSet previewed(const View& view, RoundRange rounds) {

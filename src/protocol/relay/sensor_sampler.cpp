@@ -74,4 +74,31 @@ void SensorSampler::look_at(std::span<const LateReading> readings, Micros now) {
   }
 }
 
+void SensorSampler::note(const Repeat& repeat) {
+  const auto place = std::ranges::lower_bound(places_, repeat.sensor, {}, &Place::sensor);
+  if (place == places_.end() || place->sensor != repeat.sensor) return;
+  newest_repeats_.resize(places_.size());
+  Repeat& newest = newest_repeats_[place - places_.begin()];
+  if (repeat.rounds.end <= newest.rounds.first) return;
+  if (repeat.steps == no_reading) {
+    newest.rounds.end = std::min(newest.rounds.end, repeat.rounds.first);
+  } else if (repeat.steps == newest.steps && repeat.rounds.first == newest.rounds.end) {
+    newest.rounds.end = repeat.rounds.end;
+  } else {
+    newest = repeat;
+  }
+}
+
+void SensorSampler::look_at(std::span<const Repeat> repeats, Round repeated_below, Micros now) {
+  for (const Repeat& repeat : repeats) note(repeat);
+  if (newest_repeats_.empty()) return;
+  begin_period_if_due(now);
+  std::erase_if(wanted_, [&](std::uint32_t position) {
+    const Repeat& newest = newest_repeats_[position];
+    const Round end = std::min(newest.rounds.end, repeated_below);
+    if (end > newest.rounds.first) keep(places_[position], end - 1, newest.steps);
+    return !places_[position].is_wanted;
+  });
+}
+
 }  // namespace grove

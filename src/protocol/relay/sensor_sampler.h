@@ -22,6 +22,8 @@ class SensorSampler {
   // Each row is of the round `shift` before its own. Throws MalformedInput.
   void look_at(const Readings& readings, Round shift, Micros now);
   void look_at(std::span<const LateReading> readings, Micros now);
+  // It knows only the repeats that it has been shown.
+  void look_at(std::span<const Repeat> repeats, Round repeated_below, Micros now);
   // Those found since the last call.
   std::vector<Sample> take() { return std::exchange(found_, {}); }
 
@@ -35,10 +37,12 @@ class SensorSampler {
   };
 
   void begin_period_if_due(Micros now);
+  void note(const Repeat& repeat);
   void keep(Place& place, Round round, std::uint64_t value);
 
-  std::vector<Place> places_;          // By position in the lease.
-  std::vector<std::uint32_t> wanted_;  // It may still list some that are no longer.
+  std::vector<Place> places_;           // By position in the lease.
+  std::vector<std::uint32_t> wanted_;   // It may still list some that are no longer.
+  std::vector<Repeat> newest_repeats_;  // By position, once there are any.
   std::size_t columns_ = 0;
   Micros next_period_ = std::numeric_limits<Micros>::min();
   std::vector<Sample> found_;

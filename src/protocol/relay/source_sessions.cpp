@@ -145,6 +145,7 @@ void SourceSessions::on_late_readings(Session& session, const LateReadings& late
   require_format(!session.supplement, "late readings before the last were answered");
   session.stream->on_seal(late.seal);
   auto more = late.of_gateway.value_or(LateReadings::OfGateway{late.readings.size()});
+  session.stream->sampler().look_at(more.repeats, more.repeated_below, now);
   session.supplement = {tickets_.ticket(tickets_.next_serial()),
                         {session.segment, session.hello->attach.token, late.first, late.first + more.numbers,
                          late.seal, session.stream->adder().add_up(late.readings), std::move(more.repeats),
