@@ -52,7 +52,9 @@ inline void decode(ByteReader& in, LateReadings& message) {
     round += in.number(no_round - 1 - round);
     reading = {round, in.number<std::uint32_t>(), in.number()};
   }
-  decode(in, message.of_gateway);
+  // Clang cannot default-construct a nested struct in an optional member.
+  message.of_gateway.reset();
+  if (!in.done()) message.of_gateway = decoded<LateReadings::OfGateway>(in);
   const auto disorder =
       std::ranges::adjacent_find(message.readings, std::greater_equal(), &LateReading::cell);
   require_format(disorder == message.readings.end(), "late readings are out of order");
