@@ -154,9 +154,10 @@ std::vector<Unit> GatewayPlan::units_at(const std::string& host, const std::vect
     if (is_reserve) unit.arguments.emplace_back("--reserve");
     if (options.has("--copy-address")) continue;
     const std::uint16_t port =
-        kept.contains(unit.instance) ? kept[unit.instance] : take_copy_port(gateway->name, taken);
+        kept.contains(unit.instance) ? kept[unit.instance] : take_copy_port(gateway->name + host, taken);
     // Otherwise the host may be a name that only ssh knows, or an address that a router translates.
-    const bool is_own_address = machine->second.has_node || (!gateway->hosts.empty() && is_numeric(host));
+    const bool is_own_address =
+        machine->second.has_node || names_loopback(host) || (!gateway->hosts.empty() && is_numeric(host));
     unit.address = is_own_address ? address_text({host, port}) : std::to_string(port);
     unit.arguments.insert(unit.arguments.end(), {"--copy-address", unit.address});
   }

@@ -72,8 +72,8 @@ std::string Host::describe(Instant now) {
   const auto is_held = [](const auto& each) { return !each.second.held.empty(); };
   if (leads_ && std::ranges::any_of(admission_->seats.all_heard(), is_held))
     return "standing by, since another gateway or a binding sender has the sensors";
-  const bool is_orphan =
-      !leads_ && membership.record().journal != 0 && now.steady - followed_at_ > Membership::asking_time;
+  const bool is_orphan = !leads_ && !role_.is_member && membership.record().journal != 0 &&
+                         now.steady - followed_at_ > Membership::asking_time;
   return is_orphan && role_.members > 0
              ? "standing by for a gateway that does not answer, with no copy of its readings"
              : "";

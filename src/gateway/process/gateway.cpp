@@ -369,10 +369,8 @@ void Gateway::order_handover(bool awaits_successor) {
 void Gateway::ask_for_handover() {
   order_handover(steward_.order() == Order::run && is_dismissed() && has_named_successor());
   review();
-  if (steward_.order() == Order::await_successor)
-    spdlog::warn(
-        "the handover begins once the gateway that the campus names is running. Another SIGUSR1 begins it "
-        "now");
+  if (awaits_successor_)
+    spdlog::warn("waiting for the gateway that the campus names. Another SIGUSR1 ends that");
 }
 
 void Gateway::hand_over() {
