@@ -36,7 +36,7 @@ all sites into one subnet.
 The reserve is worked out from the campus whenever it is needed, and not stored. Otherwise the stored campus of 0.7.0 would differ from its own file, and
 `grove init` would refuse it, even to move lost replicas.
 
-A unit's port among hosts starts from a hash of the gateway's name, and stays as the earlier bundle has it. Counting up from one port would give a renamed
+A unit's port among hosts starts from a hash of the gateway's and the machine's names, and stays as the earlier bundle has it. Counting up from one port would give a renamed
 gateway the port of its predecessor, which runs until the new one has taken over.
 
 ## HTTP at a host that follows

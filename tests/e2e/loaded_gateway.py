@@ -81,7 +81,7 @@ class LoadedGateway:
         """The primary and its backup, once all other hosts are spares."""
         def role_of(host: Gateway) -> int:
             log = host.log_file.read_text()
-            roles = "serving, with a second copy", "as the second copy", "as a spare", "serving\n", "confirming"
+            roles = "with a second copy", "as the second copy", "as a spare", "serving\n", "confirming"
             last, role = max((log.rfind(words), role) for role, words in enumerate(roles))
             return role if last >= 0 else len(roles)
 

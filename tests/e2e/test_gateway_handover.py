@@ -9,45 +9,33 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Broker, Gateway, now_ms, round_at
 from harness import wait_until
+from site_steps import put
 from test_gateway_ownership import ALIASES, ALL, add_sensor, apart, apply, pair, serving, total
 from test_sparkplug import AHU_DATA, EdgeNode, aliased, payload
 
 
-@pytest.mark.parametrize("way", ["handover", "retirement"])
+@pytest.mark.parametrize("way", ["handover", "crash"])
 def test_a_successor_keeps_the_readings_of_a_segment_that_is_out_of_reach(
     cleanup: ExitStack, clusters: Clusters, broker: Broker, way: str
 ) -> None:
     site = clusters.up(apart(), "--replicas", 1)
     first, twin = pair(cleanup, site, "--mqtt", broker.url, segment="bus*")
     first.ready()
-    twin.logged("bus1: standing by")
-    twin.logged("bus2: standing by")
     site.fault("kill", "f2")
-    if way == "retirement":
-        first.crash()
-        site.run("retire", "--segment", "bus1")
-        site.run("retire", "--segment", "bus2")
-    else:
-        first.logged("bus2: (lost|cannot reach) relay")
-        first.process.send_signal(signal.SIGUSR1)
-        first.logged("once every segment is in reach")
-        first.process.send_signal(signal.SIGUSR1)
+    first.crash() if way == "crash" else first.hand_over()
     twin.ready()
     broker.publish("grove/bus2/f2-t.0", 1, *(f"2 {now_ms() + 100 * step}" for step in range(5, 10)))
     broker.publish("grove/bus1/f1-t.0", 100)
     assert twin.tally(1) == {"saved": 1}
-    assert twin.write("f2-t.1 value=80") == 503
-    status, answer = twin.request("/write", "f1-t.1 value=20\nf2-t.1 value=40")
-    assert status == 400 and "f2-t.1: it has no lease yet" in answer
+    assert twin.write("f1-t.1 value=20", "f2-t.1 value=40") == 204
     twin.crash()
     twin.start()
     site.fault("start", "f2")
     wait_until(lambda: total(site) == 171, "the other segment's readings")
 
 
-@pytest.mark.parametrize("mishap", ["an emptied segment", "no standby"])
 def test_births_reach_a_successor(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path, mishap: str
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
 ) -> None:
     campus = apart()
     campus["segments"][1]["sensors"] += [
@@ -56,24 +44,19 @@ def test_births_reach_a_successor(
     site = clusters.up(campus, "--replicas", 1)
     first, twin = pair(cleanup, site, "--mqtt", broker.url, "--sparkplug", segment="bus*")
     first.ready()
-    twin.logged("bus2: standing by")
     node = EdgeNode(cleanup, broker, tmp_path)
     node.call("publishBare", "spBv1.0/plant/NBIRTH/edge", payload(), 1)
     born = [{"name": name, "alias": alias, "datatype": 9, "floatValue": alias} for name, alias in ALIASES]
     node.call("publishBare", "spBv1.0/plant/DBIRTH/edge/ahu", payload(*born), 1)
     wait_until(lambda: total(site) == 3, "the birth's values")
-    if mishap == "no standby":
-        twin.hand_over()
-        first.hand_over()
-    else:
-        twin.process.send_signal(signal.SIGSTOP)
-        first.hand_over()
-        campus["segments"][1]["sensors"] += campus["segments"][0]["sensors"]
-        campus["segments"][0]["sensors"] = []
-        apply(site, campus)
+    twin.process.send_signal(signal.SIGSTOP)
+    first.hand_over()
+    campus["segments"][1]["sensors"] += campus["segments"][0]["sensors"]
+    campus["segments"][0]["sensors"] = []
+    apply(site, campus)
     for alias, value in ((1, 10), (2, 20)):
         node.call("publishBare", AHU_DATA, aliased(alias, value, now_ms() + 1000), 1)
-    twin.start() if mishap == "no standby" else twin.process.send_signal(signal.SIGCONT)
+    twin.process.send_signal(signal.SIGCONT)
     assert twin.tally(2) == {"saved": 2}
 
 
@@ -96,9 +79,10 @@ def test_a_moved_sensor_that_must_wait_holds_up_no_other(
     assert new.tally(1) == {"saved": 1}
     broker.publish("grove/bus2/hall", 2)
     broker.publish("grove/bus2/f2-t.1", 4)
-    assert new.tally(2) == {"saved": 2}
+    assert new.tally(3) == {"saved": 2, "refused:overloaded": 1}
     old.start()
-    assert new.tally(3) == {"saved": 3} and total(site) == 7
+    put(new, hall=8)
+    wait_until(lambda: total(site) == 13, "each reading that was not refused")
 
 
 def test_a_broker_keeps_what_a_stalled_segment_has_no_room_for(

@@ -112,6 +112,15 @@ def test_rounds_longer_than_the_grace_with_a_dead_sensor(cleanup: ExitStack, clu
     assert first_floor(site, gateway) == 1
 
 
+def await_saved(count: int, *hosts: Gateway) -> None:
+    """Either host may give a reading's verdict, or both."""
+    def verdicts() -> set[tuple[object, ...]]:
+        return {(one["verdict"], one["round"], one["sensor"]) for host in hosts for one in host.verdicts()}
+
+    wait_until(lambda: len(verdicts()) >= count, f"{count} verdicts")
+    assert [one[0] for one in verdicts()] == ["saved"] * count
+
+
 def test_a_twin_stands_by_until_the_handover(
     cleanup: ExitStack, site: Cluster, broker: Broker, tmp_path: Path
 ) -> None:
@@ -120,16 +129,16 @@ def test_a_twin_stands_by_until_the_handover(
     assert "another gateway" in site.run("gateway", "bus1", *HTTP, check=False).stderr
     twin = Gateway(cleanup, site, *inputs, "--spool", tmp_path / "twin", name="twin")
     twin.logged("standing by")
-    assert twin.metric("standby") == 1 and twin.write("f1-t.0 value=1") == 503
+    assert twin.metric("standby") == 1
     assert site.send([(round_at(site, now_ms()), "f1-t.1", 1)]).popitem()[1] == "refused:held"
 
     broker.publish("grove/bus1/f1-t.1", 2)
     assert first.tally(1) == {"saved": 1}
     assert first.write(*lines_from(now_ms(), 40)) == 204
     first.hand_over()
-    assert first.tally(41) == {"saved": 41}
+    await_saved(41, first, twin)
     broker.publish("grove/bus1/f1-t.1", f"4 {now_ms() + 2000}")
-    assert twin.ready().tally(1) == {"saved": 1}
+    await_saved(42, first, twin)
     twin.hand_over()
     assert counted(site, twin) == (42, 46)
 
@@ -148,7 +157,7 @@ def test_a_handover_keeps_open_rounds_open(
     broker.publish("grove/bus1/f1-t.1", f"1 {now_ms()}")
     time.sleep(SEVERAL_GRACES_S)
     twin.process.send_signal(signal.SIGCONT)
-    assert twin.ready().tally(1) == {"saved": 1}
+    await_saved(21, first, twin)
     twin.crash()
     twin.start()
     assert twin.write(*lines) == 204
@@ -176,6 +185,7 @@ def test_a_standby_that_stops_leaves_no_lease(cleanup: ExitStack, site: Cluster,
     twin.logged("standing by")
     twin.process.terminate()
     assert twin.process.wait(30) == 0
+    first.logged("(?s)serving\n.*serving\n")  # Alone again.
     first.hand_over()
     assert site.send([(round_at(site, now_ms()) + 1, "f1-t.1", 1)]).popitem()[1] == "saved"
 
@@ -192,7 +202,7 @@ def test_a_copied_spool_makes_no_twin(cleanup: ExitStack, site: Cluster, tmp_pat
     moved = Gateway(cleanup, site, *HTTP, *QUICK, *copy, "--moved-spool", name="moved")
     assert moved.tally(5) == {"saved": 5}
     old = site.run("gateway", "bus1", *HTTP, "--spool", tmp_path / "old", "--moved-spool", check=False)
-    assert old.returncode == 1 and "old copy" in old.stderr and old.stdout == ""
+    assert old.returncode == 1 and "spool is older" in old.stderr and old.stdout == ""
     assert counted(site, moved) == (5, 5)
 
 
@@ -204,9 +214,11 @@ def test_a_retired_gateway_keeps_what_it_cannot_deliver(cleanup: ExitStack, site
     site.run("retire", "--segment", "bus1")
     gateway.start()
     file = Path(gateway.logged(r"2 acknowledged readings .* kept in (\S+)")[1])
-    assert gateway.ready().tally(2) == {"refused:retired": 2}
-    assert gateway.metric("undelivered_total") == 2
-    assert gateway.write("f1-t.0 value=1") == 204
+    assert gateway.tally(2) == {"refused:retired": 2}
+    gateway.process.terminate()
+    gateway.process.wait(30)
+    gateway.start()
+    assert gateway.ready().write("f1-t.0 value=1") == 204
     assert gateway.tally(3)["saved"] == 1
     gateway.hand_over()
 
@@ -277,7 +289,6 @@ def test_an_edit_loses_nothing_and_needs_no_restart(cleanup: ExitStack, site: Cl
     bus["sensors"] = [{**bus["sensors"][0], "count": 1}, {"name": "hall", "metric": "temperature"}]
     campus["segments"].append({**bus, "name": "bus7", "sensors": [{"name": "roof", "metric": "temperature"}]})
     edit(site, campus)
-    gateway.logged("bus1: every reading is delivered")
     wait_until(lambda: gateway.log_file.read_text().count("granted") == 3, "the new leases")
     later_ms = now_ms() + 100
     assert gateway.write(f"hall value=4 {later_ms}", f"roof value=8 {later_ms}") == 204

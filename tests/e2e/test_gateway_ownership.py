@@ -2,7 +2,7 @@
 import json
 import signal
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -63,20 +63,17 @@ def total(site: Cluster) -> float:
 
 
 @pytest.mark.parametrize("absence", ["crash", "freeze"])
-def test_a_retired_gateway_that_returns_out_of_reach_takes_nothing(
+def test_a_replaced_primary_that_returns_out_of_reach_takes_nothing(
     cleanup: ExitStack, site: Cluster, broker: Broker, absence: str
 ) -> None:
     first, twin = pair(cleanup, site, "--mqtt", broker.url)
     first.ready()
     first.crash() if absence == "crash" else first.process.send_signal(signal.SIGSTOP)
-    site.run("retire", "--segment", "bus1")
     twin.ready()
     site.fault("kill", "f1")
     time.sleep(2)
     first.start() if absence == "crash" else first.process.send_signal(signal.SIGCONT)
-    first.logged("no longer has this gateway's leases")
-    time.sleep(2)
-    assert first.write("f1-t.1 value=1") == 503
+    first.logged("standing by")
     broker.publish(TOPIC, *(f"1 {now_ms() - 50 * step}" for step in range(20)))
     site.fault("start", "f1")
     assert twin.tally(20) == {"saved": 20}
@@ -92,9 +89,12 @@ def test_a_gateway_that_is_retired_while_cut_off_gives_no_more_success(
     site.fault("kill", "f1")
     assert gateway.write("f1-t.0 value=1") == 204
     site.run("retire", "--segment", "bus1")
-    assert gateway.write("f1-t.0 value=2") != 204
-    assert gateway.write("f2-t.0 value=4") == (503 if segments == "bus1" else 204)
+    with suppress(OSError):
+        assert gateway.write("f1-t.0 value=2") != 204
     site.fault("start", "f1")
+    gateway.logged("can no longer be delivered")
+    gateway.crash()
+    gateway.start()
     wait_until(lambda: gateway.write("f1-t.1 value=8") == 204, "a new lease")
     assert ",1.00," in next(site.dir.glob("gateways/*/undelivered.csv")).read_text()
 
@@ -102,10 +102,11 @@ def test_a_gateway_that_is_retired_while_cut_off_gives_no_more_success(
 def test_a_retired_gateway_that_reaches_only_the_broker_takes_nothing(
     cleanup: ExitStack, site: Cluster, broker: Broker
 ) -> None:
-    first, twin = pair(cleanup, site, "--mqtt", broker.url)
+    options = *HTTP, "--mqtt", broker.url
+    first = Gateway(cleanup, site, *options)
     first.ready().crash()
     site.run("retire", "--segment", "bus1")
-    twin.ready()
+    twin = Gateway(cleanup, site, *options, "--spool", site.dir.parent / "twin", name="twin").ready()
     twin.process.send_signal(signal.SIGSTOP)
     site.fault("kill", "collector-1")
     (site.dir / "gateways" / "bus1" / "served").touch()  # As if it had run on, cut off.
@@ -117,7 +118,7 @@ def test_a_retired_gateway_that_reaches_only_the_broker_takes_nothing(
     site.fault("start", "collector-1")
     twin.process.send_signal(signal.SIGCONT)
     assert twin.tally(20) == {"saved": 20}
-    first.logged("standing by")
+    first.logged("has been retired")
     assert first.verdicts() == []
 
 
@@ -161,24 +162,25 @@ def test_a_new_segment_goes_to_whoever_serves_the_rest(cleanup: ExitStack, site:
     twin.logged("now at version 2")
     time.sleep(2)
     first.start()
-    twin.logged("bus7: standing by")
-    assert "granted" not in twin.log_file.read_text()
+    first.logged("standing by")
+    twin.logged("bus7: the collector granted")
+    assert "granted" not in first.log_file.read_text()
     line = f"roof value=1 {now_ms()}"
     assert serving(first).write(line) == 204
-    first.hand_over()
-    assert serving(twin).write(line) == 204
-    assert twin.tally(1) == {"refused:duplicate": 1} and readable(site) == 1
+    assert twin.tally(1) == {"saved": 1}
+    twin.hand_over()
+    assert serving(first).write(line) == 204
+    wait_until(lambda: first.tally(1)["refused:duplicate"] == 1, "the retry's verdict")
+    assert readable(site) == 1
 
 
-def test_a_handover_waits_while_only_some_segments_are_in_reach(cleanup: ExitStack, site: Cluster) -> None:
+def test_a_handover_loses_nothing_of_a_segment_out_of_reach(cleanup: ExitStack, site: Cluster) -> None:
     first, twin = pair(cleanup, site, segment="bus*")
     site.fault("kill", "f2")
     first.logged("bus2: (lost|cannot reach) relay")
-    first.process.send_signal(signal.SIGUSR1)
-    first.logged("once every segment is in reach")
     assert first.write("f1-t.0 value=1", "f2-t.0 value=2") == 204
+    first.hand_over()
     site.fault("start", "f2")
-    assert first.process.wait(30) == 0
     assert serving(twin).write("f1-t.1 value=4", "f2-t.1 value=8") == 204
     wait_until(lambda: total(site) == 15, "all four readings")
 

@@ -1,7 +1,6 @@
 """Edits that give a segment to another gateway, whose bundle is installed last."""
 import json
 import shutil
-import signal
 import urllib.request
 from contextlib import ExitStack
 from dataclasses import replace
@@ -57,24 +56,29 @@ def check_handover(site: Cluster, successor: Gateway, first: int, late_ms: int) 
     assert [row["round"] for row in rows if row["group"]["id"] == "held"] == list(range(first, last))
 
 
-def test_a_segment_waits_for_its_next_gateway(cleanup: ExitStack, clusters: Clusters,
-                                              machines: Machines) -> None:
+def check_move(site: Cluster, successor: Gateway, line: str) -> None:
+    """The line has been acknowledged before the move, and is sent again."""
+    await_round(site, 12)
+    put(successor, slow=2)
+    successor.write(line)
+    last = await_round(site, 1)
+    successor.hand_over()
+    assert [(row["count"], row["mean"]) for row in site.results("--to", last) if row["count"]] == [
+        (1, 1), (1, 2)]
+
+
+def test_a_segment_reaches_a_gateway_that_starts_late(cleanup: ExitStack, clusters: Clusters,
+                                                      machines: Machines) -> None:
     campus = with_held_sensor({"a": ["held", "slow"], "b": ["y"]}, {"one": ["a", "b"]})
     site = start(clusters, machines, campus)
     one = gateway_of(cleanup, site, "one", "a", "b")
-    put(one.ready(), held=5)
-    first, late_ms = present(site) + 1, now_ms() + 100
-    await_round(site, 3)
+    line = f"slow value=1 {now_ms() + 1000}"
+    assert one.ready().write(line) == 204
     apply(site, {**campus, "gateways": entries({"one": ["b"], "two": ["a"]})})
     end(one)
-    one = gateway_of(cleanup, site, "one", "b")
-    one.logged(f"a: ({AWAITS}|every reading is delivered)")
-    put(one, y=1)
+    assert gateway_of(cleanup, site, "one", "b").ready().write("slow value=3") == 400
     await_round(site, 20)
-    two = gateway_of(cleanup, site, "two", "a")
-    one.logged("a: every reading is delivered")
-    one.process.send_signal(signal.SIGUSR1)
-    check_handover(site, two, first, late_ms)
+    check_move(site, gateway_of(cleanup, site, "two", "a"), line)
 
 
 @pytest.mark.parametrize("changed", [[], ["held"], ["held", "x"]])

@@ -4,30 +4,26 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from conftest import Clusters, Machines
-from gateway_harness import Gateway, now_ms
+from gateway_harness import Gateway, final_below, now_ms
 from harness import Cluster, wait_until
 from site_steps import apply, await_round, end, present, put
-from test_moved_gateway import AWAITS, check_handover, entries, gateway_of, start, with_held_sensor
+from test_moved_gateway import (AWAITS, check_handover, check_move, entries, gateway_of, start,
+                                with_held_sensor)
 
 
-def test_a_move_that_is_taken_back_keeps_rounds_and_holds(cleanup: ExitStack, clusters: Clusters,
-                                                          machines: Machines) -> None:
+def test_a_move_that_is_taken_back_loses_nothing(cleanup: ExitStack, clusters: Clusters,
+                                                 machines: Machines) -> None:
     campus = with_held_sensor({"a": ["held", "slow"], "b": ["y"]}, {"one": ["a", "b"]})
     site = start(clusters, machines, campus)
     one = gateway_of(cleanup, site, "one", "a", "b")
-    put(one.ready(), held=5)
-    first, late_ms = present(site) + 1, now_ms() + 100
-    await_round(site, 3)
+    line = f"slow value=1 {now_ms() + 1000}"
+    assert one.ready().write(line) == 204
     apply(site, {**campus, "gateways": entries({"one": ["b"], "two": ["a"]})})
     end(one)
-    one = gateway_of(cleanup, site, "one", "b")
-    one.logged(AWAITS)
+    one = gateway_of(cleanup, site, "one", "b").ready()
     apply(site, campus)
     end(one)
-    one = gateway_of(cleanup, site, "one", "a", "b")
-    one.logged("serving")
-    assert one.write(f"slow value=9 {late_ms}") == 204
-    check_handover(site, one, first, late_ms)
+    check_move(site, gateway_of(cleanup, site, "one", "a", "b"), line)
 
 
 def test_a_dismissal_that_is_taken_back_keeps_rounds_and_holds(cleanup: ExitStack, clusters: Clusters,
@@ -42,8 +38,7 @@ def test_a_dismissal_that_is_taken_back_keeps_rounds_and_holds(cleanup: ExitStac
     mark.parent.mkdir()
     mark.touch()
     one.process.send_signal(signal.SIGUSR1)
-    one.logged(f"a: {AWAITS}")
-    one.logged(f"b: {AWAITS}")
+    one.logged(AWAITS)
     mark.unlink()
     end(one)
     one.start()
@@ -97,7 +92,7 @@ def test_a_gateway_whose_standby_has_gone_waits_for_its_successor(cleanup: ExitS
     spare.logged("standing by")
     end(one)
     one.start()
-    one.ready().logged("serving")
+    one.logged("second copy")
     spare.hand_over()
     dismiss(site, "one", one)
     wait_until(lambda: one.process.poll() is not None or AWAITS in one.log_file.read_text(), "its choice")
@@ -121,3 +116,21 @@ def test_a_standby_that_the_campus_names_stays_in_line_through_a_restart(
     two.logged("serving")
     assert two.write(f"slow value=9 {late_ms}") == 204
     check_handover(site, two, first, late_ms)
+
+
+def test_no_round_waits_for_a_stopped_standby_that_the_campus_has_dropped(
+    cleanup: ExitStack, clusters: Clusters, machines: Machines
+) -> None:
+    campus = with_held_sensor({"a": ["held"], "c": ["z"]}, {"one": ["a"], "spare": ["a"], "two": ["c"]})
+    site = start(clusters, machines, campus)
+    one, two = gateway_of(cleanup, site, "one", "a").ready(), gateway_of(cleanup, site, "two", "c").ready()
+    spare = gateway_of(cleanup, site, "spare", "a")
+    spare.logged("standing by")
+    end(spare)
+    apply(site, {**campus, "gateways": entries({"two": ["c"]})})
+    one.logged("version 2")
+    one.hand_over()
+    last = await_round(site, 10)
+    put(two, z=1)
+    two.hand_over()
+    wait_until(lambda: final_below(site) >= last, "final rounds", 15)

@@ -25,16 +25,16 @@ def write_lists(folder: Path, floors: list[str], gateway_port: int) -> list[Path
         "machines.csv": ["name,address,segments,options"]
         + [f"collector-{index + 1},{host}" for index, host in enumerate(HOSTS)]
         + [f"{floor},{host}:7500" for floor, host in zip(floors, HOSTS)]
-        + [f"main hall,{HOSTS[0]},*-bus;{floors[1]}-bus,--influx {gateway_port} --lateness 1"]}
+        + [f"main hall,{HOSTS[0]} only,*-bus;{floors[1]}-bus,--influx {gateway_port} --lateness 1"]}
     for name, lines in lists.items():
         (folder / name).write_text("\n".join(lines) + "\n")
     return [folder / name for name in lists]
 
 
-def write_and_read(site: Cluster, port: int, sensor: str, value: int) -> None:
+def write_and_read(site: Cluster, port: int, sensor: str, value: int, host: str = "127.0.0.1") -> None:
     def is_taken() -> bool:
         try:
-            urllib.request.urlopen(f"http://127.0.0.1:{port}/write",
+            urllib.request.urlopen(f"http://{host}:{port}/write",
                                    f"air,sensor={sensor} value={value}".encode())
         except OSError:
             return False
@@ -53,7 +53,7 @@ def test_an_edit_visits_only_the_machines_that_need_it(clusters: Clusters, clean
         **small_campus(floors=2), "round_ms": 200,
         "addresses": {"collector": HOSTS[0], "f1": HOSTS[1], "f2": f"{HOSTS[1]}:7500"},
         "gateways": [{"name": "g", "host": HOSTS[2], "segments": ["bus*"],
-                      "options": ["--influx", port, "--lateness", 1]}]}
+                      "options": ["--influx", f"{HOSTS[2]}:{port}", "--lateness", 1]}]}
     site.campus_file.write_text(json.dumps(campus))
     site.run("init", site.campus_file, "--replicas", 1)
     assert "failed on 3 of the machines" in site.run("install", check=False).stderr  # They lack the package.
@@ -67,19 +67,19 @@ def test_an_edit_visits_only_the_machines_that_need_it(clusters: Clusters, clean
         return re.findall(r"([\d.]+)\.bundle", site.run("apply", site.campus_file).stdout)
 
     assert visited() == HOSTS
-    write_and_read(site, port, "f1-t.0", 21)
+    write_and_read(site, port, "f1-t.0", 21, HOSTS[2])
     first, second = campus["segments"]
     first["sensors"][0]["count"] = 1
     second["sensors"] += [{"name": name, "metric": "temperature"} for name in ("f1-t.1", "hall")]
     assert listed() == visited() == []
-    write_and_read(site, port, "f1-t.1", 22)
+    write_and_read(site, port, "f1-t.1", 22, HOSTS[2])
     fleet.machines[HOSTS[2]].run("systemctl", "restart", "grove-gateway@g")
-    write_and_read(site, port, "hall", 23)
+    write_and_read(site, port, "hall", 23, HOSTS[2])
 
     roof = {"name": "roof", "metric": "temperature"}
     campus["segments"].append({**first, "name": "bus3", "sensors": [roof]})
     assert listed() == visited() == HOSTS[1:]
-    write_and_read(site, port, "roof", 24)
+    write_and_read(site, port, "roof", 24, HOSTS[1])  # The reserve.
     second["sensors"].append({"name": "wing", "metric": "temperature", "count": 40})
     assert listed() == [HOSTS[1]]
 
@@ -87,7 +87,7 @@ def test_an_edit_visits_only_the_machines_that_need_it(clusters: Clusters, clean
     addresses["f1"], addresses["f2"] = addresses["f2"], addresses["f1"]  # Each wants a port that is in use.
     assert listed() == visited()
     fleet.machines[HOSTS[2]].run("systemctl", "restart", "grove-gateway@g")
-    write_and_read(site, port, "hall", 25)
+    write_and_read(site, port, "hall", 25, HOSTS[2])
 
 
 def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters, cleanup: ExitStack,
@@ -141,7 +141,7 @@ def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters
     write_and_read(site, port, "t1", 25)
 
     port = free_port()
-    apply(gateways=[{**gateway, "host": HOSTS[1], "options": ["--influx", port, "--lateness", 1]}])
+    apply(gateways=[{**gateway, "hosts": HOSTS[1:2], "options": ["--influx", port, "--lateness", 1]}])
     assert "grove-gateway@main_20hall started" in install(HOSTS[1]).stdout
     assert "delivers its spool" in install(HOSTS[0]).stdout
     write_and_read(site, port, "t1", 26)

@@ -76,6 +76,8 @@ def test_a_later_lease_of_a_former_machine_stops_a_rotation_too(
     site = with_stopped_gateway(cleanup, clusters, machines)
     sensors = {"a": ["held"], "b": ["y", "z"] if way == "an earlier edit" else ["y"]}
     apply(site, with_held_sensor(sensors, BEFORE if way == "an earlier edit" else {**BEFORE, "spare": ["b"]}))
+    if way == "a standby":
+        unpack(site, "spare")
     apply(site, with_held_sensor(sensors, {"one": ["a"], "two": ["b"]}))
     if way == "an earlier edit":
         put(gateway_of(cleanup, site, "one", "a", "b"), z=1)

@@ -1,10 +1,9 @@
 """Gateways that have only the files of their bundles."""
-import json
 import shutil
 import ssl
 import urllib.error
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Optional
 
 from bundle_steps import files_of, unpack
@@ -70,13 +69,11 @@ def test_a_gateway_learns_nothing_of_another_site(cleanup: ExitStack, clusters: 
     gateway = gateway_on(cleanup, site, "one", "north*").ready()
     token = files_of(site, "one")[TOKEN]
     for path in ("/v1/results", "/v1/latest", "/v1/status", "/v1/sensors", "/v1/silent", "/v1/ages",
-                 "/v1/events", "/v1/sums", "/v1/rounds/0/missing", "/metrics", "/v1/leases?segments=0,1"):
+                 "/v1/events", "/v1/sums", "/v1/rounds/0/missing", "/metrics", "/v1/hosts?segment=0"):
         assert ask(site, token, path)[0] == 403, path
-    for path in "/v1/campus", "/v1/retire", "/v1/found":
+    for path in "/v1/campus", "/v1/retire", "/v1/found", "/v1/hosts?segment=1":
         assert ask(site, token, path, b"")[0] == 403, path
     assert ask(site, token[:-1], "/v1/campus")[0] == 401
-    leases = json.loads(ask(site, token, "/v1/leases?segments=0")[1])["leases"]
-    assert [lease["segment"] for lease in leases] == [0]
 
     apply(site, estate({"north": ["north-x", "north-z"], "south": ["south-x", "north-y", "south-z"]}))
     put(gateway, **{"north-z": 1})
@@ -135,7 +132,6 @@ def test_a_gateway_delivers_a_segment_that_its_bundle_has_lost(cleanup: ExitStac
     await_round(site, 3)
     one.crash()
     apply(site, estate(one=["north"], two=["south"]))
-    (site.dir.with_name("one") / "spool/campus.served").unlink()  # A spool of 0.7.0 has none.
     one, two = gateway_on(cleanup, site, "one", "north"), gateway_on(cleanup, site, "two", "south")
     wait_until(lambda: two.write(f"south-x value=3 {late_ms}") == 204, f"round {round_at(site, late_ms)}")
     assert sums(site, one, two) == {"north-x": [1], "south-x": [2, 3]}
@@ -150,7 +146,6 @@ def test_a_spool_opens_on_a_machine_that_never_had_one_of_its_segments(
     apply(site, estate(renamed=["north"]))
     shutil.copy(site.dir / "bundles/renamed.bundle", site.dir / "bundles/one.bundle")
     one = gateway_on(cleanup, site, "one", "north")
-    one.logged("south: every reading is delivered")
     put(one, **{"north-y": 3})
     assert sums(site, one) == {"north-x": [1], "south-x": [2], "north-y": [3]}
 
@@ -162,5 +157,6 @@ def test_a_gateway_without_its_relay_hears_that_it_was_retired(cleanup: ExitStac
     put(gateway, **{"south-x": 1})
     machines.processes["r-south"].kill()
     site.run("retire", "--segment", "south", "--force")
-    gateway.logged("no longer has this gateway's leases")
-    assert gateway.write("south-x value=2") != 204
+    gateway.logged("has been retired")
+    with suppress(OSError):
+        assert gateway.write("south-x value=2") != 204

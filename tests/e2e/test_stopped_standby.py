@@ -15,8 +15,7 @@ def test_a_standby_that_is_restarted_just_after_a_handover_has_the_open_rounds(
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
     standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
-    standby.logged("s: standing by")
-    standby.logged("t: standing by")
+    standby.logged("standing by")
     late_ms = now_ms()
     await_round(site, 5)
     put(gateway, x=1, y=1)
@@ -37,14 +36,13 @@ def test_a_standby_that_is_restarted_within_a_handover_has_the_open_rounds(
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
     standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
-    standby.logged("s: standing by")
-    standby.logged("t: standing by")
+    standby.logged("standing by")
     late_ms = now_ms()
     await_round(site, 5)
     put(gateway, y=1)
-    assert gateway.write(f"x value=1 {now_ms() + 3000}") == 204  # It keeps that segment from leaving.
+    assert gateway.write(f"x value=1 {now_ms() + 3000}") == 204
     gateway.process.send_signal(signal.SIGUSR1)
-    gateway.logged("t: every reading is delivered")
+    gateway.logged("handing over")
     end(standby)
     assert gateway.process.wait(30) == 0
     standby.start()
