@@ -48,6 +48,12 @@ void SeatKeeper::want(std::span<const SensorId> sensors, Instant now) {
     if (!heard_.contains(segment)) heard_[segment].in_touch_at = now.steady;
     review_lack(segment, now);
   }
+  // A seat ends at an answer. Its own segment may have no other news, if the sensor had been moved before.
+  spool_.for_each_lease([&](const SpooledLease& lease) {
+    lease.terms().lease.seats.for_each([&](SensorId id, const Seat& seat) {
+      if (seat.is_open() && !goes_on(id)) heard_[lease.terms().segment].serial = 0;
+    });
+  });
 }
 
 void SeatKeeper::review_lack(SegmentId segment, Instant now) {

@@ -71,6 +71,7 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   }
   heard_at_ = now;
   is_retired_ = answer.is_retired;
+  has_elder_ = answer.has_elder;
   record_.others = answer.hosts;
   std::erase_if(record_.others, [&](const journal::HostEntry& host) { return host.name == record_.name; });
   if (answer.roster) answers_.push_back(*answer.roster);

@@ -33,6 +33,7 @@ class Membership {
 
   const HostRecord& record() const { return record_; }
   bool is_retired() const { return is_retired_; }
+  bool has_elder() const { return has_elder_; }
 
   // It has been away for so long, or `never` if that is not known. A retirement may have fitted into that.
   void doubt(Micros now, Micros absence = 0);
@@ -69,6 +70,7 @@ class Membership {
 
   HostRecord record_;
   bool is_retired_ = false;
+  bool has_elder_ = false;
   std::uint64_t goodbye_number_ = 0;
   std::optional<Doubt> doubt_;
   std::optional<Instant> ran_at_;

@@ -37,7 +37,24 @@ void list_host(Journals::Entry& entry, const HostReport& report) {
   if (hosts.size() > Journals::max_hosts && oldest_spare != hosts.end()) hosts.erase(oldest_spare);
 }
 
+bool is_of_gateway(const Journals::Entry& entry, const HostReport& report) {
+  return (entry.gateway == report.gateway && !report.gateway.empty()) ||
+         entry.sensors_digest == report.sensors_digest;
+}
+
 }  // namespace
+
+bool Journals::has_elder(const HostReport& report, const SeatBook& seats) const {
+  const auto age_of = [&](JournalId id) { return std::pair(entries_.at(id).begun_unix, id); };
+  for (const SegmentId segment : seats.segments_of(report.journal)) {
+    for (const auto& [key, account] : seats.accounts_in(segment)) {
+      if (age_of(key.journal) < age_of(report.journal) && is_of_gateway(entries_.at(key.journal), report) &&
+          !account.wanted.empty() && !seats.is_retired(key.journal) && seats.holds_rounds(key.journal))
+        return true;
+    }
+  }
+  return false;
+}
 
 JournalId Journals::journal_for(const HostReport& report, SegmentId segment, const SeatBook& seats,
                                 HistoryId history, Micros unix_time) const {
@@ -51,12 +68,14 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
            (seats.holds_rounds(id) || std::abs(unix_time - entries_.at(id).begun_unix) < youth);
   };
   if (own != entries_.end() && (!report.is_free || is_in_use(report.journal))) return report.journal;
-  for (const auto& [key, account] : seats.accounts_in(segment)) {
-    const Entry& other = entries_.at(key.journal);
-    if (((other.gateway == report.gateway && !report.gateway.empty()) ||
-         other.sensors_digest == report.sensors_digest) &&
-        is_in_use(key.journal))
-      return key.journal;
+  // A host has shown that it has the keys of these.
+  std::vector segments{segment};
+  if (own != entries_.end())
+    std::ranges::copy(seats.segments_of(report.journal), std::back_inserter(segments));
+  for (const SegmentId each : segments) {
+    for (const auto& [key, account] : seats.accounts_in(each)) {
+      if (is_of_gateway(entries_.at(key.journal), report) && is_in_use(key.journal)) return key.journal;
+    }
   }
   const bool can_go_on = own != entries_.end() && !seats.is_retired(report.journal) &&
                          own->second.keeper.roster().has(report.host.name);

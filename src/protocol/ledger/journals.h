@@ -34,6 +34,8 @@ class Journals {
   bool give_up_all_but(JournalId journal, const journal::HostName& host, HistoryId history);
 
   const std::map<JournalId, Entry>& all() const { return entries_; }
+  // As in a HostAnswer. The report's journal must be known.
+  bool has_elder(const HostReport& report, const SeatBook& seats) const;
   // False if the pass is of a copy that a person has given up.
   bool admits(JournalId journal, const Pass& pass) const;
 

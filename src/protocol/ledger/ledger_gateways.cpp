@@ -36,6 +36,9 @@ bool Ledger::is_current(const SeatReport& report, SegmentId segment) const {
 GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micros unix_time) const {
   if (report.is_doubtful && content.roster)
     content.open_leases = seats_.open_leases_of(content.journal, seat_view());
+  // After a restore, the elder may be one that is long gone.
+  content.has_elder =
+      report.is_primary && content.roster && seats_.awaited().empty() && journals_.has_elder(report, seats_);
   return {news(unix_time), std::move(content)};
 }
 

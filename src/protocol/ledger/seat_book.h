@@ -87,6 +87,7 @@ class SeatBook {
   std::vector<Key> accounts_for(const SensorSet& sensors, const View& view) const;
   // Those that rounds wait for since a restore.
   const std::set<Key>& awaited() const { return awaited_; }
+  const std::vector<SegmentId>& segments_of(JournalId journal) const { return segments_of_.at(journal); }
   bool holds_rounds(JournalId journal) const;
   bool is_retired(JournalId journal) const { return retired_.contains(journal); }
   // The first round that a sender may have, under any id, or no_round.

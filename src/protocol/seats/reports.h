@@ -80,8 +80,10 @@ struct HostAnswer {
   std::vector<journal::HostEntry> hosts;
   std::optional<journal::RosterAnswer> roster;  // Unless it is sent to another journal.
   std::vector<LeaseStanding> open_leases;       // If it was doubtful.
+  // Hosts of its gateway have begun an earlier journal through another segment. This one is to give way.
+  bool has_elder = false;
 
-  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases)
+  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder)
 };
 
 struct SensorsFrom {

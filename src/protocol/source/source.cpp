@@ -239,6 +239,8 @@ Micros Source::speak(Channel& channel, Micros now) {
     channel.expect_traffic(now);
   if (state_ == State::asking) return never;
   tell_of_refusals(channel, now);
+  // Until a grant says that its rows are over, relays and the credit wait for more.
+  const bool has_unknown_end = grant_ && settled_below() >= rows_end_ && !grant_->has_all_rows;
   if (leaving_ && settled()) {
     // Empty rounds that it leapt over must still go, or the later ones would never be answered.
     if (!sender_.is_all_answered()) return sender_.send(channel, /*end=*/0, now);
@@ -255,8 +257,11 @@ Micros Source::speak(Channel& channel, Micros now) {
     send_hello(Purpose::request);
   } else if (const RoundRange gap = sender_.gap_ahead(send_end()); !gap.empty()) {
     send_hello(Purpose::request, sender_.is_all_answered() ? RoundRange{} : gap);
+  } else if (has_unknown_end && now >= next_hello_) {
+    next_hello_ = now + lapsed_hello_gap;
+    send_hello(Purpose::request);
   } else {
-    const Micros wake = send_supplements(channel, now);
+    const Micros wake = std::min(send_supplements(channel, now), has_unknown_end ? next_hello_ : never);
     // A move waits until all is answered, so the rounds that it leapt over must still go.
     return std::min(wake, sender_.send(channel, connection_.is_moving() ? 0 : send_end(), now));
   }
