@@ -98,7 +98,7 @@ void Spool::end_replay() {
 
 SpooledLease& Spool::replay_terms(ByteReader& in) {
   const auto terms = decoded<LeaseTerms>(in);
-  bool is_known = campus_ && collector_ && !terms.lease.seats.empty();
+  bool is_known = campus_ && collector_ && collector_->clock.period > 0 && !terms.lease.seats.empty();
   terms.lease.seats.for_each(
       [&](SensorId id, const Seat&) { is_known = is_known && campus_->sensors.stores(id); });
   require_format(is_known, "a lease is outside its campus");

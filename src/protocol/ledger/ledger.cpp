@@ -1,6 +1,7 @@
 #include "protocol/ledger/ledger.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/assert.h"
 
@@ -247,8 +248,8 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   const Attach& attach = request.attach;
   make_room_for(request.dating);
   const Lease* before = leases().find(attach.token);
+  if (request.binding) keep_editable_round();
   if (request.pass || (before != nullptr && before->seating)) {
-    keep_editable_round();
     return dated(
         may_deliver(request) ? seats_.attach(attach, seat_context(unix_time)) : Grant{LeaseState::held},
         request.segment, unix_time);
@@ -406,6 +407,12 @@ void Ledger::load(ByteReader& in) {
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
   seats_.load(in, seat_view());
+  std::set<JournalId> with_accounts;
+  for (const auto& [key, account] : seats_.accounts()) {
+    if (account.holds_rounds() || journals_.all().contains(key.journal)) with_accounts.insert(key.journal);
+  }
+  require_format(std::ranges::equal(with_accounts, journals_.all() | std::views::keys),
+                 "a checkpoint's seats do not match its journals");
 }
 
 }  // namespace grove

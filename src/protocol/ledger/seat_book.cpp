@@ -233,6 +233,9 @@ void SeatBook::save(ByteWriter& out) const {
 
 void SeatBook::load(ByteReader& in, const View& view) {
   decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_);
+  require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),
+                 "a checkpoint has a seat outside its campus");
+  std::set<std::uint64_t> tokens;
   for (const auto& [key, account] : accounts_) {
     segments_of_[key.journal].push_back(key.segment);
     if (const std::optional<SeatOffer>& offer = account.offer) {
@@ -242,10 +245,16 @@ void SeatBook::load(ByteReader& in, const View& view) {
     }
     for (const std::uint64_t token : account.leases) {
       const Lease* const lease = view.leases.find(token);
-      require_format(lease != nullptr && lease->binds() && lease->seating,
+      require_format(lease != nullptr && lease->binds() && lease->seating &&
+                         key == Key{lease->segment, lease->seating->journal} &&
+                         lease->seating->seats.sensors() == lease->sensors && tokens.insert(token).second,
                      "a checkpoint lacks a gateway's lease");
       follow_seal(*lease, view);
     }
+  }
+  for (const Leases::ByToken* some : {&view.leases.active(), &view.leases.off_track()}) {
+    for (const auto& [token, lease] : *some)
+      require_format(!lease.seating || tokens.contains(token), "a checkpoint has a lease of no journal");
   }
 }
 
