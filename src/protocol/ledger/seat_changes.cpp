@@ -40,6 +40,7 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
       end_lease(key, token, LeaseState::released, context);
     } else {
       context.leases.set_ends(*named);
+      follow_seal(*view.leases.find(token), view);
       note_stand_ins(*view.leases.find(token), context);
     }
   }
