@@ -74,7 +74,7 @@ def test_a_reading_from_a_gateway_that_restarts_alone_with_a_wrong_clock_blocks_
     gateway.start()
     gateway.url()
     pause(3)
-    assert gateway.write("x value=40") == 503, "the API has another time"
+    assert gateway.write("x value=40") == 400, "the API has told another time"
     set_replicas_clocks("+3600")
     assert serving(gateway).write("x value=50") == 204
     set_replicas_clocks("+0")

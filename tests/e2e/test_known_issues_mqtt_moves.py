@@ -70,8 +70,8 @@ def test_a_left_out_brokers_backlog_counts_for_a_sensor_that_was_heard_meanwhile
 
 
 @pytest.mark.xfail(reason="the two sessions share no place in the stream", strict=False)
-def test_a_merger_counts_an_untimed_reading_in_the_other_queue(cleanup: ExitStack, clusters: Clusters,
-                                                               broker: Broker) -> None:
+def test_a_merger_counts_an_untimed_reading_of_its_gap(cleanup: ExitStack, clusters: Clusters,
+                                                       broker: Broker) -> None:
     site = two_segments(clusters)
     gateway = merge(cleanup, site, broker, {"a": [1]})
     wait_until(gateway.verdicts, "its verdict")

@@ -298,9 +298,9 @@ def test_a_filter_that_someone_else_left(cleanup: ExitStack, site: Cluster, brok
     subprocess.run([*take_over_session(broker), "-t", "grove/#", "-E"], check=True)
     broker.publish(TOPIC, *[5] * 10)
     gateway = start(cleanup, site, broker.url).ready()
-    await_count(gateway, 10)
+    wait_until(lambda: doubts(gateway) >= 10, "the verdicts on what came before its first start")
     broker.publish(TOPIC, *[5] * 2000)
-    assert taken(gateway, broker) == 2010
+    assert (taken(gateway, broker, 10), doubts(gateway)) == (2000, 10)
 
 
 @pytest.mark.parametrize(

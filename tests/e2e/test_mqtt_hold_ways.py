@@ -37,7 +37,7 @@ def test_a_broker_that_is_gone_ends_only_the_holds_that_came_from_it(
     assert is_replaced or is_held(site, "bridged")
 
 
-def test_a_value_from_http_is_held_across_a_move_though_an_earlier_one_came_from_a_broker(
+def test_a_move_to_another_gateway_ends_a_hold_whichever_way_its_value_came(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
     site = clusters.up(held({"s1": ["a", "posted", "published"], "s2": ["b"]}), "--replicas", 1)
@@ -51,7 +51,7 @@ def test_a_value_from_http_is_held_across_a_move_though_an_earlier_one_came_from
     apply(site, held({"s1": ["a"], "s2": ["b", "posted", "published"]}))
     second.logged("granted 3 sensors")
     await_end_of_hold(site, "published")
-    assert is_held(site, "posted")
+    await_end_of_hold(site, "posted")
 
 
 def test_a_restart_between_the_copies_under_two_topics_keeps_a_moved_hold(

@@ -137,24 +137,19 @@ def test_a_backlog_counts_under_the_topic_that_was_right_before_a_move(
     wait_until(lambda: values(site, "moved") == [2], "the backlog")
 
 
-def test_a_value_that_is_kept_without_proof_gets_neither_success_nor_a_refusal(cleanup: ExitStack,
-                                                                               clusters: Clusters) -> None:
+def test_a_message_waits_for_its_moving_sensors_seat(cleanup: ExitStack, clusters: Clusters) -> None:
     site = two_segments(clusters)
     first = Gateway(cleanup, site, "--influx", 0, name="first", segment="s1").ready()
     broker = ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
     second = Gateway(cleanup, site, "--mqtt", broker.url, "--lateness", 60, name="second", segment="s2")
     broker.open_session(present=False, requests=1)
-
-    def reply(packet_id: int, sensor: str, payload: str) -> bytes:
-        broker.publish(packet_id, f"grove/s2/{sensor}", payload)
-        return broker.expect(PUBACK)[2:]
-
     with paused(first):
         apply(site, MOVED)
         second.logged("version 2")
-        assert reply(1, "moved", f"1 {now_ms()}") == b"\x80"
-        assert reply(2, "b", "bad") == b"\x83"
-    wait_until(lambda: values(site, "moved"), "the parked reading")
+        broker.publish(1, "grove/s2/moved", f"1 {now_ms()}")
+        await_round(site, 2)
+    assert broker.expect(PUBACK)[2:] == b""
+    wait_until(lambda: values(site, "moved"), "the reading")
 
 
 def test_a_held_value_whose_own_round_is_closed_gets_no_success(cleanup: ExitStack,

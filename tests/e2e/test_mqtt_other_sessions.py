@@ -62,7 +62,7 @@ def test_a_hold_ends_with_its_session(cleanup: ExitStack, clusters: Clusters, br
     await_end_of_hold(site, "a")
 
 
-def test_a_merger_reports_the_other_queue_and_a_split_counts_nothing_twice(
+def test_a_merger_ends_the_other_queues_holds_and_a_split_counts_nothing_twice(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
     campus = held({"s1": ["a", "plain", "witness"], "s2": ["b"]})
@@ -74,11 +74,9 @@ def test_a_merger_reports_the_other_queue_and_a_split_counts_nothing_twice(
         count(site, broker, sensor, 1)
     count(site, broker, "plain", 1)
     end(second)
-    second = serve(cleanup, site, broker, "s2", "s1", "s2", "--topic", "site/+")
-    second.logged("standing by")
+    second = serve(cleanup, site, broker, "s2", "s1", "s2", "--topic", "site/+").ready()
     first.hand_over()
-    second.logged("for the client id grove-s1,")
-    second.logged("subscribed")
+    second.logged("s1: the collector granted")
     await_end_of_hold(site, "a")
     count_arrived(site, broker, second, "plain", 2)
 

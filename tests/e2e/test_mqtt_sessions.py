@@ -1,5 +1,6 @@
 """A broker's queue is read once, however gateways spell their segments and brokers."""
 import json
+import signal
 import socket
 from contextlib import ExitStack
 from pathlib import Path
@@ -21,10 +22,14 @@ def two_segments(clusters: Clusters) -> Cluster:
     return clusters.up(campus_of(SEGMENTS, 500, group_by=["id"]), "--replicas", 1)
 
 
-def start(cleanup: ExitStack, site: Cluster, broker: Broker, name: str, words: str) -> Gateway:
+def launch(cleanup: ExitStack, site: Cluster, broker: Broker, name: str, words: str) -> Gateway:
     first, *rest = words.split()
     return Gateway(cleanup, site, *rest, "--mqtt", broker.url, "--topic", "site/+", "--lateness", 60,
-                   "--spool", site.dir.parent / name, name=name, segment=first).ready()
+                   "--spool", site.dir.parent / name, name=name, segment=first)
+
+
+def start(cleanup: ExitStack, site: Cluster, broker: Broker, name: str, words: str) -> Gateway:
+    return launch(cleanup, site, broker, name, words).ready()
 
 
 def values(site: Cluster, sensor: str) -> list[float]:
@@ -86,11 +91,17 @@ def test_the_queue_is_read_under_another_spelling_of_the_segments(
     if name == "first":
         stop(gateway)
     else:
+        standby = launch(cleanup, site, broker, name, after)
+        standby.logged("as the second copy")
+        standby.process.send_signal(signal.SIGSTOP)
         gateway.hand_over()
     last = round_at(site, now_ms())
     wait_until(lambda: round_at(site, now_ms()) > last + 1, "another round")
     broker.publish("site/a", 2)
-    start(cleanup, site, broker, name, after)
+    if name == "first":
+        start(cleanup, site, broker, name, after)
+    else:
+        standby.process.send_signal(signal.SIGCONT)
     count(site, broker, "b", 3)
     assert values(site, "a") == [1, 2]
 
@@ -102,7 +113,10 @@ def test_a_successor_of_a_part_of_a_pattern_leaves_its_session(cleanup: ExitStac
     gateway = start(cleanup, site, broker, "first", "s*")
     count(site, broker, "a", 1)
     gateway.hand_over()
-    start(cleanup, site, broker, "other", "s1").logged(r"for the client id grove-s\*, and not for ours")
+    successors = [start(cleanup, site, broker, name, name) for name in ("s1", "s2")]
+    for sensor in "a", "b":
+        count(site, broker, sensor, 2)
+    assert [each.log_file.read_text().count("subscribed") for each in successors] == [1, 1]
 
 
 def test_a_moved_sensors_reading_counts_from_one_queue(cleanup: ExitStack, clusters: Clusters,

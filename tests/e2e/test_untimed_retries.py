@@ -90,8 +90,10 @@ def test_a_retry_after_a_fault_gets_no_success(cleanup: ExitStack, site: Cluster
         gateway.start()
     else:
         connection.close()
+        standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "next", name="next", segment="s")
+        standby.logged("as the second copy")
         gateway.hand_over()
-        gateway = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "next", name="next", segment="s")
+        gateway = standby
     put(gateway.ready(), witness=2)
     await_round(site, 2)
     status, answer = gateway.request("/write", LINE)

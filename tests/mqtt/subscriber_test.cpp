@@ -357,26 +357,6 @@ TEST(Subscriber, NorDoesAQueueThatBuiltUpWhileItWasConnected) {
   }
 }
 
-TEST(Subscriber, ASuccessorDoublesNothingFromAShortNote) {
-  Rig rig;
-  rig.broker.publish("site/a", "old");
-  const ModelBroker saved = rig.broker;
-  for (int left = 5000; left > 0; --left) rig.broker.publish("site/b", "5");
-  rig.settle();
-  rig.broker.publish("site/a", "unconfirmed");
-  rig.run_subscriber();
-  rig.notes = {rig.subscriber->take_last_note().bytes};
-  EXPECT_LT(rig.notes.front().size(), 20'000U);
-  rig.restart();
-  rig.settle();
-  EXPECT_EQ(rig.subscriber->repeat_count(), 1U);
-  rig.broker = saved;
-  rig.reconnect();
-  rig.settle();
-  EXPECT_EQ(rig.taken.size(), 5002U);
-  EXPECT_THAT(rig.doubted, ElementsAre("old"));
-}
-
 // A second of traffic, of which the broker has had all PUBACKs.
 void publish_for_a_second(Rig& rig, const std::string& topic, int count, const std::string& payload = "5") {
   for (; count > 0; --count) rig.broker.publish(topic, payload);
@@ -387,25 +367,22 @@ void publish_for_a_second(Rig& rig, const std::string& topic, int count, const s
 }
 
 TEST(Subscriber, UnderReusedIdsAnOldQueueIsDoubtedAndANewBacklogIsNot) {
-  for (const bool hands_over : {false, true}) {
-    Rig rig({.ids = lowest_free});
-    rig.broker.publish("site/a", "old");
-    const ModelBroker saved = rig.broker;
-    for (int left = 20; left > 0; --left) publish_for_a_second(rig, "site/b", 2000);
-    for (int left = 3000; left > 0; --left) rig.broker.publish("site/c", "5");
-    rig.settle();
-    if (hands_over) rig.notes = {rig.subscriber->take_last_note().bytes};
-    rig.broker.lose_connection();
-    rig.broker.publish("site/b", "5");
-    rig.restart();
-    rig.settle();
-    EXPECT_EQ(rig.taken.size(), 43'002U);
-    rig.broker = saved;
-    rig.restart();
-    rig.settle();
-    EXPECT_EQ(rig.taken.size(), 43'002U);
-    EXPECT_THAT(rig.doubted, ElementsAre("old"));
-  }
+  Rig rig({.ids = lowest_free});
+  rig.broker.publish("site/a", "old");
+  const ModelBroker saved = rig.broker;
+  for (int left = 20; left > 0; --left) publish_for_a_second(rig, "site/b", 2000);
+  for (int left = 3000; left > 0; --left) rig.broker.publish("site/c", "5");
+  rig.settle();
+  rig.broker.lose_connection();
+  rig.broker.publish("site/b", "5");
+  rig.restart();
+  rig.settle();
+  EXPECT_EQ(rig.taken.size(), 43'002U);
+  rig.broker = saved;
+  rig.restart();
+  rig.settle();
+  EXPECT_EQ(rig.taken.size(), 43'002U);
+  EXPECT_THAT(rig.doubted, ElementsAre("old"));
 }
 
 TEST(Subscriber, UnderReusedIdsACopyThatChangesNoStateSaysSo) {

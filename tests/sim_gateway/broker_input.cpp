@@ -68,8 +68,6 @@ bool BrokerInput::take_step() {
 
 bool BrokerInput::dial() {
   if (is_leaving_) {
-    new_burst().make_last();
-    store();
     step_ = Step::left;
     return true;
   }
@@ -77,7 +75,7 @@ bool BrokerInput::dial() {
   if (now < next_dial_ || !has_room()) return false;
   line_ = broker_.dial([this] { process_.poll_inputs(); });
   if (!line_) return false;
-  reader_.note_holds(process_.host().admission());
+  reader_.prepare(process_.host().admission());
   reader_.connect(now, unsent_, process_.host().may_be_retired(now));
   new_burst();
   store();
@@ -102,7 +100,7 @@ void BrokerInput::read() {
 
 bool BrokerInput::answer() try {
   const Micros now = process_.now().steady;
-  if (reader_.is_behind_edit()) reader_.follow_edit(process_.host().admission());
+  reader_.follow_seats(process_.host().admission());
   reader_.acknowledge(now, unsent_);
   broker_.send(line_, std::exchange(unsent_, {}), process_.answer());
   caught_up_at_ = std::min(now, reader_.subscriber().waits_since());

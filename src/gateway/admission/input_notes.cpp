@@ -1,6 +1,5 @@
 #include "gateway/admission/input_notes.h"
 
-#include <cstring>
 #include <limits>
 
 #include "gateway/payloads/sensor_table.h"
@@ -84,6 +83,17 @@ InputNote KeptClientId::note_for(const std::string& session) const {
   return note;
 }
 
+bool has_content(const std::vector<Bytes>& notes) { return !std::ranges::all_of(notes, &Bytes::empty); }
+
+std::set<std::string> sessions_with_notes(const Spool& spool) {
+  std::set<std::string> sessions;
+  for (const auto& [key, notes] : spool.all_notes()) {
+    const std::size_t start = key.find("mqtt ");
+    if (start != std::string::npos && has_content(notes)) sessions.insert(key.substr(start));
+  }
+  return sessions;
+}
+
 void rename_notes(Spool& spool, const std::string& from, const std::string& to) {
   const std::map<std::string, std::vector<Bytes>> all = spool.all_notes();
   for (const auto& [key, notes] : all) {
@@ -114,14 +124,14 @@ void take_over_sessions(Spool& spool, const std::string& host, const std::vector
   }
 }
 
-void note_rival(Spool& spool) {
-  std::vector<std::string> keys;
-  for (const auto& [key, notes] : spool.all_notes()) {
-    if (key.starts_with(served_key_prefix))
-      keys.push_back(rivalled_key_prefix + key.substr(std::strlen(served_key_prefix)));
-  }
-  for (const std::string& key : keys) {
-    if (!noted<bool>(spool, key)) note(spool, key, true);
+void forget_receipts(Spool& spool) {
+  for (const std::string& session : sessions_with_notes(spool)) {
+    if (!has_content(spool.notes(session))) continue;
+    // The id stays the journal's own.
+    const std::string id = client_id_in(session);
+    if (!has_content(spool.notes(client_id_key_prefix + session)))
+      spool.add_note(KeptClientId{id, id}.note_for(session));
+    spool.add_note({session, true, {}});
   }
 }
 

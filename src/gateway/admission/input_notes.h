@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,13 +16,7 @@ inline constexpr auto wills_key_prefix = "wills ";
 inline constexpr auto sparkplug_key_prefix = "sparkplug ";
 // Of those that say what the gateway served when the session last had no backlog.
 inline constexpr auto served_key_prefix = "served ";
-// Of those that say that another gateway has since served one of this one's segments.
-inline constexpr auto rivalled_key_prefix = "rivalled ";
-// Of those that name the client id of a predecessor's queue, which is not this gateway's.
-inline constexpr auto unread_key_prefix = "unread ";
-// Of a MergedSession for each, until it has read what it can of those queues.
-inline constexpr auto merged_key_prefix = "merged ";
-// Of that predecessor's notes of wills. The queue may have had news of those sensors.
+// Of the notes of wills of a session that has gone. Its queue may have had news of those sensors.
 inline constexpr auto orphans_key_prefix = "orphans ";
 // Of those that name the sensors that had readings while the session was left out.
 inline constexpr auto detours_key_prefix = "detours ";
@@ -51,20 +46,15 @@ struct KeptClientId {
   InputNote note_for(const std::string& session) const;
 };
 
-struct MergedSession {
-  std::string used_id;
-  std::string given_id;
-  std::vector<std::string> segments;  // That it last served, if that is known.
-
-  GROVE_FIELDS(used_id, given_id, segments)
-};
-
+// A cleared note is empty.
+bool has_content(const std::vector<Bytes>& notes);
+std::set<std::string> sessions_with_notes(const Spool& spool);
 void rename_notes(Spool& spool, const std::string& from, const std::string& to);
 // For a new primary. Two hosts may reach a broker by different addresses, so sessions that only one of them
 // has are paired in order. Each keeps a note of the client id that its receipts belong to.
 void take_over_sessions(Spool& spool, const std::string& host, const std::vector<std::string>& sessions);
-// Another gateway may count what waits in this one's queues.
-void note_rival(Spool& spool);
+// Another gateway may go on in its sessions, so their receipts will no longer fit.
+void forget_receipts(Spool& spool);
 // Keeps how far this host's clock is from the collector's, for its next start.
 void follow_clock_lead(Spool& spool, Sealer& sealer, const std::string& host, Instant now);
 

@@ -1,8 +1,9 @@
 #include "gateway/host/host.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "gateway/admission/input_notes.h"
+#include "gateway/admission/takeover_notes.h"
 #include "gateway/host/journal_campus.h"
 #include "protocol/brief_absence.h"
 #include "protocol/seats/sensors_digest.h"
@@ -141,6 +142,7 @@ void Host::set_role(Role role, Micros now) {
 }
 
 void Host::lead(Spool spool, Instant now) {
+  const std::uint32_t last_version = spool.campus() ? spool.campus()->version : 0;
   if (const std::shared_ptr<const Campus>& own = spool.campus()) {
     try {
       campus_ = own->version > campus_->version ? with_segments_of(*own, *campus_) : campus_;
@@ -156,6 +158,8 @@ void Host::lead(Spool spool, Instant now) {
   serve(now);
   if (!settings.lacks_inputs)
     take_over_sessions(admission_->spool, membership.record().name, settings.intake.sessions);
+  const SensorChoice& choice = settings.choice;
+  note_takeovers_at_start(*admission_, fmt::format("{} {}", choice.segments, choice.sensors), last_version);
   if (news_) hear(news_->first, news_->second);
   review(now);
 }
@@ -227,7 +231,7 @@ void Host::hear_seats(SegmentId segment, const GatewayAnswer& answer, Instant no
     was_retired_ |= !seats.leases.empty();
     if (!membership.is_retired()) membership.doubt(now.steady, never);
   }
-  if (!seats.held.empty()) note_rival(admission_->spool);
+  note_takeovers(*admission_, seats.held);
   unless_deposed([&] { admission_->seats.hear(segment, seats, around.random(), now); });
 }
 
@@ -250,7 +254,7 @@ void Host::review_primary(Instant now) {
   const bool is_last = is_leaving_ && is_alone && (!awaits_successor || has_successor(now.steady));
   if (!is_closing_ && (was_retired_ || is_last)) {
     is_closing_ = true;
-    note_rival(admission.spool);
+    forget_receipts(admission.spool);
     serve(now);
   }
   if (phase(now) == Phase::confirming) admission.await_senders(now);

@@ -67,6 +67,10 @@ Micros Scribe::work(Micros now) {
   review_office();
   if (office_) append(*office_);
   const Micros wake = journal_->poll(now);
+  require_format(
+      !journal_->has_lost_only_copy(),
+      "its journal lacks records that were acknowledged, and no other machine has a copy. Put back "
+      "the newest files, or give them up with `grove retire` and start with an empty folder");
 
   review_office();
   if (!office_ && journal_->is_serving()) {

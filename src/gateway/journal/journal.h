@@ -38,6 +38,7 @@ class Journal final : public Machine {
   bool is_standing_by() const { return follower_ && follower_->has_caught_up(); }
   bool is_member() const { return copy_.roster().has(self_.name); }
   bool is_current() const { return standing_.is_current(); }
+  bool has_lost_only_copy() const { return standing_.has_lost_only_copy(); }
   // The host that it follows.
   std::optional<HostName> primary() const;
   // It rises whenever another host may have changed this copy.

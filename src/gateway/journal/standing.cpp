@@ -24,6 +24,11 @@ void Standing::review(Micros running_for) {
   is_current_ &= copy_.last() >= copy_.committed() && copy_.promised().roster <= roster.revision;
 }
 
+bool Standing::has_lost_only_copy() const {
+  return has_heard_keeper_ && knows_roster_ && copy_.roster().names() == std::vector{self_} &&
+         copy_.last() < copy_.committed();
+}
+
 bool Standing::has_heard_all() const {
   return std::ranges::all_of(others_, [](const auto& other) { return other.second.status().has_value(); });
 }

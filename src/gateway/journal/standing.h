@@ -16,6 +16,8 @@ class Standing {
   bool knows_roster() const { return knows_roster_; }
   // Its copy has every committed record, and no record can be committed without it.
   bool is_current() const { return is_current_; }
+  // It is the only member, and its copy lacks committed records. No waiting will mend that.
+  bool has_lost_only_copy() const;
   std::uint64_t question() const { return question_; }
 
   void on_connected() { ++question_; }

@@ -68,10 +68,8 @@ void BrokerReader::restore(const Admission& admission) {
     ByteReader in(stored.back());
     served_ = decoded<Served>(in);
     if (!in.done()) decode(in, noted_newcomers_);
-    served_->had_rival = !notes(rivalled_key_prefix).empty();
     newcomers_.restore(*served_, noted_newcomers_);
   }
-  if (!served_ || served_->segments.empty()) newcomers_.begin(admission);
   subscriber_.set_round(admission.campus().round_period);
   sparkplug_.host.restore(notes(sparkplug_key_prefix));
   wills_.restore(notes(wills_key_prefix), admission.campus());
@@ -87,9 +85,10 @@ void BrokerReader::restore(const Admission& admission) {
   detours_.restore(admission.spool, note_key_, absent_.left_out);
 }
 
-// Nothing is repeated while a broker is away, so the repeats end where the absence began.
-void BrokerReader::note_holds(const Admission& admission) {
+void BrokerReader::prepare(const Admission& admission) {
+  starts_with_mark_ = needs_mark(admission);
   held_at_connection_.clear();
+  // Nothing is repeated while a broker is away, so the repeats end where the absence began.
   admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros repeated_until) {
     const std::string& name = admission.campus().sensors[sensor].name;
     held_at_connection_.insert(name);
@@ -100,12 +99,18 @@ void BrokerReader::note_holds(const Admission& admission) {
 
 void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
   subscriber_.connect(now, out, may_be_retired);
+  if (starts_with_mark_) subscriber_.mark_start();
   sparkplug_.host.connect(now, subscriber_.is_told_of_starts());
   if (mark_ == EditMark::set) mark_ = EditMark::owed;
 }
 
-void BrokerReader::follow_edit(const Admission& admission) {
-  if (!newcomers_.find_leased(admission) && mark_ != EditMark::owed) return;
+bool BrokerReader::needs_mark(const Admission& admission) {
+  const bool has_newcomers = newcomers_.find_leased(admission);
+  return takeovers_.find_leased(admission) || has_newcomers;
+}
+
+void BrokerReader::follow_seats(const Admission& admission) {
+  if (subscriber_.awaits_mark() || (!needs_mark(admission) && mark_ != EditMark::owed)) return;
   subscriber_.set_mark();
   if (mark_ == EditMark::owed) mark_ = EditMark::set;
 }
@@ -140,6 +145,8 @@ BrokerReader::Burst::Burst(BrokerReader& reader, std::shared_ptr<const SensorTab
   reader.returns_.begin(now.unix_time);
   reader.newcomers_.follow(table);
   batch.newcomers = &reader.newcomers_.slots();
+  reader.takeovers_.follow(table);
+  batch.takeovers = &reader.takeovers_.slots();
   if (std::exchange(reader.table_, table).lock() == table) return;
   if (reader.served_ && table->has_own_moves(*reader.served_)) reader.mark_ = EditMark::owed;
   std::exchange(reader.orphans_, {}).end_all_holds(batch);
@@ -217,7 +224,9 @@ void BrokerReader::Burst::on_loss(const std::string& how) {
 // The moved sensors' holds have ended at the other gateway, and a birth starts them again.
 void BrokerReader::Burst::on_mark() {
   if (reader_.mark_ == EditMark::set) reader_.mark_ = EditMark::passed;
-  if (reader_.newcomers_.pass_mark()) reader_.sparkplug_.ask_all({table, batch, steady_now_});
+  const bool had_newcomers = reader_.newcomers_.pass_mark();
+  if (reader_.takeovers_.pass_mark() || had_newcomers)
+    reader_.sparkplug_.ask_all({table, batch, steady_now_});
 }
 
 void BrokerReader::Burst::on_new_session() {
@@ -395,31 +404,28 @@ bool BrokerReader::Burst::ends_detours() const {
 }
 
 bool BrokerReader::Burst::needs_storing() const {
-  if (is_last_) return reader_.subscriber_.knows_session() || !batch.hold_ends.empty();
   return !messages_.empty() || !batch.hold_ends.empty() || has_new_sensors() || ends_detours() ||
-         reader_.subscriber_.has_note() || reader_.sparkplug_.host.has_note();
+         reader_.takeovers_.has_note() || reader_.subscriber_.has_note() ||
+         reader_.sparkplug_.host.has_note();
 }
 
 std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals) {
   tell_refusals(refusals);
   std::vector<InputNote> notes;
-  if (std::optional<mqtt::Subscriber::Note> note = is_last_ && reader_.subscriber_.knows_session()
-                                                       ? reader_.subscriber_.take_last_note()
-                                                       : reader_.subscriber_.take_note())
+  if (std::optional<mqtt::Subscriber::Note> note = reader_.subscriber_.take_note())
     notes.push_back({reader_.note_key_, note->replaces, std::move(note->bytes)});
-  if (is_last_ || reader_.sparkplug_.host.has_note()) {
-    sparkplug::Host::Note note = reader_.sparkplug_.host.take_note(is_last_);
+  if (reader_.sparkplug_.host.has_note()) {
+    sparkplug::Host::Note note = reader_.sparkplug_.host.take_note();
     notes.push_back({sparkplug_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});
   }
   if (has_new_sensors()) {
-    if (reader_.served_ && reader_.served_->had_rival)
-      notes.push_back({rivalled_key_prefix + reader_.note_key_, true, {}});
     reader_.served_ = table->served();
     ByteWriter out(notes.emplace_back(served_key_prefix + reader_.note_key_, true).bytes);
     encode(out, *reader_.served_);
     reader_.noted_newcomers_.assign(reader_.newcomers_.names().begin(), reader_.newcomers_.names().end());
     encode(out, reader_.noted_newcomers_);
   }
+  if (reader_.takeovers_.has_note()) notes.push_back(reader_.takeovers_.take_note());
   if (reader_.strays_.has_note())
     notes.push_back({strays_key_prefix + reader_.note_key_, true, reader_.strays_.take_note()});
   if (clears_orphans_) notes.push_back({orphans_key_prefix + reader_.note_key_, true, {}});

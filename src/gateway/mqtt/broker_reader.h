@@ -11,6 +11,7 @@
 #include "gateway/mqtt/returns.h"
 #include "gateway/mqtt/sparkplug_reader.h"
 #include "gateway/mqtt/strays.h"
+#include "gateway/mqtt/takeovers.h"
 #include "gateway/mqtt/wills.h"
 #include "protocol/wire/trouble.h"
 
@@ -44,8 +45,6 @@ class BrokerReader {
     std::size_t receive(ByteView input, bool has_room);
     // Buries Sparkplug nodes that stay silent, and asks for the rebirths that are due.
     void tend(Bytes& out);
-    // The broker is left for good, so the notes are merged for a successor.
-    void make_last() { is_last_ = true; }
 
     bool needs_storing() const;
     // Call it once the batch has been admitted.
@@ -92,7 +91,6 @@ class BrokerReader {
     BrokerReader& reader_;
     Micros steady_now_;
     std::vector<Parsed> messages_;
-    bool is_last_ = false;
     bool has_room_ = false;
     bool clears_orphans_ = false;
     bool has_sparkplug_offers_ = false;
@@ -104,18 +102,15 @@ class BrokerReader {
 
   // Throws UserError if a topic is not valid. `seed` should differ between runs.
   BrokerReader(MqttSettings settings, const Mappings& mappings, std::uint64_t seed);
-  // Reads the notes, which hold for the ownership's present term. Throws MalformedInput.
+  // Reads the notes, which hold for the admission's term. Throws MalformedInput.
   void restore(const Admission& admission);
 
   // Call it before each connect().
-  void note_holds(const Admission& admission);
+  void prepare(const Admission& admission);
   // As Subscriber::connect().
   void connect(Micros now, Bytes& out, bool may_be_retired = false);
-  // If so, call follow_edit() between two bursts.
-  bool is_behind_edit() const {
-    return (!newcomers_.slots().empty() || mark_ == EditMark::owed) && !subscriber_.awaits_mark();
-  }
-  void follow_edit(const Admission& admission);
+  // Marks the queue when a sensor has come or moved. Call it between each two bursts.
+  void follow_seats(const Admission& admission);
   // As Subscriber::acknowledge().
   void acknowledge(Micros now, Bytes& out) { subscriber_.acknowledge(now, out); }
   // As Subscriber::disconnect().
@@ -136,6 +131,8 @@ class BrokerReader {
   // Behind which the queue has nothing from before the edit that the present table has brought.
   enum class EditMark : std::uint8_t { owed, set, passed };
 
+  bool needs_mark(const Admission& admission);
+
   MqttSettings settings_;
   std::string address_;
   std::string note_key_;
@@ -155,6 +152,8 @@ class BrokerReader {
   EditMark mark_ = EditMark::passed;
   Newcomers newcomers_;
   std::vector<std::string> noted_newcomers_;
+  Takeovers takeovers_{note_key_};
+  bool starts_with_mark_ = false;  // Of the next connection.
   std::uint64_t term_ = 0;
 };
 

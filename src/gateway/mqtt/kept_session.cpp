@@ -1,7 +1,6 @@
 #include "gateway/mqtt/kept_session.h"
 
 #include <absl/strings/str_split.h>
-#include <fmt/ranges.h>
 #include <fnmatch.h>
 #include <spdlog/spdlog.h>
 
@@ -9,11 +8,6 @@
 
 namespace grove::gateway {
 namespace {
-
-// A cleared note is empty.
-bool has_content(const std::vector<Bytes>& notes) {
-  return std::ranges::any_of(notes, [](const Bytes& note) { return !note.empty(); });
-}
 
 // The segments that a default id names. A word that names none, such as a pattern of sensors, stands for
 // itself.
@@ -33,34 +27,18 @@ std::set<std::string> names_in(const std::string& id, const Campus& campus) {
   return names;
 }
 
-// The gateway's slice does not show all that a pattern names, so the segments that were served under it must
-// tell.
-bool has_all_of_patterns(const std::set<std::string>& ours, std::string_view id,
-                         const std::vector<std::string>& served) {
-  return id.find_first_of("*?[") == std::string_view::npos ||
-         (!served.empty() && std::ranges::includes(ours, served));
+// Otherwise another gateway may come to have that id by default.
+bool can_keep(const std::string& id, const BrokerSettings& broker, const Campus& campus) {
+  const std::set<std::string> ours = names_in(broker.client_id, campus);
+  return broker.has_default_client_id && std::ranges::find_first_of(ours, names_in(id, campus)) != ours.end();
 }
 
-std::vector<std::string> segments_served_in(const Spool& spool, const std::string& session) {
-  const std::vector<Bytes> notes = spool.notes(served_key_prefix + session);
-  if (notes.empty() || notes.back().empty()) return {};
-  ByteReader in(notes.back());
-  return decoded<Served>(in).segments;
-}
-
-std::string describe_unread(std::string_view client_id) {
-  return fmt::format("keeps what came since the last gateway left for the client id {}, and not for ours",
-                     client_id);
-}
-
-// With `own_only`, what a session has been given before its first connection does not count.
-std::set<std::string> sessions_with_notes(const Spool& spool, bool own_only = false) {
-  std::set<std::string> sessions;
-  for (const auto& [key, notes] : spool.all_notes()) {
-    const std::size_t start = key.find("mqtt ");
-    if (start == std::string::npos || !has_content(notes)) continue;
-    if (!own_only || start == 0 || key.starts_with(client_id_key_prefix)) sessions.insert(key.substr(start));
-  }
+// What a session has been given before its first connection does not count.
+std::set<std::string> known_sessions(const Spool& spool) {
+  std::set<std::string> sessions = sessions_with_notes(spool);
+  std::erase_if(sessions, [&](const std::string& session) {
+    return !has_content(spool.notes(session)) && !has_content(spool.notes(client_id_key_prefix + session));
+  });
   return sessions;
 }
 
@@ -118,15 +96,12 @@ void take_former_notes(Admission& admission, const std::string& session) {
 // For a session that is new to the spool. Its broker may be a former one under another address, and the queue
 // is then that of the id which was kept there.
 void take_former_id(Admission& admission, const BrokerSettings& broker) {
-  const std::set<std::string> ours = names_in(broker.client_id, admission.campus());
   std::set<std::string> used;
   for (const std::string& former : absent_sessions(admission)) {
     if (was_in_last_use(admission.spool, former)) used.insert(noted_client_id(admission.spool, former).used);
   }
   if (used.empty() || used.contains(broker.client_id)) return;
-  const bool is_kept =
-      broker.has_default_client_id && used.size() == 1 &&
-      std::ranges::find_first_of(ours, names_in(*used.begin(), admission.campus())) != ours.end();
+  const bool is_kept = used.size() == 1 && can_keep(*used.begin(), broker, admission.campus());
   const KeptClientId id{broker.client_id, is_kept ? *used.begin() : broker.client_id, !is_kept};
   admission.spool.add_note(id.note_for(session_name(broker)));
 }
@@ -139,13 +114,7 @@ void take_former_session(Admission& admission, const BrokerSettings& broker, std
   if (formers.empty()) return;
   const std::string& former = *formers.begin();
   KeptClientId id = noted_client_id(admission.spool, former);
-  const std::set<std::string> ours = names_in(broker.client_id, admission.campus());
-  // Otherwise another gateway may come to have the former id by default.
-  const bool shares_a_segment =
-      broker.has_default_client_id &&
-      std::ranges::find_first_of(ours, names_in(id.used, admission.campus())) != ours.end();
-  const bool is_same = id.used == broker.client_id;
-  if (formers.size() > 1 || !(is_same || shares_a_segment)) {
+  if (formers.size() > 1 || (id.used != broker.client_id && !can_keep(id.used, broker, admission.campus()))) {
     if (broker.has_default_client_id) {
       spdlog::warn(
           "this spool has had the session {} at the broker, whose queue is read only with --mqtt-client-id",
@@ -163,37 +132,21 @@ void take_former_session(Admission& admission, const BrokerSettings& broker, std
 std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   Spool& spool = admission.spool;
   const std::string session = session_name(broker);
-  if (const std::set<std::string> known = sessions_with_notes(spool, true); !known.contains(session))
+  if (const std::set<std::string> known = known_sessions(spool); !known.contains(session))
     take_former_session(admission, broker, known);
-  if (!sessions_with_notes(spool, true).contains(session)) take_former_id(admission, broker);
+  if (!known_sessions(spool).contains(session)) take_former_id(admission, broker);
   take_former_notes(admission, session);
-  std::string loss;
-  if (const std::vector<Bytes> unread = spool.notes(unread_key_prefix + session); has_content(unread)) {
-    std::set<std::string_view> ids;
-    for (const Bytes& id : unread) ids.insert(as_text(id));
-    ids.erase("");
-    loss = describe_unread(fmt::format("{}", fmt::join(ids, " or ")));
-    spool.add_note({unread_key_prefix + session, true, {}});
-  }
   KeptClientId id = noted_client_id(spool, session);
-  const bool is_inherited = id.given != broker.client_id;
-  if (id.used == broker.client_id || (broker.has_default_client_id && !is_inherited)) {
-    id.given = broker.client_id;
+  const bool is_inherited = std::exchange(id.given, broker.client_id) != broker.client_id;
+  if (id.used == broker.client_id ||
+      (is_inherited ? can_keep(id.used, broker, admission.campus()) : broker.has_default_client_id)) {
     if (is_inherited) spool.add_note(id.note_for(session));
-    return loss;
-  }
-  // Only one successor can have all of a predecessor's segments.
-  const std::set<std::string> theirs = names_in(id.given, admission.campus());
-  const std::set<std::string> ours = names_in(broker.client_id, admission.campus());
-  if (broker.has_default_client_id && !theirs.empty() && std::ranges::includes(ours, theirs) &&
-      has_all_of_patterns(ours, id.given, segments_served_in(spool, session))) {
-    id.given = broker.client_id;
-    spool.add_note(id.note_for(session));
-    return loss;
+    return "";
   }
   spool.add_note({session, true, {}});
   spool.add_note(KeptClientId{broker.client_id, broker.client_id, true}.note_for(session));
-  return describe_unread(id.used);
+  return fmt::format("keeps what came since the last gateway left for the client id {}, and not for ours",
+                     id.used);
 }
 
 AbsentSessions absent_sessions_of(const Admission& admission) {
@@ -213,36 +166,6 @@ AbsentSessions absent_sessions_of(const Admission& admission) {
     (is_left_out ? absent.notes_for_sparkplug : absent.notes).push_back({session, true, {}});
   }
   return absent;
-}
-
-std::set<std::string> merged_client_ids(const Admission& admission, const BrokerSettings& broker) {
-  const Campus& campus = admission.campus();
-  std::set<std::string> whole_segments;
-  for (const auto& [segment, account] : admission.spool.accounts())
-    whole_segments.insert(campus.segments[segment].name);
-  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-    if (!campus.sensors[id].retired() && !admission.seats.has_seat(id))
-      whole_segments.erase(campus.segments[campus.sensors[id].segment].name);
-  }
-  const auto is_ours = [&](const std::string& segment) { return whole_segments.contains(segment); };
-  // A gateway has a default id only while it has one of its segments.
-  const auto names_only_ours = [&](const std::string& id) {
-    const std::set<std::string> names = names_in(id, campus);
-    return !names.empty() && std::ranges::all_of(names, is_ours);
-  };
-  std::set<std::string> ids;
-  for (const Bytes& note : admission.spool.notes(merged_key_prefix + session_name(broker))) {
-    if (note.empty()) continue;
-    ByteReader in(note);
-    const auto merged = decoded<MergedSession>(in);
-    // A kept id need not name all the segments whose readings are in its queue.
-    if (names_only_ours(merged.used_id) && names_only_ours(merged.given_id) &&
-        std::ranges::all_of(merged.segments, is_ours) &&
-        has_all_of_patterns(whole_segments, merged.given_id, merged.segments))
-      ids.insert(merged.used_id);
-  }
-  ids.erase(kept_client_id(admission.spool, broker).used);
-  return ids;
 }
 
 KeptClientId kept_client_id(const Spool& spool, const BrokerSettings& broker) {

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <set>
-
 #include "gateway/admission/admission.h"
 #include "gateway/admission/input_notes.h"
 #include "gateway/mqtt/broker_connection.h"
 
 // A default client id names the gateway's segments, and so changes with them and with their spelling. But the
-// broker's queue belongs to the id, so a spool goes on with the one that it or its predecessor has used.
+// broker's queue belongs to the id, so a journal goes on with the one that it has used.
 namespace grove::gateway {
 
-// Files the notes of a former default id under the present one, and takes on a predecessor's id
+// Files the notes of a former default id under the present one, and takes on another host's id
 // or drops its receipts. Returns how that has cost a queue, or "". Throws MalformedInput.
 std::string keep_session(Admission& admission, const BrokerSettings& broker);
 // The spool's sessions that are not in use now. They may be queueing the same messages.
@@ -23,8 +21,6 @@ struct AbsentSessions {
 };
 // Throws MalformedInput.
 AbsentSessions absent_sessions_of(const Admission& admission);
-// Of the gateways whose segments this one has added to its own, unless another may be in such a session now.
-std::set<std::string> merged_client_ids(const Admission& admission, const BrokerSettings& broker);
 // Throws MalformedInput.
 KeptClientId kept_client_id(const Spool& spool, const BrokerSettings& broker);
 

@@ -7,13 +7,12 @@
 #include <utility>
 
 #include "gateway/mqtt/kept_session.h"
-#include "gateway/mqtt/merged_queue.h"
 
 namespace grove::gateway {
 namespace {
 
 constexpr int ticks_between_connections = 5;
-constexpr int tries_at_merged_queue = 3;
+constexpr Micros seat_patience = second;
 constexpr Micros loss_notice_time = 3600 * second;
 constexpr Micros notable_outage = 2 * second;
 constexpr Micros min_reconnection_gap = 60 * second;
@@ -51,9 +50,6 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
     last_loss_ = {keep_session(admission, reader_.settings().broker), steady_now()};
     if (!last_loss_.how.empty()) spdlog::warn("the broker {} {}", reader_.address(), last_loss_.how);
     reader_.restore(admission);
-    const std::vector<Bytes> ids =
-        admission.spool.notes(merged_key_prefix + session_name(reader_.settings().broker));
-    has_merged_queues_ = !std::ranges::all_of(ids, &Bytes::empty);
   });
   thread_ = std::jthread([this](const std::stop_token& stop) {
     try {
@@ -61,20 +57,13 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
     } catch (...) {
       context_.fail(std::current_exception());
     }
-  });
-  if (!has_merged_queues_) return;
-  merger_ = std::jthread([this](const std::stop_token& stop) {
-    try {
-      read_merged_queues(stop);
-    } catch (...) {
-      context_.fail(std::current_exception());
-    }
-    has_merged_queues_ = false;
+    connected_ = false;
+    has_left_ = true;
   });
 }
 
 bool MqttInput::is_caught_up() const {
-  return connected_ && !has_merged_queues_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
+  return connected_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
 }
 
 std::vector<Trouble> MqttInput::troubles() const {
@@ -123,7 +112,16 @@ void MqttInput::stop_all(std::list<MqttInput>& inputs) {
     std::this_thread::sleep_for(BrokerConnection::tick / 10);
 }
 
+// A sensor that gets its seat during a connection has its untimed readings refused until a mark.
+void MqttInput::await_seats(const std::stop_token& stop) const {
+  const auto expects_seats = [](const Admission& admission) { return admission.seats.expects_seats(); };
+  const Micros deadline = steady_now() + seat_patience;
+  while (goes_on(stop) && steady_now() < deadline && context_.intake.with_admission(expects_seats))
+    std::this_thread::sleep_for(BrokerConnection::tick / 10);
+}
+
 void MqttInput::keep_connected(const std::stop_token& stop) {
+  await_seats(stop);
   while (goes_on(stop)) {
     // A gateway that does not serve would take the session, and the messages, from the one that does.
     if (!context_.intake.has_room(reader_.term())) {
@@ -151,12 +149,6 @@ void MqttInput::keep_connected(const std::stop_token& stop) {
       std::this_thread::sleep_for(BrokerConnection::tick);
     }
   }
-  if (is_leaving_) {
-    Burst last = new_burst();
-    last.make_last();
-    store(last);
-  }
-  has_left_ = true;
 }
 
 void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
@@ -165,7 +157,7 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
   std::size_t filled = 0;
   ByteQueue unsent;
   const bool may_be_retired = context_.intake.with_host([&](const Host& host) {
-    reader_.note_holds(host.admission());
+    reader_.prepare(host.admission());
     return host.may_be_retired(Intake::now().steady);
   });
   reader_.connect(steady_now(), unsent.tail(), may_be_retired);
@@ -187,8 +179,7 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
 
     if (connected_ && reader_.needs_tending() && has_room()) tend_sparkplug(unsent.tail());
     if (connected_ && unsent.empty()) publish_verdicts(unsent.tail());
-    if (reader_.is_behind_edit())
-      context_.intake.with_admission([&](const Admission& admission) { reader_.follow_edit(admission); });
+    context_.intake.with_admission([&](const Admission& admission) { reader_.follow_seats(admission); });
     reader_.acknowledge(steady_now(), unsent.tail());
     caught_up_at_ = std::min(steady_now(), reader_.subscriber().waits_since());
     if (!connected_ && reader_.subscriber().subscribed()) note_subscribed();
@@ -220,65 +211,14 @@ void MqttInput::disconnect(BrokerConnection& broker, ByteQueue& unsent, std::spa
       broker.wait(true, !unsent.empty());
       filled += broker.read(buffer.subspan(filled));
     } catch (const mqtt::BrokerError&) {
-      // A successor could not time the absence, since its clock is another.
-      if (!takes_all || filled > 0 || !unsent.empty() || is_leaving_) return;
+      // Another host could not time the absence, since its clock is another.
+      const auto is_alone = [](const Host& host) { return host.membership.record().others.empty(); };
+      if (!takes_all || filled > 0 || !unsent.empty() || is_leaving_ || !context_.intake.with_host(is_alone))
+        return;
       reader_.note_clean_leave();
       Burst closing = new_burst();
       return store(closing);
     }
-  }
-}
-
-void MqttInput::read_merged_queues(const std::stop_token& stop) {
-  // Only then does our own session get all that comes later.
-  while (goes_on(stop) && !connected_) std::this_thread::sleep_for(BrokerConnection::tick);
-  const BrokerSettings& broker = reader_.settings().broker;
-  const std::set<std::string> ids = context_.intake.with_admission(
-      [&](const Admission& admission) { return merged_client_ids(admission, broker); });
-  for (const std::string& id : ids) {
-    for (int left = tries_at_merged_queue; left > 0 && goes_on(stop); --left) {
-      try {
-        read_merged_queue(id, stop);
-        break;
-      } catch (const mqtt::BrokerError& error) {
-        spdlog::warn("cannot read the queue of {} at the broker {}: {}", id, reader_.address(), error.what());
-      }
-      for (int ticks = 0; ticks < ticks_between_connections && goes_on(stop); ++ticks)
-        std::this_thread::sleep_for(BrokerConnection::tick);
-    }
-  }
-  if (!goes_on(stop)) return;
-  context_.intake.with_admission([&](Admission& admission) {
-    admission.spool.add_note({merged_key_prefix + session_name(broker), true, {}});
-  });
-}
-
-void MqttInput::read_merged_queue(const std::string& client_id, const std::stop_token& stop) {
-  while (goes_on(stop) && !context_.intake.has_room(reader_.term()))
-    std::this_thread::sleep_for(BrokerConnection::tick);
-  if (!goes_on(stop)) return;
-  BrokerConnection broker(reader_.settings().broker, tls_, stop);
-  Bytes buffer(mqtt::Subscriber::max_packet_bytes);
-  std::size_t filled = 0;
-  ByteQueue unsent;
-  MergedQueue queue(reader_.settings(), client_id, steady_now(), unsent.tail());
-  while (goes_on(stop)) {
-    unsent.consume(broker.write(unsent.bytes()));
-    if (queue.is_read())
-      return spdlog::info("has read the queue of {} at the broker {}", client_id, reader_.address());
-    if (!context_.intake.has_room(reader_.term())) {
-      std::this_thread::sleep_for(BrokerConnection::tick);
-      continue;
-    }
-    broker.wait(true, !unsent.empty());
-    filled += broker.read(std::span(buffer).subspan(filled));
-    const std::shared_ptr<const SensorTable> table = context_.table();
-    Batch batch(*table, unix_now());
-    const std::size_t consumed = queue.receive({buffer.data(), filled}, steady_now(), batch);
-    filled -= consumed;
-    std::memmove(buffer.data(), buffer.data() + consumed, filled);
-    if (consumed > 0) context_.intake.take(batch, batch.arrival(), {}, reader_.term(), stop);
-    queue.acknowledge(steady_now(), unsent.tail());
   }
 }
 

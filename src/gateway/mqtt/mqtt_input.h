@@ -41,7 +41,7 @@ class MqttInput {
   std::uint64_t redelivered() const { return redelivered_; }
   // For the status: a broker that cannot be read, its losses of the last hour, and doubts about its devices.
   std::vector<Trouble> troubles() const;
-  // Leaves the broker for good, and merges the notes for a successor.
+  // Leaves the broker for good.
   void leave() { is_leaving_ = true; }
   bool has_left() const { return has_left_; }
   // Gives them a moment to store what their brokers have sent, so call it while the intake still takes.
@@ -56,6 +56,7 @@ class MqttInput {
   };
 
   bool goes_on(const std::stop_token& stop) const;
+  void await_seats(const std::stop_token& stop) const;
   void keep_connected(const std::stop_token& stop);
   void note_outage(const std::string& error);
   void note_subscribed();
@@ -63,8 +64,6 @@ class MqttInput {
   void serve(BrokerConnection& broker, const std::stop_token& stop);
   void disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> buffer,
                   std::size_t filled);
-  void read_merged_queues(const std::stop_token& stop);
-  void read_merged_queue(const std::string& client_id, const std::stop_token& stop);
   Burst new_burst();
   std::size_t take_burst(ByteView input, bool has_room);
   void store(Burst& burst);
@@ -78,7 +77,6 @@ class MqttInput {
   Micros next_review_ = 0;
   Micros next_reconnection_ = 0;
   std::atomic<bool> connected_ = false;
-  std::atomic<bool> has_merged_queues_ = false;
   std::atomic<bool> has_left_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<Micros> caught_up_at_ = 0;
@@ -89,7 +87,6 @@ class MqttInput {
   Mishap outage_;  // Its last error and its start.
   std::vector<Trouble> doubts_;
   std::jthread thread_;
-  std::jthread merger_;  // It reads merged queues, and uses only the reader's settings.
 };
 
 }  // namespace grove::gateway

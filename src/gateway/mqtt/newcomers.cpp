@@ -2,15 +2,6 @@
 
 namespace grove::gateway {
 
-void Newcomers::begin(const Admission& admission) {
-  for (const auto& [segment, account] : admission.spool.accounts()) {
-    account.wanted.for_each([&](SensorId sensor) {
-      if (!admission.seats.has_open_seat(admission.spool.number_of(sensor)))
-        names_.insert(admission.campus().sensors[sensor].name);
-    });
-  }
-}
-
 void Newcomers::restore(Served served, const std::vector<std::string>& names) {
   served_ = std::move(served);
   names_.insert(names.begin(), names.end());

@@ -16,8 +16,6 @@ namespace grove::gateway {
 // message is ours alone if it was queued after a mark that was set after the lease came.
 class Newcomers {
  public:
-  // For a session without a note: those whose move is still going on.
-  void begin(const Admission& admission);
   // `names` are those of the time when the gateway served that.
   void restore(Served served, const std::vector<std::string>& names);
   const std::set<std::string>& names() const { return names_; }

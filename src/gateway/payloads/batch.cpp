@@ -209,7 +209,7 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
     return refuse(name(), {Verdict::duplicate, std::string(provenance.doubt)});
   if (may_have_counted_elsewhere(offer.sensor) && !reading.has_own_time(arrival_)) {
     end_hold(offer.sensor, arrival_);
-    return refuse(name(), {Verdict::duplicate, "the gateway that had this sensor may have counted it"});
+    return refuse(name(), {Verdict::duplicate, "another gateway may have counted it"});
   }
   if (provenance.detours != nullptr && provenance.detours->contains(name()) &&
       !reading.has_own_time(arrival_)) {
@@ -277,6 +277,7 @@ bool Batch::is_in_reach(Slot sensor) const {
 // A topic that names the sensor's new segment has not reached it in the old one.
 bool Batch::may_have_counted_elsewhere(Slot sensor) const {
   return (provenance.served != nullptr && table_.was_elsewhere(sensor, *provenance.served)) ||
+         (takeovers != nullptr && std::ranges::binary_search(*takeovers, sensor)) ||
          (newcomers != nullptr && provenance.segment.empty() &&
           std::ranges::binary_search(*newcomers, sensor));
 }

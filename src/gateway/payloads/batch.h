@@ -146,6 +146,7 @@ class Batch {
   Provenance provenance;       // Of the messages that are added next.
   // If it is set, another gateway may have read those messages for these sensors, which are sorted.
   const std::vector<Slot>* newcomers = nullptr;
+  const std::vector<Slot>* takeovers = nullptr;  // The same, even under a topic that names their segment.
   std::vector<Offer> offers;
   std::vector<HoldEnd> hold_ends;
   std::vector<Refusal> refusals;

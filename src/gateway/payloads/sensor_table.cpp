@@ -57,8 +57,7 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
 }
 
 bool SensorTable::was_others(const std::string& segment, const Served& then) const {
-  return !std::ranges::binary_search(then.segments, segment) &&
-         (then.had_rival || filled_in_.at(segment) <= then.campus_version);
+  return !std::ranges::binary_search(then.segments, segment) && filled_in_.at(segment) <= then.campus_version;
 }
 
 bool SensorTable::was_elsewhere(Slot sensor, const Served& since) const {

@@ -35,7 +35,6 @@ struct GatewaySensor {
 struct Served {
   std::uint32_t campus_version = 0;
   std::vector<std::string> segments;  // Sorted.
-  bool had_rival = false;             // Another gateway has since served one of the segments that it has now.
 
   bool operator==(const Served&) const = default;
   GROVE_FIELDS(campus_version, segments)

@@ -282,12 +282,6 @@ void Receipts::trim(std::size_t kept) {
   while (log_.size() > kept && begin() < confirmed_end_) drop_oldest();
 }
 
-void Receipts::shorten(SubscriptionId next_origin) {
-  const auto of_last_ids =
-      static_cast<std::size_t>(std::ranges::count(log_, next_origin, &Receipt::next_origin));
-  trim(reuses_ids() ? std::min(short_history + of_last_ids, history) : short_history);
-}
-
 void Receipts::drop_oldest() {
   remembered_from_ = log_.front().next_origin;
   if (log_.front().reply != Reply::success)

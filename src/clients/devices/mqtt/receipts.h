@@ -22,7 +22,7 @@ class Receipts {
   // How far back a broker that returns to an old state is recognized. Half of all packet ids: within that
   // reach, an id that comes again has not simply wrapped around.
   static constexpr std::size_t history = 32'768;
-  // What a successor gets, over links that may be thin.
+  // A log of this length may have been cut short, by a release up to 0.7.0.
   static constexpr std::size_t short_history = 1024;
   // Far above Receive Maximum, which some brokers ignore.
   static constexpr std::size_t max_unconfirmed = std::size_t{1} << 20;
@@ -89,8 +89,6 @@ class Receipts {
   void confirm(std::uint64_t position);
   // Forgets confirmed receipts, down to this many in all.
   void trim(std::size_t kept = history);
-  // The same down to the short history, but for those that show what is new among the backlog to come.
-  void shorten(SubscriptionId next_origin);
 
   bool has_changed() const { return has_changed_; }
   // Writes the changes since the last call, or everything.

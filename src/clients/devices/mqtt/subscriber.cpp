@@ -211,6 +211,8 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
   receipts_.begin_connection(!connack.session_present ? lost
                                                       : (was_ours || has_old_options ? kept : foreign));
   if (connack.session_present && !may_have_missed_states_) link_.unbroken_filters = subscriptions_.filters();
+  if (link_.mark) link_.mark = Mark{false, subscriptions_.next_id(), link_.heard_at + clock_offset_};
+  if (!connack.session_present && std::exchange(link_.mark, std::nullopt)) listener.on_mark();
   link_.requests = subscriptions_.begin_connection(connack, has_old_options);
   link_.fetching_below = subscriptions_.next_id();
   if (std::ranges::any_of(link_.requests, std::bind_front(&Subscriber::wants_retained, this)))

@@ -129,21 +129,16 @@ class Subscriber {
   }
   // Marks the present end of the broker's queue. Requires !awaits_mark(). A new connection forgets the mark.
   void set_mark();
+  // The same just after connect(). The connection's own subscriptions then serve as the mark.
+  void mark_start() { link_.mark = Mark{false}; }
   bool awaits_mark() const { return link_.mark.has_value(); }
   // Gives a message of this turn a PUBACK of failure, also if it comes again. Call it before take_note().
   void refuse(std::size_t number, Reply reply);
   bool has_note() const;
   std::optional<Note> take_note();
-  // A short one that replaces all others, for a successor.
-  Note take_last_note() {
-    receipts_.shorten(subscriptions_.next_id());
-    if (!receipts_.reuses_ids()) last_messages_ = {};
-    return write_note(true);
-  }
   // Call it at least every second. Throws BrokerError if the broker is silent.
   void acknowledge(Micros now, Bytes& out);
 
-  bool knows_session() const { return had_session_; }
   // Whether on_possible_loss() tells of the broker's starts, also of those while we were away.
   bool is_told_of_starts() const { return is_told_of_starts_ || is_assumed_told_; }
   bool accepted() const { return link_.accepted; }
