@@ -110,7 +110,8 @@ void Host::serve(Instant now) {
   SensorSet set;
   for (const SensorId id : sensors) set.append(id);
   sensors_digest_ = sensors_digest(*campus_, set);
-  if (leads_) admission_->serve(campus_, is_closing_ ? std::span<const SensorId>() : sensors, now);
+  if (leads_)
+    admission_->serve(campus_, is_closing_ || gives_way_ ? std::span<const SensorId>() : sensors, now);
   list_segments();
   request_write();
 }
@@ -257,6 +258,7 @@ void Host::review_primary(Instant now) {
     forget_receipts(admission.spool);
     serve(now);
   }
+  if (std::exchange(gives_way_, membership.has_elder()) != membership.has_elder()) serve(now);
   if (phase(now) == Phase::confirming) admission.await_senders(now);
   follow_clock_lead(admission.spool, admission.sealer, membership.record().name, now);
   request_write();

@@ -27,7 +27,8 @@ bool adds_or_retires_ids(const Campus& next, const Campus& own) {
   own.sensors.for_each([&](SensorId id, const Sensor& sensor) {
     retires |= !sensor.retired() && next.sensors.stores(id) && next.sensors[id].retired();
   });
-  return retires || !keeps_ids(next, own);
+  // A segment that a gateway has taken on may have come from an old directory.
+  return retires || !keeps_ids(next, own) || next.sensors.stored().size() > own.sensors.stored().size();
 }
 
 }  // namespace
