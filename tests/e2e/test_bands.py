@@ -1,11 +1,13 @@
 """Counts by band and by occupied hours, against sums made here from the readings themselves."""
 import csv
+import json
 import math
 import random
 from collections import defaultdict
 from contextlib import ExitStack
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
+from pathlib import Path
 from typing import Callable, Iterable, Sequence
 from zoneinfo import ZoneInfo
 
@@ -15,7 +17,7 @@ from api_calls import following, get_json
 from browser_harness import Browser, expect, visit
 from conftest import Clusters
 from gateway_harness import Gateway
-from harness import Cluster, Json, sensor_names, small_campus, wait_until
+from harness import Cluster, Json, grove, sensor_names, small_campus, wait_until
 from site_steps import apply
 
 EDGES = [20, 24]
@@ -27,7 +29,7 @@ OWN_ZONES = {"2": "America/New_York", "3": "Australia/Lord_Howe"}
 
 
 def with_bands(edges: Sequence[float], **more: object) -> Json:
-    campus = {**small_campus(), **more}
+    campus: Json = {**small_campus(), **more}
     campus["metrics"][0]["bands"] = edges
     return campus
 
@@ -97,9 +99,9 @@ def test_hours_follow_each_buildings_clocks(portfolio: Cluster, hours: str) -> N
     values = defaultdict(list, {
         number: [value_of(number, f"f{floor}-t.{index}") for floor in floors_in(number) for index in (0, 1)]
         for number in ROUNDS})
-    for window in [], ["--window", "1d"], ["--window", "1mo"], ["--window", "all"]:
+    for window in None, "1d", "1mo", "all":
         rows = portfolio.results("--hours", hours, "--time-zone", "Europe/Brussels", "--group-by", "",
-                                 *window)
+                                 *(["--window", window] if window else []))
         assert sum(row["count"] for row in rows) == sum(map(len, values.values())) > 0
         for row in rows:
             rounds = range(row["round"], row.get("end_round", row["round"] + 1))
@@ -143,8 +145,19 @@ def test_a_window_across_an_edit_keeps_only_exact_counts(clusters: Clusters) -> 
     assert bands_of(0, 20) == bands_of(20, 40) == (None, None)
 
 
+def test_the_bound_has_a_count_for_each_edge(tmp_path: Path) -> None:
+    campus = small_campus(floors=1, sensors=100)
+    campus["links"][0]["mbps"] = 0.1
+    # A count takes one byte, the sum three and the squares five.
+    for edges, record_bytes in ([], 9), (EDGES, 11):
+        campus["metrics"][0]["bands"] = edges
+        (tmp_path / "campus.json").write_text(json.dumps(campus))
+        plan = json.loads(grove("plan", tmp_path / "campus.json", "--json").stdout)
+        assert plan["bound"] == pytest.approx(100_000 / 8 / record_bytes, rel=1e-3)
+
+
 def test_held_values_count_in_their_band(clusters: Clusters, cleanup: ExitStack) -> None:
-    campus = {**small_campus(floors=1), "round_ms": 100}
+    campus: Json = {**small_campus(floors=1), "round_ms": 100}
     campus["metrics"][0].update(bands=EDGES, hold_s=60)
     cluster = clusters.up(campus, "--replicas", 1)
     gateway = Gateway(cleanup, cluster, "--influx", 0, "--lateness", 1).ready()

@@ -20,8 +20,10 @@ def run_feed_test(cluster: Cluster, name: str) -> None:
 
 
 @pytest.mark.parametrize("name", [name for name in FEED_TESTS if name != OUTAGE_TEST])
-def test_feed(cluster: Cluster, name: str) -> None:
-    run_feed_test(cluster, name)
+def test_feed(clusters: Clusters, name: str) -> None:
+    campus = small_campus()
+    campus["metrics"][0]["bands"] = [19.5, 24]
+    run_feed_test(clusters.up(campus), name)
 
 
 def test_a_binding_feed_loses_nothing_in_an_outage_of_several_graces(clusters: Clusters) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Optional
 
 import pytest
-import yaml
+import yaml  # type: ignore[import]
 
 from api_calls import events, request
 from browser_harness import Browser, expect, find, labels
@@ -30,7 +30,7 @@ QUESTIONS = [
 
 
 def tenants(*names: str) -> Json:
-    campus = {**small_campus(floors=len(names)), "origin": "2016-01-01T00:00:00Z", "round_ms": 1000}
+    campus: Json = {**small_campus(floors=len(names)), "origin": "2016-01-01T00:00:00Z", "round_ms": 1000}
     for segment, name in zip(campus["segments"], names):
         segment["tags"]["tenant"] = name
     return campus

@@ -1,4 +1,5 @@
 """Grove's history through a real Prometheus, against sums made here from the readings themselves."""
+import itertools
 import json
 import re
 import time
@@ -37,8 +38,8 @@ def remote_read(cluster: Cluster) -> Json:
 
 @pytest.fixture(scope="module")
 def year(module_clusters: Clusters) -> Cluster:
-    campus = {**small_campus(), "origin": "2016-01-01T00:00:00Z", "round_ms": 1000 * HOUR,
-              "group_by": ["building", "floor"]}
+    campus: Json = {**small_campus(), "origin": "2016-01-01T00:00:00Z", "round_ms": 1000 * HOUR,
+                    "group_by": ["building", "floor"]}
     campus["metrics"][0].update(bands=[20, 24], extremes=True)
     for segment, building in zip(campus["segments"], ["north", "north", "south"]):
         segment["tags"]["building"] = building
@@ -96,7 +97,7 @@ def test_the_dashboard_shows_the_year(prometheus: Prometheus) -> None:
     end, step = ORIGIN + 366 * DAY, 2 * DAY
     shown = []
     for target in (target for panel in dashboard["panels"] for target in panel["targets"]):
-        query = re.sub(r"\$(\w+)", lambda variable: choices[variable[1]], target["expr"])
+        query = re.sub(r"\$(\w+)", lambda variable: str(choices[variable[1]]), target["expr"])
         for series in prometheus.ask(query, start=ORIGIN + step, end=end, step=step):
             assert len(series["values"]) >= 182
             shown.append(float(series["values"][-1][1]))
@@ -130,6 +131,28 @@ def test_a_filled_outage_leaves_no_hole(clusters: Clusters, cleanup: ExitStack, 
     cluster.send((number, name, number // 60) for number in range(600) for name in away)
     assert (minutes("grove_mean"), minutes("grove_readings")) == (list(range(10)), [120] * 10)
     wait_until(lambda: minutes("grove_complete") == [1] * 10, "complete minutes")
+
+
+def test_past_the_retention_steps_and_hours_have_whole_minutes(
+    clusters: Clusters, cleanup: ExitStack, tmp_path: Path
+) -> None:
+    campus: Json = {**small_campus(floors=1), "origin": "2016-01-01T00:00:00Z", "round_ms": 1000,
+                    "retention_s": 1}
+    campus["metrics"][0]["bands"] = [20]
+    cluster = clusters.up(campus, "--replicas", 1)
+    cluster.send((number, name, number % 60) for number in range(HOUR) for name in sensor_names(campus))
+    later = itertools.count(HOUR)
+
+    def is_dropped() -> bool:
+        cluster.send(zip(itertools.repeat(next(later)), sensor_names(campus), [0, 0]))
+        return bool(cluster.status()["rounds"]["first_kept"] > 2000)
+
+    wait_until(is_dropped, "retention")
+    prometheus = Prometheus(cleanup, tmp_path, remote_read(cluster))
+    counts = prometheus.points('grove_band_readings{below="20"}', ORIGIN + 90, ORIGIN + 1800, 90)
+    assert list(counts.values()) == [40, 80] * 10
+    row, = cluster.results("--window", "all", "--hours", "fri 00:07-00:10")
+    assert (row["bands"], row["expected"]) == ([120, 240], 360)
 
 
 def test_what_cannot_be_answered_is_refused(prometheus: Prometheus, year: Cluster) -> None:

@@ -195,6 +195,7 @@ TEST_F(FeedTest, KnowsTheCampusAndNamesMistakes) {
   EXPECT_THAT(client.segments(), ElementsAre("bus1", "bus2", "bus3"));
   EXPECT_THAT(client.sensors("bus2"), ElementsAre("f2-t.0", "f2-t.1"));
   EXPECT_EQ(client.segment_of("f3-t.1"), "bus3");
+  EXPECT_THAT(client.bands("f3-t.1"), ElementsAre("19.5", "24"));
   EXPECT_EQ(open({"f2-t.1", "f1-t.0"})->find("f1-t.0"), 1);
   EXPECT_THAT([&] { open({"attic"}); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("attic")));
   EXPECT_THAT(([&] { open({"f1-t.0", "f1-t.0"}); }),

@@ -15,6 +15,7 @@ constexpr Round minutes_a_day = Round{24} * 60;
 constexpr Round minutes_a_week = 7 * minutes_a_day;
 constexpr Micros week = minutes_a_week * minute;
 constexpr Micros first_monday = 4 * minutes_a_day * minute;
+constexpr Micros most_weeks = 10'000;
 constexpr std::size_t max_text_bytes = 512;
 constexpr std::array<std::string_view, 7> day_names{"monday", "tuesday",  "wednesday", "thursday",
                                                     "friday", "saturday", "sunday"};
@@ -95,6 +96,8 @@ Micros Hours::grain() const {
 }
 
 std::vector<std::pair<Micros, Micros>> Hours::between(Micros first, Micros end, absl::TimeZone zone) const {
+  if (end - first > most_weeks * week)
+    throw UserError("with hours, a window may be at most 10,000 weeks long");
   std::vector<std::pair<Micros, Micros>> found;
   // Each pass has one offset, and lies in one week.
   while (first < end) {

@@ -13,7 +13,7 @@ class Hours {
   explicit Hours(std::string_view text);
 
   // The stretches of Unix time from `first` to `end` in which the zone's clocks show one of the times. So an
-  // hour that the clocks repeat counts twice.
+  // hour that the clocks repeat counts twice. Throws UserError for centuries.
   std::vector<std::pair<Micros, Micros>> between(Micros first, Micros end, absl::TimeZone zone) const;
   // An hour if all the times are whole hours, or else a minute.
   Micros grain() const;

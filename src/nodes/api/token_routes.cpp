@@ -23,7 +23,7 @@ constexpr std::size_t max_name_bytes = 64;
 // The answer of work(const TokenList&). A new history suspends them with its first entry, which an idle
 // campus may not have yet.
 template <class Work>
-auto ask_tokens(const Backend& backend, Work work) {
+auto ask_tokens(const Backend& backend, const Work& work) {
   return backend.on_loop([work](Collector& collector, const ReplicaStatus& replica) {
     if (collector.tokens().history() == history_of(replica.term)) return work(collector.tokens());
     TokenList suspended = collector.tokens();
