@@ -2,7 +2,7 @@
 
 **Problem.** The log is in order of rounds. A week of one series among 10,000, by 10 minutes, took 1.5 s where DuckDB took 10 ms. Late
 readings took 13 bytes a record for ever, and an empty replica needed 4.6 hours for each day kept. [blocks.md](../docs/dev/blocks.md)
-describes the store that replaces this. It is not in use yet: [the switch](#the-switch) is at the end.
+describes the store that replaces this. The plan for [the switch](#the-switch) is at the end, and [switch-to-blocks.md](switch-to-blocks.md) says how it went.
 
 **Method.** `bench/store`, with room values. The machine, a Xeon at 2.1 GHz with 32 processors, had a load of 26 to 63 from other
 work. Each figure is from one run. Sizes are exact, and times are rough: a second run of one shape moved CPU times by up to 2

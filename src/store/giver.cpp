@@ -21,7 +21,7 @@ PeerMessage piece_of(const Block& block, const PeerMessage& request) try {
 
 std::optional<PeerMessage> Giver::answer(PeerId taker, const PeerMessage& request, bool is_in_step,
                                          Micros now) {
-  const PeerMessage refusal{.number = request.number};
+  PeerMessage refusal{.number = request.number};
   Loan& loan = loans_[taker];
   loan.used_at = now;
   const std::shared_ptr<const Block> block = loan.blocks.find(request.block);

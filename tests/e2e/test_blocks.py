@@ -139,7 +139,7 @@ def test_a_disk_that_fills_between_flushes_loses_nothing(clusters: Clusters, cle
     disk.mkdir()
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", disk]).returncode:
         pytest.skip("a small disk needs the right to mount a tmpfs")
-    cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=True)
+    cleanup.callback(subprocess.check_call, ["umount", "--lazy", str(disk)])
     cluster = clusters.up(BRISK, "--data-root", disk)
     with under_load(cluster, range(1500)):
         wait_for_progress(cluster, 400)

@@ -37,8 +37,10 @@ void copy_content(const File& from, const fs::path& to) {
   File copy(to, File::Mode::create_or_update);
   copy.resize(0);
   Bytes piece(1 << 20);
-  for (std::uint64_t offset = 0; const std::size_t count = from.read_at(offset, piece); offset += count)
+  for (std::uint64_t offset = 0, count = piece.size(); count == piece.size(); offset += count) {
+    count = from.read_at(offset, piece);
     copy.write_at(offset, std::span(piece).first(count));
+  }
   copy.sync();
 }
 
