@@ -25,7 +25,7 @@ def test_a_gateway_that_polls_goes_on_to_its_next_leases(
     # It is still in the spool at the retirement, so the inputs must start again.
     assert gateway.write(f"x value=1 {now_ms() + 50_000}") == 204
     site.run("retire", "--force", "--segment", "a", "--segment", "b")
-    gateway.logged("confirming")
+    gateway.logged("this gateway has been retired")
     site.fault("start", "r-b")
     gateway.logged("b: the lease was ended")
     serving(gateway)

@@ -3,10 +3,10 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from conftest import Clusters
-from gateway_harness import now_ms
+from gateway_harness import HTTP, Gateway, now_ms
 from harness import wait_until
 from site_steps import campus_of, put
-from test_gateway_ownership import pair
+from test_gateway_ownership import serving
 from test_gateway_restores import sums
 
 
@@ -14,11 +14,12 @@ def test_the_retired_gateway_yields_to_its_successor(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
-    first, twin = pair(cleanup, site, segment="*")
+    first = serving(Gateway(cleanup, site, *HTTP, segment="*"))
     site.run("backup", tmp_path / "backup")
     site.fault("kill", "r-a")
     first.crash()
     site.run("retire", "--segment", "a", "--segment", "b")
+    twin = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "successor", name="twin", segment="*")
     wait_until(lambda: twin.request("/ready")[0] == 200, "the successor to serve", 60)
     site.fault("kill", "collector-1")
     put(twin, y=1)
@@ -26,8 +27,8 @@ def test_the_retired_gateway_yields_to_its_successor(
     site.fault("start", "collector-1")
     site.fault("start", "r-a")
     first.start()
-    wait_until(lambda: "yielding" in first.log_file.read_text() + twin.log_file.read_text(), "a yield", 90)
-    assert "yielding" not in twin.log_file.read_text()
+    first.logged("has been retired")
+    assert "retired" not in twin.log_file.read_text()
     line = f"x value=2 {now_ms()}"
     wait_until(lambda: twin.write(line) == 204, "the successor to serve both", 60)
     wait_until(lambda: sums(site) == [("x", 2), ("y", 1)], "both readings")

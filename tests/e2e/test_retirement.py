@@ -41,21 +41,20 @@ def test_a_retirement_that_is_sent_again_spares_the_standby(cleanup: ExitStack, 
     cleanup.callback(proxy.shutdown)
     said = grove("retire", "--segment", "bus1", "--force", "--url", f"http://127.0.0.1:{proxy.server_port}",
                  "--token-file", site.dir / "keys" / "api.token").stdout
-    assert retirements[:2] == [2, 0]
+    assert retirements[:2] == [0, 0]
     assert "left alone" in said
     assert twin.write(*lines_from(now_ms(), 5)) == 204
     wait_until(lambda: readable(site) == 5, "the standby's readings")
-    assert "the lease was ended" not in twin.log_file.read_text()
+    assert "retired" not in twin.log_file.read_text()
 
 
 def test_a_retired_gateway_that_restarts_in_an_outage_takes_nothing(
     cleanup: ExitStack, clusters: Clusters
 ) -> None:
     site = clusters.up(apart(), "--replicas", 1)
-    first, twin = pair(cleanup, site)
+    first = serving(Gateway(cleanup, site, *HTTP))
     first.crash()
     site.run("retire", "--segment", "bus1", "--force")
-    serving(twin)
     site.down()
     first.start()
     with suppress(AssertionError):
@@ -72,6 +71,27 @@ def test_a_gateway_that_has_just_come_back_is_not_retired(cleanup: ExitStack, cl
     serving(gateway)
     refusal = site.run("retire", "--segment", "bus1", check=False)
     assert refusal.returncode == 1 and "SIGUSR1" in refusal.stderr
+
+
+def test_a_retirement_lets_the_copy_that_is_left_go_on(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"a": ["x", "y"]}), "--replicas", 1)
+    first, twin = pair(cleanup, site, segment="a")
+    first.logged("with a second copy")
+    assert site.status()["gateway_copies"]["one"]["count"] == 0
+    site.fault("kill", "r-a")
+    put(first, x=3)
+    for gateway in first, twin:
+        gateway.process.send_signal(signal.SIGSTOP)
+    first.crash()
+    twin.crash()
+    site.fault("start", "r-a")
+    twin.start()
+    assert "the copy that is left" in site.run("retire", "--segment", "a").stdout
+    serving(twin)
+    wait_until(lambda: readable(site) == 1, "the reading")
+    assert "1 segment whose gateway has lost its second copy: a." in site.status()["problems"]
+    first.start()
+    wait_until(lambda: site.status()["gateway_copies"]["lost"]["count"] == 0, "a second copy")
 
 
 def peak_megabytes(gateway: Gateway) -> int:

@@ -59,7 +59,7 @@ std::string Host::describe(Instant now) {
     case Phase::handing_over:
       return "handing over: no more readings are taken";
     case Phase::retired:
-      return "this gateway has been retired: no more readings are taken";
+      return "this gateway has been retired: it takes no more readings until it has new leases";
     case Phase::confirming:
       return role_.members > 1 && !role_.is_current
                  ? "confirming: readings are taken once the other copy has answered, since this one may be "
@@ -211,7 +211,7 @@ void Host::hear(std::uint64_t number, const GatewayAnswer& answer, Instant now) 
     step_down();
     set_role({}, now.steady);
     proposal_ = around.random();
-    is_closing_ = false;
+    is_closing_ = was_retired_ = false;
   }
   around.wake_scribe();
   review(now);
@@ -265,7 +265,7 @@ void Host::review_primary(Instant now) {
 }
 
 bool Host::is_free(Instant now) const {
-  if (is_leaving_ || was_retired_) return false;
+  if (is_leaving_) return false;
   if (leads_) return admission_->seats.has_delivered_all(now.steady) && admission_->seats.history();
   return now.steady - followed_at_ > Membership::asking_time;
 }
@@ -307,7 +307,7 @@ bool Host::withdraw(Instant now) {
 }
 
 bool Host::has_finished(Instant now) const {
-  if (!is_leaving_ && !was_retired_) return false;
+  if (!is_leaving_) return false;
   return leads_ ? is_closing_ && admission_->seats.has_delivered_all(now.steady) : !role_.is_member;
 }
 

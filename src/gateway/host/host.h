@@ -148,7 +148,8 @@ class Host {
   bool is_leaving_ = false;
   bool is_closing_ = false;   // It wants no sensors any more.
   bool gives_way_ = false;    // Likewise, for as long as its journal has an elder.
-  bool was_retired_ = false;  // With leases, in this run.
+  bool was_retired_ = false;  // With leases, until it has another journal.
+
   Micros finished_at_ = never;
 };
 

@@ -15,17 +15,16 @@ Steward::Steps Steward::review(Host& host, Brokers brokers, Instant now) {
                                  now);
     await_stalled_journal(admission, now);
   }
-  Steps steps{.stop_inputs = inputs_term_ && (!host.leads() || inputs_term_ != admission.term)};
+  const bool is_retired = host.phase(now) == Phase::retired;
+  Steps steps{.stop_inputs = inputs_term_ && (!host.leads() || is_retired || inputs_term_ != admission.term)};
   if (steps.stop_inputs) inputs_term_.reset();
 
-  const bool is_retired = host.phase(now) == Phase::retired;
   if (order_ == Order::await_successor && host.has_successor(now.steady)) order_ = Order::leave_brokers;
   steps.leave_brokers = order_ == Order::leave_brokers;
   // To leave a broker takes a write, which would wait until the other member is dropped and can get nothing.
   if (steps.leave_brokers && !host.role().can_write) host.hand_over();
-  steps.hand_over =
-      (steps.leave_brokers && (brokers.all_are_left || steps.stop_inputs || host.is_leaving())) ||
-      (is_retired && order_ < Order::hand_over);
+  steps.hand_over = steps.leave_brokers && (brokers.all_are_left || steps.stop_inputs || host.is_leaving());
+
   if (steps.hand_over) order_ = Order::hand_over;
   steps.start_inputs = order_ < Order::leave_brokers && serves && !inputs_term_;
   if (steps.start_inputs) inputs_term_ = admission.term;
