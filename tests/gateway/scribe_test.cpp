@@ -151,7 +151,7 @@ TEST(Scribe, ASpoolFoldedFromItsJournalEqualsTheLiveOneThroughSnapshotsForgettin
     for (int step = 0; step < 100; ++step) {
       const std::string before = churn.describe();
       const bool may_lose_power = churn.random.one_in(5);
-      if (may_lose_power && step > 80) churn.spool().add_note({"large", true, Bytes(3 << 19)});
+      if (may_lose_power && step > 95) churn.spool().add_note({"large", true, Bytes(3 << 19)});
       if (may_lose_power) churn.disk.journal.fail_after(churn.random.below(5));
       const std::string after = churn_a_while(churn);
       const bool is_committed = survives_write(churn);

@@ -85,6 +85,14 @@ TEST_F(JournalsTest, TheListOfHostsIsBoundedAndNeverLosesAMember) {
   EXPECT_EQ(send({1, 7, "east", 1, {std::string(max_report_text_bytes + 1, 'x')}}).journal, 0);
 }
 
+TEST_F(JournalsTest, ARefusedReportLeavesNothingBehindThoughItsJournalIsALeasesToken) {
+  claim(5, 4, 6, true);
+  const Bytes before = checkpoint();
+  EXPECT_EQ(send({5, 0, "west", 2, {"b"}}).journal, 0);
+  EXPECT_EQ(checkpoint(), before);
+  EXPECT_EQ(journal_for("north", 3), 7);
+}
+
 TEST_F(JournalsTest, ACopyThatAPersonHasGivenUpDeliversNothing) {
   journal.serve(1, sensor_range(4, 6));
   EXPECT_FALSE(std::get<bool>(commit(KeepCopy{1, "nobody"})));

@@ -113,6 +113,14 @@ TEST_F(SeatsTest, ASensorsLeasesSendTheirRowsInTurnAndRoundsWaitForEachSeal) {
   EXPECT_EQ(ledger.final_below(), 30);
 }
 
+TEST_F(SeatsTest, RoundsFollowASealAsSoonAsItsLeaseIsKnownToHaveNoRows) {
+  one.want(both).tell();
+  one.adopt(1).tell();
+  ASSERT_TRUE(supplement(holder_of(1, both, true), 0, {7, true}));
+  one.want({}).end_rows(1, 0).tell();
+  EXPECT_EQ(ledger.final_below(), 7);
+}
+
 TEST_F(SeatsTest, NoOfferReachesIntoADeliveredSeatWhileAnEarlierOneAwaitsLateReadings) {
   serve_both();
   ASSERT_TRUE(report(one.end(1, 9).serve(2, both), {9, 20}));

@@ -17,13 +17,6 @@ Bytes bytes_of(const Journals::Entry& entry) {
   return bytes;
 }
 
-bool is_within_limits(const HostReport& report) {
-  const HostEntry& host = report.host;
-  return report.proposal != 0 && report.roster.wanted.size() <= Journals::max_hosts &&
-         std::max({report.gateway.size(), host.name.size(), host.segment.size(), host.address.size(),
-                   host.machine.size()}) <= max_report_text_bytes;
-}
-
 void list_host(Journals::Entry& entry, const HostReport& report) {
   std::vector<HostEntry>& hosts = entry.hosts;
   const auto own = std::ranges::find(hosts, report.host.name, &HostEntry::name);
@@ -43,6 +36,13 @@ bool is_of_gateway(const Journals::Entry& entry, const HostReport& report) {
 }
 
 }  // namespace
+
+bool Journals::is_within_limits(const HostReport& report) {
+  const HostEntry& host = report.host;
+  return report.proposal != 0 && report.roster.wanted.size() <= Journals::max_hosts &&
+         std::max({report.gateway.size(), host.name.size(), host.segment.size(), host.address.size(),
+                   host.machine.size()}) <= max_report_text_bytes;
+}
 
 bool Journals::has_elder(const HostReport& report, const SeatBook& seats) const {
   const auto age_of = [&](JournalId id) { return std::pair(entries_.at(id).begun_unix, id); };

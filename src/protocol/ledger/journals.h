@@ -25,6 +25,8 @@ class Journals {
     GROVE_FIELDS(gateway, sensors_digest, begun_unix, hosts, keeper, has_lost_copy)
   };
 
+  // If not, it is refused.
+  static bool is_within_limits(const HostReport& report);
   // Nothing if take() could change something.
   std::optional<HostAnswer> peek(const HostReport& report, SegmentId segment, const SeatBook& seats,
                                  HistoryId history, Micros unix_time) const;

@@ -68,7 +68,8 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
     if (roll_call_.is_open() && !journals_.all().contains(of_host->journal))
       roll_call_.hold_rounds(present());
-    if (is_converted_journal(of_host->journal)) seats_.open_account({report.segment, of_host->journal});
+    if (is_converted_journal(of_host->journal) && Journals::is_within_limits(*of_host))
+      seats_.open_account({report.segment, of_host->journal});
     return answer(journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time), *of_host,
                   unix_time);
   }
