@@ -12,7 +12,9 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
   for (const SensorId id : sensors) {
     const Metric& metric = campus.metric_of(id);
     const std::string& name = campus.sensors[id].name;
-    const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
+    // A segment from an older version may have an earlier scale of the same metric.
+    const std::string key = std::to_string(campus.series[campus.sensors[id].series].metric);
+    const MetricReader& reader = metrics_.try_emplace(key, metric).first->second;
     add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_for(reader.unit(), units_in_name(name)),
                     campus.sensors[id].calibration.get()});
     if (campus.sensors[id].hold > 0) held_by_own_name_.emplace(name, sensors_.size());

@@ -30,6 +30,15 @@ void list_host(Journals::Entry& entry, const HostReport& report) {
   if (hosts.size() > Journals::max_hosts && oldest_spare != hosts.end()) hosts.erase(oldest_spare);
 }
 
+// A member that stays must not wait for the copy of one that has gone to another journal.
+void strike_off(Journals::Entry& entry, const journal::HostName& name, HistoryId history) {
+  std::erase_if(entry.hosts, [&](const HostEntry& host) { return host.name == name; });
+  std::vector<journal::HostName> members = entry.keeper.roster().names();
+  if (std::erase(members, name) > 0 && members.size() == 1 &&
+      entry.keeper.roster().revision.history == history)
+    entry.keeper.give_up_all_but(members.front(), history);
+}
+
 bool is_of_gateway(const Journals::Entry& entry, const HostReport& report) {
   return (entry.gateway == report.gateway && !report.gateway.empty()) ||
          entry.sensors_digest == report.sensors_digest;
@@ -125,7 +134,7 @@ HostAnswer Journals::take(const HostReport& report, SegmentId segment, SeatBook&
   if (journal == 0) return {};
   if (const auto former = entries_.find(report.journal);
       journal != report.journal && former != entries_.end())
-    std::erase_if(former->second.hosts, [&](const HostEntry& host) { return host.name == report.host.name; });
+    strike_off(former->second, report.host.name, history);
   // One that a restore has taken out of the log is of an earlier history.
   const journal::RosterKeeper keeper(journal == report.journal ? 0 : history);
   const Entry fresh{report.gateway, report.sensors_digest, unix_time, {}, keeper};
