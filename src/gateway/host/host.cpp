@@ -5,6 +5,7 @@
 #include "gateway/admission/input_notes.h"
 #include "gateway/admission/takeover_notes.h"
 #include "gateway/host/journal_campus.h"
+#include "model/campus/slice.h"
 #include "protocol/brief_absence.h"
 #include "protocol/seats/sensors_digest.h"
 
@@ -17,6 +18,8 @@ constexpr Micros longest_pause = 4 * second;
 constexpr Micros touch_time = enquiry_gap + second;
 constexpr Micros spare_memory = 60 * second;
 constexpr Micros farewell_time = 2 * second;
+
+std::string leave_key(SegmentId segment) { return fmt::format("leave of segment {}", segment); }
 
 }  // namespace
 
@@ -116,12 +119,33 @@ void Host::serve(Instant now) {
   request_write();
 }
 
+// Until the log has heard that a segment is not wanted, an offer or a lease there may hold up all rounds.
+bool Host::has_taken_leave_of(SegmentId segment) const {
+  const std::vector<Bytes> notes = admission_->spool.notes(leave_key(segment));
+  if (notes.empty()) return false;
+  ByteReader in(notes.back());
+  const std::optional<HistoryId>& history = admission_->seats.history();
+  return in.number() == admission_->spool.accounts().at(segment).serial &&
+         (!history || in.number() == *history);
+}
+
+void Host::note_leaves() {
+  for (const auto& [segment, account] : admission_->spool.accounts()) {
+    if (!account.wanted.empty() || !admission_->seats.history() ||
+        admission_->seats.heard(segment).serial != account.serial || has_taken_leave_of(segment))
+      continue;
+    InputNote note{leave_key(segment), true};
+    ByteWriter out(note.bytes);
+    encode_all(out, account.serial, *admission_->seats.history());
+    admission_->spool.add_note(note);
+  }
+}
+
 void Host::list_segments() {
   std::set<SegmentId> before = std::exchange(segments_, {});
   for (const SegmentId id : SegmentIndex(*campus_).matching(settings.choice.segments)) segments_.insert(id);
   for (const auto& [segment, account] : admission_->spool.accounts()) {
-    if (leads_ &&
-        (!account.leases.empty() || account.serial != account.durable_serial || before.contains(segment)))
+    if (leads_ && (!account.leases.empty() || !has_taken_leave_of(segment) || before.contains(segment)))
       segments_.insert(segment);
   }
   std::erase_if(segments_, [&](SegmentId id) { return campus_->segments[id].relays.empty(); });
@@ -145,6 +169,9 @@ void Host::set_role(Role role, Micros now) {
 void Host::lead(Spool spool, Instant now) {
   const std::uint32_t last_version = spool.campus() ? spool.campus()->version : 0;
   if (const std::shared_ptr<const Campus>& own = spool.campus()) {
+    // A segment that it takes on now would stay as an older version has it.
+    if (own->version > campus_->version && !std::ranges::includes(own_segments(*own), own_segments(*campus_)))
+      around.request_campus();
     try {
       campus_ = own->version > campus_->version ? with_segments_of(*own, *campus_) : campus_;
       campus_ = campus_for(spool, campus_);
@@ -185,7 +212,7 @@ bool Host::hear(const CollectorNews& news, Instant now) {
     const std::optional<HistoryId> history = admission_->seats.history();
     if (!admission_->seats.hear(news)) return false;
     admission_->sealer.note_collector_time(news.unix_time, now, news.unsettled_leap);
-    if (history != news.history) std::ranges::for_each(segments_, around.wake_uplink);
+    if (history != news.history) list_segments();
   }
   if (news_ && news_->first.history != news.history) {
     told_version_ = 0;
@@ -259,6 +286,7 @@ void Host::review_primary(Instant now) {
     serve(now);
   }
   if (std::exchange(gives_way_, membership.has_elder()) != membership.has_elder()) serve(now);
+  note_leaves();
   if (phase(now) == Phase::confirming) admission.await_senders(now);
   follow_clock_lead(admission.spool, admission.sealer, membership.record().name, now);
   request_write();

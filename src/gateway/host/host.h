@@ -117,6 +117,8 @@ class Host {
   bool hear(const CollectorNews& news, Instant now);
   void unless_deposed(const std::function<void()>& compare) const;
   void serve(Instant now);
+  bool has_taken_leave_of(SegmentId segment) const;
+  void note_leaves();
   void list_segments();
   void review_primary(Instant now);
   void review_question(Instant now);
