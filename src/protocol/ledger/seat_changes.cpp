@@ -237,6 +237,8 @@ void SeatBook::keep_open_for_successor(Key key, const Context& context) {
 
 Grant SeatBook::attach(const Attach& attach, const Context& context) {
   std::set<std::uint64_t> changed = context.view.leases.holders_of(attach.sensors);
+  // A sender may have a sensor whose seat has ended.
+  std::erase_if(changed, [&](std::uint64_t token) { return !context.view.leases.find(token)->seating; });
   changed.insert(attach.token);
   Grant grant = context.leases.attach_seated(attach, context.of_leases);
   for (const std::uint64_t token : changed) follow_seal(*context.view.leases.find(token), context.view);
