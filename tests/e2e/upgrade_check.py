@@ -3,6 +3,7 @@
 It needs that release's package and the libraries that it depends on, so it runs only when named:
     OLD_PACKAGE=grove_0.7.0_amd64.deb python3 -m pytest -s tests/e2e/upgrade_check.py
 """
+import csv
 import json
 import os
 import re
@@ -22,7 +23,7 @@ import pytest
 from conftest import Clusters
 from fleet import Fleet
 from gateway_harness import ROUND_MS, Broker, final_below, free_port, now_ms, round_at, spawn
-from harness import GROVE, Cluster, Json, grove, own_loopback, small_campus, wait_until
+from harness import GROVE, Cluster, Json, own_loopback, small_campus, wait_until
 
 OLD_PACKAGE = Path(os.environ["OLD_PACKAGE"]).resolve()
 REPLICAS = [own_loopback(index) for index in range(3)]
@@ -100,7 +101,8 @@ class ByHand:
                         "--settings", self.commands[REPLICAS[0]][0][1]], check=True)
 
     def restore(self, number: int) -> None:
-        grove("restore", self.folder / "backup", "--settings", self.commands[REPLICAS[number - 1]][0][1])
+        subprocess.run([self.programs / "grove", "restore", self.folder / "backup",
+                        "--settings", self.commands[REPLICAS[number - 1]][0][1]], check=True)
 
     def install_programs(self) -> None:
         self.programs = GROVE.parent
@@ -126,16 +128,17 @@ class ByHand:
                               for program, *arguments in self.commands[host]]
 
 
+def is_taken(port: int, body: str) -> bool:
+    try:
+        urllib.request.urlopen(f"http://127.0.0.1:{port}/write?precision=ms", body.encode(), timeout=10)
+    except OSError:
+        return False
+    return True
+
+
 def post(port: int, body: str) -> None:
     """Tries again until it is acknowledged, as a logger does."""
-    def is_taken() -> bool:
-        try:
-            urllib.request.urlopen(f"http://127.0.0.1:{port}/write?precision=ms", body.encode(), timeout=10)
-        except OSError:
-            return False
-        return True
-
-    wait_until(is_taken, "the gateway")
+    wait_until(lambda: is_taken(port, body), "the gateway")
 
 
 def feed(stop: Event, lag_ms: int, deliver: Callable[[int, int], None]) -> dict[int, int]:
@@ -174,11 +177,16 @@ def is_ready(site: Cluster) -> bool:
     return bool(answer and json.loads(answer)["ready"])
 
 
+@pytest.fixture
+def old(tmp_path: Path) -> Path:
+    subprocess.run(["dpkg-deb", "--extract", OLD_PACKAGE, tmp_path / "old"], check=True)
+    return tmp_path / "old/usr"
+
+
 @pytest.mark.parametrize("way", ["systemd", "by_hand"])
 def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, package: Path, broker: Broker,
-                                   tmp_path: Path, way: str) -> None:
-    subprocess.run(["dpkg-deb", "--extract", OLD_PACKAGE, tmp_path / "old"], check=True)
-    old, ports = tmp_path / "old/usr", [free_port(), free_port()]
+                                   tmp_path: Path, old: Path, way: str) -> None:
+    ports = [free_port(), free_port()]
     site = clusters.prepare(mixed_campus(ports, broker))
     subprocess.run([old / "bin/grove", "init", site.campus_file, "--dir", site.dir], check=True)
     hosts: Union[WithSystemd, ByHand] = (
@@ -260,3 +268,82 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
     for host in REPLICAS:
         hosts.restart(host)
     wait_until(lambda: is_ready(site) and has_the_old_results(), "the results of the old release's backup")
+
+
+@pytest.mark.parametrize("trouble", ["edit before", "edit after", "restore before", "restore after",
+                                     "restore of an earlier lease", "retirement"])
+def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: ExitStack, broker: Broker,
+                                                  old: Path, trouble: str) -> None:
+    ports = [free_port(), free_port()]
+    campus = mixed_campus(ports, broker)
+    site = clusters.prepare(campus)
+    subprocess.run([old / "bin/grove", "init", site.campus_file, "--dir", site.dir], check=True)
+    hosts = ByHand(cleanup, site, old / "bin")
+    said: dict[tuple[str, int], int] = {}
+
+    def run(*arguments: Union[str, Path]) -> None:
+        wait_until(lambda: subprocess.run([hosts.programs / "grove", *arguments, "--dir", site.dir],
+                                          input=b"").returncode == 0, str(arguments))
+
+    def send_for(seconds: int) -> None:
+        for _ in range(10 * seconds):
+            for sensor in "prompt2", "late2":
+                if is_taken(ports[1], f"air,sensor={sensor} value={len(said) % 97} {(at := now_ms())}"):
+                    said[sensor, (at * 1000 - origin_us) // 1000 // ROUND_MS] = len(said) % 97
+            time.sleep(0.1)
+
+    def edit() -> None:
+        campus["segments"][1]["sensors"][0]["tags"]["floor"] += "-moved"
+        site.campus_file.write_text(json.dumps(campus))
+        run("apply", site.campus_file)
+
+    def restore() -> None:
+        for host in REPLICAS:
+            hosts.stop(host)
+        for number in 1, 2, 3:
+            hosts.restore(number)
+        for host in REPLICAS:
+            hosts.restart(host)
+
+    wait_until(lambda: is_ready(site), "the old release")
+    origin_us = site.status()["campus"]["origin_unix_us"]
+    send_for(3)
+    time.sleep(1)
+    hosts.back_up()
+    if trouble == "restore of an earlier lease":
+        edit()
+        time.sleep(5)
+    for host in RELAYS:
+        hosts.stop(host)
+    send_for(2)
+    {"edit before": edit, "restore before": restore, "restore of an earlier lease": restore,
+     "retirement": lambda: run("retire", "--segment", "bus2", "--force")}.get(trouble, lambda: None)()
+    send_for(4)
+
+    hosts.install_programs()
+    for host in REPLICAS:
+        hosts.stop(host)
+    for host in REPLICAS:
+        hosts.restart(host)
+    send_for(20)
+    {"edit after": edit, "restore after": restore,
+     "restore of an earlier lease": edit}.get(trouble, lambda: None)()
+    send_for(4)
+    for host in [*RELAYS, GATEWAY_HOST]:
+        hosts.restart(host)
+    wait_until(lambda: is_ready(site), "the new release")
+    send_for(8)
+
+    end = max(number for _, number in said) + 1
+    assert end > round_at(site, now_ms() - 4000)
+    wait_until(lambda: final_below(site) >= end, "the last readings to be final", timeout_s=90)
+    counted = [((row["group"]["floor"].split("-")[0], row["round"]), float(row["sum"]))
+               for row in site.results("--final", "--to", end) for _ in range(row["count"])]
+    kept = [((row["sensor"], int(row["round"])), float(row["value"]))
+            for file in hosts.folder.rglob("undelivered.csv")
+            for row in csv.DictReader(file.read_text().split())]
+    print(f"\n{trouble}: {len(counted)} readings count, and {len(kept)} are kept")
+    assert sorted(counted + kept) == sorted(said.items())
+    assert not kept or trouble == "retirement"
+    # The old gateway takes none once it hears that its lease is gone.
+    assert len(said) > 780 or trouble in ("retirement", "restore of an earlier lease")
