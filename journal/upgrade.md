@@ -1,5 +1,18 @@
 # Upgrading
 
+## From 0.7.0
+
+This one [converts](converter.md) every stored file. Each row is one run from the real 0.7.0, on a busy machine.
+
+| check | result |
+| --- | --- |
+| `upgrade_check.py` by hand, as below, with each conversion killed once | 2,880,782 readings counted once. Saving paused for 4.5 s. |
+| a gateway that is cut off through an edit or a restore, before or after the upgrade | each acknowledged reading counted once |
+| one that is retired meanwhile | 60 counted, and the other 40 are in `undelivered.csv` |
+| a log of 28 MB | 1.8 s and 182 MB of memory. Its 4,880,000 rows read the same, byte for byte. |
+| a log of 160 MB | 14 s and 188 MB of memory |
+| a spool of two segments with 2,000,000 readings, beside a standby | 1.6 s and 76 MB of memory. Each counted once, and the standby became the second copy. |
+
 ## From 0.3.0
 
 **Method.** `tests/e2e/upgrade_check.py` follows docs/operations.md from the real package of 0248eb1 to 30a63db, in a fresh Debian 12
