@@ -53,6 +53,8 @@ def test_a_standby_serves_a_collector_that_was_bootstrapped(cleanup: ExitStack, 
     shutil.rmtree(site.dir / "data/collector-1")
     site.run("bootstrap", "collector-1")
     site.up()
+    # Its partner may have gone on alone, for all that the new log knows.
+    wait_until(lambda: "copy that is left" in site.run("retire", "--segment", "bus1").stdout, "the standby")
     put(twin, x=7)
     wait_until(lambda: sums(site) == [("x", 7)], "the reading")
 

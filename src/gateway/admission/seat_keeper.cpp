@@ -117,7 +117,8 @@ bool SeatKeeper::has_delivered_all(Micros now) const {
   return std::ranges::all_of(spool_.accounts(), [&](const auto& each) {
     const auto& [segment, account] = each;
     const Heard& heard = heard_.at(segment);
-    return (heard.serial == account.serial || now - heard.in_touch_at > longest_silence) &&
+    return (heard.serial == account.serial || now - heard.in_touch_at > longest_silence ||
+            is_removed(segment)) &&
            account.durable_serial == account.serial &&
            std::ranges::none_of(account.leases, std::bind_front(&SeatKeeper::is_undelivered, this));
   });
@@ -234,6 +235,15 @@ void SeatKeeper::give_up(SpooledLease& lease, const LeaseStanding& standing, Ins
   for (const SensorId id : lease.sensors()) holds_.follow_seats(spool_.number_of(id), false, now);
 }
 
+void SeatKeeper::give_up_removed_segments(Instant now) {
+  for (const auto& [segment, account] : spool_.accounts()) {
+    if (!is_removed(segment)) continue;
+    for (SpooledLease& lease : spool_.leases_in(segment)) {
+      if (is_undelivered(lease) && !lease.lacks_cargo()) give_up(lease, {}, now);
+    }
+  }
+}
+
 // As early as can be, so that a gateway that takes the sensor over refuses as little as can be.
 Seat SeatKeeper::ended_early(Spool::SeatRef ref, Round removed_at, Instant now) {
   const SensorNumber number = spool_.number_of(ref.id());
@@ -333,10 +343,10 @@ void SeatKeeper::tend(SpooledLease& lease, Instant now) {
                         clock.round_at(sealer_.present(now) + max_credible_lead) + 1};
   for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
     // With no lease, the rounds before an early reading could become final ahead of the clock.
-    const bool is_early = lease.seats()[position].ahead.overlaps(soon);
-    if (!is_early &&
-        (lease.open_rounds(position).empty() || !is_wanted(spool_.number_of(lease.sensors()[position]))))
-      continue;
+    const RoundRange open = lease.open_rounds(position);
+    const bool is_early = lease.seats()[position].ahead.overlaps(soon) ||
+                          (!open.empty() && open.end > soon.first + 1 && open.end <= soon.end);
+    if (!is_early && (open.empty() || !is_wanted(spool_.number_of(lease.sensors()[position])))) continue;
     if (lease.rows_end() == no_round) end_seats(lease, {}, next_row(lease, now));
     return;
   }

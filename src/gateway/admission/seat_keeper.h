@@ -61,8 +61,11 @@ class SeatKeeper {
   // Closes the lease once it can get no more readings.
   void tend(SpooledLease& lease, Instant now);
   void mark_delivered(SpooledLease& lease);
+  // For a retired journal. No answer can come for a segment that an edit has removed.
+  void give_up_removed_segments(Instant now);
 
  private:
+  bool is_removed(SegmentId segment) const { return spool_.campus()->segments[segment].relays.empty(); }
   void compare(SpooledLease& lease, const LeaseStanding& standing, Instant now);
   void give_up(SpooledLease& lease, const LeaseStanding& standing, Instant now);
   void end_unwanted(SegmentId segment, const SeatAnswer& answer, Instant now);

@@ -66,7 +66,7 @@ std::string Host::describe(Instant now) {
     case Phase::confirming:
       return role_.members > 1 && !role_.is_current
                  ? "confirming: readings are taken once the other copy has answered, since this one may be "
-                   "old"
+                   "old. If that machine is lost for good, run `grove retire` for these segments"
                  : "confirming: readings are taken once the collector or the other copy has answered";
     case Phase::standby:
       break;
@@ -277,6 +277,7 @@ void Host::review_primary(Instant now) {
   if (membership.is_retired()) {
     admission.spool.for_each_lease(
         [&](const SpooledLease& lease) { was_retired_ |= admission.seats.is_undelivered(lease); });
+    admission.seats.give_up_removed_segments(now);
   }
   const bool is_alone = role_.members == 1 && role_.absent.size() == membership.record().others.size();
   const bool is_last = is_leaving_ && is_alone && (!awaits_successor || has_successor(now.steady));
@@ -299,19 +300,22 @@ bool Host::is_free(Instant now) const {
 }
 
 void Host::review_question(Instant now) {
-  HostReport own{.proposal = proposal_,
-                 .gateway = settings.gateway.size() <= max_report_text_bytes ? settings.gateway : "",
-                 .sensors_digest = sensors_digest_,
-                 .host = entry_,
-                 .is_primary = leads_,
-                 .is_free = is_free(now),
-                 .is_doubtful = membership.is_retired() && !role_.is_current && !role_.is_following};
+  const bool awaits_partner = !leads_ && role_.is_member && !role_.is_following;
+  HostReport own{
+      .proposal = proposal_,
+      .gateway = settings.gateway.size() <= max_report_text_bytes ? settings.gateway : "",
+      .sensors_digest = sensors_digest_,
+      .host = entry_,
+      .is_primary = leads_,
+      .is_free = is_free(now),
+      .is_doubtful = awaits_partner || (membership.is_retired() && !role_.is_current && !role_.is_following)};
   for (const auto& [host, since] : absent_since_) {
     if (leads_ && now.steady - since > spare_memory) own.gone.push_back(host);
   }
   const bool says_goodbye = finished_at_ != never;
   if (says_goodbye) own.gone.push_back(membership.record().name);
-  const bool is_urgent = own.is_free || says_goodbye || (leads_ && !is_in_touch(true, now.steady));
+  const bool is_urgent =
+      own.is_free || awaits_partner || says_goodbye || (leads_ && !is_in_touch(true, now.steady));
   bool is_new = membership.review(std::move(own), is_urgent, now.steady);
 
   if (!segments_.empty() && now.steady - std::max(asking_since_, membership.unanswered_since()) >= second) {

@@ -25,6 +25,7 @@ CampusWatcher::CampusWatcher(Deployment deployment, const fs::path& spool_folder
                              std::vector<std::string> segments)
     : deployment_(std::move(deployment)),
       fetched_file_(spool_folder / numbered_campus_name),
+      host_file_(spool_folder / "host"),
       segments_(std::move(segments)) {}
 
 Campus CampusWatcher::newest() const {
@@ -72,7 +73,9 @@ void CampusWatcher::look() {
     installed_.clear();
     if (written->version > own->version) return gateway_.follow(std::move(written));
     // Only the collector can tell a restore from a directory that is behind.
-    const bool is_news = !fs::exists(fetched_file_) || fs::last_write_time(fetched_file_) < written_at;
+    // The journal may have a campus that this host has never stored.
+    const fs::path known = fs::exists(fetched_file_) ? fetched_file_ : host_file_;
+    const bool is_news = fs::exists(known) && fs::last_write_time(known) < written_at;
     if (is_news && follows_restore(*written, *own)) installed_ = encode_numbered(*written);
     is_requested |= !installed_.empty();
   }

@@ -39,6 +39,7 @@ class CampusWatcher {
 
   Deployment deployment_;
   std::filesystem::path fetched_file_;
+  std::filesystem::path host_file_;
   std::vector<std::string> segments_;
   Gateway gateway_;
   std::filesystem::file_time_type written_at_;

@@ -164,10 +164,10 @@ Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, const C
   Retirement left;
   std::set<SensorId> staying;
   for (const SignOfLife& sign : collector.signs_of_life(sensors)) {
-    if (!check.meant.contains(sign.incarnation) || (check.is_live(sign) && sign.has_lost_copy)) {
-      left.spared.insert(sign.segment);
-    } else if (sign.survivor && !check.is_live(sign)) {
+    if (sign.survivor && !check.is_live(sign)) {
       left.kept.emplace(sign.segment, *sign.survivor);
+    } else if (!check.meant.contains(sign.incarnation) || (check.is_live(sign) && sign.has_lost_copy)) {
+      left.spared.insert(sign.segment);
     } else {
       continue;
     }

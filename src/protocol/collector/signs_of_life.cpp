@@ -13,7 +13,7 @@ constexpr Micros waiting_memory = 3 * second;
 void WaitingMembers::note(const HostReport& report, const Journals& journals, Micros unix_time) {
   const auto entry = journals.all().find(report.journal);
   const std::pair member(report.journal, report.host.name);
-  if (report.is_free && !report.is_primary && entry != journals.all().end() &&
+  if (report.is_doubtful && !report.is_primary && entry != journals.all().end() &&
       entry->second.keeper.roster().has(report.host.name)) {
     heard_unix_[member] = unix_time;
   } else {
@@ -34,6 +34,16 @@ std::optional<KeepCopy> WaitingMembers::sole_one_of(JournalId journal, const jou
 std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& ledger,
                                       const TroubleBoard& board, const WaitingMembers& waiting,
                                       Micros unix_time) {
+  const auto sign_of = [&](SeatBook::Key key) {
+    SignOfLife sign{key.segment};
+    if (const auto entry = ledger.journals().all().find(key.journal);
+        entry != ledger.journals().all().end()) {
+      const journal::Roster& roster = entry->second.keeper.roster();
+      sign.has_lost_copy = entry->second.has_lost_copy;
+      sign.survivor = waiting.sole_one_of(key.journal, roster, unix_time);
+    }
+    return sign;
+  };
   std::vector<SignOfLife> signs;
   for (const auto& [token, lease] : ledger.leases().active()) {
     if (lease.binding && !lease.seating && lease.sensors.overlaps(sensors))
@@ -41,18 +51,21 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
   }
   for (const SeatBook::Key key : ledger.seats().accounts_for(sensors, ledger.seat_view())) {
     const std::vector<std::uint64_t>& tokens = ledger.seats().accounts().at(key).leases;
-    SignOfLife sign{key.segment};
+    SignOfLife sign = sign_of(key);
     for (const std::uint64_t token : tokens) sign.heard_at = std::max(sign.heard_at, board.heard_at(token));
-    if (const auto entry = ledger.journals().all().find(key.journal);
-        entry != ledger.journals().all().end()) {
-      const journal::Roster& roster = entry->second.keeper.roster();
-      sign.has_lost_copy = entry->second.has_lost_copy;
-      sign.survivor = waiting.sole_one_of(key.journal, roster, unix_time);
-    }
     for (const std::uint64_t token : tokens) {
       sign.incarnation = ledger.leases().find(token)->incarnation;
       sign.sensors = ledger.leases().find(token)->sensors;
       signs.push_back(sign);
+    }
+  }
+  // A restored log has no leases of a journal that has yet to find a primary.
+  std::set<SegmentId> segments;
+  sensors.for_each([&](SensorId id) { segments.insert(ledger.campus()->sensors[id].segment); });
+  for (const SegmentId segment : segments) {
+    for (const auto& [key, account] : ledger.seats().accounts_in(segment)) {
+      if (SignOfLife sign = sign_of(key); account.leases.empty() && sign.survivor)
+        signs.push_back(std::move(sign));
     }
   }
   return signs;

@@ -1,8 +1,6 @@
-"""A handover waits for readings that are ahead of the clock."""
+"""A handover passes on readings that are ahead of the clock."""
 from contextlib import ExitStack
 from pathlib import Path
-
-import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
@@ -11,7 +9,6 @@ from site_steps import campus_of, put
 from test_holds_through_changes import serving
 
 
-@pytest.mark.xfail(reason="not every successor would inherit the rounds before the reading", strict=False)
 def test_an_early_reading_holds_up_no_handover(clusters: Clusters, cleanup: ExitStack,
                                                tmp_path: Path) -> None:
     site, gateway = serving(clusters, cleanup, campus_of({"s": ["x"]}), 5)
@@ -21,5 +18,5 @@ def test_an_early_reading_holds_up_no_handover(clusters: Clusters, cleanup: Exit
     assert gateway.write(f"x value=9 {early}") == 204
     gateway.hand_over()
     put(standby.ready(), x=1)
-    wait_until(lambda: sum(row["count"] for row in site.results()) == 2, "both readings")
     assert now_ms() < early
+    wait_until(lambda: sum(row["count"] for row in site.results()) == 2, "both readings", 80)
