@@ -229,7 +229,9 @@ def test_a_successor_reads_a_sparkplug_backlog_by_the_births_that_it_inherits(
     for alias, value in ((1, 10), (2, 20)):
         node.call("publishBare", AHU_DATA, aliased(alias, value, now_ms() + 1000), 1)
     twin.process.send_signal(signal.SIGCONT)
-    assert twin.tally(2) == {"saved": 2}
+    wait_until(lambda: len(site.rows()) >= 4, "the backlog")
+    # It prints the births' verdicts again, if it froze before the journal had them.
+    assert twin.tally(2) in ({"saved": 2}, {"saved": 4})
     site.gateway = twin
     site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"})
 
