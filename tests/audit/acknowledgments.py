@@ -27,7 +27,6 @@ class Message:
     acknowledged: list[float] = field(default_factory=list)  # 204, or a PUBACK of success.
     refused: list[float] = field(default_factory=list)  # 400, or a PUBACK with an error.
     is_end: bool = False  # It is a bad value or a death, and ends a hold.
-    is_undecided: bool = False  # A PUBACK's error said that it is kept, and gets its verdict later.
 
 
 @dataclass

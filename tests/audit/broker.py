@@ -13,7 +13,6 @@ from lab_commands import MOSQUITTO, Spawn, free_port, launch, wait_for
 from readers import leb128
 
 CONNECT, PUBLISH, PUBACK = 1, 3, 4
-UNDECIDED = 0x80
 CORRELATION_DATA = 9  # The property that carries a message's number, so that payloads can be equal.
 NUMBER = re.compile(rb"audit-(\d+);")
 LEAST_ERROR = 0x80
@@ -152,7 +151,6 @@ class Tap:
                     message = self.messages[number]
                     is_error = len(body) > 2 and body[2] >= LEAST_ERROR
                     (message.refused if is_error else message.acknowledged).append(self.now())
-                    message.is_undecided |= is_error and body[2] == UNDECIDED
                     self.answered_below = max(self.answered_below, number + 1)
                 if not (is_losing := is_losing or self.loses_answers):
                     with suppress(OSError):

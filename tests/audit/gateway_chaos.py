@@ -1,11 +1,13 @@
 """The seeded faults, with those of gateways and brokers, and outages that last for several graces."""
 import json
+import os
 import random
 import signal
 import statistics
 import subprocess
 import time
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Callable, Iterator
 
 from acknowledgments import Event
@@ -20,6 +22,15 @@ OUTAGE_GRACES = 5
 CALM_S = 3
 LATE_MEAN_S, LATE_P99_S = 1, 2  # Late readings wait for a later row.
 PairFault = Callable[[GatewayPair, random.Random], None]
+Loss = Callable[[GatewayPair, int, Fault, random.Random], None]  # Keeps a twin away for a wait.
+
+
+def roll_back(folder: Path, files: dict[Path, bytes]) -> None:
+    """In place, as a disk's snapshot would be. A new folder would count as a moved spool."""
+    for path in [path for path in folder.rglob("*") if path.is_file() and path not in files]:
+        path.unlink()
+    for path, content in files.items():
+        path.write_bytes(content)
 
 
 class GatewayChaos(Chaos):
@@ -39,7 +50,9 @@ class GatewayChaos(Chaos):
             "gateway outage": self.stop(signal.SIGKILL, self.outage),
             "frozen gateway": self.pause(self.outage),
             "kill a standby": self.kill_standby, "handover": self.hand_over, "edit": self.edit,
-            "stray send": self.stray_send}
+            "stray send": self.stray_send,
+            "dead machine": self.lose_machine(self.dead), "frozen machine": self.lose_machine(self.frozen),
+            "empty spool": self.lose_machine(self.emptied), "old spool": self.lose_machine(self.rolled_back)}
         of_brokers: dict[str, PairFault] = {
             "broker restart": self.stop_broker(signal.SIGTERM),
             "broker crash": self.stop_broker(signal.SIGKILL),
@@ -87,6 +100,55 @@ class GatewayChaos(Chaos):
         process.send_signal(signal.SIGSTOP)
         wait(dice)
         process.send_signal(signal.SIGCONT)
+
+    def lose_machine(self, loss: Loss) -> PairFault:
+        """The promise covers one at a time. Nobody acts, and most stay away until the other has gone on."""
+        def fault(pair: GatewayPair, dice: random.Random) -> None:
+            twin = self.active_twin(pair) ^ (dice.random() < 0.3)
+
+            def await_survivor(_: random.Random) -> None:
+                wait_for(lambda: gateway_flags(pair.ports[1 - twin], "attached", "broker_connected", "copies"),
+                         f"host {1 - twin} of {pair.name} to go on alone")
+                self.linger(dice)
+
+            with self.reserve(f"{pair.name}'s copies"):
+                if not pair.has_two_copies():
+                    raise Taken
+                self.lab.note(f"lose host {twin} of {pair.name}")
+                loss(pair, twin, await_survivor if dice.random() < 0.7 else self.linger, dice)
+                pair.await_two_copies()
+        return fault
+
+    def dead(self, pair: GatewayPair, twin: int, wait: Fault, dice: random.Random) -> None:
+        pair.restart(twin, signal.SIGKILL, lambda: wait(dice))
+
+    def frozen(self, pair: GatewayPair, twin: int, wait: Fault, dice: random.Random) -> None:
+        self.freeze(pair.processes[twin], wait, dice)
+
+    def emptied(self, pair: GatewayPair, twin: int, wait: Fault, dice: random.Random) -> None:
+        def meanwhile() -> None:
+            self.empty_spool(pair, twin)
+            wait(dice)
+        pair.restart(twin, signal.SIGKILL, meanwhile)
+
+    def rolled_back(self, pair: GatewayPair, twin: int, wait: Fault, dice: random.Random) -> None:
+        files: dict[Path, bytes] = {}
+
+        def copy(_: random.Random) -> None:
+            os.waitid(os.P_PID, pair.processes[twin].pid, os.WSTOPPED)
+            files.update({path: path.read_bytes() for path in pair.spool(twin).rglob("*") if path.is_file()})
+
+        def meanwhile() -> None:
+            roll_back(pair.spool(twin), files)
+            wait(dice)
+        self.freeze(pair.processes[twin], copy, dice)
+        self.outage(dice)
+        pair.restart(twin, signal.SIGKILL, meanwhile)
+
+    @staticmethod
+    def empty_spool(pair: GatewayPair, twin: int) -> None:
+        """The judge still reads its undelivered.csv."""
+        pair.spool(twin).rename(pair.folder / f"lost-{time.monotonic()}")
 
     def kill_standby(self, pair: GatewayPair, dice: random.Random) -> None:
         pair.restart(1 - self.active_twin(pair), signal.SIGKILL, lambda: self.linger(dice))

@@ -1,9 +1,10 @@
-"""Two gateways for the same segments, one of which stands by, and their broker."""
+"""The two hosts of a gateway, one of which stands by, and their broker."""
 import json
 import signal
 import threading
 from contextlib import ExitStack
 from http.client import HTTPConnection
+from pathlib import Path
 from typing import Callable, Optional
 
 from broker import Broker, Tap
@@ -38,10 +39,14 @@ class GatewayPair:
         self.start(0)
         wait_for(self.active, self.name)
         self.start(1)
+        self.await_two_copies()
+
+    def spool(self, twin: int) -> Path:
+        return self.folder / f"spool-{twin}"
 
     def start(self, twin: int) -> None:
         command = self.lab.command("gateway", *self.arguments, "--lateness", self.lateness_s,
-                                   "--verdicts", "all", "--spool", self.folder / f"spool-{twin}",
+                                   "--verdicts", "all", "--spool", self.spool(twin),
                                    "--influx", self.ports[twin], "--mqtt", self.tap.url)
         self.processes[twin] = launch(self.cleanup, self.folder / f"{twin}.log", *command)
         self.cleanup.callback(self.stopped.add, self.processes[twin])
@@ -56,6 +61,13 @@ class GatewayPair:
         """The one that has every lease and the broker, if any."""
         return [twin for twin, port in enumerate(self.ports)
                 if gateway_flags(port, "attached", "broker_connected")]
+
+    def has_two_copies(self) -> bool:
+        return any(gateway_flags(self.ports[1 - twin], "standby") for twin in self.active()) and all(
+            gateway_flags(port, "copies", value=2) for port in self.ports)
+
+    def await_two_copies(self) -> None:
+        wait_for(self.has_two_copies, f"{self.name} to have two copies")
 
     def restart(self, twin: int, by: signal.Signals, meanwhile: Callable[[], object]) -> None:
         process = self.processes[twin]

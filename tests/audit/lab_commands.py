@@ -36,15 +36,15 @@ def wait_for(probe: Callable[[], Any], what: str, patience_s: float = PATIENCE_S
     return value
 
 
-def gateway_flags(port: int, *names: str) -> bool:
-    """Whether a gateway answers, and all these metrics are 1."""
+def gateway_flags(port: int, *names: str, value: int = 1) -> bool:
+    """Whether a gateway answers, and all these metrics have that value."""
     prefixes = tuple(f"grove_gateway_{name}" for name in names)
     try:
         with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=3) as page:
             flags = [line for line in page.read().decode().splitlines() if line.startswith(prefixes)]
     except NO_ANSWER:
         return False
-    return bool(flags) and all(float(flag.split()[-1]) == 1 for flag in flags)
+    return bool(flags) and all(float(flag.split()[-1]) == value for flag in flags)
 
 
 def launch(cleanup: ExitStack, log_path: Path, *command: object) -> Process:

@@ -12,7 +12,7 @@ from campus_model import Json
 from chaos import Chaos, Taken
 from gateway_chaos import GatewayChaos, PairFault
 from gateway_pair import GatewayPair
-from lab_commands import gateway_flags, wait_for
+from lab_commands import wait_for
 from site_devices import SiteDevices
 from site_model import SEGMENTS, device_name
 from site_rows import SiteRows
@@ -47,12 +47,8 @@ class SiteChaos(GatewayChaos):
     def cut_off(self, pair: GatewayPair, dice: random.Random) -> None:
         self.strike(dice.choice(["cut", "cut-from", "cut-to"]), [dice.choice(pair.names)], dice)
 
-    def hand_over(self, pair: GatewayPair, dice: random.Random) -> None:
-        with self.reserve(f"{pair.name}'s leases"):
-            super().hand_over(pair, dice)
-
     def await_successor(self, pair: GatewayPair, began: float) -> None:
-        """After a restore only the old gateway's spool may know of the handover, so it is started again."""
+        """One that is left alone during a restore waits for its partner, so that is started again."""
         events = self.devices.transcript.events
         wait_for(lambda: pair.active() or any(one.kind == "rejoin" and one.ended >= began for one in events),
                  f"the twin of {pair.name}")
@@ -62,23 +58,24 @@ class SiteChaos(GatewayChaos):
                  if one["sensors"] and one["name"][0] == pair.names[0][0]]
         return [word for name in names for word in ("--segment", name)]
 
-    def give_up(self, pair: GatewayPair, dice: random.Random, is_wiped: bool) -> None:
-        twin = self.active_twin(pair)
-        spool = pair.folder / f"spool-{twin}"
+    def retire_dead(self, pair: GatewayPair, dice: random.Random, is_wiped: bool) -> None:
+        """Both hosts die, and are started again once they have been retired."""
+        twin = dice.randrange(2)
 
         def retire() -> None:
             self.linger(dice)
-            if is_wiped:
-                spool.rename(pair.folder / f"lost-{time.monotonic()}")
-            words = self.segment_words(pair)
-            # One that failed may have taken effect, and the next then spares the successor.
-            wait_for(lambda: self.lab.attempt("retire", *words) or pair.active(), "`grove retire` to succeed")
-            wait_for(pair.active, f"the twin of {pair.name}")
+            for each in (0, 1) if is_wiped else ():
+                self.empty_spool(pair, each)
+            wait_for(lambda: self.lab.attempt("retire", *self.segment_words(pair)), "`grove retire` to succeed")
 
-        with self.reserve(f"{pair.name}'s leases"):
-            with self.reserve("the campus file"), self.noted("wipe" if is_wiped else "retire", pair.segments):
-                pair.restart(twin, signal.SIGKILL, retire)
-            wait_for(lambda: gateway_flags(pair.ports[twin], "standby"), f"the old {pair.name} to stand by")
+        pair.restart(1 - twin, signal.SIGKILL, lambda: pair.restart(twin, signal.SIGKILL, retire))
+
+    def give_up(self, pair: GatewayPair, dice: random.Random, is_wiped: bool) -> None:
+        self.active_twin(pair)
+        with self.reserve("the campus file"), self.noted("wipe" if is_wiped else "retire", pair.segments):
+            self.retire_dead(pair, dice, is_wiped)
+            wait_for(pair.active, f"{pair.name} to begin again")
+        pair.await_two_copies()
 
     def retire(self, pair: GatewayPair, dice: random.Random) -> None:
         self.give_up(pair, dice, is_wiped=False)
@@ -163,6 +160,8 @@ class SiteChaos(GatewayChaos):
                 self.lab.note("backup")
             self.linger(dice)
             with ExitStack() as turns:
+                for pair in self.devices.pairs:  # A machine that is lost during a restore needs a person.
+                    turns.enter_context(self.await_turn(f"{pair.name}'s copies"))
                 with self.await_turn("the campus file"), self.await_turn(*self.lab.replicas):
                     turns.enter_context(self.noted("rejoin", event.segments)).final_below = event.final_below
                     self.put_back(backup, event)

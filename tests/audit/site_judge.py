@@ -1,8 +1,8 @@
 """Holds what the devices of the `site` run were told against each reading in the final results.
 
-Only the operator may cost an acknowledged reading: by a restore, if it was saved after the backup and before
-the restore, and by retiring a gateway, if it was not saved by then. What its spool still has must then be in
-undelivered.csv, as may a spool's readings of rounds that the backup has. All times are in rounds.
+Only the operator may cost an acknowledged reading, by retiring its gateway: if it was not saved by then, or if
+a restore goes back to before it was. What a spool still has must then be in undelivered.csv. All times are in
+rounds.
 """
 import csv
 import json
@@ -19,7 +19,7 @@ NEVER = float("inf")
 NEW_LEASES = {"retire", "wipe", "rejoin"}  # The last lasts from a restore until gateways have followed it.
 GIVING_UP = {"restore", *NEW_LEASES}
 BROKER_LOSSES = {"broker crash", "broker restart"}  # What is published meanwhile may never arrive.
-FREEZES = {"pause a gateway", "frozen gateway"}
+FREEZES = {"pause a gateway", "frozen gateway", "frozen machine"}
 VERDICT_ROUNDS = 10  # For a verdict to be printed and read, or a backup to be copied.
 POLL_ROUNDS = 15  # A poll may be a second late and still count in the round in which it was due.
 
@@ -31,6 +31,15 @@ def answered_at(message: Message) -> float:
 def taken_at(message: Message) -> float:
     """The earliest time at which a gateway can have had it."""
     return min(message.deliveries or [message.sent if message.unanswered else answered_at(message) - 1])
+
+
+def without_harmless_restores(events: list[Event]) -> list[Event]:
+    """A journal sends again what a backup lacks, unless it has been given up since the backup."""
+    restores, rejoins = ([one for one in events if one.kind == kind] for kind in ("restore", "rejoin"))
+    harmless = [event for restore, rejoin in zip(restores, rejoins) for event in (restore, rejoin)
+                if not any(one.kind in ("retire", "wipe") and restore.began <= one.ended
+                           and one.began <= rejoin.ended for one in events)]
+    return [one for one in events if one not in harmless]
 
 
 class SensorJudge:
@@ -45,8 +54,9 @@ class SensorJudge:
         self.saved = {int(number): when for number, when in site.saved.get(str(sensor), {}).items()}
         self.messages = [one for one in messages if self.door == "modbus" or taken_at(one) < NEVER]
         self.is_mover = messages[0].device.endswith("mover")
-        self.events = [one for one in site.transcript.events
-                       if self.segment in one.segments or (self.is_mover and one.kind in GIVING_UP)]
+        self.events = without_harmless_restores([
+            one for one in site.transcript.events
+            if self.segment in one.segments or (self.is_mover and one.kind in GIVING_UP)])
         self.losses = [one for one in self.events if one.kind in GIVING_UP]
 
     def losses_of(self, message: Message) -> list[Event]:
@@ -79,9 +89,7 @@ class SensorJudge:
         is_undelivered = (self.name, message.round) in self.site.undelivered
         if is_counted:
             is_refused = not (message.acknowledged or message.unanswered or message.deliveries[1:])
-            if not (message.refused and is_refused):
-                return "counted"
-            return "parked and counted" if message.is_undecided else "refused-but-counted"
+            return "refused-but-counted" if message.refused and is_refused else "counted"
         if message.acknowledged:
             losses = self.losses_of(message)
             if any(one.kind == "wipe" or self.was_unsaved(message, one) for one in losses):
@@ -197,6 +205,7 @@ class SiteJudge:
         self.counts: Counter[str] = Counter()
 
     def take_rows(self) -> Iterator[str]:
+        losses = [one for one in without_harmless_restores(self.transcript.events) if one.kind in GIVING_UP]
         for number, series, digits, extremes in self.finals["rows"]:
             habit, index = series.split(".")
             names = {place: f"{device_name(place, habit)}.{index}" for place in range(len(SEGMENTS))}
@@ -207,9 +216,7 @@ class SiteJudge:
             metric = self.campus.sensors[self.campus.sensor_ids[names[0]]].metric
             if "extremes" in metric:
                 self.counts["extremes"] += 1
-                is_given_up = metric in HELD and any(
-                    one.kind in GIVING_UP and one.final_below <= number <= one.ended
-                    for one in self.transcript.events)
+                is_given_up = metric in HELD and any(one.final_below <= number <= one.ended for one in losses)
                 if extremes != readings[0] + readings[-1]:
                     if is_given_up:
                         self.counts["extremes without a lost gateway's repeats"] += 1

@@ -37,7 +37,9 @@ class SiteTakeovers(SiteChaos):
         wait_for(pair.active, f"{pair.name} to serve")
         done = subprocess.run(self.lab.command("retire", *self.segment_words(pair)), capture_output=True,
                               text=True, timeout=PATIENCE_S)
-        demand(done.returncode and "--force" in done.stderr, f"live {pair.name} was not spared: {done}")
+        is_spared = "--force" in done.stderr if done.returncode else (
+            "Nothing is given up" in done.stdout and "No longer waiting" not in done.stdout)
+        demand(is_spared, f"live {pair.name} was not spared: {done}")
         return recovery_s
 
     def owner_with_standby(self, pair: GatewayPair) -> int:
@@ -100,21 +102,13 @@ class SiteTakeovers(SiteChaos):
 
     def retire_in_cut(self, pair: GatewayPair, dice: random.Random) -> None:
         """The successor must serve without one segment, and lose none of that segment's readings."""
-        twin = self.owner_with_standby(pair)
-
-        def is_succeeded() -> bool:
-            return gateway_flags(pair.ports[1 - twin], "broker_connected")
-
-        def retire() -> None:
-            words = self.segment_words(pair)
-            wait_for(lambda: self.lab.attempt("retire", *words) or is_succeeded(), "`grove retire`")
-            wait_for(is_succeeded, f"the twin of {pair.name}")
-
+        self.owner_with_standby(pair)
         with self.reserve("the campus file"), self.one_segment_cut(pair, dice):
             with self.noted("retire", pair.segments):
-                pair.restart(twin, signal.SIGKILL, retire)
-        wait_for(pair.active, f"the twin of {pair.name} to get every lease")
-        wait_for(lambda: gateway_flags(pair.ports[twin], "standby"), f"the old {pair.name} to stand by")
+                self.retire_dead(pair, dice, is_wiped=False)
+                wait_for(lambda: any(gateway_flags(port, "broker_connected") for port in pair.ports),
+                         f"{pair.name} to begin again in a cut")
+        pair.await_two_copies()
 
     def retire_the_living(self, pair: GatewayPair, dice: random.Random) -> None:
         """It runs on, and must acknowledge nothing that it cannot deliver once one of the two serves."""
