@@ -107,7 +107,8 @@ class GatewayChaos(Chaos):
             twin = self.active_twin(pair) ^ (dice.random() < 0.3)
 
             def await_survivor(_: random.Random) -> None:
-                wait_for(lambda: gateway_flags(pair.ports[1 - twin], "attached", "broker_connected", "copies"),
+                port = pair.ports[1 - twin]
+                wait_for(lambda: gateway_flags(port, "attached", "broker_connected", "copies"),
                          f"host {1 - twin} of {pair.name} to go on alone")
                 self.linger(dice)
 

@@ -14,6 +14,7 @@ from gateway_chaos import GatewayChaos, PairFault
 from gateway_pair import GatewayPair
 from lab_commands import wait_for
 from site_devices import SiteDevices
+from site_judge import RETIREMENTS
 from site_model import SEGMENTS, device_name
 from site_rows import SiteRows
 from trial import Trial
@@ -66,7 +67,7 @@ class SiteChaos(GatewayChaos):
             self.linger(dice)
             for each in (0, 1) if is_wiped else ():
                 self.empty_spool(pair, each)
-            wait_for(lambda: self.lab.attempt("retire", *self.segment_words(pair)), "`grove retire` to succeed")
+            wait_for(lambda: self.lab.attempt("retire", *self.segment_words(pair)), "`grove retire`")
 
         pair.restart(1 - twin, signal.SIGKILL, lambda: pair.restart(twin, signal.SIGKILL, retire))
 
@@ -177,7 +178,14 @@ class SiteChaos(GatewayChaos):
             self.lab.fault("save-disk", replica)  # An old disk is one of this history.
             self.lab.fault("start", replica)
         self.apply("apply after the restore")
-        # Only a spool knows that the lease of an emptied segment had ended.
-        if any(one.kind == "wipe" and one.ended >= event.began for one in self.devices.transcript.events):
-            for name in (one["name"] for one in self.edited["segments"] if not one["sensors"]):
-                self.lab.attempt("retire", "--segment", name)  # It fails unless the backup has a lease there.
+        for pair in self.devices.pairs:
+            since = self.devices.transcript.events_between(event.began, event.ended, pair.segments[0])
+            if since & RETIREMENTS:
+                self.retire_again(pair)
+
+    def retire_again(self, pair: GatewayPair) -> None:
+        """The restore has undone a retirement. If the backup had it already, the command is refused."""
+        self.lab.attempt("retire", *self.segment_words(pair))
+        for one in self.edited["segments"]:
+            if not one["sensors"] and one["name"][0] == pair.names[0][0]:
+                self.lab.attempt("retire", "--segment", one["name"])

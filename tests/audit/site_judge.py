@@ -1,8 +1,8 @@
 """Holds what the devices of the `site` run were told against each reading in the final results.
 
-Only the operator may cost an acknowledged reading, by retiring its gateway: if it was not saved by then, or if
-a restore goes back to before it was. What a spool still has must then be in undelivered.csv. All times are in
-rounds.
+Only the operator may cost an acknowledged reading, by retiring its gateway: if it was not saved by then, or
+if a restore goes back to before it was. What a spool still has must then be in undelivered.csv. All times are
+in rounds.
 """
 import csv
 import json
@@ -16,7 +16,8 @@ from site_model import BASE, HELD, HOLD_ROUNDS, SEGMENTS, device_name, digit, ha
 from sparkplug_node import BIRTH_ROUNDS
 
 NEVER = float("inf")
-NEW_LEASES = {"retire", "wipe", "rejoin"}  # The last lasts from a restore until gateways have followed it.
+RETIREMENTS = {"retire", "wipe"}
+NEW_LEASES = {*RETIREMENTS, "rejoin"}  # The last lasts from a restore until gateways have followed it.
 GIVING_UP = {"restore", *NEW_LEASES}
 BROKER_LOSSES = {"broker crash", "broker restart"}  # What is published meanwhile may never arrive.
 FREEZES = {"pause a gateway", "frozen gateway", "frozen machine"}
@@ -37,7 +38,7 @@ def without_harmless_restores(events: list[Event]) -> list[Event]:
     """A journal sends again what a backup lacks, unless it has been given up since the backup."""
     restores, rejoins = ([one for one in events if one.kind == kind] for kind in ("restore", "rejoin"))
     harmless = [event for restore, rejoin in zip(restores, rejoins) for event in (restore, rejoin)
-                if not any(one.kind in ("retire", "wipe") and restore.began <= one.ended
+                if not any(one.kind in RETIREMENTS and restore.began <= one.ended
                            and one.began <= rejoin.ended for one in events)]
     return [one for one in events if one not in harmless]
 

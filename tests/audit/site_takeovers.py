@@ -27,7 +27,8 @@ class SiteTakeovers(SiteChaos):
             "crash in a handover": self.crash_in_handover, "handover to the dead": self.hand_over_to_the_dead,
             "forced retirement": self.retire_the_living}
         if self.lab.links == "kernel":
-            faults |= {"handover in a cut": self.hand_over_in_cut, "retirement in a cut": self.retire_in_cut}
+            faults |= {"handover in a cut": self.hand_over_in_cut, "takeover in a cut": self.take_over_in_cut,
+                       "retirement in a cut": self.retire_in_cut}
         self.kinds |= {kind: self.pair_fault(kind, "gateways", fault) for kind, fault in faults.items()}
 
     def recover(self) -> float:
@@ -100,12 +101,22 @@ class SiteTakeovers(SiteChaos):
             self.order_away(pair, twin)
         self.await_exit(pair, twin)
 
+    def take_over_in_cut(self, pair: GatewayPair, dice: random.Random) -> None:
+        """The standby must serve without one segment, and lose none of that segment's readings."""
+        twin = self.owner_with_standby(pair)
+        with self.reserve(f"{pair.name}'s copies"):
+            pair.await_two_copies()
+            with self.one_segment_cut(pair, dice):
+                pair.restart(twin, signal.SIGKILL, lambda: wait_for(
+                    lambda: gateway_flags(pair.ports[1 - twin], "broker_connected"), f"{pair.name}'s twin"))
+            pair.await_two_copies()
+
     def retire_in_cut(self, pair: GatewayPair, dice: random.Random) -> None:
-        """The successor must serve without one segment, and lose none of that segment's readings."""
+        """So must the new machines that replace both hosts."""
         self.owner_with_standby(pair)
         with self.reserve("the campus file"), self.one_segment_cut(pair, dice):
-            with self.noted("retire", pair.segments):
-                self.retire_dead(pair, dice, is_wiped=False)
+            with self.noted("wipe", pair.segments):
+                self.retire_dead(pair, dice, is_wiped=True)
                 wait_for(lambda: any(gateway_flags(port, "broker_connected") for port in pair.ports),
                          f"{pair.name} to begin again in a cut")
         pair.await_two_copies()

@@ -203,7 +203,8 @@ def test_a_doctored_transcript_is_caught(audited_gateways: tuple[Path, Json], tm
 
 
 SITE_FAULTS = ("handover", "retirement", "move", "restore", "kill a gateway", "pause a gateway",
-               "lost PUBACKs", "broker crash", "kill the busiest relay", "kill the leader")
+               "lost PUBACKs", "broker crash", "kill the busiest relay", "kill the leader",
+               "empty spool", "old spool")
 
 
 @pytest.fixture(scope="module")
