@@ -6,7 +6,7 @@ from pathlib import Path
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, readable
 from harness import wait_until
-from site_steps import await_round, campus_of, end, put
+from site_steps import await_round, campus_of, end, pause, put
 
 
 def test_a_standby_that_is_restarted_just_after_a_handover_has_the_open_rounds(
@@ -48,3 +48,26 @@ def test_a_standby_that_is_restarted_within_a_handover_has_the_open_rounds(
     standby.start()
     standby.logged("serving")
     assert standby.write(f"x value=2 {late_ms}", f"y value=2 {late_ms}") == 204
+
+
+def test_a_stopped_standby_keeps_the_open_rounds_though_a_relay_is_silent(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
+    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
+    standby.logged("standing by")
+    late_ms = now_ms()
+    await_round(site, 5)
+    put(gateway, y=1)
+    assert gateway.write(f"x value=1 {now_ms() + 3000}") == 204
+    site.fault("pause", "r-a")
+    standby.process.terminate()
+    pause(0.1)
+    gateway.process.send_signal(signal.SIGUSR1)
+    gateway.logged("handing over")
+    site.fault("resume", "r-a")
+    assert standby.process.wait(30) == gateway.process.wait(30) == 0
+    standby.start()
+    standby.logged("serving")
+    assert standby.write(f"y value=2 {late_ms}") == 204
