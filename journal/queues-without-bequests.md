@@ -31,4 +31,9 @@ Such readings would have counted in the round of their arrival, and so at most o
 
 Two small rules keep a first start from refusing anything. A new session passes its mark at once, and the input waits up to a second for all seats before it connects.
 
+With RabbitMQ 4.2.5 that rule at first refused every untimed reading for the 30 s that the test waited. Its queue has no mark, never runs dry for a
+second at 100 messages a second, and was taken to be a day old. I first asked for ten seconds that are mostly pauses of 5 ms or more. That failed on a busy machine, where
+the gateway itself took half of the time. Now each of those seconds must have fewer messages for each pause than the broker has room for.
+A message of the gateway's own would be an exact mark, but needs the right to publish, and was not tried.
+
 Reading a merged gateway's queue went. A gateway now serves the sensors that it has while others are held, so its own queue has the gap's messages.

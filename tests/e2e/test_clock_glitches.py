@@ -58,6 +58,8 @@ def test_a_reading_from_a_wrong_clock_blocks_no_edit(
     last = present(site)
     wait_until(lambda: final_below(site) > last, "rounds after the edit to be final")
     assert count_of(site, "1.00") >= 2 if held else count_of(site, "1.00") == 2
+    if held:
+        gateway.hand_over()  # Until then, a held value waits for its round.
     assert count_of(site, "50.00") >= 1 if held else count_of(site, "50.00") == 1
 
 
@@ -76,7 +78,7 @@ def test_a_reading_from_a_gateway_that_restarts_alone_with_a_wrong_clock_blocks_
     pause(3)
     assert gateway.write("x value=40") == 400, "the API has told another time"
     set_replicas_clocks("+3600")
-    assert serving(gateway).write("x value=50") == 204
+    wait_until(lambda: gateway.write("x value=50") == 204, "the gateway to hear of the leap")
     set_replicas_clocks("+0")
     clock.write_text("+0")
     site.run("start", "r-bus1")

@@ -519,6 +519,24 @@ TEST(Subscriber, CountsWhatAFullQueueDroppedThoughNothingFollows) {
   EXPECT_THAT(rig.losses, ElementsAre(HasSubstr("dropped 2000")));
 }
 
+TEST(QueueProgress, AQueueOfUnknownAgeIsReadOnceItsBrokerKeepsPausingWithRoomToSpare) {
+  constexpr Micros start = 10 * QueueProgress::max_lag;
+  const auto is_read_after = [](Micros time, Micros pause, std::uint64_t burst = 2) {
+    QueueProgress progress;
+    std::uint64_t count = 0;
+    for (Micros now = start; now < start + time; now += pause + millisecond) {
+      progress.note_pause(pause);
+      count += burst;
+      progress.note_answer({now, count}, count, 10);
+    }
+    return progress.read_until() >= start;
+  };
+  EXPECT_TRUE(is_read_after(12 * second, 20 * millisecond));
+  EXPECT_FALSE(is_read_after(5 * second, 20 * millisecond));
+  EXPECT_FALSE(is_read_after(600 * second, 20 * millisecond, 10));
+  EXPECT_FALSE(is_read_after(600 * second, 2 * millisecond));
+}
+
 TEST(Subscriber, HonoursTheReceiptsOfFormat1Once) {
   Rig rig;
   rig.broker.publish("site/a", "5");

@@ -27,10 +27,14 @@ class QueueProgress {
   };
   // `count` is that at the answer. The broker is known to send up to `window` messages unasked.
   void note_answer(Ping ping, std::uint64_t count, std::uint64_t window);
+  // The broker had read all PUBACKs, and took this long to send its next message.
+  void note_pause(Micros length);
 
  private:
   Micros read_until_;
   std::optional<Ping> first_;  // Of the stretch that is being watched.
+  std::uint64_t pauses_ = 0;   // In that stretch.
+  int slack_stretches_ = 0;    // Those in a row with less than a window for each pause.
 };
 
 }  // namespace grove::mqtt

@@ -353,6 +353,7 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   link_.is_past_backlog = link_.is_past_backlog || subscriptions_.is_of_connection(publish_);
   if (publish_.packet_id != 0) {
     ++link_.count_at_qos_1;
+    progress_.note_pause(now - std::min(now, std::exchange(link_.idle_since, never)));
     const auto is_after_mark = [&](SubscriptionId id) {
       return link_.mark && !link_.mark->owes_renewal && id >= link_.mark->first_id &&
              subscriptions_.is_current(id);
@@ -543,6 +544,7 @@ void Subscriber::acknowledge(Micros now, Bytes& out) {
     }
   }
   ping(now, out);
+  link_.idle_since = link_.fences.empty() && !link_.awaits_room ? std::min(link_.idle_since, now) : never;
 }
 
 bool Subscriber::is_for_states(const std::string& filter) const {

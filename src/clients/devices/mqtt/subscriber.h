@@ -225,6 +225,7 @@ class Subscriber {
     std::uint64_t backlog_count = 0;
     std::uint64_t count_at_qos_1 = 0;  // Of deliveries. Only those can wait at the broker for our PUBACKs.
     std::uint64_t most_in_flight = 1;  // Of those, when the broker answered a ping. It has room for 1.
+    Micros idle_since = never;         // The broker has read all PUBACKs, and we wait for it.
     std::optional<Mark> mark;
   };
 
