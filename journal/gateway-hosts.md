@@ -53,3 +53,32 @@ and believes only a look that was taken after the line came. A flag that is push
 
 That connection has no timers. It ends with the journal's, so a host stops waiting just when the journal gives up on the primary. A request that has not begun by
 then is dropped, since its retry may already have been answered. No request is sent twice: the writer gets 503, as it would get a reset from a primary that dies.
+
+## Rotation
+
+`grove rotate` told by a segment's leases whether its former machine had handed over. Leases now outlast a change of hosts, so it refused for ever. Each host now
+reports the machine that its bundle names, and the rotation asks whether that machine is still a member. This also removed the guesses about later leases.
+
+## Figures
+
+On 32 cores that other work kept at a load of 40 to 100, with all hosts on one disk.
+
+| `bench/admin/portfolio.py`, 5,000 gateways, one run | one host each | with reserves |
+| --- | --- | --- |
+| init | 17 to 24 s, 1.5 GB | 25 s, 1.4 GB |
+| bundles | 227 MB | 293 MB, of the 300 allowed |
+| apply with a building more | 12.5 s, 7 bundles | 12.5 s, 7 bundles |
+
+| `bench/gateway/second_copy.py plain`, three runs in turn | million readings/s |
+| --- | --- |
+| one copy | 1.32, 1.54, 2.13 |
+| two copies, writes to the primary | 1.02, 1.13, 1.19 |
+| two copies, writes to the backup | 0.90, 0.99, 0.99 |
+
+The medians put the second copy at 27%, but the runs differ by more than that, so they do not show that it is under 30%.
+
+| `bench/gateway/intake_pauses.py`, twelve faults each | longest pause |
+| --- | --- |
+| killed, or back with an empty disk | 2.0 to 2.2 s |
+| back at once with an old disk | 0.2 to 0.5 s |
+| frozen or cut off | 5.0 to 5.5 s |

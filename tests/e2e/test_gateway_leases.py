@@ -215,9 +215,7 @@ def test_a_retired_gateway_keeps_what_it_cannot_deliver(cleanup: ExitStack, site
     gateway.start()
     file = Path(gateway.logged(r"2 acknowledged readings .* kept in (\S+)")[1])
     assert gateway.tally(2) == {"refused:retired": 2}
-    gateway.process.terminate()
-    gateway.process.wait(30)
-    gateway.start()
+    assert gateway.metric("undelivered_total") == 2
     assert gateway.ready().write("f1-t.0 value=1") == 204
     assert gateway.tally(3)["saved"] == 1
     gateway.hand_over()

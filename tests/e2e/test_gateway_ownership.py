@@ -2,7 +2,7 @@
 import json
 import signal
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -89,12 +89,8 @@ def test_a_gateway_that_is_retired_while_cut_off_gives_no_more_success(
     site.fault("kill", "f1")
     assert gateway.write("f1-t.0 value=1") == 204
     site.run("retire", "--segment", "bus1")
-    with suppress(OSError):
-        assert gateway.write("f1-t.0 value=2") != 204
+    assert gateway.write("f1-t.0 value=2") != 204
     site.fault("start", "f1")
-    gateway.logged("can no longer be delivered")
-    gateway.crash()
-    gateway.start()
     wait_until(lambda: gateway.write("f1-t.1 value=8") == 204, "a new lease")
     assert ",1.00," in next(site.dir.glob("gateways/*/undelivered.csv")).read_text()
 

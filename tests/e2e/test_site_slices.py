@@ -3,7 +3,7 @@ import shutil
 import ssl
 import urllib.error
 import urllib.request
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from typing import Optional
 
 from bundle_steps import files_of, unpack
@@ -158,5 +158,4 @@ def test_a_gateway_without_its_relay_hears_that_it_was_retired(cleanup: ExitStac
     machines.processes["r-south"].kill()
     site.run("retire", "--segment", "south", "--force")
     gateway.logged("has been retired")
-    with suppress(OSError):
-        assert gateway.write("south-x value=2") != 204
+    assert gateway.write("south-x value=2") != 204
