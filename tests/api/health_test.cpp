@@ -46,7 +46,7 @@ class Portfolio {
   // Their gateways sent last at the start.
   void lose_segments(SegmentId count) {
     for (SensorId id = 0; id < count; ++id)
-      state.states[id] = {.expected = true, .leased = true, .bound = true, .incarnation = id};
+      state.states[id] = {.expected = true, .leased = true, .bound = true, .incarnation = id + 1};
   }
   void log_after(Micros time, std::uint64_t term) { state.activity.note_term(term, state.now += time); }
   Health health() { return {state, logged_.store(), std::nullopt}; }
