@@ -8,10 +8,9 @@ namespace grove::gateway {
 // A host's network, and a machine that records what it is told.
 struct RecordingHost : Machine {
   RecordingHost(EventLoop& loop, const std::string& name, const std::string& segment,
-                NetworkSettings settings, const std::string& given_address = "",
+                const NetworkSettings& settings, const std::string& given_address = "",
                 const std::string& last_address = "")
-      : network(loop, name, std::move(settings), given_address, last_address),
-        entry{name, segment, network.address()} {
+      : network(loop, name, settings, given_address, last_address), entry{name, segment, network.address()} {
     network.drive(*this);
   }
 

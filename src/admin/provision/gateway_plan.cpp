@@ -73,7 +73,9 @@ GatewayPlan::GatewayPlan(const Campus& campus) {
                                   : R"("hosts" names no other machine)"});
     }
   }
-  std::ranges::stable_partition(weak_points_, &WeakPoint::has_one_copy);
+  std::ranges::sort(weak_points_, {}, [](const WeakPoint& point) {
+    return std::pair(!point.has_one_copy, std::string_view(point.gateway));
+  });
 }
 
 void GatewayPlan::add_nodes(const Campus& campus) {

@@ -63,7 +63,8 @@ bool bundle_has_key(const Deployment& deployment, const Move& move) {
 bool may_have_copy(ApiClient& api, SegmentId segment, const std::string& machine) {
   for (const nlohmann::json& journal : api.journals_on(segment)) {
     for (const nlohmann::json& host : journal.at("hosts")) {
-      if (host.at("member") && (host.at("machine") == machine || host.at("machine") == "")) return true;
+      const auto own = host.at("machine").get<std::string>();
+      if (host.at("member") && (own == machine || own.empty())) return true;
     }
   }
   return false;
