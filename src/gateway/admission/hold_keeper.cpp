@@ -99,9 +99,10 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
 
   const Campus& campus = *spool_.campus();
   // A value of another metric cannot count in this round, so it must not displace one that can.
-  if (seat != nullptr && timeline.waits_for(round) &&
-      rescaled(held.steps, campus.metric_of(sensor), campus.metric_of(seat->id())).refusal)
-    return {false, Verdict::duplicate};
+  const bool has_cell = seat != nullptr &&
+                        !rescaled(held.steps, campus.metric_of(sensor), campus.metric_of(seat->id())).refusal;
+  if (!has_cell && hold == 0) return {.is_plain = true};
+  if (!has_cell && seat != nullptr && timeline.waits_for(round)) return {false, Verdict::duplicate};
   const HeldSensor::Value value{{held.at, held.steps, held.end},
                                 campus.series[campus.sensors[sensor].series].metric};
   const HoldTimeline::Outcome outcome = spool_.hold(number, value);
@@ -170,6 +171,7 @@ void HoldKeeper::follow_seats(SensorNumber sensor, bool is_leaving, Instant now)
 
 void HoldKeeper::review(SensorNumber sensor, Round ended, bool is_leaving, Instant now) {
   Chore& chore = chores_[sensor];
+  untold_.erase({chore.untold_from, sensor});
   if (spool_.seats_of(sensor).empty() || timeline_of(sensor) == nullptr) {
     schedule(sensor, chore, no_round);
     chores_.erase(sensor);
@@ -197,7 +199,8 @@ void HoldKeeper::review(SensorNumber sensor, Round ended, bool is_leaving, Insta
   // What follows a report that waits is told along with it, unless previews may pass it meanwhile.
   retell(sensor, {chore.changed.first, next_report < ended ? no_round : next_report},
          std::min(withheld_from, next_report));
-  chore.changed.first = std::min(withheld_from, next_report);
+  chore.untold_from = chore.changed.first = std::min(withheld_from, next_report);
+  if (chore.untold_from != no_round) untold_.emplace(chore.untold_from, sensor);
   bound_repeats(sensor);
   schedule(sensor, chore, std::min(due, answer_reports(sensor, ended)));
 }

@@ -47,6 +47,8 @@ class HoldKeeper {
   // Does all that is due. Call it with the same time before anything is sealed. Returns when it is next due.
   Micros tend(Instant now);
   bool is_due() const { return !due_.empty() && due_.begin()->first == 0; }
+  // No seal may pass this, however the clocks jump.
+  Round told_below() const { return untold_.empty() ? no_round : untold_.begin()->first; }
   // For a sensor whose seats have changed. If it is leaving, even its early values are counted.
   void follow_seats(SensorNumber sensor, bool is_leaving, Instant now);
 
@@ -54,6 +56,7 @@ class HoldKeeper {
   // None of this is stored, since a new primary looks at every sensor.
   struct Chore {
     Round due = no_round;
+    Round untold_from = no_round;     // As of the last review.
     RoundRange changed{0, no_round};  // The repeats of other rounds are as they were told.
     Round reports_before = 0;         // The end of the last report that was counted.
     bool is_dense = false;            // That one followed another at once.
@@ -82,6 +85,7 @@ class HoldKeeper {
   VerdictReport& report_;
   std::unordered_map<SensorNumber, Chore> chores_;
   std::set<std::pair<Round, SensorNumber>> due_;
+  std::set<std::pair<Round, SensorNumber>> untold_;
   std::set<SensorNumber> behind_backlog_;
 };
 

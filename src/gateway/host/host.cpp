@@ -160,7 +160,7 @@ void Host::set_address(std::string segment, std::string address, std::string mac
 void Host::set_role(Role role, Micros now) {
   role_ = std::move(role);
   if (role_.can_write) could_write_at_ = now;
-  if (role_.is_following || role_.is_member || role_.members == 0) followed_at_ = now;
+  if (role_.is_following || role_.is_member) followed_at_ = now;
   std::erase_if(absent_since_,
                 [&](const auto& each) { return std::ranges::count(role_.absent, each.first) == 0; });
   for (const journal::HostName& host : role_.absent) absent_since_.try_emplace(host, now);
@@ -188,6 +188,7 @@ void Host::lead(Spool spool, Instant now) {
     take_over_sessions(admission_->spool, membership.record().name, settings.intake.sessions);
   const SensorChoice& choice = settings.choice;
   note_takeovers_at_start(*admission_, fmt::format("{} {}", choice.segments, choice.sensors), last_version);
+  told_version_ = 0;  // The journal's campus may be from before a restore.
   if (news_) hear(news_->first, news_->second);
   review(now);
 }

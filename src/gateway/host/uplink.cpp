@@ -249,7 +249,9 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, RoundFeed& feed, Instant now) 
           : clock.round_at(repeatable - (clock.period < preview_step ? repeatable % preview_step : 0));
   const RoundLimits limits{.ended = ended,
                            .quiet = has_kept_up ? clock.round_at(sealer.empty_before(now)) : 0,
-                           .sealable = has_kept_up ? clock.round_at(sealer.sealable_before(now)) : 0,
+                           .sealable = has_kept_up ? std::min(clock.round_at(sealer.sealable_before(now)),
+                                                              admission.holds.told_below())
+                                                   : 0,
                            // A sensor that moves in needs the rounds that are not overdue.
                            .complete = admission.seats.expects_seats() ? 0 : ended + 1,
                            .repeated = std::min(std::max(repeated, lease.receipts_end()), repeats_end)};

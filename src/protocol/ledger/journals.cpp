@@ -34,8 +34,7 @@ void list_host(Journals::Entry& entry, const HostReport& report) {
 void strike_off(Journals::Entry& entry, const journal::HostName& name, HistoryId history) {
   std::erase_if(entry.hosts, [&](const HostEntry& host) { return host.name == name; });
   std::vector<journal::HostName> members = entry.keeper.roster().names();
-  if (std::erase(members, name) > 0 && members.size() == 1 &&
-      entry.keeper.roster().revision.history == history)
+  if (std::erase(members, name) > 0 && members.size() == 1)
     entry.keeper.give_up_all_but(members.front(), history);
 }
 
