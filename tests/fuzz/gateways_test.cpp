@@ -106,9 +106,9 @@ std::array<Bytes, 2> stored_spool() {
   for (const SensorId id : {0, 1, 2}) terms.lease.seats.append(id, {{0, no_round}});
   gateway::SpooledLease& lease = spool.set_terms(terms);
   const auto change = [&](Round round) {
-    spool.set_wanted(0, sensor_range(0, round / 100));
+    spool.set_wanted(0, sensor_range(0, 1 + round / 1000));
     spool.add_run({&lease, 0}, round, std::array<std::uint64_t, 3>{1, no_reading, 9});
-    spool.advance(lease, {.passed_below = round, .sealed_below = 3, .answered = {5}});
+    spool.advance(lease, {.passed_below = round, .sealed_below = round - 90, .answered = {5}});
     spool.add({&lease, 1}, round - 2, 5), spool.add({&lease, 1}, round - 50, 5);
     spool.add(lease, {{round, round + 9}, 4, 2, Addition::Kind::repeat});
     spool.fill({&lease, 2}, round);
@@ -117,13 +117,16 @@ std::array<Bytes, 2> stored_spool() {
     spool.add_note({"input", false, {1}});
   };
   change(100);
+  // Pages of cells are left out, since the library of bitmaps relies on the checksum.
+  spool.advance(lease, {.passed_below = 1100, .sealed_below = 1100, .answered = {5}});
+  lease.forget_cells_below(no_round);
   spool.begin_write();
   Bytes snapshot;
   ByteWriter out(snapshot);
   spool.save(out);
   spool.end_write();
 
-  change(200);
+  change(1200);
   terms.lease.rows_end = 201;
   spool.set_terms(terms);
   terms.lease.token = 8;
