@@ -74,6 +74,7 @@ class Gateway {
   void start_inputs();
   void stop_inputs();
   void stop_taking();
+  void rethrow_unless_stopped(const std::exception_ptr& input_error);
   bool is_dismissed() const { return is_regular_file(deployment_.dismissal_mark(settings_.spool_folder)); }
   bool has_named_successor() const;
   void order_handover(bool awaits_successor);
@@ -108,6 +109,7 @@ class Gateway {
   std::set<SegmentId> linked_segments_;
   std::string link_problem_;
   std::string described_;
+  std::set<std::string> logged_reasons_;  // For turning senders away, since the last summary.
   VerdictCounts summarized_;
   RecentRefusals refusals_;
   Timer link_retry_{loop_, [this] { renew_links(); }};
@@ -151,10 +153,11 @@ std::string machine_of(const Deployment& deployment) {
   return exists(token) ? scope_of_site_token(read_first_line(token)).value_or(SiteScope()).host : "";
 }
 
-void rethrow_unless_stopped(const std::exception_ptr& input_error) try {
+void Gateway::rethrow_unless_stopped(const std::exception_ptr& input_error) try {
   std::rethrow_exception(input_error);
 } catch (const NotServing& reason) {
-  spdlog::info("an input's last readings were not acknowledged: {}", reason.what());
+  if (logged_reasons_.insert(reason.what()).second)
+    spdlog::info("an input's last readings were not acknowledged: {}", reason.what());
 }
 
 Gateway::Gateway(const GatewaySettings& settings)
@@ -168,7 +171,7 @@ Gateway::Gateway(const GatewaySettings& settings)
             folder_.record(), edition_.campus, service_.absence(), surroundings(), Intake::now()),
       context_{[this] { return edition().table; }, intake_,
                [this](const std::exception_ptr& error) {
-                 loop_.post([error] { rethrow_unless_stopped(error); });
+                 loop_.post([this, error] { rethrow_unless_stopped(error); });
                }},
       links_(loop_, deployment_, intake_, [this] { watcher_.request(); }) {
   for (const int signal : {SIGINT, SIGTERM}) {
@@ -429,6 +432,7 @@ void Gateway::report_troubles() {
 }
 
 void Gateway::log_summary() {
+  logged_reasons_.clear();
   intake_.with_admission([&](const Admission& admission) {
     const std::string summary = format_summary(admission, summarized_);
     summarized_ = admission.report.counts();

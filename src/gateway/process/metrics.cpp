@@ -60,9 +60,13 @@ std::string format_metrics(const std::string& name, Host& host, const InputHealt
   };
   const auto add_by_segment = [&](const std::string& metric, std::string_view help, const auto& value_of) {
     text.metric("grove_gateway_" + metric, help);
-    for (const SegmentId segment : host.segments())
-      text.sample(static_cast<double>(std::invoke(value_of, figures_of(host, segment, now.steady))),
-                  {{"segment", host.campus()->segments[segment].name}});
+    for (const SegmentId segment : host.segments()) {
+      const Segment& entry = host.campus()->segments[segment];
+      const SegmentFigures figures = figures_of(host, segment, now.steady);
+      // An emptied segment has no lease, which must raise no alert.
+      if (!entry.sensors.empty() || figures.readings > 0)
+        text.sample(static_cast<double>(std::invoke(value_of, figures)), {{"segment", entry.name}});
+    }
   };
 
   text.metric("grove_gateway_verdicts_total", "Readings that have their verdict.");
