@@ -46,8 +46,8 @@ def test_a_restart_hears_again_the_verdicts_that_a_crash_lost(cleanup: ExitStack
     assert gateway.write("f1-t.0 value=1", "f1-t.1 value=1") == 204
     assert gateway.tally(2) == {"saved": 2}
     gateway.crash()  # Verdicts alone are not worth a write.
-    with (site.dir / "gateways" / "bus1" / "spool").open("ab") as spool:
-        spool.write(b"\x09torn")
+    with max((site.dir / "gateways/bus1/journal").glob("*.records")).open("ab") as records:
+        records.write(b"\x09torn")
     gateway.start()
     assert gateway.tally(4) == {"saved": 4}
     assert counted(site, gateway) == (2, 2)

@@ -5,13 +5,13 @@ from pathlib import Path
 
 import pytest
 from conftest import Clusters
-from gateway_harness import Broker, Gateway, now_ms
+from gateway_harness import Broker, now_ms
 from harness import wait_until
-from mqtt_peers import NO_SUBSCRIPTION_IDS, PINGREQ, ScriptedBroker, sized
+from mqtt_peers import sized
 from payload_harness import Site
 from site_steps import end
 from test_mqtt_inputs import held_site, is_held
-from test_mqtt_sessions import await_count, count, start, two_segments, values
+from test_mqtt_sessions import count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
 
 TAG = "plant.edge.t"
@@ -101,21 +101,3 @@ def test_a_device_that_returns_with_its_last_reading_is_held_again(
     for topic, text in ("ahu", reading), ("ahu/availability", "offline"), ("ahu", reading):
         broker.publish(f"site/{topic}", text)
     assert is_held(site, broker, "ahu")
-
-
-@pytest.mark.xfail(reason="nothing else marks the end of such a broker's queue", strict=False)
-def test_an_old_queue_behind_the_answer_to_a_ping_counts_once(cleanup: ExitStack, clusters: Clusters) -> None:
-    site, broker = two_segments(clusters), ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
-    for value, name in enumerate(("first", "second"), 2):
-        gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--spool", site.dir.parent / name, name=name,
-                          segment="s1")
-        broker.open_session(present=name == "second", requests=1)
-        broker.expect(PINGREQ)
-        broker.publish(1, "grove/s1/a", "1")  # The second time, the broker has loaded an old state.
-        broker.publish(2, "grove/s1/moved", f"{value} {now_ms()}")
-        wait_until(lambda: value in values(site, "moved"), "a later reading")
-        await_count(site, "a", 1)
-        if name == "first":
-            gateway.crash()
-            site.run("retire", "--force", "--segment", "s1")
-    assert values(site, "a") == [1]

@@ -7,7 +7,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
 from harness import Cluster, wait_until
-from mqtt_peers import CONNACK, CONNECT, PINGREQ, PUBACK, ScriptedBroker
+from mqtt_peers import CONNACK, CONNECT, NO_SUBSCRIPTION_IDS, PINGREQ, PUBACK, ScriptedBroker
 from payload_harness import Site
 from site_steps import await_round, final_rows, pause
 from test_mqtt_inputs import TAG, held_site, is_held, stop
@@ -162,3 +162,20 @@ def test_a_birth_that_is_lost_at_a_bridge_swaps_no_sensors(
     await_problem(site.cluster, "awaits a Sparkplug birth of plant/edge")
     node.call("publishBare", "spBv1.0/plant/NDATA/edge", aliased(1, 7, now_ms()))
     assert site.gateway.tally(3) == {"saved": 2, "refused:malformed": 1}
+
+
+def test_an_old_queue_behind_the_answer_to_a_ping_counts_once(cleanup: ExitStack, clusters: Clusters) -> None:
+    site, broker = two_segments(clusters), ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
+    for value, name in enumerate(("first", "second"), 2):
+        gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--spool", site.dir.parent / name, name=name,
+                          segment="s1")
+        broker.open_session(present=name == "second", requests=1)
+        broker.expect(PINGREQ)
+        broker.publish(1, "grove/s1/a", "1")  # The second time, the broker has loaded an old state.
+        broker.publish(2, "grove/s1/moved", f"{value} {now_ms()}")
+        wait_until(lambda: value in values(site, "moved"), "a later reading")
+        await_count(site, "a", 1)
+        if name == "first":
+            gateway.crash()
+            site.run("retire", "--force", "--segment", "s1")
+    assert values(site, "a") == [1]
