@@ -103,7 +103,7 @@ void Admission::judge_held(Judging& judging, std::uint32_t place) {
       ways_.note_present(name, batch.session);
   }
   if (!refusal) {
-    note_accepted(judging, sensor, offer.unix_time, offer.value.steps, !(is_in_doubt && batch.can_be_resent));
+    note_accepted(judging, sensor, offer.unix_time, offer.value.steps, !is_in_doubt);
     if (is_in_doubt && batch.can_be_resent) reject(judging, offer, Verdict::duplicate, true);
     if (is_in_doubt && judging.sender == Sender::broker) judging.undecided.push_back(place);
     return;

@@ -341,6 +341,8 @@ bool Host::withdraw(Instant now) {
 
 bool Host::has_finished(Instant now) const {
   if (!is_leaving_) return false;
+  // A spare may have become a member since it was alone, and would wait for this copy.
+  if (leads_ && role_.members > 1 && !membership.is_retired()) return false;
   return leads_ ? is_closing_ && admission_->seats.has_delivered_all(now.steady) : !role_.is_member;
 }
 

@@ -96,8 +96,9 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
   if (journal == report.journal) {
     const journal::Roster& roster = entry.keeper.roster();
     // A person has given up its copies already, so the first member to return delivers what it can.
-    const bool waits = (report.is_doubtful && !report.is_primary) || roster.revision.history != history;
-    if (answer.is_retired && waits && roster.has(report.host.name) && roster.members.size() > 1)
+    const bool waits = (report.is_doubtful && !report.is_primary && roster.members.size() > 1) ||
+                       roster.revision.history != history;
+    if (answer.is_retired && waits && roster.has(report.host.name))
       entry.keeper.give_up_all_but(report.host.name, history);
     const bool had_two = roster.members.size() > 1;
     answer.roster = entry.keeper.take(report.roster, history);

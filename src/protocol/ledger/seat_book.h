@@ -143,7 +143,7 @@ class SeatBook {
   void take_from_senders(SensorId sensor, const Context& context);
   void end_lease(Key key, std::uint64_t token, LeaseState reason, const Context& context);
   void note_used(SensorId sensor, RoundRange rounds, const Lease& ended, const Context& context);
-  static void note_stand_ins(const Lease& lease, const Context& context);
+  void note_stand_ins(const Lease& lease, const Context& context) const;
 
   std::map<Key, Account> accounts_;
   std::set<JournalId> retired_;

@@ -251,9 +251,21 @@ void SeatBook::follow_seal(const Lease& lease, const View& view) {
   waits_.set(seating.order, seating.seats, lease.closed_below(view.frontiers), view.campus);
 }
 
-void SeatBook::note_stand_ins(const Lease& lease, const Context& context) {
+void SeatBook::note_stand_ins(const Lease& lease, const Context& context) const {
   const View& view = context.view;
-  lease.seating->seats.for_each([&](SensorId id, const Seat& seat) {
+  lease.seating->seats.for_each([&](SensorId id, Seat seat) {
+    // The log may hear of later seats through another segment, before it hears that this one has ended.
+    if (seat.is_open() && view.namesakes.has_any(id)) {
+      for (const Holding& other : holdings_of(id, view)) {
+        if (other.lease != nullptr && other.id != id && other.seat.rounds.first >= seat.rounds.first &&
+            other.order > lease.seating->order)
+          seat.taken.add_all(other.seat.cells());
+      }
+      view.namesakes.for_each(id, [&](SensorId other) {
+        if (const auto used = used_.find(other); used != used_.end() && other > id)
+          seat.taken.add_all(used->second);
+      });
+    }
     context.stand_ins.follow_seat(id, seat, service_of(view.campus.sensors[id], view.version_starts),
                                   view.frontiers.final_below(), view.namesakes);
   });
