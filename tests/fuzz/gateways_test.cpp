@@ -127,7 +127,7 @@ std::array<Bytes, 2> stored_spool() {
   spool.end_write();
 
   change(1200);
-  terms.lease.rows_end = 201;
+  terms.lease.rows_end = 1201;
   spool.set_terms(terms);
   terms.lease.token = 8;
   terms.is_closed = true;

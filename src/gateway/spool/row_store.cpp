@@ -96,7 +96,7 @@ void RowStore::drop_before(Round row) {
 void RowStore::take_from(Round row, const std::function<void(const Slice&)>& visit) {
   GROVE_ASSERT(changed_.empty());
   if (next_row(row) == no_round) return;
-  for_each({row, no_round}, visit);
+  for_each({row, no_round}, std::cref(visit));
   RowStore taken;
   for (auto entry = blocks_.lower_bound(start_of(row)); entry != blocks_.end(); entry = erase(entry)) {
     for (const Strip& strip : entry->second.strips()) reading_count_ -= std::popcount(strip.rows);

@@ -73,7 +73,8 @@ void Spool::save(ByteWriter& out) const {
 void Spool::load(ByteReader& in) {
   is_replaying_ = true;
   set_campus(read_campus(in));
-  decode_all(in, collector_, holds_, notes_);
+  if (decoded<bool>(in)) collector_ = decoded<Collector>(in);
+  decode_all(in, holds_, notes_);
   for (const auto& [sensor, held] : holds_) waiting_reports_ += held.timeline.waiting_reports();
   for (std::size_t accounts = in.count(); accounts > 0; --accounts) {
     for (std::size_t leases = in.count(); leases > 0; --leases) replay_terms(in).load(in);

@@ -48,9 +48,9 @@ void encode(ByteWriter& out, const Supplement& supplement) {
 void decode(ByteReader& in, Supplement& supplement) {
   decode_all(in, supplement.segment, supplement.token, supplement.first, supplement.end, supplement.seal,
              supplement.repeats, supplement.repeated_below, supplement.has_gap);
-  require_format(
-      supplement.first < no_round && supplement.end < no_round && supplement.repeated_below < no_round,
-      "a supplement is out of range");
+  require_format(std::max({supplement.first, supplement.end, supplement.seal.below,
+                           supplement.repeated_below}) < no_round,
+                 "a supplement is out of range");
   supplement.end += supplement.first;
   supplement.partials.assign(in.number<std::size_t>(std::min(in.remaining(), max_supplement_readings)), {});
   PartialDecoder decoder;

@@ -10,7 +10,6 @@ constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 // For each record of the largest window.
 constexpr std::size_t arrived_bytes_per_record = 216;
 constexpr Micros room_check_gap = 100 * millisecond;
-constexpr Micros repeat_check_gap = 250 * millisecond;
 constexpr Micros shortest_grace_check_gap = 10 * millisecond;
 
 }  // namespace

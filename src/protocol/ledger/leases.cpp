@@ -373,7 +373,9 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers) {
   for (std::size_t left = in.count(); left > 0; --left) {
     auto lease = decoded<Lease>(in);
     if (lease.seal.trails && lease.has_track()) trailing_seals_.insert(lease.seal.below);
-    require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),
+    require_format(lease.sensors.end_id() <= frontiers.size() &&
+                       lease.sensors.contains(lease.first_starter) &&
+                       (!lease.seating || lease.seating->seats.sensors() == lease.sensors),
                    "a checkpoint has a lease outside its campus");
     require_format(lease.binds() || lease.seating ||
                        (!lease.seal.trails && !(lease.binding && lease.state == LeaseState::lapsed)),

@@ -246,8 +246,7 @@ void SeatBook::load(ByteReader& in, const View& view) {
     for (const std::uint64_t token : account.leases) {
       const Lease* const lease = view.leases.find(token);
       require_format(lease != nullptr && lease->binds() && lease->seating &&
-                         key == Key{lease->segment, lease->seating->journal} &&
-                         lease->seating->seats.sensors() == lease->sensors && tokens.insert(token).second,
+                         key == Key{lease->segment, lease->seating->journal} && tokens.insert(token).second,
                      "a checkpoint lacks a gateway's lease");
       follow_seal(*lease, view);
     }
