@@ -20,6 +20,7 @@ from trial import Trial
 
 OUTAGE_GRACES = 5
 CALM_S = 3
+HEARING_S = 15  # For both hosts to hear of a restore.
 LATE_MEAN_S, LATE_P99_S = 1, 2  # Late readings wait for a later row.
 PairFault = Callable[[GatewayPair, random.Random], None]
 Loss = Callable[[GatewayPair, int, Fault, random.Random], None]  # Keeps a twin away for a wait.
@@ -105,11 +106,13 @@ class GatewayChaos(Chaos):
         """The promise covers one at a time. Nobody acts, and most stay away until the other has gone on."""
         def fault(pair: GatewayPair, dice: random.Random) -> None:
             twin = self.active_twin(pair) ^ (dice.random() < 0.3)
+            lost_at = time.monotonic()
+
+            def is_alone() -> bool:
+                return gateway_flags(pair.ports[1 - twin], "attached", "broker_connected", "copies")
 
             def await_survivor(_: random.Random) -> None:
-                port = pair.ports[1 - twin]
-                wait_for(lambda: gateway_flags(port, "attached", "broker_connected", "copies"),
-                         f"host {1 - twin} of {pair.name} to go on alone")
+                self.await_hosts(pair, is_alone, f"go on with host {1 - twin} alone", lost_at)
                 self.linger(dice)
 
             with self.reserve(f"{pair.name}'s copies"):
@@ -117,8 +120,19 @@ class GatewayChaos(Chaos):
                     raise Taken
                 self.lab.note(f"lose host {twin} of {pair.name}")
                 loss(pair, twin, await_survivor if dice.random() < 0.7 else self.linger, dice)
-                pair.await_two_copies()
+                self.await_hosts(pair, pair.has_two_copies, "have two copies", lost_at)
         return fault
+
+    def await_hosts(self, pair: GatewayPair, is_done: Callable[[], bool], what: str, lost_at: float) -> None:
+        """Only a loss that meets a restore or an override may need a person, and that excuses no reading."""
+        def look() -> bool:
+            restored_at, retire = self.lab.restored_at, ("retire", "--segment", pair.names[0])
+            if lost_at < restored_at + HEARING_S and time.monotonic() > max(lost_at, restored_at) + HEARING_S:
+                advice = subprocess.run(self.lab.command(*retire, "--dry-run"), capture_output=True)
+                if b"the copy that is left" in advice.stdout and self.lab.attempt(*retire):
+                    self.lab.note(f"keep the last copy of {pair.name}")
+            return is_done()
+        wait_for(lambda: is_done() or look(), f"{pair.name} to {what}")
 
     def dead(self, pair: GatewayPair, twin: int, wait: Fault, dice: random.Random) -> None:
         pair.restart(twin, signal.SIGKILL, lambda: wait(dice))

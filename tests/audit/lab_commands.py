@@ -71,6 +71,7 @@ class Lab:
         self.starters = itertools.cycle([GROVE, self.old_grove])
         self.replicas = [f"{campus.collector}-{number}" for number in (1, 2, 3)]
         self.began = time.monotonic()
+        self.restored_at = float("-inf")  # Or overridden.
 
     def command(self, *words: object, grove: Path = GROVE) -> list[str]:
         return [str(grove), *map(str, words), "--dir", str(self.directory)]
@@ -78,6 +79,8 @@ class Lab:
     def run(self, *words: object, grove: Path = GROVE) -> str:
         done = subprocess.run(self.command(*words, grove=grove), capture_output=True, text=True, timeout=180)
         demand(done.returncode == 0, f"grove {' '.join(map(str, words))} failed: {done.stderr}")
+        if words[0] in ("restore", "override"):
+            self.restored_at = time.monotonic()
         return done.stdout
 
     def attempt(self, *words: object) -> bool:

@@ -107,8 +107,9 @@ class SiteTakeovers(SiteChaos):
         with self.reserve(f"{pair.name}'s copies"):
             pair.await_two_copies()
             with self.one_segment_cut(pair, dice):
-                pair.restart(twin, signal.SIGKILL, lambda: wait_for(
-                    lambda: gateway_flags(pair.ports[1 - twin], "broker_connected"), f"{pair.name}'s twin"))
+                pair.restart(twin, signal.SIGKILL, lambda: self.await_hosts(
+                    pair, lambda: gateway_flags(pair.ports[1 - twin], "broker_connected"), "go on in a cut",
+                    time.monotonic()))
             pair.await_two_copies()
 
     def retire_in_cut(self, pair: GatewayPair, dice: random.Random) -> None:
