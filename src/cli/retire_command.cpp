@@ -33,7 +33,10 @@ void run_retire(const Options& options) {
     fmt::print(
         "The gateway of \"{}\" goes on from the copy that is left. What only the other had is given up.\n",
         printable(segment));
-  if (!(spared.empty() && kept.empty()) && answer.at("retired") == 0) return;
+  if (!(spared.empty() && kept.empty()) && answer.at("retired") == 0) {
+    if (options.dry_run) fmt::print("Nothing has changed, since this is a dry run.\n");
+    return;
+  }
   const std::string sensors = counted(answer.at("retired"), "sensor");
   if (options.dry_run) {
     fmt::print("Nothing has changed. Without --dry-run, rounds stop waiting for {}.\n", sensors);

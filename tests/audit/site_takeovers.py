@@ -3,7 +3,7 @@ import random
 import signal
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Iterator
 
 from campus_model import demand
@@ -113,13 +113,15 @@ class SiteTakeovers(SiteChaos):
             pair.await_two_copies()
 
     def retire_in_cut(self, pair: GatewayPair, dice: random.Random) -> None:
-        """So must the new machines that replace both hosts."""
+        """The new machines must serve without one segment, whose readings they may refuse."""
         self.owner_with_standby(pair)
-        with self.reserve("the campus file"), self.one_segment_cut(pair, dice):
-            with self.noted("wipe", pair.segments):
+        with self.reserve("the campus file"), ExitStack() as without_leases:
+            with self.one_segment_cut(pair, dice):
+                without_leases.enter_context(self.noted("wipe", pair.segments))
                 self.retire_dead(pair, dice, is_wiped=True)
                 wait_for(lambda: any(gateway_flags(port, "broker_connected") for port in pair.ports),
                          f"{pair.name} to begin again in a cut")
+            wait_for(pair.active, f"{pair.name} to get every lease")
         pair.await_two_copies()
 
     def retire_the_living(self, pair: GatewayPair, dice: random.Random) -> None:

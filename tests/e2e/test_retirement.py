@@ -86,6 +86,8 @@ def test_a_retirement_lets_the_copy_that_is_left_go_on(cleanup: ExitStack, clust
     twin.crash()
     site.fault("start", "r-a")
     twin.start()
+    dry_run = "retire", "--segment", "a", "--dry-run"
+    wait_until(lambda: "the copy that is left" in site.run(*dry_run).stdout, "a true forecast")
     assert "the copy that is left" in site.run("retire", "--segment", "a").stdout
     serving(twin)
     wait_until(lambda: readable(site) == 1, "the reading")

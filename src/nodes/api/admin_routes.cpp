@@ -306,6 +306,10 @@ void retire(const Backend& backend, const Request& request, Response& response) 
       done = commit_retiring(backend, request, sensors, check, view.campus(), withdrawal);
     });
     if (ends_gateway) std::this_thread::sleep_for(notice_time);
+  } else {
+    done = backend.on_loop([sensors, meant](Collector& collector, const ReplicaStatus&) {
+      return narrow_down(sensors, {meant}, collector);
+    });
   }
   nlohmann::json answer = preview_retiring(done.sensors, *view.timeline, states);
   answer["leases"] = meant;
