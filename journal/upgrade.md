@@ -7,8 +7,9 @@ This one [converts](converter.md) every stored file. Each row is one run from th
 | check | result |
 | --- | --- |
 | `upgrade_check.py` by hand, as below, with each conversion killed once | 2,880,782 readings counted once. Saving paused for 4.5 s. |
+| the same with systemd, and no kills | 3,507,806 readings counted once. Saving paused for 8.0 s. |
 | a gateway that is cut off through an edit or a restore, before or after the upgrade | each acknowledged reading counted once |
-| one that is retired meanwhile | 60 counted, and the other 40 are in `undelivered.csv` |
+| one that is retired meanwhile | 204 counted, and the other 40 are in `undelivered.csv` |
 | a log of 28 MB | 1.8 s and 182 MB of memory. Its 4,880,000 rows read the same, byte for byte. |
 | a log of 160 MB | 14 s and 188 MB of memory |
 | a spool of two segments with 2,000,000 readings, beside a standby | 1.6 s and 76 MB of memory. Each counted once, and the standby became the second copy. |

@@ -316,8 +316,12 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
     for host in RELAYS:
         hosts.stop(host)
     send_for(2)
-    {"edit before": edit, "restore before": restore, "restore of an earlier lease": restore,
-     "retirement": lambda: run("retire", "--segment", "bus2", "--force")}.get(trouble, lambda: None)()
+    if trouble == "edit before":
+        edit()
+    elif trouble in ("restore before", "restore of an earlier lease"):
+        restore()
+    elif trouble == "retirement":
+        run("retire", "--segment", "bus2", "--force")
     send_for(4)
 
     hosts.install_programs()
@@ -326,8 +330,10 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
     for host in REPLICAS:
         hosts.restart(host)
     send_for(20)
-    {"edit after": edit, "restore after": restore,
-     "restore of an earlier lease": edit}.get(trouble, lambda: None)()
+    if trouble in ("edit after", "restore of an earlier lease"):
+        edit()
+    elif trouble == "restore after":
+        restore()
     send_for(4)
     for host in [*RELAYS, GATEWAY_HOST]:
         hosts.restart(host)
