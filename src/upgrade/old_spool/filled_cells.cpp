@@ -13,8 +13,8 @@ bool FilledCells::fill(Round round, SensorId sensor) {
 
 void FilledCells::add_page(std::uint64_t number, ByteView stored) {
   if (stored.empty()) return;
-  roaring_bitmap_t* const cells =
-      roaring_bitmap_portable_deserialize_safe(as_text(stored).data(), stored.size());
+  const std::string_view bytes = as_text(stored);
+  roaring_bitmap_t* const cells = roaring_bitmap_portable_deserialize_safe(bytes.data(), bytes.size());
   require_format(cells != nullptr, "a page of filled cells is damaged");
   pages_[number] |= Roaring(cells);
 }
