@@ -18,7 +18,7 @@ Seat Leases::make_way(SensorId sensor, const Context& context) {
 const Lease& Leases::seat(const SeatedLease& terms, JournalId journal, SegmentId segment,
                           const Context& context) {
   Lease& lease = off_track_[terms.token] = {terms.token, ++last_incarnation_, segment, terms.seats.sensors()};
-  Round first_start = no_round;
+  Round first_start = ~Round{0};
   holder_.resize(context.campus.sensors.size());
   terms.seats.for_each([&](SensorId id, const Seat& seat) {
     lease.append(id, run_of(id, seat, context.campus), first_start);
