@@ -148,7 +148,10 @@ void Host::list_segments() {
     if (leads_ && (!account.leases.empty() || !has_taken_leave_of(segment) || before.contains(segment)))
       segments_.insert(segment);
   }
-  std::erase_if(segments_, [&](SegmentId id) { return campus_->segments[id].relays.empty(); });
+  std::erase_if(segments_, [&](SegmentId id) {
+    return id >= campus_->segments.size() || campus_->segments[id].is_foreign() ||
+           campus_->segments[id].relays.empty();
+  });
   if (!segments_.empty() && !segments_.contains(asking_segment_)) asking_segment_ = *segments_.begin();
   std::ranges::for_each(segments_, around.wake_uplink);
 }

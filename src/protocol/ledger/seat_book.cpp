@@ -193,8 +193,14 @@ bool SeatBook::holds_rounds(JournalId journal) const {
 std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, const View& view) const {
   std::set<Key> keys;
   sensors.for_each([&](SensorId id) {
-    for (const Holding& holding : holdings_of(id, view)) {
-      if (holding.id == id) keys.insert(holding.key);
+    // A successor's rows wait for the gateway that had the sensor before, so only that one can be meant.
+    const std::vector<Holding> holdings = holdings_of(id, view);
+    for (const Holding& holding : holdings) {
+      const auto goes_first = [&](const Holding& other) {
+        return other.id == id && other.key != holding.key && other.order < holding.order &&
+               holding.account.heard_in == view.roll_call.history();
+      };
+      if (holding.id == id && std::ranges::none_of(holdings, goes_first)) keys.insert(holding.key);
     }
     for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment)) {
       if (account.has_waiting_lease) keys.insert(key);
