@@ -79,7 +79,9 @@ def test_a_moved_sensor_that_must_wait_holds_up_no_other(
     assert new.tally(1) == {"saved": 1}
     broker.publish("grove/bus2/hall", 2)
     broker.publish("grove/bus2/f2-t.1", 4)
-    assert new.tally(3) == {"saved": 2, "refused:overloaded": 1}
+    # A new journal cannot tell whether the old gateway has counted an untimed reading.
+    refusal = "refused:duplicate" if lease == "its first" else "refused:overloaded"
+    assert new.tally(3) == {"saved": 2, refusal: 1}
     old.start()
     put(new, hall=8)
     wait_until(lambda: total(site) == 13, "each reading that was not refused")

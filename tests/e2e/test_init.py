@@ -92,6 +92,7 @@ def test_a_replica_stops_if_a_first_log_was_copied_over_its_own(from_0_2_0: Clus
     home = machines.root / "1"
     if ran_under_an_old_release:
         next(home.glob("data/disk-*")).unlink()
+        (home / "data/blocks").rename(home / "data/results")
     shutil.copytree(from_0_2_0.dir / "replicas/1", home, dirs_exist_ok=True)
     for _ in range(2):
         done = subprocess.run([machines.programs["1"], home / "settings.json"], capture_output=True,

@@ -162,7 +162,7 @@ def open_folder() -> Iterator[Path]:
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the other tests already run without root")
 def test_loopback_needs_no_root(open_folder: Path) -> None:
-    for program in ("grove", "grove-relay", "grove-collector"):
+    for program in ("grove", "grove-relay", "grove-collector", "grove-upgrade"):
         shutil.copy(GROVE.with_name(program), open_folder)
     (open_folder / "campus.json").write_text(json.dumps(small_campus()))
 
