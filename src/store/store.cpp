@@ -15,6 +15,14 @@ constexpr Micros tails_per_retention = 8;
 constexpr std::size_t max_full_tails = 2;
 constexpr std::size_t max_sealed_tails = 16;
 
+// A large tail only serves to give each series many chunks in a block, so few series need little memory.
+bool is_due(const Tail& tail, const Tuning& tuning) {
+  constexpr std::size_t min_bytes = 8 << 20;
+  constexpr std::size_t bytes_per_series = 256 << 10;
+  return tail.bytes() >=
+         std::min(tuning.tail_bytes, std::max(min_bytes, bytes_per_series * tail.series_end()));
+}
+
 }  // namespace
 
 void Batch::add(SeriesId series, Round round, const Cell& cell) {
@@ -71,8 +79,7 @@ bool Store::append(const Entry& entry, absl::FunctionRef<void(Batch&)> fill) noe
   last_ = entry;
   last_.unix_time = std::max<Micros>(entry.unix_time, 0);
   // Both depend only on the log, and the second brings replicas back in step if they ever cut differently.
-  if (tail_.bytes() >= tuning_.tail_bytes || last_.unix_time / tail_period() != sealed_unix_ / tail_period())
-    seal_tail();
+  if (is_due(tail_, tuning_) || last_.unix_time / tail_period() != sealed_unix_ / tail_period()) seal_tail();
   return true;
 }
 
