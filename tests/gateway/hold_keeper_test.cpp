@@ -145,6 +145,27 @@ TEST_F(HoldKeeperTest, AReportWhoseOwnCellIsFilledIsSavedInTheNextRound) {
   EXPECT_EQ(verdicts, 2);
 }
 
+TEST_F(HoldKeeperTest, NoRowOvertakesTheWithdrawalOfARepeatThatAReceiptHasShown) {
+  offer(0, 7);
+  run_until(2);
+  const auto tend = [&] { keeper->tend(now()), spool->place(lease()); };
+  now_s = 7;
+  offer(5, 8);
+  tend();
+  deliver_supplements();
+  heard.repeated_below = lease().receipts_end();
+  ASSERT_EQ(results().at(4), 7);
+  end(EndKind::past, 3);
+  tend();
+  offer(4, 9);
+  tend();
+  for (int ticks = 0; ticks < 8; ++ticks) tick();
+  deliver_rows();
+  EXPECT_EQ(results().at(4), 7);
+  deliver_supplements();
+  EXPECT_EQ(results().at(4), 9);
+}
+
 TEST_F(HoldKeeperTest, ABirthIsHeldThoughItsClockWentBack) {
   while (now_s < 4) offer(now_s, 1), run_until(now_s + 1);
   end(EndKind::restart, now_s);

@@ -25,5 +25,26 @@ TEST(BacklogOfRepeats, TheSealKeepsUpWithItAndPassesNoneThatIsStillToCome) {
   EXPECT_TRUE(queue.empty());
 }
 
+TEST(BacklogOfRepeats, AValueIsShownByTheTimeThatItIsCalledSaved) {
+  constexpr Round count = 1000;
+  for (const bool has_seal : {false, true}) {
+    SupplementQueue queue({});
+    for (Round round = 0; round < count; ++round) {
+      queue.add({{round, round + 1}, 1, 0, Addition::Kind::repeat});
+      queue.add({{round, round + 1}, 1, 0, Addition::Kind::receipt});
+    }
+    queue.add({{0, count}, 1, 1, Addition::Kind::repeat});
+    if (has_seal) queue.seal(0, count);
+    const std::vector<SourceSensor> sensors(2);
+    for (Round sent = 0; sent <= 2 * count; queue.take_saved()) {
+      const LateReadings message = queue.next_message(count, sensors, 0).value();
+      sent += message.of_gateway->numbers;
+      EXPECT_GE(message.of_gateway->repeated_below, sent / 2);
+      queue.on_state({message.seal, sent}, true, 0);
+    }
+    EXPECT_TRUE(queue.empty());
+  }
+}
+
 }  // namespace
 }  // namespace grove

@@ -72,7 +72,8 @@ void HoldKeeper::note_change(SensorNumber sensor, Round from) {
 }
 
 void HoldKeeper::note_taken_back(Spool::SeatRef seat, RoundRange rounds) {
-  const RoundRange shown = within(rounds, {0, seat.lease->progress().repeated_below});
+  const Round shown_below = std::max(seat.lease->progress().repeated_below, seat.lease->receipts_end());
+  const RoundRange shown = within(rounds, {0, shown_below});
   if (shown.empty()) return;
   Round& below = chores_[spool_.number_of(seat.id())].taken_back_below;
   below = std::max(below, shown.end);

@@ -17,6 +17,8 @@ void SupplementQueue::add(const Addition& addition) {
   while (!earliest_.empty() && earliest_.back().second >= addition.rounds.first) earliest_.pop_back();
   earliest_.emplace_back(end(), addition.rounds.first);
   additions_.push(addition);
+  // A value that is called saved must be in the next answer.
+  if (addition.kind == Addition::Kind::receipt && !addition.rounds.empty()) seal(0, addition.rounds.end);
 }
 
 void SupplementQueue::seal(Round round, Round repeated_below) {
