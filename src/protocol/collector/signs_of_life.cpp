@@ -8,16 +8,22 @@ namespace {
 // One that waits asks twice a second.
 constexpr Micros waiting_memory = 3 * second;
 
+// A primary waits if it needs another roster, and a member has not confirmed this one since a restore.
+bool waits(const HostReport& report) {
+  if (!report.is_primary) return report.is_doubtful;
+  const journal::RosterRequest& request = report.roster;
+  return !request.wanted.empty() && request.roster.revision.history < request.history;
+}
+
 }  // namespace
 
 void WaitingMembers::note(const HostReport& report, const Journals& journals, Micros unix_time) {
   const auto entry = journals.all().find(report.journal);
   const std::pair member(report.journal, report.host.name);
-  if (report.is_doubtful && !report.is_primary && entry != journals.all().end() &&
-      entry->second.keeper.roster().has(report.host.name)) {
-    heard_unix_[member] = unix_time;
+  if (waits(report) && entry != journals.all().end() && entry->second.keeper.roster().has(report.host.name)) {
+    heard_[member] = {unix_time, report.is_primary};
   } else {
-    heard_unix_.erase(member);
+    heard_.erase(member);
   }
 }
 
@@ -25,8 +31,8 @@ std::optional<KeepCopy> WaitingMembers::sole_one_of(JournalId journal, const jou
                                                     Micros unix_time) const {
   std::vector<journal::HostName> hosts = roster.names();
   const std::size_t silent = std::erase_if(hosts, [&](const journal::HostName& host) {
-    const auto heard = heard_unix_.find({journal, host});
-    return heard == heard_unix_.end() || std::abs(unix_time - heard->second) > waiting_memory;
+    const auto heard = heard_.find({journal, host});
+    return heard == heard_.end() || std::abs(unix_time - heard->second.unix_time) > waiting_memory;
   });
   return hosts.size() == 1 && silent > 0 ? std::optional(KeepCopy{journal, hosts.front()}) : std::nullopt;
 }
@@ -53,6 +59,7 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
     const std::vector<std::uint64_t>& tokens = ledger.seats().accounts().at(key).leases;
     SignOfLife sign = sign_of(key);
     for (const std::uint64_t token : tokens) sign.heard_at = std::max(sign.heard_at, board.heard_at(token));
+    if (sign.survivor && waiting.is_primary(*sign.survivor)) sign.heard_at.reset();
     for (const std::uint64_t token : tokens) {
       sign.incarnation = ledger.leases().find(token)->incarnation;
       sign.sensors = ledger.leases().find(token)->sensors;

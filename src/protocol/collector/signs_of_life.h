@@ -8,7 +8,7 @@ namespace grove {
 // What is known of the holder of a binding lease, before a person gives it up.
 struct SignOfLife {
   SegmentId segment = 0;
-  std::optional<Micros> heard_at;  // If that was lately.
+  std::optional<Micros> heard_at;  // If that was lately, and it does not wait for another member.
   std::uint64_t incarnation = 0;
   SensorSet sensors;
   bool has_lost_copy = false;  // Its journal goes on without it.
@@ -16,15 +16,23 @@ struct SignOfLife {
   std::optional<KeepCopy> survivor;
 };
 
-// Members of journals that have lately said that they neither lead nor follow.
+// Members of journals that have lately said that they cannot go on.
 class WaitingMembers {
  public:
   void note(const HostReport& report, const Journals& journals, Micros unix_time);
   std::optional<KeepCopy> sole_one_of(JournalId journal, const journal::Roster& roster,
                                       Micros unix_time) const;
+  bool is_primary(const KeepCopy& member) const {
+    return heard_.at({member.journal, member.host}).is_primary;
+  }
 
  private:
-  std::map<std::pair<JournalId, journal::HostName>, Micros> heard_unix_;
+  struct Heard {
+    Micros unix_time = 0;
+    bool is_primary = false;
+  };
+
+  std::map<std::pair<JournalId, journal::HostName>, Heard> heard_;
 };
 
 // One for each binding lease that a retirement of these sensors would end.
