@@ -61,6 +61,11 @@ std::optional<Checkpoint> CheckpointFiles::oldest(LogIndex first) const {
   return std::nullopt;
 }
 
+LogIndex CheckpointFiles::newest_index() const {
+  const std::vector<LogIndex> indexes = files_.list();
+  return indexes.empty() ? 0 : indexes.back();
+}
+
 void CheckpointFiles::keep_only(LogIndex first, LogIndex last) const {
   for (const LogIndex index : files_.list()) {
     if (index < first || index > last) remove(files_.path(index));

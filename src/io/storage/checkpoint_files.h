@@ -20,6 +20,7 @@ class CheckpointFiles {
   std::optional<Checkpoint> newest(LogIndex first, LogIndex last) const;
   std::optional<Checkpoint> oldest(LogIndex first) const;
   void keep_only(LogIndex first, LogIndex last) const;
+  LogIndex newest_index() const;  // 0 if there is none.
 
  private:
   NumberedFiles files_;

@@ -36,6 +36,7 @@ class DiskLog final : public LogStorage, public LogReader {
   void save_checkpoint(Checkpoint checkpoint) override;
   std::optional<Checkpoint> load_checkpoint(LogIndex index) override;
   void drop_before(LogIndex index) override;
+  LogIndex newest_checkpoint_index() const { return checkpoints_.newest_index(); }
   void reset(const Checkpoint& checkpoint) override;
   std::optional<LogIndex> damaged_index() const override;
   void mend(LogIndex first, const std::vector<StoredEntry>& entries) override;

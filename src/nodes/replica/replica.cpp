@@ -141,8 +141,9 @@ void Replica::checkpoint_at_seal(LogIndex applied) {
 void Replica::cut_log(Micros now) {
   // Until the replay has reached them, the blocks may be of another log.
   if (!results_.is_current()) return;
-  // That entry stays, and with it an earlier checkpoint, in case its own gets damaged.
-  consensus_.drop_before(log_margin_.advance(results_.flushed(), now, retention()));
+  const LogIndex droppable = log_margin_.advance(results_.flushed(), now, retention());
+  // The newest checkpoint's entry stays, and with it an earlier checkpoint, in case that one gets damaged.
+  consensus_.drop_before(std::min(droppable, log_.newest_checkpoint_index()));
 }
 
 void Replica::share_standing(const ReplicaStatus& status) {
