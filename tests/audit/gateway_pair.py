@@ -34,6 +34,7 @@ class GatewayPair:
         self.tap = Tap(self.broker, now)
         self.ports = [free_port(), free_port()]
         self.processes: dict[int, Process] = {}
+        self.log_starts: dict[int, int] = {}  # Where the running process began to write.
         self.listeners: dict[int, threading.Thread] = {}
         self.stopped: set[Process] = set()  # Those that are meant to end.
         self.start(0)
@@ -48,7 +49,9 @@ class GatewayPair:
         command = self.lab.command("gateway", *self.arguments, "--lateness", self.lateness_s,
                                    "--verdicts", "all", "--spool", self.spool(twin),
                                    "--influx", self.ports[twin], "--mqtt", self.tap.url)
-        self.processes[twin] = launch(self.cleanup, self.folder / f"{twin}.log", *command)
+        log = self.folder / f"{twin}.log"
+        self.log_starts[twin] = log.stat().st_size if log.exists() else 0
+        self.processes[twin] = launch(self.cleanup, log, *command)
         self.cleanup.callback(self.stopped.add, self.processes[twin])
         self.listeners[twin] = self.spawn(self.listen, self.processes[twin])
 
@@ -62,8 +65,14 @@ class GatewayPair:
         return [twin for twin, port in enumerate(self.ports)
                 if gateway_flags(port, "attached", "broker_connected")]
 
+    def is_second_copy(self, twin: int) -> bool:
+        """Only the log tells it from a spare that is about to replace a lost copy."""
+        said = (self.folder / f"{twin}.log").read_bytes()[self.log_starts[twin]:]
+        return said.rpartition(b"standing by")[2].startswith(b", as the second copy") and gateway_flags(
+            self.ports[twin], "standby")
+
     def has_two_copies(self) -> bool:
-        return any(gateway_flags(self.ports[1 - twin], "standby") for twin in self.active()) and all(
+        return any(self.is_second_copy(1 - twin) for twin in self.active()) and all(
             gateway_flags(port, "copies", value=2) for port in self.ports)
 
     def await_two_copies(self) -> None:
