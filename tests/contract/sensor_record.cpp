@@ -34,7 +34,8 @@ void SensorRecord::restore(Round final_below) {
 
 void SensorRecord::send(const Reading& reading) {
   bears_times_ = reading.bears_time;
-  ++sent_[{reading.time, reading.value}].unrefused;
+  const Attempts none{.least_place = least_place_from_.rbegin()->second};
+  ++sent_.try_emplace({reading.time, reading.value}, none).first->second.unrefused;
 }
 
 bool SensorRecord::acknowledge(const Reading& reading, Giver giver, Time now) {
@@ -44,8 +45,10 @@ bool SensorRecord::acknowledge(const Reading& reading, Giver giver, Time now) {
 }
 
 std::optional<std::size_t> SensorRecord::find_place(std::optional<Series> series, Round round) const {
-  for (std::size_t index = std::prev(least_place_from_.upper_bound(round))->second; index < places_.size();
-       ++index) {
+  std::size_t index = least_place(round);
+  for (auto each = sent_from(round), end = sent_from(round + 1); each != end; ++each)
+    index = std::min(index, each->second.least_place);
+  for (; index < places_.size(); ++index) {
     if (places_[index].series == series) return index;
   }
   return std::nullopt;
@@ -108,7 +111,8 @@ bool SensorRecord::is_doubted(Time time, Round round) const {
 }
 
 bool SensorRecord::count(Round round, Series series, Value value) {
-  least_place_from_[round] = find_place(series, round).value_or(0);
+  const std::size_t least = std::max(least_place(round), find_place(series, round).value_or(0));
+  least_place_from_[round] = least;
   return bears_times_ || counted_in_.emplace(value, round).first->second == round;
 }
 

@@ -75,6 +75,7 @@ class SensorRecord {
     unsigned unrefused = 0;
     Time acknowledged_at = end_of_time;
     std::set<Giver> givers;
+    std::size_t least_place = 0;  // A reading that is sent early may count where its sensor was then.
 
     bool is_owed() const { return !givers.empty(); }
   };
@@ -89,6 +90,9 @@ class SensorRecord {
 
   Time start_of(Round round) const { return static_cast<Time>(round) * period_; }
   auto sent_from(Round round) const { return sent_.lower_bound({start_of(round), 0}); }
+  std::size_t least_place(Round round) const {
+    return std::prev(least_place_from_.upper_bound(round))->second;
+  }
   std::optional<std::size_t> find_place(std::optional<Series> series, Round round) const;
   Cell untimed_cell(Round round) const;
   void add_repeats(Round round, Cell& cell) const;

@@ -210,8 +210,8 @@ void SeatModel::operate(const State& state, const Visit& visit) const {
   next.backup = next.book;
   next.has_backup = true;
   visit({"a backup is made"}, next);
-  // What it replaces may have been backed up too, and be restored next.
-  next.book = state.backup;
+  // No later restore returns to the history that this cuts off, whose final rounds new seats may fill.
+  next.book = next.backup = state.backup;
   if (++next.history == limits_.restores) next.backup = {};
   if (state.has_backup) visit({"the backup is restored"}, next);
 }

@@ -71,10 +71,10 @@ TEST_F(ContractTest, ASensorIsExpectedOnceAndWhereItCounts) {
   EXPECT_FALSE(allows({}, {}));
   EXPECT_FALSE(allows({}, {{0, 2}}));
   EXPECT_FALSE(allows({}, {{0, 0}, {0, 1}}));
-  contract.send({0, 0, 3});
-  EXPECT_FALSE(allows({1, 3, 9}, {{0, 1}}));
   contract.settle(0);
   EXPECT_FALSE(allows({}, {{0, 0}}));
+  contract.send({0, 0, 3});
+  EXPECT_FALSE(allows({1, 3, 9}, {{0, 1}}));
 }
 
 TEST_F(ContractTest, ARemovalTakesNoSuccessBack) {
@@ -107,12 +107,14 @@ TEST_F(ContractTest, FinalRoundsComeInOrderAndTakeNothingMore) {
   EXPECT_THROW(succeed({0, 0, 3}), Breach);
 }
 
-TEST_F(ContractTest, AMovedSensorDoesNotReturnByItself) {
+TEST_F(ContractTest, AMovedSensorReturnsOnlyForAReadingThatWasSentEarly) {
   contract.place(0, {1});
   succeed({0, 0, 3});
   succeed({0, 10, 3});
   show(contract, 0, 3, 1);
-  EXPECT_THROW(show(contract, 1, 3, 0), Breach);
+  succeed({0, 20, 3});
+  show(contract, 1, 3, 0);
+  EXPECT_THROW(show(contract, 2, 3, 0), Breach);
 }
 
 TEST_F(ContractTest, ASuccessOutlastsARestoreUntilItsGiverIsGivenUp) {

@@ -1,4 +1,62 @@
-grove_module(sim_gateway grove_sim grove_contract grove_gateway_mqtt grove_model_broker grove_results)
+grove_module(sim_gateway grove_sim grove_contract grove_gateway_mqtt grove_model_broker)
+target_sources(grove_sim_gateway PRIVATE ${PROJECT_SOURCE_DIR}/src/results/timeline.cpp)
 link_libraries(grove_sim_gateway)
 
 add_executable(grove-sim-gateway main.cpp)
+add_test(NAME sim_gateway COMMAND grove-sim-gateway 1 1000)
+
+set(surplus "a result is not made of|two readings of one cell")
+set(loss "an acknowledged reading is")
+
+# The spool and its journal.
+plant_bug(success_before_commit gateway/host/errand.cpp
+          "admission.spool.writes_ended() < *writes_needed_" "false"
+          ${loss})
+plant_bug(filled_cells_forgotten gateway/spool/spool_log.cpp
+          "lease.filled_.fill_all({first + from, first + to}, slice.strip.position);" ""
+          ${surplus})
+plant_bug(row_sent_before_commit gateway/admission/round_feed.cpp
+          "passed_below = durable.progress.passed_below" "passed_below = lease.progress().passed_below"
+          "this spool is older")
+plant_bug(supplement_doubled protocol/ledger/leases.cpp
+          "supplement.first != lease->supplements" "false"
+          ${surplus})
+
+# Seats.
+plant_bug(taker_is_offered_at_once protocol/ledger/seat_book.cpp
+          "if (holding.key.journal != key.journal) return false;" "if (holding.key.journal != key.journal && holding.id == sensor) return false;"
+          "${surplus}|a sensor is not expected")
+plant_bug(seat_ends_before_its_readings gateway/admission/seat_keeper.cpp
+          "first = std::max(first, holds_.taken_end(number));" "first = std::max(first, holds_.open_from(number));"
+          "${surplus}|${loss}")
+plant_bug(offer_is_not_awaited protocol/ledger/seat_changes.cpp
+          "waits_.set(offer.order, offer.seats, 0, context.view.campus);" ""
+          "a complete row|${loss}")
+plant_bug(old_seat_is_not_expected protocol/ledger/ledger.cpp
+          "seats_.follow_edit(seat_context(unix_time));" ""
+          "${surplus}|${loss}")
+plant_bug(late_reading_keeps_new_scale gateway/admission/admission_batches.cpp
+          "steps = value.steps;" ""
+          ${surplus})
+
+# Restores.
+plant_bug(delivered_lease_not_replayed gateway/admission/seat_keeper.cpp
+          "(history_ && terms.delivered_in != history_)" "false"
+          ${loss})
+plant_bug(delivered_rows_not_replayed gateway/admission/seat_keeper.cpp
+          "std::min(logged.row, progress.answered.row)" "progress.answered.row"
+          ${loss})
+
+# Brokers and held values.
+plant_bug(redelivery_counted clients/devices/mqtt/receipts.cpp
+          "may_be_resent_.insert(receipt.digest);" "replay_keys_.clear(), log_.clear(), confirmed_end_ = end_;"
+          "a reading without a time counts twice")
+plant_bug(will_ignored gateway/mqtt/wills.cpp
+          "end_holds_under(will.silenced_by(topic), batch);" ""
+          ${surplus})
+plant_bug(hold_ends_at_an_edit gateway/admission/seat_keeper.cpp
+          "if (campus.sensors[id].hold == 0 ||" "if (true ||"
+          "a held value is not repeated")
+plant_bug(read_by_any_birth clients/devices/sparkplug/host.cpp
+          "if (entry.second.epoch != node.second.epoch)" "if (entry.second.birth.empty())"
+          ${surplus})

@@ -7,6 +7,8 @@
 namespace grove::sim {
 namespace {
 
+constexpr Micros lull = 5 * second;
+constexpr Micros lull_period = 60 * second;
 constexpr contract::Value out_of_range = 10 * Scene::value_count;
 
 }  // namespace
@@ -33,7 +35,7 @@ Devices::Device Devices::random_device(const std::string& name) {
   // Deaths and bad values take effect in their order of arrival.
   if (has_times && !device.has_faults) {
     device.longest_delay = random_.pick<Micros>({0, 0, 0, 200 * millisecond, 4 * second});
-    device.lead = random_.one_in(8) ? random_.pick({1, 3, 8}) * second : 0;
+    device.lead = random_.one_in(8) ? random_.pick({second, 3 * second, longest_device_lead}) : 0;
   }
   scene_.world.log(name, fmt::format("{}, with a hold of {} ms, up to {} ms late and {} ms early",
                                      device.logger != nullptr ? "has a logger" : "publishes",
@@ -60,6 +62,8 @@ void Devices::run_round(Round round) {
       static_cast<Micros>(round) * period + random_.between(0, period / millisecond - 2) * millisecond;
   scene_.world.network.after(time - scene_.now(), [=, this] {
     if (is_stopped_) return;
+    // Only a lull shows a gateway that it has read all of this broker's queue.
+    if (is_calm_ && time % lull_period >= lull_period - lull) return run_round(round + 1);
     for (const auto& [name, sensor] : scene_.sensors) {
       if (name.starts_with(sparkplug_prefix) || owner_of(sensor.segment) == direct_owner) continue;
       if (!devices_.contains(name)) devices_.emplace(name, random_device(name));
@@ -70,11 +74,15 @@ void Devices::run_round(Round round) {
   });
 }
 
-void Devices::act(const std::string& name, const Device& device, Micros time) {
+void Devices::act(const std::string& name, Device& device, Micros time) {
+  if (time < device.dead_until) return;
   const bool is_removed = scene_.sensors.at(name).segment.empty();
   if (!random_.one_in(is_removed ? 20 : std::min<std::uint64_t>(device.reports_one_in, is_calm_ ? 2 : 20)))
     return;
-  if (device.has_faults && !is_calm_ && random_.one_in(4)) return send_end(name, device, time);
+  if (device.has_faults && !is_calm_ && random_.one_in(4)) {
+    device.dead_until = time + random_.pick({0, 0, 6}) * second;
+    return send_end(name, device, time);
+  }
   if (is_calm_ || device.longest_delay == 0) {
     send(name, device, time + device.lead);
   } else {

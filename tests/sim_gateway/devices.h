@@ -21,6 +21,7 @@ class Devices {
     std::uint64_t reports_one_in = 1;
     Micros longest_delay = 0;
     Micros lead = 0;  // Of its clock.
+    Micros dead_until = 0;
     bool has_faults = false;
     bool has_mapped_will = false;
   };
@@ -29,7 +30,7 @@ class Devices {
   // The one that the operator has pointed the sensor's device at.
   BrokerNode& broker_of(const std::string& name);
   void run_round(Round round);
-  void act(const std::string& name, const Device& device, Micros time);
+  void act(const std::string& name, Device& device, Micros time);
   void send(const std::string& name, const Device& device, Micros time);
   void send_end(const std::string& name, const Device& device, Micros time);
 

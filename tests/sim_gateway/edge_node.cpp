@@ -21,8 +21,8 @@ EdgeNode::EdgeNode(Scene& scene, BrokerNode& broker, std::vector<std::string> se
     : scene_(scene),
       broker_(broker),
       sensors_(std::move(sensors)),
-      is_at_qos_0_(random_.one_in(3)),
-      lifetime_(random_.pick({5, 30, 1000})) {
+      is_at_qos_0_(random_.one_in(2)),
+      lifetime_(random_.pick({3, 5, 30, 1000})) {
   broker.on_gateway_publish() = [this](std::string_view topic) {
     owes_birth_ |= topic == "spBv1.0/plant/NCMD/edge";
   };
@@ -65,8 +65,8 @@ void EdgeNode::publish(Type type, Micros time) {
   for (std::size_t index = 0; index < sensors_.size(); ++index) {
     const std::string& sensor = sensors_[index];
     const contract::Sensor number = number_of(sensor);
-    // A gateway ends a node's holds whenever it may have missed a message.
-    scene_.contract.doubt_holds(number);
+    // A gateway ends a node's holds whenever it may have missed a message, and asks for a birth.
+    if (type != Type::data) scene_.contract.doubt_holds(number);
     if (!is_alive_ || (type == Type::data && random_.one_in(3))) continue;
     const contract::Reading& reading = sent[sensor] = {number, time, scene_.new_value()};
     scene_.contract.send(reading);

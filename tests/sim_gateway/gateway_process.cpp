@@ -175,7 +175,8 @@ void GatewayProcess::review() {
     host_.hand_over();
   }
   // With its last host the gateway itself goes.
-  if (host_.is_leaving() && host_.leads() && host_.role().members == 1) scene_.doubt_all_holds();
+  if (host_.membership.has_elder() || (host_.is_leaving() && host_.leads() && host_.role().members == 1))
+    scene_.doubt_all_holds();
   if (steps.start_inputs && gateway_.broker)
     input_.emplace(*this, *gateway_.broker, gateway_.mqtt, scene_.random.bits());
   poll_inputs();

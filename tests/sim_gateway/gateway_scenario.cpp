@@ -106,6 +106,9 @@ void Site::log_state() {
                                  sensor.newest_success / scene_.clock.period));
   if (scene_.leader() == nullptr) return;
   const Ledger& ledger = scene_.leader()->collector().ledger();
+  for (const auto& [id, rounds] : ledger.stand_ins().rounds()) {
+    if (rounds->end() > scene_.round()) world_.log("the leader", fmt::format("still expects #{}", id));
+  }
   world_.log(
       "the leader",
       fmt::format("version {}, final below {}, spoken below {}, present {}, in round {}{}",
@@ -136,7 +139,7 @@ void Site::await_successes() {
 
 bool Site::has_followed_edits() {
   const ReplicaNode* const leader = scene_.leader();
-  if (leader == nullptr || leader->collector().ledger().roll_call().is_open()) return false;
+  if (scene_.is_restoring()) return false;
   const Timeline timeline = timeline_of(leader->collector().ledger());
   bool has = true;
   timeline.campus->sensors.for_each([&](SensorId id, const Sensor& sensor) {

@@ -8,6 +8,23 @@
 #include "sim_gateway/tally.h"
 
 namespace grove::sim {
+namespace {
+
+SensorSet sensors_of(SegmentId segment, const SeatBook::Account& account, const Ledger& ledger) {
+  SensorSet sensors;
+  ledger.campus()->sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    const auto has_it = [&](std::uint64_t token) {
+      return ledger.leases().find(token)->sensors.contains(id);
+    };
+    if ((account.has_waiting_lease && sensor.segment == segment) ||
+        (account.offer && account.offer->seats.find(id) != nullptr) ||
+        std::ranges::any_of(account.leases, has_it))
+      sensors.append(id);
+  });
+  return sensors;
+}
+
+}  // namespace
 
 Operator::Operator(Scene& scene, Reader& reader, std::deque<Gateway>& gateways, const SitePlan& plan,
                    const CampusFile& file)
@@ -32,9 +49,11 @@ void Operator::tend() {
 
 void Operator::supervise(GatewayMachine& machine) {
   const Gateway& gateway = machine.gateway;
-  if (world_.network.now() < machine.away_until || (gateway.is_dismissed && machine.has_left)) return;
+  const bool is_mending = gateway.mending != Gateway::Mending::nothing;
+  if (world_.network.now() < machine.away_until || (gateway.is_dismissed && machine.has_left && !is_mending))
+    return;
   if (!machine.runs()) machine.start();
-  if (gateway.mending == Gateway::Mending::lost_machine) return;
+  if (is_mending) return;
   GatewayProcess& process = *machine.process();
   if (gateway.is_dismissed) {
     process.hand_over();
@@ -73,6 +92,7 @@ void Operator::merge_or_split() {
   const bool merges = gateways_.back().is_dismissed ^= true;
   world_.log("the operator", merges ? "merges the gateways" : "splits the gateway");
   tally(merges ? Sight::merge : Sight::split);
+  for (GatewayMachine& machine : gateways_.front().machines) machine.disk.fetched_campus = world_.campus;
   std::vector<std::string>& segments = gateways_.front().settings.choice.segments;
   merges ? segments.push_back(gateways_.back().settings.choice.segments.front()) : segments.pop_back();
   scene_.doubt_all_holds();
@@ -80,7 +100,7 @@ void Operator::merge_or_split() {
 
 void Operator::start_rival(Micros duration) {
   // A restored log cannot know the gateways that are newer than its backup.
-  if (scene_.leader() == nullptr || scene_.leader()->collector().ledger().roll_call().is_open()) return;
+  if (scene_.is_restoring()) return;
   std::vector<SensorId> sensors =
       world_.campus->segments[random_.below(world_.campus->segments.size())].sensors;
   std::erase_if(sensors,
@@ -130,8 +150,10 @@ void Operator::restore() {
     // One that has left since the backup must run once more.
     for (GatewayMachine& machine : gateway.machines) machine.has_left = false;
   }
+  const bool journals_forget = gateways_.front().limits.kept_bytes == 0;
+  if (journals_forget) scene_.forgotten_before = scene_.now() + longest_device_lead + second;
   for (const contract::Giver giver : scene_.givers) {
-    if (!is_kept(giver) || gateways_.front().limits.kept_bytes == 0) scene_.contract.give_up(giver);
+    if (!is_kept(giver) || journals_forget) scene_.contract.give_up(giver);
   }
 }
 
@@ -148,7 +170,7 @@ void Operator::apply_again(ReplicaNode& leader) try {
 bool Operator::is_kept(contract::Giver journal) const {
   return std::ranges::any_of(gateways_, [&](const Gateway& gateway) {
     return std::ranges::any_of(gateway.machines, [&](const GatewayMachine& machine) {
-      return machine.disk.record.journal == journal;
+      return machine.disk.record.journal == journal && machine.disk.journal.synced_index() > 0;
     });
   });
 }
@@ -188,9 +210,14 @@ bool Operator::finish(const Retirement& retirement, ReplicaNode& leader) {
   scene_.doubt_all_holds();
   if (!is_done) return false;
   tally(Sight::retirement);
-  const bool has_lost_disks = random_.one_in(2);
+  // Two copies that find each other serve without the collector, so at most one turns up again.
+  const GatewayMachine* found = &random_.among(retirement.gateway->machines);
+  if (random_.one_in(3) || !leader.collector().ledger().seats().is_retired(found->disk.record.journal))
+    found = nullptr;
+  // A restore that undid this would need a person to judge what is left of the journal.
+  if (found != nullptr) backups_.clear();
   for (GatewayMachine& machine : retirement.gateway->machines) {
-    if (has_lost_disks) machine.replace();
+    if (&machine != found) machine.replace();
     machine.away_until = world_.network.now() + random_.between(0, 3 * second);
   }
   return true;
@@ -198,12 +225,19 @@ bool Operator::finish(const Retirement& retirement, ReplicaNode& leader) {
 
 bool Operator::try_to_retire(JournalId journal, ReplicaNode& leader) {
   const Ledger& ledger = leader.collector().ledger();
+  bool holds_rounds = false;
   SensorSet sensors;
-  ledger.campus()->sensors.for_each([&](SensorId id, const Sensor& sensor) {
-    const auto account = ledger.seats().accounts().find({sensor.segment, journal});
-    if (account != ledger.seats().accounts().end() && account->second.holds_rounds()) sensors.append(id);
-  });
-  if (sensors.empty()) return true;
+  for (const auto& [key, account] : ledger.seats().accounts()) {
+    if (key.journal != journal || !account.holds_rounds()) continue;
+    holds_rounds = true;
+    const SensorSet own = sensors_of(key.segment, account, ledger);
+    // The API refuses to retire a gateway that is in reach along with it.
+    const auto is_meant = [&](const SeatBook::Key& hit) {
+      return hit.journal == journal || !is_kept(hit.journal);
+    };
+    if (std::ranges::all_of(ledger.seats().accounts_for(own, ledger.seat_view()), is_meant)) sensors = own;
+  }
+  if (sensors.empty()) return !holds_rounds;
   world_.log("the operator", fmt::format("retires journal {}", journal % 1000));
   scene_.doubt_all_holds();
   expire(sensors, leader);

@@ -25,7 +25,7 @@ class Operator {
   void start_rival(Micros duration);
   void back_up();
   void restore();
-  // All of its machines seem lost. They return once it is retired, with their disks or without.
+  // All of its machines seem lost. They return once it is retired, all but one with empty disks.
   void retire(Gateway& gateway);
   // Sends all gateways and senders away.
   void close_down();

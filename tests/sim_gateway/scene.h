@@ -10,6 +10,7 @@ inline constexpr Micros true_clock_offset = 1'800'000'000 * second;
 // The greatest error of a replica's clock, and the lesser one of a gateway's.
 inline constexpr Micros replica_clock_error = second;
 inline constexpr Micros slow_clock_error = 2 * second;
+inline constexpr Micros longest_device_lead = 8 * second;
 // How far from the truth a gateway may date an arrival.
 inline constexpr Micros clock_margin = slow_clock_error + replica_clock_error;
 
@@ -38,15 +39,21 @@ struct Scene {
   ReplicaNode* leader() {
     const auto found = std::ranges::find_if(world.replicas, [&](const ReplicaNode& replica) {
       return replica.leads() && replica.applied_index() >= std::max<LogIndex>(committed_index, 1) &&
-             replica.collector().ledger().campus() &&
-             replica.collector().ledger().roll_call().history() == history_of(replica.disk.term());
+             replica.collector().ledger().campus();
     });
     return found == world.replicas.end() ? nullptr : &*found;
+  }
+  // Or else nobody can tell.
+  bool is_restoring() {
+    const ReplicaNode* const node = leader();
+    if (node == nullptr) return true;
+    const RollCall& roll_call = node->collector().ledger().roll_call();
+    return roll_call.is_open() || roll_call.history() != history_of(node->disk.term());
   }
   void acknowledge(SensorState& sensor, const contract::Reading& reading, contract::Giver giver) {
     sensor.newest_success = std::max(sensor.newest_success, reading.time);
     givers.insert(giver);
-    contract.acknowledge(reading, giver, now() + clock_margin);
+    if (reading.time >= forgotten_before) contract.acknowledge(reading, giver, now() + clock_margin);
   }
   void doubt_all_holds() {
     for (const auto& [name, sensor] : sensors) contract.doubt_holds(sensor.number);
@@ -59,6 +66,8 @@ struct Scene {
   contract::Contract contract{world.campus->round_period};
   RoundClock clock;
   LogIndex committed_index = 0;
+  // A journal that keeps nothing for a restore may still know the retry of an earlier reading.
+  Micros forgotten_before = -never;
   Micros restored_at = -never;
   std::map<std::string, SensorState, std::less<>> sensors;
   std::set<contract::Giver> givers;

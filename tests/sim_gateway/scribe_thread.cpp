@@ -39,6 +39,13 @@ void ScribeThread::on_bytes(ConnectionId connection, ByteView bytes, Micros now)
   machine_.cut_power();
 }
 
+void ScribeThread::note_shrinking(Micros now) {
+  if (!host_.membership.question()) return;
+  const HostReport& report = host_.membership.question()->report;
+  if (report.roster.wanted.size() == 1)
+    machine_.gateway.shrinking[{report.journal, report.roster.roster.revision}] = now + 20 * second;
+}
+
 Micros ScribeThread::poll(Micros now) try {
   if (now < busy_until_) return busy_until_;
   const gateway::Instant instant = machine_.process()->now();
@@ -46,10 +53,7 @@ Micros ScribeThread::poll(Micros now) try {
   scribe_.exchange(host_, instant);
   const Micros wake = scribe_.work(now);
   const bool has_more = scribe_.exchange(host_, instant);
-  if (const auto& question = host_.membership.question();
-      question && question->report.roster.wanted.size() == 1)
-    machine_.gateway.shrinking[{question->report.journal, question->report.roster.roster.revision}] =
-        now + 20 * second;
+  note_shrinking(now);
   if (host_.admission().spool.writes_ended() != writes_ended) on_written_();
   // A sync takes time, in which all else goes on.
   if (wake == now) busy_until_ = now + machine_.scene.random.between(1, machine_.scene.world.max_sync_time);

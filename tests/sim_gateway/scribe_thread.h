@@ -19,6 +19,7 @@ class ScribeThread final : public Machine {
   Micros poll(Micros now) override;
 
  private:
+  void note_shrinking(Micros now);
   bool shares_journal(const GatewayMachine* other) const {
     return other != nullptr && other->disk.record.journal == machine_.disk.record.journal;
   }

@@ -33,7 +33,10 @@ std::vector<SiteFaults::Fault> SiteFaults::faults_of_machines() {
             if (keep_away(machine, duration, "is told to stop")) machine.process()->stop();
           },
           [this](GatewayMachine& machine, Micros duration) {
-            if (keep_away(machine, duration, "is told to hand over")) machine.process()->hand_over();
+            // A primary hands over even to a member that has just gone, whose copy is then the only one.
+            if (machine.gateway.mending == Gateway::Mending::nothing &&
+                keep_away(machine, duration, "is told to hand over"))
+              machine.process()->hand_over();
           },
           [this](GatewayMachine& machine, Micros duration) {
             cut_uplink(machine, duration);
