@@ -61,6 +61,10 @@ class SeatKeeper {
   // Closes the lease once it can get no more readings.
   void tend(SpooledLease& lease, Instant now);
   void mark_delivered(SpooledLease& lease);
+  // A bootstrap has numbered the rounds anew, so the collector will take none of these leases.
+  bool has_other_rounds() const {
+    return news_ && spool_.collector() && spool_.collector()->clock.origin_unix != news_->clock.origin_unix;
+  }
   // For a retired journal. No answer can come for a segment that an edit has removed.
   void give_up_removed_segments(Instant now);
 

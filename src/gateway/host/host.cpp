@@ -50,6 +50,7 @@ Phase Host::phase(Instant now) {
   if (is_leaving_) return Phase::handing_over;
   if (!leads_) return role_.is_member && !role_.is_following ? Phase::confirming : Phase::standby;
   if (!admission_->seats.has_any_seat()) return Phase::standby;
+  if (admission_->seats.has_other_rounds()) return Phase::confirming;
   const bool may_write = role_.can_write || now.steady - could_write_at_ < longest_pause;
   return may_write && membership.allows_service(role_.members > 1, now.steady) ? Phase::serving
                                                                                : Phase::confirming;

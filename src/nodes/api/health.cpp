@@ -49,7 +49,8 @@ bool sees_saving(const ReplicaStatus& replica) {
 Outage last_outage(const Health& health) {
   const LastOutage& logged = health.activity.last_outage();
   if (health.roll_call.holds_rounds()) return {logged.from(), health.now};
-  if (sees_saving(health.replica)) return {logged.from(), logged.until()};
+  if (sees_saving(health.replica) && !logged.awaits(health.replica.term))
+    return {logged.from(), logged.until()};
   return {logged.start_of_next(), health.now};
 }
 

@@ -20,6 +20,8 @@ class LastOutage {
 
   // Of an outage that follows the last entry.
   Micros start_of_next() const { return written_ - until_ > shortest_term ? written_ : from_; }
+  // Whether the first entry of this term, which ends an outage, has yet to come.
+  bool awaits(std::uint64_t term) const { return written_ != 0 && term_ < term; }
   Micros from() const { return from_; }
   Micros until() const { return until_; }
 
