@@ -83,10 +83,6 @@ class Lab:
             self.restored_at = time.monotonic()
         return done.stdout
 
-    def may_await_gateways(self) -> bool:
-        """After a restore or an override, no open row is complete until they have reported."""
-        return time.monotonic() < self.restored_at + PATIENCE_S
-
     def attempt(self, *words: object) -> bool:
         """For a command that may fail while nodes are away, and can be repeated."""
         try:

@@ -38,7 +38,7 @@ class OpenRounds:
             demand(row["complete"] or row["status"] != "final", f"{replica}: {row} is final, not complete")
             sums = [row[name] for name in SUMS]
             if key in self.complete:
-                demand((row["complete"] or self.lab.may_await_gateways()) and sums == self.complete[key],
+                demand(row["complete"] and sums == self.complete[key],
                        f"complete-changed: {replica} gave {row} after {self.complete[key]}")
             elif row["complete"]:
                 self.complete[key] = sums

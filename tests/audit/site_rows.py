@@ -44,8 +44,6 @@ class SiteRows:
             now = (digits_of(row), extremes_of(row), row["complete"])
             before = self.rows.get(key)
             demand(row["complete"] or row["status"] != "final", f"{replica}: {row} is final, not complete")
-            if before and before[2] and self.lab.may_await_gateways():
-                now = (now[0], now[1], True)  # Its readings must stand all the same.
             if before and before != now:
                 demand(not before[2], f"complete-changed: {replica} gave {row} after {before}")
                 if any(old and old != new for old, new in zip(before[0], now[0])):

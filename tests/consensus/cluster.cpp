@@ -144,7 +144,9 @@ void Cluster::copy_from_peers(Replica& replica) {
            peer.disk.flushed >= replica.restored_at && !cuts_.contains({peer.id, replica.id}) &&
            !cuts_.contains({replica.id, peer.id});
   });
-  if (giver == replicas_.end() || (replica.copied_for += millisecond) < copy_time) return;
+  if (giver == replicas_.end()) return;
+  replica.copied_for += millisecond;
+  if (replica.copied_for < copy_time) return;
   replica.disk.flushed = giver->disk.flushed;
   replica.copied_for = replica.poll_at = 0;
 }

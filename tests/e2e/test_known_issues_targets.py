@@ -19,11 +19,6 @@ def known(reason: str) -> pytest.MarkDecorator:
     pytest.param("flow", 17, 1, marks=known("buildings get unequal rates")),
     pytest.param("flow", 30, 10, marks=known("a backlog holds other sources up for too long")),
     pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
-    pytest.param("gateway", 54070, 1, marks=known("a restore loses a moved sensor's acknowledged readings")),
-    pytest.param("gateway", 56010, 1, marks=known("a restore brings back a retired gateway in a handover")),
-    pytest.param("gateway", 10782, 1, marks=known("a restored replica asks for an empty directory")),
-    pytest.param("gateway", 40133, 1, marks=known("a value that is refused after a takeover ends its hold")),
-    pytest.param("gateway", 57003, 1, marks=known("a complete row is so no longer")),
     pytest.param("locality", 2622, 1, marks=known("a source waits 1.6 s with no fault")),
     pytest.param("lost-packets", 1, 13, marks=known("lost packets cause a needless repair"))])
 def test_simulated_targets(simulator: str, first_seed: int, count: int) -> None:

@@ -53,6 +53,7 @@ void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
     roll_call_ = RollCall(history);
     return;
   }
+  complete_at_restore_ = complete_below();
   roll_call_.begin(history, unix_time);
   may_lack_edits_ = true;
   seats_.begin_history(campus()->version);
@@ -173,11 +174,14 @@ std::vector<Round> Ledger::complete_below() const {
   });
   std::vector<Round> rounds = completeness.complete_below();
   const std::vector<Round>& of_seats = seats_.complete_below(*campus());
-  // After a restore, a gateway that has yet to be heard may have readings of any series.
+  // After a restore, a gateway that has yet to be heard may have readings for any row that was not complete.
   const bool awaits_gateways = roll_call_.holds_rounds() || !seats_.awaited().empty();
-  const Round editable = awaits_gateways ? final_below() : first_editable_round();
-  for (SeriesId series = 0; series < rounds.size(); ++series)
-    rounds[series] = std::min(std::max(std::min(rounds[series], of_seats[series]), final_below()), editable);
+  const Round editable = first_editable_round();
+  for (SeriesId series = 0; series < rounds.size(); ++series) {
+    const Round before = series < complete_at_restore_.size() ? complete_at_restore_[series] : 0;
+    const Round closed = std::min({rounds[series], of_seats[series], awaits_gateways ? before : no_round});
+    rounds[series] = std::min(std::max(closed, final_below()), editable);
+  }
   return rounds;
 }
 
@@ -378,7 +382,7 @@ void Ledger::save(ByteWriter& out) const {
   frontiers_.save(out);
   leases_.save(out);
   encode_all(out, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
-             journals_, editable_from_);
+             journals_, editable_from_, complete_at_restore_);
   stand_ins_.save(out);
   seats_.save(out);
 }
@@ -398,7 +402,7 @@ void Ledger::load(ByteReader& in) {
   frontiers_.load(in);
   leases_.load(in, frontiers_);
   decode_all(in, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
-             journals_, editable_from_);
+             journals_, editable_from_, complete_at_restore_);
   stand_ins_.load(in, frontiers_.size());
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&

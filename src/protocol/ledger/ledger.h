@@ -165,6 +165,7 @@ class Ledger {
   Present present_;
   Round readings_end_ = 0;
   Round editable_from_ = 0;
+  std::vector<Round> complete_at_restore_;  // By series.
   Strays strays_;
   RollCall roll_call_;
   StandIns stand_ins_;
