@@ -65,8 +65,7 @@ std::string metrics_of(const Health& health) {
 
 TEST(Absence, NoGatewayIsBlamedWhileNothingCanBeSaved) {
   const std::function<void(LoopState&)> causes[] = {
-      [](LoopState& state) { state.replica.leader = 0; },
-      [](LoopState& state) { state.replica.term = 2; },
+      [](LoopState& state) { state.replica.leader = 0; }, [](LoopState& state) { state.replica.term = 2; },
       [](LoopState& state) { state.replica.trouble = "catching up"; },
       [](LoopState& state) {
         state.replica.peers = {{.id = 2, .connected = true, .has_room = false}, {.id = 3}};
