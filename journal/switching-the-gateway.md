@@ -35,6 +35,7 @@ The cost: a held sensor that reports in most rounds, but late or with gaps, trav
 - A retired primary at first exited, and left the rest to systemd. Tests of 0.7.0 showed that one which is run by hand must serve again, so it begins a new journal.
 - `grove retire` at first refused when the standby had taken over. Scripts for 0.7.0 run it after every loss, so it now succeeds and gives up nothing.
 - The status at first called a copy lost while the journal listed an absent host. Those are struck off after a minute, so the ledger now remembers the loss.
+- While a restore waited for gateways, no open row was complete. The audit caught rows that lost that mark at an override, so the ledger keeps each series' mark from before.
 
 ## Wrong guesses
 
