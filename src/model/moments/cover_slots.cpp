@@ -108,6 +108,9 @@ void CoverSlots::load(ByteReader& in, bool has_waves) {
     slot = fresh_slot(decode_cover(in));
     decode(in, slot.next_round);
     decode(in, slot.silent);
+    for (const SensorRange range : slot.silent.ranges())
+      require_format(slot.cover->sensors.contains(range),
+                     "a checkpoint has a silent sensor outside its cover");
     for (SeriesModel& model : slot.models) decode(in, model);
     if (has_waves) slot.waves.load(in, *slot.cover);
   }
