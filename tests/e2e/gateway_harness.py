@@ -13,7 +13,7 @@ from collections import Counter
 from contextlib import ExitStack
 from decimal import Decimal
 from pathlib import Path
-from typing import IO, Iterable, Optional, Union
+from typing import IO, Container, Iterable, Optional, Union
 
 from harness import GROVE, Cluster, Json, wait_until
 from ports import free_port as free_port
@@ -163,10 +163,14 @@ class Gateway:
     def verdicts(self) -> list[Json]:
         return [json.loads(line) for line in self.verdict_file.read_text().split("\n")[:-1]]
 
-    def tally(self, total: int) -> dict[str, int]:
-        """How many there are of each verdict, once there are `total`."""
-        wait_until(lambda: len(self.verdicts()) >= total, f"{total} verdicts")
-        return Counter(line["verdict"] for line in self.verdicts())
+    def tally(self, total: int, inherited_rounds: Container[int] = ()) -> dict[str, int]:
+        """How many there are of each verdict, once there are `total`. A successor may or may not print
+        `saved` again for the rounds that it inherits, so those lines are left out."""
+        def own() -> list[str]:
+            return [line["verdict"] for line in self.verdicts()
+                    if line["verdict"] != "saved" or line["round"] not in inherited_rounds]
+        wait_until(lambda: len(own()) >= total, f"{total} verdicts")
+        return Counter(own())
 
 
 def now_ms() -> int:

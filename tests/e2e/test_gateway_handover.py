@@ -49,6 +49,7 @@ def test_births_reach_a_successor(
     born = [{"name": name, "alias": alias, "datatype": 9, "floatValue": alias} for name, alias in ALIASES]
     node.call("publishBare", "spBv1.0/plant/DBIRTH/edge/ahu", payload(*born), 1)
     wait_until(lambda: total(site) == 3, "the birth's values")
+    birth_rounds = {row["round"] for row in site.results() if row["count"]}
     twin.process.send_signal(signal.SIGSTOP)
     first.hand_over()
     campus["segments"][1]["sensors"] += campus["segments"][0]["sensors"]
@@ -57,7 +58,7 @@ def test_births_reach_a_successor(
     for alias, value in ((1, 10), (2, 20)):
         node.call("publishBare", AHU_DATA, aliased(alias, value, now_ms() + 1000), 1)
     twin.process.send_signal(signal.SIGCONT)
-    assert twin.tally(2) == {"saved": 2}
+    assert twin.tally(2, birth_rounds) == {"saved": 2}
 
 
 @pytest.mark.parametrize("lease", ["its first", "an heir"])

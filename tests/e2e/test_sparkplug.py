@@ -232,6 +232,7 @@ def test_a_successor_reads_a_backlog_by_the_birth_that_it_inherits_only_at_qos_1
     birth = payload({"name": "t", "alias": 1, "datatype": 9, "floatValue": 1})
     node.call("publishBare", "spBv1.0/plant/NBIRTH/edge", birth, qos)
     site.expect({"plant.edge.t": "1"})
+    birth_rounds = site.rounds("plant.edge.t")
     heir = Gateway(cleanup, site.cluster, *options, "--spool", tmp_path / "heir", name="heir")
     heir.logged("standing by")
     heir.process.send_signal(signal.SIGSTOP)
@@ -239,7 +240,7 @@ def test_a_successor_reads_a_backlog_by_the_birth_that_it_inherits_only_at_qos_1
     for step in range(1, 6):
         node.call("publishBare", "spBv1.0/plant/NDATA/edge", aliased(1, 10, now_ms() + 1000 * step), qos)
     heir.process.send_signal(signal.SIGCONT)
-    assert heir.tally(5) == {"saved" if qos else "refused:malformed": 5}
+    assert heir.tally(5, birth_rounds) == {"saved" if qos else "refused:malformed": 5}
     wait_until(lambda: sum(float(row["sum"]) for row in site.rows()) == (51 if qos else 1), "the results")
 
 
