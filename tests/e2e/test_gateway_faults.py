@@ -93,8 +93,17 @@ def test_a_backlog_older_than_the_lateness_is_not_late(
 def test_nothing_is_acknowledged_that_the_disk_refused(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
+    def journal() -> list[bytes]:
+        assert gateway.ready().write() == 204  # Returns once the writes that have begun are done.
+        return [file.read_bytes() for file in site.dir.glob("gateways/bus1/journal/*.records")]
+
+    def is_quiet() -> bool:
+        before = journal()
+        time.sleep(0.5)
+        return journal() == before
+
     def fill_disk() -> None:
-        assert gateway.ready().write() == 204  # Returns once the gateway's own writes are done.
+        wait_until(is_quiet, "the writes that follow a start")
         resource.prlimit(gateway.process.pid, resource.RLIMIT_FSIZE, (0, 0))
 
     site = site_with_long_rounds(clusters)
