@@ -53,7 +53,7 @@ void add_up(CLI::App& grove) {
                  "All hosts: a file with one on each line, or a list with commas");
   up->add_option("--host-index", options.host_index, "This host's place among them, from 0");
   up->add_option("--first-port", options.first_port,
-                 "With --hosts, ports run up from here; 10000 unless given")
+                 "Ports run up from here. By default they are free ones, or from 10000 with --hosts")
       ->check(CLI::Range(1024, 65000));
   up->add_option("--data-root", options.data_root, "Where the nodes' data goes, if not in DIR/data");
   up->add_option("--timeout", arguments->timeout_s,

@@ -10,18 +10,22 @@ import pytest
 
 from browser_harness import Browser, open_browser
 from gateway_harness import Broker
-from harness import GROVE, Cluster, Json, kernel_links_available, small_campus
+from harness import GROVE, Cluster, Json, first_ports, kernel_links_available, small_campus
+from ports import LAB_BLOCKS, reserve
 
 
 class Clusters:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.made: list[Cluster] = []
+        self.reservations = ExitStack()
 
     def prepare(self, campus: Optional[Json] = None) -> Cluster:
         """Writes the campus file, by default small_campus(), and starts nothing."""
         cluster = Cluster(self.folder / f"run{len(self.made)}", self.folder / f"campus{len(self.made)}.json")
         cluster.campus_file.write_text(json.dumps(campus or small_campus()))
+        first_ports[cluster.dir], reservation = reserve(LAB_BLOCKS, reuse_address=True)
+        self.reservations.enter_context(reservation)
         self.made.append(cluster)
         return cluster
 
@@ -37,6 +41,7 @@ class Clusters:
         for cluster in self.made:
             cluster.run("down", check=False)
             shutil.rmtree(cluster.dir / "data", ignore_errors=True)
+        self.reservations.close()
 
 
 @pytest.fixture

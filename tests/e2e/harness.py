@@ -12,6 +12,9 @@ GROVE = Path(os.environ.get("GROVE", ROOT / "build" / "grove"))
 SERVERS = ROOT / "build" / "servers"  # Where scripts/test unpacks them.
 os.environ["PATH"] = f"{SERVERS}/prometheus/usr/bin:{os.environ['PATH']}"
 
+# By directory. A lab that chose its own ports could lose them to another while it is down.
+first_ports: dict[Path, int] = {}
+
 Json = Any
 Reading = tuple[int, str, object]  # Round, sensor, value.
 
@@ -93,6 +96,8 @@ class Cluster:
     def run(self, *arguments: object, stdin: Optional[str] = None, check: bool = True,
             timeout_s: float = 60) -> "subprocess.CompletedProcess[str]":
         """Runs `grove ARGUMENTS --dir DIR`."""
+        if arguments[0] == "up" and self.dir in first_ports:
+            arguments += "--first-port", first_ports[self.dir]
         return grove(*arguments, "--dir", self.dir, stdin=stdin, check=check, timeout_s=timeout_s,
                      prefix=self.prefix)
 

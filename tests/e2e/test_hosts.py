@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from conftest import Clusters
-from harness import Cluster, kernel_links_available, small_campus, wait_until
+from harness import Cluster, first_ports, kernel_links_available, small_campus, wait_until
 
 ADDRESSES = [f"10.9.0.{number}" for number in (1, 2, 3, 4)]
 
@@ -33,6 +33,7 @@ def hosts(clusters: Clusters, request: pytest.FixtureRequest) -> list[Cluster]:
     for index, (host, name) in enumerate(zip(made, names)):
         ip(f"link add name port{index} up master switch type veth peer eth0 netns {name}", inside=switch)
         ip("link set lo up", "link set eth0 up", f"address add {ADDRESSES[index]}/24 dev eth0", inside=name)
+        del first_ports[host.dir]  # Hosts must agree on them.
         host.prefix = ["nsenter", f"--net=/run/netns/{name}"]
         subprocess.run([*host.prefix, "sysctl", "--quiet", "net.ipv4.ip_forward=1"], check=True)
         if index > 0:

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Iterator
 from urllib.parse import urlparse
@@ -14,7 +15,8 @@ from urllib.parse import urlparse
 import pytest
 
 from conftest import Clusters
-from harness import GROVE, Cluster, grove, is_running, small_campus, wait_until
+from gateway_harness import HTTP, Gateway
+from harness import GROVE, Cluster, first_ports, grove, is_running, small_campus, wait_until
 
 
 def running(cluster: Cluster) -> list[str]:
@@ -77,12 +79,23 @@ def test_a_copy_of_a_directory_runs_beside_it(clusters: Clusters, cluster: Clust
     cluster.send_and_check(range(3, 6))
 
 
-def test_a_resume_moves_off_a_port_that_was_taken(cluster: Cluster) -> None:
+def test_a_resume_moves_off_a_port_that_was_taken(cleanup: ExitStack, clusters: Clusters) -> None:
+    cluster = clusters.prepare()
+    del first_ports[cluster.dir]
+    cluster.up()
+    gateway = Gateway(cleanup, cluster, *HTTP).ready()
     old_url = cluster.api_urls()[0]
     cluster.down()
     with socket.create_server(("127.0.0.1", urlparse(old_url).port)):
         cluster.up()
         assert old_url not in cluster.api_urls()
+    assert gateway.write("f1-t.0 value=1") == 204
+    assert gateway.tally(1) == {"saved": 1}
+
+
+def test_the_apis_follow_a_given_first_port(cluster: Cluster) -> None:
+    assert [urlparse(url).port for url in cluster.api_urls()] == [
+        first_ports[cluster.dir] + replica for replica in (1, 2, 3)]
 
 
 def test_a_reused_pid_is_never_signalled(cluster: Cluster) -> None:

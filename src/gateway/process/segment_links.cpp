@@ -20,6 +20,7 @@ constexpr Micros address_patience = 5 * second;
 SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Campus& campus, Host& host)
     : links(links),
       intake(links.intake_),
+      id(id),
       name(campus.segments[id].name),
       relays(campus.segments[id].relays),
       mbps(campus.segments[id].mbps),
@@ -44,6 +45,12 @@ void SegmentLinks::Link::set_network(NetworkSettings network, const Campus& camp
   transport.reconfigure(networks[turn % networks.size()]);
 }
 
+void SegmentLinks::Link::read_network_again() try {
+  set_network(source_network_in(*links.campus_, id, links.deployment_), *links.campus_);
+} catch (const UserError& error) {
+  spdlog::warn("{}: {}", name, error.what());
+}
+
 // A relay is at its old address until its bundle is installed. A gateway that is leaving the segment never
 // gets settings with the new one.
 Micros SegmentLinks::Link::try_other_addresses(Micros now) {
@@ -64,6 +71,7 @@ Micros SegmentLinks::Link::look_for_edit(Micros now) {
   unserved_since = std::min(unserved_since, now);
   if (now >= next_look) {
     links.request_campus_();
+    if (links.deployment_.is_lab()) read_network_again();  // It may have resumed on other ports.
     next_look = never;
   }
   if (next_look == never)
@@ -72,13 +80,12 @@ Micros SegmentLinks::Link::look_for_edit(Micros now) {
 }
 
 void SegmentLinks::follow_host() {
-  std::shared_ptr<const Campus> kept;
   std::set<SegmentId> needed;
   Host& host = *intake_.with_host([&](Host& own) {
-    std::tie(kept, needed) = std::tie(own.campus(), own.segments());
+    std::tie(campus_, needed) = std::tie(own.campus(), own.segments());
     return &own;
   });
-  const Campus& campus = *kept;
+  const Campus& campus = *campus_;
   std::erase_if(links_, [&](const auto& entry) {
     const auto& [id, link] = entry;
     return !needed.contains(id) || campus.segments[id].relays != link.relays ||

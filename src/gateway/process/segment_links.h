@@ -40,10 +40,12 @@ class SegmentLinks {
     Micros poll(Micros now) override;
     Micros look_for_edit(Micros now);
     void set_network(NetworkSettings network, const Campus& campus);
+    void read_network_again();
     Micros try_other_addresses(Micros now);
 
     SegmentLinks& links;
     Intake& intake;
+    SegmentId id;
     std::string name;
     std::vector<NodeId> relays;
     double mbps;
@@ -60,6 +62,7 @@ class SegmentLinks {
   const Deployment& deployment_;
   Intake& intake_;
   std::function<void()> request_campus_;
+  std::shared_ptr<const Campus> campus_;  // That the links follow.
   std::map<SegmentId, Link> links_;
 };
 

@@ -25,7 +25,7 @@ struct UpOptions {
   std::optional<Links> links;
   std::vector<std::string> hosts;  // See read_hosts. Empty for one machine.
   std::optional<unsigned> host_index;
-  std::optional<std::uint16_t> first_port;  // With hosts: nodes listen on the ports from here on.
+  std::optional<std::uint16_t> first_port;  // Nodes listen on the ports from here on.
   std::optional<std::filesystem::path> data_root;
   Micros ready_timeout = 120 * second;  // 0 returns as soon as the processes are started.
   bool starts_relays_singly = false;    // As the package does. Together they share memory.

@@ -40,13 +40,12 @@ LabChoices choose(const UpOptions& options, LabChoices choices) {
     if (choices.hosts.empty()) choices.first_port = default_first_port;
     choices.hosts = options.hosts;
   }
+  choices.first_port = options.first_port.value_or(choices.first_port);
   if (choices.hosts.empty()) {
-    if (options.host_index || options.first_port)
-      throw UserError("--host-index and --first-port need --hosts");
+    if (options.host_index) throw UserError("--host-index needs --hosts");
     return choices;
   }
   choices.host_index = options.host_index.value_or(choices.host_index);
-  choices.first_port = options.first_port.value_or(choices.first_port);
   if (choices.host_index >= choices.hosts.size()) {
     throw UserError(fmt::format("--host-index must be from 0 to {}", choices.hosts.size() - 1));
   }
@@ -240,7 +239,7 @@ Lab Lab::up(const UpOptions& options) {
   Topology topology(std::move(input.campus), admin::settle_replica_count(deployment, options.replicas));
   if (!deployment.exists()) admin::create_deployment(deployment, topology, input.text);
   PortBlock ports;
-  if (running.empty() && choices.hosts.empty()) {
+  if (running.empty() && choices.hosts.empty() && !options.first_port) {
     ports = find_free_ports(LabNames(deployment), topology.replica_count());
     choices.first_port = ports.first;
   }
