@@ -271,23 +271,44 @@ TEST_F(ThreeReplicas, StartNoNewLogFromAReplacementThatHasLearntOnlyTheTerm) {
   for (const ReplicaId id : {leader, follower}) EXPECT_THAT(trouble(id), HasSubstr("no replica holds a log"));
 }
 
-TEST(AFounding, GoesOnAfterAPowerCutBeforeItsFirstEntry) {
-  for (const std::uint32_t count : {3U, 4U}) {
-    for (Micros moment = 0;; moment += millisecond) {
-      Cluster cluster(count);
-      const auto cut_power = [&](ReplicaId first_emptied) {
-        for (ReplicaId id = 1; id <= count; ++id) cluster.crash(id);
-        for (ReplicaId id = first_emptied; id <= count; ++id) cluster[id].disk = {};
-        for (ReplicaId id = 1; id <= count; ++id) cluster.start(id);
-      };
-      cut_power(2);
-      cluster.set_load(16);
-      cluster.run(moment);
-      cut_power(count + 1);
-      const auto has_entry = [&](ReplicaId id) { return !is_empty(cluster[id].disk.last()); };
-      if (std::ranges::any_of(std::views::iota(1U, count + 1), has_entry)) break;
-      ASSERT_LT(cluster.run_until([&] { return cluster.committed_count() > 0; }), 5 * second) << moment;
+TEST(AFounding, IsNotRepeatedByReplicasThatHaveKeptOnlyTheirTerms) {
+  for (const std::uint32_t count : {1U, 3U, 4U}) {
+    Cluster cluster(count);
+    cluster.set_load(small_entry_bytes);
+    cluster.run(2 * second);
+    ASSERT_GT(cluster.committed_count(), 0);
+    for (ReplicaId id = 1; id <= count; ++id) cluster.crash(id);
+    for (ReplicaId id = 1; id <= count; ++id) {
+      cluster[id].disk.save_term(std::exchange(cluster[id].disk, {}).term());
+      cluster.start(id);
     }
+    cluster.set_load(0);
+    cluster.run(5 * second);
+    ASSERT_EQ(cluster.leader(), 0) << count;
+    EXPECT_THAT(cluster[1].consensus->status().trouble, HasSubstr("no replica holds a log"));
+  }
+}
+
+TEST(AFounding, GoesOnAfterPowerCutsAtAnyMoment) {
+  for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
+    const std::uint32_t count = std::array{1U, 3U, 3U, 4U}[seed % 4];
+    Cluster cluster(count, seed);
+    const auto cut_power = [&](ReplicaId first_emptied) {
+      for (ReplicaId id = 1; id <= count; ++id) cluster.crash(id);
+      for (ReplicaId id = first_emptied; id <= count; ++id) cluster[id].disk = {};
+      for (ReplicaId id = 1; id <= count; ++id) cluster[id].disk.set_hanging(false);
+      for (ReplicaId id = 1; id <= count; ++id) cluster.start(id);
+    };
+    cut_power(2);
+    cluster.set_load(small_entry_bytes);
+    std::mt19937_64 random(seed);
+    for (int left = 3; left > 0; --left) {
+      for (ReplicaId id = 1; id <= count; ++id) cluster[id].disk.set_hanging(random() % 2 == 0);
+      cluster.run(static_cast<Micros>(random() % 300) * millisecond);
+      cut_power(count + 1);
+    }
+    const std::size_t before = cluster.committed_count();
+    ASSERT_LT(cluster.run_until([&] { return cluster.committed_count() > before; }), 5 * second) << seed;
   }
 }
 

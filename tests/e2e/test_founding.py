@@ -128,7 +128,7 @@ def test_a_directory_that_has_met_the_log_of_its_copy_founds_no_other(clusters: 
     assert "has had a log" in site.run("found", check=False).stderr
 
 
-@pytest.mark.parametrize("others_lose", ["their log files", "their disks"])
+@pytest.mark.parametrize("others_lose", ["their log files", "their disks", "all but their terms"])
 def test_a_replica_that_has_lost_only_its_log_files_founds_nothing(clusters: Clusters, machines: Machines,
                                                                    others_lose: str) -> None:
     site = init(clusters)
@@ -138,6 +138,9 @@ def test_a_replica_that_has_lost_only_its_log_files_founds_nothing(clusters: Clu
     stop_all(machines)
     for file in list(machines.root.rglob("*.log")):
         file.unlink()
+    if others_lose == "all but their terms":
+        for file in [*machines.root.rglob("synced"), *machines.root.rglob("*.checkpoint")]:
+            file.unlink()
     if others_lose == "their disks":
         for data in list(machines.root.glob("[23]/data")):
             shutil.rmtree(data)

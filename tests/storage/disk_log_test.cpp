@@ -74,6 +74,26 @@ TEST_F(LogFolder, AFoundersMarkCountsOnlyAtTheFirstStart) {
   EXPECT_EQ(DiskLog(root / "wiped", OnLoss::refuse).term(), 0);
 }
 
+TEST_F(LogFolder, IsAFoundersOnlyUntilItHasStoredSomething) {
+  log->become_founder();
+  reopen();
+  EXPECT_TRUE(log->is_founder());
+  append_through(2);
+  EXPECT_FALSE(log->is_founder());
+  log->truncate_after(log_origin.index);
+  reopen();
+  EXPECT_TRUE(log->is_founder());
+
+  for (const bool is_checkpoint : {false, true}) {
+    log->become_founder();
+    is_checkpoint ? log->reset({{2, 9}, {}}) : append_through(2);
+    log.reset();
+    for (const char* name : {"log", "synced", "checkpoints"}) remove_all(data_dir / name);
+    reopen(OnLoss::cut);
+    EXPECT_FALSE(log->is_founder());
+  }
+}
+
 TEST_F(LogFolder, IsLockedAndBootstrappedOnlyOnce) {
   EXPECT_TRUE(DiskLog::is_in_use(data_dir));
   EXPECT_THAT([&] { DiskLog(data_dir, OnLoss::cut); },

@@ -31,6 +31,8 @@ class MemoryStorage final : public LogStorage {
 
   Term term() const override { return term_; }
   void save_term(Term term) override { term_ = term; }
+  bool is_founder() const override { return was_founder_ && synced_index_ == log_origin.index; }
+  void become_founder() override { was_founder_ = true; }
   LogPosition base() const override { return base_; }
   LogPosition last() const override {
     return entries_.empty() ? base_ : LogPosition{entries_.back().term, base_.index + entries_.size()};
@@ -46,6 +48,7 @@ class MemoryStorage final : public LogStorage {
 
   void append(StoredEntry entry) override { entries_.push_back(std::move(entry)); }
   void truncate_after(LogIndex index) override {
+    was_founder_ |= index == log_origin.index && synced_index_ > index;
     entries_.resize(index - base_.index);
     synced_index_ = std::min(synced_index_, index);
   }
@@ -97,6 +100,7 @@ class MemoryStorage final : public LogStorage {
   std::deque<StoredEntry> entries_;
   LogIndex synced_index_ = log_origin.index;
   std::map<LogIndex, std::shared_ptr<const Checkpoint>> checkpoints_;
+  bool was_founder_ = false;
   bool full_ = false;
   bool hangs_ = false;
   LogIndex damaged_ = 0;

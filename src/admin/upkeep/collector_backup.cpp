@@ -95,7 +95,7 @@ std::vector<std::string> restore_replica(const ReplicaSettings& replica, const f
   remove_all(restored);
   std::vector<std::string> damaged;
   try {
-    damaged = unpack_backup(backup, restored, term);
+    damaged = unpack_backup(backup, restored, term + 1);  // The first of a history would found a log.
     require_own_backup(replica, restored);
   } catch (const std::runtime_error&) {
     remove_all(restored);

@@ -25,6 +25,8 @@ class DiskLog final : public LogStorage, public LogReader {
 
   Term term() const override { return state_file_.state()->term; }
   void save_term(Term term) override { state_file_.save({term, base()}); }
+  bool is_founder() const override { return writer_->is_founder(); }
+  void become_founder() override { writer_->become_founder(); }
   LogPosition base() const override { return state_file_.state()->base; }
   LogPosition last() const override { return last_; }
   LogIndex synced_index() const override { return writer_->synced_index(); }

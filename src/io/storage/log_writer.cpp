@@ -18,14 +18,21 @@ LogWriter::LogWriter(std::filesystem::path data_dir, Segments& segments, LogPosi
     : data_dir_(std::move(data_dir)),
       segments_(segments),
       synced_file_(data_dir_),
+      founding_file_(data_dir_),
       callbacks_(std::move(callbacks)),
       synced_index_(last.index),
       has_room_(enough_space_is_free()) {
   synced_file_.lower(last);
+  if (!is_empty(last)) founding_file_.set(false);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
 bool LogWriter::enough_space_is_free() const { return room_left(data_dir_) > 0; }
+
+void LogWriter::become_founder() {
+  const std::scoped_lock lock(disk_mutex_);
+  founding_file_.set(true);
+}
 
 void LogWriter::append(StoredEntry entry) {
   {
@@ -48,6 +55,7 @@ void LogWriter::truncate_after(LogPosition kept) {
   const Place cut = segments_.walk(index + 1, index + 2, [](const Record&) { return false; });
   require_format(cut.mark.index == index + 1, "the end of the log was damaged after it was written");
   keep_waiting(0);
+  founding_file_.set(is_empty(kept));
   synced_file_.lower(kept);
   segments_.cut_at(cut);
   synced_index_ = index;
@@ -59,6 +67,7 @@ void LogWriter::restart_after(LogIndex index, const std::function<void()>& while
   synced_file_.lower({});
   segments_.delete_all();
   while_empty();
+  founding_file_.set(false);
   segments_.restart_at(index + 1);
   synced_index_ = index;
 }
@@ -75,7 +84,7 @@ void LogWriter::write_batch() {
   }
   if (batch.empty()) return;
   if (new_segment_wanted_.exchange(false)) segments_.start_new_segment();
-  segments_.append(batch);
+  segments_.append(batch, [&] { founding_file_.set(false); });
   const LogPosition synced{batch.back().term, synced_index_ + batch.size()};
   {
     const std::scoped_lock lock(queue_mutex_);

@@ -26,7 +26,9 @@ class LogWriter {
   LogIndex synced_index() const { return synced_index_; }
   std::size_t unsynced_bytes() const { return unsynced_bytes_; }
   bool has_room() const { return has_room_; }
+  bool is_founder() const { return founding_file_.is_set(); }
 
+  void become_founder();
   void append(StoredEntry entry);
   void start_new_segment_soon() { new_segment_wanted_ = true; }
   // These two wait for the batch in progress, and are durable on return.
@@ -42,6 +44,7 @@ class LogWriter {
   std::filesystem::path data_dir_;
   Segments& segments_;
   SyncedFile synced_file_;
+  FoundingFile founding_file_;
   Callbacks callbacks_;
   std::atomic<LogIndex> synced_index_;
   std::atomic<std::size_t> unsynced_bytes_ = 0;

@@ -128,7 +128,7 @@ void Segments::publish_tail(Place end, Marks marks) {
   segments_[end.segment] = std::move(shared);
 }
 
-void Segments::append(std::span<const StoredEntry> entries) {
+void Segments::append(std::span<const StoredEntry> entries, const std::function<void()>& once_synced) {
   if (tail_end_.mark.offset >= full_segment_bytes) start_new_segment();
   Marks marks = *locate(tail_end_.segment).marks;
   Mark end = tail_end_.mark;
@@ -141,7 +141,8 @@ void Segments::append(std::span<const StoredEntry> entries) {
   try {
     tail_file_->write_at(tail_end_.mark.offset, buffer_);
     tail_file_->sync();
-  } catch (const UserError&) {
+    once_synced();
+  } catch (const std::runtime_error&) {
     // After a failed sync the kernel may count these pages as clean, so they must be written afresh.
     tail_file_->resize(tail_end_.mark.offset);
     throw;

@@ -35,7 +35,7 @@ class Segments {
   void drop_through(LogIndex index);
 
   // Durable on return. If it throws, it can be tried again.
-  void append(std::span<const StoredEntry> entries);
+  void append(std::span<const StoredEntry> entries, const std::function<void()>& once_synced);
   void start_new_segment();
   // Deletes the entry at this place and all that follows.
   void cut_at(Place place);

@@ -19,6 +19,10 @@ StateFile::StateFile(const std::filesystem::path& folder) : file_(folder / name)
   state_ = State{reader.number(), {reader.number(), reader.number()}};
 }
 
+Term StateFile::term_in(const std::filesystem::path& folder) {
+  return exists(folder / name) ? StateFile(folder).state().value_or(State()).term : 0;
+}
+
 void StateFile::save(const State& state) {
   file_.save(bytes_of({state.term, state.base.term, state.base.index}));
   state_ = state;
@@ -41,6 +45,17 @@ void SyncedFile::raise(LogPosition synced) { file_.write_at(0, seal(bytes_of({sy
 void SyncedFile::lower(LogPosition synced) {
   raise(synced);
   file_.sync();
+}
+
+void FoundingFile::set(bool is_set) {
+  if (is_set == is_set_) return;
+  if (is_set) {
+    File(path_, File::Mode::create_or_update).sync();
+  } else {
+    remove(path_);
+  }
+  sync_folder(path_.parent_path());
+  is_set_ = is_set;
 }
 
 }  // namespace grove::storage

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "io/storage/slot_file.h"
 #include "protocol/consensus/log_storage.h"
 
-// Two small files that are overwritten in place, so that a full disk cannot stop them.
+// Small files that are overwritten in place, so that a full disk cannot stop them.
 namespace grove::storage {
 
 struct State {
@@ -18,6 +19,9 @@ class StateFile {
   static constexpr std::string_view name = "state";
 
   explicit StateFile(const std::filesystem::path& folder);
+
+  // 0 if there is no such file.
+  static Term term_in(const std::filesystem::path& folder);
 
   // Null on an empty disk, or if both slots are damaged.
   const std::optional<State>& state() const { return state_; }
@@ -46,6 +50,22 @@ class SyncedFile {
 
  private:
   File file_;
+};
+
+// An empty file that exists while LogStorage::is_founder() holds. Its loss is on the safe side.
+class FoundingFile {
+ public:
+  explicit FoundingFile(const std::filesystem::path& folder)
+      : path_(folder / "founding"), is_set_(exists(path_)) {}
+
+  // On any thread.
+  bool is_set() const { return is_set_; }
+  // Durable on return.
+  void set(bool is_set);
+
+ private:
+  std::filesystem::path path_;
+  std::atomic<bool> is_set_;
 };
 
 }  // namespace grove::storage

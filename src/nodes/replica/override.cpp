@@ -21,7 +21,8 @@ std::string cut_damaged_tail(const ReplicaSettings& replica) {
   std::string loss;
   DiskLog log(replica.data_dir, storage::OnLoss::cut, {.note = [&](std::string_view line) { loss = line; }});
   if (loss.empty()) throw UserError(fmt::format("{} has lost nothing, and needs no override", replica.name));
-  log.save_term(term_above_any_earlier(log.term()));
+  // The first term of a history founds a log.
+  log.save_term(term_above_any_earlier(log.term()) + (is_empty(log.last()) ? 0 : 1));
   return fmt::format("Cut the log there: {}. Start {} again, and restart every source.", loss, replica.name);
 }
 

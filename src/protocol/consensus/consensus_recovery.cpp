@@ -27,13 +27,15 @@ void Consensus::send_report(Member& to, std::uint64_t probe_number) {
   to.link.send(replica_message::Report{.probe_number = probe_number,
                                        .unproven = unproven,
                                        .last = storage_.last(),
-                                       .leader_commit = knows_all_commits ? commit_index_ : 0},
+                                       .leader_commit = knows_all_commits ? commit_index_ : 0,
+                                       .is_founder = storage_.is_founder()},
                now_);
 }
 
 void Consensus::on_report(Member& from, Term term, const replica_message::Report& report) {
   if (recovering() || is_behind_floor()) {
-    restart_rule_.on_answer(from.link.peer(), report.probe_number, {term, report.last, report.unproven});
+    restart_rule_.on_answer(from.link.peer(), report.probe_number,
+                            {term, report.last, report.unproven, report.is_founder});
     conclude_survey();
   }
   if (recovering() || report.unproven || term != core_->term() || report.probe_number == 0) return;
@@ -53,7 +55,11 @@ void Consensus::confirm_reads() {
 }
 
 void Consensus::conclude_survey() {
-  const auto findings = restart_rule_.conclude(storage_.term(), storage_.last(), probe_number_ + 1);
+  if (const Term term = restart_rule_.founding_term(storage_); term != 0 && !storage_.is_founder()) {
+    storage_.save_term(term);
+    storage_.become_founder();
+  }
+  const auto findings = restart_rule_.conclude(storage_, probe_number_ + 1);
   if (!findings || !recovering()) return;
   // A lone replica wins no election, so its new term is made here.
   const Term term = std::max(findings->highest_term + (members_.empty() ? 1 : 0), override_term_);
@@ -68,7 +74,7 @@ void Consensus::found_log() {
 
 void Consensus::override_restart_rule(Term term) {
   if (!waits_for_peers()) return;
-  override_term_ = term;
+  override_term_ = term + 1;  // The first of a history would found a log.
   restart_rule_.override();
 }
 

@@ -22,12 +22,12 @@ std::string Consensus::what_it_waits_for() const {
   }
   std::vector<ReplicaId> silent;
   ReplicaId empty = 0;
-  const bool own_is_empty = is_empty(storage_.last());
+  const bool own_is_empty = RestartRule::shows_loss(storage_);
   for (const Member& member : members_) {
     const auto answer = restart_rule_.answers().find(member.link.peer());
     if (answer == restart_rule_.answers().end()) {
       silent.push_back(member.link.peer());
-    } else if (answer->second.unproven && is_empty(answer->second.log) != own_is_empty) {
+    } else if (answer->second.unproven && answer->second.shows_loss() != own_is_empty) {
       empty = own_is_empty ? settings_.id : member.link.peer();
     }
   }
@@ -61,7 +61,7 @@ bool Consensus::could_lead() const {
 }
 
 std::string Consensus::trouble() const {
-  if (recovering() && members_.empty() && storage_.term() != 0) return "starting";
+  if (recovering() && members_.empty() && !RestartRule::shows_loss(storage_)) return "starting";
   if (std::string reason = waits_for_peers() ? what_it_waits_for() : ""; !reason.empty()) return reason;
   if (!storage_.has_room())
     return "its disk is full or failing: make room, but delete nothing in its data directory";

@@ -54,6 +54,12 @@ class LogStorage {
   // Durable on return.
   virtual void save_term(Term term) = 0;
 
+  // A founder has agreed to begin the log, and has stored none of it yet, so its empty log is no loss. That
+  // ends before synced_index() or base() first moves, and holds again once every entry has been truncated.
+  virtual bool is_founder() const = 0;
+  // For an empty log. Durable on return.
+  virtual void become_founder() = 0;
+
   // What precedes the first entry that is kept: the origin, or a checkpoint.
   virtual LogPosition base() const = 0;
   virtual LogPosition last() const = 0;

@@ -20,8 +20,9 @@ struct Report {
       false;  // The sender has yet to meet the restart rule, and to reach the log that it was told of.
   LogPosition last;
   LogIndex leader_commit = 0;  // 0 unless the sender leads and has committed an entry of its term.
+  bool is_founder = false;
 
-  GROVE_FIELDS(probe_number, unproven, last, leader_commit)
+  GROVE_FIELDS(probe_number, unproven, last, leader_commit, is_founder)
 };
 
 struct VoteRequest {

@@ -20,32 +20,33 @@ bool RestartRule::all_are_empty(LogPosition own_log) const {
          std::ranges::all_of(answers_, [](const auto& entry) { return is_empty(entry.second.log); });
 }
 
-bool RestartRule::vouches(const Answer& answer, LogPosition own_log) const {
-  return !answer.unproven || (!is_empty(answer.log) && (!is_empty(own_log) || overridden_));
+bool RestartRule::vouches(const Answer& answer, const LogStorage& own) const {
+  return !answer.unproven || (!answer.shows_loss() && (!shows_loss(own) || overridden_));
 }
 
-// A founding has the term that the operator gave, until a majority has terms and holds an election. Any other
-// term is one that a replacement has learnt from replicas with a log.
-bool RestartRule::is_founding(Term own_term, Term highest_term) const {
-  if (highest_term == std::max(log_origin.term, first_term_of(history_of(highest_term)))) return true;
-  std::size_t with_term = own_term != 0 ? 1 : 0;
-  for (const auto& [peer, answer] : answers_) with_term += answer.term != 0 ? 1 : 0;
-  return 2 * with_term > peer_count_ + 1;
-}
-
-std::optional<RestartRule::Findings> RestartRule::conclude(Term own_term, LogPosition own_log,
-                                                           std::uint64_t next_probe_number) {
-  Findings findings{.highest_term = own_term};
-  std::size_t vouching = one_peer_waived_ ? 1 : 0;
+RestartRule::Findings RestartRule::sum_up(Term own_term) const {
+  Findings found{.highest_term = own_term};
   for (const auto& [peer, answer] : answers_) {
-    findings.highest_term = std::max(findings.highest_term, answer.term);
-    findings.best_log = std::max(findings.best_log, answer.log);
-    if (vouches(answer, own_log)) ++vouching;
+    found.highest_term = std::max(found.highest_term, answer.term);
+    found.best_log = std::max(found.best_log, answer.log);
   }
-  const bool nobody_was_bootstrapped = findings.highest_term == 0;
-  if (nobody_was_bootstrapped) return std::nullopt;
-  const bool begins_log = all_are_empty(own_log) && is_founding(own_term, findings.highest_term);
-  if (vouching < std::min(peers_that_must_vouch, peer_count_) && !begins_log) return std::nullopt;
+  return found;
+}
+
+// No entry is ever of such a term, and an election needs a majority of founders.
+Term RestartRule::founding_term(const LogStorage& own) const {
+  const Term term = sum_up(own.term()).highest_term;
+  const bool is_operators = term == std::max(log_origin.term, first_term_of(history_of(term)));
+  return is_operators && all_are_empty(own.last()) ? term : 0;
+}
+
+std::optional<RestartRule::Findings> RestartRule::conclude(const LogStorage& own,
+                                                           std::uint64_t next_probe_number) {
+  std::size_t vouching = one_peer_waived_ ? 1 : 0;
+  for (const auto& [peer, answer] : answers_) vouching += vouches(answer, own) ? 1 : 0;
+  if (peer_count_ == 0 ? shows_loss(own) : vouching < std::min(peers_that_must_vouch, peer_count_))
+    return std::nullopt;
+  const Findings findings = sum_up(own.term());
   floor_ = findings.best_log;
   answers_.clear();
   one_peer_waived_ = false;

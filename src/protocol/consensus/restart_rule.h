@@ -14,13 +14,16 @@ namespace grove {
 // Two peers must vouch for it. A majority that it was part of has one of its two peers, or two of its three,
 // so any two peers include one of that majority. That one remembers, as long as only one disk is lost at a
 // time. An empty disk is a loss that shows. So while a replica is empty, another that has yet to be vouched
-// for may be a second loss, and neither's word counts for the other.
+// for may be a second loss, and neither's word counts for the other. Only a founder is empty without a loss.
 class RestartRule {
  public:
   struct Answer {
     Term term = 0;
     LogPosition log;
     bool unproven = false;  // It has yet to meet this rule itself.
+    bool is_founder = false;
+
+    bool shows_loss() const { return is_empty(log) && !is_founder; }
   };
 
   struct Findings {
@@ -43,14 +46,17 @@ class RestartRule {
   const std::map<ReplicaId, Answer>& answers() const { return answers_; }
   // Every replica has answered, and none holds an entry.
   bool all_are_empty(LogPosition own_log) const;
+  // If they are, the term in which the operator has told them to begin a log. Otherwise 0.
+  Term founding_term(const LogStorage& own) const;
+  static bool shows_loss(const LogStorage& own) { return is_empty(own.last()) && !own.is_founder(); }
 
   // Ends a survey once enough peers have vouched, and begins the next. A later survey replaces the
   // floor, which may be an entry that was never synced and that nobody holds any more.
-  std::optional<Findings> conclude(Term own_term, LogPosition own_log, std::uint64_t next_probe_number);
+  std::optional<Findings> conclude(const LogStorage& own, std::uint64_t next_probe_number);
 
  private:
-  bool vouches(const Answer& answer, LogPosition own_log) const;
-  bool is_founding(Term own_term, Term highest_term) const;
+  bool vouches(const Answer& answer, const LogStorage& own) const;
+  Findings sum_up(Term own_term) const;
 
   std::size_t peer_count_;
   bool one_peer_waived_ = false;
