@@ -151,7 +151,8 @@ def test_a_replica_that_has_lost_only_its_log_files_founds_nothing(clusters: Clu
         return re.findall("no replica holds a log|leader in term", site.run("status", check=False).stdout)
 
     assert set(wait_until(outcome, "the replicas to meet")) == {"no replica holds a log"}
-    assert "has had a log" in site.run("found", check=False).stderr
+    refusal = site.run("found", check=False)
+    assert "has had a log" in (refusal.stdout if others_lose == "all but their terms" else refusal.stderr)
     assert set(outcome()) == {"no replica holds a log"}
 
     stop_all(machines)
