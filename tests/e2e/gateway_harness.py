@@ -109,6 +109,7 @@ class Gateway:
         prefix: Iterable[str] = (),
     ) -> None:
         self.cleanup = cleanup
+        self.cluster = cluster
         self.command = [*prefix, GROVE, "gateway", segment, "--dir", cluster.dir, *options]
         self.verdict_file = cluster.dir.parent / f"{name}.jsonl"
         self.log_file = cluster.dir.parent / f"{name}.log"
@@ -136,6 +137,13 @@ class Gateway:
         if "--mqtt" in self.command:
             self.logged("subscribed")
         return self
+
+    def fully_ready(self) -> "Gateway":
+        """For a gateway of all segments. It serves from its first lease on, and the others may lag."""
+        for segment in self.cluster.campus()["segments"]:
+            if segment["sensors"]:
+                self.logged(f" {re.escape(segment['name'])}: the collector granted")
+        return self.ready()
 
     def url(self) -> str:
         return self.logged(r"listening on (\S+)\n")[1]

@@ -78,7 +78,7 @@ def test_they_stay_open_in_a_move_to_another_gateway(
 def test_they_stay_open_in_a_new_segment(clusters: Clusters, cleanup: ExitStack, metric: Json) -> None:
     campus = campus_of({"s": ["b", "a"]}, 100, metric)
     site = clusters.up(campus, "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 3, segment="*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 3, segment="*").fully_ready()
     put(gateway, a=1)
     early = now_ms() + EARLY_MS
     assert gateway.write(f"a value=9 {early}") == 204

@@ -19,7 +19,7 @@ def test_a_gateway_that_polls_goes_on_to_its_next_leases(
     campus = campus_of({"a": ["x", "polled"], "b": ["y"]}, 25)
     campus["segments"][0]["sensors"][1]["tags"] |= point(Bus(cleanup, holding(7)), poll_s=0.05)
     site = clusters.up(campus, "--replicas", 1)
-    gateway = serving(Gateway(cleanup, site, *HTTP, "--modbus", segment="*"))
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--modbus", segment="*")).fully_ready()
     wait_until(lambda: readable(site), "a polled reading")
     site.fault("kill", "r-b")
     # It is still in the spool at the retirement, so the inputs must start again.

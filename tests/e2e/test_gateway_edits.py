@@ -55,7 +55,7 @@ def test_what_was_acknowledged_counts_once(cleanup: ExitStack, clusters: Cluster
         segment["relays"] = ["f1"]
     campus["segments"][0]["sensors"].append({"name": "probe", "metric": "temperature"})
     site = clusters.up(campus, "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 60, segment="bus*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 60, segment="bus*").fully_ready()
     rounds: list[int] = []
     acknowledged_in_cuts = 0
 

@@ -20,7 +20,7 @@ def test_a_successor_keeps_the_readings_of_a_segment_that_is_out_of_reach(
 ) -> None:
     site = clusters.up(apart(), "--replicas", 1)
     first, twin = pair(cleanup, site, "--mqtt", broker.url, segment="bus*")
-    first.ready()
+    first.fully_ready()
     site.fault("kill", "f2")
     first.crash() if way == "crash" else first.hand_over()
     twin.ready()
@@ -43,7 +43,7 @@ def test_births_reach_a_successor(
     ]
     site = clusters.up(campus, "--replicas", 1)
     first, twin = pair(cleanup, site, "--mqtt", broker.url, "--sparkplug", segment="bus*")
-    first.ready()
+    first.fully_ready()
     node = EdgeNode(cleanup, broker, tmp_path)
     node.call("publishBare", "spBv1.0/plant/NBIRTH/edge", payload(), 1)
     born = [{"name": name, "alias": alias, "datatype": 9, "floatValue": alias} for name, alias in ALIASES]
@@ -93,7 +93,7 @@ def test_a_broker_keeps_what_a_stalled_segment_has_no_room_for(
 ) -> None:
     site = clusters.up(apart(), "--replicas", 1)
     options = (*HTTP, *ALL, "--mqtt", broker.url, "--spool-readings", 20)
-    gateway = serving(Gateway(cleanup, site, *options, segment="bus*")).ready()
+    gateway = serving(Gateway(cleanup, site, *options, segment="bus*")).fully_ready()
     site.fault("kill", "f1")
     start_ms = now_ms()
     broker.publish("grove/bus1/f1-t.0", *(f"1 {start_ms + 25 * step}" for step in range(20)))
@@ -115,7 +115,7 @@ def test_a_sensor_keeps_its_open_rounds_and_its_held_value_under_a_new_id(
         {"name": "hall", "metric": "temperature"}, {"name": "door", "metric": "temperature", "hold_s": 600}
     ]
     site = clusters.up(campus, "--replicas", 1)
-    gateway = serving(Gateway(cleanup, site, *HTTP, segment="bus*"))
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="bus*")).fully_ready()
     start_ms = now_ms()
     lines = [f"hall value=1 {start_ms}", f"hall value=2 {start_ms + 50_000}", "door value=0"]
     assert gateway.write(*lines) == 204

@@ -279,7 +279,7 @@ def edit(site: Cluster, campus: Json) -> None:
 
 
 def test_an_edit_loses_nothing_and_needs_no_restart(cleanup: ExitStack, site: Cluster) -> None:
-    gateway = Gateway(cleanup, site, *HTTP, segment="bus*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, segment="bus*").fully_ready()
     start_ms = now_ms() + 1500
     assert gateway.write(f"f1-t.0 value=1 {start_ms}", f"f1-t.1 value=2 {start_ms}") == 204
     campus = site.campus()
@@ -352,7 +352,8 @@ def test_a_stalled_segment_holds_up_no_other(cleanup: ExitStack, clusters: Clust
 
 def test_one_subscription_for_all_segments(cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
     site = clusters.up(two_buildings(), "--replicas", 1)
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK, "--verdicts", "all", segment="*").ready()
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK, "--verdicts", "all", segment="*")
+    gateway.fully_ready()
     broker.publish("grove/bus1/f1-t.0", 1)
     broker.publish("grove/bus2/f2-t.0", 2)
     assert gateway.tally(2) == {"saved": 2}

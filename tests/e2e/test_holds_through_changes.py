@@ -132,7 +132,7 @@ def test_rounds_of_24000_held_sensors_with_extremes_become_final(
     segments = {f"s{group}": [f"s{group}-{index}" for index in range(3000)] for group in range(8)}
     site = clusters.up(campus_of(segments, 25, {"hold_s": 900, "extremes": True}, group_by=[]),
                        "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 1, segment="*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 1, segment="*").fully_ready()
     put(gateway, **{name: 1 for names in segments.values() for name in names})
     after_15_s = present(site) + 600
     wait_until(lambda: final_below(site) >= after_15_s, "15 s of rounds to be final", 25)

@@ -11,7 +11,7 @@ def test_a_sensor_keeps_its_open_rounds_while_its_new_segment_is_cut_off(
     cleanup: ExitStack, clusters: Clusters
 ) -> None:
     site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
     origin_ms = site.status()["campus"]["origin_unix_us"] // 1000
     lines = [f"y value=1 {origin_ms + 100 * number}" for number in range(await_round(site, 10))]
     wait_until(lambda: gateway.write(*lines, f"x value=1 {now_ms()}") == 204, "the first write")

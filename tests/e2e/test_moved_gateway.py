@@ -71,9 +71,9 @@ def test_a_segment_reaches_a_gateway_that_starts_late(cleanup: ExitStack, cluste
                                                       machines: Machines) -> None:
     campus = with_held_sensor({"a": ["held", "slow"], "b": ["y"]}, {"one": ["a", "b"]})
     site = start(clusters, machines, campus)
-    one = gateway_of(cleanup, site, "one", "a", "b")
+    one = gateway_of(cleanup, site, "one", "a", "b").fully_ready()
     line = f"slow value=1 {now_ms() + 1000}"
-    assert one.ready().write(line) == 204
+    assert one.write(line) == 204
     apply(site, {**campus, "gateways": entries({"one": ["b"], "two": ["a"]})})
     end(one)
     assert gateway_of(cleanup, site, "one", "b").ready().write("slow value=3") == 400

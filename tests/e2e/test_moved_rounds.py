@@ -22,7 +22,7 @@ def test_late_readings_from_before_a_move_count(clusters: Clusters, cleanup: Exi
                                                 after: dict[str, list[str]]) -> None:
     metric = {"hold_s": 600, "extremes": True} if held else {}
     site = clusters.up(campus_of(before, 100, metric), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="*").fully_ready()
     origin_ms = site.status()["campus"]["origin_unix_us"] // 1000
     punctual = [name for name in "ky" if any(name in sensors for sensors in before.values())]
 

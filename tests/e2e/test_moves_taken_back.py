@@ -15,9 +15,9 @@ def test_a_move_that_is_taken_back_loses_nothing(cleanup: ExitStack, clusters: C
                                                  machines: Machines) -> None:
     campus = with_held_sensor({"a": ["held", "slow"], "b": ["y"]}, {"one": ["a", "b"]})
     site = start(clusters, machines, campus)
-    one = gateway_of(cleanup, site, "one", "a", "b")
+    one = gateway_of(cleanup, site, "one", "a", "b").fully_ready()
     line = f"slow value=1 {now_ms() + 1000}"
-    assert one.ready().write(line) == 204
+    assert one.write(line) == 204
     apply(site, {**campus, "gateways": entries({"one": ["b"], "two": ["a"]})})
     end(one)
     one = gateway_of(cleanup, site, "one", "b").ready()

@@ -438,7 +438,7 @@ def test_a_topic_reaches_only_the_segment_that_it_names(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
     site = clusters.up(small_campus(floors=2))
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--verdicts", "all", segment="bus*").ready()
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--verdicts", "all", segment="bus*").fully_ready()
     broker.publish("grove/bus2/f1-t.0", 35)
     broker.publish(TOPIC, 21)
     assert gateway.tally(2) == {"refused:unknown_sensor": 1, "saved": 1}

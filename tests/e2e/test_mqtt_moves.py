@@ -127,7 +127,7 @@ def test_a_backlog_counts_under_the_topic_that_was_right_before_a_move(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
     site = two_segments(clusters)
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, segment="s*").ready()
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, segment="s*").fully_ready()
     broker.publish("grove/s1/a", 1)
     wait_until(lambda: values(site, "a"), "a reading")
     end(gateway)

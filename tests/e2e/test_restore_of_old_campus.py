@@ -34,7 +34,7 @@ def test_a_segment_that_comes_late_costs_no_session(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path, broker: Broker
 ) -> None:
     site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
-    gateway = serving(Gateway(cleanup, site, *HTTP, "--mqtt", broker.url, segment="*"))
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--mqtt", broker.url, segment="*")).fully_ready()
     gateway.hand_over()
     site.run("backup", tmp_path / "backup")
     for node in "r-b", "collector-1":

@@ -14,7 +14,7 @@ def test_the_retired_gateway_yields_to_its_successor(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
-    first = serving(Gateway(cleanup, site, *HTTP, segment="*"))
+    first = serving(Gateway(cleanup, site, *HTTP, segment="*")).fully_ready()
     site.run("backup", tmp_path / "backup")
     site.fault("kill", "r-a")
     first.crash()

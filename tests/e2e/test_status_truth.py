@@ -66,7 +66,7 @@ def test_sites_that_are_away_are_summed_up_and_listed(clusters: Clusters, cleanu
     for index, segment in enumerate(campus["segments"]):
         segment["tags"]["building"] = f"b{min(index, 4)}"
     cluster = clusters.up(campus, "--replicas", 1)
-    gateway = Gateway(cleanup, cluster, *HTTP, segment="bus*").ready()
+    gateway = Gateway(cleanup, cluster, *HTTP, segment="bus*").fully_ready()
     gateway.logged("serving")
     assert gateway.write(*(f"f{floor}-t.0 value=20" for floor in range(1, 7))) == 204
     wait_until(lambda: sum(row["count"] for row in cluster.results()) == 6, "the readings")

@@ -13,7 +13,7 @@ def test_a_standby_that_is_restarted_just_after_a_handover_has_the_open_rounds(
     clusters: Clusters, cleanup: ExitStack, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
     standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
     standby.logged("standing by")
     late_ms = now_ms()
@@ -34,7 +34,7 @@ def test_a_standby_that_is_restarted_within_a_handover_has_the_open_rounds(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
     standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
     standby.logged("standing by")
     late_ms = now_ms()
@@ -54,7 +54,7 @@ def test_a_stopped_standby_keeps_the_open_rounds_though_a_relay_is_silent(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
     standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
     standby.logged("standing by")
     late_ms = now_ms()

@@ -8,7 +8,7 @@ from site_steps import apply, campus_of, end, put
 
 def test_an_emptied_segment_is_not_reported_as_detached(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
     apply(site, campus_of({"a": [], "b": ["y", "z"]}))
     put(gateway, z=1)
     lines = gateway.request("/metrics")[1].splitlines()
