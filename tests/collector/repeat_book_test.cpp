@@ -144,5 +144,21 @@ TEST(RepeatBook, ASensorIsHeardOnlyWhileItIsRepeated) {
   EXPECT_THAT(rig.news.heard, testing::IsEmpty());
 }
 
+TEST(RepeatRuns, StoredRunsMustHaveRoundsAndBeInOrder) {
+  // Each run is its end, its first round and its value.
+  const auto load = [](const std::vector<std::uint64_t>& numbers) {
+    Bytes bytes;
+    ByteWriter out(bytes);
+    out.number(numbers.size() / 3);
+    for (const std::uint64_t number : numbers) out.number(number);
+    ByteReader in(bytes);
+    return decoded<RepeatRuns>(in);
+  };
+  EXPECT_EQ(load({5, 3, 7, 6, 5, 8}).at(5), 8);
+  EXPECT_THROW(load({3, 3, 7}), MalformedInput);
+  EXPECT_THROW(load({3, 5, 7}), MalformedInput);
+  EXPECT_THROW(load({5, 3, 7, 6, 4, 8}), MalformedInput);
+}
+
 }  // namespace
 }  // namespace grove

@@ -42,4 +42,13 @@ RoundRange RepeatRuns::differing(RoundRange rounds, std::uint64_t steps) const {
   return found;
 }
 
+void decode(ByteReader& in, RepeatRuns& runs) {
+  decode(in, runs.runs_);
+  Round end = 0;
+  for (const RepeatRuns::Run& run : runs.runs_) {
+    require_format(end <= run.first && run.first < run.end, "runs of repeats are out of order");
+    end = run.end;
+  }
+}
+
 }  // namespace grove

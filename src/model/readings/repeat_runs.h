@@ -48,8 +48,8 @@ class RepeatRuns {
 
   std::vector<Run> runs_;  // In order. They do not overlap, and those that touch differ.
 
- public:
-  GROVE_FIELDS(runs_)
+  friend void encode(ByteWriter& out, const RepeatRuns& runs) { encode(out, runs.runs_); }
+  friend void decode(ByteReader& in, RepeatRuns& runs);
 };
 
 }  // namespace grove
