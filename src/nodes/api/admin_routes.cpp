@@ -11,16 +11,12 @@
 #include "nodes/api/query.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/sensor_health.h"
-#include "protocol/brief_absence.h"
-#include "protocol/collector/collector.h"
+#include "protocol/collector/retirement.h"
 #include "protocol/consensus/replica_status.h"
 
 namespace grove::routes {
 namespace {
 
-// News that comes this long after a request cannot have been on its way when the gateway was stopped.
-constexpr Micros news_travel_time = 500 * millisecond;
-static_assert(brief_absence > Trouble::repeat_period + 2 * news_travel_time);
 constexpr std::chrono::milliseconds silence_poll{100};
 // A gateway that is cut off from its relays asks this API twice a second whether its leases stand.
 constexpr std::chrono::milliseconds notice_time{1200};
@@ -90,24 +86,11 @@ std::vector<SensorId> sensors_named_in(const std::string& body, const Campus& ca
   throw UserError(R"(the body must be like {"sensors": ["NAME"], "segments": ["NAME"]})");
 }
 
-// Gateways' leases, by their incarnations.
-using LeaseNumbers = std::set<std::uint64_t>;
-
 std::optional<LeaseNumbers> leases_named_in(const std::string& body) try {
   const auto names = nlohmann::json::parse(body);
   return names.contains("leases") ? std::optional(names.at("leases").get<LeaseNumbers>()) : std::nullopt;
 } catch (const nlohmann::json::exception&) {
   throw UserError(R"("leases" must be a list of numbers, as a dry run gives it)");
-}
-
-LeaseNumbers leases_binding(const SensorSet& sensors, const Ledger& ledger) {
-  LeaseNumbers leases;
-  for (const Leases::ByToken* some : {&ledger.leases().active(), &ledger.leases().off_track()}) {
-    for (const auto& [token, lease] : *some) {
-      if (lease.binding && lease.sensors.overlaps(sensors)) leases.insert(lease.incarnation);
-    }
-  }
-  return leases;
 }
 
 nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeline,
@@ -137,56 +120,6 @@ std::vector<SignOfLife> signs_of_life(const Backend& backend, const SensorSet& s
   return signs;
 }
 
-// A gateway that is in reach would lose what it has just acknowledged, which a handover delivers.
-struct LifeCheck {
-  LeaseNumbers meant;
-  bool is_forced = false;
-  Micros asked_at = EventLoop::now();
-
-  bool is_live(const SignOfLife& sign) const {
-    return meant.contains(sign.incarnation) && sign.heard_at >= asked_at + news_travel_time;
-  }
-  std::optional<SegmentId> objection(std::span<const SignOfLife> signs) const {
-    const auto live =
-        std::ranges::find_if(signs, [&](const auto& sign) { return is_live(sign) && !sign.has_lost_copy; });
-    return live == signs.end() || is_forced ? std::nullopt : std::optional(live->segment);
-  }
-};
-
-// What is left of a retirement. It spares a gateway that it did not mean, and one that has a copy left.
-struct Retirement {
-  SensorSet sensors;
-  std::set<SegmentId> spared;
-  std::map<SegmentId, KeepCopy> kept;
-};
-
-Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, const Collector& collector) {
-  Retirement left;
-  std::set<SensorId> staying;
-  for (const SignOfLife& sign : collector.signs_of_life(sensors)) {
-    if (sign.survivor && !check.is_live(sign)) {
-      left.kept.emplace(sign.segment, *sign.survivor);
-    } else if (!check.meant.contains(sign.incarnation) || (check.is_live(sign) && sign.has_lost_copy)) {
-      left.spared.insert(sign.segment);
-    } else {
-      continue;
-    }
-    sign.sensors.for_each([&](SensorId id) { staying.insert(id); });
-  }
-  sensors.for_each([&](SensorId id) {
-    if (!staying.contains(id)) left.sensors.append(id);
-  });
-  return left;
-}
-
-bool propose(const Retirement& retirement, Collector& collector, const std::stop_token& withdrawal) {
-  std::set<JournalId> journals;
-  for (const auto& [segment, copy] : retirement.kept) {
-    if (journals.insert(copy.journal).second && !collector.propose_copy(copy, withdrawal)) return false;
-  }
-  return retirement.sensors.empty() || collector.propose_expiry(retirement.sensors, withdrawal);
-}
-
 void await_kept_copies(const Backend& backend, const Request& request, const Retirement& retirement) {
   const auto are_alone = [kept = retirement.kept](Collector& collector, const ReplicaStatus&) {
     return std::ranges::all_of(std::views::values(kept), [&](const KeepCopy& copy) {
@@ -206,16 +139,13 @@ void refuse_if_live(std::optional<SegmentId> segment, const Campus& campus) {
                campus.segments[*segment].name));
 }
 
-// A gateway that is stopped now must have been away too long to serve on if it returns out of reach.
 void await_absence(const Backend& backend, const Request& request, const SensorSet& sensors,
                    const LifeCheck& check, const Campus& campus) {
   for (;; std::this_thread::sleep_for(silence_poll)) {
     if (request.cancellation.stop_requested()) throw HttpError(503, "the request was given up");
     const std::vector<SignOfLife> signs = signs_of_life(backend, sensors, check.meant);
     refuse_if_live(check.objection(signs), campus);
-    if (std::ranges::all_of(signs, [&](const auto& sign) { return check.is_live(sign); }) ||
-        EventLoop::now() - check.asked_at >= brief_absence)
-      return;
+    if (check.has_listened(signs, EventLoop::now())) return;
   }
 }
 
@@ -299,7 +229,7 @@ void retire(const Backend& backend, const Request& request, Response& response) 
   const LeaseNumbers meant = leases_named_in(request.body).value_or(binding);
   Retirement done{sensors};
   if (!flag_parameter(request, "dry_run", false)) {
-    const LifeCheck check{meant, flag_parameter(request, "force", false)};
+    const LifeCheck check{meant, flag_parameter(request, "force", false), EventLoop::now()};
     await_absence(backend, request, sensors, check, view.campus());
     const bool ends_gateway = !signs_of_life(backend, sensors, meant).empty();
     make_change(request, [&](const std::stop_source& withdrawal) {
@@ -308,7 +238,7 @@ void retire(const Backend& backend, const Request& request, Response& response) 
     if (ends_gateway) std::this_thread::sleep_for(notice_time);
   } else {
     done = backend.on_loop([sensors, meant](Collector& collector, const ReplicaStatus&) {
-      return narrow_down(sensors, {meant}, collector);
+      return narrow_down(sensors, {meant, false, EventLoop::now()}, collector);
     });
   }
   nlohmann::json answer = preview_retiring(done.sensors, *view.timeline, states);

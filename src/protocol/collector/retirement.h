@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <stop_token>
+
+#include "protocol/collector/collector.h"
+
+// What `grove retire` decides: docs/dev/gateway.md. It does no I/O, so the simulator retires as the API does.
+namespace grove {
+
+// Binding leases, by their incarnations.
+using LeaseNumbers = std::set<std::uint64_t>;
+
+LeaseNumbers leases_binding(const SensorSet& sensors, const Ledger& ledger);
+
+// A gateway that is in reach would lose what it has just acknowledged, which a handover delivers.
+struct LifeCheck {
+  LeaseNumbers meant;
+  bool is_forced = false;
+  Micros asked_at = 0;
+
+  bool is_live(const SignOfLife& sign) const;
+  std::optional<SegmentId> objection(std::span<const SignOfLife> signs) const;
+  // A gateway that is stopped now must have been away too long to serve on if it returns out of reach.
+  bool has_listened(std::span<const SignOfLife> signs, Micros now) const;
+};
+
+// What is left of a retirement. It spares a gateway that it did not mean, and one that has a copy left.
+struct Retirement {
+  SensorSet sensors;
+  std::set<SegmentId> spared;
+  std::map<SegmentId, KeepCopy> kept;
+};
+
+Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, const Collector& collector);
+// False unless that collector leads. Throws UserError.
+bool propose(const Retirement& retirement, Collector& collector, const std::stop_token& withdrawal);
+
+}  // namespace grove
