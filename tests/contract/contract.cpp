@@ -133,9 +133,12 @@ void Contract::judge_row(Round round, Series series, const std::vector<Cell>& ce
   require(!row.extremes ||
               (!choice.empty() && row.extremes == std::pair(choice.front().first, choice.back().first)),
           "the extremes are of other readings", round, "series", series);
-  for (const auto& [value, sensor] : choice)
-    require(sensors_.at(sensor).count(round, series, value), "a reading without a time counts twice", round,
-            "sensor", sensor);
+  for (const auto& [value, sensor] : choice) {
+    const Round first = sensors_.at(sensor).count(round, series, value);
+    if (first == round) continue;
+    throw Breach(fmt::format("a reading without a time counts twice, in rounds {} and {} of sensor {}: {}",
+                             first, round, sensor, value));
+  }
 }
 
 }  // namespace grove::contract

@@ -18,7 +18,10 @@ void SensorRecord::doubt_holds(Round from) {
 
 void SensorRecord::settle(Round round) {
   least_place_from_[round] = places_.size() - 1;
-  if (!doubts_.empty()) doubts_.back().until = std::min(doubts_.back().until, start_of(round));
+  if (doubts_.empty() || doubts_.back().until != end_of_time) return;
+  doubts_.back().until = start_of(round);
+  for (auto each = sent_from(round); each != sent_.end(); ++each)
+    doubts_.back().early.insert(each->first.first);
 }
 
 void SensorRecord::give_up(Giver giver) {
@@ -106,14 +109,15 @@ void SensorRecord::add_repeats(Round round, Cell& cell) const {
 }
 
 bool SensorRecord::is_doubted(Time time, Round round) const {
-  return std::ranges::any_of(
-      doubts_, [&](const Doubt& doubt) { return doubt.first_round <= round && time < doubt.until; });
+  return std::ranges::any_of(doubts_, [&](const Doubt& doubt) {
+    return doubt.first_round <= round && (time < doubt.until || doubt.early.contains(time));
+  });
 }
 
-bool SensorRecord::count(Round round, Series series, Value value) {
+Round SensorRecord::count(Round round, Series series, Value value) {
   const std::size_t least = std::max(least_place(round), find_place(series, round).value_or(0));
   least_place_from_[round] = least;
-  return bears_times_ || counted_in_.emplace(value, round).first->second == round;
+  return bears_times_ ? round : counted_in_.emplace(value, round).first->second;
 }
 
 std::optional<Round> SensorRecord::first_awaited(Round final_below) const {

@@ -65,8 +65,8 @@ class SensorRecord {
   bool may_be_in(std::optional<Series> series, Round round) const {
     return find_place(series, round).has_value();
   }
-  // False if that reading may count only once, and has counted in another round.
-  bool count(Round round, Series series, Value value);
+  // Returns that round, unless the reading may count only once and has counted in another.
+  Round count(Round round, Series series, Value value);
   // The first round of a reading that has had a success, and is in no final round.
   std::optional<Round> first_awaited(Round final_below) const;
 
@@ -86,6 +86,7 @@ class SensorRecord {
   struct Doubt {
     Round first_round = 0;
     Time until = end_of_time;  // Of values from before this.
+    std::set<Time> early;      // And of the later ones that were sent by then.
   };
 
   Time start_of(Round round) const { return static_cast<Time>(round) * period_; }

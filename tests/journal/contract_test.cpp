@@ -164,6 +164,17 @@ TEST_F(ContractTest, AChangeOfGatewayMayEndOnlyTheHoldsOfItsTime) {
   EXPECT_FALSE(allows_run({3, 3, 4, 0}));
 }
 
+TEST_F(ContractTest, AChangeOfGatewayMayEndTheHoldOfAValueThatWasSentEarly) {
+  hold_for(100);
+  succeed({0, 25, 3});
+  contract.doubt_holds(0);
+  contract.settle(0);
+  succeed({0, 5, 4});
+  EXPECT_TRUE(allows_run({4, 4, 3, 0}));
+  EXPECT_FALSE(allows_run({4, 4, 0, 0}));
+  EXPECT_FALSE(allows_run({4, 0, 3, 3}));
+}
+
 TEST_F(ContractTest, AReadingWithoutATimeCountsOnceBetweenItsSendingAndItsSuccess) {
   succeed({0, 15, 3, false}, 0, 25);
   EXPECT_TRUE(allows_run({0, 3, 0, 0}));

@@ -67,6 +67,10 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
     collector_->answer(std::move(report), std::move(on_answer));
     host.wake();
   }
+  void call(const std::function<void(Collector&)>& request) {
+    request(*collector_);
+    host.wake();
+  }
   // Checks, once the replica answers, that it knew all that was committed when it was asked.
   void read();
   const Collector& collector() const { return *collector_; }

@@ -60,6 +60,12 @@ GatewayMachine* Gateway::find(std::string_view name) {
   return found == machines.end() ? nullptr : &*found;
 }
 
+bool Gateway::keeps(JournalId journal) const {
+  return std::ranges::any_of(machines, [&](const GatewayMachine& machine) {
+    return machine.disk.record.journal == journal && machine.disk.journal.synced_index() > 0;
+  });
+}
+
 bool Gateway::has_two_copies(HistoryId history) {
   const GatewayMachine* const first = primary();
   if (first == nullptr) return false;

@@ -18,11 +18,14 @@ struct SpoolDisk final : gateway::HostDisk {
   }
   journal::JournalDisk& copy() override { return journal; }
   void keep(const gateway::UndeliveredReadings& readings, const Campus&) override;
+  Micros absence(Micros unix_time) const {
+    return served_at && served_at <= unix_time ? unix_time - *served_at : never;
+  }
 
   gateway::HostRecord record;
   MemoryDisk journal;
   std::shared_ptr<const Campus> fetched_campus;
-  std::optional<Micros> served_at;
+  std::optional<Micros> served_at;  // By the machine's clock.
 };
 
 // One host of a gateway: what outlasts the processes on it.
@@ -66,11 +69,12 @@ class GatewayMachine {
 
 // The machines that run one `grove gateway` command, and their broker.
 struct Gateway {
-  enum class Mending : std::uint8_t { nothing, old_disk, lost_machine };
+  enum class Mending : std::uint8_t { nothing, old_disk, lost_machine, needs_person };
 
   // Null if none runs as that.
   GatewayMachine* primary();
   GatewayMachine* find(std::string_view name);
+  bool keeps(JournalId journal) const;
   // All machines run, and two are current members of a roster that the keeper could change.
   bool has_two_copies(HistoryId history);
 

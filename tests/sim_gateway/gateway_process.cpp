@@ -26,7 +26,7 @@ GatewayProcess::GatewayProcess(GatewayMachine& machine)
       directory_(scene_.world.campus),
       host_(gateway_.settings, machine.disk.record,
             cut(machine.sees_directory ? *directory_ : *machine.disk.fetched_campus),
-            machine.disk.served_at ? now().steady - *machine.disk.served_at : never, surroundings(), now()),
+            machine.disk.absence(now().unix_time), surroundings(), now()),
       scribe_(machine, host_, [this] { poll_inputs(); }) {}
 
 gateway::Surroundings GatewayProcess::surroundings() {
@@ -97,7 +97,7 @@ void GatewayProcess::every(Micros period, void (GatewayProcess::*action)()) {
 
 std::shared_ptr<const Campus> GatewayProcess::cut(const Campus& campus, const Campus* earlier) const {
   const Slicer slicer(campus);
-  SegmentIds segments = slicer.segments().matching(gateway_.settings.choice.segments);
+  SegmentIds segments = slicer.segments().matching(segments_);
   if (earlier != nullptr) segments.merge(own_segments(*earlier));
   return std::make_shared<const Campus>(slicer.slice(segments));
 }
@@ -166,7 +166,7 @@ void GatewayProcess::review() {
                                          answer().journal % 1000, role.roster.number, role.members);
     if (std::exchange(described_, text) != text) machine_.log(text);
   }
-  if (phase == gateway::Phase::serving) machine_.disk.served_at = now().steady;
+  if (phase == gateway::Phase::serving) machine_.disk.served_at = now().unix_time;
   if (phase == gateway::Phase::retired) machine_.disk.served_at.reset();
   if (steps.stop_inputs) input_.reset();
   if (steps.leave_brokers && input_) input_->leave();

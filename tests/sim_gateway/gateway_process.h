@@ -81,6 +81,7 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   GatewayMachine& machine_;
   Scene& scene_ = machine_.scene;
   Gateway& gateway_ = machine_.gateway;
+  const std::vector<std::string> segments_ = gateway_.settings.choice.segments;  // As it was started.
   bool has_ended_ = false;
   bool is_frozen_ = false;
   std::vector<std::function<void()>> overdue_;  // What a freeze has put off.

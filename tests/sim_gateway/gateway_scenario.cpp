@@ -152,6 +152,7 @@ bool Site::has_followed_edits() {
 // The processes that run go on as they are, since a restart could hide that one is stuck.
 void Site::recover() {
   devices_->calm_down();
+  operator_->expect_calm(std::max(world_.network.now(), faults_->over_at()));
   await("the faults are over", [&] { return faults_->are_over() && operator_->is_idle(); });
   await_successes();
   await("the edits have taken effect", [&] { return has_followed_edits(); });
@@ -167,10 +168,12 @@ void Site::recover() {
 void Site::ride_out_one_fault() {
   Gateway& gateway = gateways_.front();
   if (gateway.machines.size() == 1) return;
-  await("there are two copies", [&] { return gateway.has_two_copies(operator_->history()); });
+  await("there are two copies",
+        [&] { return gateway.has_two_copies(operator_->history()) && operator_->is_idle(); });
   if (!random_.one_in(4)) return;
   GatewayMachine& victim = random_.one_in(2) ? *gateway.primary() : random_.among(gateway.machines);
   faults_->strike_down(victim, max_pause_of_intake);
+  operator_->expect_calm(faults_->over_at());
   std::map<const GatewayMachine*, std::uint64_t> writes;
   const auto goes_on = [&](const GatewayMachine& machine) {
     if (&machine == &victim || !machine.process()->has_room({})) return false;

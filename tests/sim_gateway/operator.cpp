@@ -3,25 +3,37 @@
 #include <fmt/core.h>
 
 #include "model/campus/restored_ids.h"
-#include "protocol/brief_absence.h"
 #include "sim_gateway/gateway_process.h"
 #include "sim_gateway/tally.h"
 
 namespace grove::sim {
 namespace {
 
-SensorSet sensors_of(SegmentId segment, const SeatBook::Account& account, const Ledger& ledger) {
+// A person waits this long after the last fault before giving a machine up.
+constexpr Micros patience = 15 * second;
+
+// As `--segment` names them.
+SensorSet sensors_ever_in(const Campus& campus, const std::function<bool(SegmentId)>& is_named) {
   SensorSet sensors;
-  ledger.campus()->sensors.for_each([&](SensorId id, const Sensor& sensor) {
-    const auto has_it = [&](std::uint64_t token) {
-      return ledger.leases().find(token)->sensors.contains(id);
-    };
-    if ((account.has_waiting_lease && sensor.segment == segment) ||
-        (account.offer && account.offer->seats.find(id) != nullptr) ||
-        std::ranges::any_of(account.leases, has_it))
-      sensors.append(id);
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    if (is_named(sensor.segment)) sensors.append(id);
   });
   return sensors;
+}
+
+// Those that `--sensor` can name.
+SensorSet sensors_in_service(const Campus& campus, const std::function<bool(SensorId)>& is_named) {
+  SensorSet sensors;
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    if (!sensor.retired() && is_named(id)) sensors.append(id);
+  });
+  return sensors;
+}
+
+bool has_sensor(const SeatBook::Account& account, const Ledger& ledger, SensorId id) {
+  const auto has_it = [&](std::uint64_t token) { return ledger.leases().find(token)->sensors.contains(id); };
+  return (account.offer && account.offer->seats.find(id) != nullptr) ||
+         std::ranges::any_of(account.leases, has_it);
 }
 
 }  // namespace
@@ -40,11 +52,13 @@ void Operator::tend() {
     for (GatewayMachine& machine : gateway.machines) supervise(machine);
   }
   serve_direct_segments();
+  if (command_ && !command_->advance()) command_.reset();
   ReplicaNode* const leader = scene_.leader();
   if (leader == nullptr) return;
   if (applies_again_at_) return apply_again(*leader);
-  std::erase_if(retirements_, [&](const Retirement& each) { return finish(each, *leader); });
+  std::erase_if(lost_, [&](Gateway* gateway) { return finish_retiring(*gateway, *leader); });
   if (history_ != 0) retire_the_lost(*leader);
+  for (Gateway& gateway : gateways_) give_up_lost_machine(gateway, *leader);
 }
 
 void Operator::supervise(GatewayMachine& machine) {
@@ -168,11 +182,7 @@ void Operator::apply_again(ReplicaNode& leader) try {
 }
 
 bool Operator::is_kept(contract::Giver journal) const {
-  return std::ranges::any_of(gateways_, [&](const Gateway& gateway) {
-    return std::ranges::any_of(gateway.machines, [&](const GatewayMachine& machine) {
-      return machine.disk.record.journal == journal && machine.disk.journal.synced_index() > 0;
-    });
-  });
+  return std::ranges::any_of(gateways_, [&](const Gateway& gateway) { return gateway.keeps(journal); });
 }
 
 void Operator::retire_the_lost(ReplicaNode& leader) {
@@ -184,8 +194,9 @@ void Operator::retire_the_lost(ReplicaNode& leader) {
   for (const DirectSender& sender : senders_) {
     const Lease* const lease = ledger.leases().find(sender.token());
     if (!sender.is_over() || lease == nullptr || !lease->binds()) continue;
-    world_.log("the operator", fmt::format("retires sender {}", sender.token() % 1000));
-    expire(lease->sensors, leader);
+    run_retire(
+        fmt::format("sender {}", sender.token() % 1000), lease->segment,
+        [&](SensorId id) { return lease->sensors.contains(id); }, leader);
   }
 }
 
@@ -197,13 +208,13 @@ void Operator::retire(Gateway& gateway) {
     machine.process() != nullptr&& random_.one_in(3) ? machine.process()->set_frozen(true)
                                                      : machine.cut_power();
   }
-  retirements_.push_back({&gateway, world_.network.now() + brief_absence});
+  lost_.push_back(&gateway);
 }
 
-bool Operator::finish(const Retirement& retirement, ReplicaNode& leader) {
-  if (world_.network.now() < retirement.due) return false;
+bool Operator::finish_retiring(Gateway& gateway, ReplicaNode& leader) {
+  if (command_) return false;
   bool is_done = true;
-  for (const GatewayMachine& machine : retirement.gateway->machines) {
+  for (const GatewayMachine& machine : gateway.machines) {
     scene_.contract.give_up(machine.disk.record.journal);
     is_done &= try_to_retire(machine.disk.record.journal, leader);
   }
@@ -211,12 +222,12 @@ bool Operator::finish(const Retirement& retirement, ReplicaNode& leader) {
   if (!is_done) return false;
   tally(Sight::retirement);
   // Two copies that find each other serve without the collector, so at most one turns up again.
-  const GatewayMachine* found = &random_.among(retirement.gateway->machines);
+  const GatewayMachine* found = &random_.among(gateway.machines);
   if (random_.one_in(3) || !leader.collector().ledger().seats().is_retired(found->disk.record.journal))
     found = nullptr;
   // A restore that undid this would need a person to judge what is left of the journal.
   if (found != nullptr) backups_.clear();
-  for (GatewayMachine& machine : retirement.gateway->machines) {
+  for (GatewayMachine& machine : gateway.machines) {
     if (&machine != found) machine.replace();
     machine.away_until = world_.network.now() + random_.between(0, 3 * second);
   }
@@ -225,29 +236,53 @@ bool Operator::finish(const Retirement& retirement, ReplicaNode& leader) {
 
 bool Operator::try_to_retire(JournalId journal, ReplicaNode& leader) {
   const Ledger& ledger = leader.collector().ledger();
-  bool holds_rounds = false;
-  SensorSet sensors;
+  std::vector<SeatBook::Key> awaited;
   for (const auto& [key, account] : ledger.seats().accounts()) {
-    if (key.journal != journal || !account.holds_rounds()) continue;
-    holds_rounds = true;
-    const SensorSet own = sensors_of(key.segment, account, ledger);
-    // The API refuses to retire a gateway that is in reach along with it.
-    const auto is_meant = [&](const SeatBook::Key& hit) {
-      return hit.journal == journal || !is_kept(hit.journal);
-    };
-    if (std::ranges::all_of(ledger.seats().accounts_for(own, ledger.seat_view()), is_meant)) sensors = own;
+    if (key.journal == journal && account.holds_rounds()) awaited.push_back(key);
   }
-  if (sensors.empty()) return !holds_rounds;
-  world_.log("the operator", fmt::format("retires journal {}", journal % 1000));
+  if (awaited.empty()) return true;
+  const SeatBook::Key key = random_.among(awaited);
   scene_.doubt_all_holds();
-  expire(sensors, leader);
+  run_retire(
+      fmt::format("journal {}", journal % 1000), key.segment,
+      [&](SensorId id) { return has_sensor(ledger.seats().accounts().at(key), ledger, id); }, leader);
   return false;
 }
 
-void Operator::expire(const SensorSet& sensors, ReplicaNode& leader) try {
-  leader.propose_expiry(sensors);
-} catch (const UserError& error) {
-  world_.log("a retirement is refused", error.what());
+void Operator::run_retire(std::string_view whom, SegmentId segment, const std::function<bool(SensorId)>& has,
+                          ReplicaNode& leader) {
+  if (command_) return;
+  const Ledger& ledger = leader.collector().ledger();
+  const bool names_segment = names_segment_ ^= true;
+  SensorSet sensors = names_segment
+                          ? sensors_ever_in(*ledger.campus(), [&](SegmentId id) { return id == segment; })
+                          : sensors_in_service(*ledger.campus(), has);
+  // The command takes any gateway for lost that it does not hear. Once all is calm, it must spare the others.
+  const auto is_lost = [&](const SeatBook::Key& hit) {
+    return !is_kept(hit.journal) || is_given_up(hit.journal);
+  };
+  if (sensors.empty() ||
+      (!is_calm() && !std::ranges::all_of(ledger.seats().accounts_for(sensors, ledger.seat_view()), is_lost)))
+    return;
+  world_.log("the operator", fmt::format("retires {}, by naming {}segment {}", whom,
+                                         names_segment ? "" : "its sensors in ", segment));
+  command_.emplace(scene_, leader, std::move(sensors));
+}
+
+bool Operator::is_given_up(JournalId journal) const {
+  return std::ranges::any_of(lost_, [&](const Gateway* gateway) { return gateway->keeps(journal); });
+}
+
+bool Operator::is_calm() const { return world_.network.now() - patience > calm_since_; }
+
+void Operator::give_up_lost_machine(Gateway& gateway, ReplicaNode& leader) {
+  if (gateway.mending != Gateway::Mending::needs_person || !is_calm() || command_) return;
+  const Campus& campus = *leader.collector().ledger().campus();
+  const auto is_own = [&](SegmentId id) {
+    return campus.segments[id].name.starts_with(gateway.settings.gateway);
+  };
+  world_.log("the operator", "gives up the lost machine of " + gateway.settings.gateway);
+  command_.emplace(scene_, leader, sensors_ever_in(campus, is_own));
 }
 
 void Operator::close_down() {
@@ -265,7 +300,7 @@ bool Operator::is_idle() const {
                : machine.runs() && !machine.process()->is_ordered_away() &&
                      machine.process()->host().settings.choice.segments == gateway.settings.choice.segments;
   };
-  return !applies_again_at_ && retirements_.empty() &&
+  return !applies_again_at_ && lost_.empty() && !command_ &&
          std::ranges::all_of(gateways_, [&](const Gateway& gateway) {
            return std::ranges::all_of(gateway.machines, is_settled);
          });

@@ -5,6 +5,7 @@
 #include "sim_gateway/direct_sender.h"
 #include "sim_gateway/gateway_machine.h"
 #include "sim_gateway/reader.h"
+#include "sim_gateway/retire_command.h"
 #include "sim_gateway/site_plan.h"
 
 namespace grove::sim {
@@ -27,6 +28,7 @@ class Operator {
   void restore();
   // All of its machines seem lost. They return once it is retired, all but one with empty disks.
   void retire(Gateway& gateway);
+  void expect_calm(Micros since) { calm_since_ = since; }
   // Sends all gateways and senders away.
   void close_down();
 
@@ -38,20 +40,20 @@ class Operator {
     testing::MemoryStorage disk;
     Reader::Results results;
   };
-  struct Retirement {
-    Gateway* gateway = nullptr;
-    Micros due = 0;
-  };
 
   void tend();
   void supervise(GatewayMachine& machine);
   void serve_direct_segments();
   void apply_again(ReplicaNode& leader);
   void retire_the_lost(ReplicaNode& leader);
-  bool finish(const Retirement& retirement, ReplicaNode& leader);
+  bool finish_retiring(Gateway& gateway, ReplicaNode& leader);
   // True if the journal holds no round.
   bool try_to_retire(JournalId journal, ReplicaNode& leader);
-  void expire(const SensorSet& sensors, ReplicaNode& leader);
+  void run_retire(std::string_view whom, SegmentId segment, const std::function<bool(SensorId)>& has,
+                  ReplicaNode& leader);
+  void give_up_lost_machine(Gateway& gateway, ReplicaNode& leader);
+  bool is_given_up(JournalId journal) const;
+  bool is_calm() const;
   bool is_kept(contract::Giver journal) const;
 
   Scene& scene_;
@@ -64,7 +66,10 @@ class Operator {
   std::vector<Backup> backups_;
   HistoryId history_ = 0;
   std::optional<Micros> applies_again_at_;
-  std::vector<Retirement> retirements_;
+  std::vector<Gateway*> lost_;
+  std::optional<RetireCommand> command_;
+  bool names_segment_ = false;
+  Micros calm_since_ = never;
   std::list<DirectSender> senders_;
   std::map<SegmentId, DirectSender*> own_senders_;
   bool is_closing_ = false;

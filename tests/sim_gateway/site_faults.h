@@ -15,6 +15,7 @@ class SiteFaults {
   void strike();
   // One from which a pair must recover by itself, though it lasts this long.
   void strike_down(GatewayMachine& machine, Micros duration);
+  Micros over_at() const { return over_at_; }
   bool are_over() const { return world_.network.now() > over_at_; }
 
  private:
