@@ -99,6 +99,49 @@ TEST_F(AdmissionTest, ASensorThatAnotherKeepsIsRefusedWithoutAWaitUntilItIsFree)
   EXPECT_EQ(offer("roof", 99), "");
 }
 
+TEST_F(AdmissionTest, ABrokersReadingIsRefusedAsHeldOnlyByTheAnswerToALaterQuestion) {
+  const testing::Holder sender = collector.claim(1, 4, 5, true);
+  settle(0), exchange(1);
+  EXPECT_EQ(offer("roof", 98, Sender::broker), "");
+  EXPECT_EQ(last_refusals.undecided.size(), 1);
+  exchange(1);
+  EXPECT_EQ(lines, "");
+  offer("roof", 99, Sender::broker);
+  exchange(1);
+  EXPECT_THAT(lines, ::testing::MatchesRegex("[^\n]*98[^\n]*refused:held[^\n]*\n"));
+  collector.say_goodbye(sender);
+  offer("roof", 100, Sender::broker);
+  write(), restart();
+  EXPECT_EQ(settle(1).reading_count(), 2);
+}
+
+TEST_F(AdmissionTest, ABrokersReadingAwaitsItsSeatThroughARestartAndAMove) {
+  settle(1);
+  elapsed += Admission::stall_time;
+  EXPECT_EQ(offer("t.0", 120, Sender::broker), "");
+  EXPECT_EQ(offer("t.1", 60, Sender::broker), "");
+  write(), restart();
+  collector.move(0, 1);
+  follow_edit();
+  EXPECT_EQ(settle(1).reading_count(), 1);
+  EXPECT_EQ(settle(0).reading_count(), 1);
+  write(), restart();
+  settle(0), settle(1);
+  EXPECT_EQ(lines, "") << "none is taken again";
+}
+
+TEST_F(AdmissionTest, BrokersKeepTheirMessagesOnceTooManyAwaitSeats) {
+  settle(1);
+  Batch batch = batch_of("t.0");
+  batch.offers.resize(Admission::max_waiting, batch.offers[0]);
+  admission().admit(batch, now(), {}, Sender::broker);
+  EXPECT_FALSE(admission().has_room(now(), Sender::broker));
+  EXPECT_TRUE(admission().has_room(now()));
+  write(), restart();
+  settle(0);
+  EXPECT_TRUE(admission().has_room(now(), Sender::broker));
+}
+
 TEST_F(AdmissionTest, ASensorThatMovesToASegmentOutOfReachCountsWhereItWasMeanwhile) {
   const SpooledLease& former = settle(0);
   collector.move(0, 1);

@@ -95,6 +95,22 @@ TEST_F(HeldAdmissionTest, WhatPrecedesAReadingFromBeforeTheHoldIsNotHeld) {
   EXPECT_THAT(held_rounds(), ElementsAre(97, 98, 99, 100, 101));
 }
 
+TEST_F(HeldAdmissionTest, ADeathEndsAValueThatAwaitsItsSeat) {
+  set_hold(60 * second);
+  const SensorTable table(*campus, sensors);
+  Batch value(table, now().unix_time);
+  value.add({"t.0", "value", "1"});
+  admission.admit(value, now(), {}, Sender::broker);
+  now_s += 3;
+  Batch will(table, now().unix_time);
+  will.end_hold(0, will.arrival());
+  admission.admit(will, now(), {}, Sender::broker);
+  now_s += 20;
+  grant();
+  admission.decide_waiting({}, now());
+  EXPECT_THAT(held_rounds(), ElementsAre(100, 101, 102));
+}
+
 TEST_F(HeldAdmissionTest, ANewValueInTheRoundOfAPlainReadingIsHeld) {
   set_hold(0);
   grant();

@@ -16,6 +16,7 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
       seats(spool, holds, sealer, report) {
   ways_.restore(spool.notes(HoldWays::note_key));
   recent_.restore(spool.notes(RecentReadings::note_key));
+  waiting_.restore(spool.notes(WaitingReadings::note_key));
   std::optional<Micros> served_at;
   spool.for_each_lease([&](const SpooledLease& lease) {
     if (lease.terms().is_closed) return;
@@ -32,6 +33,7 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
 void Admission::serve(const std::shared_ptr<const Campus>& next, std::span<const SensorId> sensors,
                       Instant now) {
   GROVE_ASSERT(std::ranges::is_sorted(sensors));
+  renumber_waiting(*next, sensors);
   if (next != spool.campus()) spool.set_campus(next);
   report.set_campus(next);
   seats.want(sensors, now);
@@ -82,7 +84,8 @@ std::optional<std::set<SegmentId>> Admission::stalled_segments(Instant now) cons
 
 bool Admission::has_room(Instant now, Sender sender) {
   if (overfilled_by_broker_ && !is_full(*overfilled_by_broker_)) overfilled_by_broker_.reset();
-  if (stalled_segments(now) && !(sender == Sender::broker && overfilled_by_broker_)) return true;
+  const bool stops_brokers = overfilled_by_broker_ || waiting_.size() >= max_waiting;
+  if (stalled_segments(now) && !(sender == Sender::broker && stops_brokers)) return true;
   await_senders(now);
   return false;
 }

@@ -6,6 +6,7 @@
 #include "gateway/admission/hold_ways.h"
 #include "gateway/admission/recent_readings.h"
 #include "gateway/admission/seat_keeper.h"
+#include "gateway/admission/waiting_readings.h"
 #include "gateway/payloads/sensor_runs.h"
 
 namespace grove::gateway {
@@ -24,7 +25,7 @@ struct Refusals {
   std::string first;
   std::vector<std::size_t> offers;  // Their places in the batch.
   std::uint64_t kept_count = 0;     // Of those, held values that may yet count. Their verdicts come later.
-  // The places of those, and of a broker's held values that a newer one may yet take all rounds from.
+  // The places of those, and of a broker's readings that await a seat, or may lose all rounds to a newer one.
   std::vector<std::size_t> undecided;
 };
 
@@ -41,6 +42,8 @@ class Admission {
  public:
   // How long senders wait for a seat, or for room in a segment that gets no answers.
   static constexpr Micros stall_time = 10 * second;
+  // With more readings that await seats, messages stay with their brokers. Each snapshot holds them all.
+  static constexpr std::size_t max_waiting = 250'000;
 
   // Keeps the report. `term` tells it from this process's earlier ones. Serves no sensor until serve().
   Admission(IntakeSettings settings, Spool spool, VerdictReport& report, std::uint64_t term, Instant now);
@@ -60,6 +63,8 @@ class Admission {
   // The batch is acknowledged once the spool's needed writes have ended. Its runs only make this faster.
   Refusals admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {},
                  Sender sender = Sender::hears_refusals);
+  // Call it once the seats have heard the answer. Readings that have waited for those get their verdicts.
+  void decide_waiting(const SeatAnswer& answer, Instant now);
   // Senders have been turned away until now, so their rounds stay open.
   void await_senders(Instant now);
 
@@ -125,10 +130,24 @@ class Admission {
   bool is_overtaken(Judging& judging, const Batch::Offer& offer) const;
   void end_hold(const Judging& judging, const Batch::HoldEnd& end);
   const RoundClock& clock() const { return spool.collector()->clock; }
+  std::optional<Round> round_of(Micros unix_time) const;
+
+  // These are in admission_waiting.cpp.
+  std::uint32_t place_of_session(const Batch& batch) const;
+  SensorId wanted_id_of(SensorId sensor) const;
+  void let_wait(const Batch& batch, const Batch::HoldEnd& end);
+  bool lets_wait(Judging& judging, std::uint32_t place);
+  void renumber_waiting(const Campus& next, std::span<const SensorId> sensors);
+  void admit_waiting(const SensorTable& table, Slot sensor, std::span<const WaitingReadings::Entry> entries,
+                     Instant now);
+  void refuse_waiting(SensorId sensor, std::span<const WaitingReadings::Entry> entries, Verdict verdict);
+  WaitingReadings::Entry in_scale(SensorId sensor, WaitingReadings::Entry entry, const Metric& metric);
+  void note_waiting();
 
   std::optional<SegmentId> overfilled_by_broker_;
   RecentReadings recent_;
   HoldWays ways_;
+  WaitingReadings waiting_;
 };
 
 }  // namespace grove::gateway

@@ -29,6 +29,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   };
   for (const std::uint32_t place : places) {
     end_holds_before(place);
+    if (sender == Sender::broker && lets_wait(judging, place)) continue;
     batch.table().is_held(batch.offers[place].sensor) ? judge_held(judging, place) : judge(judging, place);
   }
   end_holds_before(batch.offers.size());
@@ -40,7 +41,8 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   }
   Refusals refusals = refuse(judging);
   if (spool.collector()) spool.place_all(clock().round_at(sealer.ended_before(now)));
-  for (const std::optional<InputNote>& note : {ways_.take_note(), recent_.end_batch(now.steady)}) {
+  for (const std::optional<InputNote>& note :
+       {ways_.take_note(), waiting_.take_note(), recent_.end_batch(now.steady)}) {
     if (note) spool.add_note(*note);
   }
   sealer.note_taken(judging.newest_overdue, now);
@@ -200,6 +202,7 @@ void Admission::end_hold(const Judging& judging, const Batch::HoldEnd& end) {
       way && way != judging.batch.session &&
       (way->empty() || std::ranges::count(settings.sessions, *way) > 0))
     return;
+  let_wait(judging.batch, end);
   holds.end(spool.number_of(sensor.id), end, judging.horizon, judging.now);
 }
 
@@ -258,6 +261,11 @@ void Admission::reject(Judging& judging, const Batch::Offer& offer, Verdict verd
         proof_as_retry(judging.batch.table().id_of(offer.sensor), offer.unix_time, offer.value.steps));
 }
 
+std::optional<Round> Admission::round_of(Micros unix_time) const {
+  if (!spool.collector() || unix_time < clock().origin_unix) return std::nullopt;
+  return clock().round_at(unix_time);
+}
+
 Refusals Admission::refuse(const Judging& judging) {
   const Batch& batch = judging.batch;
   const std::vector<bool> proofs = recent_.prove(judging.possible_retries);
@@ -265,9 +273,7 @@ Refusals Admission::refuse(const Judging& judging) {
   auto proof = proofs.begin();
   for (const auto& [offer, verdict, may_be_retry, is_kept] : judging.rejections) {
     const GatewaySensor& sensor = batch.table().sensors()[offer->sensor];
-    std::optional<Round> round;
-    if (spool.collector() && offer->unix_time >= clock().origin_unix)
-      round = clock().round_at(offer->unix_time);
+    const std::optional<Round> round = round_of(offer->unix_time);
     if (may_be_retry && *proof++) {
       if (!is_kept) report.add(round, sensor.id, Verdict::duplicate);
       continue;

@@ -266,6 +266,7 @@ void Host::hear_seats(SegmentId segment, const GatewayAnswer& answer, Instant no
   }
   note_takeovers(*admission_, seats.held);
   unless_deposed([&] { admission_->seats.hear(segment, seats, around.random(), now); });
+  admission_->decide_waiting(seats, now);
 }
 
 void Host::review(Instant now) {
