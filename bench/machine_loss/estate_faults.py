@@ -1,0 +1,178 @@
+"""Faults at random. Each gateway, the relays, the replicas and the operator have a thread."""
+import json
+import random
+import signal
+import subprocess
+import threading
+import time
+from collections import Counter
+from contextlib import ExitStack
+from typing import Callable, ContextManager
+
+from estate import MACHINES, RELAYS, REPLICAS, Estate, Host
+from estate_users import Reader
+from harness import wait_until
+
+PATIENCE_S = 120
+HEARING_S = 30  # The manual lets a loss within seconds of a restore need a person.
+
+
+class Faults:
+    def __init__(self, estate: Estate, reader: Reader, left_out: list[str]) -> None:
+        self.estate, self.reader, self.left_out = estate, reader, left_out
+        self.cluster, self.network = estate.cluster, estate.network
+        self.counts: Counter[str] = Counter()
+        self.campus_lock = threading.Lock()
+        self.restored_at = float("-inf")
+
+    def draw(self, dice: random.Random, target: str, *kinds: str) -> str:
+        kind = dice.choice([kind for kind in kinds if kind not in self.left_out])
+        self.counts[kind] += 1
+        self.estate.note(f"{kind}: {target}")
+        return kind
+
+    @staticmethod
+    def linger(dice: random.Random) -> None:
+        time.sleep(dice.choice([0.05, 0.3, 1, 2, 3, 5, 8, 12]) * dice.uniform(0.7, 1.3))
+
+    def attempt(self, *words: object) -> "subprocess.CompletedProcess[str]":
+        done = self.cluster.run(*words, check=False, timeout_s=PATIENCE_S)
+        self.estate.note(f"grove {words[0]} gave {done.returncode}: {(done.stdout + done.stderr)[:300]!r}")
+        return done
+
+    def absence(self, dice: random.Random, host: Host, site: str) -> ContextManager[None]:
+        """Devices and the broker reach it through every cut."""
+        peers = [one.name for one in self.estate.hosts[site]]
+        ways: dict[str, Callable[[], ContextManager[None]]] = {
+            "kill": host.ended, "stop": lambda: host.ended(signal.SIGTERM), "freeze": host.frozen,
+            "cut": lambda: self.network.cut([host.name], MACHINES),
+            "cut-peers": lambda: self.network.cut([host.name], peers),
+            "cut-peer": lambda: self.network.cut([host.name], dice.sample(peers, 1)),
+            "cut-uplink": lambda: self.network.cut([host.name], REPLICAS + RELAYS),
+            "cut-site": lambda: self.network.cut(peers, REPLICAS + RELAYS)}
+        return ways[self.draw(dice, f"{host.name}, {host.role()}", "kill", "freeze", *ways)]()
+
+    def strike_gateway(self, site: str, dice: random.Random) -> None:
+        """Hosts go away together, but lose a disk or hand over only while there are two copies."""
+        began = time.monotonic()
+        hosts = self.estate.hosts[site]
+        host = dice.choice(hosts + [one for one in hosts if one.role() == "primary"] * 2)
+        kind = self.draw(dice, f"{host.name}, {host.role()}", "one-away", "one-away", "several-away",
+                         "several-away", "handover", "empty-spool", "old-spool")
+        with ExitStack() as away:
+            if kind == "handover":
+                away.enter_context(host.ended(signal.SIGUSR1))
+            elif kind.endswith("spool"):
+                files = host.read_disk() if kind == "old-spool" else {}
+                self.linger(dice)
+                self.await_whole(site, began)
+                away.enter_context(host.ended())
+                host.put_disk(files)
+                self.estate.note(f"{host.name} has lost its disk")
+            else:
+                away.enter_context(self.absence(dice, host, site))
+            for _ in range(dice.randint(1, 3) if kind == "several-away" else 0):
+                self.linger(dice)
+                host = dice.choice([one for one in hosts if one is not host])
+                with away.pop_all():
+                    away.enter_context(self.absence(dice, host, site))
+                    self.linger(dice)
+                self.estate.note(f"the earlier fault of gateway {site} ends")
+            self.linger(dice)
+        self.estate.note(f"{host.name} is back")
+        time.sleep(dice.uniform(4, 6))  # The logs may still have the former roles.
+        self.await_whole(site, began)
+
+    def await_whole(self, site: str, began: float) -> None:
+        healed = time.monotonic()
+
+        def is_whole() -> bool:
+            for host in self.estate.hosts[site]:
+                assert host.process.poll() is None, f"{host.name} ended by itself"
+            if began < self.restored_at + HEARING_S and time.monotonic() > healed + HEARING_S:
+                retire = "retire", "--segment", f"{site}1"
+                if "the copy that is left" in self.attempt(*retire, "--dry-run").stdout:
+                    self.counts["needed a person"] += self.attempt(*retire).returncode == 0
+                time.sleep(5)
+            return self.estate.is_whole(site)
+
+        wait_until(is_whole, f"gateway {site} to have two copies and a spare", PATIENCE_S)
+
+    def strike_node(self, dice: random.Random, node: str, kind: str) -> None:
+        if kind.startswith("cut"):
+            with self.network.cut([node], dice.choice([MACHINES, REPLICAS, RELAYS])):
+                self.linger(dice)
+        else:
+            self.cluster.fault(kind.rpartition("-")[0], node)
+            self.linger(dice)
+            self.cluster.fault("resume", node) if kind.startswith("pause") else self.estate.start(node)
+        self.estate.note(f"{node} is back")
+
+    def strike_relay(self, relays: list[str], dice: random.Random) -> None:
+        relay = dice.choice(relays)
+        self.strike_node(dice, relay, self.draw(dice, relay, "kill-relay", "pause-relay", "cut-relay"))
+        self.linger(dice)
+
+    def strike_replica(self, dice: random.Random) -> None:
+        replica = dice.choice(REPLICAS)
+        kind = self.draw(dice, replica, "kill-replica", "pause-replica", "cut-replica", "wipe-replica",
+                         "restore-disk-replica", "power-cut", "restore")
+        if kind == "restore":
+            self.restore(dice)
+        elif kind == "power-cut":
+            self.restart_replicas(lambda: self.linger(dice))
+        else:
+            if kind == "restore-disk-replica":
+                self.cluster.fault("save-disk", replica)
+                self.linger(dice)
+            self.strike_node(dice, replica, kind)
+        wait_until(lambda: min(map(self.reader.final_below, range(3))) >= 0, "all replicas", PATIENCE_S)
+        time.sleep(dice.uniform(2, 10))
+
+    def restart_replicas(self, meanwhile: Callable[[], object]) -> None:
+        for replica in REPLICAS:
+            self.cluster.fault("kill", replica)
+        meanwhile()
+        for replica in REPLICAS:
+            self.estate.start(replica)
+        self.estate.note("all replicas are back")
+
+    def restore(self, dice: random.Random) -> None:
+        backup = self.estate.folder / f"backup-{self.estate.restores}"
+        wait_until(lambda: self.attempt("backup", backup).returncode == 0, "a backup", PATIENCE_S)
+        time.sleep(dice.uniform(0, 25))
+        with self.campus_lock:
+            self.estate.restores += 1
+            self.restart_replicas(lambda: self.cluster.run("restore", backup))
+            self.estate.restores += 1
+            self.restored_at = time.monotonic()
+            self.apply()
+
+    def apply(self) -> None:
+        self.cluster.campus_file.write_text(json.dumps(self.estate.campus))
+
+        def is_applied() -> bool:
+            # A command that waits for a leader would keep `grove fault` from starting one.
+            return max(map(self.reader.final_below, range(3))) >= 0 and self.attempt(
+                "apply", self.cluster.campus_file).returncode == 0
+
+        wait_until(is_applied, "an edit", PATIENCE_S)
+
+    def edit(self, dice: random.Random) -> None:
+        segments = self.estate.campus["segments"]
+        with self.campus_lock:
+            kind = self.draw(dice, "the campus", "move", "move-within", "regroup", "widen")
+            home, device = dice.choice([(one, device) for one in segments for device in one["sensors"][1:]
+                                        if kind != "move" or "mover" in device["name"]])
+            if kind == "widen":
+                self.estate.campus["metrics"][0]["min"] -= 1
+            elif kind == "regroup":
+                device["tags"]["shade"] = str(1 - int(device["tags"]["shade"]))
+            else:
+                home["sensors"].remove(device)
+                home = dice.choice([one for one in segments if one is not home and (
+                    kind == "move" or one["name"][0] == home["name"][0])])
+                home["sensors"].append(device)
+            self.estate.note(f"{device['name']} is in {home['name']}")
+            self.apply()
+        time.sleep(dice.choice([0, 1, 5, 10, 20, 30]))
