@@ -74,9 +74,10 @@ def test_a_replaced_primary_that_returns_out_of_reach_takes_nothing(
     time.sleep(2)
     first.start() if absence == "crash" else first.process.send_signal(signal.SIGCONT)
     first.logged("standing by")
+    assert serving(first).write("f1-t.1 value=1") == 204  # It passes that on.
     broker.publish(TOPIC, *(f"1 {now_ms() - 50 * step}" for step in range(20)))
     site.fault("start", "f1")
-    assert twin.tally(20) == {"saved": 20}
+    assert twin.tally(21) == {"saved": 21}
     first.logged("standing by")
     assert first.verdicts() == [] and twin.log_file.read_text().count("subscribed") == 1
 
@@ -90,9 +91,12 @@ def test_a_gateway_that_is_retired_while_cut_off_gives_no_more_success(
     assert gateway.write("f1-t.0 value=1") == 204
     site.run("retire", "--segment", "bus1")
     assert gateway.write("f1-t.0 value=2") != 204
+    is_other_taken = gateway.write("f2-t.0 value=4") == 204  # By the gateway that it begins anew.
+    assert segments == "bus*" or not is_other_taken
     site.fault("start", "f1")
     wait_until(lambda: gateway.write("f1-t.1 value=8") == 204, "a new lease")
     assert ",1.00," in next(site.dir.glob("gateways/*/undelivered.csv")).read_text()
+    wait_until(lambda: total(site) == 8 + 4 * is_other_taken, "what got success since the retirement")
 
 
 def test_a_retired_gateway_that_reaches_only_the_broker_takes_nothing(

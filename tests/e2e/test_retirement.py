@@ -3,8 +3,11 @@ import json
 import signal
 import threading
 from contextlib import ExitStack, suppress
+from functools import cache
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+
+import pytest
 
 from api_calls import request
 from conftest import Clusters
@@ -14,11 +17,18 @@ from site_steps import apply, campus_of, pause, put
 from test_gateway_ownership import apart, pair, serving
 
 
-def test_a_retirement_that_is_sent_again_spares_the_standby(cleanup: ExitStack, clusters: Clusters) -> None:
+@pytest.mark.parametrize("stands_by", [True, False], ids=["a standby", "a new gateway"])
+def test_a_retirement_that_is_sent_again_spares_the_successor(cleanup: ExitStack, clusters: Clusters,
+                                                              tmp_path: Path, stands_by: bool) -> None:
     site = clusters.up(apart(), "--replicas", 1)
-    first, twin = pair(cleanup, site)
+    first, standby = pair(cleanup, site) if stands_by else (serving(Gateway(cleanup, site, *HTTP)), None)
+    first.logged("with a second copy" if stands_by else "granted")
     first.crash()
     retirements: list[int] = []
+
+    @cache
+    def successor() -> Gateway:
+        return standby or Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "twin", name="twin")
 
     class LosesOneAnswer(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
@@ -29,7 +39,7 @@ def test_a_retirement_that_is_sent_again_spares_the_standby(cleanup: ExitStack, 
             if answer.status == 200 and "dry_run=true" not in self.path:
                 retirements.append(json.loads(text)["retired"])
                 if len(retirements) == 1:
-                    serving(twin)
+                    serving(successor())
                     return
             self.send_response(answer.status)
             self.send_header("Content-Length", str(len(text)))
@@ -41,11 +51,11 @@ def test_a_retirement_that_is_sent_again_spares_the_standby(cleanup: ExitStack, 
     cleanup.callback(proxy.shutdown)
     said = grove("retire", "--segment", "bus1", "--force", "--url", f"http://127.0.0.1:{proxy.server_port}",
                  "--token-file", site.dir / "keys" / "api.token").stdout
-    assert retirements[:2] == [0, 0]
+    assert retirements[:2] == [0 if stands_by else 2, 0]
     assert "left alone" in said
-    assert twin.write(*lines_from(now_ms(), 5)) == 204
-    wait_until(lambda: readable(site) == 5, "the standby's readings")
-    assert "retired" not in twin.log_file.read_text()
+    assert successor().write(*lines_from(now_ms(), 5)) == 204
+    wait_until(lambda: readable(site) == 5, "the successor's readings")
+    assert "retired" not in successor().log_file.read_text()
 
 
 def test_a_retired_gateway_that_restarts_in_an_outage_takes_nothing(

@@ -35,12 +35,12 @@ def serving(gateway: Gateway) -> Gateway:
     return gateway
 
 
-def is_refused(site: Cluster, *what: str) -> bool:
+def is_refused(site: Cluster, *what: str, machine: str = "one") -> bool:
     key = site.dir / "segments/b/key.pem"
     before = key.read_bytes()
     done = site.run("rotate", *what, check=False)
     if done.returncode != 0:
-        assert '"b" has left the gateway on ' in done.stderr and key.read_bytes() == before
+        assert f'"b" has left the gateway on {machine}' in done.stderr and key.read_bytes() == before
     return done.returncode != 0
 
 
@@ -84,4 +84,4 @@ def test_a_later_lease_of_a_former_machine_stops_a_rotation_too(
     else:
         gateway_of(cleanup, site, "one", "a")
         serving(gateway_of(cleanup, site, "spare", "b"))
-    assert is_refused(site, "b")
+    assert is_refused(site, "b", machine="one" if way == "an earlier edit" else "spare")

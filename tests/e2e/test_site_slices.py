@@ -74,6 +74,7 @@ def test_a_gateway_learns_nothing_of_another_site(cleanup: ExitStack, clusters: 
     for path in "/v1/campus", "/v1/retire", "/v1/found", "/v1/hosts?segment=1":
         assert ask(site, token, path, b"")[0] == 403, path
     assert ask(site, token[:-1], "/v1/campus")[0] == 401
+    assert ask(site, token, "/v1/hosts?segment=0", b"")[0] == 400  # Allowed, but no report.
 
     apply(site, estate({"north": ["north-x", "north-z"], "south": ["south-x", "north-y", "south-z"]}))
     put(gateway, **{"north-z": 1})

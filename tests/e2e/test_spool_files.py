@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway
+from gateway_harness import HTTP, Gateway, readable
+from harness import wait_until
 from site_steps import apply, campus_of, end, put
 
 
@@ -81,3 +82,21 @@ def test_an_old_copy_of_a_spool_stops_its_gateway_after_a_restore(cleanup: ExitS
     shutil.copytree(tmp_path / "old", spool, dirs_exist_ok=True)
     gateway.start()
     assert gateway.process.wait(8) == 1
+
+
+@pytest.mark.xfail(reason="it takes the other deployment for its own, founded again", strict=False)
+def test_a_spool_gives_nothing_to_another_deployment(cleanup: ExitStack, clusters: Clusters,
+                                                     tmp_path: Path) -> None:
+    own, other = (clusters.up(campus_of({"s": [sensor]}), "--replicas", 1) for sensor in "xy")
+    options = *HTTP, "--spool", tmp_path / "spool"
+    gateway = Gateway(cleanup, own, *options, segment="s").ready()
+    own.fault("kill", "r-s")
+    put(gateway, x=1)
+    gateway.crash()
+    stray = Gateway(cleanup, other, *options, name="stray", segment="s")
+    wait_until(lambda: stray.process.poll() or "serving" in stray.log_file.read_text(), "its choice")
+    assert stray.process.poll() == 1
+    own.fault("start", "r-s")
+    gateway.start()
+    wait_until(lambda: readable(own) == 1, "the spooled reading")
+    assert readable(other) == 0

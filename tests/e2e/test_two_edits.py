@@ -52,29 +52,36 @@ def finish(site: Cluster, gateway: Gateway) -> None:
     wait_until(lambda: final_below(site) >= last, "the rounds to be final")
 
 
-def test_readings_between_two_edits_count_or_get_no_success(cleanup: ExitStack, clusters: Clusters) -> None:
+@pytest.mark.parametrize("changes_added", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="a sensor's first seat begins no earlier than its newest id", strict=False))])
+def test_readings_between_two_edits_count_or_get_no_success(cleanup: ExitStack, clusters: Clusters,
+                                                            changes_added: bool) -> None:
     site = clusters.up(campus_with(widened={}, rebuilt={}), "--replicas", 1)
     gateway = serving_gateway(cleanup, site)
     site.fault("kill", "r-a")
-    edit(site, campus_with(widened={"max": 200}, rebuilt={}, added={}), gateway)
+    edit(site, campus_with(widened={"max": 200}, rebuilt={}, added={}, retagged={}, rescaled={}), gateway)
+    names = "widened", "rebuilt", "added", "retagged", "rescaled"
     number = round_at(site, unix_ms := now_ms())
-    lines = [f"{name} value=7 {unix_ms}" for name in ("widened", "rebuilt", "added")]
+    lines = [f"{name} value=7 {unix_ms}" for name in names]
     status, answer = gateway.request("/write?precision=ms", "\n".join(lines))
-    assert status == 400 and "added: refused:overloaded" in answer and "dropped=1" in answer
-    assert gateway.write(lines[-1]) == 503
-    edit(site, campus_with(widened={"max": 200}, rebuilt={"max": 200, "tags": {"id": "elsewhere"}}, added={}),
-         gateway)
+    assert status == 400 and "added: refused:overloaded" in answer and "dropped=3" in answer
+    assert gateway.write(*lines[2:]) == 503
+    elsewhere = {"tags": {"id": "elsewhere"}}
+    retagged, rescaled = (elsewhere, {"max": 200}) if changes_added else ({}, {})
+    edit(site, campus_with(widened={"max": 200}, rebuilt={"max": 200, **elsewhere}, added={},
+                           retagged=retagged, rescaled=rescaled), gateway)
 
     def own_rows() -> list[Json]:
         return [row for row in site.results("--from", number, "--to", number + 1) if row["metric"] != "t"]
 
     assert not any(row["complete"] and row["expected"] for row in own_rows())
     site.fault("start", "r-a")
-    wait_until(lambda: gateway.write(lines[-1]) == 204, "the sender's retry")
+    gateway.logged("granted 6 sensors")
+    assert gateway.write(*lines[2:]) == 204
     finish(site, gateway)
     rows = [row for row in own_rows() if row["count"] or row["expected"]]
     assert sorted((row["group"]["id"], row["count"], row["expected"]) for row in rows) == [
-        (name, 1, 1) for name in ("added", "rebuilt", "widened")]
+        (name, 1, 1) for name in sorted(names)]
 
 
 def test_a_bad_value_between_two_leases_ends_a_hold_through_a_second_edit(
