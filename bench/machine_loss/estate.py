@@ -91,7 +91,7 @@ class Host(Gateway):
         """By its log, since nothing else tells a second copy from a spare."""
         log = self.log_file.read_text()
         words = {"with a second copy": "primary", "as the second copy": "backup", "as a spare": "spare",
-                 "serving\n": "alone", "confirming": "unsure", "standing by\n": "unsure"}
+                 "serving\n": "alone", "confirming": "unsure", "] standing by\n": "unsure"}
         place, role = max((log.rfind(said), role) for said, role in words.items())
         return role if place >= 0 and self.process.poll() is None else "unsure"
 
