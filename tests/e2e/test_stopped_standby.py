@@ -71,3 +71,24 @@ def test_a_stopped_standby_keeps_the_open_rounds_though_a_relay_is_silent(
     standby.start()
     standby.logged("serving")
     assert standby.write(f"y value=2 {late_ms}") == 204
+
+
+def test_a_handover_to_a_standby_that_is_lost_leaves_the_readings_with_the_first_host(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, segment="s").ready()
+    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="s", name="standby")
+    standby.logged("standing by, as the second copy")
+    site.fault("pause", "r-s")
+    put(gateway, x=1)
+    standby.process.send_signal(signal.SIGSTOP)
+    gateway.hand_over()
+    standby.crash()
+    site.fault("resume", "r-s")
+    gateway.start()
+    wait_until(lambda: "copy that is left" in site.run("retire", "--segment", "s", "--dry-run").stdout,
+               "the first host")
+    assert "copy that is left" in site.run("retire", "--segment", "s").stdout
+    wait_until(lambda: readable(site) == 1, "the reading")
+    assert gateway.write(f"x value=2 {now_ms()}") == 204

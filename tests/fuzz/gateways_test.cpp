@@ -41,7 +41,7 @@ std::vector<Bytes> log_of_gateways() {
   one.mark_delivered(1).want(sensor_range(2, 4)).tell();
   one.end(2, 12).adopt(4, 12).tell();
   rig.commit(KeepCopy{1, "host"});
-  rig.commit(Expire{sensor_range(0, 7), true});
+  rig.commit(rig.ledger.retirement_of(sensor_range(0, 7)));
   rig.claim(10, 1, 4);
   return log;
 }

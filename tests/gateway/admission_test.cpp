@@ -201,7 +201,7 @@ TEST_F(AdmissionTest, NothingIsAcknowledgedByAHostThatWasRetiredWhileItWasFrozen
   ASSERT_EQ(errand.advance(now()), Errand::Need::write);
   write();
   elapsed += 3 * second;
-  collector.commit(Expire{testing::sensor_range(0, 5), true});
+  collector.commit(collector.ledger.retirement_of(testing::sensor_range(0, 5)));
   EXPECT_EQ(errand.advance(now()), Errand::Need::turn);
   answer_host();
   EXPECT_THROW(errand.advance(now()), NotServing);

@@ -130,7 +130,7 @@ TEST_F(SeatKeeperTest, AnAnswerOfTheLostLogIsIgnored) {
 TEST_F(SeatKeeperTest, ARetirementGivesUpOnceJustWhatTheLogLacks) {
   offer("t.0", 20), offer("t.0", 40);
   send_rows_below(30);
-  collector.commit(Expire{sensor_range(0, 4), true});
+  collector.commit(collector.ledger.retirement_of(sensor_range(0, 4)));
   settle(0);
   EXPECT_EQ(host->phase(now()), Phase::retired);
   restart();

@@ -55,7 +55,7 @@ TEST_F(JournalsTest, OneWithoutSeatsIsJoinedOnlyWhileItIsYoung) {
 
 TEST_F(JournalsTest, AHostLeavesARetiredOneOnlyOnceNothingDependsOnItsCopy) {
   journal.serve(1, sensor_range(4, 6));
-  commit(Expire{sensor_range(4, 6), true});
+  commit(ledger.retirement_of(sensor_range(4, 6)));
   EXPECT_EQ(journal_for("east", 1), 7);
   EXPECT_TRUE(send(primary).is_retired);
   primary.is_free = true;
@@ -101,6 +101,26 @@ TEST_F(JournalsTest, ACopyThatAPersonHasGivenUpDeliversNothing) {
   EXPECT_EQ(journal.attach(1).grant.state, LeaseState::held);
   journal.told.pass.roster = send(primary).roster.value().roster.revision;
   EXPECT_EQ(journal.attach(1).grant.state, LeaseState::active);
+}
+
+TEST_F(JournalsTest, ARetirementThatIsRepeatedSparesTheSuccessor) {
+  journal.serve(1, sensor_range(4, 6));
+  const Expire retirement = ledger.retirement_of(sensor_range(4, 6));
+  commit(retirement);
+  PlainJournal successor(*this, 2, 1);
+  successor.serve(2, sensor_range(4, 6));
+  commit(retirement);
+  EXPECT_FALSE(successor.tell().is_retired);
+}
+
+TEST_F(JournalsTest, AMemberOfARosterThatARestoreHasLostStaysWithItsPartner) {
+  HostReport member{1, 7, "east", 1, {"b"}};
+  member.is_free = true;
+  member.roster.roster = {{0, 5}, {{"b"}, {"c"}}};
+  pass(3600 * second);
+  restore(checkpoint());
+  EXPECT_EQ(send(member).journal, 1);
+  EXPECT_EQ(send(member).journal, 1);
 }
 
 }  // namespace

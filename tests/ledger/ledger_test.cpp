@@ -103,7 +103,7 @@ TEST_F(LedgerTest, OnlyAGoodbyeOrTheOperatorEndsABindingLease) {
   EXPECT_EQ(ledger.final_below(), 0);
   EXPECT_TRUE(report(sender, {0, 2}));
 
-  commit(Expire{sensor_range(4, 5), true});
+  commit(ledger.retirement_of(sensor_range(4, 5)));
   EXPECT_EQ(ask(sender).state, retired);
   EXPECT_EQ(sender.grant.frontier, 2);
   EXPECT_EQ(ledger.final_below(), 9);
@@ -181,7 +181,7 @@ TEST_F(StraysTest, TheNextLeaseStartsAtThePresentAndLacksOnlyTheFarCell) {
   EXPECT_THAT(next.grant.runs, ElementsAre(is_run(9, far_round), is_run(0)));
   EXPECT_EQ(ledger.complete_below(), complete);
   EXPECT_FALSE(report(wrong, {far + 1, far + 2}));
-  commit(Expire{sensor_range(4, 6), true});
+  commit(ledger.retirement_of(sensor_range(4, 6)));
   reload();
   const Holder gateway = PlainJournal(*this, 1, 1).serve(4, sensor_range(4, 6));
   EXPECT_THAT(gateway.grant.runs, ElementsAre(is_run(9, far_round), is_run(9)));
@@ -205,7 +205,7 @@ TEST_F(StraysTest, ASupplementInARoundThatWasLeaptOverStaysTaken) {
   ask(gateway, {far + 9, far + 9});
   EXPECT_TRUE(
       supplement(gateway, 0, {0, true}, {testing::uniform_partial(sensor_range(4, 5), {far, far + 1})}));
-  commit(Expire{sensor_range(4, 5), true});
+  commit(ledger.retirement_of(sensor_range(4, 5)));
   EXPECT_THAT(claim(3, 4, 5).grant.runs, ElementsAre(is_run(9, far_round)));
 }
 
@@ -372,7 +372,7 @@ TEST_F(CompletenessTest, ARetiredGatewaysSuccessorReopensNoRowOfAFormerId) {
     campus.sensors.back().added_in = campus.sensors[6].retired_in = campus.version;
   });
   ASSERT_EQ(ledger.complete_below()[1], 0);
-  commit(Expire{sensor_range(4, 7), true});
+  commit(ledger.retirement_of(sensor_range(4, 7)));
   ASSERT_EQ(ledger.complete_below()[1], 9);
   SensorSet sensors = sensor_range(4, 6);
   sensors.append(7);

@@ -79,7 +79,7 @@ class SharedSegment final : testing::LedgerRig {
   }
 
   void retire() {
-    commit(Expire{testing::sensor_set({any_id()}), true});
+    commit(ledger.retirement_of(testing::sensor_set({any_id()})));
     journals_.remove_if(
         [&](const PlainJournal& each) { return ledger.seats().is_retired(each.told.journal); });
     while (journals_.size() < 2) journals_.emplace_back(static_cast<LedgerRig&>(*this), ++last_token_, 0);

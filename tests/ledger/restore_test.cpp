@@ -60,7 +60,7 @@ TEST_F(RestoreTest, RoundsWaitWithNoTimerForEachJournalThatHadSeatsUnlessItIsRet
   pass(100 * RollCall::duration);
   EXPECT_EQ(ledger.final_below(), 5);
   EXPECT_THAT(ledger.complete_below(), Each(5));
-  commit(Expire{sensor_range(0, 6), true});
+  commit(ledger.retirement_of(sensor_range(0, 6)));
   EXPECT_EQ(ledger.final_below(), 50);
   EXPECT_TRUE(replay(upper, 1, {50, 51})) << "the retirement is meant for the one that is missing";
 }
@@ -108,7 +108,7 @@ TEST_F(RestoreTest, ThreeJournalsThatHadTheSameSensorsReplayInAnyOrder) {
 }
 
 TEST_F(RestoreTest, AJournalWhoseRetirementWasUndoneYieldsToItsSuccessorWhicheverComesFirst) {
-  commit(Expire{downstairs, true});
+  commit(ledger.retirement_of(downstairs));
   PlainJournal successor(*this, 3, 1);
   successor.serve(3, downstairs);
 
@@ -168,7 +168,7 @@ TEST_F(RestoreTest, ALeadersLaterCampusHoldsTheRoundsUntilOneEdit) {
 TEST_F(RestoreTest, ARetirementEndsNoWaitForAnEdit) {
   restore(backup);
   commit(AwaitEdit{9});
-  commit(Expire{downstairs, true});
+  commit(ledger.retirement_of(downstairs));
   pass(10 * RollCall::duration);
   EXPECT_TRUE(ledger.roll_call().holds_rounds());
   move(0, 1);
@@ -189,6 +189,53 @@ TEST(Restore, ABindingSenderWhoseLeaseWasLostHasTheRollCallToTakeAnother) {
   rig.restore(rig.checkpoint());
   rig.report(plain, {0, 9});
   EXPECT_EQ(rig.claim(3, 4, 6, true).grant.frontier, 0);
+}
+
+TEST_F(RestoreTest, RoundsWaitWithNoTimerForEachGatewayThatTheCampusNamesUnlessItIsRetired) {
+  finish(lower, 2, 5);
+  lower.mark_delivered(2).tell();
+  const auto name_gateway = [](Campus& next) {
+    next.gateways = {{"later", "host", {next.segments[1].name}}};
+  };
+  const Bytes before_edit = checkpoint();
+  edit(name_gateway);
+  backup = checkpoint();
+  PlainJournal later(*this, 3, 1);
+  later.serve(3, downstairs);
+  for (const bool lacks_edit : {false, true}) {
+    restore(lacks_edit ? before_edit : backup);
+    if (lacks_edit) edit(name_gateway);
+    ASSERT_TRUE(replay(upper, 1, {5, 50}));
+    lower.tell();
+    pass(100 * RollCall::duration);
+    EXPECT_EQ(ledger.final_below(), 5);
+    const Bytes waiting = checkpoint();
+    commit(ledger.retirement_of(downstairs));
+    EXPECT_EQ(ledger.final_below(), 50);
+    load(waiting);
+    ASSERT_TRUE(replay(later, 3, {5, 20}));
+    EXPECT_EQ(ledger.final_below(), 20);
+  }
+}
+
+TEST_F(RestoreTest, ASensorOfAnEditThatIsAppliedAgainIsKeptForTheGatewayThatMayHaveHadIt) {
+  const auto add_sensor = [](Campus& next) {
+    Sensor sensor = next.sensors[0];
+    sensor.name = "added in " + std::to_string(sensor.added_in = next.version);
+    next.segments[0].sensors.push_back(next.sensors.size());
+    next.sensors.push_back(sensor);
+  };
+  restore(backup);
+  upper.tell();
+  edit(add_sensor);
+  upper.want(sensor_set({0, 1, 2, 3, 6})).tell();
+  EXPECT_EQ(upper.offered_from(6), no_round);
+
+  pass(RollCall::duration);
+  edit(add_sensor);
+  upper.want(sensor_set({0, 1, 2, 3, 6, 7})).tell();
+  EXPECT_EQ(upper.offered_from(6), no_round);
+  EXPECT_NE(upper.offered_from(7), no_round) << "a gateway that is away holds up no later edit";
 }
 
 }  // namespace

@@ -176,7 +176,7 @@ TEST_F(SeatsTest, OnlyTheOperatorRetiresAJournalWhichThenHearsWhatTheLogHasAndGe
   const Holder gateway = serve_both();
   commit(Expire{both});
   EXPECT_EQ(ledger.final_below(), 2);
-  commit(Expire{sensor_set({4}), true});
+  commit(ledger.retirement_of(sensor_set({4})));
   EXPECT_EQ(ledger.final_below(), 50);
   reload();
   EXPECT_FALSE(report(gateway, {50, 51}));

@@ -49,7 +49,7 @@ class RepeatRig {
     report_.leases.clear();
     send_report();
   }
-  void retire() { apply(Expire{report_.wanted, true}); }
+  void retire() { apply(ledger.retirement_of(report_.wanted)); }
 
   Bytes checkpoint() const {
     Bytes bytes;

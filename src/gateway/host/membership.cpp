@@ -36,7 +36,9 @@ void Membership::ask(const journal::RosterRequest& request) {
 bool Membership::review(HostReport own, bool is_urgent, Micros now) {
   own.is_free |= record_.journal == 0;
   if (!own.is_free) free_since_ = 0;
-  if (goodbye_number_ == 0 && std::ranges::count(own.gone, record_.name) > 0) {
+  const bool says_goodbye = std::ranges::count(own.gone, record_.name) > 0;
+  if (!says_goodbye) goodbye_number_ = 0;
+  if (says_goodbye && goodbye_number_ == 0) {
     goodbye_number_ = last_number_ + 1;
     is_due_ = true;
   }
@@ -46,6 +48,9 @@ bool Membership::review(HostReport own, bool is_urgent, Micros now) {
   own.journal = record_.journal;
   own.host.name = record_.name;
   own.roster = request_;
+  // A new roster defeats any request for a second member that is still on its way.
+  if (says_goodbye && own.is_primary && request_.roster.members.size() == 1)
+    own.roster.wanted = {record_.name};
   own.is_doubtful |= doubt_.has_value();
   question_ = {++last_number_, std::move(own)};
   if (question_->report.is_free && free_since_ == 0) free_since_ = last_number_;
@@ -75,6 +80,8 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   record_.others = answer.hosts;
   std::erase_if(record_.others, [&](const journal::HostEntry& host) { return host.name == record_.name; });
   if (answer.roster) answers_.push_back(*answer.roster);
+  has_partner_ =
+      answer.roster && answer.roster->roster.has(record_.name) && answer.roster->roster.members.size() > 1;
   if (doubt_ && number >= doubt_->first_number) {
     doubt_.reset();
     open_leases_ = answer.open_leases;

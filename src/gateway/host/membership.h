@@ -58,8 +58,10 @@ class Membership {
   bool hear(std::uint64_t number, const HostAnswer& answer, Micros now);
   // What the log had of its leases when its last doubt ended.
   std::vector<LeaseStanding> take_open_leases() { return std::exchange(open_leases_, {}); }
-  // A question that names it as gone has been answered.
-  bool has_said_goodbye() const { return goodbye_number_ != 0 && last_answered_ >= goodbye_number_; }
+  // A question that names it as gone has been answered, and no other member would wait for its copy.
+  bool has_said_goodbye() const {
+    return goodbye_number_ != 0 && last_answered_ >= goodbye_number_ && (is_retired_ || !has_partner_);
+  }
 
  private:
   struct Doubt {
@@ -71,6 +73,7 @@ class Membership {
   HostRecord record_;
   bool is_retired_ = false;
   bool has_elder_ = false;
+  bool has_partner_ = false;
   std::uint64_t goodbye_number_ = 0;
   std::optional<Doubt> doubt_;
   std::optional<Instant> ran_at_;

@@ -54,4 +54,15 @@ SegmentIds SegmentIndex::matching(const std::vector<std::string>& patterns) cons
   return found;
 }
 
+std::map<SegmentId, std::uint32_t> gateway_counts(const Campus& campus) {
+  std::map<SegmentId, std::uint32_t> counts;
+  const SegmentIndex index(campus);
+  for (const GatewayEntry& gateway : campus.gateways) {
+    for (const SegmentId segment : index.matching(gateway.segments)) {
+      if (!campus.segments[segment].sensors.empty()) ++counts[segment];
+    }
+  }
+  return counts;
+}
+
 }  // namespace grove

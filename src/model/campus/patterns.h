@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,6 +15,9 @@ using SegmentIds = std::set<SegmentId>;
 bool matches_any(const std::vector<std::string>& patterns, const std::string& name);
 // Those of its `--sensors` options. With none it has all the sensors of its segments.
 std::vector<std::string> sensor_patterns(const GatewayEntry& gateway);
+
+// How many gateways the campus names for each segment that has sensors. Those with none are left out.
+std::map<SegmentId, std::uint32_t> gateway_counts(const Campus& campus);
 
 // Finds segments, retired ones too. The campus must outlive the index.
 class SegmentIndex {

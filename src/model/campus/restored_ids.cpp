@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "model/campus/patterns.h"
+
 namespace grove {
 namespace {
 
@@ -53,7 +55,8 @@ bool has_new_ways(const Campus& earlier, const Campus& later) {
       if (std::ranges::count(earlier.segments[id].relays, relay) == 0) return true;
     }
   }
-  return std::ranges::any_of(later.links, is_new);
+  return std::ranges::any_of(later.links, is_new) ||
+         !std::ranges::includes(gateway_counts(earlier), gateway_counts(later));
 }
 
 bool keeps_id(const Campus& earlier, const Campus& later, SensorId sensor) {

@@ -12,7 +12,8 @@ bool keeps_ids(const Campus& earlier, const Campus& later);
 // Whether a reading that was taken under this id of `earlier` means the same in `later`.
 bool keeps_id(const Campus& earlier, const Campus& later, SensorId sensor);
 
-// Whether a source may reach the collector of `later` by a relay or a link that `earlier` does not give it.
+// Whether a source may reach the collector of `later` by a gateway, relay or link that `earlier` does not
+// give it.
 bool has_new_ways(const Campus& earlier, const Campus& later);
 
 // Like apply_edit. If `known` is a later version that `current` has lost, the result has its ids too.

@@ -163,7 +163,9 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
 bool Collector::propose_expiry(const SensorSet& sensors, std::stop_token withdrawal) {
   if (!leads()) return false;
   const Campus& campus = *leader_->ahead().campus();
+  Expire command = leader_->ahead().retirement_of(sensors);
   for (const auto& [token, lease] : leader_->ahead().leases().active()) {
+    if (lease.seating && !command.journals.contains(lease.seating->journal)) continue;
     bool any_named = false;
     bool all_named = true;
     lease.sensors.for_each([&](SensorId id) {
@@ -176,7 +178,7 @@ bool Collector::propose_expiry(const SensorSet& sensors, std::stop_token withdra
                     "the gateway, not for its silent sensors: retire all of them or none",
                     campus.segments[lease.segment].name));
   }
-  leader_->submit(Expire{sensors, true}, std::move(withdrawal));
+  leader_->submit(std::move(command), std::move(withdrawal));
   return true;
 }
 

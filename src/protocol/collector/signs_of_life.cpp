@@ -20,21 +20,28 @@ bool waits(const HostReport& report) {
 void WaitingMembers::note(const HostReport& report, const Journals& journals, Micros unix_time) {
   const auto entry = journals.all().find(report.journal);
   const std::pair member(report.journal, report.host.name);
-  if (waits(report) && entry != journals.all().end() && entry->second.keeper.roster().has(report.host.name)) {
+  if (entry != journals.all().end() &&
+      (entry->second.keeper.roster().has(report.host.name) ? waits(report)
+                                                           : entry->second.giver == report.host.name)) {
     heard_[member] = {unix_time, report.is_primary};
   } else {
     heard_.erase(member);
   }
 }
 
-std::optional<KeepCopy> WaitingMembers::sole_one_of(JournalId journal, const journal::Roster& roster,
+std::optional<KeepCopy> WaitingMembers::sole_one_of(JournalId journal, const Ledger& ledger,
                                                     Micros unix_time) const {
-  std::vector<journal::HostName> hosts = roster.names();
-  const std::size_t silent = std::erase_if(hosts, [&](const journal::HostName& host) {
+  const Journals::Entry& entry = ledger.journals().all().at(journal);
+  const auto is_silent = [&](const journal::HostName& host) {
     const auto heard = heard_.find({journal, host});
     return heard == heard_.end() || std::abs(unix_time - heard->second.unix_time) > waiting_memory;
-  });
-  return hosts.size() == 1 && silent > 0 ? std::optional(KeepCopy{journal, hosts.front()}) : std::nullopt;
+  };
+  std::vector<journal::HostName> hosts = entry.keeper.roster().names();
+  // After a restore, even an only member needs the word of every host.
+  const bool misses_host = std::erase_if(hosts, is_silent) > 0 ||
+                           entry.keeper.roster().revision.history != ledger.roll_call().history();
+  if (hosts.empty() && !is_silent(entry.giver)) hosts.push_back(entry.giver);
+  return hosts.size() == 1 && misses_host ? std::optional(KeepCopy{journal, hosts.front()}) : std::nullopt;
 }
 
 std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& ledger,
@@ -44,9 +51,8 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
     SignOfLife sign{key.segment};
     if (const auto entry = ledger.journals().all().find(key.journal);
         entry != ledger.journals().all().end()) {
-      const journal::Roster& roster = entry->second.keeper.roster();
       sign.has_lost_copy = entry->second.has_lost_copy;
-      sign.survivor = waiting.sole_one_of(key.journal, roster, unix_time);
+      sign.survivor = waiting.sole_one_of(key.journal, ledger, unix_time);
     }
     return sign;
   };

@@ -20,8 +20,7 @@ struct SignOfLife {
 class WaitingMembers {
  public:
   void note(const HostReport& report, const Journals& journals, Micros unix_time);
-  std::optional<KeepCopy> sole_one_of(JournalId journal, const journal::Roster& roster,
-                                      Micros unix_time) const;
+  std::optional<KeepCopy> sole_one_of(JournalId journal, const Ledger& ledger, Micros unix_time) const;
   bool is_primary(const KeepCopy& member) const {
     return heard_.at({member.journal, member.host}).is_primary;
   }

@@ -76,6 +76,10 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
            (seats.holds_rounds(id) || std::abs(unix_time - entries_.at(id).begun_unix) < youth);
   };
   if (own != entries_.end() && (!report.is_free || is_in_use(report.journal))) return report.journal;
+  // Until a restored keeper has found the newest roster, it cannot tell who would wait for this host.
+  if (own != entries_.end() && own->second.keeper.roster().revision < report.roster.roster.revision &&
+      !seats.is_retired(report.journal))
+    return report.journal;
   // A host has shown that it has the keys of these.
   std::vector segments{segment};
   if (own != entries_.end())
@@ -100,12 +104,16 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
                        roster.revision.history != history;
     if (answer.is_retired && waits && roster.has(report.host.name))
       entry.keeper.give_up_all_but(report.host.name, history);
+    const bool was_member = roster.has(report.host.name);
     const bool had_two = roster.members.size() > 1;
     answer.roster = entry.keeper.take(report.roster, history);
     const bool says_goodbye = std::ranges::count(report.gone, report.host.name) > 0;
     entry.has_lost_copy = (entry.has_lost_copy || had_two) && roster.members.size() == 1 && !says_goodbye;
     if (report.is_primary)
       std::tie(entry.gateway, entry.sensors_digest) = std::tie(report.gateway, report.sensors_digest);
+    if (report.is_primary && roster.has(report.host.name)) entry.giver.clear();
+    if (was_member && !roster.has(report.host.name) && roster.names() == report.roster.wanted)
+      entry.giver = report.host.name;
     if (report.is_primary && says_goodbye) entry.begun_unix = 0;
   }
   list_host(entry, report);

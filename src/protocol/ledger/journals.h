@@ -21,8 +21,10 @@ class Journals {
     std::vector<journal::HostEntry> hosts;
     journal::RosterKeeper keeper;
     bool has_lost_copy = false;  // A member was dropped, has not said goodbye, and has no successor.
+    // A primary that has left the journal to a member which has yet to lead. Its copy may be the last.
+    journal::HostName giver;
 
-    GROVE_FIELDS(gateway, sensors_digest, begun_unix, hosts, keeper, has_lost_copy)
+    GROVE_FIELDS(gateway, sensors_digest, begun_unix, hosts, keeper, has_lost_copy, giver)
   };
 
   // If not, it is refused.

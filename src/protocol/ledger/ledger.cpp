@@ -56,7 +56,7 @@ void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   complete_at_restore_ = complete_below();
   roll_call_.begin(history, unix_time);
   may_lack_edits_ = true;
-  seats_.begin_history(campus()->version);
+  seats_.begin_history(seat_view());
   if (!journals_.all().empty() || !campus()->gateways.empty() || leases_.knows_binding_lease())
     roll_call_.hold_rounds(present());
 }
@@ -175,7 +175,7 @@ std::vector<Round> Ledger::complete_below() const {
   std::vector<Round> rounds = completeness.complete_below();
   const std::vector<Round>& of_seats = seats_.complete_below(*campus());
   // After a restore, a gateway that has yet to be heard may have readings for any row that was not complete.
-  const bool awaits_gateways = roll_call_.holds_rounds() || !seats_.awaited().empty();
+  const bool awaits_gateways = roll_call_.holds_rounds() || seats_.awaits_gateways();
   const Round editable = first_editable_round();
   for (SeriesId series = 0; series < rounds.size(); ++series) {
     const Round before = series < complete_at_restore_.size() ? complete_at_restore_[series] : 0;
@@ -294,7 +294,7 @@ Grant Ledger::dated(Grant grant, SegmentId segment, Micros unix_time) const {
 
 bool Ledger::run(const Expire& command, Micros unix_time) {
   if (command.sensors.end_id() > frontiers_.size()) return false;
-  if (command.by_operator) retire_gateways(command.sensors, unix_time);
+  if (command.by_operator) retire_gateways(command, unix_time);
   command.sensors.for_each([&](SensorId sensor) {
     const Lease* const binder = leases_.binder_of(sensor);
     const bool is_bound = binder != nullptr;
@@ -316,6 +316,7 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }
+  const bool may_be_lost = may_lack_edits_ || roll_call_.is_open();
   stop_awaiting_edit(unix_time);
   const Round first_round = first_round_of_new_sensors(unix_time);
   adopt(command);
@@ -336,6 +337,7 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
       stand_ins_.follow_retired(id, effective_rounds_.back(), stand_in_context());
   });
   seats_.follow_edit(seat_context(unix_time));
+  if (may_be_lost && (roll_call_.is_open() || seats_.awaits_gateways())) seats_.note_lost_campus(seat_view());
   plan_ = {};
   return true;
 }

@@ -87,6 +87,8 @@ class Ledger {
   const Journals& journals() const { return journals_; }
   // The answer to a report that would change nothing, and so needs no place in the log.
   std::optional<GatewayAnswer> peek(const GatewayReport& report, Micros unix_time) const;
+  // What a person's `grove retire` of these sensors means now.
+  Expire retirement_of(const SensorSet& sensors) const;
   // For a request with a pass.
   bool may_deliver(const AttachSource& request) const;
   // The leases whose readings must not be on their way when this request is applied.
@@ -133,7 +135,7 @@ class Ledger {
   // For its first report. Its id is the token of one of its leases.
   bool is_converted_journal(JournalId journal) const;
   CollectorNews news(Micros unix_time) const;
-  void retire_gateways(const SensorSet& sensors, Micros unix_time);
+  void retire_gateways(const Expire& command, Micros unix_time);
   void note_taken(const Partial& partial, Micros unix_time);
   void note_taken(RoundRange rounds, bool has_reading, Micros unix_time);
   void make_room_for(const Dating& dating);

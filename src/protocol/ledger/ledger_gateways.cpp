@@ -90,9 +90,18 @@ bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
   return journals_.give_up_all_but(command.journal, command.host, roll_call_.history());
 }
 
-void Ledger::retire_gateways(const SensorSet& sensors, Micros unix_time) {
+Expire Ledger::retirement_of(const SensorSet& sensors) const {
+  Expire command{sensors, true};
+  for (const SeatBook::Key key : seats_.accounts_for(sensors, seat_view()))
+    command.journals.insert(key.journal);
+  return command;
+}
+
+void Ledger::retire_gateways(const Expire& command, Micros unix_time) {
   keep_editable_round();
-  for (const SeatBook::Key key : seats_.accounts_for(sensors, seat_view())) {
+  command.sensors.for_each([&](SensorId id) { seats_.give_up_unheard(campus()->sensors[id].segment); });
+  for (const SeatBook::Key key : seats_.accounts_for(command.sensors, seat_view())) {
+    if (!command.journals.contains(key.journal)) continue;
     if (const auto entry = journals_.all().find(key.journal);
         entry != journals_.all().end() && entry->second.hosts.size() > 1)
       seats_.keep_open_for_successor(key, seat_context(unix_time));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -40,8 +41,10 @@ struct AttachSource {
 struct Expire {
   SensorSet sensors;
   bool by_operator = false;  // Only then does it touch a binding lease.
+  // Only these lose their seats, so a command that is repeated cannot hit a successor.
+  std::set<JournalId> journals;
 
-  GROVE_FIELDS(sensors, by_operator)
+  GROVE_FIELDS(sensors, by_operator, journals)
 };
 
 // A person's decision that a journal goes on with this host's copy, whatever that lacks.

@@ -97,13 +97,11 @@ bool SeatBook::is_wanted_elsewhere(SensorId sensor, JournalId journal, const Vie
   return found;
 }
 
-// After a restore, a gateway that has yet to be heard may have taken any sensor since the backup, except one
-// that is new since this gateway was first heard.
+// After a restore, a gateway that has yet to be heard may have taken any sensor that the lost history had.
 bool SeatBook::may_be_anothers(Key key, SensorId sensor, const View& view) const {
-  if (awaited_.empty() && !view.roll_call.holds_rounds()) return false;
-  const Account& account = accounts_.at(key);
-  return awaits_gateway_in(key.segment) || account.serial == account.first_serial ||
-         view.campus.sensors[sensor].added_in <= restored_version_ || view.namesakes.has_any(sensor);
+  if (!awaits_gateways() && !view.roll_call.holds_rounds()) return false;
+  return awaits_gateway_in(key.segment) || view.campus.sensors[sensor].added_in <= last_lost_version_ ||
+         view.namesakes.has_any(sensor);
 }
 
 bool SeatBook::may_have(Key key, SensorId sensor, const View& view) const {
@@ -226,7 +224,7 @@ bool SeatBook::has_turn(const Lease& lease, const View& view) const {
 }
 
 Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
-  Round round = awaited_.empty() ? waits_.first_round() : final_below;
+  Round round = awaits_gateways() ? final_below : waits_.first_round();
   for (const Vacancy& vacancy : vacancies_) {
     if (std::abs(unix_time - vacancy.since_unix) < vacancy_time) round = std::min(round, vacancy.first_round);
   }
@@ -234,13 +232,17 @@ Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
 }
 
 void SeatBook::save(ByteWriter& out) const {
-  encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_);
+  encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_,
+             last_lost_version_, unheard_);
 }
 
 void SeatBook::load(ByteReader& in, const View& view) {
-  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_);
+  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_,
+             last_lost_version_, unheard_);
   require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),
                  "a checkpoint has a seat outside its campus");
+  require_format(unheard_.empty() || unheard_.rbegin()->first < view.campus.segments.size(),
+                 "a checkpoint awaits a segment outside its campus");
   std::set<std::uint64_t> tokens;
   for (const auto& [key, account] : accounts_) {
     segments_of_[key.journal].push_back(key.segment);

@@ -29,7 +29,6 @@ class SeatBook {
   struct Account {
     std::uint64_t serial = 0;
     HistoryId heard_in = 0;
-    std::uint64_t first_serial = 0;  // In that history.
     SensorSet wanted;
     std::optional<SeatOffer> offer;
     std::vector<std::uint64_t> leases;  // The tokens of those that are open, in order.
@@ -39,8 +38,7 @@ class SeatBook {
 
     bool holds_rounds() const { return offer || !leases.empty() || has_waiting_lease; }
 
-    GROVE_FIELDS(serial, heard_in, first_serial, wanted, offer, leases, last_learned, has_waiting_lease,
-                 is_retired)
+    GROVE_FIELDS(serial, heard_in, wanted, offer, leases, last_learned, has_waiting_lease, is_retired)
   };
   struct View {
     const Campus& campus;
@@ -68,8 +66,11 @@ class SeatBook {
   void keep_open_for_successor(Key key, const Context& context);
   Grant attach(const Attach& attach, const Context& context);
   void follow_seal(const Lease& lease, const View& view);
-  void follow_edit(const Context& context) const;
-  void begin_history(std::uint32_t campus_version);
+  void follow_edit(const Context& context);
+  void begin_history(const View& view);
+  // The lost history may have had this campus. So may gateways that the log has never heard of.
+  void note_lost_campus(const View& view);
+  void give_up_unheard(SegmentId segment) { unheard_.erase(segment); }
   void expire(Micros unix_time);
   void forget_below(Round final_below);
 
@@ -87,6 +88,9 @@ class SeatBook {
   std::vector<Key> accounts_for(const SensorSet& sensors, const View& view) const;
   // Those that rounds wait for since a restore.
   const std::set<Key>& awaited() const { return awaited_; }
+  // They also wait for these, since the campus names a gateway there that has yet to speak.
+  auto unheard_segments() const { return std::views::keys(unheard_); }
+  bool awaits_gateways() const { return !awaited_.empty() || !unheard_.empty(); }
   const std::vector<SegmentId>& segments_of(JournalId journal) const { return segments_of_.at(journal); }
   bool holds_rounds(JournalId journal) const;
   bool is_retired(JournalId journal) const { return retired_.contains(journal); }
@@ -132,6 +136,7 @@ class SeatBook {
   bool awaits_gateway_in(SegmentId segment) const;
   bool may_have(Key key, SensorId sensor, const View& view) const;
 
+  void review_unheard(SegmentId segment, const View& view);
   // False if the lease must wait.
   bool learn(Key key, SeatedLease terms, const Context& context);
   void enter(Account& account, const Lease& lease, const Context& context);
@@ -153,6 +158,9 @@ class SeatBook {
   std::vector<Vacancy> vacancies_;
   std::uint64_t last_offer_ = last_converted_offer.number;
   std::uint32_t restored_version_ = 0;
+  std::uint32_t last_lost_version_ = 0;
+  // By segment: how many gateways the campus names for it, until as many have spoken since the restore.
+  std::map<SegmentId, std::uint32_t> unheard_;
 
   // Not stored.
   std::map<JournalId, std::vector<SegmentId>> segments_of_;

@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "model/campus/patterns.h"
 #include "protocol/ledger/seat_book.h"
 
 namespace grove {
@@ -28,8 +29,7 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
   const Key key{segment, report.journal};
   const View& view = context.view;
   Account& account = accounts_.at(key);
-  if (std::exchange(account.heard_in, view.roll_call.history()) != view.roll_call.history())
-    account.first_serial = report.serial;
+  account.heard_in = view.roll_call.history();
   const bool is_later = std::exchange(account.serial, report.serial) < report.serial;
   account.wanted = report.wanted;
   account.has_waiting_lease = false;
@@ -50,6 +50,7 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
   }
   awaited_.erase(key);
   if (account.has_waiting_lease && segment < view.campus.segments.size()) awaited_.insert(key);
+  review_unheard(segment, view);
 
   if (account.offer && (is_later || account.offer->order.history != account.heard_in))
     withdraw_offer(account);
@@ -271,8 +272,9 @@ void SeatBook::note_stand_ins(const Lease& lease, const Context& context) const 
   });
 }
 
-void SeatBook::follow_edit(const Context& context) const {
+void SeatBook::follow_edit(const Context& context) {
   const View& view = context.view;
+  std::erase_if(unheard_, [&](const auto& each) { return view.campus.segments[each.first].relays.empty(); });
   for (const auto& [id, used] : used_) {
     if (view.campus.sensors[id].retired_in != view.campus.version) continue;
     const RoundRange service = service_of(view.campus.sensors[id], view.version_starts);
@@ -289,11 +291,27 @@ void SeatBook::follow_edit(const Context& context) const {
   for (const auto& [order, lease] : in_order) note_stand_ins(*lease, context);
 }
 
-void SeatBook::begin_history(std::uint32_t campus_version) {
-  restored_version_ = campus_version;
+void SeatBook::begin_history(const View& view) {
+  restored_version_ = view.campus.version;
   for (const auto& [key, account] : accounts_) {
     if (account.holds_rounds()) awaited_.insert(key);
   }
+  note_lost_campus(view);
+}
+
+void SeatBook::note_lost_campus(const View& view) {
+  last_lost_version_ = view.campus.version;
+  const auto counts = unheard_ = gateway_counts(view.campus);
+  for (const auto& [segment, count] : counts) review_unheard(segment, view);
+}
+
+void SeatBook::review_unheard(SegmentId segment, const View& view) {
+  const auto has_spoken = [&](const auto& entry) {
+    return entry.second.heard_in == view.roll_call.history() && !entry.second.wanted.empty();
+  };
+  const auto named = unheard_.find(segment);
+  if (named != unheard_.end() && std::ranges::count_if(accounts_in(segment), has_spoken) >= named->second)
+    unheard_.erase(named);
 }
 
 void SeatBook::expire(Micros unix_time) {
