@@ -227,11 +227,7 @@ TEST_F(RestoreTest, ASensorOfAnEditThatIsAppliedAgainIsKeptForTheGatewayThatMayH
   };
   restore(backup);
   upper.tell();
-  edit(add_sensor);
-  upper.want(sensor_set({0, 1, 2, 3, 6})).tell();
-  EXPECT_EQ(upper.offered_from(6), no_round);
-
-  pass(RollCall::duration);
+  edit(add_sensor, 7);
   edit(add_sensor);
   upper.want(sensor_set({0, 1, 2, 3, 6, 7})).tell();
   EXPECT_EQ(upper.offered_from(6), no_round);

@@ -60,8 +60,8 @@ void ReplicaNode::cut_log() {
   host.wake();
 }
 
-void ReplicaNode::propose_campus(Campus next_version) {
-  collector_->propose_campus(std::make_shared<const Campus>(std::move(next_version)));
+void ReplicaNode::propose_campus(Campus next_version, SensorId lost_ids_end) {
+  collector_->propose_campus(std::make_shared<const Campus>(std::move(next_version)), {}, lost_ids_end);
   host.wake();
 }
 

@@ -59,7 +59,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   void request_checkpoint();
   void cut_log();
   // Requires leads(). Throws UserError if another edit came first.
-  void propose_campus(Campus next_version);
+  void propose_campus(Campus next_version, SensorId lost_ids_end = 0);
   // Likewise. It retires the gateways that hold these sensors.
   void propose_expiry(const SensorSet& sensors);
   // Likewise. It stands for the API.

@@ -176,7 +176,8 @@ void Operator::apply_again(ReplicaNode& leader) try {
   if (current.version == world_.campus->version) return applies_again_at_.reset();
   if (world_.network.now() >= applies_again_at_)
     leader.propose_campus(
-        apply_edit_knowing(current, *world_.campus, build_campus(files_.at(world_.campus->name))));
+        apply_edit_knowing(current, *world_.campus, build_campus(files_.at(world_.campus->name))),
+        world_.campus->sensors.size());
 } catch (const UserError& error) {
   world_.log("an edit is refused", error.what());
 }

@@ -71,11 +71,11 @@ struct LedgerRig {
   }
 
   template <class Change>
-  void edit(Change change) {
+  void edit(Change change, SensorId lost_ids_end = 0) {
     Campus next = *ledger.campus();
     ++next.version;
     change(next);
-    commit(SetCampus{std::make_shared<const Campus>(std::move(next))});
+    commit(SetCampus{std::make_shared<const Campus>(std::move(next)), lost_ids_end});
   }
   void move(SensorId sensor, SegmentId segment) {
     edit([&](Campus& next) { renumber(next, sensor, segment); });

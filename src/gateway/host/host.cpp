@@ -316,7 +316,7 @@ void Host::review_question(Instant now) {
       .is_free = is_free(now),
       .is_doubtful = awaits_partner || (membership.is_retired() && !role_.is_current && !role_.is_following)};
   for (const auto& [host, since] : absent_since_) {
-    if (leads_ && now.steady - since > spare_memory) own.gone.push_back(host);
+    if (role_.is_current && now.steady - since > spare_memory) own.gone.push_back(host);
   }
   const bool says_goodbye = finished_at_ != never;
   if (says_goodbye) own.gone.push_back(membership.record().name);

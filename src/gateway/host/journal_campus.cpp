@@ -62,4 +62,17 @@ std::shared_ptr<const Campus> campus_for(const Spool& spool, std::shared_ptr<con
   return encode_numbered(*next) == encode_numbered(own) ? spool.campus() : next;
 }
 
+void refuse_foreign_spool(const Spool& spool, const Campus& campus) {
+  const std::shared_ptr<const Campus>& own = spool.campus();
+  if (!own || keeps_ids(*own, campus) || keeps_ids(campus, *own)) return;
+  std::set<std::string_view> names;
+  own->sensors.for_each([&](SensorId, const Sensor& sensor) { names.insert(sensor.name); });
+  bool shares_name = false;
+  campus.sensors.for_each(
+      [&](SensorId, const Sensor& sensor) { shares_name |= names.contains(sensor.name); });
+  if (!shares_name)
+    throw UserError(
+        "the spool was filled for another deployment: move it away, or choose another with --spool");
+}
+
 }  // namespace grove::gateway

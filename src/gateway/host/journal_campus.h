@@ -18,5 +18,7 @@ std::shared_ptr<const Campus> with_segments_of(const Campus& campus, const Campu
 // What the journal is to have of this version: the segments of its leases too. It is the journal's own if
 // that is the same. Throws UserError if it numbers their sensors differently.
 std::shared_ptr<const Campus> campus_for(const Spool& spool, std::shared_ptr<const Campus> next);
+// Throws UserError if the two share neither their ids nor any sensor's name.
+void refuse_foreign_spool(const Spool& spool, const Campus& campus);
 
 }  // namespace grove::gateway

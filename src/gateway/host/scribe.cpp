@@ -1,5 +1,7 @@
 #include "gateway/host/scribe.h"
 
+#include "gateway/host/journal_campus.h"
+
 namespace grove::gateway {
 namespace {
 
@@ -33,8 +35,9 @@ void Scribe::follow_record() {
   on_hosts_(record_);
   if (journal_) return journal_->set_others(peers_of(record_), 0);
   const Peer self{Peer::Role::source, record_.name};
-  journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_, is_reserve_}, transport_,
-                   disk_.copy(), [this](const journal::RosterRequest& request) { request_ = request; });
+  journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_, is_reserve_, record_.journal},
+                   transport_, disk_.copy(),
+                   [this](const journal::RosterRequest& request) { request_ = request; });
 }
 
 void Scribe::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
@@ -168,6 +171,7 @@ bool Scribe::exchange(Host& host, Instant now) {
     if (!office.cargo || !office.reader->is_at_end(journal_->copy())) return has_work;
     office.folded->take_cargo(*std::exchange(office.cargo, std::nullopt));
     office.reader.reset();
+    refuse_foreign_spool(*office.folded, *host.campus());
     host.lead(*std::exchange(office.folded, std::nullopt), now);
   }
   return (end_write(office, host, now) && begin_write(office, host, now)) || has_work;

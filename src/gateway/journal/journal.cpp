@@ -7,6 +7,7 @@ namespace grove::journal {
 
 Journal::Journal(const JournalConfig& config, Transport& transport, JournalDisk& disk, AskKeeper ask_keeper)
     : self_(config.self),
+      id_(config.id),
       run_(config.run),
       is_reserve_(config.is_reserve),
       transport_(transport),
@@ -15,6 +16,7 @@ Journal::Journal(const JournalConfig& config, Transport& transport, JournalDisk&
       copy_(disk),
       standing_(self_.name, copy_, others_) {
   set_others(config.others, 0);
+  standing_.note_first_hosts();
 }
 
 bool Journal::is_serving() const {
@@ -62,7 +64,7 @@ void Journal::set_others(const std::vector<Peer>& others, Micros now) {
   std::erase_if(others_, is_removed);
   for (const Peer& other : others) {
     GROVE_ASSERT(other.name != self_.name);
-    others_.try_emplace(other.name, transport_, self_, other);
+    others_.try_emplace(other.name, transport_, self_, other, id_);
   }
 }
 
@@ -231,7 +233,8 @@ void Journal::tell_others(Micros now) {
                    .roster = copy_.roster(),
                    .last = copy_.last(),
                    .committed = copy_.committed(),
-                   .question = standing_.question()};
+                   .question = standing_.question(),
+                   .journal = id_};
   for (auto& [host, other] : others_) other.tell(own, now);
 }
 

@@ -14,6 +14,7 @@ struct JournalConfig {
   std::vector<Peer> others;  // Every other host that may hold a copy. Names are distinct.
   Run run = 0;
   bool is_reserve = false;  // It leads only while no other kind of member can.
+  JournalId id = 0;
 };
 
 // One host's part in a gateway's journal: docs/dev/journal.md. It chooses whether to lead or follow.
@@ -85,7 +86,8 @@ class Journal final : public Machine {
   void ask_keeper(Micros now);
 
   const Peer self_;
-  const Run run_;
+  const JournalId id_;
+  Run run_;
   const bool is_reserve_;
   Transport& transport_;
   JournalDisk& disk_;

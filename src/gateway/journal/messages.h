@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "gateway/journal/journal_disk.h"
+#include "protocol/rosters/host_entry.h"
 
 // What a gateway's hosts say to each other.
 namespace grove::journal {
@@ -36,8 +37,9 @@ struct Status {
   Position committed;
   std::uint64_t question = 0;  // It rises with each new connection of the sender's.
   std::uint64_t answers = 0;   // The receiver's last question.
+  JournalId journal = 0;
 
-  GROVE_FIELDS(stance, roster, last, committed, question, answers)
+  GROVE_FIELDS(stance, roster, last, committed, question, answers, journal)
 };
 
 struct Invite {

@@ -4,9 +4,10 @@
 
 namespace grove::journal {
 
-OtherHost::OtherHost(Transport& transport, const Peer& self, const Peer& other)
+OtherHost::OtherHost(Transport& transport, const Peer& self, const Peer& other, JournalId journal)
     : link_(transport, other, self < other,
-            {.max_frame_bytes = 2 * max_record_bytes, .max_silence = max_silence, .redial_delay = tick}) {}
+            {.max_frame_bytes = 2 * max_record_bytes, .max_silence = max_silence, .redial_delay = tick}),
+      journal_(journal) {}
 
 void OtherHost::on_connected(ConnectionId connection, Micros now) {
   link_.on_connected(connection, now);
@@ -21,7 +22,11 @@ void OtherHost::on_closed(Micros now) {
 void OtherHost::receive(ByteView bytes, Micros now, const std::function<void(const Message&)>& take) {
   link_.receive(bytes, now, [&](ByteView frame) {
     const Message message = read_message(frame);
-    if (const auto* status = std::get_if<Status>(&message)) heard_ = *status;
+    if (const auto* status = std::get_if<Status>(&message)) {
+      // A host is listed for its next journal before it knows that, and connects anew once it does.
+      if (status->journal != journal_) return;
+      heard_ = *status;
+    }
     require_format(heard_.has_value(), "a host must begin with its status");
     take(message);
   });

@@ -11,7 +11,7 @@ namespace grove::journal {
 // Another of the gateway's hosts: the connection to it, and what it last said of itself there.
 class OtherHost {
  public:
-  OtherHost(Transport& transport, const Peer& self, const Peer& other);
+  OtherHost(Transport& transport, const Peer& self, const Peer& other, JournalId journal);
 
   const Peer& peer() const { return link_.peer(); }
   bool owns(ConnectionId connection) const { return link_.owns(connection); }
@@ -34,6 +34,7 @@ class OtherHost {
   void forget_if_closed();
 
   PeerLink link_;
+  JournalId journal_;
   std::optional<Status> heard_;
   std::optional<Status> told_;
   Micros told_at_ = 0;

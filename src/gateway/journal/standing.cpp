@@ -13,7 +13,9 @@ void Standing::review(Micros running_for) {
   const Roster& roster = copy_.roster();
   // No later roster can be in use without its only member.
   const bool is_alone_and_sure = is_disk_trusted_ && roster.members.size() == 1 && roster.has(self_);
-  knows_roster_ |= has_heard_all();
+  knows_roster_ |= std::ranges::all_of(others_, [&](const auto& other) {
+    return other.second.status() || !first_hosts_.contains(other.first);
+  });
   knows_roster_ |= is_alone_and_sure;
   const bool has_never_served = !roster.allows_service() && roster.given_up_before == Revision{};
   // Only the keeper or a spare can tell an only member that its disk is old.
@@ -27,6 +29,10 @@ void Standing::review(Micros running_for) {
 bool Standing::has_lost_only_copy() const {
   return has_heard_keeper_ && knows_roster_ && copy_.roster().names() == std::vector{self_} &&
          copy_.last() < copy_.committed();
+}
+
+void Standing::note_first_hosts() {
+  for (const auto& [host, other] : others_) first_hosts_.insert(host);
 }
 
 bool Standing::has_heard_all() const {

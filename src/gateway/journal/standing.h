@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "gateway/journal/copy.h"
 #include "gateway/journal/other_host.h"
 
@@ -20,6 +22,8 @@ class Standing {
   bool has_lost_only_copy() const;
   std::uint64_t question() const { return question_; }
 
+  // A restored keeper may list hosts that are long gone, so only these need to confirm the roster.
+  void note_first_hosts();
   void on_connected() { ++question_; }
   void trust_disk() { is_disk_trusted_ = true; }
   // Before the copy takes it.
@@ -40,6 +44,7 @@ class Standing {
   HostName self_;
   const Copy& copy_;
   const OtherHosts& others_;
+  std::set<HostName> first_hosts_;
   bool has_heard_keeper_ = false;
   bool is_disk_trusted_ = false;
   bool knows_roster_ = false;

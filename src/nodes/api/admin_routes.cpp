@@ -189,14 +189,15 @@ void found(const Backend& backend, const Request& request, Response& response) {
 
 void apply(const Backend& backend, const Request& request, Response& response) {
   const std::shared_ptr<const Campus> next = campus_in(request.body);
+  const SensorId lost_ids = std::min(number_parameter(request, "lost_ids").value_or(0), next->sensors.size());
   View view = backend.current_view();
   if (next->version == view.campus().version + 1) {
     if (!keeps_ids(view.campus(), *next))
       throw HttpError(409, "this campus is not an edit of the running one");
     make_change(request, [&](const std::stop_source& withdrawal) {
-      require_leading(
-          backend.on_loop([next, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
-            return collector.propose_campus(next, token);
+      require_leading(backend.on_loop(
+          [next, lost_ids, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
+            return collector.propose_campus(next, token, lost_ids);
           }));
       wait_for_commit(request, [&] {
         view = backend.store.view();

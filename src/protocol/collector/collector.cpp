@@ -136,7 +136,8 @@ bool Collector::propose_token(ChangeToken change) {
   return leads();
 }
 
-bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal) {
+bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal,
+                               SensorId lost_ids_end) {
   if (!leads()) return false;
   // An edit that waits may do so for the very link that this one corrects.
   const Campus& logged = *leader_->ahead().campus();
@@ -156,7 +157,7 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
     }
   }
   if (replaces) leader_->drop_waiting_edits();
-  leader_->submit(SetCampus{std::move(next_version)}, std::move(withdrawal));
+  leader_->submit(SetCampus{std::move(next_version), lost_ids_end}, std::move(withdrawal));
   return true;
 }
 

@@ -36,7 +36,8 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   // These are false unless this replica leads. The change is made when ledger() shows it.
   // It is not made if it is withdrawn while it waits to go into the log.
   // Throws UserError for a campus that cannot follow the present one.
-  bool propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal = {});
+  bool propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal = {},
+                      SensorId lost_ids_end = 0);
   bool propose_expiry(const SensorSet& sensors, std::stop_token withdrawal = {});
   bool propose_copy(KeepCopy command, std::stop_token withdrawal);
 

@@ -316,7 +316,6 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }
-  const bool may_be_lost = may_lack_edits_ || roll_call_.is_open();
   stop_awaiting_edit(unix_time);
   const Round first_round = first_round_of_new_sensors(unix_time);
   adopt(command);
@@ -337,7 +336,7 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
       stand_ins_.follow_retired(id, effective_rounds_.back(), stand_in_context());
   });
   seats_.follow_edit(seat_context(unix_time));
-  if (may_be_lost && (roll_call_.is_open() || seats_.awaits_gateways())) seats_.note_lost_campus(seat_view());
+  if (command.lost_ids_end != 0) seats_.note_lost_campus(command.lost_ids_end, seat_view());
   plan_ = {};
   return true;
 }

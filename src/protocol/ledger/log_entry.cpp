@@ -2,10 +2,14 @@
 
 namespace grove {
 
-void encode(ByteWriter& out, const SetCampus& command) { out.text(encode_numbered(*command.campus)); }
+void encode(ByteWriter& out, const SetCampus& command) {
+  out.text(encode_numbered(*command.campus));
+  encode(out, command.lost_ids_end);
+}
 
 void decode(ByteReader& in, SetCampus& command) {
   command.campus = std::make_shared<const Campus>(decode_numbered(as_text(in.blob())));
+  decode(in, command.lost_ids_end);
 }
 
 void encode(ByteWriter& out, const SetPlan& command) {

@@ -19,6 +19,8 @@ inline constexpr std::uint64_t entry_format_version = 8;
 
 struct SetCampus {
   std::shared_ptr<const Campus> campus;
+  // If it brings back edits that a restore has undone: the end of the ids that those had.
+  SensorId lost_ids_end = 0;
 };
 
 struct SetPlan {

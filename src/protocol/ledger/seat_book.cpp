@@ -100,8 +100,7 @@ bool SeatBook::is_wanted_elsewhere(SensorId sensor, JournalId journal, const Vie
 // After a restore, a gateway that has yet to be heard may have taken any sensor that the lost history had.
 bool SeatBook::may_be_anothers(Key key, SensorId sensor, const View& view) const {
   if (!awaits_gateways() && !view.roll_call.holds_rounds()) return false;
-  return awaits_gateway_in(key.segment) || view.campus.sensors[sensor].added_in <= last_lost_version_ ||
-         view.namesakes.has_any(sensor);
+  return awaits_gateway_in(key.segment) || sensor < lost_ids_end_ || view.namesakes.has_any(sensor);
 }
 
 bool SeatBook::may_have(Key key, SensorId sensor, const View& view) const {
@@ -233,12 +232,12 @@ Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
 
 void SeatBook::save(ByteWriter& out) const {
   encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_,
-             last_lost_version_, unheard_);
+             lost_ids_end_, unheard_);
 }
 
 void SeatBook::load(ByteReader& in, const View& view) {
   decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_,
-             last_lost_version_, unheard_);
+             lost_ids_end_, unheard_);
   require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),
                  "a checkpoint has a seat outside its campus");
   require_format(unheard_.empty() || unheard_.rbegin()->first < view.campus.segments.size(),

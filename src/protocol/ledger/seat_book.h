@@ -69,7 +69,7 @@ class SeatBook {
   void follow_edit(const Context& context);
   void begin_history(const View& view);
   // The lost history may have had this campus. So may gateways that the log has never heard of.
-  void note_lost_campus(const View& view);
+  void note_lost_campus(SensorId ids_end, const View& view);
   void give_up_unheard(SegmentId segment) { unheard_.erase(segment); }
   void expire(Micros unix_time);
   void forget_below(Round final_below);
@@ -158,7 +158,7 @@ class SeatBook {
   std::vector<Vacancy> vacancies_;
   std::uint64_t last_offer_ = last_converted_offer.number;
   std::uint32_t restored_version_ = 0;
-  std::uint32_t last_lost_version_ = 0;
+  SensorId lost_ids_end_ = 0;
   // By segment: how many gateways the campus names for it, until as many have spoken since the restore.
   std::map<SegmentId, std::uint32_t> unheard_;
 

@@ -296,11 +296,11 @@ void SeatBook::begin_history(const View& view) {
   for (const auto& [key, account] : accounts_) {
     if (account.holds_rounds()) awaited_.insert(key);
   }
-  note_lost_campus(view);
+  note_lost_campus(view.campus.sensors.size(), view);
 }
 
-void SeatBook::note_lost_campus(const View& view) {
-  last_lost_version_ = view.campus.version;
+void SeatBook::note_lost_campus(SensorId ids_end, const View& view) {
+  lost_ids_end_ = std::max(lost_ids_end_, ids_end);
   const auto counts = unheard_ = gateway_counts(view.campus);
   for (const auto& [segment, count] : counts) review_unheard(segment, view);
 }
