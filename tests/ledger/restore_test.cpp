@@ -204,7 +204,7 @@ TEST_F(RestoreTest, RoundsWaitWithNoTimerForEachGatewayThatTheCampusNamesUnlessI
   later.serve(3, downstairs);
   for (const bool lacks_edit : {false, true}) {
     restore(lacks_edit ? before_edit : backup);
-    if (lacks_edit) edit(name_gateway);
+    if (lacks_edit) edit(name_gateway, 6);
     ASSERT_TRUE(replay(upper, 1, {5, 50}));
     lower.tell();
     pass(100 * RollCall::duration);
