@@ -17,8 +17,8 @@ from sparkplug_node import BIRTH_ROUNDS
 
 NEVER = float("inf")
 RETIREMENTS = {"retire", "wipe"}
-NEW_LEASES = {*RETIREMENTS, "rejoin"}  # The last lasts from a restore until gateways have followed it.
-GIVING_UP = {"restore", *NEW_LEASES}
+GIVING_UP = {*RETIREMENTS, "restore", "rejoin"}  # The last lasts until gateways have followed a restore.
+NEW_LEASES = {*RETIREMENTS, "rejoin", "unseated"}  # In the last, a new gateway lacks some of its sensors.
 BROKER_LOSSES = {"broker crash", "broker restart"}  # What is published meanwhile may never arrive.
 FREEZES = {"pause a gateway", "frozen gateway", "frozen machine"}
 VERDICT_ROUNDS = 10  # For a verdict to be printed and read, or a backup to be copied.
@@ -57,8 +57,9 @@ class SensorJudge:
         self.is_mover = messages[0].device.endswith("mover")
         self.events = without_harmless_restores([
             one for one in site.transcript.events
-            if self.segment in one.segments or (self.is_mover and one.kind in GIVING_UP)])
+            if self.segment in one.segments or (self.is_mover and one.kind in GIVING_UP | NEW_LEASES)])
         self.losses = [one for one in self.events if one.kind in GIVING_UP]
+        self.unseated = [one for one in self.events if one.kind == "unseated"]
 
     def losses_of(self, message: Message) -> list[Event]:
         saved_at = self.saved.get(message.round, NEVER)
@@ -126,6 +127,9 @@ class SensorJudge:
             return number > answered  # A death has no time of its own.
         if self.door == "sparkplug" and not change.acknowledged and self.may_be_refused(change):
             return False
+        if not change.acknowledged and any(
+                one.began <= answered and change.round <= one.ended for one in self.unseated):
+            return False
         return answered < number + 1 + self.transcript.lateness or self.transcript.is_in_time(change)
 
     def may_have_ended(self, value: Message, number: int) -> bool:
@@ -185,7 +189,7 @@ class SensorJudge:
             else:
                 yield f"counted-but-never-taken {self.name}: {found} in round {number}"
         owed = [one for one in self.messages if one.round in self.site.rounds and not any(
-            loss.final_below <= one.round <= loss.ended for loss in self.losses)]
+            loss.final_below <= one.round <= loss.ended for loss in self.losses + self.unseated)]
         uncounted = [one for one in owed if one in unused[digit(self.sensor, one.round)]]
         self.site.counts["modbus uncounted"] += len(uncounted)
         # An answer is no acknowledgment: it may be a probe's, or die with its gateway.

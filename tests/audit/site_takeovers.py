@@ -113,12 +113,13 @@ class SiteTakeovers(SiteChaos):
             pair.await_two_copies()
 
     def retire_in_cut(self, pair: GatewayPair, dice: random.Random) -> None:
-        """The new machines must serve without one segment, whose readings they may refuse."""
+        """The new machines must serve without one segment. They may refuse readings, and lose none."""
         self.owner_with_standby(pair)
         with self.reserve("the campus file"), ExitStack() as without_leases:
             with self.one_segment_cut(pair, dice):
-                without_leases.enter_context(self.noted("wipe", pair.segments))
-                self.retire_dead(pair, dice, is_wiped=True)
+                without_leases.enter_context(self.noted("unseated", pair.segments))
+                with self.noted("wipe", pair.segments):
+                    self.retire_dead(pair, dice, is_wiped=True)
                 wait_for(lambda: any(gateway_flags(port, "broker_connected") for port in pair.ports),
                          f"{pair.name} to begin again in a cut")
             wait_for(pair.active, f"{pair.name} to get every lease")
