@@ -1,2 +1,3 @@
+find_package(absl REQUIRED)
 find_package(roaring REQUIRED)
-grove_module(gateway_spool grove_readings grove_source roaring::roaring)
+grove_module(gateway_spool grove_readings grove_source absl::flat_hash_map roaring::roaring)

@@ -7,14 +7,14 @@
 #include <utility>
 
 #include "gateway/spool/strip.h"
-#include "model/moments/sensor_set.h"
+#include "model/campus/limits.h"
 
 namespace grove::gateway {
 namespace {
 
 // In a bitmap a sensor's rounds are neighbours, so a steady or a dead sensor is one run.
 using Bitmap = std::unique_ptr<roaring_bitmap_t, decltype(&roaring_bitmap_free)>;
-static_assert(max_sensor_ids * FilledCells::rounds_per_page <= std::uint64_t{1} << 32);
+static_assert(max_sensors * FilledCells::rounds_per_page <= std::uint64_t{1} << 32);
 
 }  // namespace
 

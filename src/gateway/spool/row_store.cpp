@@ -1,12 +1,16 @@
 #include "gateway/spool/row_store.h"
 
 #include <array>
+#include <utility>
 
 #include "base/assert.h"
 #include "model/moments/source_sensor.h"
 
 namespace grove::gateway {
 namespace {
+
+// Readings still arrive for so many, and a lease whose rows flow has few others.
+constexpr std::size_t newest_blocks = 3;
 
 Round oldest_round_of(Round start, Round shift, RowMask rows) {
   return shift == 0 ? no_round : start + std::countr_zero(rows) - shift;
@@ -53,11 +57,27 @@ void RowStore::add_stored(Round start, ByteView strips, std::size_t sensor_count
   ByteWriter(entry.second.bytes).raw(strips);
   entry.second.stored_bytes = entry.second.bytes.size();
   size_bytes_ += strips.size();
+  pack_backlog();
+}
+
+// A sender that writes every round makes a strip of each reading, which takes ten times the memory.
+void RowStore::pack_backlog() {
+  while (loose_.size() > newest_blocks) {
+    Block& block = blocks_.at(loose_.extract(loose_.begin()).value());
+    block.is_loose = false;
+    // Only once it has doubled, so that the work stays in proportion.
+    if (block.has_had_turn() || block.bytes.size() < 2 * block.packed_bytes) continue;
+    size_bytes_ -= block.bytes.size();
+    block.bytes = merged_strips(block.bytes);
+    size_bytes_ += block.stored_bytes = block.packed_bytes = block.bytes.size();
+  }
 }
 
 void RowStore::note_added(Blocks::value_type& entry, Round shift, RowMask rows) {
   Block& block = entry.second;
   block.rows |= rows;
+  if (std::popcount(rows) < int{block_rows / 2} && !std::exchange(block.is_loose, true))
+    loose_.insert(entry.first);
   reading_count_ += std::popcount(rows);
   set_oldest_late_round(block, std::min(block.oldest_late_round, oldest_round_of(entry.first, shift, rows)));
 }
@@ -72,6 +92,7 @@ void RowStore::set_oldest_late_round(Block& block, Round round) {
 RowStore::Blocks::iterator RowStore::erase(Blocks::iterator entry) {
   set_oldest_late_round(entry->second, no_round);
   size_bytes_ -= entry->second.bytes.size();
+  loose_.erase(entry->first);
   return blocks_.erase(entry);
 }
 

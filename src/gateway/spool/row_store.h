@@ -48,6 +48,7 @@ class RowStore {
       block.stored_bytes = block.bytes.size();
     }
     changed_.clear();
+    pack_backlog();
   }
 
   // Calls visit(const Slice&) for all readings in these rows, one block after another.
@@ -89,9 +90,12 @@ class RowStore {
    public:
     // Those with readings left. They are read from the bytes only when a block's turn comes.
     std::vector<Strip>& strips() const;
+    bool has_had_turn() const { return read_bytes_ > 0; }
 
     Bytes bytes;
     std::size_t stored_bytes = 0;
+    std::size_t packed_bytes = 0;
+    bool is_loose = false;
     RowMask rows = 0;
     Round oldest_late_round = no_round;
 
@@ -104,8 +108,10 @@ class RowStore {
   void note_added(Blocks::value_type& entry, Round shift, RowMask rows);
   void set_oldest_late_round(Block& block, Round round);
   Blocks::iterator erase(Blocks::iterator entry);
+  void pack_backlog();
 
   Blocks blocks_;
+  std::set<Round> loose_;  // Blocks that have got short strips since they were last packed.
   std::vector<Round> changed_;
   std::multiset<Round> late_rounds_;  // The oldest of each block that has any.
   std::size_t reading_count_ = 0;

@@ -1,5 +1,9 @@
 #include "gateway/spool/strip.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
 #include "base/assert.h"
 #include "model/moments/source_sensor.h"
 
@@ -69,6 +73,32 @@ Strip read_strip(ByteView block, std::size_t& offset) {
   in.raw(whole_bytes(std::size_t{strip.width} * std::popcount(strip.rows)));
   offset = block.size() - in.remaining();
   return strip;
+}
+
+Bytes merged_strips(ByteView block) {
+  struct Column {
+    StripHead head;
+    RowMask rows = 0;
+    std::array<std::uint64_t, block_rows> steps{};
+  };
+  std::vector<Column> columns;
+  absl::flat_hash_map<std::pair<std::uint32_t, Round>, std::size_t> places;
+  for (std::size_t offset = 0; offset < block.size();) {
+    const Strip strip = read_strip(block, offset);
+    std::size_t& place = places.try_emplace({strip.position, strip.shift}, columns.size()).first->second;
+    if (place == columns.size() || (columns[place].rows & strip.rows) != 0) {
+      place = columns.size();
+      columns.emplace_back(Column{strip}).steps.fill(no_reading);
+    }
+    Column& column = columns[place];
+    column.rows |= strip.rows;
+    strip.for_each(block, strip.rows,
+                   [&](unsigned row, std::uint64_t steps) { column.steps.at(row) = steps; });
+  }
+  Bytes merged;
+  for (const Column& column : columns) append_strip(merged, column.head, 0, column.steps);
+  merged.shrink_to_fit();
+  return merged;
 }
 
 }  // namespace grove::gateway

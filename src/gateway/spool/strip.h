@@ -54,5 +54,7 @@ RowMask append_strip(Bytes& block, const StripHead& head, unsigned first_row,
                      std::span<const std::uint64_t> steps);
 // Reads the strip at `offset`, and moves that past it. Throws MalformedInput.
 Strip read_strip(ByteView block, std::size_t& offset);
+// The same readings, in one strip for each head.
+Bytes merged_strips(ByteView block);
 
 }  // namespace grove::gateway
