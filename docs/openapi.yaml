@@ -127,6 +127,13 @@ paths:
       responses:
         "200": {description: The stream., content: {text/event-stream: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: The same stream, resumed from an id that is too long for a header
+      description: It takes the parameters of the GET.
+      requestBody: {description: "The id, of up to 16 MiB. Replaces `from`.", content: {text/plain: {schema: {type: string}}}}
+      responses:
+        "200": {description: The stream., content: {text/event-stream: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sums:
     get:
       summary: Final rounds as a compact binary stream, which dev/results.md describes

@@ -18,6 +18,8 @@ class CompleteCursor {
   };
   using Groups = std::span<const Selection::Group>;
 
+  static constexpr std::size_t max_text_bytes = 16 << 20;
+
   explicit CompleteCursor(Round start) : rest_(start) {}
   // From what text() gave. Throws UserError.
   CompleteCursor(std::string_view text, std::size_t series_count);

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "io/http/http_limits.h"
+#include "model/campus/limits.h"
 
 namespace grove {
 namespace {
@@ -56,6 +57,19 @@ std::string id_of_sites(const Groups& groups) {
 
 TEST(CompleteCursor, OfFifteenThousandSitesFitsARequest) {
   EXPECT_LT(id_of_sites(Groups(150'000)).size(), max_head_bytes - 1000);
+}
+
+TEST(CompleteCursor, OfTheMostSeriesFitsABodyThoughAllDiffer) {
+  std::mt19937_64 random(3);
+  constexpr std::size_t parts = 16;
+  const Groups groups(max_series / parts);
+  CompleteCursor cursor(0);
+  for (std::uint32_t place = 0; place < groups.all.size(); ++place)
+    cursor.advance(groups.all, std::array{place}, random() >> 24);
+  const std::string id = cursor.text(groups.all);
+  // Each index of them all takes four bits more.
+  EXPECT_LT(id.size() * parts + max_series, CompleteCursor::max_text_bytes);
+  EXPECT_TRUE(CompleteCursor(id, groups.series.size()).text(groups.all) == id);
 }
 
 TEST(CompleteCursor, RefusesAnIdThatIsCutOrOfALargerCampus) {

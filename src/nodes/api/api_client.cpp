@@ -49,6 +49,15 @@ void follow_sums(ReplicaCaller& caller, const QueryParameters& query, RoundRange
   });
 }
 
+// The id of a stream whose series differ in progress may be too long for a URL.
+ReplicaCaller::Request with_id_as_body(ReplicaCaller::Request request) {
+  const auto from = std::ranges::find(request.query, "from", &QueryParameters::value_type::first);
+  if (from == request.query.end() || from->second.find('.') == std::string::npos) return request;
+  request.body = std::move(from->second);
+  request.query.erase(from);
+  return request;
+}
+
 }  // namespace
 
 ApiAddresses api_addresses(const Deployment& deployment) {
@@ -179,7 +188,7 @@ void ApiClient::stream_rows(const QueryParameters& query,
     }
     if (follows) request.silence = caller_->brief_silence();
     EventReader events;
-    caller_->stream_once(request, [&](std::string_view bytes) {
+    caller_->stream_once(with_id_as_body(request), [&](std::string_view bytes) {
       if (!events.feed(bytes, take)) return false;
       done = bytes.ends_with("\n\n") && !on_rows({});
       return !done;

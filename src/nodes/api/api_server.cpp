@@ -9,6 +9,7 @@
 #include "nodes/remote_read/read_request.h"
 #include "nodes/web/embedded_files.h"
 #include "protocol/consensus/replicated_log.h"
+#include "results/complete_cursor.h"
 #include "results/visible_series.h"
 #include "store/query.h"
 
@@ -35,6 +36,8 @@ class ApiServer::Routes {
         open_to_limited(
             {"GET", "/v1/rounds/*/missing", handler(routes::missing), Access::token, 0, /*is_query=*/true}),
         open_to_limited({"GET", "/v1/events", handler(std::bind_front(&Streams::events, &streams_))}),
+        open_to_limited({"POST", "/v1/events", handler(std::bind_front(&Streams::events, &streams_)),
+                         Access::token, CompleteCursor::max_text_bytes}),
         open_to_limited({"GET", "/v1/status", handler(std::bind_front(&HealthRoutes::status, &health_))}),
         open_to_limited({"GET", "/v1/silent", handler(std::bind_front(&HealthRoutes::silent, &health_))}),
         open_to_limited({"GET", "/v1/sensors", handler(std::bind_front(&HealthRoutes::sensors, &health_)),

@@ -33,6 +33,7 @@ std::optional<Micros> scaled(std::string_view text, Micros unit, Micros most) {
 }
 
 std::optional<std::string> start_given(const HttpRequest& request) {
+  if (!request.body.empty()) return request.body;
   const auto id = find_header(request.headers, "Last-Event-ID");
   return id ? std::string(*id) : text_parameter(request, "from");
 }
@@ -159,7 +160,8 @@ Round parse_round(std::string_view text, std::string_view what) {
   Round round = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), round);
   if (error != std::errc() || end != text.end() || round > no_round) {
-    throw UserError(fmt::format("{} must be a whole number from 0 to {}, not '{}'", what, no_round, text));
+    throw UserError(
+        fmt::format("{} must be a whole number from 0 to {}, not '{:.80}'", what, no_round, text));
   }
   return round;
 }

@@ -86,9 +86,10 @@ class Reader:
         position: Optional[str] = None
         heard_at_s = time.monotonic()
         while True:
-            headers = {} if position is None else {"Last-Event-ID": position}
+            if position is not None:
+                parameters["from"] = position
             try:
-                with self._replicas.open("/v1/events", parameters, headers, STREAM_SILENCE_S) as body:
+                with self._replicas.open("/v1/events", *_split_id(parameters), STREAM_SILENCE_S) as body:
                     for kind, event_id, data in _events(body):
                         position = event_id.decode() or position
                         if kind == "end":
@@ -120,6 +121,13 @@ class Reader:
             parameters["from"] = headers["Grove-Next-From"]
             if "Grove-Next-To" in headers:  # Or `last` would take in the rounds that came meanwhile.
                 parameters["to"] = headers["Grove-Next-To"]
+
+
+def _split_id(parameters: dict[str, object]) -> tuple[dict[str, object], Optional[str]]:
+    """The id of a stream whose series differ in progress may be too long for a URL, so it is the body."""
+    others = dict(parameters)
+    start = str(others.pop("from", ""))
+    return (others, start) if "." in start else (parameters, None)
 
 
 def _update(rows: list[Row], position: Optional[str]) -> Update:

@@ -40,7 +40,7 @@ class Replicas:
         problems: dict[str, str] = {}
         while len(problems) < len(set(self._urls)) or time.monotonic() < deadline_s:
             try:
-                with self.open(path, parameters, {}, self.timeout_s) as response:
+                with self.open(path, parameters, None, self.timeout_s) as response:
                     return response.read(), response.headers
             except PASSING_FAILURES as error:
                 problems[self._urls[self._current].geturl()] = str(error)
@@ -53,9 +53,9 @@ class Replicas:
             time.sleep(RETRY_GAP_S)
 
     @contextlib.contextmanager
-    def open(self, path: str, parameters: Mapping[str, object], headers: Mapping[str, str],
+    def open(self, path: str, parameters: Mapping[str, object], body: Optional[str],
              silence_s: float) -> Iterator[http.client.HTTPResponse]:
-        """A successful response of the current replica."""
+        """A successful response of the current replica. With a body, the request is a POST."""
         url = self._urls[self._current]
         is_secure = url.scheme == "https"
         connection = http.client.HTTPConnection(url.hostname or "", url.port or (443 if is_secure else 80),
@@ -69,8 +69,8 @@ class Replicas:
                 if identity(connection.sock)[0] != "replica":
                     raise ConnectionError("its certificate is not a replica's")
             connection.sock.settimeout(silence_s)
-            connection.request("GET", f"{path}?{urlencode(parameters, doseq=True)}",
-                               headers={**self._headers, **headers})
+            connection.request("POST" if body else "GET", f"{path}?{urlencode(parameters, doseq=True)}",
+                               body, self._headers)
             with connection.getresponse() as response:
                 if response.status >= 500:
                     raise ConnectionError(_error_message(response))
