@@ -4,7 +4,9 @@
 
 #include "campus/two_floors.h"
 #include "campus/user_error.h"
+#include "model/campus/json_value.h"
 #include "model/campus/lookup.h"
+#include "model/campus/segment_texts.h"
 
 namespace grove {
 namespace {
@@ -29,6 +31,28 @@ TEST(CampusFile, NumbersEverythingInFileOrder) {
   EXPECT_EQ(campus.series[1].group, (Tags{{"floor", "0"}}));
   EXPECT_EQ(campus.series[2].group, (Tags{{"floor", "2"}}));
   EXPECT_EQ(sensor_tags(campus, 3), (Tags{{"floor", "0"}, {"zone", "z"}}));
+}
+
+TEST(CampusFile, IsCutOnlyBetweenSegments) {
+  const SegmentTexts texts = cut_out_segments(
+      "{\"x\": {\"segments\": [0]}, \"segments\" /* \"a\" [ */ : [{\"a\\\"],\": [1, 2]}, // ],\n\"\\\\\"], "
+      "\"y\": [3]}");
+  EXPECT_THAT(texts.segments, ElementsAre("{\"a\\\"],\": [1, 2]}", " // ],\n\"\\\\\""));
+  EXPECT_EQ(texts.rest, R"({"x": {"segments": [0]}, "segments" /* "a" [ */ : [], "y": [3]})");
+}
+
+TEST(CampusFile, IsNeverMendedByBeingReadInPieces) {
+  for (std::size_t at = 0; at < two_floors.size(); ++at) {
+    for (const char* wrong : {"", ",", "]", "}", "[", "\"", "/", "/*", "\\"}) {
+      const std::string json = std::string(two_floors).replace(at, 1, wrong);
+      try {
+        parse_json(json);
+      } catch (const UserError& error) {
+        ASSERT_THAT([&] { read_campus_file(json); },
+                    testing::ThrowsMessage<UserError>(testing::StrEq(error.what())));
+      }
+    }
+  }
 }
 
 TEST(CampusFile, NumbersKeepDigitsThatADoubleWouldLose) {

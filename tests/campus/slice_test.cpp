@@ -9,6 +9,7 @@
 #include "model/campus/campus_file.h"
 #include "model/campus/limits.h"
 #include "model/campus/lookup.h"
+#include "model/campus/packed_slice.h"
 #include "model/campus/restored_ids.h"
 
 namespace grove {
@@ -110,9 +111,10 @@ TEST(Slice, DoesNotGrowOrChangeWithOtherSites) {
   const Campus after = Slicer(large).slice({1});
   EXPECT_LT(encode_numbered(after).size(), encode_numbered(before).size() + 8);
   EXPECT_EQ(after.sensors.stored().size(), 50U);
-  EXPECT_FALSE(differ_for_their_site(before, after));
-  EXPECT_TRUE(
-      differ_for_their_site(before, Slicer(apply_edit(small, build_campus(sites(3, 49)))).slice({1})));
+  EXPECT_FALSE(differ_for_their_site(encode_numbered(before), encode_numbered(after)));
+  EXPECT_TRUE(differ_for_their_site(
+      encode_numbered(before),
+      encode_numbered(Slicer(apply_edit(small, build_campus(sites(3, 49)))).slice({1}))));
 }
 
 TEST(Slice, HasTheRateOfTheBestPath) {

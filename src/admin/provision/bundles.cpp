@@ -12,6 +12,7 @@
 #include "base/parallel.h"
 #include "gateway/host/sensor_choice.h"
 #include "io/deploy/files.h"
+#include "model/campus/packed_slice.h"
 #include "model/campus/restored_ids.h"
 
 namespace grove::admin {
@@ -35,22 +36,22 @@ enum class Change : std::uint8_t { none, only_campus, needs_install };
 
 // Replicas and gateways get each edit from the collector, so their copies of the campus are no reason to
 // install. But after a restore, only its copy tells a replica of relays and links that the backup lacks.
-Change change_of_file(const fs::path& file, const std::string& before, const std::string& after) {
+Change change_of_file(const fs::path& file, const std::string& before, const std::string& after,
+                      const Campus& campus) {
   if (before == after) return Change::none;
   if (file.filename() != numbered_campus_name) return Change::needs_install;
-  const Campus earlier = decode_numbered(before);
-  const Campus later = decode_numbered(after);
-  if (!later.is_slice()) return has_new_ways(earlier, later) ? Change::needs_install : Change::only_campus;
-  return differ_for_their_site(earlier, later) ? Change::only_campus : Change::none;
+  if (!file.has_parent_path())
+    return differ_for_their_site(before, after) ? Change::only_campus : Change::none;
+  return has_new_ways(decode_numbered(before), campus) ? Change::needs_install : Change::only_campus;
 }
 
-Change change_of_bundle(const Bundle& before, const Bundle& after) {
+Change change_of_bundle(const Bundle& before, const Bundle& after, const Campus& campus) {
   if (before.units != after.units ||
       !std::ranges::equal(std::views::keys(before.files), std::views::keys(after.files)))
     return Change::needs_install;
   Change change = Change::none;
   for (const auto& [path, content] : after.files)
-    change = std::max(change, change_of_file(path, before.files.at(path), content));
+    change = std::max(change, change_of_file(path, before.files.at(path), content, campus));
   return change;
 }
 
@@ -110,7 +111,7 @@ struct BundleWriter {
     // An empty one was not synced before the power failed.
     const Bundle before = fs::exists(job.file) && !fs::is_empty(job.file) ? read_bundle(job.file) : Bundle();
     Bundle bundle = pack(job, before);
-    const Change change = change_of_bundle(before, bundle);
+    const Change change = change_of_bundle(before, bundle, campus);
     job.version = before.campus_version;
     if (bundle.host.empty() || (state != NodeState::unknown && change == Change::none)) return;
     // A restore takes the campus back, but the machines must not take the bundle for an old one.
@@ -177,8 +178,8 @@ std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Top
   fs::create_directories(deployment.bundles_folder());
   const GatewayPlan gateways(topology.campus());
   std::vector<Job> jobs = jobs_for(deployment, topology, addresses, gateways);
-  for_each_in_parallel(jobs,
-                       BundleWriter{deployment, topology.campus(), addresses, gateways, state, highest});
+  for_each_in_parallel(jobs, BundleWriter{deployment, topology.campus(), addresses, gateways, state, highest},
+                       2 * file_threads());
 
   std::vector<ChangedBundle> changed;
   for (Job& job : jobs) {

@@ -172,11 +172,14 @@ std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& 
   });
   std::vector<ApiAddress> apis;
   const std::string campus = encode_numbered(topology.campus());
+  // Kept current, so that a new history begins with the campus that the relays and sources have.
+  for_each_in_parallel(members.first(topology.replica_count()), [&](const Member& replica) {
+    if (addressing.has(replica))
+      replace_file(deployment.folder(replica.peer) / numbered_campus_name, campus, Sync::yes);
+  });
   for (const Member& replica : members.first(topology.replica_count())) {
     apis.push_back(addressing.api(replica));
     if (!addressing.has(replica)) continue;
-    // Kept current, so that a new history begins with the campus that the relays and sources have.
-    replace_file(deployment.folder(replica.peer) / numbered_campus_name, campus, Sync::yes);
     if (write_replica(deployment, topology, addressing, replica, network_of(replica.peer)))
       changed.insert(replica.peer);
   }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -27,6 +28,8 @@ std::string read_text_file(const std::filesystem::path& file) {
   const Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
   require(in.get() >= 0, "read", file);
   std::string text;
+  struct stat status{};
+  if (::fstat(in.get(), &status) == 0) text.reserve(std::min<std::size_t>(status.st_size, max_file_bytes));
   std::array<char, 16384> buffer;
   while (const ssize_t size = ::read(in.get(), buffer.data(), buffer.size())) {
     require(size > 0, "read", file);
@@ -42,7 +45,8 @@ std::string read_first_line(const std::filesystem::path& file) {
 }
 
 bool replace_file(const std::filesystem::path& file, std::string_view text, Sync sync) {
-  if (std::filesystem::exists(file) && read_text_file(file) == text) return false;
+  if (std::filesystem::exists(file) && file_size(file) == text.size() && read_text_file(file) == text)
+    return false;
   std::filesystem::create_directories(file.parent_path());
   const std::string draft = file.string() + ".new";
   const Descriptor out(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));

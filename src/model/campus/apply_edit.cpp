@@ -121,6 +121,33 @@ void tie_to_departed(Campus& next, const Campus& current, std::vector<SensorId> 
   }
 }
 
+// For each sensor of `edited`, the id that its name has in service. Most follow the same sensor of their
+// segment as before, so only the others need an index.
+std::vector<std::optional<SensorId>> ids_in_service(const Campus& current, const Campus& edited,
+                                                    const std::vector<SegmentId>& segment_ids) {
+  std::vector<std::optional<SensorId>> ids(edited.sensors.size());
+  std::vector<std::span<const SensorId>> unmatched(current.segments.size() + segment_ids.size());
+  current.segments.for_each([&](SegmentId id, const Segment& segment) { unmatched[id] = segment.sensors; });
+  edited.sensors.for_each([&](SensorId place, const Sensor& sensor) {
+    std::span<const SensorId>& rest = unmatched[segment_ids[sensor.segment]];
+    if (rest.empty() || current.sensors[rest.front()].name != sensor.name) return;
+    ids[place] = rest.front();
+    rest = rest.subspan(1);
+  });
+  Campus others;
+  std::vector<SensorId> other_ids;
+  for (const SensorId id : unmatched | std::views::join) {
+    others.sensors.push_back({current.sensors[id].name});
+    other_ids.push_back(id);
+  }
+  const SensorIndex index(others);
+  edited.sensors.for_each([&](SensorId place, const Sensor& sensor) {
+    if (ids[place]) return;
+    if (const std::optional<SensorId> other = index.find(sensor.name)) ids[place] = other_ids[*other];
+  });
+  return ids;
+}
+
 // Takes the sensors out of `edited`.
 void merge_sensors(Campus& next, const Campus& current, Campus& edited,
                    const std::vector<MetricId>& metric_ids, const std::vector<SegmentId>& segment_ids,
@@ -139,17 +166,13 @@ void merge_sensors(Campus& next, const Campus& current, Campus& edited,
     const Series& now = next.series[new_id];
     return old_id == new_id || (old.metric == now.metric && forms.first(old.group) == now.group);
   };
-  const SensorIndex index(current);
+  const std::vector<std::optional<SensorId>> ids = ids_in_service(current, edited, segment_ids);
   std::vector<SensorId> newcomers;
-  SensorId likely = 0;  // Most follow the same sensor as before, which is quicker to try than the index.
-  for (Sensor& sensor : edited.sensors) {
+  for (std::size_t place = 0; Sensor & sensor : edited.sensors) {
     sensor.series = series_ids[sensor.series];
     sensor.segment = segment_ids[sensor.segment];
     sensor.own_tags = numbering.tag_set(edited.tag_sets[sensor.own_tags]);
-    const bool follows = likely < current.sensors.size() && !current.sensors[likely].retired() &&
-                         current.sensors[likely].name == sensor.name;
-    const std::optional<SensorId> id = follows ? likely : index.find(sensor.name);
-    if (id) likely = *id + 1;
+    const std::optional<SensorId> id = ids[place++];
     // In the Unicode form that its source's digest covers, and that ties its ids together.
     if (id) sensor.name = current.sensors[*id].name;
     if (id && is_same_series(current.sensors[*id].series, sensor.series) &&

@@ -107,6 +107,9 @@ class CampusBuilder {
   }
 
  private:
+  // By metric, a segment's last entry and its sensor. The next mostly differs in nothing but its name.
+  using Likenesses = std::map<std::string_view, std::pair<const CampusFile::SensorEntry*, Sensor>>;
+
   void check_sizes() {
     std::size_t sensors = 0;
     for (const auto& segment : file_.segments) {
@@ -251,13 +254,26 @@ class CampusBuilder {
           fmt::format("sensor {} has no path to the collector: no links lead there from its home relay {}",
                       shown(entry.sensors[0].name), shown(entry.relays[0])));
     }
-    for (const auto& sensor : entry.sensors) add_sensors(sensor, segment);
+    Likenesses likenesses;
+    for (const auto& sensor : entry.sensors) add_sensors(sensor, segment, likenesses);
     campus_.segments.push_back(std::move(segment));
   }
 
-  void add_sensors(const CampusFile::SensorEntry& entry, const Segment& segment) {
+  void add_sensors(const CampusFile::SensorEntry& entry, const Segment& segment, Likenesses& likenesses) {
+    Subject{"sensor", entry.name}.check_name();
+    auto& [last, sensor] = likenesses[entry.metric];
+    if (last == nullptr || last->tags != entry.tags || last->hold != entry.hold || sensor.calibration ||
+        entry.calibration != Calibration{})
+      sensor = sensor_of(entry, segment);
+    last = &entry;
+    sensor.name = entry.name;
+    if (entry.count) sensor.name += '.';
+    append_sensors(campus_, sensor, 0, entry.count.value_or(0));
+  }
+
+  // Without its name.
+  Sensor sensor_of(const CampusFile::SensorEntry& entry, const Segment& segment) {
     const Subject subject{"sensor", entry.name};
-    subject.check_name();
     subject.check_tags(entry.tags);
     const auto metric = metrics_.find(normalized(entry.metric));
     if (metric == metrics_.end()) {
@@ -281,14 +297,11 @@ class CampusBuilder {
       }
       group[tag] = holder.at(tag);
     }
-    Sensor sensor{.name = entry.name,
-                  .series = numbering_.series(metric->second, group),
-                  .segment = static_cast<SegmentId>(campus_.segments.size()),
-                  .own_tags = numbering_.tag_set(own_tags),
-                  .hold = entry.hold.value_or(file_.metrics[metric->second].hold.value_or(0)),
-                  .calibration = checked(entry.calibration, campus_.metrics[metric->second], subject)};
-    if (entry.count) sensor.name += '.';
-    append_sensors(campus_, sensor, 0, entry.count.value_or(0));
+    return {.series = numbering_.series(metric->second, group),
+            .segment = static_cast<SegmentId>(campus_.segments.size()),
+            .own_tags = numbering_.tag_set(own_tags),
+            .hold = entry.hold.value_or(file_.metrics[metric->second].hold.value_or(0)),
+            .calibration = checked(entry.calibration, campus_.metrics[metric->second], subject)};
   }
 
   void check_sensor_names_differ() const {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "model/campus/segment_texts.h"
 
 namespace grove {
 namespace {
@@ -14,7 +15,6 @@ using Json = nlohmann::json;
 using Kind = JsonValue::Kind;
 
 constexpr std::size_t max_depth = 64;
-constexpr std::size_t max_values = 24'000'000;
 
 class TreeBuilder final : public Json::json_sax_t {
  public:
@@ -47,7 +47,8 @@ class TreeBuilder final : public Json::json_sax_t {
 
  private:
   bool add(Kind kind, std::string text) {
-    if (++values_ > max_values) throw UserError(fmt::format("the JSON has more than {} values", max_values));
+    if (++values_ > max_json_values)
+      throw UserError(fmt::format("the JSON has more than {} values", max_json_values));
     open_.back()->items.push_back({kind, std::exchange(key_, {}), std::move(text), {}});
     return true;
   }

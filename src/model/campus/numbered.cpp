@@ -57,13 +57,7 @@ class Encoder : ByteWriter {
     if (format >= 2) put(campus.outage);
     put_all(campus.group_by, campus.addresses, campus.metrics, campus.series, campus.tag_sets, campus.nodes,
             campus.links, campus.segments, campus.sensors.size());
-    for (std::span<const Sensor> rest = campus.sensors.stored(); !rest.empty();) {
-      const Sensor& first = rest.front();
-      const Run run = first_run(rest);
-      put_all(run.length, run.first_number, run.stem);
-      put_all(first.series, first.segment, first.added_in, first.retired_in, first.own_tags);
-      rest = rest.subspan(std::max<std::size_t>(run.length, 1));
-    }
+    put_runs(campus.sensors.stored());
     if (format < 2) return;
     for (const Metric& metric : campus.metrics) put(metric.has_extremes);
     put_key_generations(campus.nodes);
@@ -83,6 +77,15 @@ class Encoder : ByteWriter {
   }
 
  private:
+  [[gnu::flatten]] void put_runs(std::span<const Sensor> rest) {
+    while (!rest.empty()) {
+      const Sensor& first = rest.front();
+      const Run run = first_run(rest);
+      put_all(run.length, run.first_number, run.stem);
+      put_all(first.series, first.segment, first.added_in, first.retired_in, first.own_tags);
+      rest = rest.subspan(std::max<std::size_t>(run.length, 1));
+    }
+  }
   void put_key_generations(const auto& entries) {
     put(std::ranges::count_if(entries, [](const auto& entry) { return entry.key_generation != 0; }));
     for (std::size_t id = 0; id < entries.size(); ++id) {
@@ -286,18 +289,19 @@ class Decoder : ByteReader {
     return {text(), list(max_relays, [&] { return id_in(campus_.nodes); }), rate(), tags(), {}};
   }
 
-  void add_run(std::size_t most) {
+  [[gnu::flatten]] void add_run(std::size_t most) {
     const auto length = number<std::size_t>(most);
     const auto first_number = number<std::uint32_t>();
-    const Sensor sensor{text(),
-                        id_in(campus_.series),
-                        id_in(campus_.segments),
-                        number<std::uint32_t>(campus_.version),
-                        number<std::uint32_t>(campus_.version),
-                        id_in(campus_.tag_sets)};
+    Sensor sensor{text(),
+                  id_in(campus_.series),
+                  id_in(campus_.segments),
+                  number<std::uint32_t>(campus_.version),
+                  number<std::uint32_t>(campus_.version),
+                  id_in(campus_.tag_sets)};
     require_format(sensor.name.size() <= 2 * max_text_bytes, "a stored sensor's name is too long");
     require_format(sensor.retired() || !campus_.segments[sensor.segment].relays.empty(),
                    "a stored sensor is on a retired segment");
+    if (length == 0) return campus_.sensors.push_back(std::move(sensor));
     append_sensors(campus_, sensor, first_number, length);
   }
 
@@ -323,8 +327,8 @@ std::string encode_slice(const PackedSlice& slice) {
   return std::string(as_text(stored)) + encode_numbered(slice.campus);
 }
 
-// From after its format.
-PackedSlice decode_slice(ByteReader& in) {
+// From after its format, and up to its campus.
+PackedSlice decode_ids(ByteReader& in) {
   PackedSlice slice;
   for (PackedSlice::Ids* ids : {&slice.series, &slice.sensors, &slice.segments, &slice.nodes}) {
     ids->end = in.number<std::size_t>(max_ids);
@@ -334,6 +338,11 @@ PackedSlice decode_slice(ByteReader& in) {
       ids->stored.push_back(static_cast<std::uint32_t>(next++));
     }
   }
+  return slice;
+}
+
+PackedSlice decode_slice(ByteReader& in) {
+  PackedSlice slice = decode_ids(in);
   const Campus& campus = slice.campus = Decoder(in.rest()).campus();
   require_format(campus.series.size() == slice.series.stored.size() &&
                      campus.sensors.size() == slice.sensors.stored.size() &&
@@ -362,6 +371,20 @@ std::string encode_numbered_for_sources(const Campus& campus) {
   std::string oldest = encode_in(1, campus);
   std::string newest = encode_numbered(campus);
   return encode_numbered(decode_numbered(oldest)) == newest ? oldest : newest;
+}
+
+bool differ_for_their_site(std::string_view one, std::string_view other) {
+  const auto content = [](ByteReader& in) {
+    const PackedSlice slice = decode_ids(in);
+    const std::uint64_t format = in.number();
+    const std::string name = in.text();
+    in.number();  // The version.
+    return std::tuple(slice.series.stored, slice.sensors.stored, slice.segments.stored, slice.nodes.stored,
+                      format, name, as_text(in.rest()));
+  };
+  ByteReader first(as_bytes(one));
+  ByteReader last(as_bytes(other));
+  return first.number() != slice_format || last.number() != slice_format || content(first) != content(last);
 }
 
 Campus decode_numbered(std::string_view stored) {

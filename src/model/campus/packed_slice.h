@@ -18,4 +18,8 @@ struct PackedSlice {
 PackedSlice packed(const Campus& slice);
 Campus unpacked(PackedSlice slice);
 
+// Whether two stored slices differ in more than their versions and the number of ids that other sites have
+// taken. A whole campus differs from any.
+bool differ_for_their_site(std::string_view one, std::string_view other);
+
 }  // namespace grove

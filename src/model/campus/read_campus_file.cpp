@@ -9,9 +9,11 @@
 
 #include "base/errors.h"
 #include "base/nearest_word.h"
+#include "base/parallel.h"
 #include "model/campus/campus_file.h"
 #include "model/campus/json_value.h"
 #include "model/campus/limits.h"
+#include "model/campus/segment_texts.h"
 
 namespace grove {
 namespace {
@@ -244,17 +246,7 @@ GatewayEntry read_gateway(const Entry& entry) {
   throw UserError(fmt::format("{} is larger than the limit of {} MiB", what, max_campus_file_bytes >> 20));
 }
 
-}  // namespace
-
-void refuse_unknown_field(std::string_view /*field*/, const std::string& message) {
-  throw UserError(message);
-}
-
-CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unknown) {
-  if (json.size() > max_campus_file_bytes) refuse_size("the campus file");
-  if (json.substr(0, 16).find('\0') != std::string_view::npos) {
-    throw UserError("this is not UTF-8 text, but perhaps UTF-16; save it as UTF-8");
-  }
+CampusFile read_whole(std::string_view json, const OnUnknownField& on_unknown) {
   const JsonValue root = parse_json(json);
   const Entry campus(root, campus_level, on_unknown);
   CampusFile file;
@@ -276,6 +268,42 @@ CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unkn
   file.addresses = campus.dictionary("addresses");
   if (campus.has("gateways")) file.gateways = campus.entries("gateways", gateway_level, read_gateway);
   return file;
+}
+
+// On several threads, and with no tree of the whole file. Nothing if the file needs any message, since a
+// piece does not know its place.
+std::optional<CampusFile> read_in_pieces(std::string_view json) try {
+  constexpr std::size_t bytes_per_thread = 1 << 20;
+  const SegmentTexts texts = cut_out_segments(json);
+  if (texts.segments.empty() || texts.most_values > max_json_values ||
+      json.find('\0') != std::string_view::npos)
+    return std::nullopt;
+  CampusFile file = read_whole(texts.rest, refuse_unknown_field);
+  file.segments.resize(texts.segments.size());
+  const OnUnknownField refuse = refuse_unknown_field;
+  const auto read = [&](const std::string_view& text) {
+    file.segments[&text - texts.segments.data()] =
+        read_segment(Entry(parse_json(text), segment_level, refuse));
+  };
+  for_each_in_parallel(texts.segments, read, std::min(file_threads(), 1 + json.size() / bytes_per_thread));
+  return file;
+} catch (const UserError&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+void refuse_unknown_field(std::string_view /*field*/, const std::string& message) {
+  throw UserError(message);
+}
+
+CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unknown) {
+  if (json.size() > max_campus_file_bytes) refuse_size("the campus file");
+  if (json.substr(0, 16).find('\0') != std::string_view::npos) {
+    throw UserError("this is not UTF-8 text, but perhaps UTF-16; save it as UTF-8");
+  }
+  if (std::optional<CampusFile> file = read_in_pieces(json)) return std::move(*file);
+  return read_whole(json, on_unknown);
 }
 
 Campus parse_campus(std::string_view json) { return build_campus(read_campus_file(json)); }

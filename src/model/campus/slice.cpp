@@ -5,7 +5,6 @@
 #include "model/campus/gateway_hosts.h"
 #include "model/campus/limits.h"
 #include "model/campus/numbering.h"
-#include "model/campus/packed_slice.h"
 
 namespace grove {
 namespace {
@@ -207,16 +206,6 @@ SegmentIds own_segments(const Campus& campus) {
     if (!segment.is_foreign()) ids.insert(id);
   });
   return ids;
-}
-
-bool differ_for_their_site(const Campus& one, const Campus& other) {
-  const auto content = [](const Campus& campus) {
-    PackedSlice slice = packed(campus);
-    slice.campus.version = 0;
-    return std::tuple(slice.series.stored, slice.sensors.stored, slice.segments.stored, slice.nodes.stored,
-                      encode_numbered(slice.campus));
-  };
-  return content(one) != content(other);
 }
 
 }  // namespace grove

@@ -45,7 +45,4 @@ class Slicer {
 // Those that are not foreign to it.
 SegmentIds own_segments(const Campus& campus);
 
-// Whether two slices differ in more than their versions and the number of ids that other sites have taken.
-bool differ_for_their_site(const Campus& one, const Campus& other);
-
 }  // namespace grove
