@@ -2,7 +2,7 @@ set(CMAKE_INSTALL_DOCDIR share/doc/grove)
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
-set(programs grove grove-relay grove-collector grove-upgrade)
+set(programs grove grove-relay grove-collector grove-gateway grove-upgrade)
 add_custom_target(programs DEPENDS layers ${programs})
 install(TARGETS ${programs})
 # The pages keep their places, so that the links between them work.

@@ -208,6 +208,11 @@ const Command gateway_command([](CLI::App& grove) {
   command.add_option("--spool-readings", settings.intake.max_spooled_readings, "Push back at this many")
       ->check(CLI::Range(1, 50'000'000))
       ->capture_default_str();
+  command
+      .add_option_function<std::size_t>(
+          "--spool-mib", [&settings](std::size_t mib) { settings.intake.max_spooled_bytes = mib << 20; },
+          "Push back once undelivered readings take this much memory [512]")
+      ->check(CLI::Range(1, 1 << 20));
   const std::map<std::string, Reported> reported = {
       {"all", Reported::all}, {"refused", Reported::refused}, {"none", Reported::none}};
   command

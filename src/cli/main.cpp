@@ -1,40 +1,16 @@
+#include <unistd.h>
 
-
+#include <cerrno>
 #include <cstdio>
-#include <exception>
+#include <cstring>
 
-#include "cli/command.h"
-
-namespace {
-
-int run(int argc, char** argv) {
-  CLI::App grove("Exact counts, means and variances from many sensors, merged on their way.", "grove");
-  for (const auto add : grove::cli::Command::all()) add(grove);
-  grove.set_version_flag("--version", "grove " GROVE_VERSION);
-  for (CLI::App* command : grove.get_subcommands({})) {
-    command->set_version_flag("--version", "grove " GROVE_VERSION);
-  }
-  grove.footer(
-      "Each subcommand has its own --help.\n\nExample:\n"
-      "  grove generate --relays 10 -o campus.json\n"
-      "  grove up campus.json --dir run\n"
-      "  grove load --dir run --plausible");
-  grove.require_subcommand(1);
-  try {
-    grove.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return grove.exit(error);
-  }
-  return 0;
-}
-
-}  // namespace
+#include "cli/run_command.h"
+#include "io/process/tool.h"
 
 int main(int argc, char** argv) {
-  try {
-    return run(argc, argv);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "grove: %s\n", error.what());
-    return 1;
-  }
+  if (argc < 2 || std::string_view(argv[1]) != "gateway") return grove::cli::run_command(argc, argv);
+  const std::filesystem::path program = grove::program_path("grove-gateway");
+  ::execv(program.c_str(), argv);
+  std::fprintf(stderr, "grove: cannot start %s: %s\n", program.c_str(), std::strerror(errno));
+  return 1;
 }
