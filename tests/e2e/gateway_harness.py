@@ -12,6 +12,8 @@ import urllib.request
 from collections import Counter
 from contextlib import ExitStack
 from decimal import Decimal
+from fnmatch import fnmatch
+from itertools import takewhile
 from pathlib import Path
 from typing import IO, Container, Iterable, Optional, Union
 
@@ -110,6 +112,7 @@ class Gateway:
     ) -> None:
         self.cleanup = cleanup
         self.cluster = cluster
+        self.patterns = [segment, *takewhile(lambda word: not word.startswith("--"), map(str, options))]
         self.command = [*prefix, GROVE, "gateway", segment, "--dir", cluster.dir, *options]
         self.verdict_file = cluster.dir.parent / f"{name}.jsonl"
         self.log_file = cluster.dir.parent / f"{name}.log"
@@ -139,9 +142,9 @@ class Gateway:
         return self
 
     def fully_ready(self) -> "Gateway":
-        """For a gateway of all segments. It serves from its first lease on, and the others may lag."""
+        """For a gateway of several segments. It serves from its first lease on, and the others may lag."""
         for segment in self.cluster.campus()["segments"]:
-            if segment["sensors"]:
+            if segment["sensors"] and any(fnmatch(segment["name"], pattern) for pattern in self.patterns):
                 self.logged(f" {re.escape(segment['name'])}: the collector granted")
         return self.ready()
 

@@ -115,7 +115,8 @@ def test_retention_frees_the_disk_and_an_empty_replica_joins_what_is_left(cluste
         cluster.fault("start", emptied)
     for replica in REPLICAS:
         expect_results(cluster, replica, range(1790, 1800))
-        assert get(cluster, replica, "/v1/results?from=0&to=1") is None
+    for replica in REPLICAS:
+        wait_until(lambda: get(cluster, replica, "/v1/results?from=0&to=1") is None, "the first round to go")
 
 
 def test_retention_frees_the_disk_of_a_campus_that_writes_few_entries(clusters: Clusters) -> None:

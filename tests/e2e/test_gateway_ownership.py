@@ -75,7 +75,8 @@ def test_a_replaced_primary_that_returns_out_of_reach_takes_nothing(
     first.start() if absence == "crash" else first.process.send_signal(signal.SIGCONT)
     first.logged("standing by")
     assert serving(first).write("f1-t.1 value=1") == 204  # It passes that on.
-    broker.publish(TOPIC, *(f"1 {now_ms() - 50 * step}" for step in range(20)))
+    last_ms = now_ms()
+    broker.publish(TOPIC, *(f"1 {last_ms - 50 * step}" for step in range(20)))
     site.fault("start", "f1")
     assert twin.tally(21) == {"saved": 21}
     first.logged("standing by")
@@ -86,7 +87,7 @@ def test_a_replaced_primary_that_returns_out_of_reach_takes_nothing(
 def test_a_gateway_that_is_retired_while_cut_off_gives_no_more_success(
     cleanup: ExitStack, site: Cluster, segments: str
 ) -> None:
-    gateway = serving(Gateway(cleanup, site, *HTTP, *ALL, segment=segments))
+    gateway = serving(Gateway(cleanup, site, *HTTP, *ALL, segment=segments)).fully_ready()
     site.fault("kill", "f1")
     assert gateway.write("f1-t.0 value=1") == 204
     site.run("retire", "--segment", "bus1")
@@ -113,7 +114,8 @@ def test_a_retired_gateway_that_reaches_only_the_broker_takes_nothing(
     first.start()
     first.logged("serving")
     time.sleep(1)
-    broker.publish(TOPIC, *(f"1 {now_ms() - 50 * step}" for step in range(20)))
+    last_ms = now_ms()
+    broker.publish(TOPIC, *(f"1 {last_ms - 50 * step}" for step in range(20)))
     first.logged("may be this gateway's successor")
     site.fault("start", "collector-1")
     twin.process.send_signal(signal.SIGCONT)
@@ -153,6 +155,7 @@ def test_after_a_long_absence_the_api_confirms_the_lease(cleanup: ExitStack, sit
 
 def test_a_new_segment_goes_to_whoever_serves_the_rest(cleanup: ExitStack, site: Cluster) -> None:
     first, twin = pair(cleanup, site, segment="bus*")
+    first.fully_ready()
     first.crash()
     campus = site.campus()
     campus["segments"].append(
@@ -176,6 +179,7 @@ def test_a_new_segment_goes_to_whoever_serves_the_rest(cleanup: ExitStack, site:
 
 def test_a_handover_loses_nothing_of_a_segment_out_of_reach(cleanup: ExitStack, site: Cluster) -> None:
     first, twin = pair(cleanup, site, segment="bus*")
+    first.fully_ready()
     site.fault("kill", "f2")
     first.logged("bus2: (lost|cannot reach) relay")
     assert first.write("f1-t.0 value=1", "f2-t.0 value=2") == 204
@@ -224,14 +228,14 @@ def test_a_successor_reads_a_sparkplug_backlog_by_the_births_that_it_inherits(
     born = [{"name": name, "alias": alias, "datatype": 9, "floatValue": alias} for name, alias in ALIASES]
     node.call("publishBare", "spBv1.0/plant/DBIRTH/edge/ahu", payload(*born), 1)
     site.expect({"plant.edge.ahu.in": "1", "plant.edge.ahu.out": "2"})
+    birth_rounds = {row["round"] for row in site.rows()}
     twin.process.send_signal(signal.SIGSTOP)
     site.gateway.hand_over()
     for alias, value in ((1, 10), (2, 20)):
         node.call("publishBare", AHU_DATA, aliased(alias, value, now_ms() + 1000), 1)
     twin.process.send_signal(signal.SIGCONT)
     wait_until(lambda: len(site.rows()) >= 4, "the backlog")
-    # It prints the births' verdicts again, if it froze before the journal had them.
-    assert twin.tally(2) in ({"saved": 2}, {"saved": 4})
+    assert twin.tally(2, birth_rounds) == {"saved": 2}
     site.gateway = twin
     site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"})
 

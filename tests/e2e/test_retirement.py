@@ -132,7 +132,7 @@ def test_a_retired_gateway_serves_again_though_a_segment_of_its_spool_is_gone(
     cleanup: ExitStack, clusters: Clusters
 ) -> None:
     site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
-    gateway = serving(Gateway(cleanup, site, *HTTP, segment="*"))
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="*")).fully_ready()
     gateway.process.send_signal(signal.SIGSTOP)
     site.run("retire", "--segment", "a", "--segment", "b", "--force")
     apply(site, campus_of({"a": ["x"]}))

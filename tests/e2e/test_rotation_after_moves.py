@@ -22,7 +22,7 @@ def gateway_of(cleanup: ExitStack, site: Cluster, name: str, *segments: str) -> 
 def with_stopped_gateway(cleanup: ExitStack, clusters: Clusters, machines: Machines) -> Cluster:
     """Its spool has a reading of b."""
     site = start(clusters, machines, with_held_sensor({"a": ["held"], "b": ["y"]}, BEFORE))
-    one = serving(gateway_of(cleanup, site, "one", "a", "b"))
+    one = serving(gateway_of(cleanup, site, "one", "a", "b")).fully_ready()
     machines.processes["r-b"].kill()
     put(one, y=5)
     end(one)
