@@ -5,7 +5,7 @@ sensor's own. So a row's count, sum and sum of squares show exactly which readin
 """
 import bisect
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Iterator, NamedTuple, Optional
 
 ROUND_MS = 100
@@ -116,10 +116,11 @@ def judge_device(record: Record, device: str, rows: list[Row]) -> Iterator[str]:
             yield f"counted-twice: {row}"
         others[stamp] = others.get(stamp, 0) | sensors
     judge = judge_held if "held" in device else judge_untimed if "untimed" in device else judge_plain
-    yield from judge(messages, counted)
     if "mover" not in device and "untimed" not in device:
-        yield from (f"needless-refusal: {one}" for one in messages
-                    if not one.is_acknowledged and one.answered_at < one.stamp + record.lateness)
+        # What came within the lateness is owed too, though older lines of its batch may have caused a 400.
+        messages = [replace(one, is_acknowledged=True) if one.answered_at < one.stamp + record.lateness
+                    else one for one in messages]
+    yield from judge(messages, counted)
 
 
 def totals(rows: list[Row]) -> Counter[tuple[str, str, int]]:
