@@ -359,8 +359,12 @@ def test_a_new_gateway_counts_no_old_queue_again(
     site.cluster.run("retire", "--force", "--segment", "bus1")
     wait_until(lambda: site.round_at(now_ms() / 1000) > site.rounds("hall")[0] + 1, "another round")
     site.start(*options, "--spool", tmp_path / "new")
-    broker.publish("site/witness", 1)
-    wait_until(lambda: site.rounds("witness"), "a later reading")
+
+    def has_passed_the_old_queue() -> bool:
+        broker.publish("site/witness", 1)
+        return bool(site.rounds("witness"))
+
+    wait_until(has_passed_the_old_queue, "a later reading")
     assert len(site.rounds("hall")) == 1
 
 

@@ -5,7 +5,7 @@ from pathlib import Path
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
 from harness import wait_until
-from site_steps import campus_of, put
+from site_steps import await_round, campus_of, put
 from test_gateway_ownership import serving
 from test_gateway_restores import sums
 
@@ -29,6 +29,7 @@ def test_the_retired_gateway_yields_to_its_successor(
     first.start()
     first.logged("has been retired")
     assert "retired" not in twin.log_file.read_text()
+    await_round(site, 2)  # The retired gateway may have sent the present round.
     line = f"x value=2 {now_ms()}"
     wait_until(lambda: twin.write(line) == 204, "the successor to serve both", 60)
     wait_until(lambda: sums(site) == [("x", 2), ("y", 1)], "both readings")
