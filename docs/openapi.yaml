@@ -350,6 +350,11 @@ paths:
     post:
       summary: Commit the next version of the numbered campus, as `grove apply` does
       security: [{bearer: []}]
+      parameters:
+        - name: lost_ids
+          in: query
+          description: After a restore, how many sensor ids the undone edits had. They stay reserved for gateways that have yet to report.
+          schema: {type: integer, default: 0}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":

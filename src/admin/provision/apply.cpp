@@ -48,7 +48,7 @@ void check_removed_segments(ApiClient& api, const Campus& current, const Campus&
 
 // An edit that retires ids waits for their leases to be recalled, perhaps over the very link that it
 // corrects. Commits its higher rates as a version of their own. False if it has none, or that fails too.
-bool apply_faster_links(ApiClient& api, const Campus& current, const Campus& next) try {
+bool apply_faster_links(ApiClient& api, const Campus& current, const Campus& next, std::size_t lost_ids) try {
   if (next.version != current.version + 1 ||
       std::ranges::count(next.sensors, next.version, &Sensor::retired_in) == 0)
     return false;
@@ -58,7 +58,7 @@ bool apply_faster_links(ApiClient& api, const Campus& current, const Campus& nex
   for (Link& link : faster.links) link.mbps = std::max(link.mbps, rates[std::minmax(link.a, link.b)]);
   if (!differs_but_for_version(current, faster)) return false;
   faster.version = next.version;
-  api.apply(faster);
+  api.apply(faster, lost_ids);
   return true;
 } catch (const UserError&) {
   return false;
@@ -82,21 +82,22 @@ Campus running_campus(ApiClient& api, std::future<CampusInput>& reading) try {
 }
 
 // Returns the campus that the collector then has, unless that is `next`.
-std::optional<Campus> commit(ApiClient& api, const Campus& current, const Campus& next) {
+std::optional<Campus> commit(ApiClient& api, const Campus& current, const Campus& next,
+                             std::size_t lost_ids) {
   try {
     // The collector takes one version at a time.
     for (std::uint32_t version = current.version + 1; version < next.version; ++version) {
       Campus step = next;
       step.version = version;
-      api.apply(step);
+      api.apply(step, lost_ids);
     }
-    if (next.version > current.version) api.apply(next);
+    if (next.version > current.version) api.apply(next, lost_ids);
     return std::nullopt;
   } catch (const ApiUnavailable&) {
-    if (!apply_faster_links(api, current, next)) throw;
+    if (!apply_faster_links(api, current, next, lost_ids)) throw;
   }
   Campus rest = one_version_later(next);
-  api.apply(rest);
+  api.apply(rest, lost_ids);
   return rest;
 }
 
@@ -142,7 +143,8 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   issue_keys(deployment, next);
   if (!deployment.is_lab()) note_moved_segments(deployment, current, next.campus());
 
-  if (std::optional<Campus> other = commit(api, current, next.campus()))
+  const std::size_t lost_ids = was_taken_back ? known.sensors.size() : 0;
+  if (std::optional<Campus> other = commit(api, current, next.campus(), lost_ids))
     next = Topology(std::move(*other), next.replica_count());
   applied.version = next.campus().version;
   applied.to_install =

@@ -120,8 +120,9 @@ json ApiClient::journals_on(SegmentId segment) {
   return json::parse(caller_->fetch({"/v1/hosts", {{"segment", std::to_string(segment)}}})).at("journals");
 }
 
-void ApiClient::apply(const Campus& next_version) {
-  caller_->fetch({"/v1/campus", {}, encode_numbered(next_version), long_silence});
+void ApiClient::apply(const Campus& next_version, std::size_t lost_ids) {
+  caller_->fetch(
+      {"/v1/campus", {{"lost_ids", std::to_string(lost_ids)}}, encode_numbered(next_version), long_silence});
 }
 
 json ApiClient::retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,

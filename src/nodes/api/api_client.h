@@ -53,8 +53,9 @@ class ApiClient {
   nlohmann::json journals_on(SegmentId segment);
   // Lets empty replicas begin a log. It does nothing to one that they have.
   void found_log();
-  // Returns once `next_version`, from apply_edit, is committed.
-  void apply(const Campus& next_version);
+  // Returns once `next_version`, from apply_edit, is committed. After a restore, `lost_ids` is how many
+  // sensor ids the undone edits had.
+  void apply(const Campus& next_version, std::size_t lost_ids = 0);
   // Stops waiting for the named sensors and for those of the named segments.
   // Returns the answer of /v1/retire. A dry run changes nothing. `force` ends even a live gateway's lease.
   nlohmann::json retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
