@@ -84,7 +84,6 @@ def test_an_old_copy_of_a_spool_stops_its_gateway_after_a_restore(cleanup: ExitS
     assert gateway.process.wait(8) == 1
 
 
-@pytest.mark.xfail(reason="it takes the other deployment for its own, founded again", strict=False)
 def test_a_spool_gives_nothing_to_another_deployment(cleanup: ExitStack, clusters: Clusters,
                                                      tmp_path: Path) -> None:
     own, other = (clusters.up(campus_of({"s": [sensor]}), "--replicas", 1) for sensor in "xy")

@@ -111,6 +111,16 @@ TEST_F(HeldAdmissionTest, ADeathEndsAValueThatAwaitsItsSeat) {
   EXPECT_THAT(held_rounds(), ElementsAre(100, 101, 102));
 }
 
+TEST_F(HeldAdmissionTest, ALateValueIsNotHeldPastANewerOneThatTheGatewayHasStopped) {
+  grant();
+  set_hold(100 * second);
+  now_s = 20;
+  offer(18, "1");
+  admission.holds.stop(0, now());
+  offer(16, "2");
+  EXPECT_THAT(held_rounds(), ElementsAre(16, 17, 18, 19));
+}
+
 TEST_F(HeldAdmissionTest, ANewValueInTheRoundOfAPlainReadingIsHeld) {
   set_hold(0);
   grant();

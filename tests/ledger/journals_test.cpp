@@ -123,5 +123,23 @@ TEST_F(JournalsTest, AMemberOfARosterThatARestoreHasLostStaysWithItsPartner) {
   EXPECT_EQ(send(member).journal, 1);
 }
 
+TEST_F(JournalsTest, AHostWithoutACopyDoesNotBeginAJournalThatARestoreHasForgotten) {
+  HostReport empty{5, 7, "west", 2, {"b"}};
+  restore(checkpoint());
+  empty.roster = {"b", 1, ledger.roll_call().history(), {}, true, {"b"}, {}, {"b"}};
+  EXPECT_FALSE(send(empty).roster);
+  empty.is_free = true;
+  EXPECT_EQ(send(empty).journal, 7);
+}
+
+TEST_F(JournalsTest, AMemberGoesOnAloneIfItsPartnerHadLeftBeforeTheRestore) {
+  restore(checkpoint());
+  ASSERT_TRUE(std::get<bool>(commit(KeepCopy{1, {"a"}})));
+  HostReport member{5, 7, "west", 2, {"b"}};
+  member.roster.roster = {{0, 5}, {{"a"}, {"b"}}};
+  send(member);
+  EXPECT_THAT(send(member).roster.value().roster.names(), ElementsAre("b"));
+}
+
 }  // namespace
 }  // namespace grove

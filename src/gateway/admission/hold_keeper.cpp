@@ -149,7 +149,8 @@ void HoldKeeper::stop(SensorNumber sensor, Instant now) {
 
 void HoldKeeper::stop_at(SensorNumber sensor, Round round) {
   if (timeline_of(sensor) == nullptr) return;
-  spool_.hold(sensor, End{.kind = End::Kind::unstamped, .arrival = round});
+  // The device has not died, so a late value must not pass for its return with a clock that is behind.
+  spool_.hold(sensor, End{.kind = End::Kind::stamped, .arrival = round});
   note_change(sensor, round);
 }
 

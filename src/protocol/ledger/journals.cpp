@@ -38,6 +38,13 @@ void strike_off(Journals::Entry& entry, const journal::HostName& name, HistoryId
     entry.keeper.give_up_all_but(members.front(), history);
 }
 
+// It is of a lost history, and no host with a copy has shown up. An empty host that began it again would
+// overwrite those.
+bool lacks_copy(const Journals::Entry& entry, const HostReport& report, HistoryId history) {
+  const journal::Roster& roster = entry.keeper.roster();
+  return roster.revision.history != history && roster.members.empty() && report.roster.roster.members.empty();
+}
+
 bool is_of_gateway(const Journals::Entry& entry, const HostReport& report) {
   return (entry.gateway == report.gateway && !report.gateway.empty()) ||
          entry.sensors_digest == report.sensors_digest;
@@ -72,7 +79,7 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
     return history != 0 || seats.accounts().contains({segment, report.journal}) ? report.journal : 0;
 
   const auto is_in_use = [&](JournalId id) {
-    return !seats.is_retired(id) &&
+    return !seats.is_retired(id) && !lacks_copy(entries_.at(id), report, history) &&
            (seats.holds_rounds(id) || std::abs(unix_time - entries_.at(id).begun_unix) < youth);
   };
   if (own != entries_.end() && (!report.is_free || is_in_use(report.journal))) return report.journal;
@@ -94,10 +101,24 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
   return can_go_on ? report.journal : report.proposal;
 }
 
+std::optional<journal::HostName> Journals::departed_partner(const HostReport& report, SegmentId segment,
+                                                            const SeatBook& seats, HistoryId history) const {
+  const auto own = entries_.find(report.journal);
+  if (own == entries_.end() || own->second.keeper.roster().revision.history == history) return std::nullopt;
+  const journal::Roster& roster = own->second.keeper.roster();
+  if (roster.members.size() != 2 || !roster.has(report.host.name)) return std::nullopt;
+  const journal::HostName& partner = roster.members[roster.members[0].host == report.host.name ? 1 : 0].host;
+  for (const auto& [key, account] : seats.accounts_in(segment)) {
+    const journal::Roster& other = entries_.at(key.journal).keeper.roster();
+    if (other.revision.history == history && other.has(partner)) return partner;
+  }
+  return std::nullopt;
+}
+
 HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& report, const SeatBook& seats,
                             HistoryId history) {
   HostAnswer answer{journal, seats.is_retired(journal)};
-  if (journal == report.journal) {
+  if (journal == report.journal && !lacks_copy(entry, report, history)) {
     const journal::Roster& roster = entry.keeper.roster();
     // A person has given up its copies already, so the first member to return delivers what it can.
     const bool waits = (report.is_doubtful && !report.is_primary && roster.members.size() > 1) ||
@@ -126,7 +147,8 @@ std::optional<HostAnswer> Journals::peek(const HostReport& report, SegmentId seg
   const JournalId journal = journal_for(report, segment, seats, history, unix_time);
   if (journal == 0) return HostAnswer{};
   const auto found = entries_.find(journal);
-  if (journal != report.journal || found == entries_.end() || !report.roster.wanted.empty())
+  if (journal != report.journal || found == entries_.end() || !report.roster.wanted.empty() ||
+      departed_partner(report, segment, seats, history))
     return std::nullopt;
   // How far a journal has come is not worth an entry of the log, since its leases show that.
   HostReport calm = report;
@@ -143,6 +165,8 @@ HostAnswer Journals::take(const HostReport& report, SegmentId segment, SeatBook&
   if (const auto former = entries_.find(report.journal);
       journal != report.journal && former != entries_.end())
     strike_off(former->second, report.host.name, history);
+  if (const auto partner = departed_partner(report, segment, seats, history))
+    strike_off(entries_.at(report.journal), *partner, history);
   // One that a restore has taken out of the log is of an earlier history.
   const journal::RosterKeeper keeper(journal == report.journal ? 0 : history);
   const Entry fresh{report.gateway, report.sensors_digest, unix_time, {}, keeper};
