@@ -141,5 +141,14 @@ TEST_F(JournalsTest, AMemberGoesOnAloneIfItsPartnerHadLeftBeforeTheRestore) {
   EXPECT_THAT(send(member).roster.value().roster.names(), ElementsAre("b"));
 }
 
+TEST_F(JournalsTest, OneThatItsLastMemberHasLeftGetsNoOfferAndNoHost) {
+  pass(10 * second);
+  send({0, 2, "east", 1, {"c"}});
+  primary.is_free = true;
+  ASSERT_EQ(send(primary).journal, 2);
+  EXPECT_FALSE(journal.want(sensor_range(4, 6)).tell().offer);
+  EXPECT_EQ(journal_for("east", 1), 2);
+}
+
 }  // namespace
 }  // namespace grove

@@ -45,6 +45,13 @@ bool lacks_copy(const Journals::Entry& entry, const HostReport& report, HistoryI
   return roster.revision.history != history && roster.members.empty() && report.roster.roster.members.empty();
 }
 
+// Its members have gone to other journals, and have put their copies aside.
+bool is_abandoned(const Journals::Entry& entry) {
+  const journal::Roster& roster = entry.keeper.roster();
+  return !roster.members.empty() &&
+         std::ranges::none_of(entry.hosts, [&](const HostEntry& host) { return roster.has(host.name); });
+}
+
 bool is_of_gateway(const Journals::Entry& entry, const HostReport& report) {
   return (entry.gateway == report.gateway && !report.gateway.empty()) ||
          entry.sensors_digest == report.sensors_digest;
@@ -80,6 +87,7 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
 
   const auto is_in_use = [&](JournalId id) {
     return !seats.is_retired(id) && !lacks_copy(entries_.at(id), report, history) &&
+           !is_abandoned(entries_.at(id)) &&
            (seats.holds_rounds(id) || std::abs(unix_time - entries_.at(id).begun_unix) < youth);
   };
   if (own != entries_.end() && (!report.is_free || is_in_use(report.journal))) return report.journal;
@@ -101,16 +109,21 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
   return can_go_on ? report.journal : report.proposal;
 }
 
-std::optional<journal::HostName> Journals::departed_partner(const HostReport& report, SegmentId segment,
-                                                            const SeatBook& seats, HistoryId history) const {
+std::optional<journal::HostName> Journals::departed_host(const HostReport& report, SegmentId segment,
+                                                         const SeatBook& seats, HistoryId history) const {
   const auto own = entries_.find(report.journal);
   if (own == entries_.end() || own->second.keeper.roster().revision.history == history) return std::nullopt;
-  const journal::Roster& roster = own->second.keeper.roster();
-  if (roster.members.size() != 2 || !roster.has(report.host.name)) return std::nullopt;
-  const journal::HostName& partner = roster.members[roster.members[0].host == report.host.name ? 1 : 0].host;
+  std::vector<journal::HostName> hosts = own->second.keeper.roster().names();
+  if (std::erase(hosts, report.host.name) == 0) return std::nullopt;
+  if (hosts.size() > 1) hosts.clear();
+  for (const HostEntry& host : own->second.hosts) {
+    if (host.name != report.host.name) hosts.push_back(host.name);
+  }
   for (const auto& [key, account] : seats.accounts_in(segment)) {
     const journal::Roster& other = entries_.at(key.journal).keeper.roster();
-    if (other.revision.history == history && other.has(partner)) return partner;
+    for (const journal::HostName& host : hosts) {
+      if (other.revision.history == history && other.has(host)) return host;
+    }
   }
   return std::nullopt;
 }
@@ -148,7 +161,7 @@ std::optional<HostAnswer> Journals::peek(const HostReport& report, SegmentId seg
   if (journal == 0) return HostAnswer{};
   const auto found = entries_.find(journal);
   if (journal != report.journal || found == entries_.end() || !report.roster.wanted.empty() ||
-      departed_partner(report, segment, seats, history))
+      departed_host(report, segment, seats, history))
     return std::nullopt;
   // How far a journal has come is not worth an entry of the log, since its leases show that.
   HostReport calm = report;
@@ -165,7 +178,7 @@ HostAnswer Journals::take(const HostReport& report, SegmentId segment, SeatBook&
   if (const auto former = entries_.find(report.journal);
       journal != report.journal && former != entries_.end())
     strike_off(former->second, report.host.name, history);
-  if (const auto partner = departed_partner(report, segment, seats, history))
+  if (const auto partner = departed_host(report, segment, seats, history))
     strike_off(entries_.at(report.journal), *partner, history);
   // One that a restore has taken out of the log is of an earlier history.
   const journal::RosterKeeper keeper(journal == report.journal ? 0 : history);
@@ -185,7 +198,8 @@ bool Journals::give_up_all_but(JournalId journal, const journal::HostName& host,
 
 bool Journals::admits(JournalId journal, const Pass& pass) const {
   const auto found = entries_.find(journal);
-  return found != entries_.end() && pass.roster >= found->second.keeper.roster().given_up_before;
+  return found != entries_.end() && !is_abandoned(found->second) &&
+         pass.roster >= found->second.keeper.roster().given_up_before;
 }
 
 }  // namespace grove

@@ -47,9 +47,9 @@ class Journals {
   // 0 if it is of another log.
   JournalId journal_for(const HostReport& report, SegmentId segment, const SeatBook& seats, HistoryId history,
                         Micros unix_time) const;
-  // The other member of its journal, if a restore has undone the news that it has gone to another.
-  std::optional<journal::HostName> departed_partner(const HostReport& report, SegmentId segment,
-                                                    const SeatBook& seats, HistoryId history) const;
+  // Another host of its journal, if a restore has undone the news that it has gone to another.
+  std::optional<journal::HostName> departed_host(const HostReport& report, SegmentId segment,
+                                                 const SeatBook& seats, HistoryId history) const;
   static HostAnswer update(Entry& entry, JournalId journal, const HostReport& report, const SeatBook& seats,
                            HistoryId history);
 
