@@ -36,5 +36,24 @@ TEST(FilledCells, AgreeWithASetThroughCheckpointsAndRestarts) {
   for (const auto& [sensor, round] : model) ASSERT_TRUE(cells.is_filled(round, sensor));
 }
 
+// The bitmap has another form for each density.
+TEST(FilledCells, SensorsOfAnyPeriodOutlastPacking) {
+  constexpr std::uint32_t sensor_count = 200;
+  for (Round period = 1; period <= 70; period += 3) {
+    FilledCells cells(sensor_count);
+    cells.fill_all({0, 9}, 0);
+    for (std::uint32_t sensor = 0; sensor < sensor_count; ++sensor) {
+      for (Round round = 0; round < FilledCells::rounds_per_page; round += period) cells.fill(round, sensor);
+    }
+    cells.pack_unused();
+    cells.pack_unused();
+    for (std::uint32_t sensor = 0; sensor < sensor_count; ++sensor) {
+      for (Round round = 0; round < FilledCells::rounds_per_page; ++round)
+        ASSERT_EQ(cells.is_filled(round, sensor), round % period == 0 || (sensor == 0 && round < 9))
+            << "period " << period;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace grove::gateway

@@ -36,6 +36,8 @@ Bytes FilledCells::packed_form(const Page& page) const {
     }
   }
   roaring_bitmap_add_range(cells.get(), run.first, run.end);
+  // Adding many short ranges can leave a sparse bitset, which would be read back as an array.
+  roaring_bitmap_repair_after_lazy(cells.get());
   roaring_bitmap_run_optimize(cells.get());
   Bytes bytes(roaring_bitmap_portable_size_in_bytes(cells.get()));
   roaring_bitmap_portable_serialize(cells.get(), reinterpret_cast<char*>(bytes.data()));

@@ -68,9 +68,8 @@ Round SeatBook::free_from(SensorId sensor, const View& view) const {
       round = std::max(round, used->second.end());
     // A gateway may have had it since the backup, and must deliver that first.
     const Sensor& other = view.campus.sensors[id];
-    if (awaits_gateway_in(other.segment) ||
-        (view.roll_call.holds_rounds() && other.added_in > restored_version_ &&
-         other.segment != view.campus.sensors[sensor].segment))
+    if (awaits_gateway_in(other.segment) || unheard_.contains(other.segment) ||
+        (view.roll_call.holds_rounds() && other.segment != view.campus.sensors[sensor].segment))
       round = no_round;
   });
   return round;
