@@ -16,9 +16,12 @@ def test_a_gateway_serves_on_while_its_new_segment_waits(cleanup: ExitStack, clu
     site = clusters.up({**campus, "segments": campus["segments"][:1]}, "--replicas", 1)
     gateway = serving(Gateway(cleanup, site, *HTTP, segment="*"))
     site.run("backup", tmp_path / "backup")
+    site.fault("kill", "r-a")  # So the gateway gets no seat in the history that is lost.
+    apply(site, campus)
     site.fault("kill", "collector-1")
     site.run("restore", tmp_path / "backup")
     site.fault("start", "collector-1")
+    site.fault("start", "r-a")
     put(gateway, x=1)
     wait_until(lambda: readable(site) == 1, "the reading", 8)
     apply(site, campus)

@@ -150,5 +150,17 @@ TEST_F(JournalsTest, OneThatItsLastMemberHasLeftGetsNoOfferAndNoHost) {
   EXPECT_EQ(journal_for("east", 1), 2);
 }
 
+TEST_F(JournalsTest, TheRollCallLastsWhileAMemberOfAnUnknownOneWaitsForItsPartner) {
+  HostReport member{5, 7, "west", 2, {"b"}};
+  member.roster.roster = {{0, 5}, {{"b"}, {"c"}}, {{}, 9}};
+  restore(checkpoint());
+  for (int turn = 0; turn < 100; ++turn, pass(second)) {
+    if (!ledger.peek({1, member}, now)) send(member);
+  }
+  EXPECT_TRUE(ledger.roll_call().holds_rounds());
+  pass(RollCall::duration);
+  EXPECT_FALSE(ledger.roll_call().holds_rounds());
+}
+
 }  // namespace
 }  // namespace grove

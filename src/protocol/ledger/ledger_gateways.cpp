@@ -2,6 +2,24 @@
 #include "protocol/ledger/ledger.h"
 
 namespace grove {
+namespace {
+
+// Its copy may have readings that a restored log knows nothing of, and only a primary can tell.
+bool prolongs_roll_call(const HostReport& report, const Ledger& ledger, Micros unix_time) {
+  const RollCall& roll_call = ledger.roll_call();
+  const journal::Roster& roster = report.roster.roster;
+  if (!roll_call.is_due(unix_time + RollCall::duration / 2) || report.is_primary ||
+      !roster.allows_service() || !roster.has(report.host.name) ||
+      !ledger.journals().all().contains(report.journal) || ledger.seats().is_retired(report.journal))
+    return false;
+  const SeatBook& seats = ledger.seats();
+  return !seats.holds_rounds(report.journal) &&
+         std::ranges::none_of(seats.segments_of(report.journal), [&](SegmentId segment) {
+           return seats.accounts().at({segment, report.journal}).heard_in == roll_call.history();
+         });
+}
+
+}  // namespace
 
 bool Ledger::may_deliver(const AttachSource& request) const {
   const Lease* const lease = leases_.find(request.attach.token);
@@ -54,7 +72,8 @@ bool Ledger::is_converted_journal(JournalId journal) const {
 
 std::optional<GatewayAnswer> Ledger::peek(const GatewayReport& report, Micros unix_time) const {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
-    if (is_converted_journal(of_host->journal)) return std::nullopt;
+    if (is_converted_journal(of_host->journal) || prolongs_roll_call(*of_host, *this, unix_time))
+      return std::nullopt;
     const auto content = journals_.peek(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
     return content ? std::optional(answer(*content, *of_host, unix_time)) : std::nullopt;
   }
@@ -68,6 +87,7 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
     if (roll_call_.is_open() && !journals_.all().contains(of_host->journal))
       roll_call_.hold_rounds(present());
+    if (prolongs_roll_call(*of_host, *this, unix_time)) roll_call_.begin(roll_call_.history(), unix_time);
     if (is_converted_journal(of_host->journal) && Journals::is_within_limits(*of_host))
       seats_.open_account({report.segment, of_host->journal});
     return answer(journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time), *of_host,
