@@ -12,13 +12,20 @@ namespace {
 // Retention frees whole partitions, so space comes back at most this share of its period late.
 constexpr Micros partitions_per_retention = 8;
 
-Slot partition_slots(const Manifest& manifest, std::size_t level, const Retention& retention,
-                     const Tuning& tuning) {
-  const Levels levels(manifest.clock);
-  const Slot usual = std::max<Slot>(tuning.partition_cells / std::max<SeriesId>(manifest.series_end, 1),
-                                    tuning.min_partition_time / levels.length(level));
-  const Slot most = levels.kept_for(level, retention) / partitions_per_retention / levels.length(level);
-  return std::bit_floor(std::max(std::min(usual, most), tuning.min_partition_slots));
+// An import or a replay passes rounds far faster than the clock, and retention keeps all of them for its
+// time. Partitions that were cut by the clock would make thousands of files of one tail.
+Retention stretched(Retention retention, const Tail& tail, const Manifest& manifest) {
+  const Round present = manifest.present_before(never);
+  const auto stretch = [&](Micros& time) {
+    const Round horizon = manifest.present_before(manifest.flushed_unix - time);
+    const Round kept = intersection(tail.rounds(), {horizon, present}).size();
+    // Halved, so that a live campus's backlog gets the partitions of its other readings.
+    time = static_cast<Micros>(std::clamp<Uint128>(Uint128{kept} * manifest.clock.period / 2, time, never));
+  };
+  stretch(retention.rounds);
+  stretch(retention.minutes);
+  stretch(retention.hours);
+  return retention;
 }
 
 void roll_up(const Levels& levels, std::size_t level, const Run& finer, Run& out) {
@@ -34,16 +41,21 @@ void roll_up(const Levels& levels, std::size_t level, const Run& finer, Run& out
 // One level's new blocks. They are made in memory, as a backlog may touch more than can be open at once.
 class LevelWriter {
  public:
-  LevelWriter(const Manifest& manifest, BlockScope scope, Slot partition_slots, const Tuning& tuning)
-      : manifest_(manifest), scope_(scope), partition_slots_(partition_slots), tuning_(tuning) {}
+  LevelWriter(const Manifest& manifest, BlockScope scope, Slot usual_slots, Slot past_slots,
+              const Tuning& tuning)
+      : manifest_(manifest),
+        scope_(scope),
+        usual_slots_(usual_slots),
+        past_slots_(past_slots),
+        tuning_(tuning) {}
 
   void add(SeriesId series, const Run& run) {
     for (std::size_t first = 0, end = 0; first < run.size(); first = end) {
-      const Slot start = run.slots[first] / partition_slots_ * partition_slots_;
-      scope_.partition = {start, start + partition_slots_};
+      scope_.partition = partition_of(run.slots[first]);
       end = run.count_before(scope_.partition.end);
       if (manifest_.has_dropped(scope_)) continue;
-      blocks_.try_emplace(start, scope_, tuning_).first->second.writer.add(series, run, first, end);
+      blocks_.try_emplace(scope_.partition.first, scope_, tuning_)
+          .first->second.writer.add(series, run, first, end);
     }
   }
 
@@ -67,24 +79,45 @@ class LevelWriter {
     BlockWriter writer;
   };
 
+  // A longer one than usual must not reach past the present, or retention would wait for its end.
+  SlotRange partition_of(Slot slot) const {
+    for (Slot length = past_slots_;; length /= 2) {
+      const Slot start = slot & ~(length - 1);
+      if (length <= usual_slots_ || start + length <= present_) return {start, start + length};
+    }
+  }
+
   const Manifest& manifest_;
   BlockScope scope_;
-  Slot partition_slots_;
+  Slot usual_slots_;  // Both are powers of 2.
+  Slot past_slots_;
+  Slot present_ = Levels(manifest_.clock).slot_of(scope_.level, manifest_.present_before(never));
   const Tuning& tuning_;
   std::map<Slot, NewBlock> blocks_;
 };
 
 }  // namespace
 
+Slot partition_slots(const Manifest& manifest, std::size_t level, const Retention& retention,
+                     const Tuning& tuning) {
+  const Levels levels(manifest.clock);
+  const Slot usual = std::max<Slot>(tuning.partition_cells / std::max<SeriesId>(manifest.series_end, 1),
+                                    tuning.min_partition_time / levels.length(level));
+  const Slot most = levels.kept_for(level, retention) / partitions_per_retention / levels.length(level);
+  return std::bit_floor(std::max(std::min(usual, most), tuning.min_partition_slots));
+}
+
 std::vector<BlockInfo> write_blocks(Folder& folder, const Tail& tail, LogIndex after,
                                     const Manifest& manifest, const Retention& retention,
                                     const Tuning& tuning) {
   const Levels levels(manifest.clock);
+  const Retention kept = stretched(retention, tail, manifest);
   std::deque<LevelWriter> writers;
   for (std::size_t level = 0; level < levels.count(); ++level) {
     const BlockScope scope{
         .level = static_cast<std::uint8_t>(level), .after = after, .through = manifest.flushed};
-    writers.emplace_back(manifest, scope, partition_slots(manifest, level, retention, tuning), tuning);
+    writers.emplace_back(manifest, scope, partition_slots(manifest, level, retention, tuning),
+                         partition_slots(manifest, level, kept, tuning), tuning);
   }
   std::array<Run, max_levels> runs;
   for (const SeriesId series : tail.series()) {

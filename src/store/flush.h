@@ -6,6 +6,10 @@
 
 namespace grove::store {
 
+// The length of a level's new partitions.
+Slot partition_slots(const Manifest& manifest, std::size_t level, const Retention& retention,
+                     const Tuning& tuning = {});
+
 // Writes a tail as one block for each partition of each level that it touches and retention has left.
 // The tail has the entries after `after`, and `manifest` is that of the store with them, but for the blocks.
 std::vector<BlockInfo> write_blocks(Folder& folder, const Tail& tail, LogIndex after,

@@ -75,6 +75,19 @@ TEST(Disk, RetentionOnlyFreesSpaceAndLevelsItOff) {
   }
 }
 
+TEST(Retention, AnImportFarLongerThanItTakesFewFilesAndGoesInTime) {
+  Floors floors(1, {.tail_bytes = 1});
+  floors.entry.retention.rounds = 2 * second;
+  floors.entry.present = 200'040;
+  for (std::size_t logger = 0; logger < 2; ++logger) {
+    floors.deliver({0, 200'040}, logger, 2);
+    EXPECT_LT(floors.folder.list().size(), 100);
+  }
+  floors.store.expire({.rounds = 200'040});
+  EXPECT_TRUE(floors.store.snapshot().blocks_in(0, {0, 200'000}).empty());
+  EXPECT_EQ(floors.count({0, 200'040}), 24 * 200'040);
+}
+
 TEST(Retention, ASiteThatReturnsAfterItStillCountsInTheMinutes) {
   Floors floors(2, {.tail_bytes = 1, .partition_cells = 1, .min_partition_time = 0});
   floors.deliver({0, 1000}, 0, 2);
