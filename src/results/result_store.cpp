@@ -21,12 +21,13 @@ namespace {
 constexpr Micros completeness_period = 100 * millisecond;
 constexpr std::size_t max_listed_rounds = 1 << 20;
 
-std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger) {
+std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger, const Timeline* earlier = nullptr) {
   if (!ledger.campus()) return nullptr;
   Timeline timeline{ledger.campus(), {}, ledger.clock().origin_unix, ledger.clock().period};
   for (std::uint32_t version = 1; version <= timeline.campus->version; ++version) {
     timeline.version_starts.push_back(ledger.effective_round(version));
   }
+  if (earlier != nullptr && earlier->campus == timeline.campus) timeline.index = earlier->index;
   timeline.namesakes = ledger.namesakes();
   timeline.set_stand_ins(ledger.stand_ins().rounds());
   return std::make_shared<Timeline>(std::move(timeline));
@@ -86,7 +87,7 @@ struct ResultStore::Parts {
     const std::uint64_t revision = ledger.stand_ins().revision();
     if (std::exchange(stand_ins_revision, revision) != revision || !timeline ||
         timeline->campus != ledger.campus() || timeline->origin_unix != ledger.clock().origin_unix)
-      timeline = timeline_of(ledger);
+      timeline = timeline_of(ledger, timeline.get());
   }
 
   void note_changes(const AppliedEntry& outcome, const LogEntry& entry) {

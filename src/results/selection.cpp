@@ -1,5 +1,6 @@
 #include "results/selection.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,76 +8,72 @@
 #include <utility>
 
 #include "base/nearest_word.h"
-#include "model/campus/lookup.h"
+#include "results/series_index.h"
 
 namespace grove {
 namespace {
 
-std::set<std::string> tags_named_by(const Filter& filter) {
-  std::set<std::string> names;
-  for (const auto& [name, values] : filter.tags) names.insert(name);
-  if (filter.group_by) names.insert(filter.group_by->begin(), filter.group_by->end());
-  return names;
+using TagColumns = std::map<std::string, std::shared_ptr<const TagColumn>>;
+
+// Those of the tags that the filter names. `mixed` gets the round before which the filter would answer
+// wrongly, and the tag.
+TagColumns columns_for(const Timeline& timeline, const Filter& filter, const VisibleSeries& visible,
+                       std::pair<Round, std::string>& mixed) {
+  const Campus& campus = *timeline.campus;
+  const auto is_visible = std::bind_front(&VisibleSeries::has, &visible);
+  TagColumns columns;
+  for (const auto& [name, values] : filter.tags) columns[name];
+  for (const std::string& name : filter.group_by.value_or(std::vector<std::string>())) columns[name];
+  for (auto& [name, column] : columns) {
+    column = timeline.index->column(campus, name);
+    if (std::ranges::any_of(column->split, is_visible)) {
+      throw UserError(fmt::format("the tag '{}' differs within a series, as the campus's group_by is [{}]",
+                                  name, fmt::join(campus.group_by, ", ")));
+    }
+    if (!column->is_in_every_group && std::ranges::none_of(column->tagged, is_visible))
+      throw UserError(fmt::format("no sensor has a tag '{}'", name));
+    std::vector<SensorId> strays = column->mislabelled;
+    if (filter.tags.contains(name)) strays.insert(strays.end(), column->mixed.begin(), column->mixed.end());
+    for (const SensorId id : strays) {
+      if (visible.has(campus.sensors[id].series)) mixed = std::max(mixed, {timeline.last_end_of(id), name});
+    }
+  }
+  return columns;
 }
 
-// Each series' group, with those of `wanted` on which its sensors agree: a floor knows its building. Empty if
-// that adds nothing. `mixed` gets the round before which the filter would answer wrongly, and the tag.
-std::vector<Tags> widened_groups(const Timeline& timeline, const Filter& filter, const VisibleSeries& visible,
-                                 std::pair<Round, std::string>& mixed) {
-  const Campus& campus = *timeline.campus;
-  std::set<std::string> wanted = tags_named_by(filter);
-  // Series from before a tag joined group_by lack it, and have only retired sensors.
-  const auto is_in_every_series = [&](const std::string& name) {
-    return std::ranges::count(campus.group_by, name) > 0 &&
-           std::ranges::all_of(campus.series, [&](const Series& series) {
-             return series.sensor_count != 0 || series.group.contains(name);
-           });
-  };
-  std::erase_if(wanted, is_in_every_series);
-  if (wanted.empty()) return {};
-  std::vector<Tags> tags(campus.series.size());
-  std::ranges::transform(campus.series, tags.begin(), &Series::group);
-  for (const std::string& name : wanted) {
-    std::vector<std::optional<std::string>> values(tags.size());
-    std::vector<bool> is_mixed(tags.size());
-    bool known = false;
-    for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-      const SeriesId series = campus.sensors[id].series;
-      if (!visible.has(series)) continue;
-      if (campus.sensors[id].retired() && campus.series[series].sensor_count != 0) continue;
-      const std::string value = sensor_tags(campus, id)[name];
-      is_mixed[series] = is_mixed[series] || values[series].value_or(value) != value;
-      if (is_mixed[series] && campus.series[series].sensor_count != 0) {
-        throw UserError(fmt::format("the tag '{}' differs within a series, as the campus's group_by is [{}]",
-                                    name, fmt::join(campus.group_by, ", ")));
-      }
-      values[series] = value;
-      if (!value.empty()) tags[series].emplace(name, value);
-      known |= !value.empty();
-    }
-    for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-      const Sensor& sensor = campus.sensors[id];
-      if (!sensor.retired() || !visible.has(sensor.series)) continue;
-      const Series& series = campus.series[sensor.series];
-      if (is_mixed[sensor.series] && !series.group.contains(name)) tags[sensor.series].erase(name);
-      // A series that goes on has the value of its present sensors, which a former one may not have shared.
-      const bool is_mislabelled = series.sensor_count != 0 && !series.group.contains(name) &&
-                                  sensor_tags(campus, id)[name] != values[sensor.series];
-      known |= is_mislabelled;
-      if (is_mislabelled || (is_mixed[sensor.series] && filter.tags.contains(name)))
-        mixed = std::max(mixed, {timeline.last_end_of(id), name});
-    }
-    if (!known) throw UserError(fmt::format("no sensor has a tag '{}'", name));
+// In order.
+std::vector<SeriesId> admitted(const Campus& campus, const Filter& filter, const TagColumns& columns,
+                               const VisibleSeries& visible) {
+  std::vector<SeriesId> series(filter.tags.empty() ? campus.series.size() : 0);
+  std::iota(series.begin(), series.end(), 0);
+  for (bool is_first = true; const auto& [name, values] : filter.tags) {
+    std::vector<SeriesId> tagged = columns.at(name)->series_with(values);
+    if (!std::exchange(is_first, false))
+      std::erase_if(tagged, [&](SeriesId id) { return !std::ranges::binary_search(series, id); });
+    series = std::move(tagged);
+  }
+  std::erase_if(series, [&](SeriesId id) {
+    return !visible.has(id) ||
+           (!filter.metrics.empty() &&
+            !has_in_any_form(filter.metrics, campus.metrics[campus.series[id].metric].name));
+  });
+  return series;
+}
+
+Tags tags_of(SeriesId id, const std::vector<std::string>& names, const TagColumns& columns) {
+  Tags tags;
+  for (const std::string& name : names) {
+    if (const std::string* const value = columns.at(name)->values[id]) tags.emplace(name, *value);
   }
   return tags;
 }
 
-Tags keep_only(const Tags& tags, const std::vector<std::string>& names) {
-  Tags kept;
-  for (const std::string& name : names) {
-    if (const auto found = tags.find(name); found != tags.end()) kept.insert(*found);
-  }
-  return kept;
+// Splits the series' groups by `key_of`. Groups are numbered in order of their first series.
+template <class KeyOf>
+void split_groups(std::span<const SeriesId> series, std::vector<std::uint32_t>& places, KeyOf key_of) {
+  absl::flat_hash_map<std::pair<std::uint32_t, std::invoke_result_t<KeyOf, SeriesId>>, std::uint32_t> numbers;
+  for (std::size_t i = 0; i < series.size(); ++i)
+    places[i] = numbers.try_emplace({places[i], key_of(series[i])}, numbers.size()).first->second;
 }
 
 std::string advice_for(const std::string& value, const std::set<std::string>& known) {
@@ -90,16 +87,17 @@ std::string advice_for(const std::string& value, const std::set<std::string>& kn
 }
 
 // It is about the first value that matches nothing.
-template <class TagsOf>
-std::string hint_for(const Filter& filter, std::size_t series_count, TagsOf tags_of) {
-  constexpr std::size_t max_quoted_bytes = 256;
+std::string hint_for(const Filter& filter, const TagColumns& columns, const VisibleSeries& visible) {
+  const auto is_visible = std::bind_front(&VisibleSeries::has, &visible);
   for (const auto& [name, values] : filter.tags) {
-    std::set<std::string> known;
-    for (SeriesId id = 0; id < series_count; ++id) {
-      if (const auto found = tags_of(id).find(name); found != tags_of(id).end()) known.insert(found->second);
-    }
+    const TagColumn& column = *columns.at(name);
     for (const std::string& value : values) {
-      if (has_in_any_form(known, value)) continue;
+      if (std::ranges::any_of(column.series_with({value}), is_visible)) continue;
+      std::set<std::string> known;
+      for (const auto& [other, series] : column.series_by_value) {
+        if (std::ranges::any_of(series, is_visible)) known.insert(known.end(), other);
+      }
+      constexpr std::size_t max_quoted_bytes = 256;
       return fmt::format("No series has {}='{}': {}", name, value.size() > max_quoted_bytes ? "..." : value,
                          advice_for(value, known));
     }
@@ -117,14 +115,22 @@ std::vector<MetricId> quantities_of(const Campus& campus) {
   return quantities;
 }
 
-struct GroupKey {
-  MetricId quantity = 0;
-  const Tags* tags = nullptr;
-
-  bool operator<(const GroupKey& other) const {
-    return std::tie(quantity, *tags) < std::tie(other.quantity, *other.tags);
+// The place of each series' group.
+std::vector<std::uint32_t> places_of(std::span<const SeriesId> series, const Timeline& timeline,
+                                     const Filter& filter, const TagColumns& columns) {
+  const Campus& campus = *timeline.campus;
+  const std::vector<MetricId> quantities = quantities_of(campus);
+  std::vector<std::uint32_t> places(series.size());
+  split_groups(series, places, [&](SeriesId id) { return quantities[campus.series[id].metric]; });
+  if (filter.group_by) {
+    for (const std::string& name : *filter.group_by)
+      split_groups(series, places, [&values = columns.at(name)->values](SeriesId id) { return values[id]; });
+  } else {
+    split_groups(series, places,
+                 [groups = timeline.index->groups(campus)](SeriesId id) { return groups[id]; });
   }
-};
+  return places;
+}
 
 }  // namespace
 
@@ -169,28 +175,20 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
   };
   std::ranges::for_each(filter.group_by.value_or(campus.group_by), add_tag_name);
 
-  const std::vector<Tags> widened = widened_groups(*timeline_, filter, visible_, mixed_);
-  static const Tags hidden;
-  const auto tags_of = [&](SeriesId id) -> const Tags& {
-    if (!visible_.has(id)) return hidden;
-    return widened.empty() ? campus.series[id].group : widened[id];
-  };
-  hint_ = hint_for(filter, campus.series.size(), tags_of);
-
-  const std::vector<MetricId> quantities = quantities_of(campus);
-  std::map<GroupKey, std::size_t> places;
+  const TagColumns columns = columns_for(*timeline_, filter, visible_, mixed_);
+  hint_ = hint_for(filter, columns, visible_);
+  const std::vector<SeriesId> chosen = admitted(campus, filter, columns, visible_);
+  const std::vector<std::uint32_t> places = places_of(chosen, *timeline_, filter, columns);
   std::vector<std::pair<std::size_t, SeriesId>> members;
-  for (SeriesId id = 0; id < campus.series.size(); ++id) {
-    const Series& series = campus.series[id];
-    if (!visible_.has(id) || !filter.admits(campus.metrics[series.metric].name, tags_of(id))) continue;
+  for (std::size_t i = 0; i < chosen.size(); ++i) {
+    members.emplace_back(places[i], chosen[i]);
+    if (places[i] < groups_.size()) continue;
+    const Series& series = campus.series[chosen[i]];
     const Tags& kept = filter.group_by
-                           ? contents_->tags.emplace_back(keep_only(tags_of(id), *filter.group_by))
+                           ? contents_->tags.emplace_back(tags_of(chosen[i], *filter.group_by, columns))
                            : series.group;
     for (const auto& [name, value] : kept) add_tag_name(name);
-    const auto [place, added] = places.try_emplace({quantities[series.metric], &kept}, groups_.size());
-    if (added) groups_.push_back({.metric = series.metric, .tags = &kept});
-    if (!added && filter.group_by) contents_->tags.pop_back();
-    members.emplace_back(place->second, id);
+    groups_.push_back({.metric = series.metric, .tags = &kept});
   }
   fill_groups(std::move(members));
   if (filter.hours) hours_ = std::make_shared<LocalHours>(*filter.hours, filter.zone, campus, series());
@@ -237,16 +235,9 @@ bool Selection::has_extremes() const {
 }
 
 const std::vector<std::uint32_t>& Selection::sensors_in(std::uint32_t version) {
-  if (std::exchange(counted_version_, version) == version) return sensor_counts_;
-  const Campus& campus = *timeline_->campus;
-  sensor_counts_.assign(campus.series.size(), 0);
-  if (version == campus.version) {
-    std::ranges::transform(campus.series, sensor_counts_.begin(), &Series::sensor_count);
-  } else {
-    for (const Sensor& sensor : campus.sensors)
-      sensor_counts_[sensor.series] += in_service(sensor, version) ? 1 : 0;
-  }
-  return sensor_counts_;
+  if (std::exchange(counted_version_, version) != version)
+    sensor_counts_ = timeline_->index->sensor_counts(*timeline_->campus, version);
+  return *sensor_counts_;
 }
 
 MetricId Selection::definition_in(const Group& group, Round round) {

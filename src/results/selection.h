@@ -96,8 +96,8 @@ class Selection {
   std::pair<Round, std::string> mixed_;  // Before this round, a series mixed the values of this tag.
   std::vector<std::string> tag_names_;
   std::uint32_t counted_version_ = 0;
-  std::vector<std::uint32_t> sensor_counts_;  // In that version.
-  std::uint32_t expected_version_ = 0;        // Unless it is 0, expected_ is for one round of it.
+  std::shared_ptr<const std::vector<std::uint32_t>> sensor_counts_;  // In that version.
+  std::uint32_t expected_version_ = 0;  // Unless it is 0, expected_ is for one round of it.
   RoundRange expected_rounds_;
   std::vector<std::uint64_t> expected_;
 };

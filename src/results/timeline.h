@@ -11,6 +11,9 @@
 
 namespace grove {
 
+class SeriesIndex;
+std::shared_ptr<SeriesIndex> new_series_index();
+
 // What rounds mean: when each one starts, and which version of the campus it belongs to.
 struct Timeline {
   std::shared_ptr<const Campus> campus;  // The newest version, which also describes the earlier ones.
@@ -18,6 +21,7 @@ struct Timeline {
   Micros origin_unix = 0;
   Micros period = 1;
   std::shared_ptr<const Namesakes> namesakes;
+  std::shared_ptr<SeriesIndex> index = new_series_index();  // Of this campus.
 
   // In these rounds a series has so many sensors more than its version of the campus gives it.
   struct Correction {

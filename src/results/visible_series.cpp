@@ -1,14 +1,16 @@
 #include "results/visible_series.h"
 
+#include "results/series_index.h"
+
 namespace grove {
 
 VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
     : is_limited(limit != nullptr) {
   if (limit == nullptr) return;
-  VisiblePart part(*timeline.campus, *limit);
-  if (part.intruder) throw SplitSeries();
-  series = std::move(part.series);
-  for (const SensorId id : part.former_intruders) first = std::max(first, timeline.last_end_of(id));
+  const auto part = timeline.index->visible_part(*timeline.campus, *limit);
+  if (part->intruder) throw SplitSeries();
+  series = part->series;
+  for (const SensorId id : part->former_intruders) first = std::max(first, timeline.last_end_of(id));
 }
 
 void VisibleSeries::require(Round round) const {

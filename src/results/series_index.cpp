@@ -1,0 +1,126 @@
+#include "results/series_index.h"
+
+#include "model/campus/names.h"
+#include "results/timeline.h"
+
+namespace grove {
+namespace {
+
+// Empty if it has none.
+std::string_view tag_of(const Campus& campus, const Sensor& sensor, const std::string& name) {
+  for (const Tags* tags : {&campus.tag_sets[sensor.own_tags], &campus.segments[sensor.segment].tags}) {
+    if (const auto found = tags->find(name); found != tags->end()) return found->second;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::shared_ptr<SeriesIndex> new_series_index() { return std::make_shared<SeriesIndex>(); }
+
+TagColumn::TagColumn(const Campus& campus, const std::string& name) : values(campus.series.size()) {
+  // Series from before a tag joined group_by lack it, and have only retired sensors.
+  is_in_every_group = std::ranges::count(campus.group_by, name) > 0 &&
+                      std::ranges::all_of(campus.series, [&](const Series& series) {
+                        return series.sensor_count != 0 || series.group.contains(name);
+                      });
+  const auto agreed =
+      is_in_every_group ? std::vector<std::string_view>(values.size()) : ask_sensors(campus, name);
+  for (SeriesId id = 0; id < values.size(); ++id) {
+    const Tags& group = campus.series[id].group;
+    const auto own = group.find(name);
+    if (own == group.end() && agreed[id].empty()) continue;
+    auto& [value, series] =
+        *series_by_value.try_emplace(own == group.end() ? std::string(agreed[id]) : own->second).first;
+    series.push_back(id);
+    values[id] = &value;
+    if (series.size() == 1 && !is_ascii(value)) values_by_normal_form_.emplace(normalized(value), &value);
+  }
+}
+
+std::vector<std::string_view> TagColumn::ask_sensors(const Campus& campus, const std::string& name) {
+  enum class Vote : std::uint8_t { none, agreed, differing };
+  std::vector<Vote> votes(values.size());
+  std::vector<std::string_view> agreed(values.size());
+  for (const Sensor& sensor : campus.sensors) {
+    Vote& vote = votes[sensor.series];
+    if (vote == Vote::differing || (sensor.retired() && campus.series[sensor.series].sensor_count != 0))
+      continue;
+    const std::string_view value = tag_of(campus, sensor, name);
+    vote = vote == Vote::none || agreed[sensor.series] == value ? Vote::agreed : Vote::differing;
+    agreed[sensor.series] = vote == Vote::agreed ? value : "";
+  }
+  for (SeriesId id = 0; id < values.size(); ++id) {
+    if (votes[id] == Vote::differing || !agreed[id].empty()) tagged.push_back(id);
+    if (votes[id] == Vote::differing && campus.series[id].sensor_count != 0) split.push_back(id);
+  }
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    const Sensor& sensor = campus.sensors[id];
+    if (!sensor.retired()) continue;
+    if (const Series& series = campus.series[sensor.series]; series.sensor_count == 0) {
+      if (votes[sensor.series] == Vote::differing) mixed.push_back(id);
+    } else if (!series.group.contains(name) && tag_of(campus, sensor, name) != agreed[sensor.series]) {
+      mislabelled.push_back(id);
+      tagged.push_back(sensor.series);
+    }
+  }
+  return agreed;
+}
+
+std::vector<SeriesId> TagColumn::series_with(const std::set<std::string>& wanted) const {
+  std::set<std::string> forms = wanted;
+  for (const std::string& value : wanted) {
+    if (values_by_normal_form_.empty()) break;
+    const auto [first, end] = values_by_normal_form_.equal_range(normalized(value));
+    for (auto form = first; form != end; ++form) forms.insert(*form->second);
+  }
+  std::vector<SeriesId> series;
+  for (const std::string& value : forms) {
+    if (const auto found = series_by_value.find(value); found != series_by_value.end())
+      series.insert(series.end(), found->second.begin(), found->second.end());
+  }
+  std::ranges::sort(series);
+  return series;
+}
+
+template <class Key, class Value, std::size_t Most>
+template <class Make>
+std::shared_ptr<const Value> SeriesIndex::Memo<Key, Value, Most>::get(const Key& key, Make make) {
+  std::unique_lock lock(mutex_);
+  if (!entries_.contains(key)) {
+    if (entries_.size() == Most) entries_.clear();
+    entries_.emplace(key, std::make_shared<Entry>());
+  }
+  const std::shared_ptr<Entry> entry = entries_.at(key);
+  lock.unlock();
+  std::call_once(entry->made, [&] { entry->value = make(); });
+  return entry->value;
+}
+
+std::shared_ptr<const TagColumn> SeriesIndex::column(const Campus& campus, const std::string& name) {
+  return columns_.get(name, [&] { return std::make_shared<TagColumn>(campus, name); });
+}
+
+std::span<const Tags* const> SeriesIndex::groups(const Campus& campus) {
+  std::call_once(grouped_, [&] {
+    std::set<std::reference_wrapper<const Tags>, std::less<Tags>> distinct;
+    for (const Series& series : campus.series) groups_.push_back(&distinct.insert(series.group).first->get());
+  });
+  return groups_;
+}
+
+std::shared_ptr<const std::vector<std::uint32_t>> SeriesIndex::sensor_counts(const Campus& campus,
+                                                                             std::uint32_t version) {
+  return sensor_counts_.get(version, [&] {
+    auto counts = std::make_shared<std::vector<std::uint32_t>>(campus.series.size());
+    for (const Sensor& sensor : campus.sensors)
+      (*counts)[sensor.series] += in_service(sensor, version) ? 1 : 0;
+    return counts;
+  });
+}
+
+std::shared_ptr<const VisiblePart> SeriesIndex::visible_part(const Campus& campus, const TagChoice& limit) {
+  return visible_parts_.get(limit, [&] { return std::make_shared<VisiblePart>(campus, limit); });
+}
+
+}  // namespace grove
