@@ -1,4 +1,5 @@
 """Random queries, rankings and complete rows, held against a computation from the readings."""
+import json
 import random
 from collections import defaultdict
 from contextlib import ExitStack
@@ -109,6 +110,20 @@ def test_missing_sensors_are_those_without_a_reading(filled: Cluster) -> None:
         assert named <= absent and len(named) + answer.get("unnamed", 0) == len(absent)
         named_count += len(named)
     assert named_count > 100
+
+
+def test_each_of_many_dashboards_gets_its_floors_stream(filled: Cluster, cleanup: ExitStack) -> None:
+    url = f"{filled.api_urls()[1]}/v1/events?format=jsonl&metric=temperature&from={END - 1}"
+    floors = [str(1 + reader % FLOORS) for reader in range(512)]
+    streams = [cleanup.enter_context(request(f"{url}&tag=floor={floor}")) for floor in floors]
+    assert {stream.status for stream in streams} == {200}
+    truth = {floor: true_rows(range(END - 1, END), floors=floor) for floor in set(floors)}
+    for floor, stream in zip(floors, streams):
+        row = next(json.loads(event["data"]) for event in events(stream) if event["event"] == "final")
+        assert sums_of([row]) == {key: sums for key, sums in truth[floor].items() if key[1] == "temperature"}
+    assert request(f"{url}&tag=floor=1").status == 503
+    assert cleanup.enter_context(request(url)).status == 200
+    assert get_json(f"{filled.api_urls()[1]}/v1/latest")["results"]
 
 
 def true_top(rows: dict[Key, Sums], count: int, by: str, sign: int) -> list[Key]:

@@ -20,6 +20,7 @@ class ApiServer::Routes {
   Routes(const ApiSettings& settings, ResultStore& store, ApiHost& host)
       : backend_{store, host},
         server_(settings, {.routes = all_routes(),
+                           .limits = {.connections = HttpLimits().connections + Streams::max_narrow_streams},
                            .run_large_write = std::bind_front(&Turns::run_soon, &store.turns())}) {}
 
   int port() const { return server_.port(); }

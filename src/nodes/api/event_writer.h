@@ -15,6 +15,7 @@ class EventWriter {
  public:
   virtual ~EventWriter() = default;
 
+  std::size_t series_count() const { return rows_.selection().series().size(); }
   void write(Stream& stream);
 
  protected:

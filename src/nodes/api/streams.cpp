@@ -82,10 +82,12 @@ bool Stream::wait(View& view, std::chrono::milliseconds patience) {
 }
 
 void Streams::open(const Backend& backend, const HttpRequest& request, const char* content_type,
-                   std::function<void(Stream&)> write, HttpResponse& response) {
-  const auto place = std::make_shared<Quota::Share>(places_);
-  if (!place->try_take(1))
-    throw HttpError(503, fmt::format("this replica already serves {} streams", max_streams));
+                   std::function<void(Stream&)> write, HttpResponse& response, bool is_narrow) {
+  const auto place = std::make_shared<Quota::Share>(is_narrow ? narrow_places_ : places_);
+  if (!place->try_take(1)) {
+    throw HttpError(503, fmt::format("this replica already serves {} streams",
+                                     is_narrow ? max_narrow_streams : max_streams));
+  }
   response.set_header("Content-Type", content_type);
   response.stream = [&backend, place, cancellation = request.cancellation,
                      write = std::move(write)](const HttpResponse::Sink& sink) {
@@ -108,7 +110,11 @@ void Streams::events(const Backend& backend, const HttpRequest& request, HttpRes
   } else {
     writer = std::make_shared<RoundEvents>(backend, query, view, flag_parameter(request, "follow", true));
   }
-  open(backend, request, "text/event-stream", [=](Stream& stream) { writer->write(stream); }, response);
+  const bool is_narrow =
+      (!query.filter.tags.empty() || query.filter.limit) && writer->series_count() <= max_narrow_series;
+  open(
+      backend, request, "text/event-stream", [=](Stream& stream) { writer->write(stream); }, response,
+      is_narrow);
 }
 
 void Streams::sums(const Backend& backend, const HttpRequest& request, HttpResponse& response) {

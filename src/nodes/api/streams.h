@@ -45,15 +45,19 @@ class Streams {
  public:
   // Each reads and formats for itself, so their work is bounded like that of queries.
   static constexpr std::size_t max_streams = 32;
+  // Besides those, for the dashboards of single sites: streams of a few series that tags have picked.
+  static constexpr std::size_t max_narrow_streams = 512;
+  static constexpr std::size_t max_narrow_series = 256;
 
   void events(const Backend& backend, const HttpRequest& request, HttpResponse& response);
   void sums(const Backend& backend, const HttpRequest& request, HttpResponse& response);
 
  private:
   void open(const Backend& backend, const HttpRequest& request, const char* content_type,
-            std::function<void(Stream&)> write, HttpResponse& response);
+            std::function<void(Stream&)> write, HttpResponse& response, bool is_narrow = false);
 
   Quota places_{max_streams};
+  Quota narrow_places_{max_narrow_streams};
 };
 
 }  // namespace grove
