@@ -1,6 +1,8 @@
 find_package(CLI11 REQUIRED)
 
-add_executable(store_bench store_bench.cpp)
-target_include_directories(store_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(store_bench PRIVATE grove_store CLI11::CLI11)
-set_target_properties(store_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+foreach(name store_bench history_bench)
+  add_executable(${name} ${name}.cpp)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE grove_store CLI11::CLI11)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+endforeach()

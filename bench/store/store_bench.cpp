@@ -1,19 +1,15 @@
-// Fills a block store with room values, and times its upkeep and its queries. peers.py runs it beside DuckDB.
+// Fills a block store with room values, and times its upkeep.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
-#include <charconv>
 #include <chrono>
-#include <fstream>
 #include <nlohmann/json.hpp>
-#include <numeric>
 
 #include "base/assert.h"
+#include "model/campus/campus.h"
 #include "store/copy.h"
-#include "store/ranking.h"
 #include "store/room_values.h"
-#include "store/scan.h"
 
 namespace grove::store {
 namespace {
@@ -60,33 +56,6 @@ std::vector<RoomSeries> make_series(const Load& load, std::mt19937_64& random) {
   return series;
 }
 
-class Csv {
- public:
-  explicit Csv(const std::string& path) : file_(path) {}
-  ~Csv() { write_text(); }
-
-  void row(std::initializer_list<Uint128> numbers) {
-    if (size_ > text_.size() / 2) write_text();
-    char* end = &text_[size_];
-    for (const Uint128 number : numbers) {
-      end = std::to_chars(end, end + 20, static_cast<std::uint64_t>(number)).ptr;
-      *end++ = ',';
-    }
-    end[-1] = '\n';
-    size_ = end - text_.data();
-  }
-  void row(Round round, SeriesId series, const Sums& sums) {
-    row({round, series, sums.count, sums.sum, sums.sum_squares});
-  }
-
- private:
-  void write_text() { GROVE_ASSERT(file_.write(text_.data(), std::exchange(size_, 0)).flush()); }
-
-  std::ofstream file_;
-  std::array<char, 1 << 16> text_;
-  std::size_t size_ = 0;
-};
-
 Json sizes_of(const Snapshot& snapshot) {
   Json levels;
   for (std::size_t level = 0; level < snapshot.levels().count(); ++level) {
@@ -100,52 +69,10 @@ Json sizes_of(const Snapshot& snapshot) {
   return levels;
 }
 
-struct Query {
-  std::string kind = "rows";
-  std::pair<SeriesId, SeriesId> series{0, 1};
-  std::pair<Round, Round> rounds{0, no_round};
-  Round window = 1;
-  std::size_t table_cells = 1 << 20;
-  int repeats = 1;
-};
-
-void rank(const Snapshot& snapshot, std::span<const SeriesId> ids, RoundRange rounds, RankOrder order,
-          Csv& out) {
-  Campus campus;
-  campus.metrics = {{.resolution = {1, 0}, .steps = 16'500}};
-  while (campus.series.size() <= ids.back()) campus.series.push_back({});
-  std::vector<std::span<const SeriesId>> groups(ids.size());
-  for (std::size_t i = 0; i < ids.size(); ++i) groups[i] = ids.subspan(i, 1);
-  for (const Ranked& one : read_top(snapshot, campus, groups, {{rounds}}, order, 10))
-    out.row({ids[one.group]});
-}
-
-void answer(const Snapshot& snapshot, const Query& query, Csv out) {
-  std::vector<SeriesId> ids(query.series.second - query.series.first);
-  std::iota(ids.begin(), ids.end(), query.series.first);
-  RoundRange rounds{query.rounds.first, query.rounds.second};
-  if (query.kind == "top-mean") return rank(snapshot, ids, rounds, {RankOrder::By::mean}, out);
-  if (query.kind == "top-variance") return rank(snapshot, ids, rounds, {RankOrder::By::variance}, out);
-  if (query.kind == "latest") rounds.first = *snapshot.last_occupied(rounds);
-  const auto window_of = [length = query.window](Round round) {
-    return RoundRange{round / length * length, (round / length + 1) * length};
-  };
-  Scan scan(query.kind == "sum" ? Columns::sum_of(ids) : Columns::each_of(ids), rounds,
-            query.window == 1 ? Scan::WindowOf() : window_of);
-  for (Table table; scan.next(snapshot, query.table_cells, table);) {
-    for (std::size_t row = 0; row < table.rows.size(); ++row) {
-      for (std::size_t column = 0; column < table.column_count; ++column)
-        out.row(table.rows[row].first, ids[column], table.sums(row)[column]);
-    }
-  }
-}
-
-// Each logger is 10 rounds later than the one before. The CSV gets each cell as the store does.
-Json write(Folder& folder, const Load& load, const Tuning& tuning, const std::string& csv_path) {
+// Each logger is 10 rounds later than the one before.
+Json write(Folder& folder, const Load& load, const Tuning& tuning) {
   std::mt19937_64 random(load.seed);
   const std::vector<RoomSeries> series = make_series(load, random);
-  std::optional<Csv> csv;
-  if (!csv_path.empty()) csv.emplace(csv_path);
   Store store(folder, tuning);
   Entry entry{.clock = {0, load.round_ms * millisecond}};
   Stopwatch appending;
@@ -171,13 +98,10 @@ Json write(Folder& folder, const Load& load, const Tuning& tuning, const std::st
       if (round >= load.rounds) continue;
       for (SeriesId id = 0; id < series.size(); ++id) {
         cells[id] = series[id].draw(random, round, logger, load.loggers);
-        if (csv) csv->row(round, id, cells[id].sums);
       }
       append(round, cells);
     }
   }
-  Stopwatch latest;
-  latest.time([&] { answer(store.snapshot(), {"latest", {0, series.size()}}, Csv("/dev/null")); });
   // The first flushes the tail, and the second finds its partitions quiet.
   for (int i = 0; i < 2; ++i) {
     entry.unix_time += day;
@@ -193,21 +117,7 @@ Json write(Folder& folder, const Load& load, const Tuning& tuning, const std::st
           {"append_cpu_ns", ns_per_cell(appending)},
           {"flush_cpu_ns", ns_per_cell(flushing)},
           {"compact_cpu_ns", ns_per_cell(compacting)},
-          {"latest_before_flush", latest.json()},
           {"peak_mb", usage.ru_maxrss / 1024}};
-}
-
-// The first run meets the page cache as it is. Each formats its whole answer.
-Json read(Folder& folder, const Query& query, const std::string& csv_path) {
-  const Store store(folder);
-  Json runs;
-  for (int i = 0; i < query.repeats; ++i) {
-    Stopwatch watch;
-    watch.time([&] { answer(store.snapshot(), query, Csv("/dev/null")); });
-    runs.push_back(watch.json());
-  }
-  if (!csv_path.empty()) answer(store.snapshot(), query, Csv(csv_path));
-  return runs;
 }
 
 Json copy(Folder& folder, Folder& to) {
@@ -227,10 +137,8 @@ std::unique_ptr<Folder> made_folder(const std::string& path) {
 int run(int argc, char** argv) {
   CLI::App app("Times the block store. Prints JSON.");
   std::string path;
-  std::string csv;
   app.require_subcommand(1)->fallthrough();
   app.add_option("--dir", path)->required();
-  app.add_option("--csv", csv, "Where to write the cells, or the answer");
 
   Load load;
   Tuning tuning;
@@ -245,24 +153,12 @@ int run(int argc, char** argv) {
   writing.add_option("--chunk-cells", tuning.chunk_cells);
   writing.add_option("--partition-cells", tuning.partition_cells);
 
-  Query query;
-  CLI::App& reading = *app.add_subcommand("read", "Time a query");
-  reading.add_option("kind", query.kind)
-      ->check(CLI::IsMember({"rows", "sum", "latest", "top-mean", "top-variance"}));
-  reading.add_option("--series", query.series, "The first and the end");
-  reading.add_option("--rounds", query.rounds, "The first and the end");
-  reading.add_option("--window", query.window, "In rounds");
-  reading.add_option("--table-cells", query.table_cells);
-  reading.add_option("--repeats", query.repeats);
-
   std::string to;
   app.add_subcommand("copy", "Time opening and copying")->add_option("to", to)->required();
 
   CLI11_PARSE(app, argc, argv);
   const auto folder = made_folder(path);
-  const Json result = writing   ? write(*folder, load, tuning, csv)
-                      : reading ? read(*folder, query, csv)
-                                : copy(*folder, *made_folder(to));
+  const Json result = writing ? write(*folder, load, tuning) : copy(*folder, *made_folder(to));
   fmt::print("{}\n", result.dump());
   return 0;
 }
