@@ -172,7 +172,8 @@ async def browse(estate: Estate, options: argparse.Namespace) -> None:
     for kind, waits in waits_ms.items():
         print(f"| {kind} | {len(waits)} | {waits.count(float('inf'))} | {statistics.median(waits):.1f} "
               f"| {sorted(waits)[len(waits) * 99 // 100]:.1f} |")
-    print("The stream with the fewest final rounds had", min(one.count(b"event: final") for one in await streams))
+    print("The stream with the fewest final rounds had",
+          min(one.count(b"event: final") for one in await streams))
 
 
 def serve_portfolio(estate: Estate, options: argparse.Namespace) -> None:
@@ -189,11 +190,13 @@ def serve_portfolio(estate: Estate, options: argparse.Namespace) -> None:
             before_ms = processor_ms(estate.pid)
             if has_readers:
                 asyncio.run(browse(estate, options))
-        print(f"The replica took {(processor_ms(estate.pid) - before_ms) / 1e3:.1f} processor seconds", flush=True)
+        print(f"The replica took {(processor_ms(estate.pid) - before_ms) / 1e3:.1f} processor seconds",
+              flush=True)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("case", choices=SHAPES)
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--victoria-metrics", default="victoria-metrics")

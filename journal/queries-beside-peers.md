@@ -1,0 +1,46 @@
+# Queries beside DuckDB and VictoriaMetrics
+
+**Problem.** [blocks.md](blocks.md) timed the store's library, and found it 2 to 4 times quicker than DuckDB. Users do not call the
+library. Through HTTP the same store was 0.8 to 6.3 times DuckDB's processor time, and a portfolio's dashboards got no answer at all.
+
+**Method.** `history_bench` writes a history straight into a stopped replica's blocks, and gives the peers the same cells. `peers.py` and
+`dashboards.py` then ask real processes, pinned to the same four processors, and compare the answers. DuckDB gets two sort orders and
+rollups, and its best table and number of threads counts. The machine had a load of 90 to 160 on 32 processors from other work, so
+**wall times say little, and processor times are perhaps twice an idle machine's.** Each figure is from one run.
+
+## An index of tags
+
+A selection looked at every series' tags, and for a tag outside `group_by`, such as a room's building, it copied every sensor's tags.
+`SeriesIndex` now keeps each tag's lists for as long as the campus lasts. It is built by the first reader that asks, so that
+the thread that saves readings pays nothing for it.
+
+| processor ms at 50,000 series, by this change alone | before | after |
+| --- | --- | --- |
+| one series' last 60 rounds | 20 | 0.34 |
+| one series by 5 minutes | 21 | 0.20 |
+| a building by 5 minutes | 211 | 0.26 |
+| a dashboard's query among 10,000 series | 54 | 1.0 |
+
+A cache of whole selections was the other way. It would be cold for each of 2,500 sites in turn, so I did not build it.
+
+## Retention was late
+
+Once, under load, a replica with a retention of 2 s still had its rounds after 14 s. Partitions span an eighth of the retention by the
+clock, and at least 64 rounds. That test imports 200,000 rounds, so one flush wrote and synced 3,130 files, and retention waits for the
+flush. A year's import under a day's retention would do the same. Partitions of rounds that the campus has passed may now grow with
+the tail, and that import takes about 32 files. I counted the files in a unit test, and did not see the delay itself again.
+
+My first fix went by the retention's horizon, and dropped blocks by their last cell. Both depend on when upkeep runs, and the test that
+replicas write equal files failed. The fix that stayed goes only by the log.
+
+## Three bytes on thin campuses
+
+| bytes a series-round, with rollups | buildings | tenants |
+| --- | --- | --- |
+| today | 3.04 | 3.15 |
+| chunks of 1,024 cells | 3.01 | 3.12 |
+| a perfect predictor and coder, without rollups | 2.86 | 2.96 |
+
+In a model of the column coder, the best Rice parameter gained 0.001 bytes, and the best of all predictors over the whole chunk 0.007.
+So all three together still miss, and longer chunks double the cost of reading one round. I changed nothing. Buildings would need an
+arithmetic coder. Tenants cannot get there, since rollups add 0.03 bytes to noise that takes 2.96.
