@@ -44,3 +44,27 @@ replicas write equal files failed. The fix that stayed goes only by the log.
 In a model of the column coder, the best Rice parameter gained 0.001 bytes, and the best of all predictors over the whole chunk 0.007.
 So all three together still miss, and longer chunks double the cost of reading one round. I changed nothing. Buildings would need an
 arithmetic coder. Tenants cannot get there, since rollups add 0.03 bytes to noise that takes 2.96.
+
+## Rooflines, causes and planned changes
+
+The limits are my estimates for one processor at 2.1 GHz. A request costs 30 µs of system calls. A cell is two Rice codes and their
+predictions, 3 ns, and reading and checking its 2.7 bytes takes 0.5 ns. A row of text is three shortest doubles and five integers, 150 ns.
+
+| at 50,000 series | work | limit, ms | now | cause, by profile | planned change |
+| --- | --- | --- | --- | --- | --- |
+| one series' last minute | 260 cells, 60 rows | 0.04 | 0.34 | spread thinly; the read barrier wakes two threads | none |
+| one series, raw | 1,800 rows | 0.3 | 4.0 | not profiled; each row formats its time anew | keep the text of the minute |
+| a building by 5 minutes | 600 cells | 0.04 | 0.26 | | none |
+| the last round of all | 13 million cells, 50,000 rows | 54 | 430 | 53% decodes the cells before the wanted one, 13% reads pages | pass over them in one loop, with two sums in place of the predictions; then spare turns |
+| top 10 by mean | 1.5 million cells | 6 | 99 | 41% decoding; labels are made for all groups | the same decoder; labels only for rows that are written |
+| top 10 with ragged ends | 23 million cells | 80 | 610 | as for the last round | the same |
+| export of a million rows | 6 million cells | 170 | 3,600 | each of ten pages decodes every chunk from its start, and selects and labels again | the same, and keep a page's table for the next page |
+
+An old round of all series, windows that cut a minute, `missing` and paged exports, which all got slower than in 0.7.0, have this one cause:
+each decodes half a chunk of every series. DuckDB pays for that with a second copy in order of time, which 3 bytes a cell leave no room for.
+
+| other gaps | cause | planned change |
+| --- | --- | --- |
+| Saving at full speed | Of a replica's processor time with 840 series, 53% is merging, 26% flushing and 18% the log's thread. Encoding alone is 53%, and tries eight predictors on 192 values of each column. One thread flushes, and sources wait for it. | Choose the predictor from fewer values; flush ranges of series on several threads. |
+| Short queries among many long ones | A reader yields for at most 50 ms, so with over 10 long ones for each turn, a short one queues behind them. Read from the code. | Let short ones always go first, and keep a share of turns for long ones. |
+| Catching up, 25% of `cp` here | The taker checks, writes and syncs on one thread, with 4 MiB asked ahead, so the link idles during each sync. Read from the code. | Sync on another thread. |
