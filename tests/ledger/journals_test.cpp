@@ -126,7 +126,7 @@ TEST_F(JournalsTest, AMemberOfARosterThatARestoreHasLostStaysWithItsPartner) {
 TEST_F(JournalsTest, AHostWithoutACopyDoesNotBeginAJournalThatARestoreHasForgotten) {
   HostReport empty{5, 7, "west", 2, {"b"}};
   restore(checkpoint());
-  empty.roster = {"b", 1, ledger.roll_call().history(), {}, true, {"b"}, {}, {"b"}};
+  empty.roster = {"b", 1, ledger.roll_call().history(), {{1, 0}}, true, {"b"}, {}, {"b"}};
   EXPECT_FALSE(send(empty).roster);
   empty.is_free = true;
   EXPECT_EQ(send(empty).journal, 7);

@@ -93,7 +93,7 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
   if (own != entries_.end() && (!report.is_free || is_in_use(report.journal))) return report.journal;
   // Until a restored keeper has found the newest roster, it cannot tell who would wait for this host.
   if (own != entries_.end() && own->second.keeper.roster().revision < report.roster.roster.revision &&
-      !seats.is_retired(report.journal))
+      !report.roster.roster.members.empty() && !seats.is_retired(report.journal))
     return report.journal;
   // A host has shown that it has the keys of these.
   std::vector segments{segment};
