@@ -153,6 +153,7 @@ TEST_F(JournalsTest, OneThatItsLastMemberHasLeftGetsNoOfferAndNoHost) {
 TEST_F(JournalsTest, TheRollCallLastsWhileAMemberOfAnUnknownOneWaitsForItsPartner) {
   HostReport member{5, 7, "west", 2, {"b"}};
   member.roster.roster = {{0, 5}, {{"b"}, {"c"}}, {{}, 9}};
+  member.is_doubtful = true;
   restore(checkpoint());
   for (int turn = 0; turn < 100; ++turn, pass(second)) {
     if (!ledger.peek({1, member}, now)) send(member);

@@ -8,7 +8,7 @@ namespace {
 bool prolongs_roll_call(const HostReport& report, const Ledger& ledger, Micros unix_time) {
   const RollCall& roll_call = ledger.roll_call();
   const journal::Roster& roster = report.roster.roster;
-  if (!roll_call.is_due(unix_time + RollCall::duration / 2) || report.is_primary ||
+  if (!roll_call.is_due(unix_time + RollCall::duration / 2) || report.is_primary || !report.is_doubtful ||
       !roster.allows_service() || !roster.has(report.host.name) ||
       !ledger.journals().all().contains(report.journal) || ledger.seats().is_retired(report.journal))
     return false;
