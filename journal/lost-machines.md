@@ -35,7 +35,7 @@ Smaller checks with their own arithmetic ran beside it:
 
 - 2,250 random queries over edits, time zones, hours, bands, rankings, retention, an emptied replica and data converted from 0.7.0 had no wrong answer.
 - 32 series of random edits showed a tenant's token no stranger's reading, and 96 graphs through remote read were exact.
-- 16 of 17 backlogs of many shapes, through crashes, edits and restores, were exact. In the other, late held values after an edit of the scale kept the gateway busy for 57 s,
+- 17 backlogs of many shapes, through crashes, edits and restores, were exact. In one, late held values after an edit of the scale kept the gateway busy for 57 s,
   since each open repeat was converted through the parser of units.
 
 ## Wrong guesses
