@@ -320,9 +320,12 @@ void Host::review_question(Instant now) {
   }
   const bool says_goodbye = finished_at_ != never;
   if (says_goodbye) own.gone.push_back(membership.record().name);
-  const bool is_urgent =
-      own.is_free || awaits_partner || says_goodbye || (leads_ && !is_in_touch(true, now.steady));
+  // The keeper would take the next gateway with its former sensors for a standby of this one.
+  const bool has_other_sensors = leads_ && reported_digest_ != sensors_digest_;
+  const bool is_urgent = own.is_free || awaits_partner || says_goodbye || has_other_sensors ||
+                         (leads_ && !is_in_touch(true, now.steady));
   bool is_new = membership.review(std::move(own), is_urgent, now.steady);
+  if (is_new) reported_digest_ = leads_ ? std::optional(sensors_digest_) : std::nullopt;
 
   if (!segments_.empty() && now.steady - std::max(asking_since_, membership.unanswered_since()) >= second) {
     around.wake_uplink(asking_segment_);

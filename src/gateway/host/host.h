@@ -129,6 +129,7 @@ class Host {
   std::shared_ptr<const Campus> campus_;
   std::set<SegmentId> segments_;
   std::uint64_t sensors_digest_ = 0;
+  std::optional<std::uint64_t> reported_digest_;  // In its last question, if it asked that as the primary.
   journal::HostEntry entry_;
   JournalId proposal_;
   const bool has_fresh_copy_;
