@@ -90,7 +90,7 @@ def test_rounds_stay_open_through_a_handover_of_other_parts(
         lines = [f"{kind}{n} value=1 {stamp}" for n in numbers for stamp in stamps]
         assert gateway.request("/write?precision=ms", "\n".join(lines))[0] == 204
 
-    holders = [start(f"holder{number}", sensors).ready() for number, sensors in enumerate(before)]
+    holders = [start(f"holder{number}", sensors).fully_ready() for number, sensors in enumerate(before)]
     for holder in holders:
         holder.logged("serving")
     standbys = [start(f"standby{number}", sensors) for number, sensors in enumerate(after)]
@@ -107,6 +107,8 @@ def test_rounds_stay_open_through_a_handover_of_other_parts(
         holder.hand_over()
     for standby in standbys:
         standby.logged("serving")
+        for n in numbers:
+            standby.logged(f"s{n}: the collector granted {2 // len(standbys)} sensors")
     post(standbys[-1], "slow", range(stamp, stamp + 1))
     for standby in standbys:
         standby.hand_over()
