@@ -78,7 +78,7 @@ def test_an_edit_visits_only_the_machines_that_need_it(clusters: Clusters, clean
 
     roof = {"name": "roof", "metric": "temperature"}
     campus["segments"].append({**first, "name": "bus3", "sensors": [roof]})
-    assert listed() == visited() == HOSTS[1:]
+    assert listed() == visited() == HOSTS  # A restored replica must wait for the new segment's gateway.
     write_and_read(site, port, "roof", 24, HOSTS[1])  # The reserve.
     second["sensors"].append({"name": "wing", "metric": "temperature", "count": 40})
     assert listed() == [HOSTS[1]]
