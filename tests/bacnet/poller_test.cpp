@@ -181,6 +181,30 @@ TEST(BacnetPoller, SharesAnOverloadedTrunkAndKeepsItsRoutersQueueShort) {
   EXPECT_GE(good_count(site, "31.17"), 118);
 }
 
+TEST(BacnetPoller, AsksNothingOfANetworkWhileItsRouterIsBusy) {
+  PolledSite site;
+  const SimulatedDevice& jammed = site.add(1, 1, 7);
+  const SimulatedDevice& other = site.add(2, 1, 8);
+  site.list(jammed), site.list(other);
+  site.serve();
+  site.run_for(5 * second);
+  // Whether each device is asked anything in the time after the router's message.
+  const auto are_asked = [&](std::string_view message, Micros time) {
+    const std::pair before(jammed.requests, other.requests);
+    site.client.on_datagram(site.address_of(jammed).ip, hex(message));
+    site.run_for(time);
+    return std::pair(jammed.requests > before.first, other.requests > before.second);
+  };
+  EXPECT_EQ(are_asked("810b0009 0180 04 0007", 2 * second), std::pair(false, true));
+  EXPECT_TRUE(are_asked("810b0009 0180 05 0007", 200 * millisecond).first);
+  EXPECT_TRUE(site.deaths.empty());
+  EXPECT_EQ(are_asked("810b0007 0180 04", 29 * second), std::pair(false, false));
+  EXPECT_EQ(site.deaths.size(), 2) << "no value is held unchecked";
+  EXPECT_EQ(are_asked("", 8 * second), std::pair(true, true));
+  EXPECT_EQ(site.returns, 2);
+  expect_true_stamps(site);
+}
+
 TEST(BacnetPoller, LostLateAndRepeatedAnswersNeverCountElsewhere) {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);

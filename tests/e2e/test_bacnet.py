@@ -167,18 +167,19 @@ def test_changes_are_held_and_checked_and_end_with_their_device(
                      dissected, re.DOTALL)
 
 
+@pytest.mark.parametrize("is_killed", [False, True], ids=["handover", "kill"])
 def test_a_standby_is_silent_until_it_takes_over(
-    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, is_killed: bool
 ) -> None:
     building = Building(cleanup, tmp_path, thermometer("", 1))
     list_points(building, {"room": f"{building.host(1)},analog-input:3,600,yes"})
     site = clusters.up(building.imported(*BY_POINT), "--replicas", 1)
     first = read(cleanup, site, building.here)
     await_value(site, "room", "1")
-    read(cleanup, site, f"127.0.0.2:{building.port}", name="standby").logged("standing by")
+    read(cleanup, site, f"127.0.0.2:{building.port}", name="standby").logged("as the second copy")
     time.sleep(1)
     assert {sender for sender, _ in building.received()} == {"127.0.0.1"}
-    first.hand_over()
+    first.crash() if is_killed else first.hand_over()
     # Its first poll may bring the first change, but only a subscription brings the later ones.
     for value in "234":
         building.change(1, object="analog-input:3", to={"value": value})

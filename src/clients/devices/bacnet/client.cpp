@@ -27,7 +27,7 @@ void Client::cancel(const void* owner, const Address& device) {
 }
 
 Trunk& Client::trunk_of(const Address& device) {
-  const auto on_turn = [this](const Address& next) { send_first(next); };
+  const auto on_turn = [this](const Address& next) { send_first(Address(next)); };
   return trunks_.try_emplace({device.ip, device.network}, agenda_, on_turn).first->second;
 }
 
@@ -39,6 +39,11 @@ void Client::begin_first(const Address& device) {
 void Client::send_first(const Address& device) {
   Peer& peer = peers_.at(device);
   Exchange& exchange = peer.exchanges.front();
+  exchange.awaits_router = device.network != 0 && trunk_of(device).is_busy();
+  if (exchange.awaits_router) {
+    peer.timeout.set(now() + exchange.timeout);
+    return trunk_of(device).leave(device);
+  }
   exchange.invoke_id = peer.ids.take(exchange.request);
   exchange.asked_at = now();
   peer.timeout.set(now() + exchange.timeout);
@@ -68,6 +73,20 @@ void Client::on_answer(const Address& source, Answer answer) {
   end_first(source, true).on_answer(std::move(answer));
 }
 
+void Client::on_router(IpAddress router, const RouterState& state) {
+  for (auto& [key, trunk] : trunks_) {
+    if (key.first == router && (state.networks.empty() || std::ranges::count(state.networks, key.second) > 0))
+      trunk.set_busy(state.is_busy);
+  }
+  for (auto& [device, peer] : peers_) {
+    if (peer.exchanges.empty() || !peer.exchanges.front().awaits_router || trunk_of(device).is_busy())
+      continue;
+    peer.exchanges.front().awaits_router = false;
+    peer.timeout.set(never);
+    begin_first(device);
+  }
+}
+
 void Client::on_datagram(IpAddress sender, ByteView datagram) {
   Frame frame;
   Message message;
@@ -79,6 +98,7 @@ void Client::on_datagram(IpAddress sender, ByteView datagram) {
   }
   if (auto* const answer = std::get_if<Answer>(&message); answer != nullptr && !frame.is_broadcast)
     return on_answer(frame.source, std::move(*answer));
+  if (frame.router) return on_router(frame.source.ip, *frame.router);
   if (listener_ == nullptr) return;
   if (frame.link_result) return listener_->on_link_result(sender, *frame.link_result);
   if (const auto* const i_am = std::get_if<IAm>(&message))

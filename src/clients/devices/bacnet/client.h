@@ -49,6 +49,7 @@ class Client {
     OnAnswer on_answer;
     std::optional<std::uint8_t> invoke_id;  // Once it has left.
     Micros asked_at = 0;
+    bool awaits_router = false;  // Its timeout runs meanwhile, so that no value is held unchecked.
   };
 
   struct Peer {
@@ -65,6 +66,7 @@ class Client {
   void send_first(const Address& device);
   Exchange end_first(const Address& device, bool is_answered);
   void on_answer(const Address& source, Answer answer);
+  void on_router(IpAddress router, const RouterState& state);
 
   Agenda& agenda_;
   const Send send_;

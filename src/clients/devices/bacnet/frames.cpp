@@ -22,6 +22,7 @@ enum Control : std::uint8_t {
   has_destination = 0x20,
   is_for_routers = 0x80
 };
+enum RouterMessage : std::uint8_t { router_busy = 4, router_available = 5 };
 constexpr std::uint16_t all_networks = 0xffff;
 constexpr std::uint8_t most_hops = 255;
 
@@ -51,6 +52,14 @@ Address read_station(IpAddress router, ByteReader& in) {
   return {router, network, Bytes(mac.begin(), mac.end())};
 }
 
+std::optional<RouterState> read_router_state(ByteReader& in) {
+  const std::uint8_t type = in.raw(1)[0];
+  if (type != router_busy && type != router_available) return std::nullopt;
+  RouterState state{type == router_busy};
+  while (!in.done()) state.networks.push_back(big_endian(in.raw(2)));
+  return state;
+}
+
 void read_network_layer(ByteReader& in, Frame& frame) {
   require_format(in.raw(1)[0] == network_version, "the network layer has another version");
   const std::uint8_t control = in.raw(1)[0];
@@ -62,7 +71,11 @@ void read_network_layer(ByteReader& in, Frame& frame) {
                    "the source is no single device");
   }
   if (is_routed_on) in.raw(1);  // The hop count.
-  if ((control & is_for_routers) == 0) frame.message = in.rest();
+  if ((control & is_for_routers) == 0) {
+    frame.message = in.rest();
+  } else {
+    frame.router = read_router_state(in);
+  }
 }
 
 }  // namespace

@@ -8,11 +8,18 @@
 // What wraps a message in a datagram: the virtual link of annex J, and the network layer of clause 6.
 namespace grove::bacnet {
 
+// Router-Busy-To-Network, or Router-Available-To-Network.
+struct RouterState {
+  bool is_busy = false;
+  std::vector<std::uint16_t> networks;  // None stands for all of the router's.
+};
+
 struct Frame {
   Address source;  // Who made it, and not a BBMD that passed it on.
   bool is_broadcast = false;
   ByteView message;                          // Empty if it has none for this node.
   std::optional<std::uint16_t> link_result;  // A BBMD's answer. 0 is success.
+  std::optional<RouterState> router;
 };
 
 // Views the datagram. Throws MalformedInput.

@@ -13,12 +13,17 @@ namespace grove::bacnet {
 class Trunk {
  public:
   static constexpr Micros patience = second;
+  // A router's word that it is busy lapses after this, since its next may be lost.
+  static constexpr Micros busy_time = 30 * second;
 
   Trunk(Agenda& agenda, std::function<void(const Address&)> on_turn);
 
   void queue(const Address& device, bool is_prompt);
   // Ends its turn, or its wait for one.
   void leave(const Address& device);
+  // The router has said so.
+  void set_busy(bool is_busy) { busy_until_ = is_busy ? agenda_.now() + busy_time : -never; }
+  bool is_busy() const { return agenda_.now() < busy_until_; }
 
  private:
   struct Turn {
@@ -39,6 +44,7 @@ class Trunk {
   std::function<void(const Address&)> on_turn_;
   Lane prompt_{2};
   Lane slow_{1};
+  Micros busy_until_ = -never;
   Agenda::Alarm alarm_;
 };
 
