@@ -52,7 +52,7 @@ void ModelBroker::read_packet(Bytes& input) {
   } else if (header.type == PacketType::puback) {
     take_puback(body);
   } else if (header.type == PacketType::publish) {
-    on_client_publish(as_text(body.subspan(2, body[1])));
+    take_publish(header, body);
   } else if (header.type == PacketType::pingreq) {
     send(PacketType::pingresp, {});
   } else {
@@ -60,6 +60,16 @@ void ModelBroker::read_packet(Bytes& input) {
   }
   input.erase(input.begin(), input.begin() + static_cast<std::ptrdiff_t>(header.size + header.body_size));
   send_queue();
+}
+
+void ModelBroker::take_publish(const FixedHeader& header, ByteView body) {
+  Publish message;
+  read_publish(header, body, message);
+  if (message.packet_id == 0) return on_client_publish(message.topic);
+  send(PacketType::puback, {0, static_cast<std::uint8_t>(message.packet_id),
+                            static_cast<std::uint8_t>(habits_.lets_publish ? 0 : 0x87)});
+  if (const std::string topic(message.topic); habits_.lets_publish)
+    publish_for(topic, topic, std::string(message.payload));
 }
 
 void ModelBroker::take_puback(ByteView body) {

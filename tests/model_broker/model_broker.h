@@ -29,6 +29,7 @@ class ModelBroker {
     bool is_mosquitto = ids == Ids::count_up;  // It says so in $SYS.
     bool sets_dup = true;
     bool stamps_as_it_sends = false;  // The subscription id, like RabbitMQ.
+    bool lets_publish = true;
   };
 
   using OnPuback = std::function<void(bool is_success)>;
@@ -46,6 +47,7 @@ class ModelBroker {
   // A message gets its packet id, and is never sent.
   void expire_one() { next_id(); }
   void lose_connection();
+  void narrow_window(std::size_t window) { habits_.window = window; }
   // Queued messages have numbers that no subscriber sees.
   int next_number() const { return next_number_; }
   // Of the message that has this byte of the output.
@@ -72,6 +74,7 @@ class ModelBroker {
   };
 
   void change_subscription(PacketType type, ByteReader body);
+  void take_publish(const FixedHeader& header, ByteView body);
   void take_puback(ByteView body);
   void send(PacketType type, const Bytes& body, int flags = 0, int number = -1);
   void enqueue(Queued message);

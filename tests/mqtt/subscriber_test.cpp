@@ -245,10 +245,29 @@ TEST(Subscriber, AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad) 
   }
 }
 
+TEST(Subscriber, AMarkerShowsTheEndOfASlowBacklogAndOfOneThatNeverRunsDry) {
+  for (const bool is_slow : {false, true}) {
+    Rig rig({.ids = restart, .window = 20, .stamps_as_it_sends = true});
+    std::size_t published = 0;
+    rig.now += 3600 * second;
+    while (published < 100) rig.broker.publish("site/a", std::to_string(published++));
+    rig.restart();
+    rig.subscriber->set_mark();
+    for (int turn = 0; turn < 1000 && rig.taken_at_marks.empty(); ++turn) {
+      rig.now += is_slow ? 200 * millisecond : 2 * millisecond;
+      if (!is_slow) rig.broker.publish("site/a", std::to_string(published++));
+      if (is_slow && turn == 2) rig.broker.narrow_window(1);
+      rig.run_broker();
+      rig.run_subscriber();
+    }
+    EXPECT_THAT(rig.taken_at_marks, ElementsAre(testing::Ge(100))) << is_slow;
+  }
+}
+
 TEST(Subscriber, AMarkOvertakesNoBacklogThatIsStampedAsItIsSent) {
   for (const int absence_s : {0, 5, 600}) {
     for (const bool is_loaded : {false, true}) {
-      Rig rig({.ids = restart, .window = 20, .stamps_as_it_sends = true});
+      Rig rig({.ids = restart, .window = 20, .stamps_as_it_sends = true, .lets_publish = false});
       std::size_t published = 0;
       const auto tick = [&](bool publishes) {
         rig.now += 100 * millisecond;

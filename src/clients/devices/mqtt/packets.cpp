@@ -208,6 +208,12 @@ Reason read_suback_or_unsuback(ByteView body) {
   return {read_byte(in), explanation};
 }
 
+Reason read_puback(ByteView body) {
+  ByteReader in(body);
+  read_two_bytes(in);
+  return read_disconnect(in.rest());  // The rest is laid out alike.
+}
+
 Reason read_disconnect(ByteView body) {
   ByteReader in(body);
   Reason reason;
@@ -235,9 +241,10 @@ void write_connect(Bytes& out, const Login& login, std::uint16_t keep_alive_s) {
 }
 
 void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, SubscriptionId id,
-                     bool wants_retained, bool keeps_retain_flags) {
+                     bool wants_retained, bool keeps_retain_flags, bool wants_own) {
   constexpr std::uint8_t qos_1 = 0x01;
-  const std::uint8_t no_local = without_share(filter) == filter ? 0x04 : 0;  // An error on a shared filter.
+  const std::uint8_t no_local =
+      !wants_own && without_share(filter) == filter ? 0x04 : 0;  // An error on a shared filter.
   const std::uint8_t retain_as_published = keeps_retain_flags ? 0x08 : 0;
   const std::uint8_t retain_handling = wants_retained ? 0 : 0x20;
   Bytes properties;
@@ -261,9 +268,15 @@ void write_unsubscribe(Bytes& out, PacketId packet_id, std::string_view filter) 
   write_packet(out, PacketType::unsubscribe, body);
 }
 
-void write_publish(Bytes& out, std::string_view topic, std::string_view payload) {
-  write_header(out, PacketType::publish, 2 + topic.size() + 1 + payload.size());
+void write_publish(Bytes& out, std::string_view topic, std::string_view payload, PacketId packet_id) {
+  constexpr std::uint8_t qos_1 = 0x02;
+  const std::size_t start = out.size();
+  write_header(out, PacketType::publish, 2 + topic.size() + (packet_id != 0 ? 2 : 0) + 1 + payload.size());
   write_text(out, topic);
+  if (packet_id != 0) {
+    out[start] |= qos_1;
+    write_two_bytes(out, packet_id);
+  }
   ByteWriter(out).blob({});
   ByteWriter(out).raw(as_bytes(payload));
 }

@@ -80,16 +80,17 @@ Connack read_connack(ByteView body);
 // `body` may be only the start of a large packet. Reuses the memory of `publish`.
 void read_publish(const FixedHeader& header, ByteView body, Publish& publish);
 Reason read_suback_or_unsuback(ByteView body);
+Reason read_puback(ByteView body);
 Reason read_disconnect(ByteView body);
 
 // Asks for a session that never expires.
 void write_connect(Bytes& out, const Login& login, std::uint16_t keep_alive_s);
 // At QoS 1, and by default with the publishers' retain flags.
 void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, SubscriptionId id,
-                     bool wants_retained, bool keeps_retain_flags = true);
+                     bool wants_retained, bool keeps_retain_flags = true, bool wants_own = false);
 void write_unsubscribe(Bytes& out, PacketId packet_id, std::string_view filter);
-// At QoS 0.
-void write_publish(Bytes& out, std::string_view topic, std::string_view payload);
+// At QoS 1 if it has a packet id.
+void write_publish(Bytes& out, std::string_view topic, std::string_view payload, PacketId packet_id = 0);
 // What a PUBACK says of its message's values. Of several, the last in this order stands.
 enum class Reply : std::uint8_t {
   success,

@@ -25,6 +25,8 @@ constexpr Micros probe_period = 5 * second;
 constexpr int max_hang_ups_at_sys = 3;
 // For up to ten filters. More take longer.
 constexpr Micros renewal_period = second;
+// Mosquitto needs no marker, and has usually said its name by then.
+constexpr Micros marker_delay = 500 * millisecond;
 constexpr Micros seeking_period = 100 * millisecond;
 // Just under the ping period. An absence can seem longer by that.
 constexpr Micros noting_period = 4 * second;
@@ -46,6 +48,7 @@ Subscriber::Subscriber(SubscriberSettings settings, std::uint64_t seed)
       filters_(std::move(settings.filters)),
       state_filters_(std::move(settings.state_filters)),
       subscriptions_(joined(filters_, state_filters_), seed),
+      marker_(seed),
       retained_(settings.retained_repeats) {
   if (std::max({login_.client_id.size(), login_.user.size(), login_.password.size()}) > max_text_bytes) {
     throw UserError("an MQTT client id, user name or password has 65,535 bytes at most");
@@ -126,6 +129,7 @@ void Subscriber::connect(Micros now, Bytes& out, bool may_have_session) {
   link_ = {.heard_at = now,
            .pinged_at = now,
            .wary_until = may_have_session && had_session_ ? now + rival_patience : 0};
+  marker_.begin_connection(login_.client_id);
   write_connect(out, login_, keep_alive_s);
 }
 
@@ -171,6 +175,9 @@ std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now
     case PacketType::suback:
     case PacketType::unsuback:
       on_request_answered(read_suback_or_unsuback(body), listener);
+      break;
+    case PacketType::puback:
+      marker_.on_puback(read_puback(body));
       break;
     case PacketType::pingresp:
       on_pingresp(listener);
@@ -274,6 +281,7 @@ void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
     listener.on_warning("it grants only QoS 0 for '" + request.filter +
                         "', so messages are lost whenever the connection or the gateway is down");
   }
+  if (request.kind == Kind::marker) marker_.on_suback(reason);
   if (request.kind == Kind::probe) hang_ups_at_sys_ = 0;
   // Without a stand-in, messages would fall in the gap.
   if (reason.failed() && request.kind == Kind::stand_in) link_.requests.pop_front();
@@ -284,13 +292,37 @@ void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
 void Subscriber::set_mark() {
   GROVE_ASSERT(!link_.mark);
   link_.mark = Mark{};
+  marker_.renew();
   for (Fence& fence : link_.fences) fence.follows_mark = false;
 }
 
 void Subscriber::pass_mark(Listener& listener) {
   if (!link_.mark || !link_.has_read_backlog || needs_new_connection()) return;
-  if (!receipts_.is_mosquitto() && progress_.read_until() < link_.mark->set_at) return;
+  if (!receipts_.is_mosquitto()) {
+    if (progress_.read_until() < link_.mark->set_at ||
+        marker_.is_awaited(link_.delivered_at, link_.pinged_at))
+      return;
+    listener.on_warning(
+        fmt::format("the end of its queue was estimated. Let this client publish and subscribe to {}#",
+                    Marker::topic_prefix));
+  }
   link_.mark.reset();
+  listener.on_mark();
+}
+
+void Subscriber::send_marker(Micros now, Bytes& out) {
+  if (!link_.mark || receipts_.is_mosquitto() || !marker_.is_allowed() || !subscribed() ||
+      now + clock_offset_ - marker_delay < link_.mark->set_at)
+    return;
+  if (marker_.begin_subscribing()) link_.requests.push_back({Kind::marker, marker_.topic()});
+  marker_.write(now, out);
+}
+
+void Subscriber::on_marker(Listener& listener) {
+  if (!link_.mark || !marker_.is(publish_) || receipts_.is_mosquitto()) return;
+  progress_ =
+      QueueProgress(std::max(progress_.read_until(), std::exchange(link_.mark, std::nullopt)->set_at));
+  note_backlog_read();
   listener.on_mark();
 }
 
@@ -339,6 +371,7 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   if (link_.is_leaving && publish_.packet_id != 0) return;
   if (!publish_.subscription_ids.empty()) link_.wary_until = 0;
   ++link_.delivery_count;
+  link_.delivered_at = now;
   link_.answers.push_back({publish_.packet_id});
   const Digest topic = digest_of(publish_.topic);
   const Digest content = digest_of(publish_.payload, topic + publish_.topic.size());
@@ -360,6 +393,7 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
     };
     if (std::ranges::any_of(publish_.subscription_ids, is_after_mark)) pass_mark(listener);
   }
+  if (publish_.topic.starts_with(Marker::topic_prefix)) return on_marker(listener);
   if (publish_.topic == probe_topic) return on_version(doubt.has_value(), listener);
   if (publish_.topic.starts_with(bridge_notices)) {
     if (publish_.payload != "1") return;
@@ -534,13 +568,14 @@ void Subscriber::acknowledge(Micros now, Bytes& out) {
   }
   link_.answers.clear();
   if (link_.fences.empty() && link_.delivery_count == link_.fenced_count) probe(now);
+  send_marker(now, out);
   if (!link_.requests.empty() && now >= link_.wary_until && !std::exchange(link_.request_is_sent, true)) {
     const Subscriptions::Request& request = link_.requests.front();
     if (request.kind == Kind::unsubscribe) {
       write_unsubscribe(out, request_id, request.filter);
     } else {
       write_subscribe(out, request_id, request.filter, request.id, wants_retained(request),
-                      request.kind != Kind::probe);
+                      request.kind != Kind::probe, request.kind == Kind::marker);
     }
   }
   ping(now, out);

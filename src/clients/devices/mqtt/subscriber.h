@@ -11,6 +11,7 @@
 
 #include "base/units.h"
 #include "clients/devices/mqtt/last_messages.h"
+#include "clients/devices/mqtt/marker.h"
 #include "clients/devices/mqtt/packets.h"
 #include "clients/devices/mqtt/queue_progress.h"
 #include "clients/devices/mqtt/receipts.h"
@@ -145,7 +146,7 @@ class Subscriber {
   bool subscribed() const {
     using enum Subscriptions::Request::Kind;
     return link_.accepted && (link_.requests.empty() || link_.requests.front().kind == probe ||
-                              link_.requests.front().kind == renew);
+                              link_.requests.front().kind == renew || link_.requests.front().kind == marker);
   }
   // Whether this connection has brought all that was queued before it.
   bool has_read_backlog() const { return link_.has_read_backlog; }
@@ -175,7 +176,7 @@ class Subscriber {
 
   // It is passed with a message under a later subscription id, or with a later ping that finds the queue
   // empty. Under load only the first comes, and at rest only the second. Only Mosquitto is known to keep both
-  // behind its queue, so at other brokers the queue's progress must agree.
+  // behind its queue, so at other brokers it takes a marker, or else the queue's progress must agree.
   struct Mark {
     bool owes_renewal = true;
     SubscriptionId first_id = no_subscription_id;  // Of that renewal.
@@ -193,6 +194,7 @@ class Subscriber {
   struct Link {
     Micros heard_at = 0;
     Micros pinged_at = 0;
+    Micros delivered_at = 0;
     Micros ping_period = 5 * second;
     bool accepted = false;
     bool is_leaving = false;
@@ -248,6 +250,8 @@ class Subscriber {
   void tell_mishaps(Listener& listener);
   void on_version(bool is_new, Listener& listener);
   void probe(Micros now);
+  void send_marker(Micros now, Bytes& out);
+  void on_marker(Listener& listener);
   void renew_ids(Micros now);
   Note write_note(bool replaces);
   bool is_resent_after_upgrade();
@@ -259,6 +263,7 @@ class Subscriber {
   Subscriptions subscriptions_;
   Receipts receipts_;
   QueueProgress progress_;
+  Marker marker_;
   RetainedValues retained_;
   LastMessages last_messages_;
   std::unordered_set<Digest> format_1_receipts_;

@@ -23,6 +23,7 @@ class Subscriptions {
       stand_in,  // Takes a filter's messages while the next two requests renew it.
       renew,     // Gives a subscription a new id.
       watch_bridges,
+      marker,
       probe,  // Has the broker send one message, whose packet id shows whether others were dropped.
     };
     Kind kind{};
