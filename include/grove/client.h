@@ -142,6 +142,8 @@ class Feed {
   // Once attached: whether an earlier run has had this round. It may count, so submit it and do not decline
   // it.
   bool is_repeat(Round round) const;
+  // What a full buffer answers: `overloaded`, or `expired` after a restart with no record of earlier runs.
+  Verdict overflow_verdict() const;
   // Says that its rounds follow a clock, so that no leap passes for a replay's. round_at() says so too.
   void set_live();
   // Before the first poll: the times of its first and last reading. If the campus has no origin, and the

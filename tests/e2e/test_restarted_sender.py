@@ -236,8 +236,9 @@ def test_a_full_buffer_refuses_no_round_that_was_saved_ahead_of_a_backlog(
     assert counted and not any(receipts[number].unsaved for number in counted)
 
 
+@pytest.mark.parametrize("has_record", [True, False])
 def test_a_full_buffer_refuses_only_rounds_that_no_run_has_sent(
-    cleanup: ExitStack, clusters: Clusters
+    cleanup: ExitStack, clusters: Clusters, has_record: bool
 ) -> None:
     """The others may still be on their way."""
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
@@ -247,13 +248,16 @@ def test_a_full_buffer_refuses_only_rounds_that_no_run_has_sent(
         first.send(number, [1])
     wait_until(lambda: sum(file.stat().st_size for file in site.dir.glob("senders/*")) == 80, "its digests")
     first.abandon()
+    if not has_record:
+        shutil.rmtree(site.dir / "senders")
     site.fault("start", "r-s")
     with Sender(site.dir, ["x"], token=77, token_was_granted=True, max_buffer_bytes=1) as second:
         site.fault("kill", "r-s")
         receipts = [second.send(number, [1], block=False) for number in range(7)]
         site.fault("start", "r-s")
-    assert [receipt.verdicts["x"] for receipt in receipts] == [Verdict.SAVED] * 5 + [Verdict.OVERLOADED] * 2
-    assert [row["round"] for row in final_rows(site, 0, 5)] == list(range(5))
+    saved, rest = (5, Verdict.OVERLOADED) if has_record else (1, Verdict.EXPIRED)
+    assert [receipt.verdicts["x"] for receipt in receipts] == [Verdict.SAVED] * saved + [rest] * (7 - saved)
+    assert [row["round"] for row in final_rows(site, 0, saved)] == list(range(saved))
 
 
 def test_the_rounds_that_a_stray_has_taken_are_not_open(cleanup: ExitStack, clusters: Clusters) -> None:

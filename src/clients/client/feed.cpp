@@ -452,6 +452,11 @@ bool Feed::is_repeat(Round round) const {
                              [&](const SegmentFeed& segment) { return segment.is_repeat(round); });
 }
 
+Verdict Feed::overflow_verdict() const {
+  return std::ranges::any_of(state_->segments, &SegmentFeed::lacks_record) ? Verdict::expired
+                                                                           : Verdict::overloaded;
+}
+
 void Feed::set_live() { state_->is_live = true; }
 
 void Feed::ask_for_history(SystemTime first, SystemTime last) {

@@ -137,7 +137,7 @@ bool SegmentFeed::is_repeat(Round round) const {
 }
 
 void SegmentFeed::tell_refusal(Round round) {
-  refuse(round, std::exchange(overloaded_, {}), Verdict::overloaded);
+  refuse(round, std::exchange(overloaded_, {}), lacks_record() ? Verdict::expired : Verdict::overloaded);
 }
 
 void SegmentFeed::refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict) {
@@ -203,7 +203,7 @@ void SegmentFeed::decline(Round round) {
 // Unless an earlier run may have saved the round.
 void SegmentFeed::note_refusal(Round round) {
   const RoundSet* const passed = source_.passed_before();
-  if (passed != nullptr ? !passed->overlaps({round, round + 1}) : !is_restart_)
+  if (passed != nullptr ? !passed->overlaps({round, round + 1}) && !lacks_record() : !is_restart_)
     sent_rows_.note_refusal(round);
 }
 

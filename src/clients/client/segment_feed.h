@@ -40,6 +40,8 @@ class SegmentFeed final : private Machine {
   bool owes_refusal() const { return !overloaded_.empty(); }
   void tell_refusal(Round round);
   bool is_repeat(Round round) const;
+  // If so, an earlier run's row may be on its way in any round.
+  bool lacks_record() const { return is_restart_ && !sent_rows_.knows_earlier_runs(); }
   // Refuses all of it.
   void refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict);
   void skip_to(Round round);

@@ -38,6 +38,7 @@ class SentRows {
   bool was_refused_earlier(Round round) const;
   // Whether an earlier run has offered or refused any row for the round.
   bool is_known_earlier(Round round) const;
+  bool knows_earlier_runs() const { return !earlier_.empty(); }
   // Before any row goes out. Those before `settled_below` have their verdicts.
   void write(Round settled_below);
 

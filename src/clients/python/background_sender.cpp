@@ -151,19 +151,21 @@ void BackgroundSender::refuse(Receipt& receipt, Verdict verdict) const {
   receipt.steps = std::vector<std::uint64_t>();
 }
 
-std::vector<bool> BackgroundSender::repeats_of(Round round, const Receipt& receipt) {
-  if (!is_restart_ || has_room(receipt)) return std::vector<bool>(segments_.size());
+std::vector<std::optional<Verdict>> BackgroundSender::overflows_of(Round round, const Receipt& receipt) {
+  if (!is_restart_ || has_room(receipt))
+    return std::vector<std::optional<Verdict>>(segments_.size(), Verdict::overloaded);
   return ask([round](Network& network) {
-    std::vector<bool> repeats;
-    repeats.reserve(network.feeds.size());
-    for (const Feed& feed : network.feeds) repeats.push_back(feed.is_repeat(round));
-    return repeats;
+    std::vector<std::optional<Verdict>> verdicts;
+    verdicts.reserve(network.feeds.size());
+    for (const Feed& feed : network.feeds)
+      verdicts.push_back(feed.is_repeat(round) ? std::nullopt : std::optional(feed.overflow_verdict()));
+    return verdicts;
   });
 }
 
 void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt) {
   if (is_beyond_horizon(round, allowed_leap_)) return refuse(*receipt, Verdict::beyond_horizon);
-  const std::vector<bool> repeats = repeats_of(round, *receipt);
+  const std::vector<std::optional<Verdict>> overflows = overflows_of(round, *receipt);
   Lock lock(mutex_);
   changed_.wait(lock, [&] { return queued_cells_ < max_queued_cells || end_; });
   require_running();
@@ -178,8 +180,8 @@ void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt
   for (std::size_t index = 0; index < segments_.size(); ++index) {
     if (receipt->readings[index] == 0) continue;
     segments_[index].is_shedding = is_full(segments_[index]);
-    if (segments_[index].is_shedding && !repeats[index]) {
-      refuse_segment(*receipt, index, Verdict::overloaded);
+    if (segments_[index].is_shedding && overflows[index]) {
+      refuse_segment(*receipt, index, *overflows[index]);
       declined.push_back(index);
       continue;
     }

@@ -115,7 +115,8 @@ class BackgroundSender {
   auto ask(Ask question);
   bool is_beyond_horizon(Round round, Round allowed_leap);
   // By segment, whether the round is taken though the buffer is full.
-  std::vector<bool> repeats_of(Round round, const Receipt& receipt);
+  // By segment: the verdict if its buffer is full, or nothing if it takes the round all the same.
+  std::vector<std::optional<Verdict>> overflows_of(Round round, const Receipt& receipt);
   // Each run of refused rounds costs a round trip, so one lasts until half of the buffer is free.
   bool is_full(const Segment& segment) const {
     return segment.unanswered.size() * (segment.is_shedding ? 2 : 1) >= max_unanswered_rounds_;
