@@ -152,3 +152,19 @@ def test_writers_that_retry_at_either_host_count_once_through_crashes(pair: Pair
     for sensor, acknowledged in successes.items():
         counted = pair.counted(sensor)
         assert len(set(counted)) == len(counted) and set(counted) >= set(acknowledged)
+
+
+@pytest.mark.parametrize("frozen", ["primary", "backup"])
+def test_tries_that_a_writer_has_given_up_do_not_count_again(pair: Pair, frozen: str) -> None:
+    late, other = (pair.primary, pair.backup)[::1 if frozen == "primary" else -1]
+    with paused(late):
+        ask(late, LINE).close()
+        for _ in range(3):
+            pause(0.3)
+            ask(other, LINE).close()
+        pause(0.3)
+        wait_until(lambda: other.write(LINE) != 503, "an answer")
+        await_round(pair.site, 2)
+    await_ready(late)
+    await_round(pair.site, 5)
+    assert pair.counted() == [21]

@@ -9,9 +9,7 @@ from gateway_harness import Broker, now_ms
 from harness import wait_until
 from mqtt_peers import sized
 from payload_harness import Site
-from site_steps import end
 from test_mqtt_inputs import held_site, is_held
-from test_mqtt_sessions import count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
 
 TAG = "plant.edge.t"
@@ -71,24 +69,6 @@ def test_an_untimed_reading_that_its_publisher_resends_counts_once(
     broker.publish("site/witness", 1)
     wait_until(lambda: site.rounds("witness"), "a later reading")
     assert len(site.rounds("hall")) == 1
-
-
-@pytest.mark.xfail(reason="a retirement passes on no client id", strict=False)
-@pytest.mark.parametrize("has_grown", [False, True], ids=["another order", "a kept id"])
-def test_a_retired_gateways_queue_is_read_under_another_spelling(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, has_grown: bool
-) -> None:
-    site = two_segments(clusters)
-    if has_grown:
-        end(start(cleanup, site, broker, "first", "s1"))
-    gateway = start(cleanup, site, broker, "first", "s1 s2")
-    count(site, broker, "a", 1)
-    gateway.crash()
-    site.run("retire", "--force", "--segment", "s1", "--segment", "s2")
-    broker.publish("site/a", 2)
-    start(cleanup, site, broker, "second", "s1 s2" if has_grown else "s2 s1")
-    count(site, broker, "b", 3)
-    assert values(site, "a") == [1, 2]
 
 
 @pytest.mark.xfail(reason="a device's resend and a cache's are the same bytes", strict=False)

@@ -10,7 +10,7 @@ from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms, round_at
 from harness import Cluster, wait_until
 from mqtt_peers import sized
-from site_steps import apply, campus_of
+from site_steps import apply, await_round, campus_of, end
 from test_mqtt_inputs import TAG, held_site, is_held, stop
 from test_sparkplug import EdgeNode, metric, payload, quality
 from payload_harness import Site
@@ -265,3 +265,29 @@ def test_a_long_backlog_that_is_read_whole_is_no_loss(
     wait_until(lambda: site.rounds("x"), "a later reading")
     log = site.gateway.log_file.read_text()
     assert "old state" not in log and "has dropped" not in log
+
+
+@pytest.mark.parametrize("has_grown", [False, True], ids=["another order", "a kept id"])
+def test_a_retired_gateways_queue_is_read_under_another_spelling(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, has_grown: bool
+) -> None:
+    site = two_segments(clusters)
+    if has_grown:
+        end(start(cleanup, site, broker, "first", "s1"))
+    gateway = start(cleanup, site, broker, "first", "s1 s2")
+    count(site, broker, "a", 1)
+    gateway.crash()
+    site.run("retire", "--force", "--segment", "s1", "--segment", "s2")
+    await_round(site, 2)
+    broker.publish("site/a", f"2 {now_ms()}")
+    start(cleanup, site, broker, "second", "s1 s2" if has_grown else "s2 s1")
+    count(site, broker, "b", 3)
+    wait_until(lambda: values(site, "a") == [1, 2], "the queued reading")
+
+
+def test_a_queue_that_is_left_behind_is_reported(cleanup: ExitStack, clusters: Clusters,
+                                                 broker: Broker) -> None:
+    site = two_segments(clusters)
+    start(cleanup, site, broker, "first", "s1 s2").hand_over()
+    start(cleanup, site, broker, "second", "s1")
+    wait_until(lambda: "client id grove-s1,s2, and not" in site.run("status", check=False).stdout, "its name")

@@ -193,3 +193,16 @@ def test_a_retry_keeps_a_hold_unless_it_may_be_a_change(cleanup: ExitStack, clus
         await_round(site, 2)
         assert gateway.write(line) == status
     assert is_held(site, "x") and not is_held(site, "y")
+
+
+def test_a_retry_counts_once_after_a_handover_with_no_second_host(cleanup: ExitStack, site: Cluster,
+                                                                  tmp_path: Path) -> None:
+    gateway = serve(cleanup, site)
+    assert gateway.write("y value=21") == 204
+    await_answer(ask(gateway, LINE)).close()
+    gateway.hand_over()
+    gateway = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "next", name="next", segment="s").ready()
+    for line, status in ("y value=21", 204), (LINE, 400), (LINE, 204):
+        await_round(site, 2)
+        assert gateway.write(line) == status
+    assert counted(site, gateway) == {"x": [21, 21], "y": [21, 21]}

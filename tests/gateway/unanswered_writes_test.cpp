@@ -1,4 +1,4 @@
-#include "gateway/inputs/unanswered_writes.h"
+#include "gateway/admission/unanswered_writes.h"
 
 #include <gmock/gmock.h>
 
@@ -61,6 +61,25 @@ TEST_F(UnansweredWritesTest, WritersThatRetryHaveEachSteadyReadingCountedOnce) {
     answers[writer] += fate == answered ? 1 : 0;
   }
   EXPECT_LT(notes.size(), 17'000U);
+}
+
+TEST_F(UnansweredWritesTest, ASuccessorDoubtsTheSameValuesOrAllIfTheyAreMany) {
+  const auto key = UnansweredWrites::key_of;
+  write({key("old", 1)}, unknown);
+  now += UnansweredWrites::retry_time - 1;
+  write({key("few", 1), key("kept", 1)}, success_lost);
+  for (std::uint64_t steps = 0; steps <= max_unanswered_digests; ++steps)
+    write({key("many", steps)}, unknown);
+  const std::map<SensorId, std::string_view> names{{0, "few"}, {1, "many"}, {2, "old"}};
+  const UnansweredDigests told = std::exchange(writes, {}).digests_of(names, ++now);
+  notes.clear();
+  for (const auto& [id, digests] : told) writes.inherit(names.at(id), digests, now);
+  store(), restart();
+  EXPECT_THAT(write({key("few", 1), key("few", 2), key("kept", 1), key("old", 1), key("many", 0)}, answered),
+              ElementsAre(doubtful, fresh, fresh, fresh, doubtful));
+  EXPECT_THAT(write({key("few", 1), key("many", 1)}, answered), ElementsAre(fresh, doubtful));
+  now += UnansweredWrites::retry_time;
+  EXPECT_THAT(write({key("many", 1)}, answered), ElementsAre(fresh));
 }
 
 TEST_F(UnansweredWritesTest, OnlyTheFirstRetryOfALostSuccessGetsOne) {

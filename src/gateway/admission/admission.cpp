@@ -1,6 +1,7 @@
 #include "gateway/admission/admission.h"
 
 #include "base/assert.h"
+#include "gateway/admission/input_notes.h"
 #include "gateway/admission/scales.h"
 
 namespace grove::gateway {
@@ -17,6 +18,7 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
   ways_.restore(spool.notes(HoldWays::note_key));
   recent_.restore(spool.notes(RecentReadings::note_key));
   waiting_.restore(spool.notes(WaitingReadings::note_key));
+  unanswered->restore(spool.notes(unanswered_writes_key), now.steady);
   std::optional<Micros> served_at;
   spool.for_each_lease([&](const SpooledLease& lease) {
     if (lease.terms().is_closed) return;

@@ -6,6 +6,7 @@
 #include "gateway/admission/hold_ways.h"
 #include "gateway/admission/recent_readings.h"
 #include "gateway/admission/seat_keeper.h"
+#include "gateway/admission/unanswered_writes.h"
 #include "gateway/admission/waiting_readings.h"
 #include "gateway/payloads/sensor_runs.h"
 
@@ -84,6 +85,8 @@ class Admission {
   VerdictReport& report;
   HoldKeeper holds;
   SeatKeeper seats;
+  // Shared, since an answer may be watched for longer than the term lasts.
+  const std::shared_ptr<UnansweredWrites> unanswered = std::make_shared<UnansweredWrites>();
 
  private:
   struct Rejection {

@@ -83,6 +83,12 @@ InputNote KeptClientId::note_for(const std::string& session) const {
   return note;
 }
 
+KeptClientId noted_client_id(const Spool& spool, const std::string& session) {
+  const std::vector<Bytes> notes = spool.notes(client_id_key_prefix + session);
+  if (notes.empty() || notes.back().empty()) return {client_id_in(session), client_id_in(session)};
+  return KeptClientId::read(notes.back());
+}
+
 bool has_content(const std::vector<Bytes>& notes) { return !std::ranges::all_of(notes, &Bytes::empty); }
 
 std::set<std::string> sessions_with_notes(const Spool& spool) {

@@ -46,6 +46,9 @@ struct KeptClientId {
   InputNote note_for(const std::string& session) const;
 };
 
+// Throws MalformedInput.
+KeptClientId noted_client_id(const Spool& spool, const std::string& session);
+
 // A cleared note is empty.
 bool has_content(const std::vector<Bytes>& notes);
 std::set<std::string> sessions_with_notes(const Spool& spool);

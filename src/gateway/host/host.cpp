@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "gateway/admission/input_notes.h"
+#include "gateway/admission/succession.h"
 #include "gateway/admission/takeover_notes.h"
 #include "gateway/host/journal_campus.h"
 #include "model/campus/slice.h"
@@ -17,6 +18,7 @@ constexpr Micros longest_pause = 4 * second;
 // Each lease hears from the collector more often than this.
 constexpr Micros touch_time = enquiry_gap + second;
 constexpr Micros spare_memory = 60 * second;
+constexpr Micros edit_patience = 2 * second;
 constexpr Micros farewell_time = 2 * second;
 
 std::string leave_key(SegmentId segment) { return fmt::format("leave of segment {}", segment); }
@@ -86,6 +88,9 @@ std::string Host::describe(Instant now) {
 
 bool Host::has_room(Instant now, std::optional<std::uint64_t> term) {
   if (phase(now) != Phase::serving || (term && term != admission_->term)) return false;
+  // A broker would drop what the edit has made right, such as a new sensor's readings.
+  lacks_edit_since_ = told_version_ > campus_->version ? std::min(lacks_edit_since_, now.steady) : never;
+  if (term && lacks_edit_since_ != never && now.steady - lacks_edit_since_ < edit_patience) return false;
   if (!role_.has_room) admission_->await_senders(now);
   return role_.has_room && admission_->has_room(now, term ? Sender::broker : Sender::hears_refusals);
 }
@@ -116,8 +121,17 @@ void Host::serve(Instant now) {
   sensors_digest_ = sensors_digest(*campus_, set);
   if (leads_)
     admission_->serve(campus_, is_closing_ || gives_way_ ? std::span<const SensorId>() : sensors, now);
+  review_queue();
   list_segments();
   request_write();
+}
+
+void Host::review_queue() {
+  const std::vector<std::string>& sessions = settings.intake.sessions;
+  if (sessions.empty()) return;
+  const BrokerQueue queue{noted_client_id(admission_->spool, sessions.front()).used, sensors_digest_,
+                          is_closing_};
+  if (std::exchange(queue_, queue) != queue) std::ranges::for_each(segments_, around.wake_uplink);
 }
 
 // Until the log has heard that a segment is not wanted, an offer or a lease there may hold up all rounds.
@@ -265,6 +279,9 @@ void Host::hear_seats(SegmentId segment, const GatewayAnswer& answer, Instant no
     if (!membership.is_retired()) membership.doubt(now.steady, never);
   }
   note_takeovers(*admission_, seats.held);
+  inherit(seats, *admission_, sensors_digest_, now.steady);
+  for (const BrokerQueue& left : seats.left_queues)
+    around.note(fmt::format("the gateway before had the MQTT client id {}", left.client_id));
   unless_deposed([&] { admission_->seats.hear(segment, seats, around.random(), now); });
   admission_->decide_waiting(seats, now);
 }
@@ -294,6 +311,7 @@ void Host::review_primary(Instant now) {
   }
   if (std::exchange(gives_way_, membership.has_elder()) != membership.has_elder()) serve(now);
   note_leaves();
+  review_queue();
   if (phase(now) == Phase::confirming) admission.await_senders(now);
   follow_clock_lead(admission.spool, admission.sealer, membership.record().name, now);
   request_write();

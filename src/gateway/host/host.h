@@ -97,6 +97,7 @@ class Host {
   // For the uplinks. The host's own questions go through one of them at a time.
   SegmentId asking_segment() const { return asking_segment_; }
   bool asks_through(SegmentId segment) const { return segment == asking_segment_; }
+  const BrokerQueue& queue() const { return queue_; }
   // These throw OldSpool.
   void hear(std::uint64_t number, const GatewayAnswer& answer, Instant now);
   void hear_seats(SegmentId segment, const GatewayAnswer& answer, Instant now);
@@ -119,6 +120,7 @@ class Host {
   void serve(Instant now);
   bool has_taken_leave_of(SegmentId segment) const;
   void note_leaves();
+  void review_queue();
   void list_segments();
   void review_primary(Instant now);
   void review_question(Instant now);
@@ -130,6 +132,7 @@ class Host {
   std::set<SegmentId> segments_;
   std::uint64_t sensors_digest_ = 0;
   std::optional<std::uint64_t> reported_digest_;  // In its last question, if it asked that as the primary.
+  BrokerQueue queue_;
   journal::HostEntry entry_;
   JournalId proposal_;
   const bool has_fresh_copy_;
@@ -144,6 +147,7 @@ class Host {
   std::optional<std::pair<CollectorNews, Instant>> news_;
   bool meets_other_log_ = false;
   std::uint32_t told_version_ = 0;
+  Micros lacks_edit_since_ = never;
   SegmentId asking_segment_ = 0;
   Micros asking_since_ = 0;
   Micros polls_seats_until_ = 0;

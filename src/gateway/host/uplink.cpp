@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "gateway/admission/succession.h"
+
 namespace grove::gateway {
 namespace {
 
@@ -146,7 +148,7 @@ Micros Uplink::ask_for_seats(Instant now) {
   const Spool::Account& account = host_.admission().spool.accounts().at(segment_);
   const SeatKeeper::Heard& heard = seats.heard(segment_);
   if (asked_serial_ == account.serial) return never;
-  if (told_serial_ == account.serial) {
+  if (told_serial_ == account.serial && asked_queue_ == host_.queue()) {
     const auto is_unsettled = [&](const SpooledLease& lease) {
       const auto known = heard.leases.find(lease.token());
       return seats.is_undelivered(lease) &&
@@ -166,6 +168,8 @@ Micros Uplink::ask_for_seats(Instant now) {
   }
   report->journal = host_.membership.record().journal;
   report->pass.roster = host_.role().roster;
+  report->unanswered = unanswered_in(*report, host_.admission(), now.steady);
+  report->queue = asked_queue_ = host_.queue();
   asked_serial_ = report->serial;
   line_.ask(++last_number_, {segment_, std::move(*report)});
   return never;

@@ -61,6 +61,7 @@ class Uplink {
   std::uint64_t last_number_ = 0;              // Of its reports on seats.
   std::optional<std::uint64_t> asked_serial_;  // While that one is unanswered.
   std::uint64_t told_serial_ = 0;
+  BrokerQueue asked_queue_;
   Micros next_report_ = 0;
   std::string_view noted_;
 };

@@ -34,7 +34,10 @@ void ForwardedRequests::on_connected(ConnectionId connection, const Peer& peer, 
 void ForwardedRequests::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   Caller& caller = callers_.at(connection);
   forwarding::receive<ToPrimary>(caller.link, bytes, now, [&](ToPrimary message) {
+    caller.clock.note(message.sent_at, now);
+    if (message.kind == ToPrimary::Kind::tick) return;
     if (message.kind != ToPrimary::Kind::request) return take_news(caller, message);
+    message.received_at = caller.clock.own_time(std::min(message.received_at, message.sent_at));
     start(connection, caller, std::move(message));
   });
   if (!caller.link.connected()) on_closed(connection, now);
@@ -84,7 +87,8 @@ void ForwardedRequests::take_news(Caller& caller, const ToPrimary& news) {
 
 ForwardedRequests::Unsent ForwardedRequests::answer(ConnectionId connection, ToPrimary message,
                                                     const RemoteClient& client) const {
-  HttpRequest request{.path = std::move(message.path), .body = std::move(message.body)};
+  HttpRequest request{
+      .path = std::move(message.path), .body = std::move(message.body), .received_at = message.received_at};
   for (auto& [name, value] : message.params) request.params.emplace(std::move(name), std::move(value));
   HttpResponse response;
   FromPrimary answer{FromPrimary::Kind::error, message.id};

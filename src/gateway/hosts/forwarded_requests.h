@@ -46,6 +46,7 @@ class ForwardedRequests final : public Machine {
     PeerLink link;
     std::stop_source is_gone;
     std::map<RequestId, Open> open;
+    forwarding::ClockOffset clock;
   };
   struct Unsent {
     ConnectionId connection = 0;

@@ -9,6 +9,7 @@ using forwarding::FromPrimary;
 using forwarding::ToPrimary;
 
 constexpr std::chrono::milliseconds stop_poll{100};
+constexpr Micros tick_gap = 10 * second;
 
 ToPrimary::Kind kind_of(AnswerWatch::Outcome outcome) {
   if (outcome == AnswerWatch::Outcome::read) return ToPrimary::Kind::read;
@@ -29,7 +30,7 @@ bool Forwarder::expects_primary() const {
 void Forwarder::forward(const HttpRequest& request, HttpResponse& response) {
   Quota::Share turn(bytes_under_way_);
   turn.take(forwarding::weight_of(request.body), {});
-  ToPrimary message{.path = request.path, .body = request.body};
+  ToPrimary message{.path = request.path, .body = request.body, .received_at = request.received_at};
   for (const auto& [name, value] : request.params) message.params.push_back({name, value});
 
   std::unique_lock lock(mutex_);
@@ -123,8 +124,14 @@ Micros Forwarder::poll(Micros now) {
   const std::scoped_lock lock(mutex_);
   for (auto& [host, way] : ways_) {
     if (!way.session) continue;
-    for (const ToPrimary& message : std::exchange(way.session->unsent, {}))
+    if (now >= way.session->next_tick) {
+      way.session->unsent.push_back({ToPrimary::Kind::tick});
+      way.session->next_tick = now + tick_gap;
+    }
+    for (ToPrimary& message : std::exchange(way.session->unsent, {})) {
+      message.sent_at = now;
       forwarding::send(way.link, message, now);
+    }
   }
   with_primary_.reset();
   if (!primary) return never;
@@ -134,7 +141,7 @@ Micros Forwarder::poll(Micros now) {
   Way& way = ways_.at(*primary);
   way.link.maintain(now);
   with_primary_ = way.session;
-  return way.link.connected() ? never : now + forwarding::link_limits.redial_delay;
+  return way.link.connected() ? now + tick_gap : now + forwarding::link_limits.redial_delay;
 }
 
 }  // namespace grove::gateway

@@ -44,6 +44,7 @@ class Forwarder final : public Machine {
 
   // What ends with one connection.
   struct Session {
+    Micros next_tick = 0;
     std::vector<forwarding::ToPrimary> unsent;
     std::map<RequestId, std::promise<std::optional<forwarding::FromPrimary>>> unanswered;
     std::map<RequestId, std::weak_ptr<AnswerWatch>> watches;

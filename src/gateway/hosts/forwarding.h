@@ -29,6 +29,7 @@ struct Field {
 
 struct ToPrimary {
   enum class Kind : std::uint8_t {
+    tick,  // By these the primary can tell a request's delay.
     request,
     // What the client's socket shows, once the primary has asked.
     has_arrived,
@@ -45,8 +46,10 @@ struct ToPrimary {
   std::string path;
   std::vector<Field> params;
   std::string body;
+  Micros received_at = 0;  // These two are by its host's steady clock.
+  Micros sent_at = 0;
 
-  GROVE_FIELDS(kind, id, path, params, body)
+  GROVE_FIELDS(kind, id, path, params, body, received_at, sent_at)
 };
 
 struct FromPrimary {
@@ -60,6 +63,22 @@ struct FromPrimary {
   bool is_watched = false;
 
   GROVE_FIELDS(kind, id, status, headers, text, is_watched)
+};
+
+// Turns another host's steady times into this one's, by the message that was quickest.
+class ClockOffset {
+ public:
+  void note(Micros sent_at, Micros now) {
+    offset_ = offset_ ? std::min(*offset_ + now / drift - noted_at_ / drift, now - sent_at) : now - sent_at;
+    noted_at_ = now;
+  }
+  Micros own_time(Micros theirs) const { return theirs + offset_.value_or(0); }
+
+ private:
+  static constexpr Micros drift = 2000;  // Two clocks differ by at most one part in this.
+
+  std::optional<Micros> offset_;
+  Micros noted_at_ = 0;
 };
 
 inline std::size_t weight_of(const std::string& body) { return std::max(body.size(), least_request_bytes); }

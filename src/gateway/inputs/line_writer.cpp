@@ -58,7 +58,7 @@ void LineWriter::write(const HttpRequest& request, HttpResponse& response, const
   }
   std::optional<Refusals> refusals;
   try {
-    refusals = retries_.take(batch, response, remote);
+    refusals = retries_.take(batch, request, response, remote);
   } catch (const std::exception& error) {
     context_.fail(std::current_exception());
     throw HttpError(503, error.what());

@@ -11,6 +11,8 @@ using Novelty = UnansweredWrites::Novelty;
 
 // For the answer to an equal reading.
 constexpr Micros patience = 3 * second;
+// No writer gives up a request and tries again sooner, and the kernel's times are far finer.
+constexpr Micros least_retry_gap = 100 * millisecond;
 
 std::vector<UnansweredWrites::Key> keys_of(const Batch& batch, std::span<const std::size_t> places) {
   std::vector<UnansweredWrites::Key> keys;
@@ -47,7 +49,8 @@ void withdraw_retries(const Admission& admission, Batch& batch, std::span<const 
 
 }  // namespace
 
-std::optional<Refusals> RetryGuard::take(Batch& batch, HttpResponse& response, const RemoteClient& remote) {
+std::optional<Refusals> RetryGuard::take(Batch& batch, const HttpRequest& request, HttpResponse& response,
+                                         const RemoteClient& remote) {
   if (batch.untimed_offers().empty()) return intake_.take(batch, batch.arrival());
   const auto watch = std::make_shared<AnswerWatch>();
   UnansweredWrites::HasArrived has_arrived = remote.has_answer_arrived;
@@ -56,7 +59,8 @@ std::optional<Refusals> RetryGuard::take(Batch& batch, HttpResponse& response, c
   std::optional<Write> write;
   while (!(write = intake_.with_host([&](Host& host) {
     const bool may_begin = host.phase(Intake::now()) == Phase::serving && !remote.is_gone.stop_requested();
-    return may_begin ? begin(host.admission(), batch, has_arrived, came_at) : std::nullopt;
+    return may_begin ? begin(host.admission(), batch, has_arrived, came_at, request.received_at)
+                     : std::nullopt;
   }))) {
     if (Intake::now().steady > came_at + patience || remote.is_gone.stop_requested()) return std::nullopt;
     // Each try takes the intake's lock for a time that grows with the batch.
@@ -83,30 +87,43 @@ std::optional<Refusals> RetryGuard::take(Batch& batch, HttpResponse& response, c
 
 std::optional<RetryGuard::Write> RetryGuard::begin(Admission& admission, Batch& batch,
                                                    const UnansweredWrites::HasArrived& has_arrived,
-                                                   Micros came_at) {
-  const Micros now = Intake::now().steady;
-  if (std::exchange(term_, admission.term) != admission.term || !writes_) {
-    writes_ = std::make_shared<UnansweredWrites>();
-    writes_->restore(admission.spool.notes(unanswered_writes_key), now);
-  }
+                                                   Micros came_at, Micros received_at) {
+  withdraw_overtaken(admission, batch, received_at);
   const std::vector<std::size_t> places = batch.untimed_offers();
-  const auto begun = writes_->begin(keys_of(batch, places), has_arrived, came_at, now);
+  const auto begun =
+      admission.unanswered->begin(keys_of(batch, places), has_arrived, came_at, Intake::now().steady);
   if (!begun) return std::nullopt;
+  for (const std::size_t place : places) {
+    Micros& newest = newest_[admission.spool.number_of(batch.table().id_of(batch.offers[place].sensor))];
+    newest = std::max(newest, received_at);
+  }
   withdraw_retries(admission, batch, places, begun->novelties);
-  return Write{writes_, begun->ticket};
+  return Write{admission.unanswered, begun->ticket};
+}
+
+// A try that its writer has given up may get its turn after the retry has had its answer.
+void RetryGuard::withdraw_overtaken(const Admission& admission, Batch& batch, Micros received_at) const {
+  if (Intake::now().steady - received_at <= least_retry_gap) return;
+  std::vector<Batch::Copy> copies;
+  for (const std::size_t place : batch.untimed_offers()) {
+    const auto newest =
+        newest_.find(admission.spool.number_of(batch.table().id_of(batch.offers[place].sensor)));
+    if (newest != newest_.end() && newest->second - received_at > least_retry_gap) copies.push_back({place});
+  }
+  batch.withdraw(copies, "it has no timestamp, and a later write, which may be its retry, has overtaken it");
 }
 
 void RetryGuard::end(const Write& write, Fate fate) {
   intake_.with_admission([&](Admission& admission) {
     write.writes->end(write.ticket, fate, Intake::now().steady);
-    if (term_ != admission.term) return;
+    if (write.writes != admission.unanswered) return;
     for (const InputNote& note : take_notes(write)) admission.spool.add_note(note);
   });
 }
 
 std::vector<InputNote> RetryGuard::take_notes(const Write& write) const {
   std::optional<UnansweredWrites::Note> note = write.writes->take_note();
-  if (!note || write.writes != writes_) return {};
+  if (!note) return {};
   return {{unanswered_writes_key, note->replaces, std::move(note->bytes)}};
 }
 

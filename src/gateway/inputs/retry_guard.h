@@ -2,9 +2,9 @@
 
 #include <memory>
 
+#include "gateway/admission/unanswered_writes.h"
 #include "gateway/hosts/remote_client.h"
 #include "gateway/inputs/intake.h"
-#include "gateway/inputs/unanswered_writes.h"
 #include "io/http/http_message.h"
 
 namespace grove::gateway {
@@ -17,7 +17,8 @@ class RetryGuard {
 
   // As Intake::take(). A possible retry that must get no success becomes one of the batch's losses. Returns
   // nothing, and takes nothing, if the request must come again later.
-  std::optional<Refusals> take(Batch& batch, HttpResponse& response, const RemoteClient& remote);
+  std::optional<Refusals> take(Batch& batch, const HttpRequest& request, HttpResponse& response,
+                               const RemoteClient& remote);
 
  private:
   using Key = UnansweredWrites::Key;
@@ -28,14 +29,15 @@ class RetryGuard {
   };
 
   std::optional<Write> begin(Admission& admission, Batch& batch,
-                             const UnansweredWrites::HasArrived& has_arrived, Micros came_at);
+                             const UnansweredWrites::HasArrived& has_arrived, Micros came_at,
+                             Micros received_at);
+  void withdraw_overtaken(const Admission& admission, Batch& batch, Micros received_at) const;
   void end(const Write& write, UnansweredWrites::Fate fate);
   std::vector<InputNote> take_notes(const Write& write) const;
 
   Intake& intake_;
-  // The intake's lock guards these. The notes can be another gateway's in each term of the ownership.
-  std::shared_ptr<UnansweredWrites> writes_;
-  std::uint64_t term_ = 0;
+  // The intake's lock guards this. When each sensor's newest reading without a timestamp was received.
+  absl::flat_hash_map<SensorNumber, Micros> newest_;
 };
 
 }  // namespace grove::gateway

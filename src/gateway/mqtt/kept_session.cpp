@@ -6,6 +6,8 @@
 
 #include <set>
 
+#include "gateway/admission/succession.h"
+
 namespace grove::gateway {
 namespace {
 
@@ -27,6 +29,11 @@ std::set<std::string> names_in(const std::string& id, const Campus& campus) {
   return names;
 }
 
+std::string loss_of_queue(const std::string& id) {
+  return fmt::format("keeps what came since the last gateway left for the client id {}, and not for ours",
+                     id);
+}
+
 // Otherwise another gateway may come to have that id by default.
 bool can_keep(const std::string& id, const BrokerSettings& broker, const Campus& campus) {
   const std::set<std::string> ours = names_in(broker.client_id, campus);
@@ -40,12 +47,6 @@ std::set<std::string> known_sessions(const Spool& spool) {
     return !has_content(spool.notes(session)) && !has_content(spool.notes(client_id_key_prefix + session));
   });
   return sessions;
-}
-
-KeptClientId noted_client_id(const Spool& spool, const std::string& session) {
-  const std::vector<Bytes> notes = spool.notes(client_id_key_prefix + session);
-  if (notes.empty() || notes.back().empty()) return {client_id_in(session), client_id_in(session)};
-  return KeptClientId::read(notes.back());
 }
 
 std::set<std::string> absent_sessions(const Admission& admission) {
@@ -127,6 +128,22 @@ void take_former_session(Admission& admission, const BrokerSettings& broker, std
   admission.spool.add_note(id.note_for(session));
 }
 
+// For a session that is new to the spool. Returns what a queue that it cannot take on has cost, or "".
+std::string take_left_queue(Spool& spool, const BrokerSettings& broker) {
+  std::vector<LeftQueue> queues = left_queues(spool);
+  const bool has_own =
+      std::erase_if(queues, [&](const LeftQueue& queue) { return queue.client_id == broker.client_id; }) > 0;
+  // An id that a person has chosen may have been given to another client since.
+  const auto heir = std::ranges::find_if(queues, [](const LeftQueue& queue) {
+    return queue.had_same_sensors && queue.client_id.starts_with(default_client_id_prefix);
+  });
+  if (!has_own && broker.has_default_client_id && heir != queues.end()) {
+    spool.add_note(KeptClientId{broker.client_id, heir->client_id}.note_for(session_name(broker)));
+    queues.erase(heir);
+  }
+  return queues.empty() ? "" : loss_of_queue(queues.front().client_id);
+}
+
 }  // namespace
 
 std::string keep_session(Admission& admission, const BrokerSettings& broker) {
@@ -135,18 +152,20 @@ std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   if (const std::set<std::string> known = known_sessions(spool); !known.contains(session))
     take_former_session(admission, broker, known);
   if (!known_sessions(spool).contains(session)) take_former_id(admission, broker);
+  std::string loss = known_sessions(spool).contains(session) ? "" : take_left_queue(spool, broker);
+  if (!admission.settings.sessions.empty() && session == admission.settings.sessions.back())
+    forget_left_queues(spool);
   take_former_notes(admission, session);
   KeptClientId id = noted_client_id(spool, session);
   const bool is_inherited = std::exchange(id.given, broker.client_id) != broker.client_id;
   if (id.used == broker.client_id ||
       (is_inherited ? can_keep(id.used, broker, admission.campus()) : broker.has_default_client_id)) {
     if (is_inherited) spool.add_note(id.note_for(session));
-    return "";
+    return loss;
   }
   spool.add_note({session, true, {}});
   spool.add_note(KeptClientId{broker.client_id, broker.client_id, true}.note_for(session));
-  return fmt::format("keeps what came since the last gateway left for the client id {}, and not for ours",
-                     id.used);
+  return loss_of_queue(id.used);
 }
 
 AbsentSessions absent_sessions_of(const Admission& admission) {

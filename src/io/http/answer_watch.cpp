@@ -59,14 +59,22 @@ bool is_acknowledged(int socket) {
   return ioctl(socket, SIOCOUTQ, &open_bytes) == 0 && open_bytes <= size_of_fin;
 }
 
-// SO_ERROR would take the error from the connection's own thread.
-bool is_closed(int socket) {
-  tcp_info info{};
+tcp_info info_of(int socket) {
+  tcp_info info{.tcpi_state = TCP_CLOSE};
   socklen_t size = sizeof info;
-  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_state == TCP_CLOSE;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
+// SO_ERROR would take the error from the connection's own thread.
+bool is_closed(int socket) { return info_of(socket).tcpi_state == TCP_CLOSE; }
+
 }  // namespace
+
+Micros last_received_at(int socket) {
+  const Micros now = EventLoop::now();
+  return now - info_of(socket).tcpi_last_data_recv * millisecond;
+}
 
 bool AnswerWatch::has_arrived() const {
   const std::scoped_lock lock(mutex_);
@@ -76,6 +84,10 @@ bool AnswerWatch::has_arrived() const {
 void AnswerWatch::set_socket(int socket) {
   const std::scoped_lock lock(mutex_);
   socket_ = socket;
+}
+
+void WatchedAnswers::add(std::shared_ptr<AnswerWatch> watch) {
+  answers_.push_back({std::move(watch), info_of(socket_).tcpi_state != TCP_ESTABLISHED});
 }
 
 void WatchedAnswers::note_sent(Micros now) {
@@ -113,9 +125,9 @@ void WatchedAnswers::look_at_client() {
 AnswerWatch::Outcome WatchedAnswers::after_reset(Micros now) const {
   if (empty()) return Outcome::read;
   const Answer& last = answers_.back();
-  if (last.sent_at != 0 && now - last.sent_at < reaction_time) return Outcome::read;
-  return answers_.size() == 1 && (last.sent_at == 0 || last.was_seen_unread) ? Outcome::unread
-                                                                             : Outcome::unknown;
+  const bool was_in_vain = last.sent_at == 0 || (last.was_abandoned && !is_acknowledged(socket_));
+  if (!was_in_vain && now - last.sent_at < reaction_time) return Outcome::read;
+  return answers_.size() == 1 && (was_in_vain || last.was_seen_unread) ? Outcome::unread : Outcome::unknown;
 }
 
 }  // namespace grove

@@ -10,6 +10,9 @@
 
 namespace grove {
 
+// When the TCP socket last received data, even if the process was frozen then.
+Micros last_received_at(int socket);
+
 // Tells a handler what became of its answer, as far as TCP shows it. Thread-safe.
 class AnswerWatch {
  public:
@@ -39,7 +42,8 @@ class WatchedAnswers {
   explicit WatchedAnswers(int socket) : socket_(socket) {}
 
   bool empty() const { return answers_.empty(); }
-  void add(std::shared_ptr<AnswerWatch> watch) { answers_.push_back({std::move(watch)}); }
+  // Before it is sent.
+  void add(std::shared_ptr<AnswerWatch> watch);
   // Of the last one.
   void note_sent(Micros now);
   // For those that were sent before that time.
@@ -55,6 +59,7 @@ class WatchedAnswers {
  private:
   struct Answer {
     std::shared_ptr<AnswerWatch> watch;
+    bool was_abandoned = false;  // The client had hung up before it was sent.
     Micros sent_at = 0;
     bool was_seen_unread = false;
   };

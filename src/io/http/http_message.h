@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "model/campus/tag_choice.h"
 
 namespace grove {
@@ -48,6 +49,7 @@ struct HttpRequest {
   std::string body;                        // Whole, and inflated if it came in gzip.
   std::stop_token cancellation;            // Set once the client has hung up or the server stops.
   std::shared_ptr<const TagChoice> limit;  // If set, it may learn only of the sensors that have these tags.
+  Micros received_at = 0;                  // When the kernel had all of its body, by the steady clock.
 };
 
 struct HttpResponse {

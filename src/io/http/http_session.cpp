@@ -154,6 +154,7 @@ void HttpSession::handle(const HttpHead& head, HttpRequest& request, Quota::Shar
       socket_.write({"HTTP/1.1 100 Continue\r\n\r\n"}, limits_.stall);
     }
     request.body = body.read(reader_, limits_);
+    request.received_at = last_received_at(descriptor());
   } else if (route.max_body_bytes != 0 && !head.content_length && reader_.has_unread_bytes()) {
     throw HttpError(411, "a body needs Content-Length or chunks");
   }

@@ -134,7 +134,8 @@ bool SeatBook::is_news(const SeatReport& report, SegmentId segment, const View& 
   if (found == accounts_.end()) return true;
   const auto& [key, account] = *found;
   return report.serial > account.serial || account.heard_in != view.roll_call.history() ||
-         account.has_waiting_lease || !sensors_to_offer(key, report.wanted_digest, view).empty();
+         account.has_waiting_lease || notes_.is_news(report, segment) ||
+         !sensors_to_offer(key, report.wanted_digest, view).empty();
 }
 
 SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const View& view) const {
@@ -156,6 +157,7 @@ SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const V
       answer.is_contested = answer.is_contested || is_wanted_elsewhere(id, report.journal, view);
     });
   }
+  notes_.tell(answer, report.journal, segment, view.namesakes);
   if (report.wanted.end_id() > view.campus.sensors.size()) return answer;
   report.wanted.for_each([&](SensorId id) {
     const auto keeps_it = [&](const Holding& holding) {
@@ -231,12 +233,12 @@ Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
 
 void SeatBook::save(ByteWriter& out) const {
   encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_,
-             lost_ids_end_, unheard_);
+             lost_ids_end_, unheard_, notes_);
 }
 
 void SeatBook::load(ByteReader& in, const View& view) {
   decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_,
-             lost_ids_end_, unheard_);
+             lost_ids_end_, unheard_, notes_);
   require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),
                  "a checkpoint has a seat outside its campus");
   require_format(unheard_.empty() || unheard_.rbegin()->first < view.campus.segments.size(),

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/ledger/handover_notes.h"
 #include "protocol/ledger/leases.h"
 #include "protocol/ledger/roll_call.h"
 #include "protocol/ledger/seat_waits.h"
@@ -161,6 +162,7 @@ class SeatBook {
   SensorId lost_ids_end_ = 0;
   // By segment: how many gateways the campus names for it, until as many have spoken since the restore.
   std::map<SegmentId, std::uint32_t> unheard_;
+  HandoverNotes notes_;
 
   // Not stored.
   std::map<JournalId, std::vector<SegmentId>> segments_of_;

@@ -31,6 +31,8 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
   Account& account = accounts_.at(key);
   account.heard_in = view.roll_call.history();
   const bool is_later = std::exchange(account.serial, report.serial) < report.serial;
+  if (account.offer && is_later) notes_.forget_left_queues(segment);
+  notes_.take(report, segment, context.of_leases.unix_time);
   account.wanted = report.wanted;
   account.has_waiting_lease = false;
 
@@ -218,6 +220,7 @@ void SeatBook::note_used(SensorId sensor, RoundRange rounds, const Lease& ended,
 }
 
 void SeatBook::retire(Key key, const Context& context) {
+  notes_.note_retired(key.journal, key.segment);
   Account& account = accounts_.at(key);
   withdraw_offer(account);
   for (const std::uint64_t token : std::vector(account.leases))
@@ -315,6 +318,7 @@ void SeatBook::review_unheard(SegmentId segment, const View& view) {
 }
 
 void SeatBook::expire(Micros unix_time) {
+  notes_.expire(unix_time);
   std::erase_if(vacancies_,
                 [&](const Vacancy& each) { return std::abs(unix_time - each.since_unix) >= vacancy_time; });
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -34,6 +36,22 @@ struct HostReport {
                gone)
 };
 
+// By sensor: the values of writes without timestamps whose answers may have been lost. 0 stands for any.
+using UnansweredDigests = std::map<SensorId, std::set<std::uint32_t>>;
+inline constexpr std::size_t max_unanswered_digests = 4;  // For each sensor of a report.
+// InfluxDB's clients retry for 3 minutes.
+inline constexpr Micros write_retry_time = 300 * second;
+
+// A gateway's queue at its MQTT brokers.
+struct BrokerQueue {
+  std::string client_id;  // Empty if it has none.
+  std::uint64_t sensors_digest = 0;
+  bool is_left = false;  // For good.
+
+  bool operator==(const BrokerQueue&) const = default;
+  GROVE_FIELDS(client_id, sensors_digest, is_left)
+};
+
 // From a primary: what its journal has committed about one segment.
 struct SeatReport {
   JournalId journal = 0;
@@ -43,8 +61,10 @@ struct SeatReport {
   std::uint64_t wanted_digest = 0;
   Micros origin_unix = 0;           // Of its leases' rounds.
   std::vector<SeatedLease> leases;  // In order. Those that it has delivered in this history are left out.
+  UnansweredDigests unanswered;     // Of the sensors that it gives up.
+  BrokerQueue queue;
 
-  GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases)
+  GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases, unanswered, queue)
 };
 
 struct GatewayReport {
@@ -104,8 +124,12 @@ struct SeatAnswer {
   SensorSet held;                     // Those that it wants, and that another means to keep.
   bool is_contested = false;          // Another gateway wants some of its sensors.
   bool awaits_others = false;         // Since a restore. It gets no further sensors meanwhile.
+  // From the gateways that had the offer's sensors.
+  UnansweredDigests unanswered;
+  std::vector<BrokerQueue> left_queues;
 
-  GROVE_FIELDS(serial, is_taken, is_retired, leases, offer, removals, held, is_contested, awaits_others)
+  GROVE_FIELDS(serial, is_taken, is_retired, leases, offer, removals, held, is_contested, awaits_others,
+               unanswered, left_queues)
 };
 
 // Part of every answer.

@@ -1,4 +1,4 @@
-#include "gateway/inputs/unanswered_writes.h"
+#include "gateway/admission/unanswered_writes.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <isa-l/crc64.h>
@@ -12,12 +12,18 @@ constexpr Micros sweep_period = 10 * second;
 // Notes are merged into one when they have this many keys more than twice those that count.
 constexpr std::size_t note_slack = 16'384;
 
+// A key is a digest of its sensor, and then one of its value. Their 56 bits take 8 bytes in a note.
+constexpr int digest_bits = 28;
+constexpr std::uint64_t value_mask = (std::uint64_t{1} << digest_bits) - 1;
+
+std::uint64_t for_any_value(std::uint64_t key) { return key & ~value_mask; }
+
 }  // namespace
 
 UnansweredWrites::Key UnansweredWrites::key_of(std::string_view sensor, std::uint64_t steps) {
   const Key of_name = crc64_ecma_refl(0, as_bytes(sensor).data(), sensor.size());
-  // 56 bits take 8 bytes in a note.
-  return crc64_ecma_refl(of_name, reinterpret_cast<const std::uint8_t*>(&steps), sizeof steps) >> 8;
+  const Key of_value = crc64_ecma_refl(of_name, reinterpret_cast<const std::uint8_t*>(&steps), sizeof steps);
+  return (of_name & value_mask) << digest_bits | std::max<Key>(of_value & value_mask, 1);
 }
 
 void UnansweredWrites::restore(std::span<const Bytes> notes, Micros now) {
@@ -69,7 +75,8 @@ std::optional<UnansweredWrites::Begun> UnansweredWrites::begin(std::span<const K
       retried.insert(key);
       begun.novelties.push_back(lost.mapped().next);
     } else {
-      begun.novelties.push_back(retried.contains(key) ? Novelty::doubtful : Novelty::fresh);
+      const bool is_in_doubt = retried.contains(key) || is_lost(for_any_value(key));
+      begun.novelties.push_back(is_in_doubt ? Novelty::doubtful : Novelty::fresh);
     }
   }
   return begun;
@@ -96,19 +103,49 @@ void UnansweredWrites::end(Ticket ticket, Fate fate, Micros now) {
   for (const auto& [key, until] : write.retried) settle(key, {until});
 }
 
+std::vector<UnansweredWrites::Key> UnansweredWrites::keys_in_doubt(Micros now) const {
+  std::vector<Key> keys;
+  for (const auto& [key, lost] : lost_) {
+    if (lost.until > now) keys.push_back(key);
+  }
+  for (const auto& [ticket, write] : open_) {
+    keys.insert(keys.end(), write.stored.begin(), write.stored.end());
+    for (const auto& [key, until] : write.retried) keys.push_back(key);
+  }
+  return keys;
+}
+
+UnansweredDigests UnansweredWrites::digests_of(const std::map<SensorId, std::string_view>& sensors,
+                                               Micros now) const {
+  if (sensors.empty()) return {};
+  absl::flat_hash_map<Key, std::set<std::uint32_t>> by_sensor;
+  for (const Key key : keys_in_doubt(now)) by_sensor[for_any_value(key)].insert(key & value_mask);
+  UnansweredDigests digests;
+  for (const auto& [id, name] : sensors) {
+    if (const auto found = by_sensor.find(for_any_value(key_of(name, 0))); found != by_sensor.end())
+      digests[id] =
+          found->second.size() <= max_unanswered_digests ? found->second : std::set<std::uint32_t>{0};
+  }
+  return digests;
+}
+
+void UnansweredWrites::inherit(std::string_view sensor, const std::set<std::uint32_t>& digests, Micros now) {
+  for (const std::uint32_t digest : digests) {
+    const Key key = for_any_value(key_of(sensor, 0)) | (digest & value_mask);
+    if (lost_.contains(key)) continue;
+    lost_.emplace(key, Lost{now + retry_time});
+    added_.push_back(key);
+  }
+}
+
 std::optional<UnansweredWrites::Note> UnansweredWrites::take_note() {
   if (added_.empty() && removed_.empty()) return std::nullopt;
   key_count_ = key_count_ + added_.size() - removed_.size();
   noted_count_ += added_.size() + removed_.size();
   Note note{.replaces = noted_count_ > 2 * key_count_ + note_slack || key_count_ == 0};
   if (note.replaces) {
-    added_.clear();
+    added_ = keys_in_doubt(0);
     removed_.clear();
-    for (const auto& [key, lost] : lost_) added_.push_back(key);
-    for (const auto& [ticket, write] : open_) {
-      added_.insert(added_.end(), write.stored.begin(), write.stored.end());
-      for (const auto& [key, until] : write.retried) added_.push_back(key);
-    }
     noted_count_ = key_count_;
   }
   ByteWriter out(note.bytes);

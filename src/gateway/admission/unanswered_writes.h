@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/units.h"
+#include "protocol/seats/reports.h"
 
 namespace grove::gateway {
 
@@ -17,8 +17,8 @@ namespace grove::gateway {
 // a retry, which would count in another round. It does no I/O. Times are those of a steady clock.
 class UnansweredWrites {
  public:
-  // From the loss of an answer, or from restore(). InfluxDB's clients retry for 3 minutes.
-  static constexpr Micros retry_time = 300 * second;
+  // From the loss of an answer, or from restore().
+  static constexpr Micros retry_time = write_retry_time;
   static constexpr std::size_t max_readings = std::size_t{1} << 20;
 
   using Key = std::uint64_t;
@@ -62,6 +62,10 @@ class UnansweredWrites {
   void note_stored(Ticket ticket, std::vector<Key> keys);
   void end(Ticket ticket, Fate fate, Micros now);
 
+  // For the gateway that gets these sensors next, and at that gateway.
+  UnansweredDigests digests_of(const std::map<SensorId, std::string_view>& sensors, Micros now) const;
+  void inherit(std::string_view sensor, const std::set<std::uint32_t>& digests, Micros now);
+
   std::optional<Note> take_note();
 
  private:
@@ -79,6 +83,7 @@ class UnansweredWrites {
 
   bool awaits_answer(std::span<const Key> keys, Micros came_at) const;
   void forget_old(Micros now);
+  std::vector<Key> keys_in_doubt(Micros now) const;
 
   absl::flat_hash_map<Ticket, Write> open_;
   absl::flat_hash_map<Key, Ticket> latest_;  // Among the open writes.

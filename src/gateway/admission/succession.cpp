@@ -1,0 +1,55 @@
+#include "gateway/admission/succession.h"
+
+#include "gateway/admission/input_notes.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr auto left_queues_key = "left queues";
+
+void note_left_queue(Spool& spool, const LeftQueue& queue) {
+  if (std::ranges::count(left_queues(spool), queue.client_id, &LeftQueue::client_id) > 0) return;
+  InputNote note{left_queues_key, false, {}};
+  ByteWriter out(note.bytes);
+  encode(out, queue);
+  spool.add_note(note);
+}
+
+}  // namespace
+
+UnansweredDigests unanswered_in(const SeatReport& report, const Admission& admission, Micros now) {
+  std::map<SensorId, std::string_view> names;
+  for (const SeatedLease& lease : report.leases) {
+    lease.seats.for_each([&](SensorId id, const Seat&) {
+      if (!admission.seats.is_wanted(admission.spool.number_of(id)))
+        names[id] = admission.campus().sensors[id].name;
+    });
+  }
+  return admission.unanswered->digests_of(names, now);
+}
+
+void inherit(const SeatAnswer& answer, Admission& admission, std::uint64_t sensors_digest, Micros now) {
+  const IdTable<Sensor>& sensors = admission.campus().sensors;
+  for (const auto& [id, digests] : answer.unanswered) {
+    if (id < sensors.size() && !admission.seats.has_open_seat(admission.spool.number_of(id)))
+      admission.unanswered->inherit(sensors[id].name, digests, now);
+  }
+  if (auto note = admission.unanswered->take_note())
+    admission.spool.add_note({unanswered_writes_key, note->replaces, std::move(note->bytes)});
+  for (const BrokerQueue& queue : answer.left_queues)
+    note_left_queue(admission.spool, {queue.client_id, queue.sensors_digest == sensors_digest});
+}
+
+std::vector<LeftQueue> left_queues(const Spool& spool) {
+  std::vector<LeftQueue> queues;
+  for (const Bytes& note : spool.notes(left_queues_key)) {
+    if (ByteReader in(note); !note.empty()) queues.push_back(decoded<LeftQueue>(in));
+  }
+  return queues;
+}
+
+void forget_left_queues(Spool& spool) {
+  if (has_content(spool.notes(left_queues_key))) spool.add_note({left_queues_key, true, {}});
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "gateway/admission/admission.h"
+
+// What passes through the collector from one journal to the next that has a sensor.
+namespace grove::gateway {
+
+// Those of the sensors that have left the report's leases for another gateway.
+UnansweredDigests unanswered_in(const SeatReport& report, const Admission& admission, Micros now);
+// Call it before the seats hear the answer. `sensors_digest` is that of all this gateway's sensors.
+void inherit(const SeatAnswer& answer, Admission& admission, std::uint64_t sensors_digest, Micros now);
+
+// A queue that a gateway which had some of these sensors has left at the brokers.
+struct LeftQueue {
+  std::string client_id;
+  bool had_same_sensors = false;  // So no third gateway will come to read it.
+
+  GROVE_FIELDS(client_id, had_same_sensors)
+};
+// Throws MalformedInput.
+std::vector<LeftQueue> left_queues(const Spool& spool);
+void forget_left_queues(Spool& spool);
+
+}  // namespace grove::gateway

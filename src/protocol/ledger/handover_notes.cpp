@@ -1,0 +1,67 @@
+#include "protocol/ledger/handover_notes.h"
+
+#include <cstdlib>
+
+namespace grove {
+namespace {
+
+bool is_kept(const BrokerQueue& queue) {
+  return !queue.client_id.empty() && queue.client_id.size() <= max_report_text_bytes;
+}
+
+}  // namespace
+
+bool HandoverNotes::is_news(const SeatReport& report, SegmentId segment) const {
+  const auto known = queues_.find(segment);
+  if (known == queues_.end() || !known->second.contains(report.journal))
+    return is_kept(report.queue) && !report.wanted.empty();
+  return is_kept(report.queue) && known->second.at(report.journal) != report.queue;
+}
+
+void HandoverNotes::take(const SeatReport& report, SegmentId segment, Micros unix_time) {
+  if (is_news(report, segment)) queues_[segment][report.journal] = report.queue;
+  if (report.wanted.empty() && !report.queue.is_left && queues_.contains(segment))
+    queues_[segment].erase(report.journal);
+  for (const auto& [sensor, digests] : report.unanswered) {
+    if (digests.size() > max_unanswered_digests) continue;
+    writes_[report.journal].digests[sensor] = digests;
+    writes_[report.journal].reported_unix = unix_time;
+  }
+}
+
+void HandoverNotes::tell(SeatAnswer& answer, JournalId journal, SegmentId segment,
+                         const Namesakes& namesakes) const {
+  if (!answer.offer) return;
+  if (const auto known = queues_.find(segment); known != queues_.end()) {
+    for (const auto& [other, queue] : known->second) {
+      if (other != journal && queue.is_left) answer.left_queues.push_back(queue);
+    }
+  }
+  for (const auto& [other, writes] : writes_) {
+    if (other == journal) continue;
+    answer.offer->seats.for_each([&, &all = writes.digests](SensorId sensor, const Seat&) {
+      namesakes.for_all(sensor, [&](SensorId id) {
+        if (const auto found = all.find(id); found != all.end())
+          answer.unanswered[sensor].insert(found->second.begin(), found->second.end());
+      });
+    });
+  }
+}
+
+void HandoverNotes::note_retired(JournalId journal, SegmentId segment) {
+  if (queues_.contains(segment) && queues_[segment].contains(journal))
+    queues_[segment][journal].is_left = true;
+}
+
+void HandoverNotes::forget_left_queues(SegmentId segment) {
+  if (queues_.contains(segment))
+    std::erase_if(queues_[segment], [](const auto& each) { return each.second.is_left; });
+}
+
+void HandoverNotes::expire(Micros unix_time) {
+  std::erase_if(writes_, [&](const auto& each) {
+    return std::abs(unix_time - each.second.reported_unix) >= write_retry_time;
+  });
+}
+
+}  // namespace grove

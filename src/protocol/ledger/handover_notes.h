@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/ledger/namesakes.h"
+#include "protocol/seats/reports.h"
+
+namespace grove {
+
+// What gateways report for whoever gets their sensors next: journal/what-a-successor-is-told.md.
+class HandoverNotes {
+ public:
+  bool is_news(const SeatReport& report, SegmentId segment) const;
+  void take(const SeatReport& report, SegmentId segment, Micros unix_time);
+  // Adds what concerns the answer's offer.
+  void tell(SeatAnswer& answer, JournalId journal, SegmentId segment, const Namesakes& namesakes) const;
+  void note_retired(JournalId journal, SegmentId segment);
+  // A successor has been told of them.
+  void forget_left_queues(SegmentId segment);
+  void expire(Micros unix_time);
+
+  GROVE_FIELDS(queues_, writes_)
+
+ private:
+  struct Writes {
+    UnansweredDigests digests;
+    Micros reported_unix = 0;
+
+    GROVE_FIELDS(digests, reported_unix)
+  };
+
+  std::map<SegmentId, std::map<JournalId, BrokerQueue>> queues_;
+  std::map<JournalId, Writes> writes_;
+};
+
+}  // namespace grove
