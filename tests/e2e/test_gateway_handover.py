@@ -81,11 +81,11 @@ def test_a_moved_sensor_that_must_wait_holds_up_no_other(
     broker.publish("grove/bus2/hall", 2)
     broker.publish("grove/bus2/f2-t.1", 4)
     # A new journal cannot tell whether the old gateway has counted an untimed reading.
-    refusal = "refused:duplicate" if lease == "its first" else "refused:overloaded"
-    assert new.tally(3) == {"saved": 2, refusal: 1}
+    refusals = {"refused:duplicate": 1} if lease == "its first" else {}
+    assert new.tally(2 + len(refusals)) == {"saved": 2, **refusals}
     old.start()
     put(new, hall=8)
-    wait_until(lambda: total(site) == 13, "each reading that was not refused")
+    wait_until(lambda: total(site) == (13 if refusals else 15), "each reading that was not refused")
 
 
 def test_a_broker_keeps_what_a_stalled_segment_has_no_room_for(

@@ -92,18 +92,19 @@ bool Admission::has_room(Instant now, Sender sender) {
   return false;
 }
 
-bool Admission::is_awaited(SensorId sensor, Instant now) const {
+bool Admission::is_awaited(SensorId sensor, bool is_from_broker, Instant now) const {
   if (campus().sensors[sensor].retired() || seats.has_seat(sensor)) return false;
   const auto found = seats.all_heard().find(campus().sensors[sensor].segment);
   if (found == seats.all_heard().end() || found->second.lacks_seats_since == never) return false;
-  // Under its former id it counts all the same.
-  const Micros patience = seats.has_open_seat(spool.number_of(sensor)) ? stall_time / 5 : stall_time;
+  // Under its former id it counts all the same, and a broker's reading can wait without its batch.
+  const Micros patience =
+      is_from_broker || seats.has_open_seat(spool.number_of(sensor)) ? stall_time / 5 : stall_time;
   return now.steady - found->second.lacks_seats_since < patience && !found->second.held.contains(sensor);
 }
 
 bool Admission::can_admit(const Batch& batch, Instant now) {
   const auto waits = [&](const Batch::Offer& offer) {
-    return is_awaited(batch.table().id_of(offer.sensor), now);
+    return is_awaited(batch.table().id_of(offer.sensor), !batch.session.empty(), now);
   };
   if (!seats.expects_seats() || std::ranges::none_of(batch.offers, waits)) return true;
   await_senders(now);

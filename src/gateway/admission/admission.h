@@ -115,7 +115,7 @@ class Admission {
   bool is_at_limit() const;
   // The full segments, if each is stalled and another flows. Senders need not wait for those.
   std::optional<std::set<SegmentId>> stalled_segments(Instant now) const;
-  bool is_awaited(SensorId sensor, Instant now) const;
+  bool is_awaited(SensorId sensor, bool is_from_broker, Instant now) const;
 
   // These are in admission_batches.cpp.
   std::size_t store_run(Judging& judging, const SensorRuns::Run& run);
