@@ -21,6 +21,9 @@ the thread that saves readings pays nothing for it.
 | a building by 5 minutes | 211 | 0.26 |
 | a dashboard's query among 10,000 series | 54 | 1.0 |
 
+With it, [performance.md](../docs/performance.md#reading-and-storing) has means of 0.56, 0.57, 1.02 and 0.58 of DuckDB's processor time, where they
+were 0.81, 6.3, 2.1 and 0.83. `two_builds.py` found the answers equal to 0.7.0's byte for byte.
+
 A cache of whole selections was the other way. It would be cold for each of 2,500 sites in turn, so I did not build it.
 
 ## Retention was late
@@ -61,6 +64,7 @@ predictions, 3 ns, and reading and checking its 2.7 bytes takes 0.5 ns. A row of
 | export of a million rows | 6 million cells | 170 | 3,600 | each of ten pages decodes every chunk from its start, and selects and labels again | the same, and keep a page's table for the next page |
 
 An old round of all series, windows that cut a minute, `missing` and paged exports, which all got slower than in 0.7.0, have this one cause:
+at 10,000 series they take 79, 179, 77 and 3,470 ms against 30, 31, 4 and 1,520, and
 each decodes half a chunk of every series. DuckDB pays for that with a second copy in order of time, which 3 bytes a cell leave no room for.
 
 | other gaps | cause | planned change |
