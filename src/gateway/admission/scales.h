@@ -15,7 +15,9 @@ inline ParsedValue rescaled(std::uint64_t steps, const Metric& from, const Metri
     return std::tie(metric.unit, metric.min, metric.resolution);
   };
   if (scale_of(from) == scale_of(to) && steps <= to.steps) return {steps};
-  return MeasurementParser(to).parse({to_string(value_of(from, steps)), from.unit});
+  const std::string text = to_string(value_of(from, steps));
+  // Looking units up would stall a gateway that retells a long backlog of held values.
+  return from.unit == to.unit ? ValueParser(to).parse(text) : MeasurementParser(to).parse({text, from.unit});
 }
 
 }  // namespace grove::gateway
