@@ -12,13 +12,22 @@ namespace grove::gateway {
 //
 // It times one row after another: the newest that is due when the last has its verdict. An outage or an
 // election makes one of those slow, and its backlog perhaps the next. Only full links go on to the third.
+//
+// Where the plan has room for every wave, only such a spell counts, and a verdict may take longer: it is then
+// slow for distance or a fault, which thrift would only make worse.
 class Thrift {
  public:
   static constexpr Micros longest_answer = second;
+  // An allowance is about a second's rounds at the plan's rate, and waves take up to ten times the room.
+  static constexpr Round roomy_allowance_seconds = 32;
+  static constexpr Micros longest_roomy_answer = 4 * second;
   static constexpr int excused_answers = 2;
   static constexpr Micros shortest_spell = 20 * second;
   static constexpr Micros longest_spell = 640 * second;
 
+  void set_allowance(Round rounds, Round rounds_per_second) {
+    is_roomy_ = rounds >= roomy_allowance_seconds * rounds_per_second;
+  }
   void note(Round due_below, Round answered_below, Micros now) {
     if (awaited_ && answered_below >= awaited_->end) {
       slow_answers_ = is_slow(now) ? std::min(slow_answers_ + 1, excused_answers) : 0;
@@ -30,7 +39,7 @@ class Thrift {
     if (now >= until_) spells_.on_failure(now);
     until_ = now + spells_.wait();
   }
-  bool is_on(Micros now) const { return now < until_ || is_slow(now); }
+  bool is_on(Micros now) const { return now < until_ || (!is_roomy_ && is_slow(now)); }
 
  private:
   struct Awaited {
@@ -38,8 +47,11 @@ class Thrift {
     Micros since = 0;
   };
 
-  bool is_slow(Micros now) const { return awaited_ && now - awaited_->since > longest_answer; }
+  bool is_slow(Micros now) const {
+    return awaited_ && now - awaited_->since > (is_roomy_ ? longest_roomy_answer : longest_answer);
+  }
 
+  bool is_roomy_ = false;
   std::optional<Awaited> awaited_;
   int slow_answers_ = 0;  // In a row, with rows waiting all the time.
   Backoff spells_{shortest_spell, longest_spell, 3 * shortest_spell};

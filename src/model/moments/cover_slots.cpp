@@ -7,6 +7,10 @@ namespace {
 
 // Of all slots together, which bounds their memory to about 30 MB.
 constexpr std::size_t max_models = std::size_t{1} << 18;
+// A link's covers may have this many times the series of its largest...
+constexpr std::size_t largest_covers_of_link = 4;
+// ...or this many series.
+constexpr std::size_t least_series_of_link = 8192;
 
 CoverSlots::Slot fresh_slot(CoverRef cover) {
   CoverSlots::Slot slot{std::move(cover)};
@@ -89,6 +93,11 @@ void CoverSlots::make_room_for(const Cover& cover) {
   for (const Slot& slot : slots_) models += slot.models.size() + slot.waves.model_count();
   for (; !slots_.empty() && (slots_.size() == max_slots || models > max_models); slots_.pop_back())
     models -= slots_.back().models.size() + slots_.back().waves.model_count();
+  if (memory_ != CoverMemory::of_link) return;
+  std::size_t largest = cover.series.size();
+  for (const Slot& slot : slots_) largest = std::max(largest, slot.models.size());
+  const std::size_t most = std::max(least_series_of_link, largest_covers_of_link * largest);
+  while (series_count() + cover.series.size() > most) slots_.pop_back();
 }
 
 void CoverSlots::save(ByteWriter& out) const {

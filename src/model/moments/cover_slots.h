@@ -7,6 +7,10 @@
 
 namespace grove {
 
+// How many covers a stream remembers. A relay has hundreds of links, so each keeps only a few times what it
+// carries in a round.
+enum class CoverMemory : std::uint8_t { of_log, of_link };
+
 // The covers that a stream has named, the last used first, with what it has learnt about each. Both ends keep
 // the same, so a partial refers to its cover by position.
 class CoverSlots {
@@ -20,6 +24,9 @@ class CoverSlots {
     std::vector<SeriesModel> models;
     WaveCodec waves;
   };
+
+  CoverSlots() = default;
+  explicit CoverSlots(CoverMemory memory) : memory_(memory) {}
 
   std::size_t size() const { return slots_.size(); }
   std::size_t series_count() const;  // Of all slots together.
@@ -36,6 +43,7 @@ class CoverSlots {
  private:
   void make_room_for(const Cover& cover);
 
+  CoverMemory memory_ = CoverMemory::of_log;
   std::vector<Slot> slots_;
 };
 

@@ -15,6 +15,9 @@ class PartialEncoder {
     bool dropped_skips = false;
   };
 
+  PartialEncoder() = default;
+  explicit PartialEncoder(CoverMemory memory) : slots_(memory) {}
+
   // Leaves partial.skips out if they take more than max_skip_bytes.
   Written encode(ByteWriter& out, const Partial& partial,
                  std::size_t max_skip_bytes = std::numeric_limits<std::size_t>::max());
@@ -34,6 +37,9 @@ class PartialEncoder {
 // MalformedInput.
 class PartialDecoder {
  public:
+  PartialDecoder() = default;
+  explicit PartialDecoder(CoverMemory memory) : slots_(memory) {}
+
   // Reuses the memory of `partial`.
   void decode(ByteReader& in, Partial& partial);
 

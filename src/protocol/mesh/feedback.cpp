@@ -52,7 +52,7 @@ Micros Feedback::send(const Credit& credit, Micros now) {
     const Micros next_alone =
         owed.sent_at + std::max(channel->pacer().write_gap(credit.is_loaded, now), millisecond);
     const Micros due = std::max({channel->pacer().next_write(), channel->has_queued() ? now : next_alone,
-                                 is_urgent ? now : next_alone + small_credit_gap});
+                                 is_urgent ? now : next_alone + small_credit_gap + mesh_.round_patience()});
     if (now < due) {
       wake = std::min(wake, due);
       continue;

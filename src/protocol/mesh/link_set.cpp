@@ -66,8 +66,8 @@ void LinkSet::disconnect(MeshLink& link, Micros now) {
   link.redial.on_failure(now);
   link.dialling = 0;
   link.channel.reset();
-  link.encoder = {};
-  link.decoder = {};
+  link.encoder = PartialEncoder(CoverMemory::of_link);
+  link.decoder = PartialDecoder(CoverMemory::of_link);
   link.peer_epoch = {};
   link.has_alarmed = link.is_unasked = false;
   link.resets_unanswered = 0;

@@ -32,8 +32,8 @@ struct MeshLink {
   Neighbour neighbour;
   LinkMeter meter;
   std::optional<Channel> channel;
-  PartialEncoder encoder;
-  PartialDecoder decoder;
+  PartialEncoder encoder{CoverMemory::of_link};
+  PartialDecoder decoder{CoverMemory::of_link};
   CodedItems records_sent;  // Since the use of the link was last sampled.
 
   LinkState state;
@@ -66,6 +66,7 @@ class LinkSet {
   Micros redial(MeshLink& link, Micros now);
 
   MeshLink& operator[](LinkId id) { return links_[id]; }
+  std::size_t size() const { return links_.size(); }
   auto begin() { return links_.begin(); }
   auto end() { return links_.end(); }
 

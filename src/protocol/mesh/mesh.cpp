@@ -417,9 +417,8 @@ Micros Mesh::no_route_at() const {
   // One survey may be under way, and around a failure the next takes slower links.
   constexpr Micros surveys_to_wait = 4;
   if (orphaned_at_ == never) return never;
-  const Micros round_patience = std::min(survey_.round_period(), longest_round_patience);
   const Micros least =
-      collector_lost_ || epoch() == Epoch{} ? election_patience : std::max(orphan_patience, round_patience);
+      collector_lost_ || epoch() == Epoch{} ? election_patience : std::max(orphan_patience, round_patience());
   return orphaned_at_ + std::max(least, surveys_to_wait * Micros{survey_.last_ms} * millisecond);
 }
 

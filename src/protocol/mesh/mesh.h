@@ -75,6 +75,8 @@ class Mesh {
   // The last in which this node took a new place in the control tree.
   Epoch moved_epoch() const { return moved_; }
   bool survey_is_local() const { return survey_.local.has_value(); }
+  Micros round_patience() const { return round_patience_for(survey_.round_period()); }
+  std::size_t link_count() const { return links_.size(); }
   bool surveyed() const { return surveyed_; }
   // Since when the control tree has not led to the collector, or `never`.
   Micros orphaned_at() const { return orphaned_at_; }

@@ -150,6 +150,11 @@ CoverRef PendingRounds::union_of(const std::vector<CoverRef>& parts) {
     known = unions_.insert(unions_.end(), {parts, merge_covers(parts)});
   }
   std::rotate(unions_.begin(), known, known + 1);
+  std::size_t series = 0;
+  const auto is_too_many = [&](const Union& each) {
+    return !each.cover || (series += each.cover->series.size()) > max_remembered_series;
+  };
+  unions_.erase(std::find_if(unions_.begin() + 1, unions_.end(), is_too_many), unions_.end());
   return unions_.front().cover;
 }
 

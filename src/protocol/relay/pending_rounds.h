@@ -33,6 +33,8 @@ class PendingRounds {
 
  private:
   static constexpr std::size_t max_remembered_unions = 16;
+  // Of all but the last. Stragglers make ever new unions, and a relay has two lanes for each tree.
+  static constexpr std::size_t max_remembered_series = 4096;
   // Single skips past this are only counted, which bounds their memory and the time to sort them.
   static constexpr std::size_t max_skips = std::size_t{1} << 16;
 

@@ -3,6 +3,11 @@
 #include "protocol/tuning.h"
 
 namespace grove {
+namespace {
+
+constexpr std::size_t least_links_of_hub = 32;
+
+}  // namespace
 
 Relay::Relay(RelayConfig config, Transport& transport, std::uint32_t life)
     : transport_(transport),
@@ -38,9 +43,20 @@ Micros Relay::poll(Micros now) {
   Micros wake = mesh_.tend(now);
   wake = std::min(wake, forwarder_->poll(now));
   wake = std::min(wake, sources_.poll(now));
-  wake = std::min(wake, samples_.send(mesh_.channel_up(), now));
-  if (const auto input = forwarder_->awaited_input()) doze_for(*input, now);
+  wake = std::min(wake, samples_.send(mesh_.channel_up(), now, mesh_.round_patience()));
+  if (const auto input = forwarder_->awaited_input()) {
+    doze_for(*input, now);
+  } else {
+    rest_if_hub(now);
+  }
   return std::min(wake, mesh_.flush(now));
+}
+
+// A poll looks at every link, so waking for each child's message would cost the square of their number.
+void Relay::rest_if_hub(Micros now) {
+  const Channel* up = mesh_.channel_up();
+  if (up == nullptr || mesh_.link_count() < least_links_of_hub) return;
+  transport_.doze(up->connection(), now + longest_doze);
 }
 
 // A round needs all its inputs, so waking only for one of those that are missing delays nothing.

@@ -35,6 +35,7 @@ class Relay final : public Machine, private MeshListener {
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
   void on_word_from_leader(MessageType type, ByteReader& in, Micros now);
   void doze_for(InputId input, Micros now);
+  void rest_if_hub(Micros now);
 
   Transport& transport_;
   TicketBook tickets_;

@@ -18,15 +18,16 @@ void SampleOutbox::add(std::span<const Sample> samples) {
   }
 }
 
-Micros SampleOutbox::send(Channel* up, Micros now) {
+Micros SampleOutbox::send(Channel* up, Micros now, Micros patience) {
   if (waiting_.empty() || up == nullptr) return never;
   const Pacer& pacer = up->pacer();
   const std::size_t size =
       std::clamp(pacer.bytes_in(shortest_gap * link_percent / 100), least_message_bytes, most_message_bytes);
   const Micros gap = std::max(shortest_gap, pacer.time_for(Pacer::with_headers(size)) * 100 / link_percent);
   // An old mean says little of the link now.
-  const bool is_measured = up->connection() == connection_ && now - measured_at_ < 4 * gap;
-  if (is_measured && now < measured_at_ + gap) return measured_at_ + gap;
+  const bool is_measured = up->connection() == connection_ && now - measured_at_ < 4 * gap + patience;
+  const Micros latest = measured_at_ + gap + patience;
+  if (is_measured && now < (up->has_queued() ? measured_at_ + gap : latest)) return latest;
 
   if (is_measured && !up->window_is_full() &&
       pacer.time_for(pacer.wire_bytes() - wire_bytes_) * 100 <= (now - measured_at_) * busy_percent)
@@ -34,7 +35,7 @@ Micros SampleOutbox::send(Channel* up, Micros now) {
   connection_ = up->connection();
   wire_bytes_ = pacer.wire_bytes();
   measured_at_ = now;
-  return waiting_.empty() ? never : now + gap;
+  return waiting_.empty() ? never : now + gap + patience;
 }
 
 SampleNews SampleOutbox::take(std::size_t max_bytes) {

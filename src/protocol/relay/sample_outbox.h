@@ -17,8 +17,9 @@ class SampleOutbox {
   static constexpr Micros busy_percent = 70;
 
   void add(std::span<const Sample> samples);
-  // `up` may be null. Returns when to call it next.
-  Micros send(Channel* up, Micros now);
+  // `up` may be null. Samples wait up to `patience` for a write that they can share. Returns when to call it
+  // next.
+  Micros send(Channel* up, Micros now, Micros patience = 0);
 
  private:
   SampleNews take(std::size_t max_bytes);

@@ -11,6 +11,7 @@ namespace grove {
 class SegmentReporter {
  public:
   void on_refusing(SegmentId segment, Micros now) { refusing_until_[segment] = now + refusing_memory; }
+  void on_attendance_changed() { may_have_news_ = true; }
   // What it has told may have been lost, or gone to an earlier leader.
   void on_surveyed(Micros now) {
     told_.reset();
@@ -20,6 +21,7 @@ class SegmentReporter {
   // `attended()` gives those segments in order. Returns when it is next due.
   template <class Attended>
   Micros poll(NodeId relay, Mesh& mesh, Attended attended, Micros now) {
+    if (told_ && !may_have_news_ && refusing_until_.empty()) return never;
     if (now < next_look_) return next_look_;
     if (!mesh.surveyed() || mesh.channel_up() == nullptr) return never;
     next_look_ = now + segment_news_gap;
@@ -28,12 +30,14 @@ class SegmentReporter {
     for (const auto& [segment, until] : refusing_until_) news.refusing.push_back(segment);
     if (news != told_) mesh.channel_up()->send(news);
     told_ = std::move(news);
+    may_have_news_ = false;
     return refusing_until_.empty() ? never : next_look_;
   }
 
  private:
   std::map<SegmentId, Micros> refusing_until_;
   std::optional<SegmentNews> told_;
+  bool may_have_news_ = false;
   Micros next_look_ = 0;
 };
 

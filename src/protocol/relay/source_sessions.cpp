@@ -203,6 +203,7 @@ void SourceSessions::drop_ticket(Session& session) {
   if (forwarder_->is_draining(session.input())) draining_[session.input()] = session.hello->attach.token;
   connections_.erase(std::exchange(session.serial, 0));
   session.stream.reset();
+  set_attending(session, false);
   session.supplement.reset();
 }
 
@@ -385,17 +386,22 @@ Micros SourceSessions::poll(Micros now) {
     } else if (has_spoken) {
       wake = std::min(wake, speak(session, no_route_at, now));
       wake = std::min(wake, session.channel.flush(now));
+      set_attending(session, session.stream && !session.has_all_rows && !session.channel.silent(now));
     } else {
       wake = std::min(wake, session.hello_due);
     }
   }
-  return std::min(wake, reporter_.poll(tickets_.relay(), mesh_, [&] { return attended_segments(now); }, now));
+  return std::min(wake, reporter_.poll(tickets_.relay(), mesh_, [&] { return attended_segments(); }, now));
 }
 
-std::vector<Attendance> SourceSessions::attended_segments(Micros now) {
+void SourceSessions::set_attending(Session& session, bool attends) {
+  if (std::exchange(session.attends, attends) != attends) reporter_.on_attendance_changed();
+}
+
+std::vector<Attendance> SourceSessions::attended_segments() const {
   std::map<SegmentId, std::uint32_t> counts;
-  for (auto& [connection, session] : sessions_) {
-    if (session.stream && !session.has_all_rows && !session.channel.silent(now))
+  for (const auto& [connection, session] : sessions_) {
+    if (session.attends)
       counts[session.segment] += static_cast<std::uint32_t>(session.hello->attach.sensors.size());
   }
   std::vector<Attendance> attended;

@@ -67,6 +67,7 @@ class SourceSessions {
     std::optional<SupplementRequest> supplement;  // Until it is answered.
 
     bool has_all_rows = false;  // As in its grant.
+    bool attends = false;       // As of the last poll.
     // A gateway's line for reports says no Hello, and has one ticket for them all.
     std::uint64_t report_serial = 0;
     Micros reports_paid_until = 0;
@@ -90,7 +91,8 @@ class SourceSessions {
   const ServedSegment& segment_of(const Session& session) const;
   void request_grant(Session& session, Micros now);
   Micros speak(Session& session, Micros no_route_at, Micros now);
-  std::vector<Attendance> attended_segments(Micros now);
+  std::vector<Attendance> attended_segments() const;
+  void set_attending(Session& session, bool attends);
   bool is_crowd() const;
   Round allowance(const Session& session) const;
   Round credit_end(const Session& session) const;

@@ -114,6 +114,7 @@ class Source final : public Machine {
     return round < credit_end() || (attached() && backlog_.empty() && is_far(round));
   }
   Round credit_end() const;
+  Round window() const { return sender_.window(); }
   bool is_beyond_horizon(Round round) const;
   bool attached() const { return grant_.has_value() && !stopped(); }
   bool settled() const { return backlog_.empty() && (!supplements_ || supplements_->empty()); }

@@ -4,9 +4,12 @@
 
 namespace grove {
 
-void Liveness::expect_traffic(Micros now) { hot_until_ = now + hot_time; }
+void Liveness::expect_traffic(Micros now) {
+  hot_until_ = now + hot_time;
+  asked_at_ = std::min(asked_at_, now);
+}
 
-void Liveness::expect_more(Micros now) { warm_until_ = now + warm_time; }
+void Liveness::expect_more(Micros now) { warm_until_ = now + std::max(warm_time, 2 * round_patience_); }
 
 void Liveness::on_heard(const Pacer& pacer, Micros now) {
   // A lost packet says nothing about the next answer.
@@ -19,7 +22,7 @@ void Liveness::on_heard(const Pacer& pacer, Micros now) {
     patience_.on_delay(delay, now);
   }
   last_heard_ = now;
-  answer_due_ = answer_possible_ = next_look_ = never;
+  answer_due_ = answer_possible_ = next_look_ = asked_at_ = never;
   was_extended_ = is_mending_ = peer_has_stopped_ = false;
 }
 
@@ -58,10 +61,16 @@ Micros Liveness::probe_gap(const Pacer& pacer, Micros now) const {
 
 Micros Liveness::next_probe(const Pacer& pacer, Micros now) const {
   if (awaits_answer()) return now >= answer_due_ ? never : repeat_probe_at_;
-  const Micros least = now < hot_until_ ? 0 : now < warm_until_ ? warm_probe_gap : idle_probe_gap;
   const Micros gap = probe_gap(pacer, now);
   const Micros for_data = owed_since_ == never ? never : std::max(last_heard_, owed_since_) + gap;
-  return std::min(for_data, last_heard_ + std::max(least, gap));
+  return std::min(for_data, std::max(last_heard_ + gap, first_needed_probe(now)));
+}
+
+// With long rounds, an answer or the next round's traffic usually makes a probe needless.
+Micros Liveness::first_needed_probe(Micros now) const {
+  if (now < hot_until_ && asked_at_ != never) return asked_at_ + round_patience_ * 3 / 8;
+  const Micros least = now < hot_until_ ? 0 : now < warm_until_ ? warm_probe_gap : idle_probe_gap;
+  return last_heard_ + std::max(least, round_patience_ * 3 / 2);
 }
 
 Micros Liveness::dead_at() const { return awaits_answer() ? answer_due_ + silence_before_closing : never; }

@@ -6,6 +6,11 @@
 
 namespace grove {
 
+// The time that rounds of this length leave to spare. It is 0 if they are too short to lengthen any wait.
+inline Micros round_patience_for(Micros period) {
+  return period > between_nodes.answer_time ? std::min(period, longest_round_patience) : 0;
+}
+
 // Decides when to probe a peer, and when it counts as silent. It learns the link's round trip from the
 // answers.
 class Liveness {
@@ -17,7 +22,7 @@ class Liveness {
   // The round trip of the network alone.
   void set_distance(Micros round_trip) { distance_ = round_trip; }
   Micros distance() const { return distance_; }
-  void set_round_period(Micros period) { round_patience_ = std::min(period, longest_round_patience); }
+  void set_round_period(Micros period) { round_patience_ = round_patience_for(period); }
   // The peer owes an answer to data, or no longer does. While it does, silence is noticed at once.
   void set_owed(bool is_owed, Micros now) { owed_since_ = is_owed ? std::min(owed_since_, now) : never; }
   // A message has gone that may have an answer, so silence should be noticed in a fraction of a second.
@@ -50,6 +55,7 @@ class Liveness {
 
  private:
   Micros answer_time(Micros now) const;
+  Micros first_needed_probe(Micros now) const;
   Micros lag_allowance() const { return std::min(patience_per_lag * lag_, silence_before_closing); }
   Micros extra_patience(const Pacer& pacer, Micros now) const;
 
@@ -60,6 +66,7 @@ class Liveness {
   Micros round_patience_ = 0;
   Micros owed_since_ = never;
   Micros hot_until_ = 0;
+  Micros asked_at_ = never;  // Of the first message since the peer last spoke that may have an answer.
   Micros warm_until_ = 0;
   Micros wary_until_ = 0;
   Micros answer_due_ = never;
