@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <utility>
 
 #include "base/assert.h"
 
@@ -192,10 +194,10 @@ void Frontiers::forget_caches() {
   lowest_track_frontier_.reset();
 }
 
-const Frontiers::Idle& Frontiers::idle() const {
-  if (idle_) return *idle_;
-  Idle& idle = idle_.emplace(Idle{});
-  for (const Place& place : places_) {
+Frontiers::Idle Frontiers::idle_in(std::size_t page) const {
+  Idle idle;
+  for (const Place& place :
+       std::span(places_).subspan(page * page_sensors) | std::views::take(page_sensors)) {
     if (place.track != no_track) continue;
     if (place.expected) idle.lowest_expected = std::min(idle.lowest_expected, place.start);
     if (idle.counts.empty() || idle.counts.back().first != place.start)
@@ -203,6 +205,19 @@ const Frontiers::Idle& Frontiers::idle() const {
     ++idle.counts.back().second;
   }
   return idle;
+}
+
+const Frontiers::Idle& Frontiers::idle() const {
+  if (idle_) return *idle_;
+  Idle& all = idle_.emplace(Idle{});
+  idle_pages_.resize(page_versions_.size());
+  for (std::size_t page = 0; page < idle_pages_.size(); ++page) {
+    auto& [version, idle] = idle_pages_[page];
+    if (std::exchange(version, page_versions_[page]) != page_versions_[page]) idle = idle_in(page);
+    all.lowest_expected = std::min(all.lowest_expected, idle.lowest_expected);
+    all.counts.insert(all.counts.end(), idle.counts.begin(), idle.counts.end());
+  }
+  return all;
 }
 
 Round Frontiers::spoken_below() const {

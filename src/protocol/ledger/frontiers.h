@@ -107,12 +107,18 @@ class Frontiers {
     std::vector<std::pair<Round, std::size_t>> counts;
   };
 
+  struct IdlePage {
+    std::uint64_t version = 0;
+    Idle idle;
+  };
+
   Place& edit(SensorId sensor) {
     ++page_versions_[sensor / page_sensors];
     return places_[sensor];
   }
   void touch_all_pages();
   const Resolution& resolve(const CoverRef& cover) const;
+  Idle idle_in(std::size_t page) const;
   const Idle& idle() const;
   void add_track(const SensorSet& sensors, std::uint64_t incarnation);
   void add_rounds(TrackId track, RoundRange rounds);
@@ -129,6 +135,7 @@ class Frontiers {
   Round foremost_ = 0;
 
   mutable std::unordered_map<const Cover*, Resolution> resolutions_;
+  mutable std::vector<IdlePage> idle_pages_;
   mutable std::optional<Idle> idle_;
   mutable std::optional<Round> lowest_track_frontier_;
 };

@@ -254,6 +254,7 @@ const Lease* Leases::binder_of(SensorId sensor) const {
 std::set<std::uint64_t> Leases::holders_of(const SensorSet& sensors) const {
   std::set<std::uint64_t> tokens;
   sensors.for_each([&](SensorId id) {
+    if (!was_ever_leased(id) || tokens.contains(holder_[id])) return;
     if (const Lease* lease = active_holder_of(id)) tokens.insert(lease->token);
   });
   return tokens;

@@ -192,16 +192,30 @@ Round Ledger::first_editable_round() const {
   if (round >= latest) return latest;
   for_each_cohort([&](SensorRange cohort) {
     const SensorId id = cohort.first;
-    if (round >= latest || frontier(id) <= round) return;
-    const Lease* const last = leases_.last_holder_of(id);
-    // Where a seat starts is no seal, and may lie past an early reading.
-    if (last != nullptr && last->seating &&
-        closed_below(*last) <= last->seating->seats.find(id)->rounds.first)
-      return;
-    round = std::max(
-        round, std::min(last != nullptr && last->binds() ? closed_below(*last) : no_round, frontier(id)));
+    if (round < latest && frontier(id) > round) round = std::max(round, published_below(id));
   });
   return std::min(round, latest);
+}
+
+Round Ledger::published_below(SensorId sensor) const {
+  const Lease* const last = leases_.last_holder_of(sensor);
+  // Where a seat starts is no seal, and may lie past an early reading.
+  if (last != nullptr && last->seating &&
+      closed_below(*last) <= last->seating->seats.find(sensor)->rounds.first)
+    return 0;
+  return std::min(last != nullptr && last->binds() ? closed_below(*last) : no_round, frontier(sensor));
+}
+
+void Ledger::keep_editable_round(const SensorSet& changing) {
+  if (changing.end_id() > frontiers_.size()) return keep_editable_round();
+  const Round latest = std::min(present(), roll_call_.held_present());
+  Round round = editable_from_;
+  changing.for_each([&](SensorId sensor) {
+    namesakes_->for_all(sensor, [&](SensorId id) {
+      if (round < latest && frontier(id) > round) round = std::max(round, published_below(id));
+    });
+  });
+  editable_from_ = std::min(round, latest);
 }
 
 // A gateway that leaves sends its early readings at once, which takes the present ahead of the clock.
@@ -252,7 +266,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   const Attach& attach = request.attach;
   make_room_for(request.dating);
   const Lease* before = leases().find(attach.token);
-  if (request.binding) keep_editable_round();
+  if (request.binding) keep_editable_round(attach.sensors);
   if (request.pass || (before != nullptr && before->seating)) {
     return dated(
         may_deliver(request) ? seats_.attach(attach, seat_context(unix_time)) : Grant{LeaseState::held},
@@ -343,6 +357,7 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
 
 void Ledger::adopt(const SetCampus& command) {
   campus_ = command;
+  encoded_campus_.reset();
   namesakes_ = std::make_shared<const Namesakes>(*campus());
   retired_ = {};
   cohorts_ = {};
@@ -377,7 +392,13 @@ void Ledger::stop_awaiting_edit(Micros unix_time) {
 void Ledger::save(ByteWriter& out) const {
   encode(out, campus() != nullptr);
   if (!campus()) return;
-  encode(out, campus_);
+  if (!encoded_campus_) {
+    Bytes bytes;
+    ByteWriter campus_out(bytes);
+    encode(campus_out, campus_);
+    encoded_campus_ = std::make_shared<const Bytes>(std::move(bytes));
+  }
+  out.raw(*encoded_campus_);
   encode(out, effective_rounds_);
   encode(out, clock_);
   frontiers_.save(out);

@@ -123,8 +123,11 @@ class Ledger {
   Round closed_below_all(Micros unix_time) const;
   // No row from here on has been complete, so an edit may add a sensor to it. It never falls.
   Round first_editable_round() const;
-  // Call it before seats change, since a new lease may begin before the last one stood.
+  // Call one before seats change, since a new lease may begin before the last one stood.
   void keep_editable_round() { editable_from_ = first_editable_round(); }
+  void keep_editable_round(const SensorSet& changing);
+  // No row from here on has been complete on this sensor's account.
+  Round published_below(SensorId sensor) const;
   Round first_round_of_new_sensors(Micros unix_time) const;
   bool has_series_of(const Partial& partial) const;
   Grant dated(Grant grant, SegmentId segment, Micros unix_time) const;
@@ -178,6 +181,7 @@ class Ledger {
   // Not stored.
   SensorSet retired_;
   mutable Cohorts cohorts_;
+  mutable std::shared_ptr<const Bytes> encoded_campus_;  // Checkpoints are made on the event loop.
   std::shared_ptr<const Namesakes> namesakes_;
 };
 

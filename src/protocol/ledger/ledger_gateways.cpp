@@ -96,8 +96,11 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
   const auto& of_seats = std::get<SeatReport>(report.content);
   if (is_current(of_seats, report.segment)) {
     const SeatBook::Key key{report.segment, of_seats.journal};
-    keep_editable_round();
     seats_.open_account(key);
+    keep_editable_round(of_seats.wanted);
+    for (const SeatedLease& named : of_seats.leases) keep_editable_round(named.seats.sensors());
+    for (const std::uint64_t token : seats_.accounts().at(key).leases)
+      keep_editable_round(leases().find(token)->sensors);
     // A bootstrap has numbered the rounds anew.
     if (!of_seats.leases.empty() && of_seats.origin_unix != clock_.origin_unix)
       seats_.retire(key, seat_context(unix_time));
