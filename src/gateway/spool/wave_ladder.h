@@ -9,10 +9,14 @@ namespace grove::gateway {
 
 // The shifts that late readings may take. They follow from the length of a round alone, so all gateways have
 // the same, and their waves merge. A reading waits for at most the gap below its rung: a second while it is
-// up to 16 s late, and up to 16 s beyond that. journal/waves.md compares this with rungs that double.
+// up to 16 s late, or 64 s with few rounds a second, and up to 16 s beyond that. journal/waves.md compares
+// this with rungs that double.
 class WaveLadder {
  public:
   static constexpr Round fine_seconds = 16;
+  // So few rounds leave room for a wave of each second that a logger of a minute flushes.
+  static constexpr Round few_rounds_per_second = 2;
+  static constexpr Round fine_seconds_of_few_rounds = 64;
   static constexpr Round highest_seconds = 1024;
 
   // It serves readings that are more than `below` and at most `shift` rows behind.
@@ -25,7 +29,9 @@ class WaveLadder {
   explicit WaveLadder(Micros period) : per_second_(period > second ? 0 : (second + period / 2) / period) {}
 
   Round rounds_per_second() const { return per_second_; }
-  Round highest_fine() const { return fine_seconds * per_second_; }
+  Round highest_fine() const {
+    return (per_second_ <= few_rounds_per_second ? fine_seconds_of_few_rounds : fine_seconds) * per_second_;
+  }
   Round highest() const { return highest_seconds * per_second_; }
 
   // For a sender that only just missed its rows. It is 0 for any other.
@@ -39,7 +45,7 @@ class WaveLadder {
   Rung rung_for(Round behind) const {
     const Round seconds_below = (behind - 1) / per_second_;
     const Round gap =
-        seconds_below < fine_seconds ? 1 : std::min(std::bit_floor(seconds_below) / 4, fine_seconds);
+        behind <= highest_fine() ? 1 : std::min(std::bit_floor(seconds_below) / 4, fine_seconds);
     const Round below = seconds_below / gap * gap;
     return {(below + gap) * per_second_, below * per_second_};
   }

@@ -22,10 +22,7 @@ class Activity {
   };
 
   // Before each entry is applied to `ledger`.
-  void begin_entry(Micros unix_time, const Ledger& ledger) {
-    begin_entry(unix_time, ledger.frontiers().size(),
-                [&](SensorId sensor) { return ledger.frontier(sensor); });
-  }
+  void begin_entry(Micros unix_time, const Ledger& ledger);
   void begin_entry(Micros unix_time, std::size_t sensor_count,
                    const std::function<Round(SensorId)>& frontier);
   // For each partial that the ledger took. It costs a bit for each sensor. Where single skips were
@@ -55,14 +52,27 @@ class Activity {
     std::uint32_t heard_s = 0;              // 0 for never.
     std::array<std::uint16_t, 8> gaps_s{};  // The newest first, and 0 where there is none yet.
 
+    bool operator==(const History&) const = default;
     GROVE_FIELDS(frontier, added_s, moved_s, heard_s, gaps_s[0], gaps_s[1], gaps_s[2], gaps_s[3], gaps_s[4],
                  gaps_s[5], gaps_s[6], gaps_s[7])
   };
 
-  // With the present second added.
-  History history_of(SensorId sensor, Round frontier) const;
+  // The sensors of a lease mostly share their history.
+  struct Run {
+    SensorId end = 0;
+    History history;
+  };
+  struct FrontierRun {
+    SensorId end = 0;
+    Round frontier = 0;
+  };
 
-  std::vector<History> histories_;  // By sensor, up to the present second.
+  void begin_second(std::uint32_t entry_s, std::span<const FrontierRun> frontiers);
+  void append(SensorId end, const History& history);
+  bool is_heard(SensorId sensor) const { return sensor < heard_.size() && heard_[sensor]; }
+  History with_present_second(History history, Round frontier, bool is_heard) const;
+
+  std::vector<Run> runs_;  // Up to the present second.
   LastOutage outage_;
   std::uint32_t present_s_ = 0;
   boost::dynamic_bitset<> heard_;                   // In the present second.

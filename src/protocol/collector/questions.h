@@ -60,6 +60,12 @@ class Questions {
     Micros since = 0;
   };
 
+  // A gateway's line, and the kind of its report.
+  using ReportKey = std::tuple<NodeId, std::uint32_t, std::uint64_t, std::size_t>;
+  static ReportKey key_of(const GatewayRequest& request) {
+    return {request.ticket.relay, request.ticket.life, request.ticket.serial, request.report.content.index()};
+  }
+
   void drop_withdrawn() {
     std::erase_if(commands_, [](const WaitingCommand& each) { return each.withdrawal.stop_requested(); });
   }
@@ -67,6 +73,7 @@ class Questions {
   std::set<std::uint64_t> ended_by(const Command& command) const;
   void end_leases(Command command, const std::set<std::uint64_t>& tokens);
   void on_request(Request request);
+  void on_report(GatewayRequest request);
   void answer(const Inquiry& inquiry);
   bool try_to_answer(Request& request, Micros now);
   void answer_supplement(const Ticket& ticket, std::uint64_t token);
@@ -85,6 +92,7 @@ class Questions {
   std::set<std::uint64_t> with_gaps_;  // The tokens of those requests that name a gap.
   std::deque<SupplementRequest> supplements_;
   std::deque<GatewayRequest> reports_;
+  std::map<ReportKey, GatewayRequest*> report_places_;
   std::deque<WaitingInquiry> inquiries_;
   std::vector<Drained> early_drains_;
   std::vector<std::pair<Ticket, std::uint64_t>> answered_in_survey_;  // Supplements, with their tokens.
