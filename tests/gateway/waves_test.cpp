@@ -65,6 +65,20 @@ TEST(WaveLadder, EveryLatenessHasANearRungAndRelaysTakeThemAll) {
   EXPECT_EQ(WaveLadder(2 * second).highest(), 0);
 }
 
+TEST(WaveLadder, WithFewRoundsAMinutesFlushLeavesWithinASecond) {
+  for (const Round rate : {1, 2}) {
+    const WaveLadder ladder(second / static_cast<Micros>(rate));
+    std::set<Round> shifts{ladder.short_shift_for(1)};
+    for (Round behind = 1; behind <= ladder.highest(); ++behind) {
+      const auto [shift, below] = ladder.rung_for(behind);
+      ASSERT_TRUE(below < behind && behind <= shift) << behind;
+      ASSERT_LE(shift - below, (behind <= 60 * rate ? 1 : 16) * rate);
+      shifts.insert(shift);
+    }
+    EXPECT_LE(shifts.size(), max_source_waves);
+  }
+}
+
 TEST_F(WavesTest, AFreshFlushLeavesWithinASecond) {
   pass(1000);
   flush({880, 1005});
@@ -198,6 +212,21 @@ TEST(Thrift, BeginsWhenRowsStaySlowAndLastsLongerAfterARelapse) {
   EXPECT_TRUE(thrift.is_on(1071 * second));
   stall(6, 2000 * second);
   EXPECT_FALSE(thrift.is_on(2023 * second));
+}
+
+TEST(Thrift, WhereThePlanHasRoomOnlyALongQueueBeginsIt) {
+  const auto is_ever_on = [](const auto& answered_at) {
+    Thrift thrift;
+    thrift.set_allowance(90, 1);
+    return std::ranges::any_of(std::views::iota(Round{10}, Round{1000}), [&](Round row) {
+      const Micros now = static_cast<Micros>(row) * second;
+      thrift.note(row, answered_at(row), now);
+      return thrift.is_on(now);
+    });
+  };
+  EXPECT_FALSE(is_ever_on([](Round row) { return row - 3; }));
+  EXPECT_FALSE(is_ever_on([](Round row) { return row > 100 && row < 700 ? 100 : row - 1; }));
+  EXPECT_TRUE(is_ever_on([](Round row) { return row / 2; }));
 }
 
 TEST(Thrift, TakesNoOutageAndItsBacklogForFullLinks) {

@@ -260,6 +260,21 @@ TEST_F(PartialCodec, NamesTheRightCoverWhenThereAreMoreCoversThanSlots) {
   }
 }
 
+TEST_F(PartialCodec, ALinkRemembersOnlyAFewOfItsLargeCovers) {
+  constexpr SensorId series = 5000;
+  encoder = PartialEncoder(CoverMemory::of_link);
+  decoder = PartialDecoder(CoverMemory::of_link);
+  CoverSlots slots(CoverMemory::of_link);
+  for (Round round = 0; round < 40; ++round) {
+    const auto first = static_cast<SensorId>(random() % 10);
+    const Partial partial = partial_of({first, series}, {round, round + 1}, 100, any_values(100), series);
+    ASSERT_GT(partial.cover->series.size(), series - 10);
+    send(partial);
+    slots.add(partial.cover);
+  }
+  EXPECT_LE(slots.series_count(), 4 * series);
+}
+
 TEST_F(PartialCodec, SilentSensorsCostNothingOnceNamed) {
   Partial partial = uniform_partial(sensor_range(0, 1000), {0, 1});
   for (SensorId sensor = 0; sensor < 1000; sensor += 10) partial.silent.append(sensor);

@@ -104,6 +104,21 @@ TEST_F(ChannelTest, RepeatsAProbeSoThatOneLostPacketIsNoFailure) {
   EXPECT_EQ(transport.take<Ping>(connection).size(), 3);
 }
 
+TEST_F(ChannelTest, LongRoundsNeedNoProbesWhileThePeerAnswersAndStillShowItsSilence) {
+  channel.set_round_period(second);
+  Micros now = 0;
+  for (; now < 10 * second; now += 10 * millisecond) {
+    if (now % second == 0) channel.expect_traffic(now);
+    if (now % second == 50 * millisecond) {
+      receive(frame(Received{0}), now);
+      channel.expect_more(now);
+    }
+    channel.flush(now);
+  }
+  EXPECT_EQ(transport.take<Ping>(connection).size(), 0);
+  EXPECT_LT(time_to_silence(now), 1500 * millisecond);
+}
+
 TEST_F(ChannelTest, APeerThatWasOnlySlowIsGivenLongerForAWhile) {
   const Micros usual = time_to_silence(0);
   const Micros answered = usual + 20 * millisecond;
