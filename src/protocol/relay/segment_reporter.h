@@ -21,7 +21,8 @@ class SegmentReporter {
   // `attended()` gives those segments in order. Returns when it is next due.
   template <class Attended>
   Micros poll(NodeId relay, Mesh& mesh, Attended attended, Micros now) {
-    if (told_ && !may_have_news_ && refusing_until_.empty()) return never;
+    // With long rounds these looks would be much of a relay's waking.
+    if (mesh.round_patience() > 0 && told_ && !may_have_news_ && refusing_until_.empty()) return never;
     if (now < next_look_) return next_look_;
     if (!mesh.surveyed() || mesh.channel_up() == nullptr) return never;
     next_look_ = now + segment_news_gap;
