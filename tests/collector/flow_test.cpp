@@ -62,6 +62,22 @@ TEST(CreditFloor, WaitsForASourceOnlyAsFarAsItsHealthAndTheLoadAllow) {
   }
 }
 
+TEST(CreditFloor, ASourceThatFillsItsHoleSlowlyStillGainsGround) {
+  CreditFloor floor;
+  Round behind = no_round;
+  for (Round step = 1; step < 20; ++step) {
+    const Round front = 5000 + 200 * step;
+    const RoundSet most({0, front});
+    RoundSet own({0, 3000 + 50 * step});
+    own.add({5000, front});
+    const std::array<CreditFloor::Source, 2> sources{{{0, 100, &most}, {1, 1, &own}}};
+    floor.update(sources, {tempo, tempo.window_rounds, false, true, 1000},
+                 static_cast<Micros>(step) * standing_time);
+    EXPECT_LT(floor.front() - floor.rear(), behind);
+    behind = floor.front() - floor.rear();
+  }
+}
+
 // One letter for each adjustment: `m` if most wait, `s` if some do, `c` if sources want credit, or `.`.
 std::string overload_during(std::string_view signs) {
   Overload overload;

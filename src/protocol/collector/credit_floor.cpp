@@ -77,7 +77,8 @@ void CreditFloor::update(std::span<const Source> sources, const Terms& terms, Mi
   for (const Source& source : sources) {
     if (now >= motions_[source.key].moved_at + terms.tempo.window_time()) continue;
     floor = std::min(floor, allowed_by(source, terms));
-    rear_ = std::min(rear_, source.rounds->first_missing());
+    // A source that has leapt gains ground while its hole shrinks, however slowly the hole's start moves.
+    rear_ = std::min(rear_, source.rounds->size());
   }
   GROVE_ASSERT(floor_ <= floor && floor <= front_);
   floor_ = floor;

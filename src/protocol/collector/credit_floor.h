@@ -37,7 +37,7 @@ class CreditFloor {
   Round floor() const { return floor_; }
   // Where most sensors are. It is never below the floor.
   Round front() const { return front_; }
-  // The first gap of the source that is furthest behind and still moves.
+  // How many rounds the log holds of the moving source that has fewest.
   Round rear() const { return rear_; }
   // When the floor may move with no help from the log.
   Micros next_change() const { return next_change_; }
