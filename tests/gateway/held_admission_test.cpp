@@ -140,6 +140,18 @@ TEST_F(HeldAdmissionTest, AValueThatAFullSpoolRefusesEndsTheHoldBeforeItUnlessIt
   EXPECT_THAT(held_rounds(), ElementsAre(90, 91, 96, 97, 98));
 }
 
+TEST_F(HeldAdmissionTest, AValueThatMayBeOlderThanThePlainReadingOfItsRoundIsNotHeld) {
+  set_hold(0);
+  grant();
+  const SensorTable table(*campus, sensors);
+  Batch batch(table, now().unix_time);
+  batch.add({"t.0", "value", "20", calendar.origin_unix + 95 * second + 1});
+  admission.admit(batch, now());
+  set_hold(3 * second);
+  EXPECT_NE(offer(95, "21"), "");
+  EXPECT_THAT(held_rounds(), IsEmpty());
+}
+
 TEST_F(HeldAdmissionTest, AHoldEndsIfAnEditTakesItAway) {
   set_hold(800 * second);
   grant();

@@ -15,6 +15,7 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
       report(verdicts),
       holds(spool, sealer, report),
       seats(spool, holds, sealer, report) {
+  if (spool.collector()) newest_stamp_ = now.unix_time;
   ways_.restore(spool.notes(HoldWays::note_key));
   recent_.restore(spool.notes(RecentReadings::note_key));
   waiting_.restore(spool.notes(WaitingReadings::note_key));
@@ -35,6 +36,7 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
 void Admission::serve(const std::shared_ptr<const Campus>& next, std::span<const SensorId> sensors,
                       Instant now) {
   GROVE_ASSERT(std::ranges::is_sorted(sensors));
+  newest_before_edit_ = std::min(newest_stamp_, now.unix_time);
   renumber_waiting(*next, sensors);
   if (next != spool.campus()) spool.set_campus(next);
   report.set_campus(next);

@@ -148,6 +148,8 @@ class Admission {
   void note_waiting();
 
   std::optional<SegmentId> overfilled_by_broker_;
+  Micros newest_stamp_ = 0;
+  Micros newest_before_edit_ = 0;
   RecentReadings recent_;
   HoldWays ways_;
   WaitingReadings waiting_;

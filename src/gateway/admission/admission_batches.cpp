@@ -48,6 +48,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   sealer.note_taken(judging.newest_overdue, now);
   sealer.note_oldest_taken(judging.oldest, now);
   sealer.note_newest_stamp(judging.newest_stamp, now);
+  newest_stamp_ = std::max(newest_stamp_, judging.newest_stamp);
   report.flush();
   return refusals;
 }
@@ -139,8 +140,10 @@ std::optional<Verdict> Admission::accept(Judging& judging, const Batch::Offer& o
   // An edit may have taken the hold away while its values still stand.
   if (table.is_held(offer.sensor) || (timeline != nullptr && round < timeline->values_end())) {
     if (is_overtaken(judging, offer)) return Verdict::late;
-    // A new value in the round of the last reading without a hold is the sensor's state.
-    if (table.is_held(offer.sensor) && round + 1 == holds.held_from(number) &&
+    // A new value in the round of the last reading without a hold is the sensor's state, unless it may be
+    // the older of the two.
+    if (table.is_held(offer.sensor) && offer.unix_time >= newest_before_edit_ &&
+        round + 1 == holds.held_from(number) &&
         !recent_.has_reading(proof_of(sensor, offer.unix_time, offer.value.steps)))
       spool.hold(number, HeldSensor::Begun{round});
     const HoldKeeper::Taken taken = holds.take(sensor, campus().sensors[sensor].hold, offer, judging.now);
