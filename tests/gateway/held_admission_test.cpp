@@ -112,8 +112,8 @@ TEST_F(HeldAdmissionTest, ADeathEndsAValueThatAwaitsItsSeat) {
 }
 
 TEST_F(HeldAdmissionTest, ALateValueIsNotHeldPastANewerOneThatTheGatewayHasStopped) {
-  grant();
   set_hold(100 * second);
+  grant();
   now_s = 20;
   offer(18, "1");
   admission.holds.stop(0, now());
