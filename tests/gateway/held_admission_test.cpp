@@ -223,5 +223,33 @@ TEST_F(BacklogTest, SealingWaitsForASecondBacklogButNotForSlowClocks) {
   }
 }
 
+TEST_F(HeldAdmissionTest, ALateReadingDoesNotJoinARepeatThatIsYetToBeTold) {
+  set_hold(60 * second);
+  grant();
+  now_s = 500;
+  EXPECT_EQ(offer(500, "1"), "");
+  now_s = 505;
+  set_hold(0);
+  EXPECT_EQ(offer(505, "2"), "");
+  EXPECT_THAT(offer(500, "3"), ::testing::HasSubstr("duplicate"));
+  EXPECT_THAT(offer(501, "3"), ::testing::HasSubstr("duplicate"));
+  EXPECT_EQ(offer(499, "3"), "");
+}
+
+TEST_F(HeldAdmissionTest, ADeathTakesNoRepeatsBackThoughTheGatewaysClockIsFarBehind) {
+  set_hold(60 * second);
+  grant();
+  now_s = 500;
+  admission.sealer.note_collector_time(now().unix_time, now());
+  EXPECT_EQ(offer(500, "1"), "");
+  now_s = 503;
+  const Instant behind{now().steady, now().unix_time - 400 * second};
+  const SensorTable table(*campus, sensors);
+  Batch batch(table, behind.unix_time);
+  batch.hold_ends.push_back({0, behind.unix_time, 0, Batch::HoldEnd::Kind::unstamped, behind.unix_time});
+  admission.admit(batch, behind);
+  EXPECT_THAT(held_rounds(), ElementsAre(500, 501, 502));
+}
+
 }  // namespace
 }  // namespace grove::gateway

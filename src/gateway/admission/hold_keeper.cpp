@@ -16,6 +16,14 @@ RoundRange within(RoundRange rounds, RoundRange limits) {
   return {std::max(rounds.first, limits.first), std::min(rounds.end, limits.end)};
 }
 
+// The collector may not have been told of it yet.
+bool has_value_in(const HoldTimeline& timeline, Round round) {
+  bool has = timeline.waits_for(round);
+  timeline.for_each_run({round, round + 1},
+                        [&](RoundRange, std::uint64_t steps) { has |= steps != no_reading; });
+  return has;
+}
+
 }  // namespace
 
 HoldKeeper::HoldKeeper(Spool& spool, const Sealer& sealer, VerdictReport& report)
@@ -92,7 +100,8 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
                                                    std::max<Micros>(hold, 1), clock().period);
   const Round round = held.at.round;
   // A reading without a hold has outdated it.
-  if (round < spool_.holds().at(number).held_from) return {.is_plain = true};
+  if (round < spool_.holds().at(number).held_from)
+    return has_value_in(timeline, round) ? Taken{false, Verdict::duplicate} : Taken{.is_plain = true};
   const Spool::SeatRef* const seat = spool_.seat_for(number, round);
   if (hold == 0 &&
       (timeline.waits_for(round) || (seat != nullptr && seat->lease->is_filled(round, seat->position))))
@@ -126,12 +135,16 @@ void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros hori
   if (spool_.seats_of(sensor).empty()) return;
   // A time from a wrong clock says nothing.
   const bool is_unstamped = end.kind == End::Kind::stamped && end.unix_time > horizon;
+  const HoldTimeline* const timeline = timeline_of(sensor);
+  // A clock that is far behind would end values before their own times.
+  const bool precedes_value =
+      timeline != nullptr && clock().round_at(end.arrival) + 1 < timeline->reports_end();
+  const Micros own_time = end.arrival + (precedes_value ? sealer_.clock_lag(now) : 0);
   // On a slow link the collector's time is old, and a birth would end values that are only just before it.
-  const bool is_timely_birth = end.kind == End::Kind::restart && end.arrival <= horizon;
-  const Micros arrival = is_timely_birth ? end.arrival : std::min(end.arrival, sealer_.latest_arrival(now));
+  const bool is_timely_birth = end.kind == End::Kind::restart && own_time <= horizon;
+  const Micros arrival = is_timely_birth ? own_time : std::min(own_time, sealer_.latest_arrival(now));
   const End event{is_unstamped ? End::Kind::unstamped : end.kind, moment_of(clock(), end.unix_time),
                   clock().round_at(arrival)};
-  const HoldTimeline* const timeline = timeline_of(sensor);
   if (event.only_announces() && (timeline == nullptr || timeline->is_live())) return;
   prepare(sensor);
   spool_.hold(sensor, event);

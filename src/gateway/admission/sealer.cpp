@@ -101,6 +101,11 @@ Micros Sealer::latest_present(Instant now) const {
   return present(now) + (is_still_unset || former_lag_ <= max_unproven_lag ? former_lag_ : 0);
 }
 
+Micros Sealer::clock_lag(Instant now) const {
+  const Micros lag = ended_before(now) - now.unix_time;
+  return lag > lead_tolerance ? lag : 0;
+}
+
 void Sealer::prolong_wait(Instant now) {
   if (now.steady < backlog_until_) backlog_until_ = std::max(backlog_until_, now.steady + backlog_pause);
 }

@@ -45,6 +45,8 @@ class Sealer {
   // Later, if the clock was behind and the collector has not been heard since. The clock may have been put
   // right, so this serves only to take readings. Likewise while both clocks have just leapt back.
   Micros latest_present(Instant now) const;
+  // How far the gateway's clock is behind the present, if it is plainly wrong, and otherwise 0.
+  Micros clock_lag(Instant now) const;
   // Its own wait may outlast that of the replicas.
   ClockDoubt doubt(Instant now) const;
 
