@@ -50,7 +50,8 @@ void StandIns::follow_seat(SensorId sensor, const Seat& seat, RoundRange service
   // An earlier seat of the id may be heard of again, and says nothing of this one's rounds.
   if (const auto open = open_seats_.find(sensor);
       !is_open && open != open_seats_.end() && open->second == rounds.first) {
-    remove(sensor, {std::max(rounds.end, final_below), no_round});
+    seat.taken.for_each_gap_in({std::max(rounds.end, final_below), no_round},
+                               [&](RoundRange own) { remove(sensor, own); });
     open_seats_.erase(open);
   }
   if (is_open) open_seats_[sensor] = rounds.first;
