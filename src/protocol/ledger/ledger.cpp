@@ -200,9 +200,8 @@ Round Ledger::first_editable_round() const {
 Round Ledger::published_below(SensorId sensor) const {
   const Lease* const last = leases_.last_holder_of(sensor);
   // Where a seat starts is no seal, and may lie past an early reading.
-  if (last != nullptr && last->seating &&
-      closed_below(*last) <= last->seating->seats.find(sensor)->rounds.first)
-    return 0;
+  const Seat* const seat = last != nullptr && last->seating ? last->seating->seats.find(sensor) : nullptr;
+  if (seat != nullptr && closed_below(*last) <= seat->rounds.first) return 0;
   return std::min(last != nullptr && last->binds() ? closed_below(*last) : no_round, frontier(sensor));
 }
 
