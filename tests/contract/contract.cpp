@@ -66,6 +66,10 @@ void Contract::give_up(Giver giver) {
   for (auto& [sensor, record] : sensors_) record.give_up(giver);
 }
 
+void Contract::give_up_sent() {
+  for (auto& [sensor, record] : sensors_) record.give_up_sent();
+}
+
 void Contract::restore(Round final_below) {
   final_below_ = final_below;
   rounds_.erase(rounds_.lower_bound(final_below), rounds_.end());

@@ -37,6 +37,9 @@ class Contract {
   void settle(Round round);
   // The successes that this giver has given so far bind nobody any more.
   void give_up(Giver giver);
+  // Nor does any for a reading that has been sent so far, since the success of a retry only repeats the
+  // first.
+  void give_up_sent();
   // Readers see the rounds from this one on anew. Every success still binds.
   void restore(Round final_below);
 

@@ -28,6 +28,10 @@ void SensorRecord::give_up(Giver giver) {
   for (auto& [reading, attempts] : sent_) attempts.givers.erase(giver);
 }
 
+void SensorRecord::give_up_sent() {
+  for (auto& [reading, attempts] : sent_) attempts.is_given_up |= attempts.unrefused > 0;
+}
+
 void SensorRecord::restore(Round final_below) {
   std::erase_if(counted_in_, [&](const auto& each) { return each.second >= final_below; });
   least_place_from_.erase(least_place_from_.lower_bound(final_below), least_place_from_.end());

@@ -51,6 +51,7 @@ class SensorRecord {
   void doubt_holds(Round from);
   void settle(Round round);
   void give_up(Giver giver);
+  void give_up_sent();
   void restore(Round final_below);
   void send(const Reading& reading);
   // True at its first success.
@@ -75,9 +76,10 @@ class SensorRecord {
     unsigned unrefused = 0;
     Time acknowledged_at = end_of_time;
     std::set<Giver> givers;
+    bool is_given_up = false;
     std::size_t least_place = 0;  // A reading that is sent early may count where its sensor was then.
 
-    bool is_owed() const { return !givers.empty(); }
+    bool is_owed() const { return !givers.empty() && !is_given_up; }
   };
   struct End {
     Time earliest = 0;

@@ -40,7 +40,7 @@ std::vector<Bytes> log_of_gateways() {
   other.attach(3, 20);
   one.mark_delivered(1).want(sensor_range(2, 4)).tell();
   one.end(2, 12).adopt(4, 12).tell();
-  rig.commit(KeepCopy{1, "host"});
+  rig.commit(KeepCopy{1, {"host"}});
   rig.commit(rig.ledger.retirement_of(sensor_range(0, 7)));
   rig.claim(10, 1, 4);
   return log;

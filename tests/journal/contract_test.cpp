@@ -129,6 +129,15 @@ TEST_F(ContractTest, ASuccessOutlastsARestoreUntilItsGiverIsGivenUp) {
   EXPECT_TRUE(allows_run({3}));
 }
 
+TEST_F(ContractTest, ARestoreThatNoJournalFillsGivesUpOnlyWhatWasSentBefore) {
+  contract.send({0, 10, 3});
+  contract.give_up_sent();
+  succeed({0, 10, 3});
+  succeed({0, 0, 4});
+  EXPECT_TRUE(allows_run({4, 0}));
+  EXPECT_FALSE(allows_run({0, 3}));
+}
+
 TEST_F(ContractTest, AValueIsHeldForExactlyItsTimeOrUntilTheNext) {
   hold_for(25);
   succeed({0, 5, 3});

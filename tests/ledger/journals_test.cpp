@@ -95,8 +95,8 @@ TEST_F(JournalsTest, ARefusedReportLeavesNothingBehindThoughItsJournalIsALeasesT
 
 TEST_F(JournalsTest, ACopyThatAPersonHasGivenUpDeliversNothing) {
   journal.serve(1, sensor_range(4, 6));
-  EXPECT_FALSE(std::get<bool>(commit(KeepCopy{1, "nobody"})));
-  EXPECT_TRUE(std::get<bool>(commit(KeepCopy{1, "a"})));
+  EXPECT_FALSE(std::get<bool>(commit(KeepCopy{1, {"nobody"}})));
+  EXPECT_TRUE(std::get<bool>(commit(KeepCopy{1, {"a"}})));
   EXPECT_FALSE(journal.tell().is_taken);
   EXPECT_EQ(journal.attach(1).grant.state, LeaseState::held);
   journal.told.pass.roster = send(primary).roster.value().roster.revision;

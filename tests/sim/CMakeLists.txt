@@ -39,7 +39,8 @@ endfunction()
 function(plant_bug name file right wrong violation)
   change_line(${name} ${file} "${right}" "${wrong}")
   add_variant(${name} ${name} ${ARGN})
-  add_test(NAME sim_catches_${name} COMMAND sim_${name} 1 3000)
+  # Without a command in between, ctest would not read the output of a failed assertion.
+  add_test(NAME sim_catches_${name} COMMAND ${CMAKE_COMMAND} -E env $<TARGET_FILE:sim_${name}> 1 3000)
   set_tests_properties(sim_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "failed: (${violation})")
 endfunction()
 

@@ -66,7 +66,7 @@ void ReplicaNode::propose_campus(Campus next_version, SensorId lost_ids_end) {
 }
 
 void ReplicaNode::propose_expiry(const SensorSet& sensors) {
-  collector_->propose_expiry(sensors);
+  collector_->propose_expiry(collector_->ledger().retirement_of(sensors));
   host.wake();
 }
 

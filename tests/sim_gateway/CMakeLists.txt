@@ -21,6 +21,9 @@ plant_bug(row_sent_before_commit gateway/admission/round_feed.cpp
 plant_bug(supplement_doubled protocol/ledger/leases.cpp
           "supplement.first != lease->supplements" "false"
           ${surplus})
+plant_bug(seal_passes_late_reading gateway/admission/round_feed.cpp
+          "std::min(progress.sealed_below, lease.rows().oldest_late_round())" "progress.sealed_below"
+          "${loss}|a complete row changes|.* >= given_.sealed")
 
 # Seats.
 plant_bug(taker_is_offered_at_once protocol/ledger/seat_book.cpp

@@ -83,4 +83,17 @@ bool Gateway::has_two_copies(HistoryId history) {
          shrinking[{journal, role.roster}] < first->scene.world.network.now();
 }
 
+bool Gateway::awaits_former_host(HistoryId history) {
+  return std::ranges::any_of(machines, [&](const GatewayMachine& machine) {
+    const auto has_left = [&](const journal::HostEntry& host) {
+      const GatewayMachine* const other = find(host.name);
+      return other == nullptr || other->has_left || other->disk.record.journal != machine.disk.record.journal;
+    };
+    if (!machine.runs()) return false;
+    const gateway::Host::Role& role = machine.process()->host().role();
+    return role.is_member && !role.is_current && role.roster.history != history &&
+           std::ranges::any_of(machine.disk.record.others, has_left);
+  });
+}
+
 }  // namespace grove::sim

@@ -77,6 +77,8 @@ struct Gateway {
   bool keeps(JournalId journal) const;
   // All machines run, and two are current members of a roster that the keeper could change.
   bool has_two_copies(HistoryId history);
+  // Since a restore, a member needs the word of a host that has left its journal.
+  bool awaits_former_host(HistoryId history);
 
   gateway::HostSettings settings;
   gateway::JournalLimits limits;

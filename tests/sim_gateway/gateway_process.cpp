@@ -53,6 +53,7 @@ void GatewayProcess::start() {
   review();
   every(100 * millisecond, &GatewayProcess::review);
   every(second, &GatewayProcess::look_for_campus);
+  every(Trouble::repeat_period, &GatewayProcess::show_life);
   if (machine_.asks_api) every(250 * millisecond, &GatewayProcess::ask_api);
 }
 
@@ -148,6 +149,12 @@ void GatewayProcess::ask_api() {
   ReplicaNode* const leader = scene_.leader();
   if (leader != nullptr && host_.asking_segment() < leader->collector().ledger().campus()->segments.size())
     leader->answer({host_.asking_segment(), question->report}, on_answer);
+}
+
+void GatewayProcess::show_life() {
+  for (auto& [segment, link] : links_) {
+    if (link.uplink.tell_troubles({})) link.cable.host.wake();
+  }
 }
 
 void GatewayProcess::review() {

@@ -73,6 +73,7 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   void look_for_campus();
   void follow_campus();
   void ask_api();
+  void show_life();
   void review();
   void stop_taking();
   void exit_when_done();

@@ -135,13 +135,7 @@ void Operator::back_up() {
 }
 
 void Operator::restore() {
-  // A member that is lost with the collector needs a person, and so do those that restart without a former
-  // one.
-  const auto is_mending = [&](Gateway& gateway) {
-    return gateway.mending != Gateway::Mending::nothing ||
-           (gateway.has_lost_machine && !gateway.has_two_copies(history_));
-  };
-  if (backups_.empty() || std::ranges::any_of(gateways_, is_mending)) return;
+  if (backups_.empty()) return;
   backups_.resize(1 + random_.below(backups_.size()));
   world_.log("the operator", fmt::format("restores backup {}", backups_.size() - 1));
   tally(Sight::restore);
@@ -157,27 +151,33 @@ void Operator::restore() {
     });
   }
   reader_.restore(backups_.back().results);
+  if (!applies_again_at_ || world_.campus->version > directory_->version) directory_ = world_.campus;
+  reapplied_.reset();
   applies_again_at_ = world_.network.now() + outage + random_.between(0, random_.pick({1, 5, 40}) * second);
   std::ranges::for_each(senders_, &DirectSender::quit);
   for (Gateway& gateway : gateways_) {
-    if (gateway.has_lost_machine) gateway.mending = Gateway::Mending::lost_machine;
+    if (gateway.has_lost_machine) gateway.mending = Gateway::Mending::needs_person;
     // One that has left since the backup must run once more.
     for (GatewayMachine& machine : gateway.machines) machine.has_left = false;
   }
-  const bool journals_forget = gateways_.front().limits.kept_bytes == 0;
-  if (journals_forget) scene_.forgotten_before = scene_.now() + longest_device_lead + second;
+  if (gateways_.front().limits.kept_bytes == 0) scene_.contract.give_up_sent();
   for (const contract::Giver giver : scene_.givers) {
-    if (!is_kept(giver) || journals_forget) scene_.contract.give_up(giver);
+    if (!is_kept(giver)) scene_.contract.give_up(giver);
   }
 }
 
+// As `grove apply` does, it goes past the directory's version, one version at a time.
 void Operator::apply_again(ReplicaNode& leader) try {
   const Campus& current = *leader.collector().ledger().campus();
-  if (current.version == world_.campus->version) return applies_again_at_.reset();
-  if (world_.network.now() >= applies_again_at_)
-    leader.propose_campus(
-        apply_edit_knowing(current, *world_.campus, build_campus(files_.at(world_.campus->name))),
-        world_.campus->sensors.size());
+  if (!reapplied_ && encode_numbered(current) != encode_numbered(*directory_)) {
+    reapplied_ = apply_edit_knowing(current, *directory_, build_campus(files_.at(directory_->name)));
+    reapplied_->version = directory_->version + 1;
+  }
+  if (!reapplied_ || current.version == reapplied_->version) return applies_again_at_.reset();
+  if (world_.network.now() < applies_again_at_) return;
+  Campus step = *reapplied_;
+  step.version = current.version + 1;
+  leader.propose_campus(std::move(step), directory_->sensors.size());
 } catch (const UserError& error) {
   world_.log("an edit is refused", error.what());
 }
@@ -277,7 +277,9 @@ bool Operator::is_given_up(JournalId journal) const {
 bool Operator::is_calm() const { return world_.network.now() - patience > calm_since_; }
 
 void Operator::give_up_lost_machine(Gateway& gateway, ReplicaNode& leader) {
-  if (gateway.mending != Gateway::Mending::needs_person || !is_calm() || command_) return;
+  if (!is_calm() || command_ ||
+      (gateway.mending != Gateway::Mending::needs_person && !gateway.awaits_former_host(history_)))
+    return;
   const Campus& campus = *leader.collector().ledger().campus();
   const auto is_own = [&](SegmentId id) {
     return campus.segments[id].name.starts_with(gateway.settings.gateway);

@@ -11,7 +11,7 @@
 namespace grove::sim {
 
 // The person, and the service manager that starts processes again. The person steps in only after a restore,
-// or when all copies of a journal are lost.
+// or when a gateway waits for a machine that is lost.
 class Operator {
  public:
   // Keeps the references.
@@ -66,6 +66,8 @@ class Operator {
   std::vector<Backup> backups_;
   HistoryId history_ = 0;
   std::optional<Micros> applies_again_at_;
+  std::shared_ptr<const Campus> directory_;  // As of the last restore.
+  std::optional<Campus> reapplied_;
   std::vector<Gateway*> lost_;
   std::optional<RetireCommand> command_;
   bool names_segment_ = false;

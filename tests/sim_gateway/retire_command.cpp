@@ -25,10 +25,11 @@ bool RetireCommand::advance() try {
   if (proposed_at_) return now - *proposed_at_ < commit_patience;
   if (!check_.has_listened(signs, now)) return true;
 
-  const Retirement left = narrow_down(sensors_, check_, leader_.collector());
+  const Retirement left = narrow_down(sensors_, check_, signs);
   leader_.call([&](Collector& collector) { propose(left, collector, withdrawal_.get_token()); });
   scene_.world.log("grove retire", fmt::format("retires {} sensors, spares {} segments and keeps {} copies",
                                                left.sensors.size(), left.spared.size(), left.kept.size()));
+  tally(Sight::kept_copy, left.kept.size());
   proposed_at_ = now;
   return true;
 } catch (const UserError& error) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_set>
+
 #include "contract/contract.h"
 #include "sim/world.h"
 
@@ -33,8 +35,11 @@ struct Scene {
 
   Micros now() const { return true_clock_offset + world.network.now() - clock.origin_unix; }
   Round round() const { return std::max<Micros>(now(), 0) / clock.period; }
-  // It fits every metric, and sums of such values are seldom equal.
-  contract::Value new_value() { return 2 * random.below(value_count); }
+  // It fits every metric. No two are equal, and their sums seldom are.
+  contract::Value new_value() {
+    const contract::Value value = 2 * random.below(value_count);
+    return values.insert(value).second ? value : new_value();
+  }
   // Null unless a replica leads and knows all that is committed.
   ReplicaNode* leader() {
     const auto found = std::ranges::find_if(world.replicas, [&](const ReplicaNode& replica) {
@@ -53,7 +58,7 @@ struct Scene {
   void acknowledge(SensorState& sensor, const contract::Reading& reading, contract::Giver giver) {
     sensor.newest_success = std::max(sensor.newest_success, reading.time);
     givers.insert(giver);
-    if (reading.time >= forgotten_before) contract.acknowledge(reading, giver, now() + clock_margin);
+    contract.acknowledge(reading, giver, now() + clock_margin);
   }
   void doubt_all_holds() {
     for (const auto& [name, sensor] : sensors) contract.doubt_holds(sensor.number);
@@ -66,11 +71,10 @@ struct Scene {
   contract::Contract contract{world.campus->round_period};
   RoundClock clock;
   LogIndex committed_index = 0;
-  // A journal that keeps nothing for a restore may still know the retry of an earlier reading.
-  Micros forgotten_before = -never;
   Micros restored_at = -never;
   std::map<std::string, SensorState, std::less<>> sensors;
   std::set<contract::Giver> givers;
+  std::unordered_set<contract::Value> values;
 };
 
 }  // namespace grove::sim

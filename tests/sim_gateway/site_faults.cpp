@@ -128,8 +128,9 @@ void SiteFaults::later(Micros delay, std::function<void()> action) {
 
 bool SiteFaults::keep_away(GatewayMachine& machine, Micros duration, std::string_view why,
                            bool ends_process) {
-  if (!machine.runs() || (ends_process && machine.gateway.mending == Gateway::Mending::lost_machine))
-    return false;
+  if (!machine.runs()) return false;
+  Gateway::Mending& mending = machine.gateway.mending;
+  if (ends_process && mending == Gateway::Mending::lost_machine) mending = Gateway::Mending::needs_person;
   machine.log(fmt::format("{} for {} ms", why, duration / millisecond));
   machine.away_until = world_.network.now() + duration;
   later(duration, [] {});

@@ -4,8 +4,8 @@
 
 namespace grove::sim {
 
-// Draws faults and the operator's deeds. Each fault undoes itself later. They stay inside what needs no
-// person: one disk at a time goes back, and never the only copy.
+// Draws faults and the operator's deeds. Each fault undoes itself later. One disk at a time goes back, and
+// never the only copy.
 class SiteFaults {
  public:
   // Keeps the references.
@@ -25,7 +25,7 @@ class SiteFaults {
   std::vector<Fault> faults_of_campus();
   std::vector<Fault> deeds();
   void later(Micros delay, std::function<void()> action);
-  // False if its process must not end now.
+  // False if its process does not run.
   bool keep_away(GatewayMachine& machine, Micros duration, std::string_view why, bool ends_process = true);
   void cut(std::vector<Network::Path*> paths, Micros duration);
   void cut_uplink(GatewayMachine& machine, Micros duration);

@@ -12,6 +12,7 @@ enum class Sight : std::uint8_t {
   lost_machine,
   old_disk,
   retirement,
+  kept_copy,
   undelivered,
   restore,
   move,

@@ -49,7 +49,7 @@ class PlainCollector {
   // Returns the first round that it lacks.
   Round take(JournalId journal, const Delivery& delivery);
   void give_up_all_but(JournalId journal, const journal::HostName& host) {
-    log_.keepers[journal].give_up_all_but(host, history_);
+    log_.keepers[journal].give_up_all_but({host}, history_);
   }
 
  private:

@@ -136,9 +136,11 @@ void Scribe::begin_reading_cargo(Office& office, const Spool& spool) const {
 
 Host::Role Scribe::role() const {
   const journal::Roster& roster = journal_->copy().roster();
+  // A restored roster may name a host that has since given its copy up. No retirement may go on from that.
+  const bool lacks_copy = roster.allows_service() && journal_->copy().last().index == 0;
   return {.roster = roster.revision,
           .members = roster.members.size(),
-          .is_member = journal_->is_member(),
+          .is_member = journal_->is_member() && !lacks_copy,
           .is_current = journal_->is_current(),
           .is_following = journal_->primary().has_value(),
           .has_caught_up = journal_->is_standing_by(),

@@ -112,19 +112,17 @@ nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeli
   return {{"retired", expected}, {"gives_up", costs}};
 }
 
-std::vector<SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors,
-                                      const LeaseNumbers& meant) {
-  auto signs = backend.on_loop(
+std::vector<SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors) {
+  return backend.on_loop(
       [sensors](Collector& collector, const ReplicaStatus&) { return collector.signs_of_life(sensors); });
-  std::erase_if(signs, [&](const SignOfLife& sign) { return !meant.contains(sign.incarnation); });
-  return signs;
 }
 
 void await_kept_copies(const Backend& backend, const Request& request, const Retirement& retirement) {
   const auto are_alone = [kept = retirement.kept](Collector& collector, const ReplicaStatus&) {
     return std::ranges::all_of(std::views::values(kept), [&](const KeepCopy& copy) {
       const journal::Roster& roster = collector.ledger().journals().all().at(copy.journal).keeper.roster();
-      return roster.has(copy.host) && roster.find(copy.host)->since == roster.given_up_before;
+      const journal::Roster::Member* const member = roster.find(*copy.hosts.begin());
+      return member != nullptr && member->since == roster.given_up_before;
     });
   };
   wait_for_commit(request, [&] { return backend.on_loop(are_alone); });
@@ -143,7 +141,7 @@ void await_absence(const Backend& backend, const Request& request, const SensorS
                    const LifeCheck& check, const Campus& campus) {
   for (;; std::this_thread::sleep_for(silence_poll)) {
     if (request.cancellation.stop_requested()) throw HttpError(503, "the request was given up");
-    const std::vector<SignOfLife> signs = signs_of_life(backend, sensors, check.meant);
+    const std::vector<SignOfLife> signs = signs_of_life(backend, sensors);
     refuse_if_live(check.objection(signs), campus);
     if (check.has_listened(signs, EventLoop::now())) return;
   }
@@ -155,7 +153,7 @@ Retirement commit_retiring(const Backend& backend, const Request& request, const
   // In one step, since no claim overtakes a retirement that has been proposed.
   const auto [left, is_proposed] = backend.on_loop(
       [sensors, check, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
-        const Retirement narrowed = narrow_down(sensors, check, collector);
+        const Retirement narrowed = narrow_down(sensors, check, collector.signs_of_life(sensors));
         return std::pair(narrowed, propose(narrowed, collector, token));
       });
   require_leading(is_proposed);
@@ -232,14 +230,15 @@ void retire(const Backend& backend, const Request& request, Response& response) 
   if (!flag_parameter(request, "dry_run", false)) {
     const LifeCheck check{meant, flag_parameter(request, "force", false), EventLoop::now()};
     await_absence(backend, request, sensors, check, view.campus());
-    const bool ends_gateway = !signs_of_life(backend, sensors, meant).empty();
+    const bool ends_gateway =
+        std::ranges::any_of(signs_of_life(backend, sensors), std::bind_front(&LifeCheck::means, &check));
     make_change(request, [&](const std::stop_source& withdrawal) {
       done = commit_retiring(backend, request, sensors, check, view.campus(), withdrawal);
     });
     if (ends_gateway) std::this_thread::sleep_for(notice_time);
   } else {
     done = backend.on_loop([sensors, meant](Collector& collector, const ReplicaStatus&) {
-      return narrow_down(sensors, {meant, false, EventLoop::now()}, collector);
+      return narrow_down(sensors, {meant, false, EventLoop::now()}, collector.signs_of_life(sensors));
     });
   }
   nlohmann::json answer = preview_retiring(done.sensors, *view.timeline, states);

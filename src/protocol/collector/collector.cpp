@@ -161,10 +161,10 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
   return true;
 }
 
-bool Collector::propose_expiry(const SensorSet& sensors, std::stop_token withdrawal) {
+bool Collector::propose_expiry(Expire command, std::stop_token withdrawal) {
   if (!leads()) return false;
   const Campus& campus = *leader_->ahead().campus();
-  Expire command = leader_->ahead().retirement_of(sensors);
+  const SensorSet& sensors = command.sensors;
   for (const auto& [token, lease] : leader_->ahead().leases().active()) {
     if (lease.seating && !command.journals.contains(lease.seating->journal)) continue;
     bool any_named = false;

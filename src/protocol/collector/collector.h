@@ -38,7 +38,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   // Throws UserError for a campus that cannot follow the present one.
   bool propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal = {},
                       SensorId lost_ids_end = 0);
-  bool propose_expiry(const SensorSet& sensors, std::stop_token withdrawal = {});
+  bool propose_expiry(Expire command, std::stop_token withdrawal = {});
   bool propose_copy(KeepCopy command, std::stop_token withdrawal);
 
   // Likewise, when tokens() shows it.

@@ -21,11 +21,20 @@ LeaseNumbers leases_binding(const SensorSet& sensors, const Ledger& ledger) {
   return leases;
 }
 
+// A journal that asks for seats has lost nothing, and may be the successor.
+bool LifeCheck::means(const SignOfLife& sign) const {
+  return sign.incarnation ? meant.contains(*sign.incarnation)
+                          : !sign.is_asking || (is_forced && meant.empty());
+}
+
 bool LifeCheck::is_live(const SignOfLife& sign) const {
-  return meant.contains(sign.incarnation) && sign.heard_at >= asked_at + news_travel_time;
+  return means(sign) && sign.heard_at >= asked_at + news_travel_time;
 }
 
 std::optional<SegmentId> LifeCheck::objection(std::span<const SignOfLife> signs) const {
+  // Then it is those that are meant, and not a gateway that shares their segment.
+  if (std::ranges::any_of(signs, [&](const SignOfLife& sign) { return sign.survivors && !is_live(sign); }))
+    return std::nullopt;
   const auto live =
       std::ranges::find_if(signs, [&](const auto& sign) { return is_live(sign) && !sign.has_lost_copy; });
   return live == signs.end() || is_forced ? std::nullopt : std::optional(live->segment);
@@ -33,23 +42,32 @@ std::optional<SegmentId> LifeCheck::objection(std::span<const SignOfLife> signs)
 
 bool LifeCheck::has_listened(std::span<const SignOfLife> signs, Micros now) const {
   const auto is_silent = [&](const SignOfLife& sign) {
-    return meant.contains(sign.incarnation) && !is_live(sign);
+    return (means(sign) || !sign.incarnation) && !is_live(sign);
   };
   return now - asked_at >= brief_absence || std::ranges::none_of(signs, is_silent);
 }
 
-Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, const Collector& collector) {
+Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, std::span<const SignOfLife> signs) {
+  const auto is_kept = [&](const SignOfLife& sign) { return sign.survivors && !check.is_live(sign); };
+  const auto stays = [&](const SignOfLife& sign) {
+    return is_kept(sign) || !check.means(sign) ||
+           (check.is_live(sign) && (sign.has_lost_copy || !check.is_forced));
+  };
+  // A journal is retired as a whole, so any of its leases speaks for the others.
+  std::set<JournalId> staying_journals;
+  for (const SignOfLife& sign : signs) {
+    if (sign.journal != 0 && stays(sign)) staying_journals.insert(sign.journal);
+  }
   Retirement left;
   std::set<SensorId> staying;
-  for (const SignOfLife& sign : collector.signs_of_life(sensors)) {
-    if (sign.survivor && !check.is_live(sign)) {
-      left.kept.emplace(sign.segment, *sign.survivor);
-    } else if (!check.meant.contains(sign.incarnation) || (check.is_live(sign) && sign.has_lost_copy)) {
-      left.spared.insert(sign.segment);
-    } else {
-      continue;
+  for (const SignOfLife& sign : signs) {
+    if (stays(sign) || staying_journals.contains(sign.journal)) {
+      if (is_kept(sign)) left.kept.emplace(sign.segment, *sign.survivors);
+      if (!is_kept(sign)) left.spared.insert(sign.segment);
+      sign.sensors.for_each([&](SensorId id) { staying.insert(id); });
+    } else if (sign.journal != 0) {
+      left.journals.insert(sign.journal);
     }
-    sign.sensors.for_each([&](SensorId id) { staying.insert(id); });
   }
   sensors.for_each([&](SensorId id) {
     if (!staying.contains(id)) left.sensors.append(id);
@@ -62,7 +80,8 @@ bool propose(const Retirement& retirement, Collector& collector, const std::stop
   for (const auto& [segment, copy] : retirement.kept) {
     if (journals.insert(copy.journal).second && !collector.propose_copy(copy, withdrawal)) return false;
   }
-  return retirement.sensors.empty() || collector.propose_expiry(retirement.sensors, withdrawal);
+  return retirement.sensors.empty() ||
+         collector.propose_expiry({retirement.sensors, true, retirement.journals}, withdrawal);
 }
 
 }  // namespace grove

@@ -20,6 +20,7 @@ struct LifeCheck {
   bool is_forced = false;
   Micros asked_at = 0;
 
+  bool means(const SignOfLife& sign) const;
   bool is_live(const SignOfLife& sign) const;
   std::optional<SegmentId> objection(std::span<const SignOfLife> signs) const;
   // A gateway that is stopped now must have been away too long to serve on if it returns out of reach.
@@ -29,11 +30,12 @@ struct LifeCheck {
 // What is left of a retirement. It spares a gateway that it did not mean, and one that has a copy left.
 struct Retirement {
   SensorSet sensors;
+  std::set<JournalId> journals;
   std::set<SegmentId> spared;
   std::map<SegmentId, KeepCopy> kept;
 };
 
-Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, const Collector& collector);
+Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, std::span<const SignOfLife> signs);
 // False unless that collector leads. Throws UserError.
 bool propose(const Retirement& retirement, Collector& collector, const std::stop_token& withdrawal);
 

@@ -5,25 +5,27 @@
 
 namespace grove {
 
-// What is known of the holder of a binding lease, before a person gives it up.
+// What is known of the holder of a binding lease, or of a journal that is about to have one, before a person
+// gives it up.
 struct SignOfLife {
   SegmentId segment = 0;
   std::optional<Micros> heard_at;  // If that was lately, and it does not wait for another member.
-  std::uint64_t incarnation = 0;
+  std::optional<std::uint64_t> incarnation;
   SensorSet sensors;
+  JournalId journal = 0;       // 0 for a sender.
+  bool is_asking = false;      // For seats there, just now.
   bool has_lost_copy = false;  // Its journal goes on without it.
-  // For the one member of its journal that is in touch, and waits for another.
-  std::optional<KeepCopy> survivor;
+  // For the members of its journal that are in touch, and wait for another host.
+  std::optional<KeepCopy> survivors;
 };
 
 // Members of journals that have lately said that they cannot go on.
 class WaitingMembers {
  public:
-  void note(const HostReport& report, const Journals& journals, Micros unix_time);
-  std::optional<KeepCopy> sole_one_of(JournalId journal, const Ledger& ledger, Micros unix_time) const;
-  bool is_primary(const KeepCopy& member) const {
-    return heard_.at({member.journal, member.host}).is_primary;
-  }
+  void note(const GatewayReport& report, const Journals& journals, Micros unix_time);
+  std::optional<KeepCopy> survivors_of(JournalId journal, const Ledger& ledger, Micros unix_time) const;
+  bool has_primary(const KeepCopy& survivors) const;
+  bool is_asking(SeatBook::Key key, Micros unix_time) const;
 
  private:
   struct Heard {
@@ -31,10 +33,14 @@ class WaitingMembers {
     bool is_primary = false;
   };
 
+  void note(const HostReport& report, const Journals& journals, Micros unix_time);
+
   std::map<std::pair<JournalId, journal::HostName>, Heard> heard_;
+  std::map<SeatBook::Key, Micros> asked_at_;
 };
 
-// One for each binding lease that a retirement of these sensors would end.
+// One for each binding lease that a retirement of these sensors would end, and for each journal that it
+// concerns and that has no lease there.
 std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& ledger,
                                       const TroubleBoard& board, const WaitingMembers& waiting,
                                       Micros unix_time);

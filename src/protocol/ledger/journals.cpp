@@ -34,8 +34,7 @@ void list_host(Journals::Entry& entry, const HostReport& report) {
 void strike_off(Journals::Entry& entry, const journal::HostName& name, HistoryId history) {
   std::erase_if(entry.hosts, [&](const HostEntry& host) { return host.name == name; });
   std::vector<journal::HostName> members = entry.keeper.roster().names();
-  if (std::erase(members, name) > 0 && members.size() == 1)
-    entry.keeper.give_up_all_but(members.front(), history);
+  if (std::erase(members, name) > 0 && members.size() == 1) entry.keeper.give_up_all_but(members, history);
 }
 
 // It is of a lost history, and no host with a copy has shown up. An empty host that began it again would
@@ -137,7 +136,7 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
     const bool waits = (report.is_doubtful && !report.is_primary && roster.members.size() > 1) ||
                        roster.revision.history != history;
     if (answer.is_retired && waits && roster.has(report.host.name))
-      entry.keeper.give_up_all_but(report.host.name, history);
+      entry.keeper.give_up_all_but({report.host.name}, history);
     const bool was_member = roster.has(report.host.name);
     const bool had_two = roster.members.size() > 1;
     answer.roster = entry.keeper.take(report.roster, history);
@@ -187,12 +186,15 @@ HostAnswer Journals::take(const HostReport& report, SegmentId segment, SeatBook&
   return update(entries_.try_emplace(journal, fresh).first->second, journal, report, seats, history);
 }
 
-bool Journals::give_up_all_but(JournalId journal, const journal::HostName& host, HistoryId history) {
+bool Journals::give_up_all_but(JournalId journal, const std::set<journal::HostName>& hosts,
+                               HistoryId history) {
   const auto found = entries_.find(journal);
-  if (found == entries_.end() || std::ranges::count(found->second.hosts, host, &HostEntry::name) == 0)
-    return false;
-  found->second.keeper.give_up_all_but(host, history);
-  found->second.has_lost_copy = true;
+  const auto is_listed = [&](const journal::HostName& host) {
+    return std::ranges::count(found->second.hosts, host, &HostEntry::name) > 0;
+  };
+  if (found == entries_.end() || hosts.empty() || !std::ranges::all_of(hosts, is_listed)) return false;
+  found->second.keeper.give_up_all_but({hosts.begin(), hosts.end()}, history);
+  found->second.has_lost_copy = hosts.size() == 1;
   return true;
 }
 

@@ -34,8 +34,8 @@ class Journals {
                                  HistoryId history, Micros unix_time) const;
   HostAnswer take(const HostReport& report, SegmentId segment, SeatBook& seats, HistoryId history,
                   Micros unix_time);
-  // False unless the journal has that host.
-  bool give_up_all_but(JournalId journal, const journal::HostName& host, HistoryId history);
+  // False unless the journal has those hosts.
+  bool give_up_all_but(JournalId journal, const std::set<journal::HostName>& hosts, HistoryId history);
 
   const std::map<JournalId, Entry>& all() const { return entries_; }
   // As in a HostAnswer. The report's journal must be known.

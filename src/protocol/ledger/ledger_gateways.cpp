@@ -110,7 +110,7 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
 }
 
 bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
-  return journals_.give_up_all_but(command.journal, command.host, roll_call_.history());
+  return journals_.give_up_all_but(command.journal, command.hosts, roll_call_.history());
 }
 
 Expire Ledger::retirement_of(const SensorSet& sensors) const {

@@ -49,12 +49,12 @@ struct Expire {
   GROVE_FIELDS(sensors, by_operator, journals)
 };
 
-// A person's decision that a journal goes on with this host's copy, whatever that lacks.
+// A person's decision that a journal goes on with these hosts' copies, whatever those lack.
 struct KeepCopy {
   JournalId journal = 0;
-  journal::HostName host;
+  std::set<journal::HostName> hosts;
 
-  GROVE_FIELDS(journal, host)
+  GROVE_FIELDS(journal, hosts)
 };
 
 // The leader's own files have a later campus than a restore has left, with other ways to the collector. So a

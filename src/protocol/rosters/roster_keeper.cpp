@@ -51,8 +51,8 @@ void RosterKeeper::start_afresh(const std::vector<HostName>& members, HistoryId 
   agreed_.clear();
 }
 
-void RosterKeeper::give_up_all_but(const HostName& host, HistoryId history) {
-  start_afresh({host}, history);
+void RosterKeeper::give_up_all_but(const std::vector<HostName>& hosts, HistoryId history) {
+  start_afresh(hosts, history);
   roster_.committed = {};
   roster_.given_up_before = roster_.revision;
 }

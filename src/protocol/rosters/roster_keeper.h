@@ -15,7 +15,7 @@ class RosterKeeper {
 
   RosterAnswer take(const RosterRequest& request, HistoryId history);
   // A person's decision to go on with this host's copy, whatever it lacks.
-  void give_up_all_but(const HostName& host, HistoryId history);
+  void give_up_all_but(const std::vector<HostName>& hosts, HistoryId history);
 
   const Roster& roster() const { return roster_; }
 
