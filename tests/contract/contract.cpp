@@ -34,6 +34,11 @@ bool explain(std::span<const Cell> cells, const Totals& totals, Choice& choice) 
   return cells.front().may_be_empty && explain(cells.subspan(1), totals, choice);
 }
 
+bool fills(std::map<Value, std::uint64_t> bands, const Choice& choice) {
+  for (const auto& [value, sensor] : choice) --std::prev(bands.upper_bound(value))->second;
+  return std::ranges::all_of(bands, [](const auto& band) { return band.second == 0; });
+}
+
 const char* name_breach(std::vector<Cell> cells, const Totals& row) {
   Choice choice;
   for (Cell& cell : cells) cell.may_be_empty |= cell.is_repeat;
@@ -137,6 +142,8 @@ void Contract::judge_row(Round round, Series series, const std::vector<Cell>& ce
   require(!row.extremes ||
               (!choice.empty() && row.extremes == std::pair(choice.front().first, choice.back().first)),
           "the extremes are of other readings", round, "series", series);
+  require(row.bands.empty() || fills(row.bands, choice), "the bands are of other readings", round, "series",
+          series);
   for (const auto& [value, sensor] : choice) {
     const Round first = sensors_.at(sensor).count(round, series, value);
     if (first == round) continue;

@@ -16,6 +16,7 @@ struct Totals {
   unsigned __int128 sum = 0;
   unsigned __int128 sum_squares = 0;
   std::optional<std::pair<Value, Value>> extremes;  // If the series shows them.
+  std::map<Value, std::uint64_t> bands;  // Likewise. The counts, by the lower edges. The first edge is 0.
 
   bool operator==(const Totals&) const = default;
 };

@@ -62,6 +62,8 @@ TEST_F(ContractTest, ASuccessCountsOnce) {
   EXPECT_FALSE(allows({2, 6, 18}));
   EXPECT_FALSE(allows({1, 3, 10}));
   EXPECT_FALSE(allows({1, 3, 9, {{3, 4}}}));
+  EXPECT_TRUE(allows({1, 3, 9, {}, {{0, 0}, {3, 1}}}));
+  EXPECT_FALSE(allows({1, 3, 9, {}, {{0, 0}, {4, 1}}}));
 }
 
 TEST_F(ContractTest, ASensorIsExpectedOnceAndWhereItCounts) {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "sim_gateway/site_plan.h"
 #include "sim_gateway/tally.h"
 
 namespace grove::sim {
@@ -113,6 +112,10 @@ void Reader::add(const Partial& partial) {
                     [&](std::size_t index, std::uint32_t offset, const Extremes& more) {
                       row_at(index, offset).extremes.merge(more);
                     });
+  for_each_bands(partial, partial.rounds, [&](std::size_t index, std::uint32_t offset, auto counts) {
+    for (std::size_t band = 0; band < counts.size(); ++band)
+      row_at(index, offset).bands.at(band) += counts[band];
+  });
 }
 
 void Reader::add(const Repeat& repeat, const Campus& campus) {
@@ -121,6 +124,8 @@ void Reader::add(const Repeat& repeat, const Campus& campus) {
     ++row.count;
     row.sum += repeat.steps;
     row.sum_squares += Uint128{repeat.steps} * repeat.steps;
+    const std::vector<std::uint64_t>& edges = campus.metric_of(repeat.sensor).band_edges;
+    ++row.bands.at(std::ranges::upper_bound(edges, repeat.steps) - edges.begin());
     if (campus.metric_of(repeat.sensor).has_extremes)
       row.extremes.merge(Extremes::of(repeat.steps, repeat.sensor));
   }
@@ -138,6 +143,8 @@ void Reader::show(Round round, SeriesId series, const Campus& campus) {
       static_cast<Uint128>(count * least * least + 2 * sum * least) + row.sum_squares * step * step};
   if (metric.has_extremes && (row.count > 0 || !row.extremes.empty()))
     totals.extremes = {least + row.extremes.min * step, least + row.extremes.max * step};
+  for (std::size_t band = 0; !metric.bands.empty() && row.count > 0 && band < lower_edges.size(); ++band)
+    totals.bands[lower_edges.at(band)] = row.bands.at(band);
   scene_.contract.see_complete(series, round, totals);
 }
 

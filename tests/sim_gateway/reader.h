@@ -2,6 +2,7 @@
 
 #include "results/timeline.h"
 #include "sim_gateway/scene.h"
+#include "sim_gateway/site_plan.h"
 
 namespace grove::sim {
 
@@ -15,6 +16,7 @@ class Reader {
     Uint128 sum = 0;
     Uint128 sum_squares = 0;
     Extremes extremes;
+    std::array<std::uint64_t, lower_edges.size()> bands{};
   };
   // What a backup has of it.
   struct Results {

@@ -66,6 +66,7 @@ CampusFile random_site(const SitePlan& plan, Micros round_period, Random& random
   CampusFile file{
       .name = "site", .grace = grace, .outage = grace, .round_period = round_period, .group_by = {"room"}};
   file.metrics = {{.name = "plain"}, {.name = "ranged", .has_extremes = true}};
+  file.metrics.back().bands = {{lower_edges[1]}, {lower_edges[2]}};
   for (CampusFile::MetricEntry& metric : file.metrics) rescale(metric, {});
   for (int left = random.pick({1, 1, 2, 3}); left > 0; --left) {
     const std::string name = fmt::format("r{}", file.relays.size());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "contract/sensor_record.h"
 #include "model/campus/campus_file.h"
 #include "sim/network.h"
@@ -22,6 +24,9 @@ struct Scale {
   std::int64_t step = 1;
 };
 Scale scale_of(const Metric& metric);
+
+// Of a metric that has bands.
+inline constexpr std::array<std::int64_t, 3> lower_edges{0, 300'000'000, 700'000'000};
 
 struct SitePlan {
   bool has_second_gateway = false;
