@@ -385,6 +385,7 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers) {
                    "a checkpoint's leases do not match its sensors");
     ByToken& leases = lease.has_track() ? active_ : lease.binds() ? off_track_ : ended_;
     const std::uint64_t token = lease.token;
+    require_format(find(token) == nullptr, "a checkpoint has a lease twice");
     leases.emplace(token, std::move(lease));
   }
   decode(in, holder_);
