@@ -1,5 +1,6 @@
 grove_module(sim_gateway grove_sim grove_contract grove_gateway_mqtt grove_model_broker)
-target_sources(grove_sim_gateway PRIVATE ${PROJECT_SOURCE_DIR}/src/results/timeline.cpp)
+target_sources(grove_sim_gateway PRIVATE ${PROJECT_SOURCE_DIR}/src/results/timeline.cpp
+                                         ${PROJECT_SOURCE_DIR}/src/results/series_index.cpp)
 link_libraries(grove_sim_gateway)
 
 add_executable(grove-sim-gateway main.cpp)
