@@ -245,6 +245,19 @@ TEST(Subscriber, AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad) 
   }
 }
 
+TEST(Subscriber, InAnothersSessionAllThatFollowsTheSubscriptionIsBehindTheMark) {
+  Rig rig;
+  rig.notes.clear();
+  rig.seed = 1000;
+  rig.restart();
+  rig.subscriber->mark_start();
+  while (!rig.subscriber->subscribed()) rig.run_broker(1), rig.run_subscriber();
+  rig.broker.publish("site/a", "1");
+  rig.settle();
+  EXPECT_THAT(rig.taken, ElementsAre("1"));
+  EXPECT_THAT(rig.taken_at_marks, ElementsAre(0));
+}
+
 TEST(Subscriber, AMarkerShowsTheEndOfASlowBacklogAndOfOneThatNeverRunsDry) {
   for (const bool is_slow : {false, true}) {
     Rig rig({.ids = restart, .window = 20, .stamps_as_it_sends = true});

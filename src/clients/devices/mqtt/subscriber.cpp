@@ -289,6 +289,14 @@ void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
   link_.request_is_sent = false;
 }
 
+// A survey's probe goes before the subscriptions.
+bool Subscriber::subscribed() const {
+  const auto next =
+      std::ranges::find_if(link_.requests, [](const auto& each) { return each.kind != Kind::probe; });
+  return link_.accepted &&
+         (next == link_.requests.end() || next->kind == Kind::renew || next->kind == Kind::marker);
+}
+
 void Subscriber::set_mark() {
   GROVE_ASSERT(!link_.mark);
   link_.mark = Mark{};

@@ -143,11 +143,7 @@ class Subscriber {
   // Whether on_possible_loss() tells of the broker's starts, also of those while we were away.
   bool is_told_of_starts() const { return is_told_of_starts_ || is_assumed_told_; }
   bool accepted() const { return link_.accepted; }
-  bool subscribed() const {
-    using enum Subscriptions::Request::Kind;
-    return link_.accepted && (link_.requests.empty() || link_.requests.front().kind == probe ||
-                              link_.requests.front().kind == renew || link_.requests.front().kind == marker);
-  }
+  bool subscribed() const;
   // Whether this connection has brought all that was queued before it.
   bool has_read_backlog() const { return link_.has_read_backlog; }
   // The same, by a weaker sign at a broker without subscription ids, where the other never comes under load.
