@@ -24,8 +24,8 @@ from pathlib import Path
 from typing import Iterator, NamedTuple
 from urllib.parse import urlencode
 
-from estate import (CITIES, ORIGIN_S, ROOMS_PER_BUILDING, Estate, Shape, add_options, city_of, fetch,
-                    processor_ms, zipf_weights)
+from stored_estate import (CITIES, ORIGIN_S, ROOMS_PER_BUILDING, Estate, Shape, add_options, city_of, fetch,
+                           processor_ms, zipf_weights)
 
 DAY = 86_400
 SHAPES = {"peer": Shape(10_000, 1000, DAY, DAY - 1800),

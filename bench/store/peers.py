@@ -19,7 +19,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
 
-from estate import ROOMS_PER_BUILDING, Estate, Shape, add_options, evict, fetch, processor_ms
+from stored_estate import ROOMS_PER_BUILDING, Estate, Shape, add_options, evict, fetch, processor_ms
 
 DAY_S = 86_400
 CELLS = ("read_csv('/dev/stdin', auto_detect = false, "
