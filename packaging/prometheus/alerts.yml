@@ -22,6 +22,12 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanizeDuration }}."}
+      - alert: GroveBackupFailing
+        expr: grove_backup_failing == 1
+        # The unit tries again after 30 minutes.
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The daily backup of {{ $labels.instance }} fails or is overdue. `grove status` says why."}
       - alert: GroveRoundsStuck
         expr: grove_absent_seconds > 60 and on (instance) grove_leader == 1
         # Sources need a moment to deliver after the replicas' disks were full.

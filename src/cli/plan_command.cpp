@@ -167,7 +167,7 @@ void run(const Options& options) {
     if (names_weak_points) json["single_points_of_failure"] = Json::array();
     for (const WeakPoint& point : points) json["single_points_of_failure"].push_back(to_json(last, point));
     if (names_weak_points) json["weak_gateways"] = Json::array();
-    for (const auto& [gateway, host, has_one_copy, reason] : gateways) {
+    for (const auto& [gateway, host, has_one_copy, reason, keeps_some_inputs] : gateways) {
       json["weak_gateways"].push_back(
           {{"gateway", gateway}, {"host", host}, {"copies", has_one_copy ? 1 : 2}, {"reason", reason}});
     }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "admin/provision/gateway_plan.h"
 #include "admin/upkeep/founding.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
@@ -28,6 +29,16 @@ void print_limited_status(const Options& options) {
              sensors.at("silent").at("count").dump());
 }
 
+// Only the directory that the bundles are made from knows how they run.
+std::vector<std::string> tied_gateways(const Options& options) {
+  if (options.cluster.dir().empty()) return {};
+  const Deployment deployment(options.cluster.dir());
+  if (!exists(deployment.bundles_folder())) return {};
+  const Campus campus = deployment.campus();
+  const std::string note = admin::GatewayPlan(campus).note(false);
+  return note.empty() ? std::vector<std::string>() : std::vector{note};
+}
+
 void print_status(const Options& options) {
   if (!options.cluster.dir().empty()) {
     const std::string line = admin::found_log_if_first(Deployment(options.cluster.dir()));
@@ -38,7 +49,7 @@ void print_status(const Options& options) {
   if (options.json) {
     fmt::print("{}\n", best_status(reports).dump());
   } else {
-    fmt::print("{}", options.away ? away_text(reports) : status_text(reports));
+    fmt::print("{}", options.away ? away_text(reports) : status_text(reports, tied_gateways(options)));
   }
 }
 

@@ -17,6 +17,7 @@ struct Options {
   std::string dir;
   std::string settings_file;
   std::string operand;
+  bool is_forced = false;
 
   // Those that are on this machine.
   std::vector<ReplicaSettings> replicas() const {
@@ -59,6 +60,7 @@ struct Description {
   const char* operand;
   const char* operand_help;
   const char* example;
+  const char* force_help = nullptr;
 };
 
 void add_command(CLI::App& grove, const Description& description, std::string (*run)(const Options&)) {
@@ -69,6 +71,8 @@ void add_command(CLI::App& grove, const Description& description, std::string (*
   where->add_option("--dir", options->dir, "A deployment's directory");
   where->add_option("--settings", options->settings_file, "One installed replica's settings.json");
   where->require_option(1);
+  if (description.force_help != nullptr)
+    command->add_flag("--force", options->is_forced, description.force_help);
   command->footer(fmt::format("Example:\n  {}", description.example));
   command->callback([options, run] { fmt::print("{}\n", run(*options)); });
 }
@@ -80,12 +84,13 @@ const Command upkeep_commands([](CLI::App& grove) {
               [](const Options& options) { return back_up_collector(options.replicas(), options.operand); });
   add_command(grove,
               {"restore", "Put a backup into the collector's replicas, which must be stopped.", "BACKUP",
-               "A folder that `grove backup` made", "grove restore monday --dir run"},
+               "A folder that `grove backup` made", "grove restore monday --dir run",
+               "Even if its final rounds shut out readings that gateways took after an earlier restore"},
               [](const Options& options) {
                 const std::vector<ReplicaSettings> replicas = options.replicas_to_change();
                 std::list<OwnerKeeper> owners;
                 for (const ReplicaSettings& replica : replicas) owners.emplace_back(replica.data_dir);
-                return restore_collector(replicas, options.operand);
+                return restore_collector(replicas, options.operand, options.is_forced);
               });
   add_command(grove,
               {"override",

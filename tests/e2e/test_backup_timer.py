@@ -5,7 +5,7 @@ from pathlib import Path
 
 from conftest import Clusters
 from fleet import Fleet
-from harness import Json, own_loopback, small_campus
+from harness import Json, own_loopback, small_campus, wait_until
 
 FOLDER = "/srv/grove's 100% \"backups\""
 
@@ -30,6 +30,19 @@ def test_a_bundle_sets_and_stops_the_timer(clusters: Clusters, cleanup: ExitStac
     for _ in range(2):
         machine.run("systemctl", "start", "grove-backup@1.service")
     assert (machine.root / FOLDER[1:] / "replica-1/blocks/manifest").exists()
+
+    def problems() -> list[str]:
+        return [problem for problem in site.status()["problems"] if "daily backup" in problem]
+
+    assert not problems()
+    machine.run("touch", "--date=2 days ago", "/var/lib/grove/replicas/1/last-backup")
+    wait_until(lambda: "replica 1 has not been made for 4" in str(problems()), "an overdue backup")
+    machine.run("chmod", "0", FOLDER)
+    machine.run("systemctl", "start", "--no-block", "grove-backup@1.service")
+    wait_until(lambda: "Permission denied" in str(problems()), "the failure")
+    machine.run("chmod", "700", FOLDER)
+    machine.run("systemctl", "restart", "grove-backup@1.service")
+    wait_until(lambda: not problems(), "the next backup")
 
     site.campus_file.write_text(json.dumps(campus))
     site.run("apply", site.campus_file)

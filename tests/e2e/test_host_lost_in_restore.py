@@ -25,7 +25,7 @@ def test_a_retirement_keeps_the_copy_that_is_left(cleanup: ExitStack, clusters: 
     site.run("restore", tmp_path / "saved")
     site.fault("start", "collector-1")
     survivor.logged("the collector was restored")
-    # A primary takes a moment to give up on its backup, and until then it counts as serving.
+    wait_until(lambda: "A copy is left of the gateway of s" in site.run("status").stdout, "the advice")
     wait_until(lambda: site.run("retire", "--segment", "s", check=False).returncode == 0, "the retirement")
     await_ready(survivor)
     put(survivor, z=3)

@@ -92,11 +92,29 @@ def test_a_reserve_without_the_broker_delivers_and_leaves_the_backlog_its_rounds
     lose(site, first)
     machines.restart("r-a")
     wait_until(lambda: values(site, "x") == [1], "the reserve to deliver")
+    wait_until(lambda: "runs on a reserve that has no inputs" in str(site.status()["problems"]), "the status")
+    assert f"{broker.url} is on that machine" in site.run("status").stdout
     queued = publish(2)
     pause(15)
     assert final_below(site) <= queued
     run_bundle(cleanup, site, own_loopback(9)).logged("subscribed")
     assert final_values(site) == [1, 2]
+
+
+def test_a_reserve_without_the_broker_takes_the_other_inputs(cleanup: ExitStack, clusters: Clusters,
+                                                             machines: Machines, tmp_path: Path) -> None:
+    broker = Broker(cleanup, tmp_path)
+    site = start(clusters, machines, campus_with("--mqtt", broker.url, *HTTP, "--lateness", 1))
+    first, reserve = run_both(cleanup, site)
+    first.logged("subscribed")
+    put(first, x=1)
+    lose(site, first)
+    await_round(site, 2)
+    broker.publish("grove/a/x", json.dumps({"value": 2, "ts": now_ms()}))
+    await_round(site, 2)
+    put(reserve, x=3)
+    run_bundle(cleanup, site, own_loopback(9)).logged("subscribed")
+    assert final_values(site) == [1, 2, 3]
 
 
 def test_the_journal_waits_for_new_hosts_if_all_its_own_are_dismissed(cleanup: ExitStack, clusters: Clusters,

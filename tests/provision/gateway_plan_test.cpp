@@ -84,10 +84,8 @@ TEST_F(GatewayPlanTest, NoReserveIsWhereTheUplinkMayLieBetween) {
 }
 
 TEST_F(GatewayPlanTest, AReserveGetsNoInputsThatAreTiedToTheFirstMachine) {
-  for (const std::string tie :
-       {"--mqtt mqtt://localhost", "--mqtt 127.0.0.1:1884", "--mqtt mqtts://[::1]:8883/",
-        "--mapping own.json", "--aliases /etc/aliases.csv", "--mqtt-password-file /etc/secret",
-        "--bacnet 192.168.7.1"}) {
+  for (const std::string tie : {"--mapping own.json", "--aliases /etc/aliases.csv",
+                                "--mqtt-password-file /etc/secret", "--bacnet 192.168.7.1"}) {
     file.gateways.clear();
     file.segments.clear();
     add("g", "box", {"f1"}, "--sensors g-t x " + tie + " --lateness=5 --influx 8086");
@@ -108,9 +106,30 @@ TEST_F(GatewayPlanTest, AReserveNeverPollsItsOwnLoopback) {
 TEST_F(GatewayPlanTest, NeighboursKeepEachOthersCopiesWithoutSharingAPort) {
   add("a", "f1", {"f1", "f2"});
   add("b", "f2", {"f2", "f1"});
-  EXPECT_EQ(command_at("f1"), "b-* --name b --reserve");
-  EXPECT_EQ(command_at("f2"), "a-* --name a --reserve");
-  EXPECT_THAT(notes(), ElementsAre(HasSubstr("its port 8086 is taken on f2")));
+  EXPECT_THAT(command_at("f1"), MatchesRegex(R"(b-\* --influx 7[45].. --name b --reserve)"));
+  const std::string port = units_at("f2").back().arguments[2];
+  EXPECT_THAT(notes(),
+              ElementsAre(HasSubstr("8086 is taken on f2, so its writers must also try port " + port)));
+
+  for (GatewayEntry& gateway : file.gateways) gateway.options = {"--mqtt", "broker", "--metrics", "9100"};
+  EXPECT_EQ(command_at("f2"), "a-* --mqtt broker --name a --reserve");
+  EXPECT_THAT(notes(), IsEmpty());
+}
+
+TEST_F(GatewayPlanTest, ALocalBrokerCostsAReserveNoOtherInput) {
+  for (const auto& [local, remote] :
+       std::map<std::string, std::string>{{"mqtt://localhost", "mqtt://box"},
+                                          {"127.0.0.1:1884", "box:1884"},
+                                          {"mqtts://[::1]:8883/", "mqtts://box:8883/"}}) {
+    file.gateways.clear();
+    file.segments.clear();
+    add("g", "box", {"f1"}, "--mqtt " + local);
+    EXPECT_EQ(command_at("f1"), "g-* --name g --reserve");
+    EXPECT_THAT(notes(), ElementsAre(HasSubstr("takes no readings without box: --mqtt " + local)));
+    file.gateways[0].options.emplace_back("--modbus");
+    EXPECT_EQ(command_at("f1"), "g-* --mqtt " + remote + " --modbus --name g --reserve");
+    EXPECT_THAT(notes(), ElementsAre(HasSubstr("misses some readings without box: --mqtt " + local)));
+  }
 }
 
 TEST_F(GatewayPlanTest, NamedHostsAreEqualsThatListenOnTheirOwnAddresses) {

@@ -36,6 +36,15 @@ Listening listening_of(std::string_view name, std::string_view value) {
   return listening;
 }
 
+// HOST or HOST:PORT.
+std::string_view address_in(std::string_view url) {
+  if (const std::size_t scheme = url.find("://"); scheme != std::string_view::npos)
+    url.remove_prefix(scheme + 3);
+  return url.substr(0, url.find('/'));
+}
+
+bool is_local(std::string_view url) { return names_loopback(host_in(address_in(url))); }
+
 }  // namespace
 
 GatewayOptions::GatewayOptions(const std::vector<std::string>& words) : options_(1) {
@@ -86,11 +95,15 @@ std::optional<std::string> GatewayOptions::file() const {
 }
 
 std::optional<std::string> GatewayOptions::local_broker() const {
-  return first([](const std::string& name, std::string_view url) {
-    if (const std::size_t scheme = url.find("://"); scheme != std::string_view::npos)
-      url.remove_prefix(scheme + 3);
-    return name == "--mqtt" && names_loopback(host_in(url.substr(0, url.find('/'))));
-  });
+  return first(
+      [](const std::string& name, std::string_view url) { return name == "--mqtt" && is_local(url); });
+}
+
+bool GatewayOptions::has_input_besides_local_brokers() const {
+  return has("--influx") || has("--bacnet") || has("--modbus") ||
+         first([](const std::string& name, std::string_view url) {
+           return name == "--mqtt" && !is_local(url);
+         });
 }
 
 std::optional<std::string> GatewayOptions::address_beyond(const std::vector<std::string_view>& hosts) const {
@@ -128,6 +141,44 @@ GatewayOptions GatewayOptions::without_inputs() const {
   GatewayOptions rest = *this;
   std::erase_if(rest.options_, [](const Option& option) { return !is_among(option.name, journal_options); });
   return rest;
+}
+
+GatewayOptions GatewayOptions::without(std::string_view name) const {
+  GatewayOptions rest = *this;
+  std::erase_if(rest.options_, [&](const Option& option) { return option.name == name; });
+  return rest;
+}
+
+GatewayOptions GatewayOptions::only(std::string_view name) const {
+  GatewayOptions rest = *this;
+  std::erase_if(rest.options_, [&](const Option& option) { return option.name != name; });
+  return rest;
+}
+
+GatewayOptions GatewayOptions::with_port(std::string_view name, std::uint16_t port) const {
+  GatewayOptions moved = *this;
+  for (Option& option : moved.options_) {
+    if (option.name != name) continue;
+    for (std::string& value : option.values)
+      value = fmt::format("{}{}", value.substr(0, value.rfind(':') + 1), port);
+  }
+  return moved;
+}
+
+GatewayOptions GatewayOptions::with_local_brokers_at(std::string_view host) const {
+  const std::string in_url =
+      host.find(':') == std::string_view::npos ? std::string(host) : fmt::format("[{}]", host);
+  GatewayOptions moved = *this;
+  for (Option& option : moved.options_) {
+    if (option.name != "--mqtt") continue;
+    for (std::string& url : option.values) {
+      if (!is_local(url)) continue;
+      const std::string_view address = address_in(url);
+      url.replace(address.data() - url.data(), host_in(address).size() + (address.starts_with('[') ? 2 : 0),
+                  in_url);
+    }
+  }
+  return moved;
 }
 
 }  // namespace grove::admin

@@ -22,11 +22,18 @@ class GatewayOptions {
   // One that listens on an address that is neither every machine's nor one of these.
   std::optional<std::string> address_beyond(const std::vector<std::string_view>& hosts) const;
 
+  bool has_input_besides_local_brokers() const;
+
   // On which its inputs listen.
   std::vector<std::uint16_t> ports() const;
   // It listens on `host` where it would on another of `hosts`.
   GatewayOptions moved_to(std::string_view host, const std::vector<std::string_view>& hosts) const;
   GatewayOptions without_inputs() const;
+  GatewayOptions without(std::string_view name) const;
+  GatewayOptions only(std::string_view name) const;
+  GatewayOptions with_port(std::string_view name, std::uint16_t port) const;
+  // It reads the brokers that are on loopback at this machine.
+  GatewayOptions with_local_brokers_at(std::string_view host) const;
 
  private:
   struct Option {

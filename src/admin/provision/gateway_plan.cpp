@@ -12,6 +12,7 @@ namespace grove::admin {
 namespace {
 
 constexpr std::uint16_t first_copy_port = 7420;
+constexpr std::uint16_t first_spare_port = 7470;  // For writes, where their own is taken.
 constexpr unsigned copy_ports = 50;
 
 std::uint16_t port_in(std::string_view address) {
@@ -21,12 +22,12 @@ std::uint16_t port_in(std::string_view address) {
 }
 
 // It starts by the name, since a gateway that some edit has removed may still be handing over on its port.
-std::uint16_t take_copy_port(const std::string& name, std::set<std::uint16_t>& taken) {
+std::uint16_t take_port(std::uint16_t first, const std::string& name, std::set<std::uint16_t>& taken) {
   boost::crc_32_type hash;
   hash.process_bytes(name.data(), name.size());
   for (unsigned step = 0;; ++step) {
     const auto port = static_cast<std::uint16_t>(
-        first_copy_port + (step < copy_ports ? (hash() % copy_ports + step) % copy_ports : step));
+        first + (step < copy_ports ? (hash() % copy_ports + step) % copy_ports : step));
     if (taken.insert(port).second) return port;
   }
 }
@@ -48,7 +49,7 @@ std::optional<std::string> local_device_of(const GatewayEntry& gateway, const Ca
       }
     }
   }
-  return options.local_broker();
+  return std::nullopt;
 }
 
 }  // namespace
@@ -96,14 +97,10 @@ void GatewayPlan::add(std::string_view host, Process process) {
   machine.processes.push_back(std::move(process));
 }
 
-// Why the gateway could not start there with its inputs.
-std::optional<std::string> GatewayPlan::bar_to_inputs(const GatewayEntry& gateway,
-                                                      const std::vector<std::string_view>& hosts,
-                                                      std::string_view host) {
-  const GatewayOptions options(gateway.options);
-  // Whoever names a host puts the files there.
-  if (const auto file = options.file(); file && gateway.hosts.empty())
-    return *file + " names a file of that machine";
+// Why it could not listen there as these options say.
+std::optional<std::string> GatewayPlan::bar_to_listening(const GatewayOptions& options,
+                                                         const std::vector<std::string_view>& hosts,
+                                                         std::string_view host) {
   if (const auto address = options.address_beyond(hosts)) return *address + " is an address of that machine";
   for (const std::uint16_t port : options.ports()) {
     if (machines_[std::string(host)].ports.contains(port))
@@ -112,22 +109,49 @@ std::optional<std::string> GatewayPlan::bar_to_inputs(const GatewayEntry& gatewa
   return std::nullopt;
 }
 
+// An input whose senders keep a backlog is never just left out, since only a host with no inputs, or with a
+// broker that is away, keeps their rounds open.
+GatewayPlan::Inputs GatewayPlan::inputs_at(const GatewayEntry& gateway,
+                                           const std::vector<std::string_view>& hosts, std::string_view host,
+                                           const std::optional<std::string>& local_device) {
+  const GatewayOptions given(gateway.options);
+  // Whoever names a host puts the files there, and perhaps a broker in one cluster with the first's.
+  const bool is_picked = gateway.hosts.empty();
+  if (const auto file = given.file(); file && is_picked)
+    return {given.without_inputs(), *file + " names a file of that machine"};
+  if (given.only("--influx").address_beyond(hosts))
+    return {given.without_inputs(), bar_to_listening(given.only("--influx"), hosts, host)};
+  if (const auto bar = bar_to_listening(given.only("--bacnet"), hosts, host))
+    return {given.without_inputs(), bar};
+
+  Inputs inputs{given.moved_to(host, hosts), local_device ? local_device : given.local_broker()};
+  if (inputs.tie) *inputs.tie += " is on that machine";
+  GatewayOptions& options = inputs.options;
+  if (local_device && is_picked) options = options.without("--modbus");
+  inputs.has_some = (local_device ? options.without("--modbus") : options).has_input_besides_local_brokers();
+  if (inputs.tie && is_picked && !inputs.has_some) return {given.without_inputs(), inputs.tie};
+  if (is_picked) options = options.with_local_brokers_at(hosts.front());
+  if (bar_to_listening(given.only("--metrics"), hosts, host)) options = options.without("--metrics");
+  if (const auto bar = bar_to_listening(given.only("--influx"), hosts, host)) {
+    const std::uint16_t port = take_port(first_spare_port, gateway.name, machines_[std::string(host)].ports);
+    options = options.with_port("--influx", port);
+    inputs.tie = fmt::format("{}{}, so its writers must also try port {} there",
+                             inputs.tie ? *inputs.tie + ", and " : "", *bar, port);
+  }
+  return inputs;
+}
+
 void GatewayPlan::add_other_hosts(const GatewayEntry& gateway, const std::vector<std::string_view>& hosts,
                                   const std::optional<std::string>& local_device) {
-  const GatewayOptions options(gateway.options);
-  const bool is_picked = gateway.hosts.empty();
-  std::optional<std::string> tie;
+  std::optional<WeakPoint> weak_point;
   bool has_stand_in = false;
   for (const std::string_view host : std::span(hosts).subspan(1)) {
-    tie = bar_to_inputs(gateway, hosts, host);
-    // A host that is named may have a broker of its own, in one cluster with the first's.
-    const bool has_inputs = !tie && !(local_device && is_picked);
-    if (!tie && local_device) tie = *local_device + " is on that machine";
+    auto [options, tie, has_some] = inputs_at(gateway, hosts, host, local_device);
+    if (tie) weak_point = WeakPoint{gateway.name, std::string(hosts.front()), false, *tie, has_some};
     has_stand_in |= !tie;
-    add(host,
-        {&gateway, has_inputs ? options.moved_to(host, hosts) : options.without_inputs(), is_picked || tie});
+    add(host, {&gateway, std::move(options), gateway.hosts.empty() || tie});
   }
-  if (tie && !has_stand_in) weak_points_.push_back({gateway.name, std::string(hosts.front()), false, *tie});
+  if (weak_point && !has_stand_in) weak_points_.push_back(*weak_point);
 }
 
 std::vector<std::string> GatewayPlan::hosts() const {
@@ -155,8 +179,9 @@ std::vector<Unit> GatewayPlan::units_at(const std::string& host, const std::vect
     unit.arguments.insert(unit.arguments.end(), {"--name", gateway->name});
     if (is_reserve) unit.arguments.emplace_back("--reserve");
     if (options.has("--copy-address")) continue;
-    const std::uint16_t port =
-        kept.contains(unit.instance) ? kept[unit.instance] : take_copy_port(gateway->name + host, taken);
+    const std::uint16_t port = kept.contains(unit.instance)
+                                   ? kept[unit.instance]
+                                   : take_port(first_copy_port, gateway->name + host, taken);
     // Otherwise the host may be a name that only ssh knows, or an address that a router translates.
     const bool is_own_address =
         machine->second.has_node || names_loopback(host) || (!gateway->hosts.empty() && is_numeric(host));
@@ -166,14 +191,16 @@ std::vector<Unit> GatewayPlan::units_at(const std::string& host, const std::vect
   return units;
 }
 
+std::string GatewayPlan::note(bool has_one_copy) const {
+  const auto count = std::ranges::count(weak_points_, has_one_copy, &WeakPoint::has_one_copy);
+  if (count == 0) return "";
+  return describe(*std::ranges::find(weak_points_, has_one_copy, &WeakPoint::has_one_copy)) +
+         (count > 1 ? fmt::format(". `grove plan --what-if` has {} more like it", count - 1) : "");
+}
+
 std::vector<std::string> GatewayPlan::notes() const {
-  std::vector<std::string> notes;
-  for (const bool has_one_copy : {true, false}) {
-    const auto count = std::ranges::count(weak_points_, has_one_copy, &WeakPoint::has_one_copy);
-    if (count == 0) continue;
-    notes.push_back(describe(*std::ranges::find(weak_points_, has_one_copy, &WeakPoint::has_one_copy)));
-    if (count > 1) notes.back() += fmt::format(". `grove plan --what-if` has {} more like it", count - 1);
-  }
+  std::vector notes{note(true), note(false)};
+  std::erase(notes, "");
   return notes;
 }
 
@@ -181,8 +208,9 @@ std::string describe(const GatewayPlan::WeakPoint& point) {
   if (point.has_one_copy)
     return fmt::format("gateway {} has one copy of its readings, on {}: {}", point.gateway, point.host,
                        point.reason);
-  return fmt::format("gateway {} has two copies, but takes no readings without {}: {}", point.gateway,
-                     point.host, point.reason);
+  return fmt::format("gateway {} has two copies, but {} without {}: {}", point.gateway,
+                     point.keeps_some_inputs ? "misses some readings" : "takes no readings", point.host,
+                     point.reason);
 }
 
 }  // namespace grove::admin

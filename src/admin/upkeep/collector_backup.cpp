@@ -7,6 +7,9 @@
 #include <set>
 
 #include "admin/upkeep/backup_folder.h"
+#include "admin/upkeep/closed_seats.h"
+#include "admin/upkeep/stored_ledger.h"
+#include "io/deploy/daily_backup.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
 #include "io/net/event_loop.h"
@@ -15,7 +18,6 @@
 #include "nodes/api/api_client.h"
 #include "nodes/api/phrases.h"
 #include "nodes/replica/override.h"
-#include "protocol/ledger/ledger.h"
 
 namespace grove {
 namespace {
@@ -40,34 +42,6 @@ void move_contents(const fs::path& from, const fs::path& to, const fs::path& exc
   }
 }
 
-// The first that fits, from the newest checkpoint on, or else the last. Null if the log has none.
-std::shared_ptr<const Campus> a_campus_of(const fs::path& data_dir,
-                                          const std::function<bool(const Campus&)>& fits) {
-  DiskLog log(data_dir, storage::OnLoss::refuse);
-  std::shared_ptr<const Campus> campus;
-  EntryReader reader;
-  LogIndex index = log.first_index();
-  if (const std::optional<Checkpoint> checkpoint = log.load_checkpoint(log.last().index)) {
-    Ledger ledger;
-    ByteReader in(checkpoint->state);
-    ledger.load_checkpoint(in);
-    reader.load(in);
-    campus = ledger.campus();
-    index = checkpoint->position.index + 1;
-  }
-  for (bool is_found = campus && fits(*campus); !is_found && index <= log.last().index; ++index) {
-    log.read(index, index + 1, [&](LogIndex, ByteView entry) {
-      for (const auto& command : reader.read(entry).commands) {
-        if (const auto* const set = std::get_if<SetCampus>(&command)) {
-          campus = set->campus;
-          is_found = is_found || fits(*campus);
-        }
-      }
-    });
-  }
-  return campus;
-}
-
 // A deployment has no name that outlasts the loss of its directory. So this goes by what no edit can change,
 // and by the sensors, which a campus remembers even when they are removed.
 void require_own_backup(const ReplicaSettings& replica, const fs::path& restored) {
@@ -80,15 +54,35 @@ void require_own_backup(const ReplicaSettings& replica, const fs::path& restored
            campus.nodes[collector_node].name == ours.nodes[collector_node].name &&
            (campus.sensors.empty() || std::ranges::any_of(campus.sensors, is_ours));
   };
-  const std::shared_ptr<const Campus> theirs = a_campus_of(restored, fits);
+  std::shared_ptr<const Campus> tried;
+  bool is_found = false;
+  const auto has_fitted = [&](const Ledger& ledger) {
+    if (std::exchange(tried, ledger.campus()) != ledger.campus()) is_found = fits(*tried);
+    return is_found;
+  };
+  const std::shared_ptr<const Campus> theirs = stored_ledger(restored, has_fitted).campus();
   if (!theirs || fits(*theirs)) return;
   throw UserError(fmt::format(
       R"(this backup is of another deployment, "{}": its collector, round_ms, origin or all its sensors differ)",
       theirs->name));
 }
 
+// With those that earlier restores have put aside.
+std::vector<fs::path> logs_of(std::span<const ReplicaSettings> replicas) {
+  std::vector<fs::path> logs;
+  for (const ReplicaSettings& replica : replicas) {
+    if (!exists(replica.data_dir)) continue;
+    logs.push_back(replica.data_dir);
+    for (const fs::path& path : fs::directory_iterator(replica.data_dir)) {
+      if (path.filename().native().starts_with(aside_prefix)) logs.push_back(path);
+    }
+  }
+  return logs;
+}
+
 // Returns the names of the backup's damaged blocks.
-std::vector<std::string> restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term) {
+std::vector<std::string> restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term,
+                                         std::span<const fs::path> logs_to_respect) {
   const fs::path& data_dir = replica.data_dir;
   const storage::File lock = DiskLog::lock_directory(data_dir);
   const fs::path restored = data_dir / "restored";
@@ -97,6 +91,7 @@ std::vector<std::string> restore_replica(const ReplicaSettings& replica, const f
   try {
     damaged = unpack_backup(backup, restored, term + 1);  // The first of a history would found a log.
     require_own_backup(replica, restored);
+    for (const fs::path& run : logs_to_respect) require_no_closed_seats(restored, run);
   } catch (const std::runtime_error&) {
     remove_all(restored);
     throw;
@@ -123,9 +118,7 @@ std::optional<std::string> why_it_may_be_behind(const ReplicaSettings& replica) 
   }
 }
 
-}  // namespace
-
-std::string back_up_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
+std::string back_up(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
   raise_descriptor_limit();
   std::vector<fs::path> data_dirs;
   std::vector<LogPosition> ends;
@@ -150,7 +143,23 @@ std::string back_up_collector(std::span<const ReplicaSettings> replicas, const f
                   done, *doubt));
 }
 
-std::string restore_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
+}  // namespace
+
+std::string back_up_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
+  const DailyBackup daily(replicas.front());
+  if (!daily.goes_to(backup)) return back_up(replicas, backup);
+  try {
+    std::string done = back_up(replicas, backup);
+    daily.note_outcome("");
+    return done;
+  } catch (const std::runtime_error& error) {
+    daily.note_outcome(error.what());
+    throw;
+  }
+}
+
+std::string restore_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup,
+                              bool is_forced) {
   raise_descriptor_limit();
   Term term = term_above_any_earlier(end_of_backup(backup).term);
   for (const ReplicaSettings& replica : replicas) {
@@ -165,7 +174,9 @@ std::string restore_collector(std::span<const ReplicaSettings> replicas, const f
   };
   while (std::ranges::any_of(replicas, has_used_term)) term = term_above_any_earlier(term);
   std::vector<std::string> damaged;
-  for (const ReplicaSettings& replica : replicas) damaged = restore_replica(replica, backup, term);
+  std::vector<fs::path> unchecked = is_forced ? std::vector<fs::path>() : logs_of(replicas);
+  for (const ReplicaSettings& replica : replicas)
+    damaged = restore_replica(replica, backup, term, std::exchange(unchecked, {}));
   return fmt::format(
       "Restored {} of {} replicas. What each held is in the folder {}{} of its data directory. Once every "
       "replica is restored, start them, and restart every source.{}",

@@ -15,7 +15,9 @@ namespace grove {
 // error says so.
 std::string back_up_collector(std::span<const ReplicaSettings> replicas, const std::filesystem::path& backup);
 
-// The replicas must be stopped. What they held is moved aside, not deleted.
-std::string restore_collector(std::span<const ReplicaSettings> replicas, const std::filesystem::path& backup);
+// The replicas must be stopped. What they held is moved aside, not deleted. Unless forced, it refuses to
+// close rounds that a gateway has been given.
+std::string restore_collector(std::span<const ReplicaSettings> replicas, const std::filesystem::path& backup,
+                              bool is_forced = false);
 
 }  // namespace grove

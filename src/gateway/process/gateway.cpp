@@ -427,6 +427,10 @@ void Gateway::report_troubles() {
     return found;
   });
   for (const MqttInput& broker : brokers_) std::ranges::move(broker.troubles(), std::back_inserter(troubles));
+  if (!settings_.has_input())
+    troubles.push_back({"no_inputs", 1,
+                        "runs on a reserve that has no inputs, so it takes no readings until its own machine "
+                        "is back or replaced"});
   links_.tell_troubles(troubles);
   trouble_tick_.set(EventLoop::now() + Trouble::repeat_period);
 }

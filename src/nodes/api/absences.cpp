@@ -39,9 +39,17 @@ std::string site_of(const Campus& campus, const Segment& segment) {
 std::string remedy_for(const Absence& absence, const Health& health) {
   const Campus& campus = health.view.campus();
   const bool cut_off = health.is_cut_off(absence.segment);
+  if (absence.bound && health.has_copy_left(absence.segment)) return "One of its two machines is in reach.";
   if (absence.bound && cut_off) return "Mend its relays or links: it keeps its readings until then.";
   const std::string cost =
       cost_of_retiring(*health.view.timeline, absence.segment, absence.bound, absence.closed_below);
+  if (absence.bound && std::ranges::binary_search(health.copies.with_two_copies, absence.segment)) {
+    return fmt::format(
+        "It has two copies, and neither is in reach. Start it on each of its machines that is left, with its "
+        "spool. Only if both "
+        "spools are gone for good, run `grove retire --segment {}` before that. {}",
+        campus.segments[absence.segment].name, cost);
+  }
   if (absence.bound) {
     return fmt::format(
         "Bring it back with its spool, which loses nothing. Only if the spool is gone for good, run `grove "

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 
 #include "base/clock_doubt.h"
 
@@ -22,6 +23,7 @@ class ApiHost {
   virtual void found_log() {}
   // Only for work that runs on the event loop.
   virtual ClockDoubt clock_doubt() { return {}; }
+  virtual std::string backup_trouble() { return {}; }
 };
 
 }  // namespace grove

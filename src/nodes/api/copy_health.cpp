@@ -8,9 +8,10 @@ CopyHealth::CopyHealth(const Ledger& ledger, std::size_t segment_count) {
   };
   for (const auto& [key, account] : ledger.seats().accounts()) {
     const auto entry = ledger.journals().all().find(key.journal);
-    if (key.segment >= segment_count || account.leases.empty() || entry == ledger.journals().all().end() ||
-        entry->second.keeper.roster().members.size() != 1)
+    if (key.segment >= segment_count || account.leases.empty() || entry == ledger.journals().all().end())
       continue;
+    if (entry->second.keeper.roster().members.size() > 1) add(with_two_copies, key.segment);
+    if (entry->second.keeper.roster().members.size() != 1) continue;
     add(with_one_copy, key.segment);
     if (entry->second.has_lost_copy) add(with_lost_copy, key.segment);
   }

@@ -6,7 +6,7 @@
 
 namespace grove {
 
-// The segments whose gateways acknowledge readings with one copy, in order.
+// The segments by the number of copies with which their gateways acknowledge readings, in order.
 struct CopyHealth {
   CopyHealth() = default;
   // Only the first `segment_count` are listed.
@@ -14,6 +14,7 @@ struct CopyHealth {
 
   std::vector<SegmentId> with_one_copy;
   std::vector<SegmentId> with_lost_copy;  // Those of them that have had two.
+  std::vector<SegmentId> with_two_copies;
 };
 
 }  // namespace grove

@@ -58,7 +58,9 @@ Outage last_outage(const Health& health) {
 void set_apart_heard_gateways(Health& health) {
   if (health.sensors.absences.empty()) return;
   const std::set<SegmentId> heard = segments_heard_from(health);
-  const auto is_heard = [&](const Absence& one) { return one.bound && heard.contains(one.segment); };
+  const auto is_heard = [&](const Absence& one) {
+    return one.bound && heard.contains(one.segment) && !health.has_copy_left(one.segment);
+  };
   std::ranges::copy_if(health.sensors.absences, std::back_inserter(health.behind), is_heard);
   std::erase_if(health.sensors.absences, is_heard);
 }
@@ -127,6 +129,19 @@ void list_gateways_behind(Health& health) {
       "Check its link, its clock and its log.",
       counted(names.size(), "segment"), length_text(health.now - health.behind.front().since),
       some_of(names)));
+}
+
+void list_copies_left(Health& health) {
+  const auto& segments = health.view.campus().segments;
+  std::vector<SegmentId> waiting = health.leader.findings.segments_with_survivor;
+  std::erase_if(waiting, [&](SegmentId segment) { return segment >= segments.size(); });
+  if (waiting.empty()) return;
+  health.problems.push_back(fmt::format(
+      "A copy is left of the gateway of {}, and waits for its other machine. Bring that back with its spool. "
+      "If it "
+      "is lost for good, `grove retire --segment {}` goes on with this copy. That loses nothing, unless this "
+      "copy was put back from an older disk.",
+      some_of(names_of(waiting, segments)), waiting.size() == 1 ? segments[waiting.front()].name : "NAME"));
 }
 
 void list_unsealed(Health& health) {
@@ -294,6 +309,8 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   if (const std::string trouble = store.trouble(); !trouble.empty()) {
     problems.push_back(fmt::format("Replica {}: {}", replica.id, trouble));
   }
+  for (const auto& [id, trouble] : backup_troubles)
+    problems.push_back(fmt::format("The daily backup of replica {} {}.", id, trouble));
   if (!view.timeline) return;
   if (bound) bound_rounds_per_s = bound->rounds_per_s;
   network = NetworkHealth(view.campus(), plan, link_rates, link_use, bound);
@@ -321,6 +338,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   std::ranges::move(trouble_problems(*this), std::back_inserter(problems));
   report(*this, names_of(copies.with_lost_copy, view.campus().segments), "segment",
          "whose gateway has lost its second copy");
+  list_copies_left(*this);
   list_gateways_behind(*this);
   std::ranges::move(absence_problems(*this), std::back_inserter(problems));
   list_stall(*this);

@@ -27,6 +27,7 @@ struct LoopState {
   std::vector<UseNews> link_use;
   std::map<ReplicaId, std::string> peer_urls;
   std::map<ReplicaId, std::string> peer_releases;
+  std::map<ReplicaId, std::string> backup_troubles;
 
   View view;  // The rest is empty until it has a timeline.
   Plan plan;  // No trees while a new campus waits for its first plan.
@@ -50,6 +51,9 @@ struct Health : LoopState {
   std::optional<double> filling_rounds_per_s() const { return network.filling_rounds_per_s(arriving_per_s); }
   bool is_cut_off(SegmentId segment) const {
     return segment < plan.home.size() && plan.home[segment] == no_node;
+  }
+  bool has_copy_left(SegmentId segment) const {
+    return std::ranges::binary_search(leader.findings.segments_with_survivor, segment);
   }
   // Their numbers and segments.
   std::set<std::pair<std::uint64_t, SegmentId>> binding_leases() const;

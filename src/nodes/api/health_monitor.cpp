@@ -19,6 +19,8 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const R
                   .link_use = collector.link_use(),
                   .view = store.view()};
   state.view.snapshot.reset();  // It would keep freed blocks for as long as nobody asks again.
+  if (std::string trouble = host.backup_trouble(); !trouble.empty())
+    state.backup_troubles[replica.id] = std::move(trouble);
   if (!state.view.timeline) return state;
   const Ledger& ledger = collector.ledger();
   state.plan = ledger.plan();
@@ -44,6 +46,7 @@ void read_bulletins(LoopState& state) {
       auto bulletin = decoded<Bulletin>(in);
       state.peer_urls[peer.id] = bulletin.api_url;
       state.peer_releases[peer.id] = bulletin.release;
+      if (!bulletin.backup_trouble.empty()) state.backup_troubles[peer.id] = bulletin.backup_trouble;
       if (peer.id != state.replica.leader || !peer.connected) continue;
       state.now = bulletin.unix_time;
       state.link_use = std::move(bulletin.link_use);

@@ -141,6 +141,8 @@ void add_silence_by_tag(const Health& health, PrometheusText& out) {
 
 void add_health_metrics(const Health& health, PrometheusText& out) {
   add_replica_metrics(health.replica, out);
+  out.single("grove_backup_failing", "1 if this replica's daily backup has failed, or is overdue.",
+             health.backup_troubles.count(health.replica.id));
   add_disk_metrics(health.disk, out);
   if (!health.view.timeline) return;
   add_round_metrics(health, out);

@@ -229,12 +229,14 @@ const json& best_status(const std::vector<ReplicaReport>& reports) {
       ->status;
 }
 
-std::string status_text(const std::vector<ReplicaReport>& reports) {
+std::string status_text(const std::vector<ReplicaReport>& reports,
+                        const std::vector<std::string>& tied_gateways) {
   const json& status = best_status(reports);
   std::string out;
   // Replicas before 0.3.0 name no release, and lack some of these figures. Their lines still guide an
   // upgrade.
   if (status.contains("campus") && status["replica"].contains("release")) add_campus(out, status);
+  add_section(out, "Reserves", tied_gateways);
   std::vector<std::string> replicas;
   std::ranges::transform(reports, std::back_inserter(replicas), replica_line);
   add_section(out, "Replicas", replicas);

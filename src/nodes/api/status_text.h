@@ -20,7 +20,8 @@ std::vector<ReplicaReport> ask_each_replica(const ApiAddresses& addresses, bool 
 const nlohmann::json& best_status(const std::vector<ReplicaReport>& reports);
 
 // For a terminal.
-std::string status_text(const std::vector<ReplicaReport>& reports);
+std::string status_text(const std::vector<ReplicaReport>& reports,
+                        const std::vector<std::string>& tied_gateways = {});
 
 // A line for each site that is away.
 std::string away_text(const std::vector<ReplicaReport>& reports);

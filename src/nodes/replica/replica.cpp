@@ -45,6 +45,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
     : loop_(loop),
       data_dir_(without_old_request(settings.data_dir)),
       api_url_(ApiAddress{settings.api.host, settings.api.port, settings.api_tls}.url()),
+      daily_backup_(settings),
       log_(data_dir_, settings.count == 1 ? storage::OnLoss::refuse : storage::OnLoss::cut,
            {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}),
       results_(data_dir_, {settings.count - 1, std::bind_front(&Replica::send_aside, this)},
@@ -257,6 +258,11 @@ void Replica::compare_clocks() {
                        std::abs(error) / second, error > 0 ? "ahead of" : "behind"));
 }
 
+std::string Replica::backup_trouble() {
+  const auto& campus = collector_.ledger().campus();
+  return campus && !campus->backup_folder.empty() ? daily_backup_.trouble() : "";
+}
+
 void Replica::post_bulletin() {
   const Micros own_clock = EventLoop::unix_time();
   const LeaderStatus leader = collector_.leader_status();
@@ -267,7 +273,7 @@ void Replica::post_bulletin() {
       Bulletin{api_url_, release(), unix_time(), own_clock, clock_.is_confirmed(own_clock, EventLoop::now()),
                sealing_clock_.own_time(EventLoop::now()), sealing_clock_.own_doubt_left(),
                consensus_.could_lead() ? collector_.linked_relays(EventLoop::now()) : std::vector<NodeId>(),
-               collector_.link_use(), leader.findings,
+               backup_trouble(), collector_.link_use(), leader.findings,
                leader.leading ? Trailing<SampleNews>(collector_.samples().next_part()) : std::nullopt});
   consensus_.post_bulletin(std::move(bytes));
   transport_.wake();

@@ -5,7 +5,7 @@
 #include <future>
 #include <map>
 
-#include "io/deploy/settings.h"
+#include "io/deploy/daily_backup.h"
 #include "io/net/tls_transport.h"
 #include "io/storage/disk_log.h"
 #include "io/storage/scrubber.h"
@@ -32,6 +32,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void post(std::function<void(Collector&, const ReplicaStatus&)> work) override;
   void found_log() override;
   ClockDoubt clock_doubt() override { return {unsettled_leap(), sealing_clock_.doubt_left()}; }
+  std::string backup_trouble() override;
   // Fails every read barrier from now on, so that the API's threads can end.
   void stop_reads();
   // Takes new addresses and keys. Throws UserError, and then keeps the old ones.
@@ -81,6 +82,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   EventLoop& loop_;
   std::filesystem::path data_dir_;
   std::string api_url_;
+  DailyBackup daily_backup_;
   std::atomic<bool> wake_is_posted_ = false;
   Micros started_at_ = EventLoop::now();
   AgreedClock clock_;

@@ -210,7 +210,10 @@ LeaderStatus Collector::leader_status() const {
   LeaderStatus status = leads() ? leader_->status() : LeaderStatus{};
   status.epochs_started = epochs_started_;
   status.restarts = restarts_;
-  if (leads()) status.findings.is_overloaded = leader_->is_overloaded();
+  if (!leads()) return status;
+  status.findings.is_overloaded = leader_->is_overloaded();
+  status.findings.segments_with_survivor =
+      leader_->waiting_members().segments_with_survivor(ledger_, host_.unix_time());
   return status;
 }
 

@@ -187,8 +187,14 @@ LeaderStatus Leader::status() const {
           .surveying = epochs_.state() != Epochs::State::ordered,
           .planning = around_.plans.planning() || epochs_.wants_change(),
           .credit_end = epochs_.has_orders() ? flow_.credit().end() : 0,
-          .findings = {epochs_.twins(), slow_sources_.segments(), segments_.refusing(reached_),
-                       grace_.is_paused(), release(), around_.mesh.other_releases(), troubles_.all()}};
+          .findings = {epochs_.twins(),
+                       slow_sources_.segments(),
+                       segments_.refusing(reached_),
+                       grace_.is_paused(),
+                       release(),
+                       around_.mesh.other_releases(),
+                       {},
+                       troubles_.all()}};
 }
 
 }  // namespace grove

@@ -19,11 +19,12 @@ struct LeaderFindings {
   bool grace_is_paused = false;
   std::string release;  // The leader's own.
   std::vector<OtherRelease> other_releases;
-  Trailing<std::vector<TroubleNews>> gateways;  // Replicas of 0.3.0 do not send it.
-  Trailing<bool> is_overloaded;                 // Nor this.
+  std::vector<SegmentId> segments_with_survivor;  // In order. As in a SignOfLife.
+  Trailing<std::vector<TroubleNews>> gateways;    // Replicas of 0.3.0 do not send it.
+  Trailing<bool> is_overloaded;                   // Nor this.
 
-  GROVE_FIELDS(twins, slow_segments, refusing_segments, grace_is_paused, release, other_releases, gateways,
-               is_overloaded)
+  GROVE_FIELDS(twins, slow_segments, refusing_segments, grace_is_paused, release, other_releases,
+               segments_with_survivor, gateways, is_overloaded)
 };
 
 struct LeaderStatus {

@@ -62,6 +62,22 @@ bool WaitingMembers::is_asking(SeatBook::Key key, Micros unix_time) const {
   return asked != asked_at_.end() && std::abs(unix_time - asked->second) <= waiting_memory;
 }
 
+std::vector<SegmentId> WaitingMembers::segments_with_survivor(const Ledger& ledger, Micros unix_time) const {
+  std::set<JournalId> journals;
+  for (const auto& [member, heard] : heard_) {
+    if (ledger.journals().all().contains(member.first) && survivors_of(member.first, ledger, unix_time))
+      journals.insert(member.first);
+  }
+  std::vector<SegmentId> segments;
+  if (journals.empty()) return segments;
+  for (const auto& [key, account] : ledger.seats().accounts()) {
+    if (journals.contains(key.journal) && !account.is_retired &&
+        (segments.empty() || segments.back() != key.segment))
+      segments.push_back(key.segment);
+  }
+  return segments;
+}
+
 std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& ledger,
                                       const TroubleBoard& board, const WaitingMembers& waiting,
                                       Micros unix_time) {

@@ -26,6 +26,8 @@ class WaitingMembers {
   std::optional<KeepCopy> survivors_of(JournalId journal, const Ledger& ledger, Micros unix_time) const;
   bool has_primary(const KeepCopy& survivors) const;
   bool is_asking(SeatBook::Key key, Micros unix_time) const;
+  // In order.
+  std::vector<SegmentId> segments_with_survivor(const Ledger& ledger, Micros unix_time) const;
 
  private:
   struct Heard {

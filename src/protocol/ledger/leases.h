@@ -60,6 +60,7 @@ class Leases {
   const ByToken& active() const { return active_; }
   // Gateways' leases that wait for their track, or have sent all their rows.
   const ByToken& off_track() const { return off_track_; }
+  const ByToken& ended() const { return ended_; }
   const Lease* find(std::uint64_t token) const;
   // The lease that has this sensor's track, or null. The second gives it only if it is binding.
   const Lease* active_holder_of(SensorId sensor) const;

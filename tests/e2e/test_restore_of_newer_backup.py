@@ -1,0 +1,48 @@
+"""An older backup is restored and run, and then a newer one."""
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, final_below, now_ms, readable
+from harness import wait_until
+from site_steps import await_round, campus_of, present, put
+
+
+@pytest.mark.parametrize("gateway_is", ["new", "known"])
+def test_it_is_refused_only_if_it_closes_rounds_that_a_gateway_got(
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path, gateway_is: str) -> None:
+    def restore(name: str, *options: str) -> str:
+        return site.run("restore", tmp_path / name, *options, check=False).stderr
+
+    def serve(lateness_s: int) -> Gateway:
+        return Gateway(cleanup, site, *HTTP, "--lateness", lateness_s, segment="s").ready()
+
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    site.send([(present(site), "x", 1)])
+    site.run("backup", tmp_path / "monday")
+    await_round(site, 2)
+    between_ms = now_ms()
+    later = await_round(site, 2)
+    if gateway_is == "known":
+        put(gateway := serve(1), x=2)
+    else:
+        site.send([(later, "x", 2)])
+    wait_until(lambda: final_below(site) >= later, "final rounds")
+    site.run("backup", tmp_path / "friday")
+    site.fault("kill", "collector-1")
+    assert not restore("monday")
+    site.fault("start", "collector-1")
+    if gateway_is == "new":
+        gateway = serve(600)
+        wait_until(lambda: gateway.write(f"x value=3 {between_ms}") == 204, "the write")
+    wait_until(lambda: readable(site) == 2, "the gateway's reading")
+    site.fault("kill", "collector-1")
+
+    if gateway_is == "new":
+        assert 'the gateway of "s" got rounds' in restore("friday")
+        assert len(list(site.dir.glob("data/*/before-restore-*"))) == 1
+        assert not restore("monday")
+        assert 'the gateway of "s" got rounds' in restore("friday")
+    assert not restore("friday", *(["--force"] if gateway_is == "new" else []))
