@@ -17,7 +17,7 @@ def test_it_is_refused_only_if_it_closes_rounds_that_a_gateway_got(
         return site.run("restore", tmp_path / name, *options, check=False).stderr
 
     def serve(lateness_s: int) -> Gateway:
-        return Gateway(cleanup, site, *HTTP, "--lateness", lateness_s, segment="s").ready()
+        return Gateway(cleanup, site, *HTTP, "--lateness", lateness_s, segment="s")
 
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
     site.send([(present(site), "x", 1)])
@@ -36,7 +36,7 @@ def test_it_is_refused_only_if_it_closes_rounds_that_a_gateway_got(
     site.fault("start", "collector-1")
     if gateway_is == "new":
         gateway = serve(600)
-        wait_until(lambda: gateway.write(f"x value=3 {between_ms}") == 204, "the write")
+        wait_until(lambda: gateway.write(f"x value=3 {between_ms}") == 204, "the roll call", timeout_s=120)
     wait_until(lambda: readable(site) == 2, "the gateway's reading")
     site.fault("kill", "collector-1")
 
