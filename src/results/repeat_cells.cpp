@@ -25,6 +25,12 @@ void add_marks(store::Batch& batch, std::span<const Repeat> repeats) {
   store::add_heard(batch, sensors, rounds);
 }
 
+// Sums wrap around, so adding this takes them out.
+store::Sums opposite_of(const store::Sums& sums) {
+  return {-sums.sum, -sums.sum_squares, ~sums.sum_squares_carry + (sums.sum_squares == 0 ? 1 : 0),
+          -sums.count};
+}
+
 void add_stretch(store::Table& table, std::size_t column, RoundRange rounds, const store::Cell& cell) {
   for (auto row = std::ranges::upper_bound(table.rows, rounds.first, {}, &RoundRange::end);
        row != table.rows.end() && row->first < rounds.end; ++row) {
@@ -58,19 +64,21 @@ void add_previews(const View& view, const store::Columns& columns, store::Table&
     return std::ranges::equal_range(columns.members(), series, {}, &store::Columns::Member::series);
   };
   const auto of_all = members_of(store::all_series);
-  const auto add = [&](SeriesId series, std::span<const Repeat> repeats) {
+  const auto add = [&](bool is_withdrawn, SeriesId series, std::span<const Repeat> repeats) {
     view.step();
     const auto members = members_of(series);
-    for_each_stretch(repeats, view.campus().metric_of(repeats.front().sensor),
-                     [&](RoundRange rounds, const store::Cell& cell) {
-                       for (const auto member : members) add_stretch(table, member.column, rounds, cell);
-                       for (const auto member : of_all)
-                         add_stretch(table, member.column, rounds, {{.count = cell.sums.count}});
-                     });
+    const auto add_cell = [&](RoundRange rounds, store::Cell cell) {
+      if (is_withdrawn) cell = {opposite_of(cell.sums)};
+      for (const auto member : members) add_stretch(table, member.column, rounds, cell);
+      for (const auto member : of_all)
+        add_stretch(table, member.column, rounds, {{.count = cell.sums.count}});
+    };
+    for_each_stretch(repeats, view.campus().metric_of(repeats.front().sensor), add_cell);
   };
-  view.previews->for_each(
-      {table.rows.front().first, table.rows.back().end},
-      [&](SeriesId series) { return !of_all.empty() || !members_of(series).empty(); }, add);
+  const RoundRange rounds{table.rows.front().first, table.rows.back().end};
+  const auto is_wanted = [&](SeriesId series) { return !of_all.empty() || !members_of(series).empty(); };
+  view.previews->for_each(rounds, is_wanted, std::bind_front(add, false));
+  view.previews->withdrawn().for_each(rounds, is_wanted, std::bind_front(add, true));
 }
 
 RoundSet previewed(const View& view, RoundRange rounds) {

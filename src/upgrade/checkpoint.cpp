@@ -92,7 +92,11 @@ Ledger converted(const old::Ledger& former) {
 }  // namespace
 
 Bytes first_checkpoint(const old::Ledger& ledger, const Activity& activity) {
-  return Collector::checkpoint_of(converted(ledger), activity);
+  RepeatBook repeats;
+  ledger.provisional_repeats().for_each([&](SensorId sensor, Round round, std::uint64_t steps) {
+    repeats.amend({sensor, {round, round + 1}, steps + Repeat::revocable}, *ledger.campus());
+  });
+  return Collector::checkpoint_of(converted(ledger), activity, {}, {}, repeats);
 }
 
 }  // namespace grove::upgrade

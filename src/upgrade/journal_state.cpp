@@ -1,8 +1,10 @@
 #include "upgrade/journal_state.h"
 
+#include "gateway/admission/amendments.h"
 #include "gateway/admission/input_notes.h"
 #include "gateway/admission/scales.h"
 #include "model/campus/slice.h"
+#include "protocol/ledger/namesakes.h"
 #include "upgrade/lease_cargo.h"
 #include "upgrade/old_spool/settle.h"
 
@@ -13,6 +15,8 @@ gateway::LeaseTerms terms_of(const old::LeaseTerms& former, bool was_granted) {
   // The log may have granted it from other rounds on, so it comes as the successor of whatever the log has.
   const std::uint64_t token = was_granted ? former.token : former.token ^ std::uint64_t{1} << 32;
   SeatedLease lease{token, {0, former.sensors.front() + 1}, former.sensors_digest};
+  if (!was_granted && !former.lineage.open_from.empty())
+    lease.token = converted_heirs_token + lease.order.number;
   for (std::size_t position = 0; const SensorId id : former.sensors)
     lease.seats.append(id, {{former.starts[position++], no_round}, former.taken_rounds(id)});
   return {former.segment, std::move(lease)};
@@ -49,8 +53,8 @@ HoldTimeline converted(const old::HoldTimeline& former) {
 
 class Converter {
  public:
-  Converter(JournalState& state, const Campus& campus, RoundClock clock)
-      : state_(state), campus_(campus), clock_(clock) {}
+  Converter(JournalState& state, const Campus& campus, RoundClock clock, Micros edited_unix)
+      : state_(state), campus_(campus), clock_(clock), edited_unix_(edited_unix) {}
 
   void add_lease(old::SpooledLease& former, std::map<SensorId, std::vector<old::Deferred>>& parked);
   void give_up(const old::Deferred& item) {
@@ -59,12 +63,27 @@ class Converter {
 
  private:
   void take_in_waiting(old::SpooledLease& former, std::map<SensorId, std::vector<old::Deferred>>& parked);
+  bool can_withdraw(const old::Reading& repeat, const old::LeaseTerms& terms) const;
   void add_cargo(LeaseCargo cargo, const old::SpooledLease& former, std::uint64_t token);
 
   JournalState& state_;
   const Campus& campus_;
   RoundClock clock_;
+  Micros edited_unix_;
+  Namesakes namesakes_{campus_};
 };
+
+// Repeats of the rounds around an edit may be in the series of a former id. A withdrawal's steps can name
+// one.
+bool Converter::can_withdraw(const old::Reading& repeat, const old::LeaseTerms& terms) const {
+  const SensorId id = terms.sensors[repeat.position];
+  bool was_regrouped = false;
+  namesakes_.for_each(id, [&](SensorId other) {
+    was_regrouped |= other < id && campus_.sensors[other].series != campus_.sensors[id].series;
+  });
+  return !terms.lineage.is_stranded && repeat.steps <= campus_.metric_of(id).steps &&
+         (!was_regrouped || clock_.start_of(repeat.round) > edited_unix_ + 2 * max_credible_lead);
+}
 
 // They may be of later ids of its sensors.
 void Converter::take_in_waiting(old::SpooledLease& former,
@@ -104,11 +123,21 @@ void Converter::add_lease(old::SpooledLease& former, std::map<SensorId, std::vec
   gateway::Spool& spool = state_.spool;
   gateway::SpooledLease& lease = spool.set_terms(terms_of(former.terms, was_granted));
   gateway::Spool::begin_with(lease, cells_of(former), former.progress.answered_supplements);
-  spool.advance(lease, progress_of(former.progress, lease.span().first));
+  LeaseCargo cargo = cargo_of(former, sent_supplements,
+                              [&](const old::Reading& repeat) { return can_withdraw(repeat, former.terms); });
+  gateway::LeaseProgress progress = progress_of(former.progress, lease.span().first);
+  if (std::ranges::any_of(cargo.additions, gateway::amends)) {
+    spool.add_note(
+        gateway::AmendedRows{former.terms.lineage.pedigree.history(), former.progress.passed_below}.note_for(
+            lease.token()));
+    // Amendments wait for rows, so rows must not wait for a seal that follows amendments.
+    progress.promised_below = lease.span().first;
+  }
+  spool.advance(lease, progress);
   for (const auto& [id, timeline] : former.holds)
     spool.begin_with(spool.number_of(id),
                      {converted(timeline), {campus_.series[campus_.sensors[id].series].metric}});
-  add_cargo(cargo_of(former, sent_supplements), former, lease.token());
+  add_cargo(std::move(cargo), former, lease.token());
 }
 
 void Converter::add_cargo(LeaseCargo cargo, const old::SpooledLease& former, std::uint64_t token) {
@@ -125,7 +154,7 @@ void Converter::add_cargo(LeaseCargo cargo, const old::SpooledLease& former, std
 
 }  // namespace
 
-JournalState::JournalState(old::Spool former, const Campus& campus) {
+JournalState::JournalState(old::Spool former, const Campus& campus, Micros edited_unix) {
   SegmentIds segments;
   RoundClock clock;
   for (const auto& [segment, lease] : former.leases) {
@@ -135,7 +164,7 @@ JournalState::JournalState(old::Spool former, const Campus& campus) {
   }
   spool.set_campus(std::make_shared<const Campus>(Slicer(campus).slice(segments)));
   spool.set_collector({former.founding.value_or(0), clock});
-  Converter converter(*this, campus, clock);
+  Converter converter(*this, campus, clock, edited_unix);
   for (auto& [segment, lease] : former.leases) converter.add_lease(lease, former.parked);
   for (const auto& [sensor, items] : former.parked) {
     for (const old::Deferred& item : items) converter.give_up(item);

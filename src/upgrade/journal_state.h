@@ -7,8 +7,8 @@ namespace grove::upgrade {
 
 // An old spool, as a journal has it.
 struct JournalState {
-  // The campus must have the spool's segments.
-  JournalState(old::Spool former, const Campus& campus);
+  // The campus must have the spool's segments. The gateway last heard of an edit no later than `edited_unix`.
+  JournalState(old::Spool former, const Campus& campus, Micros edited_unix);
 
   // A token that the log knows. It is 0 if the spool had no lease, as at a standby.
   JournalId id = 0;

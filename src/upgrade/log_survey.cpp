@@ -21,7 +21,9 @@ LogSurvey::LogSurvey(const OldLog& log) {
   // A checkpoint of format 1 has none.
   if (ByteReader stored(log.start(end)); !stored.done()) activity.load(stored);
   first_whole_round = ledger.readings_end();
+  LogIndex last_entry = 0;
   log.read(end, [&](LogIndex index, const old::LogEntry& entry) {
+    last_entry = index;
     activity.begin_entry(entry.unix_time, ledger.frontiers().size(),
                          std::bind_front(&old::Ledger::frontier, &ledger));
     ledger.apply(entry, [&](const old::Command& command) {
@@ -30,7 +32,7 @@ LogSurvey::LogSurvey(const OldLog& log) {
     });
   });
   ledger.provisional_repeats().for_each([&](SensorId sensor, Round round, std::uint64_t steps) {
-    cells.confirm_repeat(ledger.campus()->sensors[sensor].series, round, Extremes::of(steps, sensor));
+    cells.leave_out(last_entry, ledger.campus()->sensors[sensor].series, round, steps);
   });
 }
 

@@ -15,6 +15,12 @@ void for_each_cell(const Partial& partial, Visit visit) {
   });
 }
 
+void take_out(const store::Sums& part, store::Sums& sums) {
+  sums.count -= part.count;
+  sums.sum -= part.sum;
+  if (__builtin_sub_overflow(sums.sum_squares, part.sum_squares, &sums.sum_squares)) --sums.sum_squares_carry;
+}
+
 }  // namespace
 
 void NetCells::expect_withdrawal(LogIndex entry, const Partial& partial) {
@@ -22,14 +28,13 @@ void NetCells::expect_withdrawal(LogIndex entry, const Partial& partial) {
                 [&](Place place, const store::Cell&) { last_withdrawals_[stretch_of(place)] = entry; });
 }
 
-void NetCells::confirm_repeat(SeriesId series, Round round, const Extremes& extremes) {
-  confirmed_[{series, round}].merge(extremes);
+void NetCells::leave_out(LogIndex last_entry, SeriesId series, Round round, std::uint64_t steps) {
+  last_withdrawals_[stretch_of({series, round})] = last_entry;
+  left_out_[{series, round}] += {.sum = steps, .sum_squares = Uint128{steps} * steps, .count = 1};
 }
 
 void NetCells::add(LogIndex entry, const Partial& partial, Write write) {
-  for_each_cell(partial, [&](Place place, store::Cell cell) {
-    if (const auto repeats = confirmed_.find(place); repeats != confirmed_.end())
-      cell.extremes.merge(repeats->second);
+  for_each_cell(partial, [&](Place place, const store::Cell& cell) {
     const auto last = last_withdrawals_.find(stretch_of(place));
     if (last == last_withdrawals_.end() || last->second < entry)
       return write(place.first, place.second, cell);
@@ -41,18 +46,18 @@ void NetCells::add(LogIndex entry, const Partial& partial, Write write) {
 
 void NetCells::withdraw(const Partial& partial) {
   for_each_cell(partial, [&](Place place, const store::Cell& cell) {
-    store::Sums& kept = kept_until_[last_withdrawals_.at(stretch_of(place))][place].sums;
-    kept.count -= cell.sums.count;
-    kept.sum -= cell.sums.sum;
-    if (__builtin_sub_overflow(kept.sum_squares, cell.sums.sum_squares, &kept.sum_squares))
-      --kept.sum_squares_carry;
+    take_out(cell.sums, kept_until_[last_withdrawals_.at(stretch_of(place))][place].sums);
   });
 }
 
 void NetCells::end_entry(LogIndex entry, Write write) {
   const auto due = kept_until_.extract(entry);
   if (!due) return;
-  for (const auto& [place, cell] : due.mapped()) write(place.first, place.second, cell);
+  for (auto [place, cell] : due.mapped()) {
+    if (const auto repeats = left_out_.find(place); repeats != left_out_.end())
+      take_out(repeats->second, cell.sums);
+    write(place.first, place.second, cell);
+  }
 }
 
 }  // namespace grove::upgrade

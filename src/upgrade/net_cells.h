@@ -18,8 +18,8 @@ class NetCells {
 
   // The first pass.
   void expect_withdrawal(LogIndex entry, const Partial& partial);
-  // For a repeat that is in the sums and not yet in the extremes when the log ends.
-  void confirm_repeat(SeriesId series, Round round, const Extremes& extremes);
+  // For a repeat that is not yet in the extremes when the log ends. It stays revocable.
+  void leave_out(LogIndex last_entry, SeriesId series, Round round, std::uint64_t steps);
 
   // The second.
   void add(LogIndex entry, const Partial& partial, Write write);
@@ -33,7 +33,7 @@ class NetCells {
   static Place stretch_of(Place cell) { return {cell.first, cell.second / 4096}; }
 
   absl::flat_hash_map<Place, LogIndex> last_withdrawals_;  // By stretch.
-  absl::flat_hash_map<Place, Extremes> confirmed_;
+  absl::flat_hash_map<Place, store::Sums> left_out_;
   std::map<LogIndex, std::map<Place, store::Cell>> kept_until_;
 };
 

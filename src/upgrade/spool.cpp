@@ -30,6 +30,13 @@ Campus campus_of(const fs::path& folder, const Deployment& deployment) {
   return campus;
 }
 
+Micros last_edit_time(const fs::path& folder, const Deployment& deployment) {
+  const fs::path fetched = folder / numbered_campus_name;
+  const auto time = std::chrono::file_clock::to_sys(
+      last_write_time(exists(fetched) ? fetched : deployment.dir() / numbered_campus_name));
+  return time.time_since_epoch() / std::chrono::microseconds(1);
+}
+
 std::deque<Bytes> records_of(JournalState& state) {
   gateway::Snapshots snapshots;
   snapshots.add(state.spool, 0);
@@ -66,7 +73,8 @@ void convert_spool(const fs::path& folder, const fs::path& deployment_dir) {
   settle_replacement(folder, old_names);
   if (!is_old_spool(folder)) return;
   const Campus campus = campus_of(folder, Deployment(deployment_dir));
-  JournalState state(old::read_spool(folder, campus), campus);
+  JournalState state(old::read_spool(folder, campus), campus,
+                     last_edit_time(folder, Deployment(deployment_dir)));
   const fs::path undelivered = folder / "undelivered.csv";
   replace_files(folder, old_names, [&](const fs::path& draft) {
     gateway::SpoolFolder next(draft, false, fmt::format("{:016x}", state.id));

@@ -173,13 +173,7 @@ def test_each_reading_of_a_spool_counts_once(sample: Sample, cleanup: ExitStack)
             counted[row["group"]["floor"]][row["round"]] = float(row["sum"])
     counted["mover"] = counted.pop("old") | counted.pop("new")
     wanted = {sensor: with_repeats(values) if "held" in sensor else values for sensor, values in said.items()}
-
-    # The repeats that the old log has stand, and a value that came late for one is kept for a person.
-    for row in sample.then["open"]:
-        if row["count"] and "held" in row["group"]["floor"]:
-            wanted[row["group"]["floor"]][row["round"]] = int(float(row["sum"]))
     assert counted == wanted
-    kept = [row for file in spool.glob("undelivered.csv") for row in csv.DictReader(file.read_text().split())]
-    assert {(row["sensor"], int(row["round"])) for row in kept} == {
-        (sensor, number) for sensor in said for number, value in said[sensor].items()
-        if counted[sensor][number] != value}
+    assert not (spool / "undelivered.csv").exists()
+    windows = site.results("--from", sample.kept.start, "--window", "1m", "--tag", "floor=held")
+    assert sum(float(row["sum"]) for row in windows) == sum(wanted["held"].values())

@@ -53,7 +53,14 @@ std::multimap<Round, std::uint64_t> counted(const Story& story, const LeaseCargo
     slice.for_each([&](Round round, std::uint64_t steps) { cells.emplace(round, steps); });
   });
   for (const Addition& addition : std::span(cargo.additions).subspan(number)) {
-    if (addition.is_reading()) cells.emplace(addition.rounds.first, addition.steps);
+    if (addition.rounds.empty()) continue;
+    const std::uint64_t steps = Repeat{.steps = addition.steps}.value();
+    if (addition.steps < Repeat::withdrawn) {
+      cells.emplace(addition.rounds.first, steps);
+    } else {
+      const auto repeat = cells.extract(addition.rounds.first);
+      EXPECT_TRUE(repeat && repeat.mapped() == steps);
+    }
   }
   return cells;
 }
@@ -62,20 +69,22 @@ TEST(LeaseCargo, AValueCountsOnceOrIsKeptWhateverTheLogHas) {
   for (unsigned seed = 0; seed < 2000; ++seed) {
     std::mt19937 random(seed);
     const Story story(random);
+    const bool can_withdraw = seed % 2 == 0;
     const std::deque<Reading>& supplements = story.lease.supplements;
     const Round logged_rows = answered_below + random() % (passed_below - answered_below + 1);
     // An amendment never overtook its row.
     const auto is_ahead = [&](const Reading& reading) { return reading.round >= logged_rows; };
     const std::size_t sent = std::ranges::find_if(supplements, is_ahead) - supplements.begin();
-    const LeaseCargo cargo = cargo_of(story.lease, sent);
+    const LeaseCargo cargo = cargo_of(story.lease, sent, [&](const Reading&) { return can_withdraw; });
     ASSERT_EQ(cargo.additions.size(), supplements.size());
 
     const auto cells = counted(story, cargo, logged_rows, random() % (sent + 1));
     for (Round round = 0; round < rounds; ++round) ASSERT_LE(cells.count(round), 1) << "seed " << seed;
+    ASSERT_TRUE(!can_withdraw || (cells.size() == story.last.size() && cargo.displaced.empty())) << seed;
     for (const auto& [round, reading] : story.last) {
       const bool counts = cells.contains(round) && cells.find(round)->second == reading.steps;
       const bool is_kept = std::ranges::count(cargo.displaced, reading) == 1;
-      ASSERT_TRUE(counts || (round < passed_below && (reading.is_repeat || is_kept)))
+      ASSERT_TRUE(counts || (!can_withdraw && round < passed_below && (reading.is_repeat || is_kept)))
           << "seed " << seed << ", round " << round;
     }
   }

@@ -46,7 +46,9 @@ RoundFeed::RoundFeed(const SpooledLease& lease, Spool& spool, const Pass& pass, 
             supplement_verdicts_.push_back({end, verdict});
           }),
       fed_below_(lease.progress().answered.row),
-      fed_supplements_(lease.progress().answered.addition) {}
+      fed_supplements_(lease.progress().answered.addition),
+      amended_(AmendedRows::of(lease, spool)),
+      may_amend_(!lease.terms().lease.is_converted() || amended_.history == pass.history) {}
 
 void RoundFeed::note_starts(const SpooledLease& lease) {
   if (barred_below_) return;
@@ -73,12 +75,13 @@ bool RoundFeed::has_delivered_all(const SpooledLease& lease) const {
 // What is saved for the second time, after a restore, is no news.
 void RoundFeed::report(const SpooledLease& lease, std::span<const Addition> additions, Verdict verdict,
                        bool is_news) {
-  if (starts_.empty()) {
+  if (starts_.empty() && may_amend_) {
     if (is_news || verdict != Verdict::saved) listener_.on_answered(lease, additions, verdict);
     return;
   }
   for (const Addition& each : additions) {
-    const Verdict own = is_barred(each.position, each.rounds.first) ? Verdict::late : verdict;
+    const Verdict own =
+        is_barred(each.position, each.rounds.first) || is_void(each) ? Verdict::late : verdict;
     if (is_news || own != Verdict::saved) listener_.on_answered(lease, {&each, 1}, own);
   }
 }
@@ -229,6 +232,11 @@ void RoundFeed::feed_source(SpooledLease& lease) {
 
   for (; fed_supplements_ < durable.additions_end; ++fed_supplements_) {
     Addition addition = lease.additions()[fed_supplements_ - lease.progress().answered.addition];
+    if (amends(addition) && lease.progress().answered.row < amended_.end &&
+        fed_supplements_ >= source_.committed_supplements())
+      break;
+    if (is_void(addition)) addition.rounds.first = addition.rounds.end;
+    if (addition.kind == Addition::Kind::replacement) addition.kind = Addition::Kind::reading;
     if (is_barred(addition.position, addition.rounds.first))
       addition.rounds.first = starts_[addition.position];
     if (addition.rounds.empty()) addition.kind = Addition::Kind::receipt;

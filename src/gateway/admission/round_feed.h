@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "gateway/admission/amendments.h"
 #include "gateway/admission/thrift.h"
 #include "gateway/spool/spool.h"
 #include "protocol/source/source.h"
@@ -69,6 +70,7 @@ class RoundFeed {
   bool is_barred(std::uint32_t position, Round round) const {
     return !starts_.empty() && round < starts_[position];
   }
+  bool is_void(const Addition& addition) const { return !may_amend_ && amends(addition); }
   void report(const SpooledLease& lease, std::span<const Addition> additions, Verdict verdict, bool is_news);
   void submit_rows(const SpooledLease& lease, RoundRange rows);
 
@@ -79,6 +81,8 @@ class RoundFeed {
   Source source_;
   Round fed_below_;
   std::uint64_t fed_supplements_;
+  AmendedRows amended_;
+  bool may_amend_;
   std::vector<Round> filled_below_;  // By position. Each sensor has filled its unsealed rounds before this.
   std::uint32_t least_filled_ = 0;   // The position of the lowest of those.
   // By position, if a restored log takes some sensor only from later on than its seat begins.

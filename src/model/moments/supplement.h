@@ -19,6 +19,13 @@ struct Repeat {
   RoundRange rounds;
   std::uint64_t steps = no_reading;
 
+  // Only a converted spool adds one of these to the steps: docs/dev/upgrade.md.
+  static constexpr std::uint64_t revocable = std::uint64_t{1} << 60;
+  static constexpr std::uint64_t withdrawn = revocable * 2;
+
+  bool is_amendment() const { return steps >= revocable && steps < withdrawn + revocable; }
+  std::uint64_t value() const { return is_amendment() ? steps % revocable : steps; }
+
   bool operator==(const Repeat&) const = default;
 };
 

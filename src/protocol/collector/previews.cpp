@@ -32,6 +32,7 @@ void Previews::for_each(RoundRange rounds, const IsWanted& is_wanted, const Visi
     if (is_wanted(settled.series)) settled.append_to(found, rounds);
     hand_over(settled.series);
   }
+  revocable_->for_each(rounds, is_wanted, visit);
 }
 
 // Mostly its first sensor has all the rounds.
@@ -56,6 +57,9 @@ RoundSet Previews::occupied(RoundRange rounds, const IsWanted& is_wanted) const 
   for (const SettledRepeats& settled : *unwritten_) {
     if (is_wanted(settled.series)) found.add_all(intersection(settled.rounds, RoundSet(rounds)));
   }
+  revocable_->for_each(rounds, is_wanted, [&](SeriesId, std::span<const Repeat> repeats) {
+    for (const Repeat& repeat : repeats) found.add(repeat.rounds);
+  });
   return found;
 }
 

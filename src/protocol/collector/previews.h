@@ -8,6 +8,7 @@
 #include "base/copy_on_write.h"
 #include "model/moments/supplement.h"
 #include "model/readings/repeat_runs.h"
+#include "protocol/collector/old_repeats.h"
 
 namespace grove {
 
@@ -41,6 +42,8 @@ class Previews {
   void for_each(RoundRange rounds, const IsWanted& is_wanted, const Visit& visit) const;
   // Those of these rounds that have any.
   RoundSet occupied(RoundRange rounds, const IsWanted& is_wanted) const;
+  // These are in the store, and no longer count.
+  const OldRepeats& withdrawn() const { return *withdrawn_; }
 
  private:
   friend class RepeatBook;
@@ -59,6 +62,8 @@ class Previews {
   // By token. A change copies one shelf, and not the list of all leases.
   std::array<CopyOnWrite<Map<std::uint64_t, OfLease>>, 127> shelves_;
   CopyOnWrite<std::deque<SettledRepeats>> unwritten_;
+  CopyOnWrite<OldRepeats> revocable_;  // Until their rounds are final.
+  CopyOnWrite<OldRepeats> withdrawn_;
 };
 
 }  // namespace grove

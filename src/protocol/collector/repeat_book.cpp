@@ -75,6 +75,7 @@ RepeatBook::News RepeatBook::finish_entry(const Ledger& ledger) {
       if (!lease.binds() || lease.seating->seats != seats) follow(lease, ledger);
     }
   }
+  settle_revocable(ledger);
   write_some();
   publish();
   return std::exchange(news_, {});
@@ -86,10 +87,40 @@ void RepeatBook::take(const Supplement& supplement, const Ledger& ledger) {
   OfLease& open = edit(lease);
   if (supplement.has_gap) cut(open, [&](SensorId) { return open.shown.end; });
   for (const Repeat& repeat : supplement.repeats) {
+    if (repeat.is_amendment()) {
+      if (lease.seating->order <= last_converted_offer) amend(repeat, *ledger.campus());
+      continue;
+    }
     overwrite(open, repeat, *lease.seating->seats.find(repeat.sensor),
               ledger.campus()->sensors[repeat.sensor].series);
   }
   follow(lease, ledger);
+}
+
+void RepeatBook::amend(const Repeat& repeat, const Campus& campus) {
+  const SeriesId series = campus.sensors[repeat.sensor].series;
+  const Round round = repeat.rounds.first;
+  if (repeat.steps < Repeat::withdrawn) {
+    state_.revocable_.edit(edition_).set(series, repeat.sensor, round, repeat.value());
+  } else if (state_.revocable_->at(series, repeat.sensor, round) != no_reading) {
+    state_.revocable_.edit(edition_).set(series, repeat.sensor, round, no_reading);
+  } else {
+    state_.withdrawn_.edit(edition_).set(series, repeat.sensor, round, repeat.value());
+  }
+  has_changed_ = true;
+  news_.changed.add({round, round + 1});
+}
+
+void RepeatBook::settle_revocable(const Ledger& ledger) {
+  const RoundRange rounds = state_.revocable_->rounds();
+  if (rounds.empty() || rounds.end > ledger.final_below()) return;
+  state_.revocable_->for_each(
+      rounds, [](SeriesId) { return true; },
+      [&](SeriesId series, std::span<const Repeat> repeats) {
+        settle(series, {repeats.begin(), repeats.end()});
+      });
+  state_.revocable_.edit(edition_) = {};
+  has_changed_ = true;
 }
 
 void RepeatBook::overwrite(OfLease& open, const Repeat& repeat, const Seat& seat, SeriesId series) {
@@ -205,6 +236,8 @@ void RepeatBook::write_some() {
 }
 
 void RepeatBook::save(ByteWriter& out) const {
+  state_.revocable_->save(out);
+  state_.withdrawn_->save(out);
   out.number(seats_.size());
   for (const auto& shelf : state_.shelves_) {
     for (const auto& [token, open] : *shelf) {
@@ -224,6 +257,9 @@ void RepeatBook::save(ByteWriter& out) const {
 
 void RepeatBook::load(ByteReader& in, const Ledger& ledger) {
   *this = RepeatBook(cells_per_entry_);
+  static const Campus none;
+  for (CopyOnWrite<OldRepeats>* some : {&state_.revocable_, &state_.withdrawn_})
+    some->edit(edition_).load(in, ledger.campus() ? *ledger.campus() : none);
   for (std::size_t left = in.count(); left > 0; --left) load_lease(in, ledger);
   for (std::size_t left = in.count(); left > 0; --left) load_settled(in, ledger);
   has_changed_ = true;

@@ -24,6 +24,8 @@ class RepeatBook {
 
   // Call it once the ledger has applied the command.
   void apply(const Command& command, const Ledger::Outcome& outcome, const Ledger& ledger);
+  // For one round of a repeat that is_amendment().
+  void amend(const Repeat& repeat, const Campus& campus);
   // Call it before the ledger's own.
   News finish_entry(const Ledger& ledger);
   // As of the last entry.
@@ -49,6 +51,7 @@ class RepeatBook {
   void settle(OfLease& open, Round end);
   void settle(SeriesId series, std::vector<Repeat> repeats);
   void forget_settled(OfLease& open) const;
+  void settle_revocable(const Ledger& ledger);
   void write_some();
   void load_lease(ByteReader& in, const Ledger& ledger);
   void load_settled(ByteReader& in, const Ledger& ledger);

@@ -234,7 +234,7 @@ Leases::Context Ledger::context(Micros unix_time) {
 bool Ledger::run(const Supplement& supplement, Micros unix_time) {
   const auto is_in_range = [&](const Repeat& repeat) {
     return repeat.sensor < frontiers_.size() &&
-           (repeat.steps == no_reading || repeat.steps <= campus()->metric_of(repeat.sensor).steps);
+           (repeat.steps == no_reading || repeat.value() <= campus()->metric_of(repeat.sensor).steps);
   };
   const Lease* const lease = leases().find(supplement.token);
   if (lease == nullptr) return false;

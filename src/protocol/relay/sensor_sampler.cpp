@@ -76,7 +76,7 @@ void SensorSampler::look_at(std::span<const LateReading> readings, Micros now) {
 
 void SensorSampler::note(const Repeat& repeat) {
   const auto place = std::ranges::lower_bound(places_, repeat.sensor, {}, &Place::sensor);
-  if (place == places_.end() || place->sensor != repeat.sensor) return;
+  if (place == places_.end() || place->sensor != repeat.sensor || repeat.is_amendment()) return;
   newest_repeats_.resize(places_.size());
   Repeat& newest = newest_repeats_[place - places_.begin()];
   if (repeat.rounds.end <= newest.rounds.first) return;

@@ -14,8 +14,9 @@ struct Addition {
   enum class Kind : std::uint8_t {
     reading,  // Of one round.
     repeat,
-    receipt,  // It adds nothing. Its answer is the verdict of a value that an earlier repeat has brought.
-    last = receipt
+    receipt,      // It adds nothing. Its answer is the verdict of a value that an earlier repeat has brought.
+    replacement,  // A converted spool's reading in the place of a withdrawn repeat. It is sent as a reading.
+    last = replacement
   };
 
   RoundRange rounds;
