@@ -22,7 +22,21 @@ was never committed must discard its data and copy the leader's. Two such replic
 The log may have any of a spool's unanswered readings. So each keeps its row or number, and the log keeps the lease without seats until a journal shows its token.
 Placeholder journals in the ledger, or a seed file beside it, would each have left a second way to attach in the live code.
 
-Blocks give nothing back, so an undelivered withdrawal cannot be carried out. Its repeat stands, and the late value goes to `undelivered.csv`.
+### Withdrawals
+
+Blocks give nothing back, so at first an undelivered withdrawal's repeat stood, and the late value went to `undelivered.csv`. That is no rare case: the old gateways
+run on while the replicas are stopped, and every late held value of those minutes needs a withdrawal. The busy sample of 0.7.0 has them.
+
+| option | verdict |
+| --- | --- |
+| Tell operators to stop such gateways first | The first answer. It fails for a gateway that is cut off. |
+| Refuse to convert such a spool | The old program is gone by then, and could not reach the new collector. |
+| Leave all open repeats out of the converted log | Merged partials do not say which readings are repeats. Only metrics with extremes name theirs. |
+| Negative cells in the blocks | Every merge, subtotal and search for occupied rounds would have to allow for them, for ever. |
+| Withdrawals in the checkpoint, which readers subtract | Chosen. Readers already add previews, and other queries pay one comparison of ranges. |
+
+Subtracting a repeat that the log lacks would be worse than the fault, so a withdrawal is sent only in the history that the old gateway knew, and only once its rows are answered.
+0.7.0 also counted the rounds before an edit in a former id's series, by a table that it did not store. Near an edit the converter therefore still lets the repeat stand.
 
 ## Is the frozen copy the same ledger?
 

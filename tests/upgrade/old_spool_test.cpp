@@ -41,6 +41,15 @@ std::string describe(const Spool& spool) {
   return fmt::to_string(fmt::join(lines, ""));
 }
 
+// Its second container has 3,736 cells in a bitset.
+TEST(OldSpool, APageWithASparseBitsetGivesItsCells) {
+  FilledCells cells;
+  cells.add_page(0, as_bytes(read_text_file(SAMPLES "/sparse-bitset.page")));
+  std::map<SensorId, Round> counts;
+  for (const auto& [sensor, rounds] : cells.from(0)) counts[sensor / 64] += rounds.size();
+  EXPECT_EQ(counts, (std::map<SensorId, Round>{{0, 9256}, {1, 3736}, {2, 8128}, {3, 11'232}}));
+}
+
 TEST(OldSpool, HoldsWhatItsGatewayFound) {
   const std::vector<std::filesystem::path> files(std::filesystem::directory_iterator(SAMPLES "/spools"), {});
   ASSERT_FALSE(files.empty());

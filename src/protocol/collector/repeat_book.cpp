@@ -236,8 +236,6 @@ void RepeatBook::write_some() {
 }
 
 void RepeatBook::save(ByteWriter& out) const {
-  state_.revocable_->save(out);
-  state_.withdrawn_->save(out);
   out.number(seats_.size());
   for (const auto& shelf : state_.shelves_) {
     for (const auto& [token, open] : *shelf) {
@@ -253,15 +251,19 @@ void RepeatBook::save(ByteWriter& out) const {
     encode_all(out, each.rounds.ranges().front().first, each.repeats->size());
     for (const Repeat& repeat : *each.repeats) encode_all(out, repeat.sensor, repeat.rounds, repeat.steps);
   }
+  if (state_.revocable_->rounds().empty() && state_.withdrawn_->rounds().empty()) return;
+  state_.revocable_->save(out);
+  state_.withdrawn_->save(out);
 }
 
 void RepeatBook::load(ByteReader& in, const Ledger& ledger) {
   *this = RepeatBook(cells_per_entry_);
-  static const Campus none;
-  for (CopyOnWrite<OldRepeats>* some : {&state_.revocable_, &state_.withdrawn_})
-    some->edit(edition_).load(in, ledger.campus() ? *ledger.campus() : none);
   for (std::size_t left = in.count(); left > 0; --left) load_lease(in, ledger);
   for (std::size_t left = in.count(); left > 0; --left) load_settled(in, ledger);
+  if (!in.done() && ledger.campus()) {
+    state_.revocable_.edit(edition_).load(in, *ledger.campus());
+    state_.withdrawn_.edit(edition_).load(in, *ledger.campus());
+  }
   has_changed_ = true;
   publish();
 }

@@ -31,13 +31,21 @@ const Lease& Leases::seat_converted(SeatedLease terms, JournalId journal, const 
   return lease;
 }
 
-void Leases::end_converted_predecessors(const SensorSet& sensors, SegmentId segment, const Context& context) {
-  sensors.for_each([&](SensorId sensor) {
+void Leases::end_converted_predecessors(const SeatedLease& terms, SegmentId segment, const Context& context) {
+  Frontiers& frontiers = context.frontiers;
+  terms.seats.for_each([&](SensorId sensor, const Seat&) {
     context.namesakes.for_all(sensor, [&](SensorId id) {
+      const Lease* const lease = binder_of(id);
       // Only a gateway's seal trails.
-      if (const Lease* const lease = binder_of(id);
-          lease != nullptr && lease->segment == segment && lease->seal.trails)
-        end_holder_of(id, LeaseState::released, context);
+      if (lease == nullptr || lease->seating || lease->segment != segment || !lease->seal.trails) return;
+      const SensorSet sensors = lease->sensors;
+      const Round open_from = std::max(lease->closed_below(frontiers), frontiers.final_below());
+      end_holder_of(id, LeaseState::released, context);
+      if (!terms.is_converted_heir()) return;
+      frontiers.pass_on_holes(sensors, false);
+      sensors.for_each([&](SensorId own) {
+        if (terms.seats.find(own) != nullptr) frontiers.bring_back(own, open_from);
+      });
     });
   });
 }

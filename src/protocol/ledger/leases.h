@@ -54,7 +54,7 @@ class Leases {
   // It goes on from the rows and supplements that the log has.
   const Lease& seat_converted(SeatedLease terms, JournalId journal, const Context& context);
   // A journal has these sensors under a later lease, so no journal will show those leases' tokens.
-  void end_converted_predecessors(const SensorSet& sensors, SegmentId segment, const Context& context);
+  void end_converted_predecessors(const SeatedLease& terms, SegmentId segment, const Context& context);
 
   // Those that have a track.
   const ByToken& active() const { return active_; }

@@ -79,7 +79,7 @@ bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
       context.roll_call.await_edit(context.of_leases.open_from);
       return false;
     }
-    context.leases.end_converted_predecessors(terms.seats.sensors(), key.segment, context.of_leases);
+    context.leases.end_converted_predecessors(terms, key.segment, context.of_leases);
     if (!settle_overlaps(key, terms, context)) return false;
     if (account.is_retired) return true;
     std::exchange(terms.seats, {}).for_each([&](SensorId id, Seat seat) {

@@ -72,7 +72,7 @@ struct SeatOffer {
 };
 
 // The offers up to this one stand for leases of earlier releases, each after its first sensor.
-inline constexpr Revision last_converted_offer{0, max_sensor_ids};
+inline constexpr Revision last_converted_offer{0, 1 << 22};
 
 // With its order's number, the token of one that knows which cells the log's lease of its sensors has filled.
 inline constexpr std::uint64_t converted_heirs_token = std::uint64_t{0x68656972} << 32;
