@@ -297,12 +297,29 @@ paths:
                         from_unix_s: {type: integer}
                         offset_s: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+  /v1/zones:
+    get:
+      summary: The time zones of some series, by their sensors' tag time_zone. It fails if a series has none.
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/tag"
+      responses:
+        "200":
+          description: The tag's values, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [zones]
+                properties:
+                  zones: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/hosts:
     get:
       summary: The gateways' journals that a segment's rounds wait for, and their hosts. It needs the API token.
       security: [{bearer: []}]
       parameters:
-        - {name: segment, in: query, required: true, description: The segment's id., schema: {type: integer}}
+        - {name: segment, in: query, description: A segment's id. The default is all., schema: {type: integer}}
       responses:
         "200":
           description: The journals.
@@ -316,8 +333,10 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [gateway, hosts]
+                      required: [segment, gateway, hosts]
+                      description: A gateway that has yet to be upgraded has no hosts.
                       properties:
+                        segment: {type: integer}
                         gateway: {type: string}
                         hosts:
                           type: array

@@ -19,8 +19,11 @@ the view's search for occupied rounds keeps to the token's series. A stream's id
 
 The test asks 54 questions of a shared campus and of one with the tenant alone, and demands the same answers.
 
-What remains: how far rounds have come and are final, and the numeric ids of the token's own series inside the id of a stream of
-complete rows, from which the campus's number of series can be found.
+A stream of complete rows had series' ids in its event ids, and refused an id with more series than the campus, so bisection found their number.
+Its ids now number only the token's series. Those ranks shift if a floor changes hands, so a check of the series' names follows, and a stale id is refused.
+A check of their ids could be searched. Encrypting the id would have needed a key that all replicas share and that outlasts rotations.
+
+What remains: how far rounds have come and are final.
 
 ## Restores
 

@@ -10,6 +10,7 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/query_option.h"
+#include "nodes/api/replica_caller.h"
 
 namespace grove::cli {
 namespace {
@@ -26,6 +27,32 @@ bool is_written(bool succeeded) {
   if (!succeeded && errno != EPIPE)
     throw std::system_error(errno, std::generic_category(), "writing results");
   return succeeded;
+}
+
+// With --time-zone local there is one for each zone. Otherwise it is the one that was given.
+std::vector<QueryParameters> by_zone(const Options& options, std::chrono::milliseconds patience) {
+  QueryParameters rest = options.query;
+  if (std::erase(rest, QueryParameters::value_type{"time_zone", "local"}) == 0) return {rest};
+  if (options.follow) throw UserError("--follow needs one zone, so name it");
+  QueryParameters filters;
+  for (auto& [name, value] : rest) {
+    if (name == "top") throw UserError("--top ranks the rows of one window, so name a zone");
+    if (name == "metric" || name == "tag") filters.emplace_back(name, value);
+    if (name == "group_by") value += value.empty() ? "time_zone" : ",time_zone";
+  }
+  const std::vector<std::string> zones =
+      nlohmann::json::parse(
+          ReplicaCaller(options.cluster.addresses(), patience).fetch({"/v1/zones", filters}))
+          .at("zones");
+  if (zones.empty()) return {rest};
+  std::erase_if(
+      rest, [](const auto& given) { return given.first == "tag" && given.second.starts_with("time_zone="); });
+  std::vector<QueryParameters> queries;
+  for (const std::string& zone : zones) {
+    QueryParameters& query = queries.emplace_back(rest);
+    query.insert(query.end(), {{"time_zone", zone}, {"tag", "time_zone=" + zone}});
+  }
+  return queries;
 }
 
 void print_results(Options options) {
@@ -45,7 +72,16 @@ void print_results(Options options) {
                                    : std::fwrite(rows.data(), rows.size(), 1, stdout) == 1);
   };
   const auto print_hint = [](std::string_view line) { fmt::print(stderr, "grove: {}", line); };
-  ApiClient(options.cluster.addresses(), patience).stream_rows(options.query, print_rows, print_hint);
+  ApiClient api(options.cluster.addresses(), patience);
+  std::string header;
+  for (const QueryParameters& query : by_zone(options, patience)) {
+    bool is_header = options.format != "jsonl";
+    const auto print_new = [&](std::string_view rows) {
+      return (!rows.empty() && std::exchange(is_header, false) && std::exchange(header, rows) == rows) ||
+             print_rows(rows);
+    };
+    api.stream_rows(query, print_new, print_hint);
+  }
   options.cluster.note_log();
   is_written(std::fflush(stdout) == 0);
 }
@@ -70,7 +106,8 @@ const Command results([](CLI::App& grove) {
             "Keep these tags, comma-separated, and add up over the rest; '' for none");
   query.add("--window", "window", "LENGTH", "Add up over windows such as 1h, 1d, 1w or 1mo, or over `all`");
   query.add("--time-zone", "time_zone", "ZONE",
-            "Days, weeks, dates and times follow this zone, such as Europe/Brussels");
+            "Days, weeks, dates and times follow this zone, such as Europe/Brussels; `local` is each series' "
+            "tag time_zone");
   query.add("--hours", "hours", "TIMES",
             "Only such as 'mon-fri 08:00-18:00', in each series' tag time_zone, or else in --time-zone");
   query.add("--quantile", "quantile", "SHARE", "Name the band that holds this quantile, such as 0.95");

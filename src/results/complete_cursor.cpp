@@ -1,6 +1,10 @@
 #include "results/complete_cursor.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <boost/crc.hpp>
+#include <charconv>
 
 #include "store/column_codec.h"
 
@@ -26,6 +30,30 @@ Numbers decode_numbers(ByteReader& in, std::size_t most) {
     store::decode_column(in, size, rest.first(size));
   }
   return numbers;
+}
+
+// By their names, since ids would tell of other series.
+std::string check_of_first(std::size_t count, const View& view) {
+  Bytes names;
+  ByteWriter out(names);
+  for (const SeriesId id : std::span(*view.visible).first(count)) {
+    const Series& series = view.campus().series[id];
+    out.text(view.campus().metrics[series.metric].name);
+    for (const auto& [tag, value] : series.group) encode_all(out, tag, value);
+  }
+  boost::crc_32_type check;
+  check.process_bytes(names.data(), names.size());
+  return fmt::format(".{}-{:x}", count, check());
+}
+
+std::string_view without_check(std::string_view text, const View& view) {
+  if (!view.visible) return text;
+  const std::string_view check = text.substr(text.rfind('.'));
+  std::size_t count = 0;
+  std::from_chars(check.begin() + 1, check.end(), count);
+  if (count > view.visible->size() || check != check_of_first(count, view))
+    throw UserError("that event's id is not of the series that this token now reads: start from a round");
+  return text.substr(0, text.size() - check.size());
 }
 
 }  // namespace
@@ -67,6 +95,30 @@ std::string CompleteCursor::text(Groups groups) const {
   Bytes code;
   for (const Numbers* numbers : {&rounds, &runs, &lengths}) encode_numbers(*numbers, code);
   return std::to_string(rounds.back()) + '.' + absl::WebSafeBase64Escape(std::string(as_text(code)));
+}
+
+CompleteCursor::CompleteCursor(std::string_view text, const View& view)
+    : CompleteCursor(without_check(text, view),
+                     view.visible ? view.visible->size() : view.campus().series.size()) {
+  if (!view.visible || by_series_.empty()) return;
+  const std::vector<Round> by_rank = std::exchange(by_series_, std::vector(view.visible->back() + 1, rest_));
+  for (std::size_t rank = 0; rank < by_rank.size(); ++rank) by_series_[(*view.visible)[rank]] = by_rank[rank];
+}
+
+std::string CompleteCursor::text(Groups groups, const View& view) const {
+  if (!view.visible) return text(groups);
+  CompleteCursor ranked(rest_);
+  ranked.by_series_.resize(view.visible->size());
+  std::vector<SeriesId> ranks(groups.size());
+  std::vector<Selection::Group> renumbered;
+  for (SeriesId& rank : ranks) {
+    const Selection::Group& group = groups[renumbered.size()];
+    rank = std::ranges::lower_bound(*view.visible, group.series.front()) - view.visible->begin();
+    ranked.by_series_.at(rank) = of(group);
+    renumbered.push_back({.series = {&rank, 1}});
+  }
+  const std::string code = ranked.text(renumbered);
+  return code.find('.') == std::string::npos ? code : code + check_of_first(view.visible->size(), view);
 }
 
 std::optional<CompleteCursor::Batch> CompleteCursor::next(Groups groups,

@@ -23,9 +23,12 @@ class CompleteCursor {
   explicit CompleteCursor(Round start) : rest_(start) {}
   // From what text() gave. Throws UserError.
   CompleteCursor(std::string_view text, std::size_t series_count);
+  CompleteCursor(std::string_view text, const View& view);
 
   // The round that every group has reached. If they differ: the furthest one, a dot, and a code of all.
   std::string text(Groups groups) const;
+  // For a limited reader, it numbers only the series that the reader sees, and ends with a check of those.
+  std::string text(Groups groups, const View& view) const;
 
   // The earliest rounds that are due, or nothing. `complete_below` is by group.
   std::optional<Batch> next(Groups groups, std::span<const Round> complete_below) const;

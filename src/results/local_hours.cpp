@@ -31,8 +31,9 @@ std::vector<std::string_view> zone_names(const Campus& campus, std::span<const S
       continue;
     const std::string_view name = zone_name_of(campus, sensor);
     if (const Sensor* first = firsts[sensor.series]; first != nullptr && name != names[sensor.series]) {
-      throw UserError(fmt::format("hours need one zone for a series, but {} and {} differ in the tag '{}'",
-                                  first->name, sensor.name, LocalHours::zone_tag));
+      throw UserError(
+          fmt::format("local times need one zone for a series, but {} and {} differ in the tag '{}'",
+                      first->name, sensor.name, LocalHours::zone_tag));
     }
     firsts[sensor.series] = &sensor;
     names[sensor.series] = name;
@@ -62,6 +63,21 @@ void add_stretches(const View& view, std::span<const Member> members, const Stre
 }
 
 }  // namespace
+
+std::set<std::string> zones_of(const Campus& campus, std::span<const SeriesId> series) {
+  const std::vector<std::string_view> names = zone_names(campus, series);
+  std::set<std::string> zones;
+  for (const SeriesId id : series) {
+    if (!names[id].empty()) {
+      zones.emplace(names[id]);
+    } else if (const auto sensor = std::ranges::find(campus.sensors, id, &Sensor::series);
+               sensor != campus.sensors.end()) {
+      throw UserError(fmt::format("local times need the tag '{}' on every sensor, and {} has none",
+                                  LocalHours::zone_tag, sensor->name));
+    }
+  }
+  return zones;
+}
 
 LocalHours::LocalHours(Hours hours, absl::TimeZone zone, const Campus& campus,
                        std::span<const SeriesId> series)

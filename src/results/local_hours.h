@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "model/hours/hours.h"
 #include "results/cell_reader.h"
 
@@ -30,5 +32,8 @@ class LocalHours {
   std::vector<absl::TimeZone> zones_;
   std::vector<std::uint32_t> zone_of_;  // By series.
 };
+
+// Those that their sensors' tags name. Throws UserError unless each series has one.
+std::set<std::string> zones_of(const Campus& campus, std::span<const SeriesId> series);
 
 }  // namespace grove

@@ -11,7 +11,7 @@ import yaml  # type: ignore[import]
 from api_calls import events, request
 from browser_harness import Browser, expect, find, labels
 from conftest import Clusters
-from grove_client import Reader
+from grove_client import Query, Reader
 from harness import ROOT, Cluster, Json, grove, sensor_names, small_campus, wait_until
 from prometheus_harness import Prometheus
 from site_steps import apply
@@ -24,6 +24,7 @@ QUESTIONS = [
         "top=1&by=variance", "from=30", "tag=floor=2", "tag=tenant=rival", "tag=tenant=rivel", "tag=vault=x",
         "tag=a=b=c", "group_by=vault", "group_by=tenant", "metric=radon", "metric=radom", "quantile=0.5",
         "hours=fri&window=1d", "complete=true"]),
+    "/v1/zones", "/v1/zones?tag=tenant=rival",
     "/v1/latest", "/v1/latest?group_by=", "/v1/rounds/3/missing", "/v1/rounds/35/missing?format=csv",
     "/v1/rounds/3/missing?metric=radon", "/v1/silent?search=f2", "/v1/sensors?search=f3", "/v1/ages",
     "/v1/sensors?tag=vault=x", "/v1/ages?group_by=", "/v1/status", "/v1/status?map=true"]
@@ -79,6 +80,23 @@ def test_every_answer_is_as_if_the_others_did_not_exist(shared: tuple[Cluster, s
     assert sum(row.count for row in rows) == 30 and {row.group["floor"] for row in rows} == {"1"}
     listed = json.loads(ask(cluster.api_urls()[0] + "/v1/sensors", token)[1])["sensors"]
     assert sorted(one["sensor"] for one in listed) == OWN
+
+
+def test_a_streams_id_tells_nothing_of_other_series(clusters: Clusters) -> None:
+    def id_with_one_floor_ahead(*names: str) -> tuple[Cluster, str, str]:
+        campus = tenants(*names)
+        campus["segments"][-1]["tags"]["floor"] = "top"
+        cluster = clusters.up(campus, "--replicas", 1)
+        cluster.send((number, f"f{len(names)}-t.{index}", 1) for number in range(3) for index in range(2))
+        token = add_token(cluster)
+        updates = Reader(cluster.api_urls(), token=token).follow(Query(complete_only=True, from_round=0))
+        return cluster, token, next(str(one.position) for one in updates if one.rows[-1].round == 2)
+
+    cluster, token, position = id_with_one_floor_ahead("rival", "acme", "rival", "rival", "acme")
+    assert "." in position and position == id_with_one_floor_ahead("rival", "acme", "acme")[2]
+    cluster.send((0, f"f2-t.{index}", 1) for index in range(2))
+    resumed = Reader(cluster.api_urls(), token=token).follow(Query(complete_only=True, from_round=position))
+    assert [(row.round, row.group["floor"]) for row in next(resumed).rows] == [(0, "2")]
 
 
 def test_every_other_path_is_closed(shared: tuple[Cluster, str]) -> None:

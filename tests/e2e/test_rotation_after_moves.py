@@ -1,4 +1,6 @@
 """New keys while a segment's former gateway has yet to hand over."""
+import base64
+import json
 from contextlib import ExitStack
 
 import pytest
@@ -85,3 +87,25 @@ def test_a_later_lease_of_a_former_machine_stops_a_rotation_too(
         gateway_of(cleanup, site, "one", "a")
         serving(gateway_of(cleanup, site, "spare", "b"))
     assert is_refused(site, "b", machine="one" if way == "an earlier edit" else "spare")
+
+
+def test_a_move_before_a_rotation_is_installed_strands_no_spool(
+    cleanup: ExitStack, clusters: Clusters, machines: Machines
+) -> None:
+    site = with_stopped_gateway(cleanup, clusters, machines)
+    site.run("rotate", "b")
+    apply(site, {**site.campus(), "gateways": entries({"one": ["a"], "two": ["b"]})})
+    key, files = "segments/b/key.pem", json.loads((site.dir / "bundles/one.bundle").read_text())["files"]
+    assert base64.b64decode(files.get(key, "")) == (site.dir / key).read_bytes()
+    assert is_refused(site, "b")
+    gateway_of(cleanup, site, "one", "a")
+    wait_until(lambda: readable(site) == 1, "the reading")
+
+
+def test_a_move_that_the_directory_has_not_noted_stops_a_rotation(
+    cleanup: ExitStack, clusters: Clusters, machines: Machines
+) -> None:
+    site = with_stopped_gateway(cleanup, clusters, machines)
+    apply(site, {**site.campus(), "gateways": entries({"one": ["a"], "two": ["b"]})})
+    (site.dir / "moved-segments.json").unlink()
+    assert is_refused(site, "b")

@@ -236,6 +236,8 @@ std::string end_unit(const Unit& unit) {
   // Stopped, it would keep its lease and the readings that it has acknowledged.
   const bool hands_over = unit.program == "gateway" && is_active(unit.name());
   if (unit.program == "gateway") dismiss(unit);
+  // It may need new keys for that.
+  if (hands_over) systemctl({"reload"}, {unit.name()});
   systemctl(hands_over ? Names{"kill", "--signal=USR1"} : Names{"stop"}, {unit.name()});
   systemctl({"disable"}, {unit.name()});
   return unit.name() + (hands_over ? " delivers its spool and ends" : " stopped");

@@ -49,6 +49,8 @@ Installation install_over_ssh(const fs::path& file) {
 
 void mark_as_due(const fs::path& bundle_file) { fs::remove(receipt_of(bundle_file)); }
 
+bool is_due(const fs::path& bundle_file) { return !exists(receipt_of(bundle_file)); }
+
 RolloutProgress roll_out(const fs::path& bundles_folder, std::size_t machines_at_once,
                          const std::function<void(const Installation&, const RolloutProgress&)>& report) {
   if (!fs::exists(bundles_folder))

@@ -11,6 +11,8 @@ inline constexpr const char* bundle_extension = ".bundle";
 
 // The next rollout installs this bundle again.
 void mark_as_due(const std::filesystem::path& bundle_file);
+// Also if it has only been installed by hand.
+bool is_due(const std::filesystem::path& bundle_file);
 
 struct Installation {
   std::string host;

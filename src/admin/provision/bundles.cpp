@@ -104,6 +104,7 @@ struct BundleWriter {
     const std::vector<Unit> units = gateways.units_at(job.host, before.units);
     bundle.units.insert(bundle.units.end(), units.begin(), units.end());
     if (!units.empty()) site_files.add_to(bundle, before);
+    if (is_due(job.file)) site_files.keep_rotated_keys(bundle, before);
     return bundle;
   }
 

@@ -8,7 +8,9 @@
 #include "admin/bundle/bundle.h"
 #include "admin/bundle/rollout.h"
 #include "io/deploy/json_file.h"
+#include "io/keys/site_token.h"
 #include "model/campus/gateway_hosts.h"
+#include "nodes/api/replica_caller.h"
 
 namespace grove::admin {
 namespace {
@@ -52,22 +54,38 @@ Moves places_in(const Campus& campus) {
   return places;
 }
 
-bool bundle_has_key(const Deployment& deployment, const Move& move) {
-  const std::filesystem::path file =
-      deployment.bundles_folder() / (file_name_for(move.host) + bundle_extension);
-  const std::filesystem::path key = deployment.credentials({Peer::Role::source, move.segment}).key;
-  return exists(file) && read_bundle(file).files.contains(key.lexically_relative(deployment.dir()));
+// Whether the machine's bundle will get the key of a segment that was emptied, or it has been shut out
+// already.
+bool is_settled(const Deployment& deployment, const std::string& host, const Campus& campus, SegmentId id) {
+  const std::filesystem::path file = deployment.bundles_folder() / (file_name_for(host) + bundle_extension);
+  if (host.empty() || !exists(file)) return false;
+  const Bundle bundle = read_bundle(file);
+  const Segment& segment = campus.segments[id];
+  const std::filesystem::path key = deployment.credentials({Peer::Role::source, segment.name}).key;
+  if (segment.sensors.empty() && bundle.files.contains(key.lexically_relative(deployment.dir()))) return true;
+  if (!bundle.has_site_token()) return false;
+  const auto keys = scope_of_site_token(bundle.files.at(site_token_path)).value_or(SiteScope()).keys;
+  return keys.contains(id) && keys.at(id).generation < segment.key_generation;
 }
 
-// A host that runs from no bundle, or from one of 0.7.0, could be on any machine.
-bool may_have_copy(ApiClient& api, SegmentId segment, const std::string& machine) {
-  for (const nlohmann::json& journal : api.journals_on(segment)) {
-    for (const nlohmann::json& host : journal.at("hosts")) {
-      const auto own = host.at("machine").get<std::string>();
-      if (host.at("member") && (own == machine || own.empty())) return true;
-    }
+// Of its members. An empty name could be any: such a host runs from no bundle, or from one of 0.7.0.
+std::set<std::string> machines_of(const nlohmann::json& journal) {
+  std::set<std::string> machines;
+  for (const nlohmann::json& host : journal.at("hosts")) {
+    if (host.at("member")) machines.insert(host.at("machine").get<std::string>());
   }
-  return false;
+  if (machines.empty()) machines.emplace();
+  return machines;
+}
+
+[[noreturn]] void refuse(const Move& move) {
+  throw UserError(fmt::format(
+      "the segment \"{}\" {}, which may still have acknowledged readings of it and "
+      "would get no new key. Nothing was changed: install that machine's bundle and let it hand over. If "
+      "it has done so, or is to be shut out, give --force",
+      move.segment,
+      move.host.empty() ? "may have left a gateway that runs from no bundle of this release"
+                        : "has left the gateway on " + move.host));
 }
 
 bool is_among(const Move& move, const std::set<Peer>& peers) {
@@ -82,19 +100,27 @@ void note_moved_segments(const Deployment& deployment, const Campus& current, co
   write_moves(deployment, moves);
 }
 
-void require_moves_finished(const Deployment& deployment, ApiClient& api, const Campus& campus,
-                            const std::set<Peer>& peers) {
-  for (const Move& move : read_moves(deployment)) {
-    // A bundle keeps the key of a segment that was emptied, and gets that of one that has come back.
-    if (!is_among(move, peers) || bundle_has_key(deployment, move)) continue;
-    const SegmentId id =
-        std::ranges::find(campus.segments, move.segment, &Segment::name) - campus.segments.begin();
-    if (!may_have_copy(api, id, move.host)) continue;
-    throw UserError(fmt::format(
-        "the segment \"{}\" has left the gateway on {}, which may still have acknowledged readings of it and "
-        "would get no new key. Nothing was changed: install that machine's bundle and let it hand over. If "
-        "it has done so, or is to be shut out, give --force",
-        move.segment, move.host));
+void require_moves_finished(const Deployment& deployment, const Campus& campus, const std::set<Peer>& peers) {
+  if (std::ranges::count(peers, Peer::Role::source, &Peer::role) == 0) return;
+  const Moves places = deployment.is_lab() ? Moves() : places_in(campus);
+  const Moves moves = read_moves(deployment);
+  const auto of_segment = [](const Moves& all, const std::string& name) {
+    return std::ranges::subrange(all.lower_bound({name, ""}), all.lower_bound({name + '\0', ""}));
+  };
+  const auto answer = nlohmann::json::parse(
+      ReplicaCaller(api_addresses(deployment), std::chrono::seconds(10)).fetch({"/v1/hosts"}));
+  for (const nlohmann::json& journal : answer.at("journals")) {
+    const auto id = journal.at("segment").get<SegmentId>();
+    const Segment& segment = campus.segments[id];
+    if (!peers.contains({Peer::Role::source, segment.name})) continue;
+    const auto require_key = [&](const Move& move) {
+      if (!places.contains(move) && !is_settled(deployment, move.host, campus, id)) refuse(move);
+    };
+    for (const std::string& machine : machines_of(journal)) {
+      if (machine.empty()) std::ranges::for_each(of_segment(moves, segment.name), require_key);
+      // Whoever runs a gateway that the campus does not list gives it its keys.
+      if (!machine.empty() || !of_segment(places, segment.name).empty()) require_key({segment.name, machine});
+    }
   }
 }
 

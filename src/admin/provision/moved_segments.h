@@ -14,8 +14,7 @@ namespace grove::admin {
 void note_moved_segments(const Deployment& deployment, const Campus& current, const Campus& next);
 
 // Throws UserError if new keys for these peers may shut out a gateway that has yet to hand over.
-void require_moves_finished(const Deployment& deployment, ApiClient& api, const Campus& campus,
-                            const std::set<Peer>& peers);
+void require_moves_finished(const Deployment& deployment, const Campus& campus, const std::set<Peer>& peers);
 
 // The names of those whose moves may be unfinished, by the machine that each has left.
 std::map<std::string, std::vector<std::string>> moved_segments_by_host(const Deployment& deployment);

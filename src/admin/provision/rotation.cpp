@@ -52,7 +52,7 @@ Topology commit_new_keys(const Deployment& deployment, const Topology& current, 
   ApiClient api(api_addresses(deployment));
   if (encode_numbered(api.campus()) != encode_numbered(current.campus()))
     throw UserError("the collector has an edit that this directory lacks: run `grove apply` first");
-  if (!rotation.is_forced) require_moves_finished(deployment, api, current.campus(), peers);
+  if (!rotation.is_forced) require_moves_finished(deployment, current.campus(), peers);
   Campus campus = current.campus();
   ++campus.version;
   for (const Peer& peer : peers) supersede_key(deployment, campus, peer);

@@ -39,6 +39,18 @@ void SiteFiles::add_to(Bundle& bundle, const Bundle& earlier) const {
   bundle.files[numbered_campus_name] = encode_numbered(slicer_.slice(scope.segments(slicer_).value()));
 }
 
+void SiteFiles::keep_rotated_keys(Bundle& bundle, const Bundle& earlier) const {
+  for (const SegmentId id : segments_with_keys_in(earlier)) {
+    const Segment& segment = campus_.segments[id];
+    const std::filesystem::path key = deployment_.credentials(source_peer(segment)).key;
+    const auto had = earlier.files.find(place_of(key, deployment_));
+    if (segment.key_generation == 0 || had == earlier.files.end() || bundle.files.contains(had->first) ||
+        !exists(key) || had->second != read_text_file(key))
+      continue;
+    add_folder(bundle, key.parent_path(), place_of(key.parent_path(), deployment_));
+  }
+}
+
 SiteScope SiteFiles::scope_of(const std::string& host, const Bundle& earlier) const {
   SiteScope scope{host, keys_of_token_in(earlier)};
   const auto key_of = [&](SegmentId id) { return SiteScope::Key{campus_.segments[id].key_generation}; };

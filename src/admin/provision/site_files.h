@@ -14,6 +14,8 @@ class SiteFiles {
 
   // Adds its segments' keys, its token and its slice of the campus.
   void add_to(Bundle& bundle, const Bundle& earlier) const;
+  // For an earlier bundle that may not have been installed. Its machine needs those keys to hand over.
+  void keep_rotated_keys(Bundle& bundle, const Bundle& earlier) const;
 
  private:
   SiteScope scope_of(const std::string& host, const Bundle& earlier) const;

@@ -45,6 +45,7 @@ class ApiServer::Routes {
                          Access::token, 0, /*is_query=*/true}),
         open_to_limited({"GET", "/v1/ages", handler(std::bind_front(&HealthRoutes::ages, &health_))}),
         open_to_limited({"GET", "/v1/zone", handler(routes::zone)}),
+        open_to_limited({"GET", "/v1/zones", handler(routes::zones)}),
         open_to_limited({"POST", "/api/v1/read", handler(routes::prometheus_read), Access::token,
                          remote_read::max_request_bytes, /*is_query=*/true, "snappy"}),
         {"GET", "/v1/sums", handler(std::bind_front(&Streams::sums, &streams_))},

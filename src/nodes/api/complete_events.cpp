@@ -13,8 +13,8 @@ CompleteEvents::CompleteEvents(const Backend& backend, Query query, View view)
     throw UserError(
         "rows become complete one by one, so a stream cannot rank them: ask for final ones instead");
   query_.prepare_to_follow(view_);
-  cursor_ = query_.cursor.empty() ? CompleteCursor(query_.rounds.first)
-                                  : CompleteCursor(query_.cursor, view_.campus().series.size());
+  cursor_ =
+      query_.cursor.empty() ? CompleteCursor(query_.rounds.first) : CompleteCursor(query_.cursor, view_);
 }
 
 void CompleteEvents::write_rows() {
@@ -34,7 +34,7 @@ void CompleteEvents::write_rows() {
 
 std::string CompleteEvents::position() {
   cursor_.advance(rows_.selection().groups(), batch_.places, batch_.rounds.first);
-  return cursor_.text(rows_.selection().groups());
+  return cursor_.text(rows_.selection().groups(), view_);
 }
 
 std::vector<Round> CompleteEvents::complete_below() const {

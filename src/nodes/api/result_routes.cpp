@@ -267,4 +267,16 @@ void zone(const Backend& /*backend*/, const Request& request, Response& response
   response.set_content(fmt::format("{{\"offsets\": [{}]}}\n", fmt::join(changes, ", ")), json_type);
 }
 
+void zones(const Backend& backend, const Request& request, Response& response) {
+  allow_only(request, {"metric", "tag"});
+  backend.require_current();
+  const Reading reading(backend, request, {.sensor_rows = max_sensor_ids});
+  const View& view = reading.view();
+  const Selection selection(view.timeline, filter_of(request, view.campus()));
+  std::vector<std::string> names;
+  for (const std::string& name : zones_of(view.campus(), selection.series()))
+    names.push_back(json_string(name));
+  response.set_content(fmt::format("{{\"zones\": [{}]}}\n", fmt::join(names, ", ")), json_type);
+}
+
 }  // namespace grove::routes

@@ -16,6 +16,7 @@ void latest(const Backend& backend, const Request& request, Response& response);
 void missing(const Backend& backend, const Request& request, Response& response);
 void prometheus_read(const Backend& backend, const Request& request, Response& response);
 void zone(const Backend& backend, const Request& request, Response& response);
+void zones(const Backend& backend, const Request& request, Response& response);
 
 void found(const Backend& backend, const Request& request, Response& response);
 void apply(const Backend& backend, const Request& request, Response& response);

@@ -80,13 +80,20 @@ void SiteRoutes::hosts(const Backend& backend, const HttpRequest& request, HttpR
 }
 
 void SiteRoutes::list_hosts(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
-  const SegmentId segment = segment_of(request);
+  const auto segment = request.params.empty() ? std::nullopt : std::optional(segment_of(request));
   backend.require_current();
   const nlohmann::json answer = backend.on_loop([segment](Collector& collector, const ReplicaStatus&) {
     const Ledger& ledger = collector.ledger();
     nlohmann::json journals = nlohmann::json::array();
-    for (const auto& [key, account] : ledger.seats().accounts_in(segment)) {
-      if (account.holds_rounds()) journals.push_back(describe(ledger.journals().all().at(key.journal)));
+    const auto add = [&](SegmentId own, const Journals::Entry& journal) {
+      if (segment.value_or(own) == own) journals.emplace_back(describe(journal))["segment"] = own;
+    };
+    for (const auto& [key, account] : ledger.seats().accounts()) {
+      if (account.holds_rounds()) add(key.segment, ledger.journals().all().at(key.journal));
+    }
+    // A gateway of an earlier release has no journal yet.
+    for (const auto& [token, lease] : ledger.leases().active()) {
+      if (!lease.seating && lease.seal.trails) add(lease.segment, {});
     }
     return nlohmann::json{{"journals", std::move(journals)}};
   });

@@ -2,6 +2,7 @@
 import json
 import time
 import warnings
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Iterable, Iterator, Optional, Sequence, Union
 
 from .deployment import Deployment, PathLike, read_file
@@ -111,6 +112,21 @@ class Reader:
             self._replicas.move_on()
 
     def _pages(self, query: Query, page_rows: int, page_format: str) -> Iterator[bytes]:
+        for part in self._by_zone(query) if query.time_zone == "local" else [query]:
+            yield from self._pages_in_one_zone(part, page_rows, page_format)
+
+    def _by_zone(self, query: Query) -> list[Query]:
+        if query.top is not None:
+            raise ValueError("top ranks the rows of one window, so name a zone")
+        filters = Query(metric=query.metric, tags=query.tags).parameters()
+        zones = self._replicas.get_json("/v1/zones", filters)["zones"]
+        if query.group_by is not None:
+            names = [query.group_by] if isinstance(query.group_by, str) else query.group_by
+            query = replace(query, group_by=[*filter(None, names), "time_zone"])
+        return [replace(query, time_zone=zone, tags={**query.tags, "time_zone": zone})
+                for zone in zones] or [replace(query, time_zone="UTC")]
+
+    def _pages_in_one_zone(self, query: Query, page_rows: int, page_format: str) -> Iterator[bytes]:
         parameters: dict[str, object] = {**query.parameters(), "limit": page_rows, "format": page_format}
         while True:
             page, headers = self._replicas.get("/v1/results", parameters)
