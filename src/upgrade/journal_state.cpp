@@ -63,6 +63,7 @@ class Converter {
 
  private:
   void take_in_waiting(old::SpooledLease& former, std::map<SensorId, std::vector<old::Deferred>>& parked);
+  void start_new_sensors(old::SpooledLease& heir) const;
   bool can_withdraw(const old::Reading& repeat, const old::LeaseTerms& terms) const;
   void add_cargo(LeaseCargo cargo, const old::SpooledLease& former, std::uint64_t token);
 
@@ -83,6 +84,20 @@ bool Converter::can_withdraw(const old::Reading& repeat, const old::LeaseTerms& 
   });
   return !terms.lineage.is_stranded && repeat.steps <= campus_.metric_of(id).steps &&
          (!was_regrouped || clock_.start_of(repeat.round) > edited_unix_ + 2 * max_credible_lead);
+}
+
+// An heir knows no start for a sensor that its predecessor lacked. A former id may have filled the rounds up
+// to the edit.
+void Converter::start_new_sensors(old::SpooledLease& heir) const {
+  std::vector<Round>& starts = heir.terms.starts;
+  if (std::ranges::count(starts, no_round) == 0) return;
+  Round unused_from = clock_.round_at(edited_unix_);
+  for (const auto& [id, rounds] : heir.filled.from(0)) unused_from = std::max(unused_from, rounds.end());
+  const Round open_from = std::min(std::ranges::min(starts), unused_from);
+  for (std::size_t position = 0; position < starts.size(); ++position) {
+    if (starts[position] == no_round)
+      starts[position] = namesakes_.has_any(heir.terms.sensors[position]) ? unused_from : open_from;
+  }
 }
 
 // They may be of later ids of its sensors.
@@ -116,6 +131,7 @@ void Converter::add_lease(old::SpooledLease& former, std::map<SensorId, std::vec
   const std::size_t sent_supplements = former.supplements.size();
   assume_grant(former);
   if (!former.terms.binds()) return;
+  start_new_sensors(former);
   if (state_.id == 0 || was_granted) state_.id = former.terms.token;
   take_in_waiting(former, parked);
   catch_up_holds(former);
