@@ -1,5 +1,4 @@
 """The conversion of a site that release 0.7.0 left in the middle of its work: see busy_sample.py."""
-import csv
 import fcntl
 import itertools
 import json

@@ -93,7 +93,7 @@ void SiteRoutes::list_hosts(const Backend& backend, const HttpRequest& request, 
     }
     // A gateway of an earlier release has no journal yet.
     for (const auto& [token, lease] : ledger.leases().active()) {
-      if (!lease.seating && lease.seal.trails) add(lease.segment, {});
+      if (!lease.seating && lease.seal.trails) add(lease.segment, Journals::Entry());
     }
     return nlohmann::json{{"journals", std::move(journals)}};
   });
