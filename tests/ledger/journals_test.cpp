@@ -85,6 +85,17 @@ TEST_F(JournalsTest, TheListOfHostsIsBoundedAndNeverLosesAMember) {
   EXPECT_EQ(send({1, 7, "east", 1, {std::string(max_report_text_bytes + 1, 'x')}}).journal, 0);
 }
 
+TEST_F(JournalsTest, ASpareThatHasSaidGoodbyeBecomesNoMember) {
+  HostReport spare{1, 7, "east", 1, {"b"}};
+  spare.gone = {"b"};
+  send(spare);
+  primary.roster.wanted = {"a", "b"};
+  EXPECT_THAT(send(primary).roster.value().roster.names(), ElementsAre("a"));
+  spare.gone.clear();
+  send(spare);
+  EXPECT_THAT(send(primary).roster.value().roster.names(), ElementsAre("a", "b"));
+}
+
 TEST_F(JournalsTest, ARefusedReportLeavesNothingBehindThoughItsJournalIsALeasesToken) {
   claim(5, 4, 6, true);
   const Bytes before = checkpoint();

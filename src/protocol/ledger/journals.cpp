@@ -51,6 +51,17 @@ bool is_abandoned(const Journals::Entry& entry) {
          std::ranges::none_of(entry.hosts, [&](const HostEntry& host) { return roster.has(host.name); });
 }
 
+// A spare may have said goodbye since the primary chose it, and all would wait for it as a member.
+journal::RosterRequest grantable(const Journals::Entry& entry, const HostReport& report) {
+  const auto is_gone = [&](const journal::HostName& host) {
+    return host != report.host.name && !entry.keeper.roster().has(host) &&
+           std::ranges::count(entry.hosts, host, &HostEntry::name) == 0;
+  };
+  journal::RosterRequest request = report.roster;
+  if (std::ranges::any_of(request.wanted, is_gone)) request.wanted.clear();
+  return request;
+}
+
 bool is_of_gateway(const Journals::Entry& entry, const HostReport& report) {
   return (entry.gateway == report.gateway && !report.gateway.empty()) ||
          entry.sensors_digest == report.sensors_digest;
@@ -139,7 +150,7 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
       entry.keeper.give_up_all_but({report.host.name}, history);
     const bool was_member = roster.has(report.host.name);
     const bool had_two = roster.members.size() > 1;
-    answer.roster = entry.keeper.take(report.roster, history);
+    answer.roster = entry.keeper.take(grantable(entry, report), history);
     const bool says_goodbye = std::ranges::count(report.gone, report.host.name) > 0;
     entry.has_lost_copy = (entry.has_lost_copy || had_two) && roster.members.size() == 1 && !says_goodbye;
     if (report.is_primary)
