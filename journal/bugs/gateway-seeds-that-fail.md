@@ -1,13 +1,13 @@
 # Seeds of the gateway simulator that fail
 
-Of the 17,090 seeds that were run from 1,001 on, 14 failed. The product was that of 1aa1813e, and the simulator that of the commit which adds this file. None is traced to its end.
+Of seeds 1,001 to 13,000, 8 failed. That was on the changes of e5902f5f before their last rebase, and the same seeds tell other stories since.
+None is fixed. Each cause is read from the story, and not confirmed. [The real operator](../a-real-operator.md) has those that were fixed.
 
-| seeds | breach |
-| --- | --- |
-| 7580 | An acknowledged reading is missing. After merges, splits and four restores the ledger itself retires a running journal, probably in `settle_overlaps`. |
-| 13374 | An acknowledged reading is missing. A retirement hits the running successor too, probably since the simulator proposes it once for each machine, without the API's checks. |
-| 2707 | A reading without a time counts twice, after two restores with a journal that keeps no delivered readings. |
-| 14628 | A held value is not repeated. |
-| 3880, 8111, 8782, 11732, 13033 | A retirement, a handover or a restore does not finish. In two of them `propose_expiry` refuses to retire a lost gateway: "a gateway speaks for these and other sensors". |
-| 10720, 11759 | A gateway does not leave at SIGUSR1. |
-| 12421, 14678, 14859 | No second copy comes, a sensor gets no success, and rounds stay open. |
+| seeds | breach | story |
+| --- | --- | --- |
+| 2020 | An acknowledged reading is missing from the series that expects its sensor. | It is sent 8 s early. A sole host is told to hand over, restarts, follows a regrouping, hands over and returns. The last offer seems to lack the first seat's early rounds as `taken`. |
+| 4321 | A wrong value is repeated. | A sensor gets `hold_s`. A late value then comes for the round of its last plain reading, and becomes its state, though it is probably the older of the two. |
+| 11596 | A held value is not repeated. | It is the first round of the sensor's next lease. |
+| 6671 | A gateway never serves. | Both members are lost in its first second, and their last report then gets an offer. The simulated operator had already found nothing to retire. |
+| 5528, 6160 | A host stops, since its copy is older than the log knows. | In 5528 a restore sends it back to a journal that it has left, as the only member. 6160 is not traced. |
+| 3407, 7722 | Intake does not resume within 10 s. | The new or old primary serves, but writes no two records. Not traced. |
