@@ -21,6 +21,7 @@ The machine had 32 cores and a load of 80 to 400 throughout.
 | --- | --- |
 | A lab chose its ports at each start, and moved if another lab had held or had taken them. | Tests reserve a block and pass `--first-port`. A gateway follows a lab that has moved. |
 | The keeper kept a restarted gateway's former sensors, and made the gateway that now had them its backup. | A primary reports whenever its sensors differ from those of its last question. 90 of 90 swaps pass with pauses, where 2 of 3 had failed. |
+| If a round ended between a held value and an early one, the early one replaced a planned repeat, and a move left the rounds before it with the giver. 7 of 60 runs failed. | The planned repeat is taken back first, and the test always lets a round end. A first try through `retell` did nothing, since that skips a report's own round. |
 | A gateway serves from its first lease on, and tests took that for all leases. | `Gateway.fully_ready()`. A merger needs the number of sensors too: 3 of 30 failed without. |
 | A successor prints a verdict again unless a later write has committed it. | `Gateway.tally()` can leave out inherited rounds. |
 | A test's last reading preceded a queue's mark or a seat's first round, or its fault preceded the gateway's own writes. | The test waits. |

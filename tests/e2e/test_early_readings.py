@@ -7,7 +7,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, round_at
 from harness import Json, wait_until
-from site_steps import apply, campus_of, final_rows, put
+from site_steps import apply, await_round, campus_of, final_rows, put
 from test_holds_through_changes import HELD, await_renewal
 
 EARLY_MS = 8000
@@ -29,6 +29,7 @@ def test_the_rounds_before_an_early_reading_stay_open(
     before, after = PARTS[parts]
     holder = start("holder", before).ready()
     put(holder, a=1)
+    await_round(site, 2)  # A held value is then repeated past the early reading's round.
     standbys = [start(f"standby{number}", sensors) for number, sensors in enumerate(after)]
     for standby in standbys:
         standby.logged("standing by")
@@ -62,6 +63,7 @@ def test_they_stay_open_in_a_move_to_another_gateway(
     giver = start("s")
     serving = start("t") if others else None
     put(giver, a=1)
+    await_round(site, 2)  # A held value is then repeated past the early reading's round.
     early = now_ms() + EARLY_MS
     assert giver.write(f"a value=9 {early}") == 204
     apply(site, campus(moved=True))

@@ -223,6 +223,11 @@ void HoldKeeper::review(SensorNumber sensor, Round ended, bool is_leaving, Insta
 void HoldKeeper::count_reports(SensorNumber sensor, Chore& chore, Round end) {
   const HoldTimeline& timeline = *timeline_of(sensor);
   for (Round round = 0; (round = timeline.next_report()) < end;) {
+    // In the place of a planned repeat, an early report would keep the seat from ending before it.
+    if (const Spool::SeatRef* const seat = end == no_round ? spool_.seat_for(sensor, round) : nullptr;
+        seat != nullptr && !timeline.is_live() && !seat->lease->is_filled(round, seat->position) &&
+        round >= std::max(seat->lease->progress().repeated_below, seat->lease->receipts_end()))
+      tell(*seat, {round, round + 1}, no_reading);
     const bool has_cell = count_report(sensor, round, timeline.value_of(round));
     spool_.hold(sensor, HeldSensor::Counted{has_cell});
     if (round < chore.reports_before) continue;
