@@ -14,7 +14,7 @@ Seconds of processor, from one profile before and one after, on 32 cores at a lo
 | reading 17,000 bundles | 5.3 | 1.3 | simdjson. |
 | comparing their campuses | 6.1 | 0.9 | Slices are compared as they are stored. |
 | writing the replicas' bundles | 1.4 | 0.4 | Base64 no longer passes through the JSON writer. |
-| all | 28.5 | 16 | 17.4 s became 9.5 and 12.0 s at that load. |
+| all | 28.5 | 16 | 17.4 s became 9.5 and 12.0 s at that load, and 7.4 to 9.1 s at a load of 60. |
 
 It still grows with the campus. Two options would end that, and neither was built:
 
