@@ -47,3 +47,11 @@ Smaller checks with their own arithmetic ran beside it:
 - The crash was first put down to Roaring's iterator, where it happened. 200 random bitmaps passed. The page itself had 8,192 bytes for 3,736 cells.
 - The second double count was put down to the primary's change of term. Eight cases of that passed. Every story had an edit of the range.
 - Two alarms were the checker's. A batch with one late line gets 400 though its other lines count. And a refusal's text ends in the words of a host's role.
+
+## After the fixes
+
+Seeds 23 to 26 ran for 200 s each at 67c11680, with a lateness of 10 s. They had 9 restores and 64 lost or old spools, and none of 5.4 million acknowledged
+readings was lost. Twice a gateway needed `grove retire` after a restore, which gave up nothing.
+
+Three of them left out edits of the range (`--without widen`), to show that no other double count hides behind the known one, and had no breach.
+The fourth kept those edits, and counted two untimed writes twice across one.
