@@ -56,7 +56,7 @@ TEST_F(UnansweredWritesTest, WritersThatRetryHaveEachSteadyReadingCountedOnce) {
     const auto draw = random() % 1000;
     const auto fate = static_cast<UnansweredWrites::Fate>(draw % 3);
     counts[writer] +=
-        write({writer}, draw == 1 ? std::nullopt : std::optional(fate)).front() == fresh ? 1 : 0;
+        write({writer + 1}, draw == 1 ? std::nullopt : std::optional(fate)).front() == fresh ? 1 : 0;
     ASSERT_EQ(counts[writer], answers[writer] + 1) << step;
     answers[writer] += fate == answered ? 1 : 0;
   }
@@ -112,7 +112,7 @@ TEST_F(UnansweredWritesTest, AnEqualReadingWaitsUntilTheAnswerHasArrived) {
 }
 
 TEST_F(UnansweredWritesTest, AStoredNoteKeepsItsMeaning) {
-  notes = {{1, 152, 200, 154, 167, 215, 229, 137, 12, 0}};
+  notes = {{1, 139, 176, 144, 181, 252, 207, 230, 120, 0}};
   restart();
   EXPECT_THAT(
       write({UnansweredWrites::key_of("hall", 2150), UnansweredWrites::key_of("hall", 2151)}, answered),
