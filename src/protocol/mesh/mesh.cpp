@@ -145,6 +145,8 @@ bool Mesh::must_move(const MeshLink& from, const Survey& survey, Micros now) {
   const bool has_a_place = surveyed_ && orphaned_at_ == never && survey.epoch.term == epoch().term &&
                            survey.members.contains(self_) && !survey.local->cut_off.contains(self_);
   if (!has_a_place) return true;
+  // An orphan may have woken to a survey that ended without it. What it holds has then been sent again.
+  if (survey.local->sender_was_orphan && from.state.is_outside()) return false;
   // Or control would stay on a spare link for good. A neighbour that was away itself is seldom a way up.
   return std::ranges::any_of(links_, [&](MeshLink& link) {
     return link.state.is_outside() && link.responsive(now) && (!link.to_collector() || &link == &from) &&
