@@ -145,6 +145,20 @@ TEST(Edit, TheClockCannotChange) {
               HasSubstr(R"("round_ms" must stay 25)"));
 }
 
+TEST(Edit, RemovedSensorsLeaveRoomForTheMostInServiceUnlessSumsCouldOverflow) {
+  const auto after_removals = [](const Campus& written) {
+    Campus campus = written;
+    campus.sensors.reserve(campus.sensors.size() + (1 << 22));
+    for (int count = 0; count < 1 << 22; ++count) campus.sensors.push_back({.name = "gone", .retired_in = 1});
+    return campus;
+  };
+  const Campus moved = edited(after_removals(parse_campus(two_floors)), "bus2", "bus3");
+  EXPECT_EQ(SensorIndex(moved).find("roof"), 5 + (1 << 22));
+  const Campus fine = parse_campus(replaced(two_floors, R"("min": -40, "max": 125, "resolution": 0.01)",
+                                            R"("min": 0, "max": 9007199254740992, "resolution": 1)"));
+  EXPECT_THAT(user_error_of([&] { apply_edit(after_removals(fine), fine); }), HasSubstr("could overflow"));
+}
+
 TEST(StoredForm, KeepsIdsAndRetiredEntriesAndStaysSmall) {
   const Campus campus =
       edited(edited(parse_campus(two_floors), R"("count": 3)", R"("count": 100000)"), "bus2", "bus3");

@@ -193,6 +193,20 @@ void merge_sensors(Campus& next, const Campus& current, Campus& edited,
   count_sensors_in_service(next);
 }
 
+// A removed sensor counts until its gateway has heard of the edit, so a round may have all of a series' ids.
+void require_sums_fit(const Campus& campus) {
+  std::vector<std::uint32_t> ids(campus.series.size());
+  for (const Sensor& sensor : campus.sensors) ++ids[sensor.series];
+  campus.series.for_each([&](SeriesId id, const Series& series) {
+    const Metric& metric = campus.metrics[series.metric];
+    if (ids[id] <= ~Uint128{0} / metric.steps / metric.steps) return;
+    throw UserError(
+        fmt::format("a series of \"{}\" has had {} sensors, so its sums could overflow: coarsen "
+                    "its \"resolution\"",
+                    metric.name, ids[id]));
+  });
+}
+
 }  // namespace
 
 void keep_keys_shut_out(Campus& next, const Campus& known) {
@@ -253,6 +267,7 @@ Campus apply_edit(const Campus& current, const Campus& as_written) {
   require_at_most(next.nodes.size(), max_ids, "nodes, counting retired ones");
   require_at_most(next.segments.size(), max_ids, "segments, counting retired ones");
   require_at_most(next.metrics.size(), max_ids, "metrics, counting retired ones");
+  require_sums_fit(next);
   return next;
 }
 

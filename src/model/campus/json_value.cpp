@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
-#include "model/campus/segment_texts.h"
+#include "model/campus/limits.h"
 
 namespace grove {
 namespace {

@@ -7,8 +7,8 @@
 
 namespace grove {
 
-// Of each kind of entry, retired ones included. It is what covers and a gateway's spool can hold.
-inline constexpr std::size_t max_ids = std::size_t{1} << 22;
+// Of each kind of entry, retired ones included. Replicas keep them all in memory.
+inline constexpr std::size_t max_ids = std::size_t{1} << 24;
 
 // In service.
 inline constexpr std::size_t max_sensors = 4'000'000;
@@ -22,10 +22,11 @@ inline constexpr std::size_t max_error_codes = 256;
 inline constexpr std::size_t max_band_edges = 63;
 inline constexpr std::size_t max_tags = 64;
 
-// With max_sensors below 2^22, a series' sum of squares stays below 2^128.
+// With fewer than 2^22 sensors, a series' sum of squares stays below 2^128.
 inline constexpr std::uint64_t max_steps = std::uint64_t{1} << 53;
 
 inline constexpr std::size_t max_campus_file_bytes = std::size_t{256} << 20;
+inline constexpr std::size_t max_json_values = 24'000'000;
 inline constexpr std::size_t max_node_name_bytes = 64;  // What a certificate's common name holds.
 inline constexpr std::size_t max_text_bytes = 256;      // Any other name, a unit or a tag.
 

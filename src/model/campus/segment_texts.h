@@ -6,8 +6,6 @@
 
 namespace grove {
 
-inline constexpr std::size_t max_json_values = 24'000'000;
-
 // A campus file in pieces that several threads can parse.
 struct SegmentTexts {
   std::vector<std::string_view> segments;  // The items of the list "segments".

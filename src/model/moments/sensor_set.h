@@ -8,7 +8,7 @@
 
 namespace grove {
 
-inline constexpr SensorId max_sensor_ids = SensorId{1} << 22;
+inline constexpr SensorId max_sensor_ids = SensorId{1} << 24;
 
 struct SensorRange {
   SensorId first = 0;
