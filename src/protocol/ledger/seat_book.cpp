@@ -232,13 +232,13 @@ Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
 }
 
 void SeatBook::save(ByteWriter& out) const {
-  encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_,
-             lost_ids_end_, unheard_, notes_);
+  encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
+             notes_);
 }
 
 void SeatBook::load(ByteReader& in, const View& view) {
-  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, restored_version_,
-             lost_ids_end_, unheard_, notes_);
+  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
+             notes_);
   require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),
                  "a checkpoint has a seat outside its campus");
   require_format(unheard_.empty() || unheard_.rbegin()->first < view.campus.segments.size(),

@@ -158,7 +158,6 @@ class SeatBook {
   std::map<SensorId, RoundSet> used_;
   std::vector<Vacancy> vacancies_;
   std::uint64_t last_offer_ = last_converted_offer.number;
-  std::uint32_t restored_version_ = 0;
   SensorId lost_ids_end_ = 0;
   // By segment: how many gateways the campus names for it, until as many have spoken since the restore.
   std::map<SegmentId, std::uint32_t> unheard_;

@@ -295,7 +295,6 @@ void SeatBook::follow_edit(const Context& context) {
 }
 
 void SeatBook::begin_history(const View& view) {
-  restored_version_ = view.campus.version;
   for (const auto& [key, account] : accounts_) {
     if (account.holds_rounds()) awaited_.insert(key);
   }
