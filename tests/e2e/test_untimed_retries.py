@@ -12,7 +12,7 @@ from conftest import Clusters
 from gateway_harness import HTTP, Gateway, make_certificate, now_ms
 from harness import SERVERS, Cluster, wait_until
 from mqtt_peers import reset
-from site_steps import await_round, campus_of, end, pause, put
+from site_steps import apply, await_round, campus_of, end, pause, put
 from test_mqtt_hold_ways import is_held
 from test_mqtt_moves import held, paused
 from test_mqtt_sessions import values
@@ -206,3 +206,17 @@ def test_a_retry_counts_once_after_a_handover_with_no_second_host(cleanup: ExitS
         await_round(site, 2)
         assert gateway.write(line) == status
     assert counted(site, gateway) == {"x": [21, 21], "y": [21, 21]}
+
+
+def test_an_untimed_retry_counts_once_after_an_edit_of_the_scale(cleanup: ExitStack,
+                                                                 clusters: Clusters) -> None:
+    site = clusters.up(campus_of(SENSORS), "--replicas", 1)
+    gateway = serve(cleanup, site)
+    cleanup.enter_context(await_answer(ask(gateway, LINE)))
+    gateway.crash()
+    apply(site, campus_of(SENSORS, metric={"min": -1}))
+    gateway.start()
+    gateway.ready()
+    await_round(site, 2)
+    gateway.write(LINE)
+    assert counted(site, gateway) == {"x": [21]}

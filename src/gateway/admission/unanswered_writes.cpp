@@ -20,9 +20,10 @@ std::uint64_t for_any_value(std::uint64_t key) { return key & ~value_mask; }
 
 }  // namespace
 
-UnansweredWrites::Key UnansweredWrites::key_of(std::string_view sensor, std::uint64_t steps) {
+UnansweredWrites::Key UnansweredWrites::key_of(std::string_view sensor, std::uint64_t digest) {
   const Key of_name = crc64_ecma_refl(0, as_bytes(sensor).data(), sensor.size());
-  const Key of_value = crc64_ecma_refl(of_name, reinterpret_cast<const std::uint8_t*>(&steps), sizeof steps);
+  const Key of_value =
+      crc64_ecma_refl(of_name, reinterpret_cast<const std::uint8_t*>(&digest), sizeof digest);
   return (of_name & value_mask) << digest_bits | std::max<Key>(of_value & value_mask, 1);
 }
 

@@ -49,7 +49,7 @@ class UnansweredWrites {
   };
 
   // Keys are stored, so the function is part of the format.
-  static Key key_of(std::string_view sensor, std::uint64_t steps);
+  static Key key_of(std::string_view sensor, std::uint64_t digest);
 
   // Throws MalformedInput.
   void restore(std::span<const Bytes> notes, Micros now);

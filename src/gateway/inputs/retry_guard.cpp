@@ -19,7 +19,7 @@ std::vector<UnansweredWrites::Key> keys_of(const Batch& batch, std::span<const s
   keys.reserve(places.size());
   for (const std::size_t place : places) {
     const Batch::Offer& offer = batch.offers[place];
-    keys.push_back(UnansweredWrites::key_of(batch.table().sensors()[offer.sensor].name, offer.value.steps));
+    keys.push_back(UnansweredWrites::key_of(batch.table().sensors()[offer.sensor].name, offer.text_digest));
   }
   return keys;
 }

@@ -156,7 +156,8 @@ void Batch::add_measured(const SensorTable::Name& sensor, Measurement measuremen
     measurement.unit = named.spelling();
   }
   const ParsedValue value = sensor.metric->parse(measurement);
-  if (!value.refusal) return offers.push_back({sensor.sensor, value, unix_time});
+  if (!value.refusal)
+    return offers.emplace_back(Offer{sensor.sensor, value, unix_time}).note_text(measurement.text);
   const bool has_wrong_unit = value.refusal == Verdict::wrong_unit;
   add_refused(sensor.sensor,
               {*value.refusal, has_wrong_unit ? sensor.metric->describe_wrong_unit(measurement) : ""},
@@ -219,7 +220,7 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
   if (offer.unix_time != arrival_ && !reading.has_own_time(arrival_))
     offers_with_ages_.push_back(offers.size());
-  offers.push_back(offer);
+  offers.emplace_back(offer).note_text(measurement.text);
   derivations_.push_back({&reading.field, offer.sensor, reading.match.metric, measurement});
 }
 

@@ -34,6 +34,12 @@ class Batch {
     Slot sensor = 0;
     ParsedValue value;  // Never a refusal.
     Micros unix_time = 0;
+    // Of the number as it was sent. An edit of the scale may give its retry another value.
+    std::uint64_t text_digest = 0;
+
+    void note_text(std::string_view text) {
+      for (const unsigned char letter : text) text_digest = text_digest * 257 + letter;
+    }
   };
 
   // The sensor's earlier values are no longer held.

@@ -210,6 +210,7 @@ class LineParser {
       Batch::Offer& offer = offers.emplace_back();
       offer.sensor = blank.sensor;
       offer.value.steps = value.steps;
+      offer.note_text(number);
       return !value.refusal;
     });
     if (at_ == nullptr || !take_ending() || !message_.time.problem.empty()) {
