@@ -115,11 +115,6 @@ GatewayAnswer ApiClient::report_host(SegmentId segment, const HostReport& report
   return decoded<GatewayAnswer>(in);
 }
 
-json ApiClient::journals_on(SegmentId segment) {
-  prefer_leader();
-  return json::parse(caller_->fetch({"/v1/hosts", {{"segment", std::to_string(segment)}}})).at("journals");
-}
-
 void ApiClient::apply(const Campus& next_version, std::size_t lost_ids) {
   caller_->fetch(
       {"/v1/campus", {{"lost_ids", std::to_string(lost_ids)}}, encode_numbered(next_version), long_silence});

@@ -49,8 +49,6 @@ class ApiClient {
   // The numbered campus, which gives series ids their meaning. A site's token gets its slice.
   Campus campus();
   GatewayAnswer report_host(SegmentId segment, const HostReport& report);
-  // Those that rounds wait for, as GET /v1/hosts gives them.
-  nlohmann::json journals_on(SegmentId segment);
   // Lets empty replicas begin a log. It does nothing to one that they have.
   void found_log();
   // Returns once `next_version`, from apply_edit, is committed. After a restore, `lost_ids` is how many
