@@ -174,5 +174,14 @@ TEST_F(JournalsTest, TheRollCallLastsWhileAMemberOfAnUnknownOneWaitsForItsPartne
   EXPECT_FALSE(ledger.roll_call().holds_rounds());
 }
 
+TEST_F(JournalsTest, ARestoreSendsNoOnlyMemberBackToOneThatItHasLeft) {
+  journal.serve(1, sensor_range(4, 6));
+  restore(checkpoint());
+  HostReport moved{5, 7, "east", 1, {"a"}};
+  send(moved);
+  moved.is_free = true;
+  EXPECT_NE(send(moved).journal, 1);
+}
+
 }  // namespace
 }  // namespace grove

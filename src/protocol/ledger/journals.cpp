@@ -111,7 +111,10 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
     std::ranges::copy(seats.segments_of(report.journal), std::back_inserter(segments));
   for (const SegmentId each : segments) {
     for (const auto& [key, account] : seats.accounts_in(each)) {
-      if (is_of_gateway(entries_.at(key.journal), report) && is_in_use(key.journal)) return key.journal;
+      const Entry& entry = entries_.at(key.journal);
+      // A restore may list it as the only member of one whose copy it has put aside.
+      const bool has_left = entry.keeper.roster().names() == std::vector{report.host.name};
+      if (is_of_gateway(entry, report) && is_in_use(key.journal) && !has_left) return key.journal;
     }
   }
   const bool can_go_on = own != entries_.end() && !seats.is_retired(report.journal) &&
