@@ -114,7 +114,7 @@ TEST_F(RestoreTest, AJournalWhoseRetirementWasUndoneYieldsToItsSuccessorWhicheve
 
   restore(backup);
   EXPECT_EQ(successor.tell().leases.at(0).state, State::waiting);
-  lower.tell();
+  EXPECT_FALSE(replay(lower, 2, {5, 7})) << "those rounds may be the successor's";
   EXPECT_TRUE(replay(successor, 3, {5, 9}));
   EXPECT_TRUE(lower.tell().is_retired);
 

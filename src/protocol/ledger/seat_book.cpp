@@ -209,8 +209,22 @@ std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, cons
   return {keys.begin(), keys.end()};
 }
 
+// A restore may have undone its retirement, and its rows would then take the rounds of its successor.
+bool SeatBook::may_have_successor(const Lease& lease, const View& view) const {
+  if (awaited_.empty()) return false;
+  bool found = false;
+  lease.seating->seats.for_each([&](SensorId sensor, const Seat& seat) {
+    view.namesakes.for_all(sensor, [&](SensorId id) {
+      for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment))
+        found |= seat.is_open() && key.journal != lease.seating->journal && account.has_waiting_lease;
+    });
+  });
+  return found;
+}
+
 bool SeatBook::has_turn(const Lease& lease, const View& view) const {
-  if (accounts_.at({lease.segment, lease.seating->journal}).heard_in != view.roll_call.history())
+  if (accounts_.at({lease.segment, lease.seating->journal}).heard_in != view.roll_call.history() ||
+      may_have_successor(lease, view))
     return false;
   const auto goes_first = [&](std::uint64_t token) {
     const Lease& other = *view.leases.find(token);

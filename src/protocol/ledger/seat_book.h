@@ -134,6 +134,7 @@ class SeatBook {
   // Empty unless it is due an offer.
   SensorSet sensors_to_offer(Key key, std::uint64_t wanted_digest, const View& view) const;
   bool may_be_anothers(Key key, SensorId sensor, const View& view) const;
+  bool may_have_successor(const Lease& lease, const View& view) const;
   bool awaits_gateway_in(SegmentId segment) const;
   bool may_have(Key key, SensorId sensor, const View& view) const;
 
