@@ -41,3 +41,11 @@ Going on alone in its place would be simpler, but loses the open rounds when the
 
 A restarted member needed the word of every listed host, and a restore lists hosts that left long ago. Taking the running partner's word is unsound: that may be a dropped member, and the restarted disk an old one.
 It now needs the hosts on its own disk, as it does without an uplink, and any current member strikes off a spare that has been away for 60 s.
+
+## A retirement that a restore undoes
+
+The audit of real processes found this one. A retired gateway's host was back when the collector was restored. Its successor reported first and had to wait, since the other might have ended its seats.
+The retired one then reported, and filled 190 rounds in the second before the successor asked again. Over 5,000 acknowledged readings went to `undelivered.csv`.
+Now an open seat delivers nothing while another journal of its segment has a lease that waits. With only that, the audit still failed 3 runs in 12. The retired host also served and acknowledged
+for some seconds, which the new rule that strikes off a departed partner had made possible. So hosts now remember the retirements in their segments, and remind a restored log. They keep that in memory only.
+Then 2 runs in 16 failed: a journal that the backup lacked heard of the restore at once, but introduced itself only with its next routine report, up to 10 s later. It now does so at once.

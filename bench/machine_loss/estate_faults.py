@@ -92,7 +92,8 @@ class Faults:
             if began < self.restored_at + HEARING_S and time.monotonic() > healed + HEARING_S:
                 retire = "retire", "--segment", f"{site}1"
                 if "the copy that is left" in self.attempt(*retire, "--dry-run").stdout:
-                    self.counts["needed a person"] += self.attempt(*retire).returncode == 0
+                    was_retired = self.attempt(*retire).returncode == 0
+                    self.counts["needed a person"] += was_retired
                 time.sleep(5)
             return self.estate.is_whole(site)
 

@@ -1,13 +1,20 @@
 # Seeds of the gateway simulator that fail
 
-Of seeds 1,001 to 13,000, 8 failed. That was on the changes of e5902f5f before their last rebase, and the same seeds tell other stories since.
-None is fixed. Each cause is read from the story, and not confirmed. [The real operator](../a-real-operator.md) has those that were fixed.
+At 10411c37, 10 of the 29,829 seeds from 1,001 on failed. Causes are read from the stories. [The failing seeds](../gateway-seeds.md) and [the real operator](../a-real-operator.md) have those that were fixed.
 
 | seeds | breach | story |
 | --- | --- | --- |
-| 2020 | An acknowledged reading is missing from the series that expects its sensor. | It is sent 8 s early. A sole host is told to hand over, restarts, follows a regrouping, hands over and returns. The last offer seems to lack the first seat's early rounds as `taken`. |
-| 4321 | A wrong value is repeated. | A sensor gets `hold_s`. A late value then comes for the round of its last plain reading, and becomes its state, though it is probably the older of the two. |
-| 11596 | A held value is not repeated. | It is the first round of the sensor's next lease. |
-| 6671 | A gateway never serves. | Both members are lost in its first second, and their last report then gets an offer. The simulated operator had already found nothing to retire. |
-| 5528, 6160 | A host stops, since its copy is older than the log knows. | In 5528 a restore sends it back to a journal that it has left, as the only member. 6160 is not traced. |
-| 3407, 7722 | Intake does not resume within 10 s. | The new or old primary serves, but writes no two records. Not traced. |
+| 17520, 17598, 30832 | A gateway never serves. | All its copies are lost in its first seconds, and it has an offer. The simulated operator does not retire it. |
+| 28660 | A sensor gets no success. | The simulated operator names a segment to retire a sender, and a gateway runs there. |
+| 12304, 17096, 27586 | Intake does not resume within 10 s. | In the two that were read a primary serves, but writes no two records. Not traced. |
+| 29115 | There is no second copy. | A gateway with no sensors has two journals. |
+| 23856 | A held value is not repeated. | It came 6 s late, with no lateness allowed. Its own round's lease was still open, and the next lease had sealed the round. The contract asks too much. |
+| 21816 | A host stops. | A restore sent it back to a journal that it had left. It has a fix and a test since. |
+
+One failure of an earlier build is open, and no seed of these shows it: an acknowledged reading that was sent 8 s early was missing. A sole host was told to hand over, restarted,
+followed a regrouping, handed over and returned. The last offer seemed to lack the first seat's early rounds as `taken`.
+
+## What the simulator excuses, and should not
+
+- Its operator retires a member that waits for a host which has left, and does so after a restore even if the lost machine was long replaced.
+- A hold of a value that was sent early may end at a birth or an edit of the metric. Only a change of gateway warrants that.

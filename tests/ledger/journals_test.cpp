@@ -183,5 +183,21 @@ TEST_F(JournalsTest, ARestoreSendsNoOnlyMemberBackToOneThatItHasLeft) {
   EXPECT_NE(send(moved).journal, 1);
 }
 
+TEST_F(JournalsTest, ASuccessorRemindsARestoredLogOfARetirement) {
+  journal.serve(1, sensor_range(4, 6));
+  const Bytes backup = checkpoint();
+  commit(ledger.retirement_of(sensor_range(4, 6)));
+  HostReport successor{0, 7, "east", 1, {"b"}};
+  const HostAnswer answer = send(successor);
+  successor.journal = answer.journal;
+  successor.predecessors = answer.predecessors;
+  restore(backup);
+  send(successor, 0);
+  EXPECT_FALSE(ledger.seats().is_retired(1)) << "it has not shown the keys of that segment";
+  restore(backup);
+  send(successor);
+  EXPECT_TRUE(journal.tell().is_retired);
+}
+
 }  // namespace
 }  // namespace grove

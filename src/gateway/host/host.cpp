@@ -235,6 +235,7 @@ bool Host::hear(const CollectorNews& news, Instant now) {
   }
   if (news_ && news_->first.history != news.history) {
     told_version_ = 0;
+    membership.ask_again();  // The log may not know this journal, and then takes no report of its seats.
     around.note("the collector was restored");
   }
   news_ = {news, now};

@@ -48,6 +48,7 @@ bool Membership::review(HostReport own, bool is_urgent, Micros now) {
   own.journal = record_.journal;
   own.host.name = record_.name;
   own.roster = request_;
+  own.predecessors = predecessors_;
   // A new roster defeats any request for a second member that is still on its way.
   if (says_goodbye && own.is_primary && request_.roster.members.size() == 1)
     own.roster.wanted = {record_.name};
@@ -62,6 +63,7 @@ bool Membership::review(HostReport own, bool is_urgent, Micros now) {
 bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now) {
   if (number <= last_answered_) return false;
   last_answered_ = number;
+  predecessors_.insert(answer.predecessors.begin(), answer.predecessors.end());
   if (number == last_number_) question_.reset();
   unanswered_since_ = question_ ? now : never;
 

@@ -74,6 +74,7 @@ class Membership {
   bool is_retired_ = false;
   bool has_elder_ = false;
   bool has_partner_ = false;
+  std::set<RetiredPart> predecessors_;
   std::uint64_t goodbye_number_ = 0;
   std::optional<Doubt> doubt_;
   std::optional<Instant> ran_at_;

@@ -4,6 +4,19 @@
 namespace grove {
 namespace {
 
+// All accounts of the other journals that share a segment with this one.
+std::set<SeatBook::Key> neighbours_of(JournalId journal, const SeatBook& seats) {
+  std::set<SeatBook::Key> keys;
+  if (journal == 0) return keys;
+  for (const SegmentId segment : seats.segments_of(journal)) {
+    for (const auto& [key, account] : seats.accounts_in(segment)) {
+      if (key.journal == journal) continue;
+      for (const SegmentId each : seats.segments_of(key.journal)) keys.insert({each, key.journal});
+    }
+  }
+  return keys;
+}
+
 // Its copy may have readings that a restored log knows nothing of, and only a primary can tell.
 bool prolongs_roll_call(const HostReport& report, const Ledger& ledger, Micros unix_time) {
   const RollCall& roll_call = ledger.roll_call();
@@ -17,6 +30,18 @@ bool prolongs_roll_call(const HostReport& report, const Ledger& ledger, Micros u
          std::ranges::none_of(seats.segments_of(report.journal), [&](SegmentId segment) {
            return seats.accounts().at({segment, report.journal}).heard_in == roll_call.history();
          });
+}
+
+std::set<SeatBook::Key> undone_retirements(const HostReport& report, const Ledger& ledger) {
+  if (report.predecessors.empty() || ledger.roll_call().history() == 0 ||
+      !ledger.journals().all().contains(report.journal))
+    return {};
+  std::set<SeatBook::Key> keys = neighbours_of(report.journal, ledger.seats());
+  std::erase_if(keys, [&](SeatBook::Key key) {
+    return ledger.seats().accounts().at(key).is_retired ||
+           !report.predecessors.contains({key.segment, key.journal});
+  });
+  return keys;
 }
 
 }  // namespace
@@ -54,6 +79,9 @@ bool Ledger::is_current(const SeatReport& report, SegmentId segment) const {
 GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micros unix_time) const {
   if (report.is_doubtful && content.roster)
     content.open_leases = seats_.open_leases_of(content.journal, seat_view());
+  for (const SeatBook::Key key : neighbours_of(content.journal, seats_)) {
+    if (seats_.accounts().at(key).is_retired) content.predecessors.insert({key.segment, key.journal});
+  }
   // After a restore, the elder may be one that is long gone.
   content.has_elder =
       report.is_primary && content.roster && seats_.awaited().empty() && journals_.has_elder(report, seats_);
@@ -72,7 +100,8 @@ bool Ledger::is_converted_journal(JournalId journal) const {
 
 std::optional<GatewayAnswer> Ledger::peek(const GatewayReport& report, Micros unix_time) const {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
-    if (is_converted_journal(of_host->journal) || prolongs_roll_call(*of_host, *this, unix_time))
+    if (is_converted_journal(of_host->journal) || prolongs_roll_call(*of_host, *this, unix_time) ||
+        !undone_retirements(*of_host, *this).empty())
       return std::nullopt;
     const auto content = journals_.peek(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
     return content ? std::optional(answer(*content, *of_host, unix_time)) : std::nullopt;
@@ -90,8 +119,12 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
     if (prolongs_roll_call(*of_host, *this, unix_time)) roll_call_.begin(roll_call_.history(), unix_time);
     if (is_converted_journal(of_host->journal) && Journals::is_within_limits(*of_host))
       seats_.open_account({report.segment, of_host->journal});
-    return answer(journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time), *of_host,
-                  unix_time);
+    HostAnswer content = journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
+    for (const SeatBook::Key key : undone_retirements(*of_host, *this)) {
+      keep_editable_round();
+      seats_.retire(key, seat_context(unix_time));
+    }
+    return answer(std::move(content), *of_host, unix_time);
   }
   const auto& of_seats = std::get<SeatReport>(report.content);
   if (is_current(of_seats, report.segment)) {

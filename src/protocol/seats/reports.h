@@ -18,6 +18,15 @@ namespace grove {
 // Of a gateway's name, and of each part of a host's entry.
 inline constexpr std::size_t max_report_text_bytes = 256;
 
+// A journal's part in a segment that a person has given up. Hosts remind a restored log of these.
+struct RetiredPart {
+  SegmentId segment = 0;
+  JournalId journal = 0;
+
+  auto operator<=>(const RetiredPart&) const = default;
+  GROVE_FIELDS(segment, journal)
+};
+
 // From each host: which journal is it part of, and who else is?
 struct HostReport {
   JournalId journal = 0;   // 0 if it has none.
@@ -31,9 +40,10 @@ struct HostReport {
   bool is_free = false;                 // Nothing depends on its copy, so it may be sent to another journal.
   bool is_doubtful = false;             // It has been away, and wants to hear how far the log has its leases.
   std::vector<journal::HostName> gone;  // Spares that are to be struck off, perhaps itself.
+  std::set<RetiredPart> predecessors;   // As answers have named them.
 
   GROVE_FIELDS(journal, proposal, gateway, sensors_digest, host, roster, is_primary, is_free, is_doubtful,
-               gone)
+               gone, predecessors)
 };
 
 // By sensor: the values of writes without timestamps whose answers may have been lost. 0 stands for any.
@@ -102,8 +112,9 @@ struct HostAnswer {
   std::vector<LeaseStanding> open_leases;       // If it was doubtful.
   // Hosts of its gateway have begun an earlier journal through another segment. This one is to give way.
   bool has_elder = false;
+  std::set<RetiredPart> predecessors;  // Of the other journals of its segments.
 
-  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder)
+  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder, predecessors)
 };
 
 struct SensorsFrom {
