@@ -432,7 +432,7 @@ paths:
                   retired: {type: integer, description: How many were still expected.}
                   gives_up: {type: array, items: {type: string}, description: A sentence for each segment.}
                   leases: {type: array, items: {type: integer}, description: The gateways' leases that are meant.}
-                  spared: {type: array, items: {type: string}, description: Segments in which another lease was left alone.}
+                  spared: {type: array, items: {type: string}, description: Segments in which a lease was left alone and none was ended.}
                   kept: {type: array, items: {type: string}, description: Segments whose gateway goes on from the one copy that is left.}
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens:

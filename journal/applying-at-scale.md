@@ -23,6 +23,18 @@ It still grows with the campus. Two options would end that, and neither was buil
 
 Renaming 2.2 million sensors at once spends 20 s of processor in merging. That was not looked into.
 
+### On a quiet machine
+
+The miss was the other work. `bench/admin/portfolio.py` on 32 idle cores of an AMD EPYC, three runs of each in turn:
+
+| | apply | its processor time | init |
+| --- | --- | --- | --- |
+| as above | 4.2, 4.4, 4.4 s | 12.3, 12.7, 12.9 s | 14.5, 15.4, 15.4 s |
+| all relays' settings from one scan of the campus | 4.3, 4.3, 4.3 s | 12.8, 12.2, 12.6 s | 14.9, 14.7, 15.5 s |
+
+A scan for each relay was 9% of a profile under load, but removing it gained nothing that shows here. The change was dropped.
+Apply still grows in step with the campus, so a sixth more sensors, or fewer cores, would miss the target.
+
 ## The gateway's memory
 
 | build | resident after one write | of that, pages of programs and libraries |
@@ -32,3 +44,6 @@ Renaming 2.2 million sensors at once spends 20 s of processor in merging. That w
 
 After 14 minutes at a round a second it has 20.8 MB, probably mostly for the digests that prove retries. So the target is missed. OpenSSL takes 4.8 MB,
 and linking it statically would cut gateways off from its security updates. Unmapping the pages that only the start uses would lower the figure and free nothing.
+
+A run of 20 minutes, on a campus of that one building, began at 17.0 MB, and moved between 19.1 and 20.8 MB from the eighth minute on. Among a million sensors
+it begins at 16.8 MB. So it is level, and does not depend on the campus. Its own data takes 2.4 to 6.2 MB, and code 14.6: the program 4.7, OpenSSL 4.8, and the C and C++ libraries 4.2.

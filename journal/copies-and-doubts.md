@@ -48,6 +48,7 @@ A client that closes a socket with its answer unread resets the connection. One 
 
 The first version took any reset for that knowledge. A model that audited it sent a steady value through HAProxy, which resets by habit: of 12 readings 6 got 204, and 3 counted.
 Now a reset within 250 ms of the answer shows that it was seen. A later one proves a loss only if the kernel showed the answer unread in a local client's socket, and otherwise gives 400.
+A local writer that closed 0.2 s after an unread answer then had its retry count twice. So an early reset also gives 400 if the last look showed the answer unread. That look may be 50 ms old, which rules out a 204.
 
 TLS's closing alert would itself cause a reset, since most clients close without reading it. So it is left out behind a watched answer.
 
@@ -79,7 +80,7 @@ In each row both histories bring the gateway the same bytes at the same times. T
 | --- | --- |
 | A device publishes 21 twice. | It resends one 21. The broker passes on neither its DUP nor its packet id. |
 | A writer reads its answer, and writes 21 again. | A proxy read the answer and lost it, or the writer retries after 5 minutes. |
-| A writer sees its answer, and resets at once. | It gives up within 250 ms of the answer's arrival, and retries. |
+| A writer sees its answer, and resets at once. | It gives up within 250 ms of the answer's arrival, or 50 ms if it is local, and retries. |
 | A local writer leaves its answer unread for 250 ms, resets, and retries. | It reads it and resets between two looks, 50 ms apart, and measures 21 again. That reading gets 204 and does not count. |
 | A new gateway gets a new message behind the answer to its ping. | The broker has loaded an old queue, sets no DUP, and has no subscription ids or stamps them as it sends. |
 | A new gateway finds an unread backlog at its only broker. | A bridge has copied it from a broker that an earlier gateway read. |

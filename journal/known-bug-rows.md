@@ -88,3 +88,28 @@ The old seeds cannot be replayed, since each change of a message shifts them. Of
 
 Two more excuses of the gateway simulator are still needed. Without that for wrong clocks, 8 of the 5,000 seeds fail. Without that for a reading that counts
 with no verdict after a retirement or a restore, 82 do.
+
+## The shared scripts on 0.8.0
+
+A model that wrote none of the code ran them on 120eeae5, at a load of about 100 on 32 cores. All 13 input cases pass, and 127 of the 138 fault scripts, among them
+`writers_use_up_descriptors` and all ten that failed on 0.7.0. Ten of the other eleven pass with the least change that suits today's files, and a test replaces the last.
+None shows a broken promise. Tests marked * were written or tightened for this.
+
+| script | why it fails as it is | the experiment | test in `tests/e2e` |
+| --- | --- | --- | --- |
+| `damage_outlives_retention` | It reads `results/index.sqlite`. | A bit of the oldest log record, and of each level's oldest block. The replica answers, and the logs take 169, 188 and 169 kB. | `test_damage_that_the_others_have_outlived_stops_neither_answers_nor_retention`* |
+| `flipped_index_bit_hides_rounds` | Likewise. | A bit of the manifest, or near the start or the end of each block: 200 of 200 readings on each replica. | That one*, and `test_a_flipped_bit_in_every_block_gives_no_wrong_answer_and_is_mended` |
+| `failed_sync_doubles_archive` | The folder that is synced is now `blocks`. | The error there: 993 of 993 on each replica. | `test_a_failed_sync_of_the_blocks_counts_nothing_twice` |
+| `damaged_spool_end_dropped_silently` | It opens `spool/spool`. | The journal's last 2 KiB zeroed: the gateway stops, and says why. | `test_many_damaged_records_at_the_end_do_not_pass_for_a_torn_one`* |
+| `emptied_cells_file_counts_twice` | There is no file `cells`, and its load makes the journal drop no file. | The test itself: with any one of three record files emptied or lost the gateway stops, and with all of them a resend counts once. | `test_a_long_journal_that_lacks_a_file_counts_no_resend_twice`* |
+| `gateway_outage_outgrows_spool_limit` | Its last line asks for the size of `spool/spool`. | Without that, 15.8 million readings take 269 MB. Its 100 s no longer reach the limit. Run until the 503, limits of 32, 128 and 512 MiB peak at 223, 415 and 1,256 MB. | `test_readings_in_few_of_many_rounds_fill_the_spool_before_the_memory`*, with the script's factor of four at 128 MiB |
+| `repeated_restore_overwrites_old_data` | It expects `archive.sqlite`. | With `blocks/manifest` in its place, no file is destroyed or lacking. | `test_each_restore_puts_aside_what_it_replaces`* |
+| `replaced_machines_found_new_history` | It allows 30 s for final rounds, which is the roll call's length. | Given longer, rounds are final after 33 s, and after 31 s in its control. All 366 readings count. | `test_machines_that_are_all_replaced_from_the_oldest_copy_wait_for_the_restore`, `test_a_spool_waits_for_the_restore_on_replaced_machines` |
+| `unfinished_backup_restores_silently` | No file reaches its limit of 32 KiB. | At 2 KiB the backup fails, the restore refuses, and all 200,004 readings stay. | `test_a_backup_that_runs_out_of_room_at_any_sync_is_whole_or_not_restored`* |
+| `upgrade_forgets_sparkplug_births` | It needs a build of 0.3.0. | Unchanged, with one: none of 140 readings is lost. | `test_a_birth_is_kept_and_each_waiting_message_gets_a_verdict`* |
+| `upgrade_drops_waiting_sparkplug_data` | Likewise. | Likewise: each of the 20 messages is refused with a cause. | The same* |
+
+A second run, on dd6ca897 and with a build of 0.3.0, passed 129. `replaced_machines_found_new_history` passed in it, and `restore_drops_acknowledged` failed.
+That one fails in about half of its runs on both commits. All 60 readings count, but 20.3 s after the edit (30.3 s on the earlier commit), where it allows 20 s.
+The edit starts the roll call anew, about 9 s after the replicas were killed. That is at the edge of the 10 s from which a gateway [waits for a possible successor](undone-retirements.md).
+`test_timely_and_late_readings_count_and_those_of_an_added_sensor`* demands every reading exactly once, and allows for that wait.

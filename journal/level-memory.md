@@ -45,3 +45,22 @@ A replica still gains 20 to 30 MB in its first minutes, ever more slowly. On a s
 the log keeps in memory. No run was longer than these.
 
 Later, one heap made the threads that decode the log fight, and TCMalloc replaced it: see [scattered-rounds.md](scattered-rounds.md).
+
+## Tails on the heap
+
+In the troubled load at a tenth, a replica grew from 266 to 600 MB in 20 minutes. What it used rose only from 202 to 231 MiB, and what
+TCMalloc kept free from 12 to 297 MiB.
+
+The guess was that `Tail::make_room` reallocates. It need not: each tail takes 144 MiB once, and here fills about half of that in its five minutes.
+The next starts before the last is freed. TCMalloc keeps the touched pages, and cuts its next pieces elsewhere, until all are touched.
+A tail now maps its own pages, and unmaps them when its last reader has gone. A higher release rate for TCMalloc was not tried, since it would slow every query's buffers too.
+
+`grove bench --portfolio troubled --seconds 2100 --seed 5`, one run of each, side by side at a load of about 100. Resident MB, as means of five minutes:
+
+| | the leader, until it is killed | a follower | peak | replicas' cores |
+| --- | --- | --- | --- | --- |
+| on the heap | 355, 539, 584, 587, 605, 606 | 280, 471, 502, 540, 555, 557, 557 | 608 | 0.444 |
+| mapped | 256, 301, 302, 313, 319, 333 | 192, 230, 230, 228, 236, 250, 252 | 393 | 0.453 |
+
+Each checked 223 million readings, with none wrong and a p99 of 1.26 s. Memory now rises and falls with the tail, by up to 128 MiB.
+The leader's heap still gains 19 MB after its first five minutes, for a reason that was not looked for. Each tail takes its page faults anew, and their cost at full speed was not measured.

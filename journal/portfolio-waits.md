@@ -43,7 +43,7 @@ and level waits with a p99 of 3.4 s. Its storm of 10 minutes drained in 7 s.
 | --- | --- | --- |
 | mean relay | 12 throughout | yes |
 | largest relay | 51, 56, 62, 64, 66, 65 | yes. It had 82 after three calm minutes before, and has 44 now. |
-| largest replica | 441, 510, 589, 595, 601, 583 | **no:** it grew for 20 minutes. The cause was not found. |
+| largest replica | 441, 510, 589, 595, 601, 583 | **no:** it grew for 20 minutes, [because of its tails](level-memory.md#tails-on-the-heap). |
 | the load's largest worker, with the away sites' spools | 70, 88, 105, 105, 105, 102 | **no** |
 
 In lockstep, a tenth of the portfolio made 147% of its bound with 3.1 cores of relays. Full size was not run in lockstep, nor was an offer above the capacity.

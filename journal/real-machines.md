@@ -94,3 +94,110 @@ be checked. A first calm run began before replica 1 was up and had waits of 12 s
 ## Not run
 
 500 machines. Room values on the other four campuses. MQTT, standbys and handovers under these faults. Any run three times.
+
+# The portfolio across wide links
+
+**Question.** Does the troubled portfolio keep its waits and its exactness across round trips of 12 to 600 ms with loss, while gateways' and replicas'
+machines lose power or are destroyed?
+
+**Why one machine cannot answer it.** The lab's links have no delay or loss, so [the portfolio's waits](portfolio-waits.md) were all measured without them.
+A killed process keeps its unsynced writes, so no run of the new journal or store has met a real power loss. And at full size the relays, the load and the
+replicas share 32 cores, so a wait there may be the scheduler's.
+
+**Answer.** It keeps its exactness, and not its waits. The largest run also left the API flooded by its own gateways.
+
+## Method
+
+Three runs of [`bench/gateway/wide`](../docs/dev/benchmarking.md#wide-links), each on 11 virtual machines at MTU 1500: three replicas, one for the cities' and cores'
+relays, one for the loggers, and two for each of three regions. A region's round trip to the centre was 12, 120 or 600 ms, and it lost 0.1, 1 or 2% of packets
+each way. Every site had a real gateway on both machines of its region, with a lateness of 150 s, and all its relays on one of them. The nodes paced their links.
+
+- A lost machine takes a host from a third of all gateways at once, and their second hosts share one machine. That is harsher than real sites.
+- Tunnels use the machines' cores, whose speeds vary by up to a factor of 2. One replica of run 3 had up to 39% of its time stolen.
+- A site is away while its head relay is paused. Its gateway still reaches the API, which a real outage would prevent.
+- Waits until saved come from looking at the spool every 0.1 s, at every fifth site in run 1, all in run 2, and every eleventh in run 3. They assume that the oldest readings leave first.
+
+| | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| commit | 120eeae5 | 120eeae5 | e18e05cf |
+| sensors, sites | 100,000, 250 | 24,000, 60 | 300,000, 750 |
+| cores in all; of a region's machine | 23; 2 | 21; 2 | 54; 7 |
+| a region's machine was busy for about | 65 to 97% | 30% | 50 to 65% |
+| seconds of load; of the storm | 840; 100 | 540; 40 | 1,200; 600 |
+| sites away throughout | none | none | 8 |
+| power lost by | two regions' machines, each replica in turn, a whole region while cut off, all ten machines | four regions' machines, two of them silently | the leader, a region's machine, all ten machines |
+| destroyed and replaced | a region's machine with the leader | both of a region, one after the other | a region's machine with a replica |
+| readings acknowledged | 84,000,000 | 12,959,912 | 360,000,000 |
+| wrong rows on any replica | 0 | 0 | 0 |
+| readings refused | 0 | 66 | 0 |
+
+The count, sum and sum of squares of every round and series were compared with the loggers' record. Ten rows of run 2 had a partly refused request, and were
+only held between bounds. The check found a request that we dropped from the record, one that we doubled and one that we changed. In run 3 it could only be
+made once the gateways were cut off from the API.
+
+A reader with `--follow --complete` got each row of one series a site once, with its final count and sum. In an earlier rehearsal it got none. The likely cause
+is that a new gateway keeps the rounds before its first reading open for its lateness, and that rehearsal was shorter.
+
+## Waits
+
+The p99 until a connected site's reading is saved, in seconds, from 10 s into the load. The targets are 2.5 s, and 3 s after the leader's death.
+
+| when | 12 ms | 120 ms | 600 ms |
+| --- | --- | --- | --- |
+| run 1, single outages only, for 134 s | 1.4 | 1.4 | 2.7 |
+| run 1, until the first machine's fault | 4.0 | 2.8 | 3.6 |
+| run 2, the same | 1.8 | 1.5 | 4.5 |
+| run 3, the same | 2.8 | 1.5 | 3.3 |
+| run 3, until the storm's sites return | 1.5 | 1.5 | 3.1 |
+| run 1, the 90 s in which three leaders lose power | 4.9 | 4.6 | 10 to 14, by machine |
+| run 3, the 50 s around the leader's power loss, with a second election | 44 | 21 | 21 |
+| run 1, the minute in which all lose power for 10 s | 30 | 30 | 34 |
+| run 3, the same, over two minutes | 47 | 104 | 42 |
+| run 3, from the loss of two machines on, one of them at 120 ms | 25 | 103 | 41 |
+
+## Pauses of intake
+
+The longest gap between a site's acknowledgments after one host is lost, as the median and the worst site, in seconds. It includes the loggers' period of 1 s,
+and after a silent loss their timeout of 5 s. The promise is 10 s.
+
+| run | loss | round trip | the site's relays stay | they are lost too |
+| --- | --- | --- | --- | --- |
+| 2 | power, with resets | 12 ms | 3.4, 3.8 | 3.9, 4.1 |
+| 2 | silent | 12 ms | 6.2, 6.4 | 6.3, 6.7 |
+| 2 | destroyed, the worse of two | 120 ms | 6.1, 8.5 | 8.7, **12** |
+| 2 | power, with resets | 600 ms | 4.0, 6.2 | 5.7, **11** |
+| 2 | silent | 600 ms | 6.1, 8.5 | **14, 26** |
+| 1 | power, with resets | 12 ms | 4.0, **15** | 6.8, **27** |
+| 1 | destroyed, with the leader | 120 ms | 6.8, **11** | **12, 16** |
+| 1 | silent | 600 ms | **12, 24** | **15, 30** |
+| 3 | power, with resets | 12 ms | 8.5, **12** | **10.2, 12** |
+| 3 | destroyed, with a replica, during the flood | 120 ms | **33, 90** | **54, 139** |
+
+In run 1 a surviving machine had no idle time, so run 2 was made small enough to tell the processors from the protocol. With cores to spare the promise
+holds while a relay is left. Without one, each question to the collector takes a new TLS connection to its API.
+
+## Gateways flooded the API
+
+In run 3, from a minute after all machines lost power, `grove status` mostly said that no replica answers. It and `grove results` still failed ten minutes after the load and
+the last outage had ended. The status worked within 17 s of our cutting the regions off from the replicas. There were at least four elections with no fault of a replica
+just before them. Rounds did become final.
+
+One replica had 212 threads and about 260 connections to its API, nearly all from the regions at 120 and 600 ms. Its two cores went to TLS (20%), to the allocator (17%) and
+to cutting slices of the campus. A host gave a request up after 2.5 s, and made another within a second, for ever, while the replica still did the work of the first.
+
+A host now rests after a request that fails slowly, for 1 s and then twice as long each time, up to 30 s. Towards a silent API that is about a fifth of the requests.
+A test with one gateway shows the rest. **The run was not repeated,** so it is not known whether that ends the flood. The replica still has no limit on such work.
+
+## Other findings, all open
+
+- **Both hosts of a new gateway served for 5 s.** They started 0.4 s apart at 600 ms, and each began a journal and took one of the two segments. That caused run 2's refusals.
+  We forced it on one machine, by letting each host reach only half of the relays, and neither the other host nor the API. The two joined 8 s after the cut ended, and the final counts
+  were those of the 11,431 acknowledged readings.
+- **A returning site may hold up its city.** In run 1, sites at 12 ms waited up to 6.8 s for about 10 s. Just then a site that was back from the storm filled its spare link
+  of 0.128 Mbit/s to their city. We did not trace it.
+- **The end of a backlog trickled.** A site at 600 ms that had been away for 20 minutes saved nearly all of it within 27 s. The readings of about ten rounds then left at a round's worth in 17 s,
+  after the load had ended. The status called five more sites behind. We did not trace it.
+
+## Not run
+
+Full size: at this cost it needs about 140 cores for the regions alone. Replicas of more than two cores. Any run twice. Minima and maxima were not compared. A replaced replica kept its key.

@@ -14,6 +14,31 @@ This one [converts](converter.md) every stored file. Each row is one run from th
 | a log of 160 MB | 14 s and 188 MB of memory |
 | a spool of two segments with 2,000,000 readings, beside a standby | 1.6 s and 76 MB of memory. Each counted once, and the standby became the second copy. |
 
+### With a site cut off throughout
+
+**Question.** Do the manual's steps, all eight, lose anything if one site cannot be reached until long after the others are upgraded?
+
+**Method.** `upgrade_check.py -k throughout`, from the package of d6dac6b to 05dae952, on seven throwaway machines with systemd and ssh.
+A firewall drops every packet between the others and one site's relay and gateway, from 25 s before the backup until 70 s after the new leader
+is up. That is longer than the lateness and the grace. The site then has its link for 20 s on the old release, and is upgraded. The read token is
+replaced, which gives each gateway its second copy, and every machine restarts in turn, as it would for a later 0.8 release.
+The old sender and both gateways are fed all along. One run each, on a machine with a load of about 100 on 32 cores:
+
+| check | result |
+| --- | --- |
+| a site cut off throughout | 13,080,971 readings counted once. Its spool had 1,826 at the backup, and 8,708 when it was converted. No round became final in the 70 s. |
+| no site cut off: with systemd, and by hand with kills | 3,506,259 and 3,121,587 readings, each counted once. Saving paused for at most 8.0 s. |
+| a cut-off gateway through edits and restores, five cases | 346 to 818 readings, each counted once |
+| the same through a retirement | 210 counted, and the other 40 are in `undelivered.csv` |
+| the samples of formats 1 to 8: a replica, a spool and a backup of each | all open whole |
+
+**What failed, both times in the check.** The first run with systemd lacked 50 of one sensor's 249 MQTT readings, which looked like a loss
+in the spool's conversion. The broker's log shows another cause. The check started `mosquitto_pub` for each reading, and managed 4.6 a second where
+ten were due. The first missing one was so published about 20 s late, which is the lateness, and 5 s before the old gateway stopped. The gateway's own log
+was not kept. The check now publishes all that are due together, and still demands every one. And it waited for `ready` during the cut, which is false while any relay has failed.
+
+**Not shown.** No second 0.8 release exists, so the restarts in turn mix no releases. That they run side by side rests on the rule in CONTRIBUTING.md.
+
 ## From 0.3.0
 
 **Method.** `tests/e2e/upgrade_check.py` follows docs/operations.md from the real package of 0248eb1 to 30a63db, in a fresh Debian 12

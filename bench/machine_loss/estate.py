@@ -10,36 +10,68 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Iterator
 
+from bacnet_site import Building
 from gateway_harness import Broker, Gateway
 from harness import Cluster, Json
-from tellings import HOLD_ROUNDS, KINDS, ROUND_MS, SENSORS
+from tellings import HOLD_ROUNDS, KINDS, LASTING_EDGE, POLL_TIMEOUT_ROUNDS, ROUND_MS, SENDERS, kind_of
 
 SITES = "abc"
 SEGMENTS = [f"{site}{number}" for site in SITES for number in (1, 2)]
 REPLICAS = [f"collector-{number}" for number in (1, 2, 3)]
 RELAYS = [f"r-{segment}" for segment in SEGMENTS]
 HOSTS = [f"host-{site}{number}" for site in SITES for number in (1, 2, 3)]
-MACHINES = REPLICAS + RELAYS + HOSTS
+SENDERS_MACHINE = "senders"
+MACHINES = REPLICAS + RELAYS + HOSTS + [SENDERS_MACHINE]
+DEVICES = [f"{segment}-{kind}" for segment in SEGMENTS for kind in KINDS]
+CONTROLLERS = [device for device in DEVICES if "bacnet" in device]
+OBJECT = "large-analog-value:{}"
+PATIENCE_S = 120
 FIRST_GROUP = 5000  # Each machine's processes have a group id, by which the firewall knows their connections.
 FIRST_PORT = 8100  # The run has a network namespace of its own.
 
 
+def group_of(machine: str) -> int:
+    return FIRST_GROUP + MACHINES.index(machine)
+
+
 def as_machine(name: str) -> list[str]:
-    return ["setpriv", "--clear-groups", f"--regid={FIRST_GROUP + MACHINES.index(name)}"]
+    return ["setpriv", "--clear-groups", f"--regid={group_of(name)}"]
 
 
-def first_campus() -> Json:
-    def device(name: str, kind: str) -> Json:
-        return {"name": name, "count": SENSORS, "metric": "m", "tags": {"device": name, "shade": "0"},
-                "hold_s": HOLD_ROUNDS * ROUND_MS // 1000 if "held" in kind else 0}
+def entries_of(device: str, building: Building) -> list[Json]:
+    kind = kind_of(device)
+    tags = {"device": device, "shade": "secret" if "punctual" in device else str(int(device[1]) % 2)}
+    entry = {"metric": "m", "hold_s": HOLD_ROUNDS * ROUND_MS // 1000 if "held" in device else 0}
+    if device not in CONTROLLERS:
+        return [{**entry, "name": device, "count": kind.sensors * kind.copies, "tags": tags}]
+    instance = CONTROLLERS.index(device) + 1
+    tags |= {"bacnet_host": building.host(instance), "bacnet_device": str(instance),
+             "bacnet_timeout_s": str(POLL_TIMEOUT_ROUNDS * ROUND_MS / 1000),
+             "bacnet_poll_s": "0.1"}
+    if "held" in device:
+        tags |= {"bacnet_cov": "yes", "bacnet_poll_s": "1"}
+    return [{**entry, "name": f"{device}.{bit}", "tags": {**tags, "bacnet_object": OBJECT.format(bit)}}
+            for bit in range(kind.sensors)]
 
+
+def controller_of(device: str) -> Json:
+    unset = {"tag": "DOUBLE", "value": 0, "units": "NO_UNITS", "out_of_service": True}
+    return {"name": device, "objects": {OBJECT.format(bit): unset for bit in range(kind_of(device).sensors)}}
+
+
+def first_campus(building: Building) -> Json:
     return {"round_ms": ROUND_MS, "collector": "collector", "group_by": ["device", "shade"], "relays": RELAYS,
-            "metrics": [{"name": "m", "min": 0, "max": 2**50, "resolution": 1, "extremes": True}],
+            "metrics": [{"name": "m", "min": 0, "max": 2**50, "resolution": 1, "extremes": True,
+                         "bands": [LASTING_EDGE]}],
             "links": [{"a": relay, "b": "collector", "mbps": 100} for relay in RELAYS] + [
                 {"a": f"r-{site}1", "b": f"r-{site}2", "mbps": 100} for site in SITES],
-            "segments": [{"name": name, "mbps": 100, "relays": [RELAYS[index], RELAYS[index ^ 1]],
-                          "sensors": [device(f"{name}-{kind}", kind) for kind in KINDS]}
-                         for index, name in enumerate(SEGMENTS)]}
+            "segments": [
+                {"name": name, "mbps": 100, "relays": [RELAYS[index], RELAYS[index ^ 1]],
+                 "sensors": [one for kind in KINDS for one in entries_of(f"{name}-{kind}", building)]}
+                for index, name in enumerate(SEGMENTS)] + [
+                {"name": name, "mbps": 100, "relays": [RELAYS[index], RELAYS[index + 3]],
+                 "sensors": [entries_of(one, building)[0] for one in SENDERS if one.startswith(name)]}
+                for index, name in enumerate(["d1", "d2"])]}
 
 
 class Network:
@@ -78,8 +110,8 @@ class Host(Gateway):
         self.port = FIRST_PORT + HOSTS.index(name)
         self.spool = cluster.dir.with_name(f"{name}.spool")
         super().__init__(cleanup, cluster, "--name", site, "--influx", self.port, "--spool", self.spool,
-                         "--verdicts", "none", *options, name=name, segment=f"{site}*",
-                         prefix=as_machine(name))
+                         "--bacnet", f"127.0.0.1:{self.port}", "--verdicts", "none", *options,
+                         name=name, segment=f"{site}*", prefix=as_machine(name))
 
     def start(self) -> None:
         if self.log_file.exists():
@@ -126,12 +158,16 @@ class Host(Gateway):
 
 class Estate:
     def __init__(self, cleanup: ExitStack, folder: Path, lateness_s: float) -> None:
-        self.folder = folder
-        self.campus = first_campus()
+        self.cleanup, self.folder = cleanup, folder
+        (folder / "capture").symlink_to(os.devnull)
+        self.building = Building(cleanup, folder, *map(controller_of, CONTROLLERS))
+        self.building_lock = threading.Lock()
+        self.campus = first_campus(self.building)
         self.cluster = Cluster(folder / "run", folder / "campus.json")
         self.cluster.campus_file.write_text(json.dumps(self.campus))
         self.story = cleanup.enter_context((folder / "story.txt").open("w", buffering=1))
         self.network = Network()
+        self.shunned: set[str] = set()  # Hosts that devices know to be lost.
         self.restores = 0  # Odd while one is under way.
         cleanup.callback(self.cluster.down)
         self.cluster.up()
@@ -150,6 +186,18 @@ class Estate:
 
     def start(self, node: str) -> None:
         Cluster(self.cluster.dir, self.cluster.campus_file, as_machine(node)).fault("start", node)
+
+    def set_objects(self, device: str, states: list[Json]) -> None:
+        """In one write, so that no poll comes between them."""
+        process = self.building.processes[0]
+        assert process.stdin and process.stdout
+        changes = [{"instance": CONTROLLERS.index(device) + 1, "object": OBJECT.format(bit), "to": state}
+                   for bit, state in enumerate(states)]
+        with self.building_lock:
+            process.stdin.write("".join(json.dumps(change) + "\n" for change in changes))
+            process.stdin.flush()
+            for _ in changes:
+                assert process.stdout.readline() == "done\n"
 
     def now(self) -> float:
         """In rounds."""

@@ -1,4 +1,4 @@
-"""The devices and the reader, which fill the record."""
+"""The devices, which fill the record with messages."""
 import http.client
 import json
 import random
@@ -10,9 +10,8 @@ from contextlib import closing, suppress
 from typing import Optional
 
 from estate import SITES, Estate
-from harness import Json
 from mqtt_peers import sized
-from tellings import HOLD_ROUNDS, ROUND_MS, Message, Record, Row, values_of
+from tellings import HOLD_ROUNDS, ROUND_MS, Message, Record, kind_of, values_of
 
 NO_ANSWER = OSError, http.client.HTTPException
 TIMEOUT_S = 3
@@ -20,9 +19,10 @@ BATCH = 100
 
 
 def exchange(port: int, path: str, body: Optional[str] = None,
-             timeout_s: float = TIMEOUT_S) -> tuple[int, str]:
+             timeout_s: float = TIMEOUT_S, token: str = "") -> tuple[int, str]:
     with closing(http.client.HTTPConnection("127.0.0.1", port, timeout=timeout_s)) as connection:
-        connection.request("GET" if body is None else "POST", path, body)
+        connection.request("GET" if body is None else "POST", path, body,
+                           {"Authorization": f"Bearer {token}"} if token else {})
         answer = connection.getresponse()
         return answer.status, answer.read().decode()
 
@@ -52,15 +52,19 @@ class Device:
         if self.kind == "untimed":
             self.next_stamp = now
         while self.next_stamp <= now:
-            self.messages.append(Message(self.next_stamp))
+            self.messages.append(Message(self.next_stamp, site="" if self.kind == "mover" else self.site))
             self.backlog.append(self.messages[-1])
             self.next_stamp += random.choice([1, 2, 5, 11, HOLD_ROUNDS + 9]) if "held" in self.kind else 1
 
     def unix_ms(self, message: Message) -> int:
         return int(self.estate.origin_s * 1000 + (message.stamp + 0.5) * ROUND_MS)
 
+    def values(self, message: Message) -> list[int]:
+        kind = kind_of(self.name)
+        return values_of(message.stamp, kind.everyone) * kind.copies
+
     def line(self, message: Message) -> str:
-        fields = ",".join(f"{bit}={value}i" for bit, value in enumerate(values_of(message.stamp)))
+        fields = ",".join(f"{bit}={value}i" for bit, value in enumerate(self.values(message)))
         return f"{self.name} {fields}" + ("" if self.kind == "untimed" else f" {self.unix_ms(message)}")
 
     def write(self, batch: list[Message]) -> None:
@@ -69,6 +73,7 @@ class Device:
             status, text = self.insist(site, batch)
             for message in batch:
                 message.is_acknowledged |= status == 204
+                message.site = message.site or (site if status == 204 else "")
                 message.is_in_doubt |= status == 400 and len(batch) > 1  # The rest of a batch is taken.
                 message.answered_at, message.refusal = self.estate.now(), text[:200]
 
@@ -82,7 +87,8 @@ class Device:
                     return status, text
             for message in batch:
                 message.is_in_doubt = True
-            self.host = random.randrange(3)
+            self.host = random.choice([index for index, host in enumerate(self.estate.hosts[site])
+                                       if host.name not in self.estate.shunned])
             time.sleep(0.2)
 
     def publish(self, batch: list[Message]) -> None:
@@ -92,63 +98,26 @@ class Device:
             connection.sendall(b"\x10" + sized(b"\0\4MQTT\4\2\0\0\0\0"))
             assert connection.recv(4, socket.MSG_WAITALL) == b"\x20\2\0\0"
             for message in batch:
-                values = {str(bit): value for bit, value in enumerate(values_of(message.stamp))}
+                values = {str(bit): value for bit, value in enumerate(self.values(message))}
                 payload = json.dumps({"ts": self.unix_ms(message), **values}).encode()
                 connection.sendall(b"\x32" + sized(len(topic).to_bytes(2) + topic + b"\0\1" + payload))
                 assert connection.recv(4, socket.MSG_WAITALL) == b"\x40\2\0\1"
                 message.is_acknowledged, message.answered_at = True, self.estate.now()
 
 
-def rows_of(page: Json) -> list[Row]:
-    return [Row(row["round"], row["group"]["device"], row["group"]["shade"], row["count"], int(row["sum"]),
-                int(row["sum_squares"]), (int(row["min"] or 0), int(row["max"] or 0)))
-            for row in page["results"] if row["count"]]
+class Controller:
+    """A BACnet device, whose objects change together, and are sometimes out of service."""
 
-
-class Reader:
-    def __init__(self, estate: Estate, record: Record) -> None:
-        self.estate, self.record = estate, record
-        self.ports = [int(url.rpartition(":")[2]) for url in estate.cluster.api_urls()]
-        self.read_below = 0
-
-    @staticmethod
-    def page(port: int, query: str, timeout_s: float = TIMEOUT_S) -> Json:
-        with suppress(*NO_ANSWER):
-            status, text = exchange(port, f"/v1/results?{query}", timeout_s=timeout_s)
-            assert status in (200, 503), f"a query got {status}: {text}"
-            return json.loads(text) if status == 200 else None
+    def __init__(self, estate: Estate, record: Record, name: str) -> None:
+        self.estate, self.record, self.name = estate, record, name
+        self.messages = record.messages[name] = list[Message]()
 
     def run(self, is_over: threading.Event) -> None:
-        """Reads each final round once, from any replica. Only a restore may take finality back."""
-        known: dict[int, int] = {}
-        while not is_over.wait(0.1):
-            restores, port = self.estate.restores, random.choice(self.ports)
-            if not (page := self.page(port, f"status=final&from={self.read_below}")):
-                continue
-            if restores == self.estate.restores and restores % 2 == 0:
-                if page["final_below"] < known.get(restores, 0):
-                    self.record.troubles.append(f"stale-answer: in round {self.estate.now():.0f}")
-                known[restores] = page["final_below"]
-            end = min(page["next_from"] or page["final_below"], page["final_below"])
-            if end > self.read_below:
-                self.record.pages.append((range(self.read_below, end), rows_of(page)))
-                self.read_below = end
-            self.read_open_rounds(port)
-
-    def read_open_rounds(self, port: int) -> None:
-        first = int(random.uniform(self.read_below, self.estate.now()))
-        if page := self.page(port, f"complete=true&from={first}&to={first + 5}"):
-            self.record.complete.update(rows_of(page))
-
-    def final_below(self, replica: int) -> int:
-        """Or -1, if it gives no answer."""
-        return int((self.page(self.ports[replica], "from=0&to=1") or {"final_below": -1})["final_below"])
-
-    def read_all(self, port: int, query: str = "status=final") -> list[Row]:
-        rows: list[Row] = []
-        first: Optional[int] = 0
-        while first is not None:
-            if page := self.page(port, f"{query}&from={first}&to={self.read_below}", 60):
-                rows += rows_of(page)
-                first = page["next_from"]
-        return rows
+        while not is_over.wait(random.choice([0.15, 0.3, 1, 4])):
+            is_bad = not self.record.calm and random.random() < 0.1
+            message = Message(int(self.estate.now()), refusal="out of service" if is_bad else "")
+            self.messages.append(message)
+            self.estate.set_objects(self.name, [
+                {"value": value, "out_of_service": is_bad}
+                for value in values_of(message.stamp, kind_of(self.name).everyone)])
+            message.answered_at = self.estate.now()

@@ -1,5 +1,5 @@
 """Records what devices and a reader are told while machines are lost at random, and checks the promises.
-Usage, as root: PYTHONPATH=tests/e2e python3 bench/machine_loss/machine_loss.py --help"""
+Usage, as root: PYTHONPATH=tests/e2e:clients/python/src python3 bench/machine_loss/machine_loss.py --help"""
 import argparse
 import ctypes
 import json
@@ -9,17 +9,23 @@ import subprocess
 import sys
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Callable
 
-from estate import RELAYS, SEGMENTS, SITES, Estate
-from estate_faults import PATIENCE_S, Faults
-from estate_users import Device, Reader
+from device_promises import as_owed
+from estate import CONTROLLERS, DEVICES, PATIENCE_S, RELAYS, SITES, Estate
+from estate_faults import Faults
+from estate_readers import Follower
+from estate_senders import SOURCE_BY_KIND
+from estate_users import Controller, Device
 from harness import wait_until
-from tellings import HOLD_ROUNDS, KINDS, ROUND_MS, SENSORS, Record, breaches
+from lone_faults import strike_alone
+from promises import breaches, pause_s
+from sender_promises import is_undone
+from tellings import HOLD_ROUNDS, ROUND_MS, SENDERS, Record, kind_of
 
 CLONE_NEWNET = 0x40000000
 Work = Callable[[threading.Event], None]
@@ -57,24 +63,56 @@ def run(estate: Estate, record: Record, faults: Faults, options: argparse.Namesp
     wait_until(lambda: all(map(estate.is_whole, SITES)), "the gateways", PATIENCE_S)
     time.sleep(3)
     reader = faults.reader
-    reading = Crew(record, [reader.run])
-    devices = Crew(record, [Device(estate, record, f"{segment}-{kind}").run
-                            for segment in SEGMENTS for kind in KINDS])
+    reading = Crew(record, [reader.run, faults.tenant.run])
+    devices = Crew(record, [Controller(estate, record, name).run if name in CONTROLLERS
+                            else Device(estate, record, name).run for name in DEVICES])
+    followers = [Follower(estate, kind) for kind in ("final", "complete")]
+    sources = [SOURCE_BY_KIND[name.partition("-")[2]](estate, record, name) for name in SENDERS]
+    sending = Crew(record, [source.run for source in sources])
     strikes: list[Callable[[random.Random], None]] = [
         *(partial(faults.strike_gateway, site) for site in SITES), faults.strike_replica, faults.edit,
-        partial(faults.strike_relay, RELAYS[::2]), partial(faults.strike_relay, RELAYS[1::2])]
+        partial(faults.strike_relay, RELAYS[::2]), partial(faults.strike_relay, RELAYS[1::2]),
+        faults.lend_token, partial(faults.strike_sender, sources)]
     striking = Crew(record, [partial(repeat, strike, f"{options.seed} {index}")
                              for index, strike in enumerate(strikes)])
     striking.is_over.wait(options.seconds)
     striking.stop("the faults to end")
+    strike_alone(faults, random.Random(options.seed))
+    record.calm = range(int(estate.now()) + 120, int(estate.now()) + 150)
+    wait_until(lambda: estate.now() > record.calm.stop, "some calm rounds")
     devices.stop("the devices' backlogs")
+    sending.stop("the senders' verdicts")
     estate.note("all is sent")
     end = estate.now() + HOLD_ROUNDS
     wait_until(lambda: reader.read_below > end, "the rounds to be final", options.lateness + PATIENCE_S)
     reading.stop("the reader")
-    record.finals = [reader.read_all(port) for port in reader.ports]
-    record.windows = [reader.read_all(port, f"window={window}")
+    for rows in record.sightings, record.complete:  # Polls have gone on.
+        rows -= {row for row in rows if row.round >= reader.read_below}
+    record.tenant_pages = [page for page in record.tenant_pages if page.rounds.stop <= reader.read_below]
+    record.finals = [reader.read_all(port, range(reader.read_below)).rows for port in reader.ports]
+    record.windows = [reader.read_all(port, range(reader.read_below), f"window={window}").rows
                       for port in reader.ports for window in ("7s", "1m", "all")]
+    faults.tenant.read_totals(reader.read_below)
+    reader.read_rankings()
+    for follower in followers:
+        follower.finish(record, reader.read_below)
+
+
+def tally(record: Record) -> Counter[str]:
+    """Of readings. The excused are those that a retirement or a restore may have given up."""
+    counts = Counter(polled=sum(row.readings for rows in record.finals[:1] for row in rows
+                                if row.device in CONTROLLERS))
+    for device in record.messages.keys() - CONTROLLERS - set(SENDERS):
+        size = kind_of(device).sensors * kind_of(device).copies
+        for one in record.messages[device]:
+            is_excused = one.is_acknowledged and not as_owed(record, device, one).is_acknowledged
+            counts.update(sent=size, acknowledged=size * one.is_acknowledged, excused=size * is_excused)
+    for device in SENDERS:
+        for one in record.messages.get(device, []):
+            saved = one.saved.bit_count()
+            counts.update(saved=saved, saved_but_excused=saved * is_undone(record, one),
+                          refused=one.refused.bit_count())
+    return counts
 
 
 def main() -> int:
@@ -92,7 +130,7 @@ def main() -> int:
     record = Record(options.lateness * 1000 / ROUND_MS)
     with ExitStack() as cleanup:
         estate = Estate(cleanup, options.folder.resolve(), options.lateness)
-        faults = Faults(estate, Reader(estate, record), options.without)
+        faults = Faults(estate, record, options.without)
         try:
             run(estate, record, faults, options)
         except AssertionError as error:
@@ -102,9 +140,8 @@ def main() -> int:
     found = defaultdict(list)
     for breach in breaches(record):
         found[breach.partition(":")[0]].append(breach)
-    messages = [one for each in record.messages.values() for one in each]
-    print(json.dumps({"seed": options.seed, "faults": faults.counts, "sent": len(messages) * SENSORS,
-                      "acknowledged": sum(one.is_acknowledged for one in messages) * SENSORS,
+    print(json.dumps({"seed": options.seed, "faults": faults.counts, **tally(record),
+                      "pauses_s": [(one.what, round(pause_s(record, one), 1)) for one in record.absences],
                       "breaches": {kind: len(each) for kind, each in found.items()}}))
     for each in found.values():
         print(*each[:5], sep="\n")

@@ -1,22 +1,42 @@
-"""What devices and readers were told, and the promises that this is held against. Times are in rounds.
+"""What devices, readers and the operator were told. Times are in rounds.
 
-A device's sensors are a series. Each value has its message's stamp in the high bits, and a low bit of its
-sensor's own. So a row's count, sum and sum of squares show exactly which readings it holds.
+A device's sensors are a series. Each value has a level, which spreads it over the bands, then its message's
+stamp, and a low bit of its sensor's own. So a row's sums show exactly which readings it holds.
 """
-import bisect
-from collections import Counter, defaultdict
-from dataclasses import dataclass, field, replace
-from typing import Iterator, NamedTuple, Optional
+from dataclasses import dataclass, field
+from typing import NamedTuple, Optional
 
 ROUND_MS = 100
-SENSORS = 24
-ALL = 2**SENSORS - 1
 HOLD_ROUNDS = 30
-KINDS = "punctual", "logger", "held", "lateheld", "untimed", "mover", "mqtt", "mqttheld"
+POLL_TIMEOUT_ROUNDS = 10
+STAMP_SHIFT, LEVEL_SHIFT, LEVELS = 24, 44, 16
+LASTING_EDGE = LEVELS // 2 << LEVEL_SHIFT  # No edit of the bands removes it.
+TENANT = "0"  # The shade that the limited tokens may read.
+TOP = 20  # Rows of a ranking. Many devices tie, so a few would show little.
+NEVER = float("inf")
 
 
-def values_of(stamp: int, sensors: int = ALL) -> list[int]:
-    return [stamp << SENSORS | 1 << bit for bit in range(SENSORS) if sensors >> bit & 1]
+class Kind(NamedTuple):
+    sensors: int = 24
+    copies: int = 1  # Of each sensor, for load.
+
+    @property
+    def everyone(self) -> int:
+        return (1 << self.sensors) - 1
+
+
+SENDERS = ["d1-command", "d1-library", "d2-binding"]  # They use no gateway.
+KINDS = {**dict.fromkeys(["punctual", "logger", "held", "lateheld", "untimed", "mover", "mqtt", "mqttheld"],
+                         Kind()), "bulk": Kind(copies=40), "bacnet": Kind(6), "bacnetheld": Kind(1)}
+
+
+def kind_of(device: str) -> Kind:
+    return Kind() if device in SENDERS else KINDS[device.partition("-")[2]]
+
+
+def values_of(stamp: int, sensors: int) -> list[int]:
+    return [(stamp + bit * 5) % LEVELS << LEVEL_SHIFT | stamp << STAMP_SHIFT | 1 << bit
+            for bit in range(sensors.bit_length()) if sensors >> bit & 1]
 
 
 @dataclass
@@ -24,8 +44,12 @@ class Message:
     stamp: int  # The round in which it was made.
     is_acknowledged: bool = False
     is_in_doubt: bool = False  # An attempt had no answer, or a 503.
-    answered_at: float = float("inf")
-    refusal: str = ""
+    answered_at: float = NEVER  # For a BACnet device: when its objects had these values.
+    refusal: str = ""  # For a BACnet device: why they must not count.
+    site: str = ""  # Whose gateway it was for. For a mover, the first that acknowledged it.
+    sent_at: float = NEVER  # Only senders note this and the verdicts, which have a bit for each sensor.
+    saved: int = 0
+    refused: int = 0
 
 
 class Row(NamedTuple):
@@ -36,120 +60,81 @@ class Row(NamedTuple):
     total: int
     squares: int
     extremes: tuple[int, int]
+    edges: tuple[int, ...]
+    bands: tuple[int, ...]
+    end: int  # The round after its last.
 
     def content(self) -> Optional[tuple[int, int]]:
         """The stamp and the sensors, if some readings of one message give this row."""
-        stamp, sensors = (self.total >> SENSORS) // self.readings, self.total & ALL
+        kind = kind_of(self.device)
+        total = self.total // kind.copies % (1 << LEVEL_SHIFT)
+        stamp, sensors = (total >> STAMP_SHIFT) * kind.copies // self.readings, total & kind.everyone
         values = values_of(stamp, sensors)
-        sums = len(values), sum(values), sum(value * value for value in values)
-        return (stamp, sensors) if sums == (self.readings, self.total, self.squares) else None
+        sums = [kind.copies * sum(value**power for value in values) for power in range(3)]
+        return (stamp, sensors) if sums == [self.readings, self.total, self.squares] else None
+
+
+class Page(NamedTuple):
+    """All rows of some rounds."""
+    rounds: range
+    rows: list[Row]
+
+
+@dataclass
+class Loss:
+    """Of every copy of a gateway's journal, which the operator then retires."""
+    site: str
+    at: float
+    final_below: int
+    replaced_at: float = NEVER
+
+
+class Restore(NamedTuple):
+    backup_at: float  # When the backup began.
+    final_below: int  # Before that.
+    at: float
+
+
+class Absence(NamedTuple):
+    """Of one machine, while nothing else that a device needs had a fault."""
+    what: str
+    device: str
+    at: float
+    end: float
+
+
+class Ranking(NamedTuple):
+    by: str
+    is_lowest: bool
+    rows: list[Row]
+    candidates: list[Row]  # The same query's rows without `top`.
+
+
+class Access(NamedTuple):
+    token: str  # "valid", "revoked" or "suspended", by the commands that had returned.
+    status: int
+    at: float
 
 
 @dataclass
 class Record:
     lateness: float
     messages: dict[str, list[Message]] = field(default_factory=dict)  # By device.
-    pages: list[tuple[range, list[Row]]] = field(default_factory=list)  # Final rounds, as read in the run.
+    pages: list[Page] = field(default_factory=list)  # Final rounds, as read in the run.
+    sightings: set[Row] = field(default_factory=set)  # Provisional rows.
     finals: list[list[Row]] = field(default_factory=list)  # Of each replica, at the end.
     windows: list[list[Row]] = field(default_factory=list)  # The same rounds, in windows of several lengths.
     complete: set[Row] = field(default_factory=set)  # Provisional rows that were said not to change.
-    troubles: list[str] = field(default_factory=list)  # Stalls, crashes and stale answers.
-
-
-Counted = dict[int, dict[int, int]]  # Of one device: the sensors, by round and stamp.
-
-
-def judge_plain(messages: list[Message], counted: Counted) -> Iterator[str]:
-    for number, stamps in counted.items():
-        if set(stamps) != {number}:
-            yield f"in-another-round: {number} has {stamps}"
-    for one in messages:
-        sensors = counted.get(one.stamp, {}).get(one.stamp, 0)
-        if one.is_acknowledged and sensors != ALL:
-            yield f"acknowledged-but-lost: {one}, has {sensors:x}"
-        if sensors == ALL and not (one.is_acknowledged or one.is_in_doubt):
-            yield f"refused-but-counted: {one}"
-
-
-def judge_untimed(messages: list[Message], counted: Counted) -> Iterator[str]:
-    places: Counted = defaultdict(dict)
-    for number, stamps in counted.items():
-        for stamp, sensors in stamps.items():
-            places[stamp][number] = sensors
-    for one in messages:
-        parts = places[one.stamp].values()
-        if sum(part.bit_count() for part in parts) != (sum(parts) & ALL).bit_count():
-            yield f"counted-twice: {one}, in rounds {list(places[one.stamp])}"
-        elif one.is_acknowledged and sum(parts) != ALL:
-            yield f"acknowledged-but-lost: {one}"
-        elif sum(parts) == ALL and not (one.is_acknowledged or one.is_in_doubt):
-            yield f"refused-but-counted: {one}"
-
-
-def judge_held(messages: list[Message], counted: Counted) -> Iterator[str]:
-    """A value without success may or may not be held."""
-    stamps = [one.stamp for one in messages]
-    for number in range(stamps[0], stamps[-1] + 1):
-        fresh = messages[bisect.bisect(stamps, number - HOLD_ROUNDS - 1):bisect.bisect(stamps, number)]
-        has = counted.get(number, {})
-        if fresh and fresh[-1].is_acknowledged:
-            if has != {fresh[-1].stamp: ALL}:
-                yield f"wrong-hold: round {number} has {has} for {fresh[-1]}"
-        elif set(has) - {one.stamp for one in fresh}:
-            yield f"wrong-hold: round {number} has the stale {has}"
-
-
-def judge_device(record: Record, device: str, rows: list[Row]) -> Iterator[str]:
-    messages = record.messages[device]
-    stamps = {one.stamp for one in messages}
-    counted: Counted = {}
-    for row in rows:
-        stamp, sensors = row.content() or (-1, 0)
-        if stamp not in stamps:
-            yield f"wrong-sums: {row}"
-            continue
-        values = values_of(stamp, sensors)
-        if row.extremes != (values[0], values[-1]):
-            yield f"wrong-extremes: {row}"
-        others = counted.setdefault(row.round, {})
-        if any(other & sensors for other in others.values()):
-            yield f"counted-twice: {row}"
-        others[stamp] = others.get(stamp, 0) | sensors
-    judge = judge_held if "held" in device else judge_untimed if "untimed" in device else judge_plain
-    if "mover" not in device and "untimed" not in device:
-        # What came within the lateness is owed too, though older lines of its batch may have caused a 400.
-        messages = [replace(one, is_acknowledged=True) if one.answered_at < one.stamp + record.lateness
-                    else one for one in messages]
-    yield from judge(messages, counted)
-
-
-def totals(rows: list[Row]) -> Counter[tuple[str, str, int]]:
-    sums: Counter[tuple[str, str, int]] = Counter()
-    for row in rows:
-        for power, value in enumerate((row.readings, row.total, row.squares)):
-            sums[row.device, row.shade, power] += value
-    return sums
-
-
-def breaches(record: Record) -> Iterator[str]:
-    yield from record.troubles
-    if not record.finals:
-        return
-    final = record.finals[0]
-    for other in record.finals[1:]:
-        if other != final:
-            yield f"replicas-differ: {sorted(set(other) ^ set(final))[:2]}"
-    for windows in record.windows:
-        if wrong := totals(windows).items() ^ totals(final).items():
-            yield f"wrong-windows: {sorted(wrong)[:2]}"
-    yield from (f"complete-changed: {row}" for row in sorted(record.complete - set(final)))
-    numbers = [row.round for row in final]
-    if numbers != sorted(numbers):
-        yield "out-of-order: the final rows"
-    for rounds, rows in record.pages:
-        now = final[bisect.bisect_left(numbers, rounds.start):bisect.bisect_left(numbers, rounds.stop)]
-        if Counter(now) != Counter(rows):
-            yield f"final-changed: {sorted(set(rows) - set(now))[:1]} to {sorted(set(now) - set(rows))[:1]}"
-    for device in record.messages:
-        for breach in judge_device(record, device, [row for row in final if row.device == device]):
-            yield f"{breach}, of {device}"
+    tenant_pages: list[Page] = field(default_factory=list)  # Final rounds, as read with a limited token.
+    tenant_totals: list[Page] = field(default_factory=list)  # Likewise, over all series and rounds.
+    tenant_words: set[str] = field(default_factory=set)  # Of its other answers.
+    accesses: list[Access] = field(default_factory=list)
+    edges: list[tuple[int, ...]] = field(default_factory=lambda: [(LASTING_EDGE,)])  # As edits gave them.
+    absences: list[Absence] = field(default_factory=list)
+    streams: dict[str, list[Row]] = field(default_factory=dict)  # "final" and "complete", as they came.
+    rankings: list[Ranking] = field(default_factory=list)
+    losses: list[Loss] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
+    calm: range = range(0)  # Rounds well after the last fault.
+    troubles: list[str] = field(default_factory=list)  # Stalls and crashes.
+    progress: list[tuple[int, int]] = field(default_factory=list)  # Restores so far, and `final_below`.

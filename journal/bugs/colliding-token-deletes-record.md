@@ -6,6 +6,14 @@
 
 **Cause.** A segment's token is the feed's plus the segment's id, and names the record too. The refused feed removed "its" file after its goodbye.
 
-**Fix.** A feed that was `not_allowed` removes no file. The collision itself stays, since running leases have those tokens. Tokens must be random, as the manual says.
+**Fix.** A feed that was `not_allowed` removes no file. That left the collision, since running leases have those tokens.
 
-**Test.** `test_a_token_that_collides_leaves_the_record_alone`
+Now a segment's token is a hash of both. A feed that was given its token first asks to resume a lease under the sum, which starts none, and takes the
+hash if it has no such lease. That costs a round trip for each segment. A restart copies the record that the sum names, and removes it only if that lease was its own.
+
+| not built | against it |
+| --- | --- |
+| Keep the sum, and take the hash after `not_allowed` | A restart cannot tell which it had once the neighbour's lease is forgotten, and the records would still share a name. |
+| Key leases by segment and token | It would mend programs of 0.7.0 too, but changes the checkpoint and every message that names a lease. |
+
+**Tests.** `test_neighbours_may_have_close_tokens`, `test_a_token_that_is_refused_leaves_the_record_alone`, `test_a_lease_and_a_record_of_0_7_0_carry_on`

@@ -18,3 +18,25 @@ followed a regrouping, handed over and returned. The last offer seemed to lack t
 
 - Its operator retires a member that waits for a host which has left, and does so after a restore even if the lost machine was long replaced.
 - A hold of a value that was sent early may end at a birth or an edit of the metric. Only a change of gateway warrants that.
+
+## Seeds 100000 to 199999
+
+On 5091236a, 63 of these 100,000 failed, and failed again on replay.
+
+| count | breach | seeds |
+| --- | --- | --- |
+| 5 | An acknowledged reading is missing. | 115167, 117556, 169711, 175772, 187608 |
+| 8 | A result is not made of at most one sent reading of each sensor. | 112981, 138860, 153192, 157003, 158950, 166283, 166805, 186846 |
+| 1 | An acknowledged reading is not expected. | 154421 |
+| 1 | A complete row stops being complete. | 186827 |
+| 2 | A sensor is not expected where its edits put it. | 152961, 193858 |
+| 3 | A held value is not repeated. | 167587, 168907, 185854 |
+| 7 | A host stops, six times for an old spool. | |
+| 36 | No progress. | |
+
+These were traced since: see [seats](seats-heard-out-of-order.md), [wrong results](wrong-results-in-simulation.md) and [stalls](stalls-in-simulation.md).
+Four of the missing readings are [assumptions](../what-a-restore-cannot-know.md), which the simulator now leaves out, so the counts before and after do not compare exactly.
+At ab0915d0 all 20,000 seeds from 1,000,000 on passed.
+
+Seed 346487 lost a reading on an earlier build. A host had said that nothing depended on its copy, and a restored collector took that word and sent it to another journal.
+A restore now takes the word back. The cause was read from the story, and that seed was not replayed with the fix alone.

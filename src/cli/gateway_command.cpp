@@ -205,9 +205,10 @@ const Command gateway_command([](CLI::App& grove) {
                    "Serve only while no other host can. It needs no input to keep a copy");
   command.add_flag("--moved-spool", settings.spool_was_moved,
                    "The spool is a copy whose original is out of use");
-  command.add_option("--spool-readings", settings.intake.max_spooled_readings, "Push back at this many")
-      ->check(CLI::Range(1, 50'000'000))
-      ->capture_default_str();
+  command
+      .add_option("--spool-readings", settings.intake.max_spooled_readings,
+                  "Push back at this many undelivered readings [no limit]")
+      ->check(CLI::Range(1, 50'000'000));
   command
       .add_option_function<std::size_t>(
           "--spool-mib", [&settings](std::size_t mib) { settings.intake.max_spooled_bytes = mib << 20; },

@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
-#include <boost/crc.hpp>
 #include <charconv>
 
 #include "store/column_codec.h"
@@ -13,6 +12,9 @@ namespace grove {
 namespace {
 
 using Numbers = std::vector<std::uint64_t>;
+
+// It bounds the memory that a short id can claim.
+constexpr std::size_t max_undone_runs = 1 << 15;
 
 void encode_numbers(std::span<const std::uint64_t> numbers, Bytes& out) {
   ByteWriter(out).number(numbers.size());
@@ -32,93 +34,129 @@ Numbers decode_numbers(ByteReader& in, std::size_t most) {
   return numbers;
 }
 
-// By their names, since ids would tell of other series.
-std::string check_of_first(std::size_t count, const View& view) {
-  Bytes names;
-  ByteWriter out(names);
-  for (const SeriesId id : std::span(*view.visible).first(count)) {
-    const Series& series = view.campus().series[id];
-    out.text(view.campus().metrics[series.metric].name);
-    for (const auto& [tag, value] : series.group) encode_all(out, tag, value);
-  }
-  boost::crc_32_type check;
-  check.process_bytes(names.data(), names.size());
-  return fmt::format(".{}-{:x}", count, check());
+std::string to_base64(const Bytes& code) { return absl::WebSafeBase64Escape(std::string(as_text(code))); }
+
+std::string from_base64(std::string_view text) {
+  std::string code;
+  require_format(absl::WebSafeBase64Unescape(std::string(text), &code), "it is not Base64");
+  return code;
 }
 
-std::string_view without_check(std::string_view text, const View& view) {
-  if (!view.visible) return text;
-  const std::string_view check = text.substr(text.rfind('.'));
+// Earlier releases ended a limited reader's id with one check of all its series.
+std::string_view without_check(std::string_view text, const RankedSeries& series) {
+  if (!series.visible) return text;
+  const std::size_t dot = text.rfind('.');
+  const std::string_view check = text.substr(dot + 1);
   std::size_t count = 0;
-  std::from_chars(check.begin() + 1, check.end(), count);
-  if (count > view.visible->size() || check != check_of_first(count, view))
-    throw UserError("that event's id is not of the series that this token now reads: start from a round");
-  return text.substr(0, text.size() - check.size());
+  std::from_chars(check.begin(), check.end(), count);
+  if (count > series.size() || check != fmt::format("{}-{:x}", count, (*series.checks)[count]))
+    throw id_of_other_series();
+  return text.substr(0, dot);
 }
 
 }  // namespace
 
-CompleteCursor::CompleteCursor(std::string_view text, std::size_t series_count) try {
-  std::string code;
-  require_format(absl::WebSafeBase64Unescape(std::string(text.substr(text.find('.') + 1)), &code),
-                 "it is not Base64");
-  ByteReader in(as_bytes(code));
-  const Numbers rounds = decode_numbers(in, series_count);
-  const Numbers indexes = decode_numbers(in, series_count);
-  const Numbers lengths = decode_numbers(in, series_count);
-  require_format(indexes.size() == lengths.size() + 1 && in.remaining() == 0, "its parts do not match");
-  require_format(std::ranges::max(indexes) < rounds.size() && std::ranges::max(rounds) <= no_round,
-                 "it has a wrong round");
-  for (std::size_t run = 0; run < lengths.size(); ++run) {
-    require_format(lengths[run] <= series_count - by_series_.size(), "it has more series than the campus");
-    by_series_.insert(by_series_.end(), lengths[run], rounds[indexes[run]]);
+CompleteCursor::CompleteCursor(Round start, RankedSeries series)
+    : start_(start), series_(std::move(series)), known_(series_) {}
+
+CompleteCursor::CompleteCursor(std::string_view text, RankedSeries series) try
+    : CompleteCursor(Round{0}, std::move(series)) {
+  Round furthest = 0;
+  std::from_chars(text.begin(), text.end(), furthest);
+  text.remove_prefix(text.find('.') + 1);
+  if (!text.starts_with('~')) {
+    // An earlier release's id has no start.
+    read_runs(without_check(text, series_));
+    start_ = unplaced_.back().round;
+  } else {
+    text.remove_prefix(1);
+    const std::size_t tilde = text.find('~');
+    require_format(tilde != std::string_view::npos, "it is too short");
+    const std::string code = from_base64(text.substr(tilde + 1));
+    ByteReader in(as_bytes(code));
+    start_ = in.number(no_round);
+    known_ = KnownSeries(in);
+    require_format(in.remaining() == 0, "it is too long");
+    unplaced_ = {{0, furthest}};
+    if (tilde != 0) read_runs(text.substr(0, tilde));
   }
-  rest_ = rounds[indexes.back()];
+  follow(series_);
 } catch (const MalformedInput& error) {
   throw UserError(std::string("that is not an event's id: ") + error.what());
 }
 
-std::string CompleteCursor::text(Groups groups) const {
-  Numbers runs;
-  Numbers lengths;  // The last run has no end.
-  SeriesId start = 0;
-  for (const Selection::Group& group : groups) {
-    if (!runs.empty() && runs.back() == of(group)) continue;
-    if (!runs.empty()) lengths.push_back(group.series.front() - std::exchange(start, group.series.front()));
-    runs.push_back(of(group));
+void CompleteCursor::read_runs(std::string_view text) {
+  const std::string code = from_base64(text);
+  ByteReader in(as_bytes(code));
+  const std::size_t most = std::min(known_.size(), series_.size() + max_undone_runs);
+  const Numbers rounds = decode_numbers(in, most);
+  const Numbers indexes = decode_numbers(in, most);
+  const Numbers lengths = decode_numbers(in, most);
+  require_format(!rounds.empty() && indexes.size() == lengths.size() + 1 && in.remaining() == 0,
+                 "its parts do not match");
+  require_format(std::ranges::max(indexes) < rounds.size() && std::ranges::max(rounds) <= no_round,
+                 "it has a wrong round");
+  unplaced_ = {{0, rounds[indexes.front()]}};
+  for (std::size_t run = 0; run < lengths.size(); ++run) {
+    const std::size_t first = unplaced_.back().first;
+    require_format(lengths[run] <= known_.size() - first, "it has more series than the campus");
+    unplaced_.push_back({first + lengths[run], rounds[indexes[run + 1]]});
   }
-  if (runs.size() <= 1) return std::to_string(runs.empty() ? rest_ : runs.front());
-  Numbers rounds = runs;
+}
+
+void CompleteCursor::follow(RankedSeries series) {
+  series_ = std::move(series);
+  if (!unplaced_.empty()) place_runs();
+  if (unplaced_.empty()) known_ = KnownSeries(series_);
+}
+
+void CompleteCursor::place_runs() {
+  const std::size_t shared = known_.shared_with(series_);
+  auto run = unplaced_.begin();
+  for (std::size_t rank = run->first; rank <= shared; ++rank) {
+    while (run + 1 != unplaced_.end() && run[1].first <= rank) ++run;
+    if (rank < shared) set(series_.id_at(rank), run->round);
+  }
+  run->first = std::max(run->first, shared);
+  const bool may_return = shared == series_.size() && shared < known_.size();
+  unplaced_ = std::vector(may_return ? run : unplaced_.end(), unplaced_.end());
+}
+
+std::vector<CompleteCursor::Run> CompleteCursor::runs_of(Groups groups) const {
+  std::vector<Run> runs;
+  const auto is_new = [&](Round round) { return runs.empty() || runs.back().round != round; };
+  for (const Selection::Group& group : groups) {
+    if (is_new(of(group))) runs.push_back({series_.rank_of(group.series.front()), of(group)});
+  }
+  for (const Run& run : unplaced_) {
+    if (is_new(run.round)) runs.push_back(run);
+  }
+  if (runs.empty()) return {{0, start_}};
+  runs.front().first = 0;
+  return runs;
+}
+
+std::string CompleteCursor::text(Groups groups) const {
+  const std::vector<Run> runs = runs_of(groups);
+  Numbers rounds(runs.size());
+  std::ranges::transform(runs, rounds.begin(), &Run::round);
   std::ranges::sort(rounds);
   rounds.erase(std::ranges::unique(rounds).begin(), rounds.end());
-  for (std::uint64_t& run : runs) run = std::ranges::lower_bound(rounds, run) - rounds.begin();
-  Bytes code;
-  for (const Numbers* numbers : {&rounds, &runs, &lengths}) encode_numbers(*numbers, code);
-  return std::to_string(rounds.back()) + '.' + absl::WebSafeBase64Escape(std::string(as_text(code)));
-}
-
-CompleteCursor::CompleteCursor(std::string_view text, const View& view)
-    : CompleteCursor(without_check(text, view),
-                     view.visible ? view.visible->size() : view.campus().series.size()) {
-  if (!view.visible || by_series_.empty()) return;
-  const std::vector<Round> by_rank = std::exchange(by_series_, std::vector(view.visible->back() + 1, rest_));
-  for (std::size_t rank = 0; rank < by_rank.size(); ++rank) by_series_[(*view.visible)[rank]] = by_rank[rank];
-}
-
-std::string CompleteCursor::text(Groups groups, const View& view) const {
-  if (!view.visible) return text(groups);
-  CompleteCursor ranked(rest_);
-  ranked.by_series_.resize(view.visible->size());
-  std::vector<SeriesId> ranks(groups.size());
-  std::vector<Selection::Group> renumbered;
-  for (SeriesId& rank : ranks) {
-    const Selection::Group& group = groups[renumbered.size()];
-    rank = std::ranges::lower_bound(*view.visible, group.series.front()) - view.visible->begin();
-    ranked.by_series_.at(rank) = of(group);
-    renumbered.push_back({.series = {&rank, 1}});
+  Numbers indexes;
+  Numbers lengths;  // The last run has no end.
+  for (std::size_t run = 0; run < runs.size(); ++run) {
+    indexes.push_back(std::ranges::lower_bound(rounds, runs[run].round) - rounds.begin());
+    if (run != 0) lengths.push_back(runs[run].first - runs[run - 1].first);
   }
-  const std::string code = ranked.text(renumbered);
-  return code.find('.') == std::string::npos ? code : code + check_of_first(view.visible->size(), view);
+  Bytes code;
+  if (runs.size() > 1) {
+    for (const Numbers* numbers : {&rounds, &indexes, &lengths}) encode_numbers(*numbers, code);
+  }
+  Bytes known;
+  ByteWriter out(known);
+  out.number(start_);
+  known_.save(out);
+  return fmt::format("{}.~{}~{}", rounds.back(), to_base64(code), to_base64(known));
 }
 
 std::optional<CompleteCursor::Batch> CompleteCursor::next(Groups groups,
@@ -138,11 +176,12 @@ std::optional<CompleteCursor::Batch> CompleteCursor::next(Groups groups,
 }
 
 void CompleteCursor::advance(Groups groups, std::span<const std::uint32_t> places, Round round) {
-  for (const std::uint32_t place : places) {
-    const SeriesId series = groups[place].series.front();
-    if (series >= by_series_.size()) by_series_.resize(series + 1, rest_);
-    by_series_[series] = round;
-  }
+  for (const std::uint32_t place : places) set(groups[place].series.front(), round);
+}
+
+void CompleteCursor::set(SeriesId series, Round round) {
+  if (series >= by_series_.size()) by_series_.resize(series + 1, start_);
+  by_series_[series] = round;
 }
 
 }  // namespace grove

@@ -3,12 +3,14 @@
 #include <string>
 #include <string_view>
 
+#include "results/known_series.h"
 #include "results/selection.h"
 
 namespace grove {
 
 // How far a stream of complete rows has come in each group. A group goes by its first series, which edits
-// keep.
+// keep. A series that it has not met begins at the stream's start, since after a restore an edit can add one
+// to rounds that all others have passed.
 class CompleteCursor {
  public:
   // Groups that are all due for the same rounds.
@@ -20,27 +22,42 @@ class CompleteCursor {
 
   static constexpr std::size_t max_text_bytes = 16 << 20;
 
-  explicit CompleteCursor(Round start) : rest_(start) {}
+  CompleteCursor(Round start, RankedSeries series);
   // From what text() gave. Throws UserError.
-  CompleteCursor(std::string_view text, std::size_t series_count);
-  CompleteCursor(std::string_view text, const View& view);
+  CompleteCursor(std::string_view text, RankedSeries series);
 
-  // The round that every group has reached. If they differ: the furthest one, a dot, and a code of all.
+  // The furthest round, `.~`, a code of all rounds if they differ, `~`, and a code of the start and of
+  // the known series.
   std::string text(Groups groups) const;
-  // For a limited reader, it numbers only the series that the reader sees, and ends with a check of those.
-  std::string text(Groups groups, const View& view) const;
+
+  // Call it after each edit. Throws UserError.
+  void follow(RankedSeries series);
 
   // The earliest rounds that are due, or nothing. `complete_below` is by group.
   std::optional<Batch> next(Groups groups, std::span<const Round> complete_below) const;
   void advance(Groups groups, std::span<const std::uint32_t> places, Round round);
 
  private:
-  Round of(const Selection::Group& group) const {
-    return group.series.front() < by_series_.size() ? by_series_[group.series.front()] : rest_;
-  }
+  // The round of the series from this rank up to the next run's.
+  struct Run {
+    std::size_t first = 0;
+    Round round = 0;
+  };
 
+  Round of(const Selection::Group& group) const {
+    return group.series.front() < by_series_.size() ? by_series_[group.series.front()] : start_;
+  }
+  void set(SeriesId series, Round round);
+  void read_runs(std::string_view text);
+  std::vector<Run> runs_of(Groups groups) const;
+  void place_runs();
+
+  Round start_ = 0;
+  RankedSeries series_;
+  KnownSeries known_;
   std::vector<Round> by_series_;
-  Round rest_ = 0;  // Of the series after those.
+  // Of known series that a restore has undone. They are kept until an edit adds those or others.
+  std::vector<Run> unplaced_;
 };
 
 }  // namespace grove

@@ -40,7 +40,7 @@ std::optional<Micros> time_to_fill(double room, std::array<Growth, 3> growths) {
 
 }  // namespace
 
-DiskUse measure_disk(const std::filesystem::path& data_dir, const store::Manifest& manifest) {
+DiskUse measure_disk(const std::filesystem::path& data_dir) {
   DiskUse use{.free_bytes = storage::room_left(data_dir)};
   for (const auto& entry : std::filesystem::recursive_directory_iterator(
            data_dir, std::filesystem::directory_options::skip_permission_denied)) {
@@ -48,6 +48,11 @@ DiskUse measure_disk(const std::filesystem::path& data_dir, const store::Manifes
     const std::uintmax_t size = entry.file_size(is_no_file);
     if (!is_no_file) use.used_bytes += size;
   }
+  return use;
+}
+
+DiskUse measure_disk(const std::filesystem::path& data_dir, const store::Manifest& manifest) {
+  DiskUse use = measure_disk(data_dir);
   const store::Levels levels(manifest.clock);
   for (const store::BlockInfo& block : manifest.blocks) {
     const std::size_t served = levels.resolutions_served(block.scope.level);

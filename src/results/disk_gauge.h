@@ -21,6 +21,8 @@ struct DiskUse {
   std::uint64_t hour_bytes = 0;
 };
 
+// Without a manifest, nothing counts as minutes or hours.
+DiskUse measure_disk(const std::filesystem::path& data_dir);
 DiskUse measure_disk(const std::filesystem::path& data_dir, const store::Manifest& manifest);
 
 struct DiskOutlook : DiskUse {

@@ -24,6 +24,7 @@ double pass(RoundRange rounds, const View& view, RateMeter& meter) {
 ResultGauges::ResultGauges(std::filesystem::path data_dir, const ViewBoard& views, Micros period)
     : data_dir_(std::move(data_dir)),
       views_(views),
+      outlook_{measure_disk(data_dir_)},
       chore_("measure results", period, [this](const std::stop_token&) {
         gauge_disk();
         measure_progress();
@@ -49,9 +50,12 @@ void ResultGauges::measure_progress() {
 
 void ResultGauges::gauge_disk() {
   const View view = views_.view();
-  if (!view.timeline || !disk_.is_due(EventLoop::now())) return;
-  const DiskOutlook found = disk_.add(EventLoop::now(), measure_disk(data_dir_, view.snapshot->manifest()),
-                                      retention_of(view.campus()));
+  if (!disk_.is_due(EventLoop::now())) return;
+  // What a replica copies before it has a campus is no growth.
+  const DiskOutlook found =
+      !view.timeline ? DiskOutlook{measure_disk(data_dir_)}
+                     : disk_.add(EventLoop::now(), measure_disk(data_dir_, view.snapshot->manifest()),
+                                 retention_of(view.campus()));
   const std::lock_guard lock(outlook_mutex_);
   outlook_ = found;
 }

@@ -1,5 +1,9 @@
 #include "results/series_index.h"
 
+#include <boost/crc.hpp>
+#include <numeric>
+
+#include "base/codec.h"
 #include "model/campus/names.h"
 #include "results/timeline.h"
 
@@ -83,6 +87,22 @@ std::vector<SeriesId> TagColumn::series_with(const std::set<std::string>& wanted
   return series;
 }
 
+std::shared_ptr<const std::vector<std::uint32_t>> name_checks(const Campus& campus,
+                                                              std::span<const SeriesId> ids) {
+  boost::crc_32_type check;
+  auto checks = std::make_shared<std::vector<std::uint32_t>>(1, check.checksum());
+  for (const SeriesId id : ids) {
+    const Series& series = campus.series[id];
+    Bytes name;
+    ByteWriter out(name);
+    out.text(campus.metrics[series.metric].name);
+    for (const auto& [tag, value] : series.group) encode_all(out, tag, value);
+    check.process_bytes(name.data(), name.size());
+    checks->push_back(check.checksum());
+  }
+  return checks;
+}
+
 template <class Key, class Value, std::size_t Most>
 template <class Make>
 std::shared_ptr<const Value> SeriesIndex::Memo<Key, Value, Most>::get(const Key& key, Make make) {
@@ -121,6 +141,28 @@ std::shared_ptr<const std::vector<std::uint32_t>> SeriesIndex::sensor_counts(con
 
 std::shared_ptr<const VisiblePart> SeriesIndex::visible_part(const Campus& campus, const TagChoice& limit) {
   return visible_parts_.get(limit, [&] { return std::make_shared<VisiblePart>(campus, limit); });
+}
+
+std::shared_ptr<const std::vector<std::uint32_t>> SeriesIndex::all_name_checks(const Campus& campus) {
+  std::call_once(checked_, [&] {
+    std::vector<SeriesId> ids(campus.series.size());
+    std::iota(ids.begin(), ids.end(), 0);
+    name_checks_ = name_checks(campus, ids);
+  });
+  return name_checks_;
+}
+
+std::span<const SeriesId> SeriesIndex::series_ends(const Campus& campus) {
+  std::call_once(ended_, [&] {
+    series_ends_.resize(campus.version);
+    series_ends_.back() = campus.series.size();
+    for (const Sensor& sensor : campus.sensors) {
+      SeriesId& end = series_ends_.at(sensor.added_in - 1);
+      end = std::max(end, sensor.series + 1);
+    }
+    std::partial_sum(series_ends_.begin(), series_ends_.end(), series_ends_.begin(), std::ranges::max);
+  });
+  return series_ends_;
 }
 
 }  // namespace grove

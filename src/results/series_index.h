@@ -34,6 +34,10 @@ struct TagColumn {
   std::multimap<std::string, const std::string*> values_by_normal_form_;  // Only those that are not ASCII.
 };
 
+// A check of the names of the first 0, 1, 2 and so on of these series.
+std::shared_ptr<const std::vector<std::uint32_t>> name_checks(const Campus& campus,
+                                                              std::span<const SeriesId> ids);
+
 // What queries need to know of a whole campus, so that each costs only as much as the series that it reads.
 // The first reader that needs a part makes it. For any thread. All calls must give the same campus.
 class SeriesIndex {
@@ -45,6 +49,9 @@ class SeriesIndex {
   std::shared_ptr<const std::vector<std::uint32_t>> sensor_counts(const Campus& campus,
                                                                   std::uint32_t version);
   std::shared_ptr<const VisiblePart> visible_part(const Campus& campus, const TagChoice& limit);
+  std::shared_ptr<const std::vector<std::uint32_t>> all_name_checks(const Campus& campus);
+  // How many series version 1, 2 and so on had.
+  std::span<const SeriesId> series_ends(const Campus& campus);
 
  private:
   // Readers choose the keys, so it forgets them all once it is full.
@@ -69,6 +76,10 @@ class SeriesIndex {
   Memo<TagChoice, VisiblePart, 4096> visible_parts_;
   std::once_flag grouped_;
   std::vector<const Tags*> groups_;
+  std::once_flag checked_;
+  std::shared_ptr<const std::vector<std::uint32_t>> name_checks_;
+  std::once_flag ended_;
+  std::vector<SeriesId> series_ends_;
 };
 
 }  // namespace grove

@@ -1,5 +1,7 @@
 #include "store/tail.h"
 
+#include <sys/mman.h>
+
 #include <cstring>
 
 #include "base/assert.h"
@@ -18,6 +20,15 @@ struct HighWords {
 
 // Within its family, in which all_series is alone.
 SeriesId number_of(SeriesId series) { return series == all_series ? 0 : series % in_family(1, 0); }
+
+// Most tails use a part of their room. On the heap, the pages that each had touched would stay with the
+// process, and other data would wander through the rest: see journal/level-memory.md.
+std::shared_ptr<std::uint64_t[]> map_words(std::size_t count) {
+  const std::size_t bytes = count * sizeof(std::uint64_t);
+  void* const start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) throw std::bad_alloc();
+  return {static_cast<std::uint64_t*>(start), [bytes](std::uint64_t* words) { munmap(words, bytes); }};
+}
 
 template <class Part>
 void put(std::uint64_t*& place, const Part& part) {
@@ -84,7 +95,7 @@ void Tail::make_room(SeriesId series, std::size_t words) {
   if (size_ + words > capacity_) {
     capacity_ = std::max(expected_words_ + expected_words_ / 8, 2 * (size_ + words));
     GROVE_ASSERT(capacity_ < std::numeric_limits<Link>::max());
-    auto larger = std::make_unique_for_overwrite<Word[]>(capacity_);
+    auto larger = map_words(capacity_);
     std::copy_n(words_.get(), size_, larger.get());
     words_ = std::move(larger);
     for (Family& family : families_) family.renew(0);

@@ -51,11 +51,35 @@ Lease converted(const old::Lease& former, const old::Ledger& ledger) {
   return lease;
 }
 
+// A sensor that has yet to start has one of its own, with the rounds that its last lease has spoken for.
+void add_records(const old::Lease& lease, const old::Ledger& ledger, std::vector<Lease>& all) {
+  const old::RollCall& roll_call = ledger.roll_call();
+  const bool has_left = lease.succession.is_bequeathed() && !lease.is_outlived;
+  const bool is_as_restored = lease.is_outlived || lease.awaits_holder(roll_call);
+  const OldLease common{.token = has_left ? lease.succession.bequest().heir : lease.token,
+                        .history = is_as_restored ? roll_call.former_history() : roll_call.history(),
+                        .incarnation = lease.incarnation,
+                        .rows = ledger.frontiers().rounds_of(lease.first_starter),
+                        .supplements = lease.supplements,
+                        .closed_below = ledger.closed_below(lease)};
+  std::map<Round, OldLease> by_frontier;
+  lease.sensors.for_each([&](SensorId id) {
+    by_frontier.try_emplace(ledger.frontier(id), common).first->second.sensors.append(id);
+  });
+  for (auto& [frontier, part] : by_frontier) {
+    part.rows.add({0, frontier});
+    all.push_back(Leases::record_of(part, lease.segment));
+  }
+}
+
 void save_leases(const old::Ledger& ledger, ByteWriter& out) {
   const old::Leases& leases = ledger.leases();
   std::vector<Lease> all;
   for (const old::Leases::ByToken* const some : {&leases.active(), &leases.ended()}) {
     for (const auto& [token, lease] : *some) all.push_back(converted(lease, ledger));
+  }
+  for (const auto& [token, lease] : leases.active()) {
+    if (lease.binds()) add_records(lease, ledger, all);
   }
   encode_all(out, all, leases.last_holders(), leases.last_incarnation());
 }

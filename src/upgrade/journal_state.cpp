@@ -1,8 +1,8 @@
 #include "upgrade/journal_state.h"
 
-#include "gateway/admission/amendments.h"
 #include "gateway/admission/input_notes.h"
 #include "gateway/admission/scales.h"
+#include "gateway/admission/waiting_readings.h"
 #include "model/campus/slice.h"
 #include "protocol/ledger/namesakes.h"
 #include "upgrade/lease_cargo.h"
@@ -15,8 +15,6 @@ gateway::LeaseTerms terms_of(const old::LeaseTerms& former, bool was_granted) {
   // The log may have granted it from other rounds on, so it comes as the successor of whatever the log has.
   const std::uint64_t token = was_granted ? former.token : former.token ^ std::uint64_t{1} << 32;
   SeatedLease lease{token, {0, former.sensors.front() + 1}, former.sensors_digest};
-  if (!was_granted && !former.lineage.open_from.empty())
-    lease.token = converted_heirs_token + lease.order.number;
   for (std::size_t position = 0; const SensorId id : former.sensors)
     lease.seats.append(id, {{former.starts[position++], no_round}, former.taken_rounds(id)});
   return {former.segment, std::move(lease)};
@@ -33,13 +31,14 @@ gateway::LeaseProgress progress_of(const old::LeaseProgress& former, Round first
           answered};
 }
 
-gateway::FilledCells cells_of(const old::SpooledLease& former) {
+gateway::FilledCells cells_of(const old::SpooledLease& former, std::span<const old::HeldRun> held) {
   const old::LeaseTerms& terms = former.terms;
   gateway::FilledCells cells(terms.sensors.size());
   for (const auto& [id, rounds] : former.filled.from(former.progress.sealed_below)) {
     if (!std::ranges::binary_search(terms.sensors, id)) continue;
     for (const RoundRange range : rounds.ranges()) cells.fill_all(range, terms.position_of(id));
   }
+  for (const old::HeldRun& run : held) cells.fill_all(run.rounds, run.position);
   return cells;
 }
 
@@ -49,6 +48,25 @@ HoldTimeline converted(const old::HoldTimeline& former) {
   former.save_without_repeats(out);
   ByteReader in(bytes);
   return decoded<HoldTimeline>(in);
+}
+
+// Those of which it knows each cell that an earlier lease has filled.
+SensorSet known_sensors_of(const old::LeaseTerms& terms) {
+  if (terms.binds()) return terms.sensor_set();
+  SensorSet known;
+  for (std::size_t position = 0; position < terms.lineage.open_from.size(); ++position) {
+    if (terms.lineage.open_from[position] != no_round) known.append(terms.sensors.at(position));
+  }
+  return known;
+}
+
+void describe_lineage(const old::LeaseTerms& terms, bool was_granted, gateway::SentBeforeUpgrade& sent) {
+  sent.history = terms.lineage.pedigree.history();
+  sent.incarnation = terms.lineage.pedigree.incarnation();
+  sent.next_token = was_granted ? terms.heir : terms.token;
+  sent.is_stranded = terms.lineage.is_stranded;
+  // If the log has the lost lease after all, it may have any of its readings.
+  if (sent.is_stranded && sent.incarnation > 0) --sent.incarnation;
 }
 
 class Converter {
@@ -63,9 +81,12 @@ class Converter {
 
  private:
   void take_in_waiting(old::SpooledLease& former, std::map<SensorId, std::vector<old::Deferred>>& parked);
+  void vouch_for_own_cells(const old::SpooledLease& stranded, gateway::SentBeforeUpgrade& sent,
+                           gateway::FilledCells& cells) const;
   void start_new_sensors(old::SpooledLease& heir) const;
-  bool can_withdraw(const old::Reading& repeat, const old::LeaseTerms& terms) const;
-  void add_cargo(LeaseCargo cargo, const old::SpooledLease& former, std::uint64_t token);
+  std::vector<old::HeldRun> in_own_scales(std::span<const old::HeldRun> runs,
+                                          const old::LeaseTerms& terms) const;
+  void add_cargo(LeaseCargo cargo, std::uint64_t first_number, std::uint64_t token);
 
   JournalState& state_;
   const Campus& campus_;
@@ -74,16 +95,23 @@ class Converter {
   Namesakes namesakes_{campus_};
 };
 
-// Repeats of the rounds around an edit may be in the series of a former id. A withdrawal's steps can name
-// one.
-bool Converter::can_withdraw(const old::Reading& repeat, const old::LeaseTerms& terms) const {
-  const SensorId id = terms.sensors[repeat.position];
-  bool was_regrouped = false;
-  namesakes_.for_each(id, [&](SensorId other) {
-    was_regrouped |= other < id && campus_.sensors[other].series != campus_.sensors[id].series;
-  });
-  return !terms.lineage.is_stranded && repeat.steps <= campus_.metric_of(id).steps &&
-         (!was_regrouped || clock_.start_of(repeat.round) > edited_unix_ + 2 * max_credible_lead);
+std::vector<old::HeldRun> Converter::in_own_scales(std::span<const old::HeldRun> runs,
+                                                   const old::LeaseTerms& terms) const {
+  std::vector<old::HeldRun> found;
+  for (const old::HeldRun& run : runs) {
+    const SensorId id = terms.sensors[run.position];
+    const RepeatSteps steps(run.steps);
+    std::vector<SensorId> ids;
+    namesakes_.for_all(id, [&](SensorId other) {
+      if (other <= id) ids.push_back(other);
+    });
+    if (steps.ids_back >= ids.size()) continue;
+    std::ranges::sort(ids, std::greater());
+    const ParsedValue value =
+        gateway::rescaled(steps.value, campus_.metric_of(ids[steps.ids_back]), campus_.metric_of(id));
+    if (!value.refusal) found.push_back({run.position, run.rounds, value.steps});
+  }
+  return found;
 }
 
 // An heir knows no start for a sensor that its predecessor lacked. A former id may have filled the rounds up
@@ -97,6 +125,22 @@ void Converter::start_new_sensors(old::SpooledLease& heir) const {
   for (std::size_t position = 0; position < starts.size(); ++position) {
     if (starts[position] == no_round)
       starts[position] = namesakes_.has_any(heir.terms.sensors[position]) ? unused_from : open_from;
+  }
+}
+
+// One that has not kept the lost lease's cells still knows that its own readings found theirs empty, unless a
+// repeat may have been there. It takes nothing else for those rounds.
+void Converter::vouch_for_own_cells(const old::SpooledLease& stranded, gateway::SentBeforeUpgrade& sent,
+                                    gateway::FilledCells& cells) const {
+  for (const auto& [id, rounds] : stranded.filled.from(0))
+    sent.rows_end = std::max(sent.rows_end, rounds.end());
+  for (const old::Deferred& item : stranded.deferred)
+    sent.rows_end = std::max(sent.rows_end, clock_.round_at(item.arrival));
+  for (const SensorId id : stranded.terms.sensors) {
+    if (campus_.sensors[id].hold > 0 || stranded.holds.contains(id)) continue;
+    sent.known_sensors.append(id);
+    const std::uint32_t position = stranded.terms.position_of(id);
+    cells.fill_all({stranded.terms.starts[position], sent.rows_end}, position);
   }
 }
 
@@ -129,43 +173,60 @@ void Converter::take_in_waiting(old::SpooledLease& former,
 void Converter::add_lease(old::SpooledLease& former, std::map<SensorId, std::vector<old::Deferred>>& parked) {
   const bool was_granted = former.terms.binds() || former.terms.token_was_granted;
   const std::size_t sent_supplements = former.supplements.size();
+  SensorSet known_sensors = known_sensors_of(former.terms);
   assume_grant(former);
   if (!former.terms.binds()) return;
   start_new_sensors(former);
   if (state_.id == 0 || was_granted) state_.id = former.terms.token;
   take_in_waiting(former, parked);
-  catch_up_holds(former);
+  const std::vector<old::HeldRun> held = in_own_scales(catch_up_holds(former), former.terms);
 
   gateway::Spool& spool = state_.spool;
   gateway::SpooledLease& lease = spool.set_terms(terms_of(former.terms, was_granted));
-  gateway::Spool::begin_with(lease, cells_of(former), former.progress.answered_supplements);
-  LeaseCargo cargo = cargo_of(former, sent_supplements,
-                              [&](const old::Reading& repeat) { return can_withdraw(repeat, former.terms); });
-  gateway::LeaseProgress progress = progress_of(former.progress, lease.span().first);
-  if (std::ranges::any_of(cargo.additions, gateway::amends)) {
-    spool.add_note(
-        gateway::AmendedRows{former.terms.lineage.pedigree.history(), former.progress.passed_below}.note_for(
-            lease.token()));
-    // Amendments wait for rows, so rows must not wait for a seal that follows amendments.
-    progress.promised_below = lease.span().first;
+  LeaseCargo cargo = cargo_of(former, sent_supplements, held);
+  cargo.sent.known_sensors = std::move(known_sensors);
+  describe_lineage(former.terms, was_granted, cargo.sent);
+  gateway::FilledCells cells = cells_of(former, held);
+  if (cargo.sent.is_stranded && cargo.sent.known_sensors.empty())
+    vouch_for_own_cells(former, cargo.sent, cells);
+  gateway::Spool::begin_with(lease, std::move(cells), former.progress.answered_supplements);
+  spool.add_note(cargo.sent.note_for(lease.token()));
+  for (Addition& addition : cargo.additions) {
+    if (addition.is_reading() && namesakes_.has_any(former.terms.sensors[addition.position]))
+      addition.kind = Addition::Kind::replacement;
   }
+  gateway::LeaseProgress progress = progress_of(former.progress, lease.span().first);
+  // Amendments wait for rows, so rows must not wait for a seal that follows amendments.
+  if (!cargo.additions.empty()) progress.promised_below = lease.span().first;
   spool.advance(lease, progress);
   for (const auto& [id, timeline] : former.holds)
     spool.begin_with(spool.number_of(id),
                      {converted(timeline), {campus_.series[campus_.sensors[id].series].metric}});
-  add_cargo(std::move(cargo), former, lease.token());
+  add_cargo(std::move(cargo), former.progress.answered_supplements, lease.token());
 }
 
-void Converter::add_cargo(LeaseCargo cargo, const old::SpooledLease& former, std::uint64_t token) {
+void Converter::add_cargo(LeaseCargo cargo, std::uint64_t first_number, std::uint64_t token) {
   using gateway::Change;
   cargo.rows.store_new([&](Round start, ByteView strips) {
     write_change(state_.cargo, Change::strips, token, start, gateway::RawBytes{strips});
   });
-  write_change(state_.cargo, Change::additions, token, former.progress.answered_supplements,
-               gateway::AdditionList{cargo.additions});
-  for (const old::Reading& reading : cargo.displaced)
-    state_.undelivered.add({reading.round, former.terms.sensors[reading.position], reading.steps,
-                            clock_.start_of(reading.round)});
+  write_change(state_.cargo, Change::additions, token, first_number, gateway::AdditionList{cargo.additions});
+}
+
+// Those have yet to get a seat.
+void let_wait(const std::map<SensorId, std::vector<old::Deferred>>& parked, gateway::Spool& spool) {
+  // The spool does not say which broker each came from.
+  const std::uint32_t session = sessions_with_notes(spool).size() == 1 ? 0 : ~std::uint32_t{0};
+  gateway::WaitingReadings waiting;
+  for (const auto& [sensor, items] : parked) {
+    for (const old::Deferred& item : items) {
+      gateway::WaitingReadings::Entry entry{session, item.unix_time, item.arrival, item.steps};
+      if (item.ends_hold)
+        entry.kind = static_cast<gateway::Batch::HoldEnd::Kind>(*std::exchange(entry.steps, std::nullopt));
+      waiting.add(sensor, entry);
+    }
+  }
+  if (const std::optional<gateway::InputNote> note = waiting.take_note()) spool.add_note(*note);
 }
 
 }  // namespace
@@ -178,13 +239,11 @@ JournalState::JournalState(old::Spool former, const Campus& campus, Micros edite
     // One that has had no answer has no clock.
     if (lease.terms.clock.period == campus.round_period) clock = lease.terms.clock;
   }
+  for (const auto& [sensor, items] : former.parked) segments.insert(campus.sensors[sensor].segment);
   spool.set_campus(std::make_shared<const Campus>(Slicer(campus).slice(segments)));
   spool.set_collector({former.founding.value_or(0), clock});
   Converter converter(*this, campus, clock, edited_unix);
   for (auto& [segment, lease] : former.leases) converter.add_lease(lease, former.parked);
-  for (const auto& [sensor, items] : former.parked) {
-    for (const old::Deferred& item : items) converter.give_up(item);
-  }
   for (const auto& [input, notes] : former.notes) {
     for (const Bytes& note : notes) spool.add_note({input, false, note});
   }
@@ -193,6 +252,12 @@ JournalState::JournalState(old::Spool former, const Campus& campus, Micros edite
     ByteWriter out(note.bytes);
     encode(out, former.receipts);
     spool.add_note(note);
+  }
+  let_wait(former.parked, spool);
+  // With no lease it was a standby, which gave them up too.
+  if (id == 0) {
+    for (const auto& [sensor, items] : former.parked)
+      std::ranges::for_each(items, std::bind_front(&Converter::give_up, &converter));
   }
   spool.begin_write();
 }

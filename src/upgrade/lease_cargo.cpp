@@ -4,81 +4,233 @@ namespace grove::upgrade {
 namespace {
 
 using old::Amendment;
+using Sent = gateway::SentBeforeUpgrade;
 
 // A repeat in no rounds only uses up a number.
-Addition nothing_for(const old::Reading& reading) {
-  return {{reading.round, reading.round}, no_reading, reading.position, Addition::Kind::repeat};
+Addition nothing_at(Round round, std::uint32_t position) {
+  return {{round, round}, no_reading, position, Addition::Kind::repeat};
 }
 
-// A cell that the log cannot have is written once: with its last value, in the place of its first. Any other
-// is amended step by step, since the log may have any of the steps.
-class AmendedCells {
+class Packer {
  public:
-  AmendedCells(const std::deque<old::Reading>& supplements, const CanWithdraw& can_withdraw) {
-    for (const old::Reading& reading : supplements) {
-      if (reading.amendment == Amendment::none) continue;
-      Cell& cell = cells_[{reading.round, reading.position}];
-      cell.last = &reading;
-      cell.is_fixed |= withdraws(reading) && !can_withdraw(reading);
-    }
-  }
+  Packer(const old::SpooledLease& lease, std::size_t sent_supplements);
 
-  // Give it all readings in the order of sending. Returns what to send in this one's place.
-  Addition addition_for(const old::Reading& reading, bool may_be_sent, std::vector<old::Reading>& displaced) {
-    Addition addition = Addition::reading(reading.round, reading.position, reading.steps);
-    const auto found = cells_.find({reading.round, reading.position});
-    if (found == cells_.end()) return addition;
-    Cell& cell = found->second;
-    const bool is_first = !std::exchange(cell.is_begun, true) && !withdraws(reading);
-    cell.is_written_once |= is_first && !may_be_sent;
-    if (cell.is_written_once) {
-      addition.steps = cell.last->steps;
-      return is_first && !withdraws(*cell.last) ? addition : nothing_for(reading);
-    }
-    const bool is_last = &reading == cell.last;
-    if (is_first && (is_last || cell.is_fixed || reading.amendment == Amendment::none)) return addition;
-    if (cell.is_fixed) {
-      if (!reading.is_repeat) displaced.push_back(reading);
-      return nothing_for(reading);
-    }
-    addition.kind = is_last && !withdraws(reading) ? Addition::Kind::replacement : Addition::Kind::repeat;
-    if (!addition.has_verdict()) addition.steps += withdraws(reading) ? Repeat::withdrawn : Repeat::revocable;
-    return addition;
-  }
+  LeaseCargo pack(std::span<const old::HeldRun> held);
 
  private:
-  struct Cell {
-    const old::Reading* last = nullptr;
-    bool is_fixed = false;  // What the log has must stand.
-    bool is_begun = false;
+  struct AmendedCell : Sent::Cell {
+    bool has_verdict = false;  // Its last value is a reading that has had none.
     bool is_written_once = false;
   };
+  // How the cells from some round on have travelled, outside their own rows.
+  struct Way {
+    Round end = 0;
+    Sent::Run run;
+  };
 
-  static bool withdraws(const old::Reading& reading) { return reading.amendment == Amendment::withdrawal; }
+  template <class Visit>
+  void for_each_supplement(Visit visit) const;
+  std::uint64_t first_unanswered() const {
+    return cargo_.sent.first_number + lease_.progress.answered_supplements;
+  }
+  AmendedCell* find_amended(Round round, std::uint32_t position);
+  void note_way(std::uint32_t position, Round round, Sent::Run run);
+  void trace_supplements();
+  void trace_waves();
+  void pack_rows();
+  void pack_supplements();
+  void pack_amended();
+  void pack_written(std::uint32_t position, RoundRange rounds, std::uint64_t steps);
 
-  std::map<std::pair<Round, std::uint32_t>, Cell> cells_;
+  const old::SpooledLease& lease_;
+  std::size_t sent_supplements_;
+  LeaseCargo cargo_;
+  std::map<std::pair<Round, std::uint32_t>, AmendedCell> amended_;
+  // These are by position. The first has the cells of held sensors that are in the cargo.
+  std::vector<RoundSet> packed_;
+  std::vector<std::map<Round, Way>> ways_;
 };
+
+Packer::Packer(const old::SpooledLease& lease, std::size_t sent_supplements)
+    : lease_(lease),
+      sent_supplements_(sent_supplements),
+      packed_(lease.terms.sensors.size()),
+      ways_(packed_.size()) {
+  Sent& sent = cargo_.sent;
+  sent.rows_end = lease.progress.passed_below;
+  sent.known_from = {lease.progress.answered_below, lease.progress.answered_supplements};
+  if (!lease.deliveries) return;
+  const old::Deliveries& deliveries = *lease.deliveries;
+  sent.first_number = deliveries.present.first_number;
+  // What has had no answer is known too. A lease that has had none yet says nothing of its predecessors.
+  if (sent.known_from.row == 0) sent.known_from = {deliveries.first_row, deliveries.first_number};
+  sent.known_from = {std::min(deliveries.first_row, sent.known_from.row),
+                     std::min(deliveries.first_number, sent.first_number + sent.known_from.addition)};
+  for (const old::Deliveries::Stint& each : deliveries.formers)
+    sent.predecessors.push_back({each.incarnation, each.first_row, each.first_number, each.sensors});
+}
+
+// Calls visit(number, const old::Reading&) in the order of sending. Those that are answered come as repeats.
+template <class Visit>
+void Packer::for_each_supplement(Visit visit) const {
+  for (const auto& run :
+       lease_.deliveries ? std::span(lease_.deliveries->runs) : std::span<const old::Deliveries::Run>()) {
+    for (std::uint64_t index = 0; index < run.count; ++index) {
+      old::Reading reading = run.at(index);
+      reading.is_repeat = true;
+      visit(run.number + index, reading);
+    }
+  }
+  for (std::size_t index = 0; index < lease_.supplements.size(); ++index)
+    visit(index < sent_supplements_ ? first_unanswered() + index : Sent::unsent, lease_.supplements[index]);
+}
+
+Packer::AmendedCell* Packer::find_amended(Round round, std::uint32_t position) {
+  const auto found = amended_.find({round, position});
+  return found == amended_.end() ? nullptr : &found->second;
+}
+
+void Packer::note_way(std::uint32_t position, Round round, Sent::Run run) {
+  std::map<Round, Way>& ways = ways_[position];
+  if (const auto later = ways.upper_bound(round); later != ways.begin()) {
+    auto& [first, way] = *std::prev(later);
+    Sent::Run next = way.run;
+    if (next.first_number != Sent::unsent) next.first_number += round - first;
+    if (way.end == round && next == run) ++way.end;
+    if (way.end > round) return;
+  }
+  ways[round] = {round + 1, run};
+}
+
+void Packer::trace_supplements() {
+  const auto amends = [](const old::Reading& reading) {
+    return reading.amendment == Amendment::withdrawal || reading.amendment == Amendment::replacement;
+  };
+  const auto is_open = [&](const old::Reading& reading) {
+    return reading.round >= std::max(lease_.progress.sealed_below, lease_.terms.starts[reading.position]);
+  };
+  for (const old::Reading& reading : lease_.supplements) {
+    if (amends(reading)) amended_[{reading.round, reading.position}];
+  }
+  for_each_supplement([&](std::uint64_t, const old::Reading& reading) {
+    if (amends(reading) && is_open(reading)) amended_[{reading.round, reading.position}];
+  });
+  for_each_supplement([&](std::uint64_t number, const old::Reading& reading) {
+    AmendedCell* const cell = find_amended(reading.round, reading.position);
+    if (cell == nullptr) {
+      if (is_open(reading)) note_way(reading.position, reading.round, {number});
+      return;
+    }
+    const bool withdraws = reading.amendment == Amendment::withdrawal;
+    if (cell->changes.empty() && (amends(reading) || number < first_unanswered())) {
+      // A former id has filled the rounds that are taken, before any row of this lease.
+      const RoundSet taken = lease_.terms.taken_rounds(lease_.terms.sensors[reading.position]);
+      cell->row = taken.contains(reading.round) ? 0 : reading.round;
+    }
+    if (cell->changes.empty() && withdraws) cell->first = RepeatSteps(reading.steps).value;
+    cell->changes[number] = withdraws ? no_reading : reading.steps;
+    cell->has_verdict = !withdraws && !reading.is_repeat;
+  });
+}
+
+void Packer::trace_waves() {
+  if (!lease_.deliveries) return;
+  for (const auto& [wave, rounds] : lease_.deliveries->waves) {
+    const auto [position, shift] = wave;
+    for (const RoundRange range : rounds.ranges()) {
+      for (Round round = range.first; round < range.end; ++round) {
+        if (AmendedCell* const cell = find_amended(round, position)) cell->row = round + shift;
+        note_way(position, round, {.shift = shift});
+      }
+    }
+  }
+}
+
+void Packer::pack_rows() {
+  const auto add_strip = [&](Round start, std::span<const old::RowReading> strip) {
+    const auto& [first_row, first] = strip.front();
+    const bool is_held = lease_.holds.contains(lease_.terms.sensors[first.position]);
+    std::vector steps(gateway::block_rows, no_reading);
+    for (const auto& [row, reading] : strip) {
+      steps[row - start] = reading.steps;
+      if (is_held) packed_[reading.position].add({reading.round, reading.round + 1});
+      AmendedCell* const cell = find_amended(reading.round, reading.position);
+      if (cell == nullptr) continue;
+      cell->row.reset();
+      cell->first = reading.steps;
+      if (row < lease_.progress.passed_below) continue;
+      // No log can have it, so it is written once.
+      steps[row - start] = cell->changes.rbegin()->second;
+      cell->is_written_once = true;
+    }
+    cargo_.rows.add({first.position, first_row - first.round}, first_row,
+                    std::span(steps).subspan(first_row - start));
+  };
+  lease_.rows.for_each_strip(add_strip);
+  lease_.lost_rows.for_each_strip(add_strip);
+}
+
+void Packer::pack_supplements() {
+  for (const auto& [round, position, steps, is_repeat, amendment] : lease_.supplements) {
+    if (lease_.holds.contains(lease_.terms.sensors[position])) packed_[position].add({round, round + 1});
+    cargo_.additions.push_back(find_amended(round, position) != nullptr
+                                   ? nothing_at(round, position)
+                                   : Addition::reading(round, position, steps));
+  }
+}
+
+void Packer::pack_amended() {
+  for (const auto& [place, cell] : amended_) {
+    if (cell.is_written_once) continue;
+    const auto [round, position] = place;
+    const RoundRange rounds{round, round + 1};
+    const std::uint64_t last = cell.changes.rbegin()->second;
+    packed_[position].add(rounds);
+    cargo_.sent.cells.push_back({cell.row, cell.first, cell.changes});
+    cargo_.additions.push_back({rounds, Repeat::withdrawn, position, Addition::Kind::repeat});
+    cargo_.additions.push_back(
+        last == no_reading ? nothing_at(round, position)
+        : cell.has_verdict ? Addition{rounds, last, position, Addition::Kind::replacement}
+                           : Addition{rounds, last + Repeat::revocable, position, Addition::Kind::repeat});
+  }
+}
+
+void Packer::pack_written(std::uint32_t position, RoundRange rounds, std::uint64_t steps) {
+  const std::map<Round, Way>& ways = ways_[position];
+  while (!rounds.empty()) {
+    const auto later = ways.upper_bound(rounds.first);
+    Way way{later == ways.end() ? no_round : later->first};
+    if (later != ways.begin() && std::prev(later)->second.end > rounds.first) {
+      way = std::prev(later)->second;
+      if (way.run.first_number != Sent::unsent)
+        way.run.first_number += rounds.first - std::prev(later)->first;
+    }
+    const Round end = std::min(way.end, rounds.end);
+    cargo_.sent.runs.push_back(way.run);
+    cargo_.additions.push_back(
+        {{std::exchange(rounds.first, end), end}, steps, position, Addition::Kind::repeat});
+  }
+}
+
+LeaseCargo Packer::pack(std::span<const old::HeldRun> held) {
+  trace_supplements();
+  trace_waves();
+  pack_rows();
+  pack_supplements();
+  cargo_.sent.first_addition = lease_.progress.answered_supplements + cargo_.additions.size();
+  pack_amended();
+  for (const old::HeldRun& run : held) {
+    packed_[run.position].for_each_gap_in(
+        run.rounds, [&](RoundRange rounds) { pack_written(run.position, rounds, run.steps); });
+  }
+  return std::move(cargo_);
+}
 
 }  // namespace
 
 LeaseCargo cargo_of(const old::SpooledLease& lease, std::size_t sent_supplements,
-                    const CanWithdraw& can_withdraw) {
-  LeaseCargo cargo;
-  AmendedCells amended(lease.supplements, can_withdraw);
-  const auto add_strip = [&](Round start, std::span<const old::RowReading> strip) {
-    std::vector steps(gateway::block_rows, no_reading);
-    for (const auto& [row, reading] : strip)
-      steps[row - start] =
-          amended.addition_for(reading, row < lease.progress.passed_below, cargo.displaced).steps;
-    const auto& [row, reading] = strip.front();
-    cargo.rows.add({reading.position, row - reading.round}, row, std::span(steps).subspan(row - start));
-  };
-  lease.rows.for_each_strip(add_strip);
-  lease.lost_rows.for_each_strip(add_strip);
-  for (const old::Reading& reading : lease.supplements)
-    cargo.additions.push_back(
-        amended.addition_for(reading, cargo.additions.size() < sent_supplements, cargo.displaced));
-  return cargo;
+                    std::span<const old::HeldRun> held) {
+  return Packer(lease, sent_supplements).pack(held);
 }
 
 }  // namespace grove::upgrade

@@ -22,8 +22,15 @@ class RetirementTest : public ::testing::Test, public testing::LedgerRig {
     return narrow_down(segment, {leases_binding(segment, ledger)},
                        signs_of_life(segment, ledger, board, waiting, now));
   }
-  void wait_as(const journal::HostName& host, const std::vector<journal::HostName>& members) {
-    HostReport report{.journal = 1, .proposal = 9, .host = {host}, .is_doubtful = true};
+  std::optional<SegmentId> objection() const {
+    const SensorSet segment = sensor_range(0, 4);
+    return LifeCheck{leases_binding(segment, ledger)}.objection(
+        signs_of_life(segment, ledger, board, waiting, now));
+  }
+  void wait_as(const journal::HostName& host, const std::vector<journal::HostName>& members,
+               bool is_primary = false) {
+    HostReport report{
+        .journal = 1, .proposal = 9, .host = {host}, .is_primary = is_primary, .is_doubtful = true};
     report.roster.roster.revision = {0, 1};
     for (const journal::HostName& member : members) report.roster.roster.members.push_back({member});
     commit(GatewayReport{0, report});
@@ -55,10 +62,56 @@ TEST_F(RetirementTest, ACopyIsKeptBesideAGatewayThatServesTheSameSegment) {
   PlainJournal(*this, 2, 0).serve(2, sensor_range(2, 4));
   board.note_alive(2, second);
   wait_as("a", {"a", "b"});
-  const LifeCheck check{leases_binding(sensor_range(0, 4), ledger)};
-  EXPECT_FALSE(check.objection(signs_of_life(sensor_range(0, 4), ledger, board, waiting, now)));
+  EXPECT_FALSE(objection());
   EXPECT_EQ(decide().kept.at(0).journal, 1);
   EXPECT_THAT(decide().journals, IsEmpty());
+}
+
+TEST_F(RetirementTest, ALostGatewayIsRetiredBesideOneThatServesTheSameSegment) {
+  PlainJournal(*this, 2, 0).serve(2, sensor_range(2, 4));
+  board.note_alive(2, second);
+  EXPECT_FALSE(objection());
+  EXPECT_THAT(decide().journals, ElementsAre(1));
+  EXPECT_EQ(decide().sensors, sensor_range(0, 2));
+  board.note_alive(1, second);
+  EXPECT_EQ(objection(), 0);
+}
+
+TEST(LifeCheck, ALostSenderExcusesOnlyTheGatewayOfItsOwnSegment) {
+  const LifeCheck check{{1, 2}};
+  const SignOfLife sender{.segment = 0, .incarnation = 1};
+  SignOfLife gateway{.segment = 0, .heard_at = second, .incarnation = 2, .journal = 7};
+  EXPECT_FALSE(check.objection(std::array{sender, gateway}));
+  gateway.segment = 1;
+  EXPECT_EQ(check.objection(std::array{sender, gateway}), 1);
+}
+
+TEST(LifeCheck, ALostGatewayIsRetiredThoughItsSuccessorHasAllItsSensors) {
+  const std::array signs{SignOfLife{0, std::nullopt, 1, sensor_range(0, 2), 7},
+                         SignOfLife{0, second, 2, sensor_range(0, 4), 8}};
+  const Retirement left = narrow_down(sensor_range(0, 4), {{1, 2}}, signs);
+  EXPECT_THAT(left.journals, ElementsAre(7));
+  EXPECT_EQ(left.sensors, sensor_range(0, 2));
+}
+
+TEST_F(RetirementTest, APrimaryThatWaitsIsKept) {
+  wait_as("a", {"a", "b"}, true);
+  board.note_alive(1, second);
+  EXPECT_FALSE(objection());
+  EXPECT_EQ(decide().kept.size(), 1);
+}
+
+// Every member is in doubt for a moment after a start, when its disk may be an old one.
+TEST_F(RetirementTest, NoCopyIsGivenUpWhileItsJournalServesElsewhere) {
+  wait_as("a", {"a", "b"});
+  PlainJournal(*this, 1, 1).tell();
+  PlainJournal(*this, 2, 1).serve(2, sensor_range(4, 6));
+  board.note_alive(1, second);
+  const SensorSet other = sensor_range(4, 6);
+  const Retirement left =
+      narrow_down(other, {leases_binding(other, ledger)}, signs_of_life(other, ledger, board, waiting, now));
+  EXPECT_THAT(left.journals, ElementsAre(2));
+  EXPECT_TRUE(left.kept.empty());
 }
 
 TEST_F(RetirementTest, AllMembersThatWaitAreKept) {
@@ -66,6 +119,15 @@ TEST_F(RetirementTest, AllMembersThatWaitAreKept) {
   EXPECT_THAT(decide().journals, IsEmpty());
   commit(decide().kept.at(0));
   EXPECT_THAT(ledger.journals().all().at(1).keeper.roster().names(), ElementsAre("a", "c"));
+}
+
+TEST_F(RetirementTest, TheLastCopyIsKeptIfItWasHeardWhileTheCommandListened) {
+  wait_as("a", {"a", "b"});
+  pass(9 * second);
+  EXPECT_THAT(decide().journals, IsEmpty());
+  EXPECT_THAT(decide().kept.at(0).hosts, ElementsAre("a"));
+  pass(second);
+  EXPECT_THAT(decide().journals, ElementsAre(1));
 }
 
 }  // namespace

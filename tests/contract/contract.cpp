@@ -61,9 +61,16 @@ std::string describe(const std::vector<Cell>& cells, const Totals& row) {
 
 void Contract::place(Sensor sensor, const Place& place) {
   sensors_.try_emplace(sensor, period_).first->second.place(place);
+  if (doubts_all_holds_) doubt_holds(sensor);
+}
+
+void Contract::doubt_all_holds() {
+  doubts_all_holds_ = true;
+  for (const auto& [sensor, record] : sensors_) doubt_holds(sensor);
 }
 
 void Contract::settle(Round round) {
+  doubts_all_holds_ = false;
   for (auto& [sensor, record] : sensors_) record.settle(round);
 }
 

@@ -33,7 +33,11 @@ class Contract {
   // Edits take effect in order, at rounds that are not promised.
   void place(Sensor sensor, const Place& place);
   // Its holds may end in any open round, since it may be changing gateways.
-  void doubt_holds(Sensor sensor) { sensors_.at(sensor).doubt_holds(final_below_); }
+  void doubt_holds(Sensor sensor) { sensors_.at(sensor).doubt_holds(final_below_, true); }
+  // The same, but a value that was sent early keeps its hold if its time comes after settle().
+  void doubt_running_holds(Sensor sensor) { sensors_.at(sensor).doubt_holds(final_below_, false); }
+  // As doubt_holds() for all sensors, and for those that are added before settle().
+  void doubt_all_holds();
   // All edits and changes of gateway are over before this round.
   void settle(Round round);
   // The successes that this giver has given so far bind nobody any more.
@@ -75,6 +79,7 @@ class Contract {
   std::map<Sensor, SensorRecord> sensors_;
   std::map<Round, RoundRecord> rounds_;
   Round final_below_ = 0;
+  bool doubts_all_holds_ = false;
   std::uint64_t success_count_ = 0;
   std::uint64_t repeat_count_ = 0;
 };

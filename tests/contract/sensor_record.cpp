@@ -12,14 +12,16 @@ void SensorRecord::place(const Place& place) {
   longest_hold_ = std::max(longest_hold_, place.hold);
 }
 
-void SensorRecord::doubt_holds(Round from) {
+void SensorRecord::doubt_holds(Round from, bool covers_early) {
   if (doubts_.empty() || doubts_.back().until != end_of_time) doubts_.push_back({from});
+  doubts_.back().covers_early |= covers_early;
 }
 
 void SensorRecord::settle(Round round) {
   least_place_from_[round] = places_.size() - 1;
   if (doubts_.empty() || doubts_.back().until != end_of_time) return;
   doubts_.back().until = start_of(round);
+  if (!doubts_.back().covers_early) return;
   for (auto each = sent_from(round); each != sent_.end(); ++each)
     doubts_.back().early.insert(each->first.first);
 }

@@ -48,7 +48,7 @@ class SensorRecord {
 
   // These are as in Contract.
   void place(const Place& place);
-  void doubt_holds(Round from);
+  void doubt_holds(Round from, bool covers_early);
   void settle(Round round);
   void give_up(Giver giver);
   void give_up_sent();
@@ -88,7 +88,8 @@ class SensorRecord {
   struct Doubt {
     Round first_round = 0;
     Time until = end_of_time;  // Of values from before this.
-    std::set<Time> early;      // And of the later ones that were sent by then.
+    bool covers_early = false;
+    std::set<Time> early;  // And of the later ones that were sent by then.
   };
 
   Time start_of(Round round) const { return static_cast<Time>(round) * period_; }

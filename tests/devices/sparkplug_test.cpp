@@ -5,6 +5,7 @@
 #include <random>
 
 #include "clients/devices/sparkplug/host.h"
+#include "upgrade/notes.h"
 
 namespace grove::sparkplug {
 namespace {
@@ -90,7 +91,9 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
     out.number(now.unix_time);
     add(0, waiting_count == 0 ? 2 : 3, as_text(position));
     host = {};
-    host.restore({&note, 1});
+    std::map<std::string, std::vector<Bytes>> all{{"sparkplug mqtt", {note}}};
+    grove::upgrade::convert_notes(all, {});
+    host.restore(all.begin()->second);
     notes = {host.take_note(true).bytes};
     restart();
   }

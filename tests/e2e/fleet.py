@@ -1,9 +1,9 @@
 """Throwaway machines, each with a real systemd and ssh server. They share this machine's loopback."""
 import os
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import Optional
+from typing import Iterator, Optional
 
 import pytest
 
@@ -37,7 +37,7 @@ class Machine:
         parent = own_control_group()
         if parent is None or not os.access(parent, os.W_OK) or os.geteuid() != 0:
             pytest.skip("a machine needs root, namespaces and control groups")
-        group = parent / f"grove-test-{folder.name}"
+        self.group = group = parent / f"grove-test-{folder.name}"
         group.mkdir()
         cleanup.callback(remove_control_group, group)
         folder.mkdir(parents=True)
@@ -109,6 +109,27 @@ class Fleet:
                 f'#!/bin/sh\nexec /usr/bin/{client} -F {folder}/ssh_config "$@"\n')
             (folder / "bin" / client).chmod(0o755)
         self.path = f"{folder}/bin:{os.environ['PATH']}"
+
+    @contextmanager
+    def cut_off(self, hosts: list[str]) -> Iterator[None]:
+        """Drops all packets between these machines and the others. Use it in a network namespace of the
+        test's own. Every caller has the address 127.0.0.1, so its control group tells where it is."""
+        others = ", ".join(host for host in self.machines if host not in hosts)
+        level = len(Path(Path("/proc/self/cgroup").read_text().rpartition("0::")[2].strip()).parts)
+        rules = ["add table ip cut"]
+        for hook, far in ("output", "d"), ("input", "s"):
+            add = f"add rule ip cut {hook}"
+            rules.append(f"add chain ip cut {hook} {{ type filter hook {hook} priority 0; }}")
+            for host in hosts:
+                group = self.machines[host].group.relative_to("/sys/fs/cgroup")
+                inside = f'{add} socket cgroupv2 level {level} "{group}"'
+                rules += [f"{inside} ip {far}addr {{ {others} }} drop", f"{inside} accept"]
+            rules.append(f"{add} ip {far}addr {{ {', '.join(hosts)} }} tcp {far}port 7400 drop")
+        subprocess.run(["nft", "-f", "-"], input="\n".join(rules), text=True, check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete table ip cut"], check=True)
 
     def play(self, site: Path, *variables: str) -> str:
         """Runs the example playbook."""

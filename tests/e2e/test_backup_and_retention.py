@@ -239,6 +239,22 @@ def test_a_backup_that_is_killed_at_any_rename_is_the_old_one_or_the_new(cluster
     assert counts == sorted(counts) and set(counts) == {6000, 12_000}
 
 
+def test_a_backup_that_runs_out_of_room_at_any_sync_is_whole_or_not_restored(clusters: Clusters,
+                                                                             tmp_path: Path) -> None:
+    cluster = stopped_with_a_cut_log(clusters, 1)
+    for nth in range(1, 200):
+        backup = tmp_path / f"backup-{nth}"
+        full = ["strace", "-o", "/dev/null", "-e", f"inject=fsync,fdatasync:error=ENOSPC:when={nth}+"]
+        if grove("backup", backup, "--dir", cluster.dir, prefix=full, check=False).returncode == 0:
+            break
+    assert nth > len(block_files(backup)) > 0
+    for left in tmp_path.glob("backup-*"):
+        cluster.run("restore", left, check=left == backup)
+        cluster.up()
+        assert total_count(cluster, REPLICAS[0]) == 6000
+        cluster.down()
+
+
 def test_each_restore_puts_aside_what_it_replaces(clusters: Clusters, tmp_path: Path) -> None:
     cluster = clusters.up(None, "--replicas", 1)
     save(cluster, range(10))
@@ -246,8 +262,10 @@ def test_each_restore_puts_aside_what_it_replaces(clusters: Clusters, tmp_path: 
     cluster.run("backup", tmp_path / "backup")
     folder = data_dir(cluster, REPLICAS[0])
     (folder / "restored.unfinished").mkdir()
+    old = {file.read_bytes() for file in folder.rglob("*") if file.is_file()}
     for _ in range(3):
         cluster.run("restore", tmp_path / "backup")
+    assert old <= {file.read_bytes() for file in folder.rglob("*") if file.is_file()}
     assert len(list(folder.glob("before-restore-*/state"))) == 3
     cluster.up()
     expect_results(cluster, REPLICAS[0], range(10))

@@ -69,6 +69,36 @@ def test_a_replica_copies_the_blocks_that_it_lacks_before_it_answers(clusters: C
     expect_minutes(cluster, victim, range(2460))
 
 
+@pytest.mark.parametrize("files", ["*/*.log", "*/*.block", "blocks/manifest"])
+def test_damage_that_the_others_have_outlived_stops_neither_answers_nor_retention(clusters: Clusters,
+                                                                                  files: str) -> None:
+    cluster = clusters.up(BRISK)
+    victim = followers(cluster)[0]
+    end = 0
+
+    def save_until_cut(*replicas: str) -> None:
+        def is_cut() -> bool:
+            nonlocal end
+            save(cluster, range(end, end := end + 60))
+            return not any(file.exists() for file in logs)
+
+        for _ in range(2):
+            logs = [file for replica in replicas for file in data_dir(cluster, replica).glob("log/*.log")]
+            wait_until(is_cut, "the logs to be cut", 60)
+
+    save_until_cut(victim)
+    cluster.fault("kill", victim)
+    damaged = [file for file in data_dir(cluster, victim).glob(files) if file.stat().st_size]
+    assert damaged
+    for file in damaged:
+        flip_bit(file)
+    save_until_cut(*set(REPLICAS) - {victim})
+    cluster.fault("start", victim)
+    assert total_count(cluster, victim) == 6 * end
+    save_until_cut(victim)
+    expect_everywhere(cluster, range(end))
+
+
 def test_a_flipped_bit_in_every_block_gives_no_wrong_answer_and_is_mended(clusters: Clusters) -> None:
     cluster = clusters.up(BRISK)
     with under_load(cluster, range(2400)):

@@ -32,5 +32,6 @@ def test_nodes_of_another_release_are_named(clusters: Clusters, machines: Machin
     wait_until(lambda: [one.get("release") for one in site.status()["replica"]["replicas"]]
                == [release, release, later], "the replica's release")
     text = site.run("status").stdout
-    assert f"1 of release {later}: f2\n" in text and f", release {later}" in text
+    assert f"Releases  2 relays of {release}: f1, f3\n" in text
+    assert f"1 relay of {later}: f2\n" in text and f", release {later}" in text
     site.send_and_check(range(3, 6))

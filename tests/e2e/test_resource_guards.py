@@ -26,7 +26,7 @@ def peak_mb(pid: int) -> int:
     return int(found[1]) // 1024
 
 
-def expect_free_descriptors_under_crowd(pid: int, url: str, limit: int) -> None:
+def expect_free_descriptors_under_crowd(pid: int, url: str, limit: int, least_free: int = 16) -> None:
     def used() -> int:
         return len(os.listdir(f"/proc/{pid}/fd"))
     before = used()
@@ -35,7 +35,7 @@ def expect_free_descriptors_under_crowd(pid: int, url: str, limit: int) -> None:
             crowd.enter_context(socket.create_connection(("127.0.0.1", urlsplit(url).port or 0), timeout=30))
         wait_until(lambda: used() > before + 20, "the clients to be let in")
         for _ in range(100):
-            assert used() < limit - 16
+            assert used() < limit - least_free
             pause(0.01)
 
 
@@ -51,6 +51,13 @@ def test_writers_leave_a_gateway_descriptors_for_its_spool(site: Cluster, cleanu
     gateway = Gateway(cleanup, site, *HTTP, *QUICK, prefix=["prlimit", "--nofile=256"]).ready()
     expect_free_descriptors_under_crowd(gateway.process.pid, gateway.url(), 256)
     wait_until(lambda: gateway.write("air,sensor=f1-t.0 value=1") == 204, "a write")
+
+
+def test_writers_leave_a_gateway_descriptors_for_its_segments(clusters: Clusters, cleanup: ExitStack) -> None:
+    site = clusters.up(campus_of({f"s{index}": [f"x{index}"] for index in range(100)}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, *QUICK, segment="s*", prefix=["prlimit", "--nofile=512"]).ready()
+    # A segment that changes its relay has two connections for a moment.
+    expect_free_descriptors_under_crowd(gateway.process.pid, gateway.url(), 512, least_free=116)
 
 
 def test_a_gateway_outlasts_a_reader_of_verdicts_that_stalls(site: Cluster, cleanup: ExitStack) -> None:

@@ -61,14 +61,41 @@ def test_a_refusal_stands_though_the_collector_never_heard_of_it(clusters: Clust
     assert [row["round"] for row in final_rows(site, 0, 4)] == [0, 3]
 
 
-def test_a_token_that_collides_leaves_the_record_alone(cleanup: ExitStack, clusters: Clusters) -> None:
+@pytest.mark.parametrize("binding", [False, True])
+def test_neighbours_may_have_close_tokens(cleanup: ExitStack, clusters: Clusters, binding: bool) -> None:
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
+    first = run(cleanup, site, ["y"], binding, is_first=True)
+    assert heard(first, 0, y=1) == {Verdict.SAVED}
+    with Sender(site.dir, ["x"], binding=binding, token=78) as neighbour:
+        assert heard(neighbour, 1, x=2) == {Verdict.SAVED}
+    first.abandon()
+    assert heard(run(cleanup, site, ["y"], binding), 0, y=1) == {Verdict.SAVED}
+
+
+def test_a_token_that_is_refused_leaves_the_record_alone(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
     first = run(cleanup, site, ["y"], True, is_first=True)
     assert heard(first, 0, y=1) == {Verdict.SAVED}
-    with pytest.raises(GroveError, match="not_allowed"):
-        Sender(site.dir, ["x"], binding=True, token=78)
     first.abandon()
+    with pytest.raises(GroveError, match="not_allowed"):
+        Sender(site.dir, ["x"], binding=True, token=77)
     assert heard(run(cleanup, site, ["y"], True), 0, y=1) == {Verdict.SAVED}
+
+
+@pytest.mark.parametrize("binding", [False, True])
+@pytest.mark.parametrize("was_granted", [False, True])
+def test_a_lease_and_a_record_of_0_7_0_carry_on(cleanup: ExitStack, clusters: Clusters, binding: bool,
+                                                was_granted: bool) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
+    first = run(cleanup, site, ["y"], binding, is_first=True)
+    assert heard(first, 0, y=1) == {Verdict.SAVED}
+    first.abandon()
+    # 0.7.0 added the segment's id, so with this token it would have left that very lease and record.
+    [record] = site.dir.glob("senders/*")
+    token = int(record.stem, 16) - 1
+    with Sender(site.dir, ["y"], binding=binding, token=token, token_was_granted=was_granted) as second:
+        assert heard(second, 0, y=1) == heard(second, 1, y=2) == {Verdict.SAVED}
+    assert list(site.dir.glob("senders/*")) == []
 
 
 def test_a_full_buffer_refuses_no_round_that_was_saved(clusters: Clusters) -> None:

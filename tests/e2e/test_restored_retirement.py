@@ -2,6 +2,8 @@
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
+
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
 from harness import wait_until
@@ -33,3 +35,36 @@ def test_the_retired_gateway_yields_to_its_successor(
     line = f"x value=2 {now_ms()}"
     wait_until(lambda: twin.write(line) == 204, "the successor to serve both", 60)
     wait_until(lambda: sums(site) == [("x", 2), ("y", 1)], "both readings")
+
+
+@pytest.mark.parametrize("restores_again", [False, True])
+def test_it_takes_none_of_the_successors_rounds_if_it_reports_first(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, restores_again: bool
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
+    first = serving(Gateway(cleanup, site, *HTTP, segment="*")).fully_ready()
+    site.run("backup", tmp_path / "backup")
+    first.crash()
+    site.run("retire", "--segment", "a")
+    twin = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "successor", name="twin", segment="*")
+    wait_until(lambda: twin.request("/ready")[0] == 200, "the successor to serve", 60)
+    put(twin, x=1)
+    wait_until(lambda: sums(site) == [("x", 1)], "the reading")
+    twin.crash()
+    site.fault("kill", "collector-1")
+    site.run("restore", tmp_path / "backup")
+    site.fault("start", "collector-1")
+    first.start()
+    wait_until(lambda: first.request("/ready")[0] == 200, "the retired gateway to hear the collector", 60)
+    put(first, x=5)  # The retirement gave this up.
+    await_round(site, 30)
+    if restores_again:
+        site.fault("kill", "collector-1")
+        site.run("restore", tmp_path / "backup")
+        site.fault("start", "collector-1")
+        first.logged("the collector was restored")
+        await_round(site, 30)
+
+    twin.start()
+    first.logged("has been retired")
+    wait_until(lambda: sums(site) == [("x", 1)], "the successor's reading", 90)

@@ -1,12 +1,13 @@
 """Files of a spool that are damaged, lost or put back by hand."""
+import random
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, readable
-from harness import wait_until
+from gateway_harness import HTTP, Gateway, now_ms, readable
+from harness import Cluster, wait_until
 from site_steps import apply, campus_of, end, put
 
 
@@ -44,9 +45,57 @@ def test_a_damaged_sole_spool_stops_its_gateway(clusters: Clusters, cleanup: Exi
         assert "serving" not in gateway.log_file.read_text()
 
 
-def test_an_old_copy_of_a_spool_stops_its_gateway(cleanup: ExitStack, clusters: Clusters,
-                                                  tmp_path: Path) -> None:
-    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+def test_many_damaged_records_at_the_end_do_not_pass_for_a_torn_one(clusters: Clusters, cleanup: ExitStack,
+                                                                    tmp_path: Path) -> None:
+    names = [f"n{index}" for index in range(100)]
+    site = clusters.up(campus_of({"s": names}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "spool", segment="s").ready()
+    site.fault("kill", "r-s")
+    for name in names:
+        put(gateway, **{name: 1})
+    end(gateway)
+    records = max(tmp_path.glob("spool/journal/*.records"))
+    content = records.read_bytes()
+    records.write_bytes(content.rstrip(b"\0")[:-2048].ljust(len(content), b"\0"))
+    site.fault("start", "r-s")
+    gateway.start()
+    assert gateway.process.wait(30) == 1
+    gateway.logged("is damaged")
+
+
+def test_a_long_journal_that_lacks_a_file_counts_no_resend_twice(clusters: Clusters, cleanup: ExitStack,
+                                                                 tmp_path: Path) -> None:
+    campus = campus_of({"s": ["x"]}, 10, {"max": 2**52, "resolution": 1})
+    campus["segments"][0]["sensors"].append({"name": "n", "count": 1000, "metric": "t", "tags": {"id": "n"}})
+    site = clusters.up(campus, "--replicas", 1)
+    spool, sound = tmp_path / "spool", tmp_path / "sound"
+    gateway = Gateway(cleanup, site, *HTTP, "--spool", spool, "--verdicts", "none", segment="s").ready()
+    first_ms = unix_ms = now_ms() + 1000
+    line = f"x value=20 {first_ms}"
+    assert gateway.write(line) == 204
+    while len(list(spool.glob("journal/*.records"))) < 3:
+        unix_ms += 10
+        assert gateway.write(*(f"n.{n} value={random.getrandbits(52)} {unix_ms}" for n in range(1000))) == 204
+    # The newest file may have been begun by a record that nothing depends on yet.
+    assert gateway.write(f"n.0 value=1 {unix_ms + 10}") == 204
+    gateway.crash()
+    shutil.copytree(spool, sound)
+    for file in list(spool.glob("journal/*.records")):
+        for is_emptied in True, False:
+            file.write_bytes(b"") if is_emptied else file.unlink()
+            gateway.start()
+            assert gateway.process.wait(30) == 1
+            gateway.logged("is damaged")
+            shutil.rmtree(spool / "journal")
+            shutil.copytree(sound, spool, dirs_exist_ok=True)
+    gateway.start()
+    assert gateway.ready().write(line) == 204
+    wait_until(lambda: gateway.metric("spooled_readings") == 0, "the spool to empty", 90)
+    assert [row["count"] for row in site.results("--tag", "id=x", "--window", "all")] == [1]
+
+
+def stopped_with_an_old_copy(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> Gateway:
+    """Its spool is the folder `spool`, and `old` is a copy from before an edit."""
     spool = tmp_path / "spool"
     gateway = Gateway(cleanup, site, *HTTP, "--spool", spool, segment="s").ready()
     put(gateway, x=1)
@@ -56,30 +105,29 @@ def test_an_old_copy_of_a_spool_stops_its_gateway(cleanup: ExitStack, clusters: 
     apply(site, campus_of({"s": ["x", "y"]}))
     gateway.logged("granted 2 sensors")
     end(gateway)
-    shutil.copytree(tmp_path / "old", spool, dirs_exist_ok=True)
+    return gateway
+
+
+def test_an_old_copy_of_a_spool_stops_its_gateway(cleanup: ExitStack, clusters: Clusters,
+                                                  tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    gateway = stopped_with_an_old_copy(cleanup, site, tmp_path)
+    shutil.copytree(tmp_path / "old", tmp_path / "spool", dirs_exist_ok=True)
     gateway.start()
     assert gateway.process.wait(30) == 1
     gateway.logged("is older than what the collector has had")
-    assert not (spool / "undelivered.csv").exists()
+    assert not (tmp_path / "spool/undelivered.csv").exists()
 
 
 def test_an_old_copy_of_a_spool_stops_its_gateway_after_a_restore(cleanup: ExitStack, clusters: Clusters,
                                                                   tmp_path: Path) -> None:
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
-    spool = tmp_path / "spool"
-    gateway = Gateway(cleanup, site, *HTTP, "--spool", spool, segment="s").ready()
-    put(gateway, x=1)
-    end(gateway)
-    shutil.copytree(spool, tmp_path / "old")
-    gateway.start()
-    apply(site, campus_of({"s": ["x", "y"]}))
-    gateway.logged("granted 2 sensors")
-    end(gateway)
+    gateway = stopped_with_an_old_copy(cleanup, site, tmp_path)
     site.run("backup", tmp_path / "backup")
     site.fault("kill", "collector-1")
     site.run("restore", tmp_path / "backup")
     site.fault("start", "collector-1")
-    shutil.copytree(tmp_path / "old", spool, dirs_exist_ok=True)
+    shutil.copytree(tmp_path / "old", tmp_path / "spool", dirs_exist_ok=True)
     gateway.start()
     assert gateway.process.wait(8) == 1
 

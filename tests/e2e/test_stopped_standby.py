@@ -5,19 +5,25 @@ from pathlib import Path
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, readable
-from harness import wait_until
+from harness import Cluster, wait_until
 from site_steps import await_round, campus_of, end, pause, put
+
+
+def pair_with_open_rounds(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> tuple[Gateway, Gateway, int]:
+    """Also returns a time whose round has ended and is still open."""
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
+    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
+    standby.logged("standing by")
+    late_ms = now_ms()
+    await_round(site, 5)
+    return gateway, standby, late_ms
 
 
 def test_a_standby_that_is_restarted_just_after_a_handover_has_the_open_rounds(
     clusters: Clusters, cleanup: ExitStack, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
-    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
-    standby.logged("standing by")
-    late_ms = now_ms()
-    await_round(site, 5)
+    gateway, standby, late_ms = pair_with_open_rounds(cleanup, site, tmp_path)
     put(gateway, x=1, y=1)
     wait_until(lambda: readable(site) == 2, "the readings")
     standby.process.send_signal(signal.SIGSTOP)
@@ -34,11 +40,7 @@ def test_a_standby_that_is_restarted_within_a_handover_has_the_open_rounds(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
-    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
-    standby.logged("standing by")
-    late_ms = now_ms()
-    await_round(site, 5)
+    gateway, standby, late_ms = pair_with_open_rounds(cleanup, site, tmp_path)
     put(gateway, y=1)
     assert gateway.write(f"x value=1 {now_ms() + 3000}") == 204
     gateway.process.send_signal(signal.SIGUSR1)
@@ -54,11 +56,7 @@ def test_a_stopped_standby_keeps_the_open_rounds_though_a_relay_is_silent(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
-    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
-    standby.logged("standing by")
-    late_ms = now_ms()
-    await_round(site, 5)
+    gateway, standby, late_ms = pair_with_open_rounds(cleanup, site, tmp_path)
     put(gateway, y=1)
     assert gateway.write(f"x value=1 {now_ms() + 3000}") == 204
     site.fault("pause", "r-a")

@@ -43,9 +43,9 @@ def ask(gateway: Gateway, *bodies: str) -> socket.socket:
     return connection
 
 
-def await_answer(connection: socket.socket) -> socket.socket:
+def await_answer(connection: socket.socket, unread_s: float = 0.6) -> socket.socket:
     assert select.select([connection], [], [], 30)[0]
-    pause(0.6)  # It lies unread.
+    pause(unread_s)
     return connection
 
 
@@ -68,6 +68,14 @@ def test_a_retry_counts_once_and_the_next_equal_reading_counts(cleanup: ExitStac
         await_round(site, 2)
         assert gateway.write(LINE) == status
     assert counted(site, gateway) == {"x": [21, 21]}
+
+
+def test_a_retry_counts_once_if_the_answer_lay_unread_only_briefly(cleanup: ExitStack, site: Cluster) -> None:
+    gateway = serve(cleanup, site)
+    await_answer(ask(gateway, LINE), unread_s=0.2).close()
+    await_round(site, 2)
+    gateway.write(LINE)
+    assert counted(site, gateway) == {"x": [21]}
 
 
 @pytest.mark.parametrize("line", [LINE, LINE + ",age_s=0.01"])

@@ -4,6 +4,7 @@ It needs that release's package and the libraries that it depends on, so it runs
     OLD_PACKAGE=grove_0.7.0_amd64.deb python3 -m pytest -s tests/e2e/upgrade_check.py
 """
 import csv
+import ctypes
 import json
 import os
 import re
@@ -16,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from threading import Event
-from typing import Callable, Union
+from typing import Callable, Iterator, Optional, Union
 
 import pytest
 
@@ -61,9 +62,10 @@ class WithSystemd:
                     f"--settings=/var/lib/grove/replicas/{number}/settings.json")
         machine.run("chown", "-R", "grove:", "/var/lib/grove")
 
-    def install_programs(self) -> None:
+    def install_programs(self, *hosts: str) -> None:
         before = self.fleet.units()
-        for machine in self.fleet.machines.values():
+        for host in hosts or self.fleet.machines:
+            machine = self.fleet.machines[host]
             shutil.copy(self.package, machine.root / "var/cache/grove.deb")
             machine.run("dpkg", "--install", "/var/cache/grove.deb")
         assert self.fleet.units() == before
@@ -128,32 +130,35 @@ class ByHand:
                               for program, *arguments in self.commands[host]]
 
 
-def is_taken(port: int, body: str) -> bool:
+def is_taken(address: str, body: str) -> bool:
     try:
-        urllib.request.urlopen(f"http://127.0.0.1:{port}/write?precision=ms", body.encode(), timeout=10)
+        urllib.request.urlopen(f"http://{address}/write?precision=ms", body.encode(), timeout=10)
     except OSError:
         return False
     return True
 
 
-def post(port: int, body: str) -> None:
+def post(addresses: list[str], body: str) -> None:
     """Tries again until it is acknowledged, as a logger does."""
-    wait_until(lambda: is_taken(port, body), "the gateway")
+    wait_until(lambda: any(is_taken(address, body) for address in addresses), "the gateway")
 
 
-def feed(stop: Event, lag_ms: int, deliver: Callable[[int, int], None]) -> dict[int, int]:
-    """A value for every fourth round. Returns those that were acknowledged, by their time."""
+def feed(stop: Event, lag_ms: int, deliver: Callable[[dict[int, int]], None]) -> dict[int, int]:
+    """A value for every fourth round. Returns those that were acknowledged, by their time.
+    All that are due go together, or a slow delivery would fall behind by more than the lateness."""
     values: dict[int, int] = {}
     time_ms = now_ms()
     while not stop.wait(max(0, time_ms + lag_ms - now_ms()) / 1000):
-        deliver(time_ms, len(values) % 97)
-        values[time_ms] = len(values) % 97
-        time_ms += 4 * ROUND_MS
+        times = range(time_ms, max(time_ms, now_ms() - lag_ms) + 1, 4 * ROUND_MS)
+        due = {at: number % 97 for number, at in enumerate(times, len(values))}
+        deliver(due)
+        values |= due
+        time_ms = times[-1] + 4 * ROUND_MS
     return values
 
 
-def spooled(port: int) -> int:
-    text = urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics").read().decode()
+def spooled(address: str) -> int:
+    text = urllib.request.urlopen(f"http://{address}/metrics").read().decode()
     return sum(int(float(count)) for count in re.findall(r"^grove_gateway_spooled_r\S+ (\S+)", text, re.M))
 
 
@@ -177,6 +182,84 @@ def is_ready(site: Cluster) -> bool:
     return bool(answer and json.loads(answer)["ready"])
 
 
+def failed_relays(site: Cluster) -> Optional[int]:
+    """None while there is no leader."""
+    status = json.loads(site.run("status", "--json", check=False).stdout or "{}")
+    return status["relays"]["failed"]["count"] if "relays" in status and status["replica"]["leader"] else None
+
+
+class Load:
+    """Feeds both gateways and the old release's sender, and keeps what was acknowledged."""
+
+    def __init__(self, cleanup: ExitStack, site: Cluster, old: Path, broker: Broker,
+                 gateways: list[list[str]]) -> None:
+        self.site, self.folder, self.stop = site, site.dir.parent, Event()
+        pool = cleanup.enter_context(ThreadPoolExecutor(6))
+        cleanup.callback(self.stop.set)
+
+        def deliverer(kind: str, floor: int) -> Callable[[dict[int, int]], None]:
+            if kind == "mqtt":
+                return lambda due: broker.publish(f"grove/bus{floor}/mqtt{floor}",
+                                                  *(f"{value} {at}" for at, value in due.items()))
+            return lambda due: post(gateways[floor - 1], "\n".join(
+                f"air,sensor={kind}{floor} value={value} {at}" for at, value in due.items()))
+
+        def old_final_results() -> list[Json]:
+            text = subprocess.check_output([old / "bin/grove", "results", "--final", "--format", "jsonl",
+                                            "--dir", site.dir], text=True)
+            rows = [json.loads(line) for line in text.splitlines()]
+            return rows if len(rows) > 1000 else []
+
+        self.held_from = {}
+        for floor in 1, 2:
+            deliverer("held", floor)({(held_at := now_ms()): 7})
+            self.held_from[f"held{floor}"] = held_at
+        time.sleep(2)  # The broker keeps nothing for a gateway that has not subscribed yet.
+        self.feeds = {f"{kind}{floor}": pool.submit(feed, self.stop, lag_ms, deliverer(kind, floor))
+                      for kind, lag_ms in [("prompt", 0), ("late", 3000), ("mqtt", 0)] for floor in (1, 2)}
+        with (self.folder / "rounds").open("w") as rounds:
+            python = ["env", f"PYTHONPATH={old}/lib/python3/dist-packages", sys.executable, "-c"]
+            self.sender = spawn(cleanup, [*python, SENDER, site.dir, SENSORS, self.folder / "stop"], rounds)
+        self.old_results = wait_until(old_final_results, "final results", timeout_s=90)
+
+    def has_the_old_results(self) -> bool:
+        both = zip(self.site.results("--final", "--to", self.old_results[-1]["round"] + 1), self.old_results)
+        return bool([{field: row[field] for field in before} for row, before in both] == self.old_results)
+
+    def end_and_check(self) -> int:
+        """Returns how many readings count."""
+        self.stop.set()
+        (self.folder / "stop").touch()
+        assert self.sender.wait(60) == 0
+        campus = self.site.status()["campus"]
+        # By series and round: the count and the sum.
+        wanted = {series: {(at * 1000 - campus["origin_unix_us"]) // campus["round_us"]: (1, value)
+                           for at, value in values.result().items()} for series, values in self.feeds.items()}
+        wanted["3"] = dict.fromkeys(range(*map(int, (self.folder / "rounds").read_text().split())),
+                                    (SENSORS, 3 * SENSORS))
+        end = max(max(by_round) for by_round in wanted.values()) + 1
+        for series, at in self.held_from.items():
+            wanted[series] = dict.fromkeys(range(round_at(self.site, at), end), (1, 7))
+        wait_until(lambda: final_below(self.site) >= end, "the last readings to be final", timeout_s=90)
+        rows = self.site.results("--final", "--to", end)
+        for series, by_round in wanted.items():
+            assert by_round == {row["round"]: (row["count"], float(row["sum"]))
+                                for row in rows if row["group"]["floor"] == series and row["count"]}, series
+        assert self.has_the_old_results()
+        return sum(row["count"] for row in rows)
+
+
+@pytest.fixture
+def own_network() -> Iterator[None]:
+    """Moves the test, and all that it starts, into a new network namespace."""
+    libc, new_network = ctypes.CDLL(None), 0x40000000
+    with open("/proc/self/ns/net") as former:
+        assert libc.unshare(new_network) == 0
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        yield
+        assert libc.setns(former.fileno(), new_network) == 0
+
+
 @pytest.fixture
 def old(tmp_path: Path) -> Path:
     subprocess.run(["dpkg-deb", "--extract", OLD_PACKAGE, tmp_path / "old"], check=True)
@@ -193,32 +276,7 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
         WithSystemd(cleanup, site, package) if way == "systemd" else ByHand(cleanup, site, old / "bin"))
 
     wait_until(lambda: is_ready(site), "the old release")
-    held_from = {}
-    pool, stop = cleanup.enter_context(ThreadPoolExecutor(6)), Event()
-    cleanup.callback(stop.set)
-
-    def deliverer(kind: str, floor: int) -> Callable[[int, int], None]:
-        if kind == "mqtt":
-            return lambda at, value: broker.publish(f"grove/bus{floor}/mqtt{floor}", f"{value} {at}")
-        return lambda at, value: post(ports[floor - 1], f"air,sensor={kind}{floor} value={value} {at}")
-
-    for floor in 1, 2:
-        deliverer("held", floor)(held_at := now_ms(), 7)
-        held_from[f"held{floor}"] = held_at
-    time.sleep(2)  # The broker keeps nothing for a gateway that has not subscribed yet.
-    feeds = {f"{kind}{floor}": pool.submit(feed, stop, lag_ms, deliverer(kind, floor))
-             for kind, lag_ms in [("prompt", 0), ("late", 3000), ("mqtt", 0)] for floor in (1, 2)}
-    with (tmp_path / "rounds").open("w") as rounds:
-        sender = spawn(cleanup, ["env", f"PYTHONPATH={old}/lib/python3/dist-packages", sys.executable, "-c",
-                                 SENDER, site.dir, SENSORS, tmp_path / "stop"], rounds)
-
-    def old_final_results() -> list[Json]:
-        text = subprocess.check_output([old / "bin/grove", "results", "--final", "--format", "jsonl",
-                                        "--dir", site.dir], text=True)
-        rows = [json.loads(line) for line in text.splitlines()]
-        return rows if len(rows) > 1000 else []
-
-    old_results = wait_until(old_final_results, "final results", timeout_s=90)
+    load = Load(cleanup, site, old, broker, [[f"127.0.0.1:{port}"] for port in ports])
 
     hosts.back_up()
     hosts.install_programs()
@@ -226,40 +284,17 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
     for host in REPLICAS:
         hosts.stop(host)
     time.sleep(3)  # An operator is no quicker.
-    in_spools = [spooled(ports[0])]
+    in_spools = [spooled(f"127.0.0.1:{ports[0]}")]
     for host in RELAYS + REPLICAS:
         hosts.restart(host)
     wait_until(lambda: is_ready(site), "the new release")
     print(f"\nsaving paused for {time.monotonic() - stopped_at:.1f} s")
-    in_spools.append(wait_until(lambda: spooled(ports[1]), "readings in the old gateway's spool"))
+    in_spools.append(wait_until(lambda: spooled(f"127.0.0.1:{ports[1]}"), "readings in the old spool"))
     hosts.restart(GATEWAY_HOST)
     assert min(in_spools) > 0
 
     time.sleep(5)
-    stop.set()
-    (tmp_path / "stop").touch()
-    assert sender.wait(60) == 0
-    campus = site.status()["campus"]
-    # By series and round: the count and the sum.
-    wanted = {series: {(at * 1000 - campus["origin_unix_us"]) // campus["round_us"]: (1, value)
-                       for at, value in values.result().items()} for series, values in feeds.items()}
-    wanted["3"] = dict.fromkeys(range(*map(int, (tmp_path / "rounds").read_text().split())),
-                                (SENSORS, 3 * SENSORS))
-    end = max(max(by_round) for by_round in wanted.values()) + 1
-    for series, at in held_from.items():
-        wanted[series] = dict.fromkeys(range(round_at(site, at), end), (1, 7))
-    wait_until(lambda: final_below(site) >= end, "the last readings to be final", timeout_s=90)
-    rows = site.results("--final", "--to", end)
-    for series, by_round in wanted.items():
-        assert by_round == {row["round"]: (row["count"], float(row["sum"]))
-                            for row in rows if row["group"]["floor"] == series and row["count"]}, series
-
-    def has_the_old_results() -> bool:
-        both = zip(site.results("--final", "--to", old_results[-1]["round"] + 1), old_results)
-        return bool([{field: row[field] for field in before} for row, before in both] == old_results)
-
-    assert has_the_old_results()
-    print(f"{sum(row['count'] for row in rows)} readings count once; the spools held {in_spools}")
+    print(f"{load.end_and_check()} readings count once; the spools held {in_spools}")
 
     for host in REPLICAS:
         hosts.stop(host)
@@ -267,7 +302,69 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
         hosts.restore(number)
     for host in REPLICAS:
         hosts.restart(host)
-    wait_until(lambda: is_ready(site) and has_the_old_results(), "the results of the old release's backup")
+    wait_until(lambda: is_ready(site) and load.has_the_old_results(), "the results of the old backup")
+
+
+def test_a_site_that_is_cut_off_throughout_loses_nothing(own_network: None, clusters: Clusters, old: Path,
+                                                         cleanup: ExitStack, package: Path,
+                                                         broker: Broker) -> None:
+    port, away = free_port(), [RELAYS[1], GATEWAY_HOST]
+    campus = mixed_campus([port, port], broker)
+    for segment, relays in zip(campus["segments"], [["f1", "f3"], ["f2"], ["f3", "f1"]]):
+        segment["relays"] = relays
+    for gateway in campus["gateways"]:
+        gateway["options"][1] = f"{gateway['host']}:{port}"
+    site = clusters.prepare(campus)
+    subprocess.run([old / "bin/grove", "init", site.campus_file, "--dir", site.dir], check=True)
+    hosts = WithSystemd(cleanup, site, package)
+    site.prefix = ["env", f"PATH={hosts.fleet.path}"]
+    wait_until(lambda: is_ready(site), "the old release")
+    # The second of each is the machine that becomes its reserve.
+    load = Load(cleanup, site, old, broker, [[f"{RELAYS[0]}:{port}", f"{RELAYS[2]}:{port}"],
+                                             [f"{GATEWAY_HOST}:{port}", f"{RELAYS[1]}:{port}"]])
+
+    def await_failed_relays(count: int) -> None:
+        wait_until(lambda: failed_relays(site) == count, f"{count} failed relays", timeout_s=90)
+
+    def await_second_copies() -> None:
+        wait_until(lambda: is_ready(site) and site.status()["gateway_copies"]["one"]["count"] == 0,
+                   "two copies of each gateway", timeout_s=90)
+
+    with hosts.fleet.cut_off(away):
+        await_failed_relays(1)
+        time.sleep(25)  # Longer than the lateness, so that the spool has sealed rounds too.
+        in_spool = [spooled(f"{GATEWAY_HOST}:{port}")]
+        hosts.back_up()
+        others = [host for host in RELAYS + REPLICAS if host not in away]
+        hosts.install_programs(*others)
+        for host in REPLICAS:
+            hosts.stop(host)
+        for host in others:
+            hosts.restart(host)
+        await_failed_relays(1)
+        waiting_at = final_below(site)
+        time.sleep(70)  # Longer than any grace.
+        print("\n" + site.run("status").stdout)
+        assert final_below(site) == waiting_at
+    time.sleep(20)  # The link is back, and the site still runs the old release.
+    print(site.run("status").stdout)
+    in_spool.append(spooled(f"{GATEWAY_HOST}:{port}"))
+    assert 0 < in_spool[0] < in_spool[1]
+    hosts.install_programs(*away)
+    for host in away:
+        hosts.restart(host)
+    await_failed_relays(0)
+
+    for command in ["rotate", "--token", "read"], ["install"], ["revoke"], ["install"]:
+        print(site.run(*command).stdout)
+    await_second_copies()
+    for host in [*REPLICAS, RELAYS[0], RELAYS[2], *away]:  # As for the next release of this series.
+        hosts.restart(host)
+        await_failed_relays(0)
+        await_second_copies()
+    time.sleep(5)
+    print(site.run("status").stdout)
+    print(f"{load.end_and_check()} readings count once; the spool held {in_spool}")
 
 
 @pytest.mark.parametrize("trouble", ["edit before", "edit after", "restore before", "restore after",
@@ -288,7 +385,8 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
     def send_for(seconds: int) -> None:
         for _ in range(10 * seconds):
             for sensor in "prompt2", "late2":
-                if is_taken(ports[1], f"air,sensor={sensor} value={len(said) % 97} {(at := now_ms())}"):
+                line = f"air,sensor={sensor} value={len(said) % 97} {(at := now_ms())}"
+                if is_taken(f"127.0.0.1:{ports[1]}", line):
                     said[sensor, (at * 1000 - origin_us) // 1000 // ROUND_MS] = len(said) % 97
             time.sleep(0.1)
 

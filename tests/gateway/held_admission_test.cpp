@@ -152,6 +152,96 @@ TEST_F(HeldAdmissionTest, AValueThatMayBeOlderThanThePlainReadingOfItsRoundIsNot
   EXPECT_THAT(held_rounds(), IsEmpty());
 }
 
+TEST_F(HeldAdmissionTest, NorIsItIfThePlainReadingWasReadBeforeTheEditAndTakenAfterIt) {
+  set_hold(0);
+  grant();
+  const std::shared_ptr<const Campus> former = campus;
+  const SensorTable table(*former, sensors);
+  Batch batch(table, now().unix_time);
+  batch.add({"t.0", "value", "20", calendar.start_of(95) + 1});
+  set_hold(3 * second);
+  admission.admit(batch, now());
+  EXPECT_NE(offer(95, "21"), "");
+  EXPECT_THAT(held_rounds(), IsEmpty());
+}
+
+TEST_F(HeldAdmissionTest, NorIsItIfBothAreEarly) {
+  set_hold(0);
+  grant();
+  const SensorTable table(*campus, sensors);
+  Batch batch(table, now().unix_time);
+  batch.add({"t.0", "value", "20", calendar.start_of(105) + 1});
+  admission.admit(batch, now());
+  set_hold(3 * second);
+  EXPECT_NE(offer(105, "21"), "");
+  EXPECT_THAT(held_rounds(), IsEmpty());
+}
+
+TEST_F(HeldAdmissionTest, ABadValueThatHasWaitedSparesAValueThatArrivedAfterIt) {
+  set_hold(4 * second);
+  grant();
+  EXPECT_EQ(post(97, "19"), "");
+  const SensorTable table(*campus, sensors);
+  Batch waiting(table, now().unix_time);
+  waiting.add({"t.0", "value", "nonsense", calendar.start_of(99)});
+  now_s = 102;
+  EXPECT_EQ(post(102, "20"), "");
+  admission.admit(waiting, now());
+  EXPECT_THAT(held_rounds(), ElementsAre(97, 98, 102, 103, 104, 105));
+}
+
+TEST_F(HeldAdmissionTest, ButItEndsOneOfWhichOnlyARetryDid) {
+  set_hold(9 * second);
+  grant();
+  EXPECT_EQ(post(98, "19"), "");
+  const SensorTable table(*campus, sensors);
+  Batch waiting(table, now().unix_time);
+  waiting.add({"t.0", "value", "nonsense", calendar.start_of(90)});
+  EXPECT_EQ(post(98, "19"), "");
+  admission.admit(waiting, now());
+  EXPECT_THAT(held_rounds(), ElementsAre(98, 99));
+}
+
+class TwoSeatsTest : public HeldAdmissionTest {
+ protected:
+  // The sensor's second seat begins at round 50.
+  TwoSeatsTest() {
+    set_hold(600 * second);
+    admission.spool.set_collector({1, calendar});
+    for (const auto& [token, rounds] : {std::pair(1U, RoundRange{0, 50}), {2U, {50, no_round}}}) {
+      LeaseTerms terms{0, {.token = token, .order = {0, token}}};
+      terms.lease.seats.append(0, {rounds});
+      admission.spool.set_terms(terms);
+    }
+  }
+
+  void seal_first_round_of_second_seat() {
+    admission.holds.tend(now());
+    admission.spool.advance(*admission.spool.find(2),
+                            {.passed_below = 51, .sealed_below = 51, .answered = {50}});
+  }
+};
+
+TEST_F(TwoSeatsTest, AValueGetsNoSuccessOnceALaterSeatHasSealedTheRepeatsOfAnOlderOne) {
+  EXPECT_EQ(post(40, "19"), "");
+  seal_first_round_of_second_seat();
+  EXPECT_THAT(post(45, "20"), ::testing::HasSubstr("is kept"));
+  EXPECT_EQ(post(40, "19"), "") << "a retry";
+}
+
+TEST_F(TwoSeatsTest, NorDoesAReadingOfSuchARoundOnceTheHoldIsGone) {
+  EXPECT_EQ(post(40, "19"), "");
+  seal_first_round_of_second_seat();
+  set_hold(0);
+  EXPECT_THAT(post(50, "20"), ::testing::HasSubstr("late"));
+}
+
+TEST_F(TwoSeatsTest, AValueGetsSuccessIfThatSeatIsSealedOnlyBecauseItIsFull) {
+  EXPECT_EQ(post(40, "19") + post(50, "21"), "");
+  seal_first_round_of_second_seat();
+  EXPECT_EQ(post(45, "20"), "");
+}
+
 TEST_F(HeldAdmissionTest, AHoldEndsIfAnEditTakesItAway) {
   set_hold(800 * second);
   grant();
@@ -248,6 +338,50 @@ TEST_F(HeldAdmissionTest, ADeathTakesNoRepeatsBackThoughTheGatewaysClockIsFarBeh
   Batch batch(table, behind.unix_time);
   batch.hold_ends.push_back({0, behind.unix_time, 0, Batch::HoldEnd::Kind::unstamped, behind.unix_time});
   admission.admit(batch, behind);
+  EXPECT_THAT(held_rounds(), ElementsAre(500, 501, 502));
+}
+
+TEST_F(HeldAdmissionTest, NorDoesItAfterARestartWithTheCollectorOutOfReach) {
+  set_hold(60 * second);
+  grant();
+  now_s = 503;
+  EXPECT_EQ(offer(500, "1"), "");
+  admission.spool.advance(lease(), {.passed_below = 490, .sealed_below = 490, .repeated_below = 503});
+
+  Instant behind{now().steady, now().unix_time - 400 * second};
+  Admission restarted({}, std::move(admission.spool), report, 2, behind);
+  restarted.serve(campus, sensors, behind);
+  behind = {behind.steady + 2 * second, behind.unix_time + 2 * second};
+  const SensorTable table(*campus, sensors);
+  Batch will(table, behind.unix_time);
+  will.end_hold(0, will.arrival());
+  restarted.admit(will, behind);
+  EXPECT_EQ(restarted.holds.timeline_of(0)->values_end(), 505);
+}
+
+TEST_F(HeldAdmissionTest, NorIfOnlyTheValuesShowThatTheClockIsBehind) {
+  set_hold(60 * second);
+  grant();
+  now_s = 503;
+  EXPECT_EQ(offer(500, "1") + offer(503, "2"), "");
+  const Instant behind{now().steady, now().unix_time - 400 * second};
+  const SensorTable table(*campus, sensors);
+  Batch will(table, behind.unix_time);
+  will.end_hold(0, will.arrival());
+  admission.admit(will, behind);
+  EXPECT_THAT(held_rounds(), ElementsAre(500, 501, 502, 503));
+}
+
+TEST_F(HeldAdmissionTest, NorIfTheClockWasPutRightWhileTheDeathWaited) {
+  set_hold(60 * second);
+  grant();
+  now_s = 503;
+  admission.sealer.note_collector_time(now().unix_time, now());
+  EXPECT_EQ(offer(500, "1"), "");
+  const SensorTable table(*campus, sensors);
+  Batch will(table, now().unix_time - 400 * second);
+  will.end_hold(0, will.arrival());
+  admission.admit(will, now());
   EXPECT_THAT(held_rounds(), ElementsAre(500, 501, 502));
 }
 

@@ -54,11 +54,11 @@ class HoldKeeperTest : public ::testing::Test {
 
   void offer(Round round, std::uint64_t steps) {
     const HoldKeeper::Taken taken =
-        keeper->take(0, hold_rounds * second, {0, {steps}, calendar.start_of(round)}, now());
+        keeper->take(0, hold_rounds * second, {0, {steps}, calendar.start_of(round)}, now(), 0);
     EXPECT_TRUE(!taken.is_plain && !taken.refusal) << round;
   }
   void end(EndKind kind, Round stamp) {
-    keeper->end(0, {0, calendar.start_of(stamp), 0, kind, now().unix_time}, never, now());
+    keeper->end(0, {0, calendar.start_of(stamp), 0, kind, now().unix_time}, never, now(), 0);
   }
   void tick() {
     ++now_s;
@@ -169,7 +169,7 @@ TEST_F(HoldKeeperTest, NoRowOvertakesTheWithdrawalOfARepeatThatAReceiptHasShown)
 TEST_F(HoldKeeperTest, ABirthIsHeldThoughItsClockWentBack) {
   while (now_s < 4) offer(now_s, 1), run_until(now_s + 1);
   end(EndKind::restart, now_s);
-  keeper->take(0, hold_rounds * second, {0, {2}, calendar.start_of(1)}, now());
+  keeper->take(0, hold_rounds * second, {0, {2}, calendar.start_of(1)}, now(), 0);
   run_until(6);
   EXPECT_EQ(results(), (Values{{0, 1}, {1, 1}, {2, 1}, {3, 1}, {4, 2}, {5, 2}}));
 }

@@ -54,6 +54,25 @@ TEST_F(StewardTest, InputsRunOnlyWithSeatsAndBeginAnewInEachTerm) {
   EXPECT_FALSE(steward.runs_inputs());
 }
 
+// The first roster after a restore makes both members compare their copies again.
+TEST_F(StewardTest, APrimaryThatIsNoLongerCurrentSaysThatItWaits) {
+  settle(0);
+  host->set_role({.members = 2, .is_member = true}, elapsed);
+  run(second);
+  ASSERT_TRUE(host->membership.question());
+  EXPECT_TRUE(host->membership.question()->report.is_doubtful);
+}
+
+TEST_F(StewardTest, ASpareLeavesOnceTheCollectorHasConfirmedThatItIsOne) {
+  host->step_down();
+  host->set_role({.members = 1}, elapsed);
+  host->hand_over();
+  run(30 * second);
+  EXPECT_FALSE(host->has_left(now()));
+  answer_host();
+  EXPECT_TRUE(host->has_left(now()));
+}
+
 TEST_F(StewardTest, AHandoverWaitsForASuccessorAndThenUntilTheBrokersAreLeft) {
   settle(0);
   review();

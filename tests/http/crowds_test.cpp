@@ -1,3 +1,6 @@
+#include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
+
 #include <list>
 
 #include "base/cancellation.h"
@@ -150,6 +153,26 @@ TEST_F(Crowds, StoppingEndsEveryConnectionButAnswersFinishedWork) {
   server.reset();
   EXPECT_LT(EventLoop::now() - asked, test_patience / 2) << "a connection ran into its timeout";
   EXPECT_EQ(late.front().status(), 204);
+}
+
+TEST_F(Crowds, EndlessQueriesGiveWayWhenTheProcessNeedsTheirDescriptors) {
+  constexpr int limit = 512;
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit tight{limit, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &tight), 0);
+  const absl::Cleanup restore = [&] { setrlimit(RLIMIT_NOFILE, &usual); };
+  service.limits.stall = second;
+  start();
+  const std::list<RawClient> readers = crowd(100, get_query);
+  ASSERT_TRUE(eventually([&] { return working == readers.size(); }));
+
+  const Micros began = EventLoop::now();
+  std::vector<Descriptor> files;
+  while (files.emplace_back(dup(STDERR_FILENO)).get() < limit - 8) ASSERT_TRUE(files.back());
+  EXPECT_TRUE(eventually([&] { return working < readers.size() - 20; }));
+  EXPECT_LT(EventLoop::now() - began, test_patience / 2) << "they ran to their end";
+  EXPECT_GT(working, 20);
 }
 
 }  // namespace

@@ -175,6 +175,21 @@ TEST_F(ContractTest, AChangeOfGatewayMayEndOnlyTheHoldsOfItsTime) {
   EXPECT_FALSE(allows_run({3, 3, 4, 0}));
 }
 
+TEST(Contract, AChangeOfGatewaysCoversASensorThatIsAddedBeforeItIsOver) {
+  const auto end_hold_early = [](bool is_over) {
+    Contract contract;
+    contract.doubt_all_holds();
+    if (is_over) contract.settle(0);
+    contract.place(0, {0, 100});
+    contract.send({0, 0, 3});
+    contract.acknowledge({0, 0, 3});
+    contract.see_complete(0, 0, {1, 3, 9});
+    for (const Round round : {0, 1}) contract.see_final(round, {{0, 0}});
+  };
+  EXPECT_NO_THROW(end_hold_early(false));
+  EXPECT_THROW(end_hold_early(true), Breach);
+}
+
 TEST_F(ContractTest, AChangeOfGatewayMayEndTheHoldOfAValueThatWasSentEarly) {
   hold_for(100);
   succeed({0, 25, 3});
@@ -184,6 +199,15 @@ TEST_F(ContractTest, AChangeOfGatewayMayEndTheHoldOfAValueThatWasSentEarly) {
   EXPECT_TRUE(allows_run({4, 4, 3, 0}));
   EXPECT_FALSE(allows_run({4, 4, 0, 0}));
   EXPECT_FALSE(allows_run({4, 0, 3, 3}));
+}
+
+TEST_F(ContractTest, ABirthOrAnEditEndsNoHoldOfAValueThatWasSentEarly) {
+  hold_for(100);
+  succeed({0, 25, 3});
+  contract.doubt_running_holds(0);
+  contract.settle(0);
+  EXPECT_TRUE(allows_run({0, 0, 3, 3}));
+  EXPECT_FALSE(allows_run({0, 0, 3, 0}));
 }
 
 TEST_F(ContractTest, AReadingWithoutATimeCountsOnceBetweenItsSendingAndItsSuccess) {

@@ -149,6 +149,35 @@ TEST(Journal, TheOnlyMemberAsksASpareBeforeItTrustsItsDisk) {
   EXPECT_TRUE(rig.spare.journal()->copy().is_committed(rig.lost));
 }
 
+TEST(Journal, AfterARestoreTheOnlyMemberWaitsForAHostThatNobodyLists) {
+  Rig rig(2);
+  SiteHost& first = rig.site.hosts[0];
+  SiteHost& joiner = rig.site.hosts[1];
+  joiner.kill();
+  rig.pass(5 * second);
+  const MemoryDisk old = first.disk;
+  const PlainCollector::Log backup = rig.collector.log();
+  joiner.start();
+  rig.pass(10 * second);
+  const journal::Position position = rig.commit();
+
+  first.cut_power();
+  first.disk = old;
+  joiner.is_uplink_cut = true;
+  rig.pass(second);  // No message with the newer roster is on its way any more.
+  rig.collector.restore(backup);
+  first.start();
+  first.journal()->set_others({}, rig.network.now());
+  rig.pass(4 * second);
+  EXPECT_NE(rig.site.serving(), &first);
+
+  joiner.is_uplink_cut = false;
+  first.journal()->set_others(std::vector{joiner.host.identity()}, rig.network.now());
+  rig.pass(20 * second);
+  ASSERT_NE(rig.site.serving(), nullptr);
+  EXPECT_TRUE(rig.primary().copy().is_committed(position));
+}
+
 TEST(Journal, ASpareThatComesTooLateSetsAsideWhatWasCommitted) {
   OldOnlyMember rig;
   rig.spare.kill();

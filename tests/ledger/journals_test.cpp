@@ -62,6 +62,17 @@ TEST_F(JournalsTest, AHostLeavesARetiredOneOnlyOnceNothingDependsOnItsCopy) {
   EXPECT_EQ(send(primary).journal, 9);
 }
 
+TEST_F(JournalsTest, ARetiredPrimaryThatWaitsForItsPartnerGoesOnAlone) {
+  send({1, 7, "east", 1, {"b"}});
+  primary.roster.wanted = {"a", "b"};
+  primary.roster.roster = send(primary).roster.value().roster;
+  primary.roster.wanted.clear();
+  journal.serve(1, sensor_range(4, 6));
+  commit(ledger.retirement_of(sensor_range(4, 6)));
+  primary.is_doubtful = true;
+  EXPECT_THAT(send(primary).roster.value().roster.names(), ElementsAre("a"));
+}
+
 TEST_F(JournalsTest, AnUnknownOneIsOfAnotherLogUnlessThisOneWasRestored) {
   const HostReport stranger{5, 7, "west", 2, {"b"}};
   EXPECT_EQ(send(stranger).journal, 0);
@@ -172,6 +183,18 @@ TEST_F(JournalsTest, TheRollCallLastsWhileAMemberOfAnUnknownOneWaitsForItsPartne
   EXPECT_TRUE(ledger.roll_call().holds_rounds());
   pass(RollCall::duration);
   EXPECT_FALSE(ledger.roll_call().holds_rounds());
+}
+
+TEST_F(JournalsTest, ARestoreSendsNeitherOfTwoMembersBackToOneThatItHasLeft) {
+  send({1, 7, "east", 1, {"b"}});
+  primary.roster.wanted = {"a", "b"};
+  send(primary);
+  journal.serve(1, sensor_range(4, 6));
+  restore(checkpoint());
+  HostReport moved{5, 7, "east", 1, {"a"}};
+  send(moved);
+  moved.is_free = true;
+  EXPECT_NE(send(moved).journal, 1);
 }
 
 TEST_F(JournalsTest, ARestoreSendsNoOnlyMemberBackToOneThatItHasLeft) {

@@ -234,5 +234,88 @@ TEST_F(RestoreTest, ASensorOfAnEditThatIsAppliedAgainIsKeptForTheGatewayThatMayH
   EXPECT_NE(upper.offered_from(7), no_round) << "a gateway that is away holds up no later edit";
 }
 
+TEST_F(RestoreTest, AJournalThatIsLateStillHasTimeToSpeakInASegmentThatTheBackupLacks) {
+  finish(lower, 2, 5);
+  lower.mark_delivered(2).tell();
+  backup = checkpoint();
+  PlainJournal widened(*this, 1, 1);
+  widened.serve(3, downstairs);
+  restore(backup);
+  pass(10 * RollCall::duration);
+  ASSERT_TRUE(replay(upper, 1, {5, 50}));
+  pass(5 * second);
+  ASSERT_TRUE(replay(widened, 3, {5, 20}));
+  pass(RollCall::duration);
+  EXPECT_EQ(ledger.final_below(), 20);
+}
+
+// The backup has neither of two journals that have had a sensor in turn. The later one is heard first.
+struct LaterJournalFirst : RestoreTest {
+  LaterJournalFirst() {
+    finish(lower, 2, 5);
+    lower.mark_delivered(2).tell();
+  }
+  void deliver_later_seat(SensorId sensor) {
+    backup = checkpoint();
+    earlier.serve(3, sensor_set({sensor}), 5);
+    finish(earlier, 3, 10);
+    later.serve(4, sensor_set({sensor}));
+    finish(later, 4, 15);
+    restore(backup);
+    ASSERT_TRUE(replay(later, 4, {10, 15}));
+    later.mark_delivered(4).tell();
+  }
+
+  PlainJournal earlier{*this, 3, 1};
+  PlainJournal later{*this, 4, 1};
+};
+
+TEST_F(LaterJournalFirst, ItsRoundsAreNotTakenForThoseOfASenderWithAFormerId) {
+  claim(9, 4, 5);
+  move(4, 1);
+  deliver_later_seat(6);
+  EXPECT_TRUE(replay(earlier, 3, {5, 10}));
+}
+
+TEST_F(LaterJournalFirst, TheEarlierOneMayBeAwayForAWeek) {
+  deliver_later_seat(4);
+  pass(second * 7 * 24 * 3600);
+  commit(Expire{});
+  EXPECT_TRUE(replay(earlier, 3, {5, 10}));
+}
+
+TEST_F(LaterJournalFirst, AnEarlierEmptySeatLeavesItsSensorExpected) {
+  backup = checkpoint();
+  move(4, 1);
+  earlier.serve(3, sensor_set({6}));
+  finish(earlier, 3, 5);
+  later.serve(4, sensor_set({6}));
+  restore(backup);
+  move(4, 1);
+  edit([](Campus& next) {
+    std::erase(next.segments[1].sensors, 6);
+    next.sensors[6].retired_in = next.version;
+  });
+  ASSERT_TRUE(replay(later, 4, {5, 8}));
+  earlier.tell();
+  const StandInsBySensor stand_ins = ledger.stand_ins().rounds();
+  ASSERT_EQ(stand_ins.size(), 1);
+  EXPECT_TRUE(stand_ins.at(0).second->first_gap_in({5, 8}).empty());
+}
+
+TEST_F(RestoreTest, AnEarlyReadingsRoundStaysTakenWhenOnlyALaterSeatTellsOfIt) {
+  finish(lower, 2, 5);
+  lower.mark_delivered(2).tell();
+  backup = checkpoint();
+  lower.serve(3, sensor_set({4}));
+  (lower.lease(3).seats = {}).append(4, {{5, 10}, RoundSet({12, 13})});
+  restore(backup);
+  finish(lower, 3, 10);
+  lower.mark_delivered(3).tell();
+  upper.tell();
+  pass(RollCall::duration);
+  EXPECT_EQ(lower.want(sensor_set({4})).tell().offer.value().seats.find(4)->taken, RoundSet({12, 13}));
+}
+
 }  // namespace
 }  // namespace grove

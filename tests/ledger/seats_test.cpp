@@ -188,6 +188,18 @@ TEST_F(SeatsTest, OnlyTheOperatorRetiresAJournalWhichThenHearsWhatTheLogHasAndGe
   EXPECT_EQ(other.serve(2, both).grant.frontier, 50);
 }
 
+TEST_F(SeatsTest, ARetiredSeatWhoseEndWasNeverHeardLeavesALaterSeatItsRounds) {
+  const Holder earlier = serve_both();
+  move(5, 0);
+  PlainJournal downstairs(*this, 1, 0);
+  const Holder later = downstairs.serve(2, sensor_set({6}), 60);
+  ASSERT_TRUE(report(later, {60, 62}));
+  ASSERT_TRUE(report(earlier, {9, 65}));
+  commit(ledger.retirement_of(sensor_set({4})));
+  for (const auto& [id, rounds] : ledger.stand_ins().rounds())
+    EXPECT_FALSE(id == 5 && rounds->overlaps({60, no_round}));
+}
+
 TEST_F(SeatsTest, ALeaseThatWasNeverOfferedCountsNothing) {
   one.want(sensor_set({4})).tell();
   one.adopt(1).lease(1).seats.append(5, {{0, no_round}});

@@ -20,5 +20,20 @@ TEST(StandIns, ASeatThatEndsLeavesTheRoundOfAnEarlierSeatsEarlyReading) {
   EXPECT_EQ(*stand_ins.rounds().at(0).second, first.ahead);
 }
 
+TEST(StandIns, ASensorKeepsItsNewestIdUntilAnEditThatWasAppliedAgainBegins) {
+  testing::LedgerRig rig;
+  rig.move(4, 1);
+  rig.move(6, 1);
+  for (const std::vector<SensorId>& order : {std::vector<SensorId>{6, 7}, {7, 6}}) {
+    StandIns stand_ins;
+    for (const SensorId id : order) {
+      stand_ins.follow_seat(id, {id == 6 ? RoundRange{7, 10} : RoundRange{10, 11}}, {16, 16}, 0,
+                            *rig.ledger.namesakes());
+    }
+    EXPECT_EQ(*stand_ins.rounds().at(0).second, RoundSet({7, 10}));
+    EXPECT_EQ(*stand_ins.rounds().at(1).second, RoundSet({10, 16}));
+  }
+}
+
 }  // namespace
 }  // namespace grove

@@ -174,5 +174,19 @@ TEST_F(AdmissionTest, RunningOutOfDescriptorsNeitherSpinsNorLasts) {
   expect_service();
 }
 
+TEST_F(AdmissionTest, DialsLeaveTheLastDescriptorsToFiles) {
+  const Descriptor listening = start_listening({"127.0.0.1", 0});
+  const SocketAddress address = resolve({"127.0.0.1", local_port(listening)}).get().front();
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit tight{128, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &tight);
+  std::vector<Descriptor> taken;
+  EXPECT_THROW(while (true) taken.push_back(start_connecting(address, {})), UserError);
+  EXPECT_GT(taken.size(), 64);
+  for (int file = 0; file < 8; ++file) EXPECT_TRUE(taken.emplace_back(dup(STDERR_FILENO)));
+  setrlimit(RLIMIT_NOFILE, &usual);
+}
+
 }  // namespace
 }  // namespace grove

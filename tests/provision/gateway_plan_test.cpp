@@ -90,7 +90,7 @@ TEST_F(GatewayPlanTest, AReserveGetsNoInputsThatAreTiedToTheFirstMachine) {
     file.segments.clear();
     add("g", "box", {"f1"}, "--sensors g-t x " + tie + " --lateness=5 --influx 8086");
     EXPECT_EQ(command_at("f1"), "g-* --sensors g-t x --lateness=5 --name g --reserve");
-    EXPECT_THAT(notes(), ElementsAre(HasSubstr("has two copies, but takes no readings without box: " + tie)));
+    EXPECT_THAT(notes(), ElementsAre(HasSubstr("has two hosts, but takes no readings without box: " + tie)));
   }
 }
 

@@ -126,5 +126,37 @@ TEST_F(Retention, KeepsEachResolutionForItsOwnTime) {
   }
 }
 
+// Rounds of over 3.75 s have no level of minutes, and those of over 225 s none of hours.
+TEST(RetentionOfLongRounds, KeepsEachResolutionForItsOwnTime) {
+  for (const Round round_ms : {3750, 3751, 225'001, 3'600'000}) {
+    SCOPED_TRACE(round_ms);
+    const std::string settings = fmt::format(
+        R"("round_ms": {}, "origin": "2023-11-14T22:00:00Z", "retention_s": 10800,
+           "minute_retention_s": 21600, "hour_retention_s": 32400,)",
+        round_ms);
+    LoggedCampus logged(two_floors(plain_metric, 2, settings), scratch_folder());
+    logged.store().set_expiry({});
+    logged.attach_all();
+    const auto minutes = [&](Round first, Round count) {
+      return RoundRange{(first * 60'000 + round_ms - 1) / round_ms,
+                        ((first + count) * 60'000 + round_ms - 1) / round_ms};
+    };
+    for (Round hour = 0; hour < 12; ++hour) {
+      logged.unix_time += store::hour;
+      report_all(logged, minutes(60 * hour, 60));
+      const auto ago = [&](Micros hours) { return logged.unix_time - hours * store::hour; };
+      logged.store().set_expiry({ago(3), ago(6), ago(9)});
+      logged.store().keep_up();
+    }
+    const View view = logged.view();
+    const auto has = [&](RoundRange rounds) { return total_of(view, rounds) == true_totals(rounds); };
+    for (Round hour = 3; hour < 12; ++hour) ASSERT_TRUE(has(minutes(60 * hour, 60))) << hour;
+    for (Round minute = 360; minute < 720; ++minute) ASSERT_TRUE(has(minutes(minute, 1))) << minute;
+    expect_exact(logged, minutes(540, 180));
+    EXPECT_THROW(list(logged, minutes(420, 60)), store::RoundsDropped);
+    EXPECT_THROW(total_of(view, minutes(0, 60)), store::RoundsDropped);
+  }
+}
+
 }  // namespace
 }  // namespace grove

@@ -63,7 +63,7 @@ void Devices::run_round(Round round) {
   scene_.world.network.after(time - scene_.now(), [=, this] {
     if (is_stopped_) return;
     // Only a lull shows a gateway that it has read all of this broker's queue.
-    if (is_calm_ && time % lull_period >= lull_period - lull) return run_round(round + 1);
+    if (is_calm_ && !is_busy_ && time % lull_period >= lull_period - lull) return run_round(round + 1);
     for (const auto& [name, sensor] : scene_.sensors) {
       if (name.starts_with(sparkplug_prefix) || owner_of(sensor.segment) == direct_owner) continue;
       if (!devices_.contains(name)) devices_.emplace(name, random_device(name));
@@ -77,7 +77,8 @@ void Devices::run_round(Round round) {
 void Devices::act(const std::string& name, Device& device, Micros time) {
   if (time < device.dead_until) return;
   const bool is_removed = scene_.sensors.at(name).segment.empty();
-  if (!random_.one_in(is_removed ? 20 : std::min<std::uint64_t>(device.reports_one_in, is_calm_ ? 2 : 20)))
+  if (!is_busy_ &&
+      !random_.one_in(is_removed ? 20 : std::min<std::uint64_t>(device.reports_one_in, is_calm_ ? 2 : 20)))
     return;
   if (device.has_faults && !is_calm_ && random_.one_in(4)) {
     device.dead_until = time + random_.pick({0, 0, 6}) * second;

@@ -13,6 +13,8 @@ class Devices {
 
   // None dies or straggles from now on, and all hurry.
   void calm_down();
+  // Each reports in every round, so that a gateway's silence is its own.
+  void set_busy(bool is_busy) { is_busy_ = is_busy; }
   void stop() { is_stopped_ = true; }
 
  private:
@@ -41,6 +43,7 @@ class Devices {
   std::map<std::string, Device> devices_;
   std::optional<EdgeNode> edge_;
   bool is_calm_ = false;
+  bool is_busy_ = false;
   bool is_stopped_ = false;
 };
 

@@ -24,7 +24,10 @@ EdgeNode::EdgeNode(Scene& scene, BrokerNode& broker, std::vector<std::string> se
       is_at_qos_0_(random_.one_in(2)),
       lifetime_(random_.pick({3, 5, 30, 1000})) {
   broker.on_gateway_publish() = [this](std::string_view topic) {
-    owes_birth_ |= topic == "spBv1.0/plant/NCMD/edge";
+    if (topic != "spBv1.0/plant/NCMD/edge") return;
+    owes_birth_ = true;
+    // The holds have ended by now, and rounds may become final before the birth.
+    for (const std::string& sensor : sensors_) scene_.contract.doubt_running_holds(number_of(sensor));
   };
 }
 
@@ -66,7 +69,7 @@ void EdgeNode::publish(Type type, Micros time) {
     const std::string& sensor = sensors_[index];
     const contract::Sensor number = number_of(sensor);
     // A gateway ends a node's holds whenever it may have missed a message, and asks for a birth.
-    if (type != Type::data) scene_.contract.doubt_holds(number);
+    if (type != Type::data) scene_.contract.doubt_running_holds(number);
     if (!is_alive_ || (type == Type::data && random_.one_in(3))) continue;
     const contract::Reading& reading = sent[sensor] = {number, time, scene_.new_value()};
     scene_.contract.send(reading);

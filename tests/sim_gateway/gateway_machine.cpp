@@ -15,6 +15,11 @@ GatewayMachine::GatewayMachine(Scene& scene, Gateway& gateway) : scene(scene), g
 
 bool GatewayMachine::runs() const { return process_ && !process_->is_frozen(); }
 
+bool GatewayMachine::has_lost_partner() const {
+  const auto is_lost = [&](const journal::HostName& host) { return gateway.find(host) == nullptr; };
+  return disk.roster().has(name()) && std::ranges::any_of(disk.roster().names(), is_lost);
+}
+
 void GatewayMachine::start() {
   if (process_) return process_->set_frozen(false);
   log("starts");
@@ -38,7 +43,9 @@ void GatewayMachine::cut_power() {
 void GatewayMachine::replace() {
   end(false);
   disk = {};
-  disk.record.name = fmt::format("{}-{:07}", gateway.settings.gateway, scene.random.below(10'000'000));
+  do {
+    disk.record.name = fmt::format("{}-{:07}", gateway.settings.gateway, scene.random.below(10'000'000));
+  } while (!gateway.used_names.insert(name()).second);
   disk.fetched_campus = scene.world.campus;
   among_hosts = &scene.world.network.add_host({Peer::Role::source, name()});
 }
@@ -61,8 +68,13 @@ GatewayMachine* Gateway::find(std::string_view name) {
 }
 
 bool Gateway::keeps(JournalId journal) const {
+  const auto has_gone = [&](const journal::HostName& host) {
+    const auto other = std::ranges::find(machines, host, &GatewayMachine::name);
+    return other != machines.end() && other->disk.record.journal != journal;
+  };
   return std::ranges::any_of(machines, [&](const GatewayMachine& machine) {
-    return machine.disk.record.journal == journal && machine.disk.journal.synced_index() > 0;
+    return machine.disk.record.journal == journal && machine.disk.journal.synced_index() > 0 &&
+           !std::ranges::all_of(machine.disk.roster().names(), has_gone);
   });
 }
 
@@ -83,13 +95,31 @@ bool Gateway::has_two_copies(HistoryId history) {
          shrinking[{journal, role.roster}] < first->scene.world.network.now();
 }
 
+bool Gateway::has_sensors() const {
+  return std::ranges::any_of(machines.front().scene.sensors, [&](const auto& each) {
+    return std::ranges::count(settings.choice.segments, each.second.segment.substr(0, 1) + '*') > 0;
+  });
+}
+
+bool Gateway::has_waiting_member() const {
+  return std::ranges::any_of(machines, [](const GatewayMachine& machine) {
+    if (!machine.runs()) return false;
+    const gateway::Host::Role& role = machine.process()->host().role();
+    return role.is_member && !role.can_write && !role.is_following;
+  });
+}
+
 bool Gateway::awaits_former_host(HistoryId history) {
   return std::ranges::any_of(machines, [&](const GatewayMachine& machine) {
     const auto has_left = [&](const journal::HostEntry& host) {
       const GatewayMachine* const other = find(host.name);
-      return other == nullptr || other->has_left || other->disk.record.journal != machine.disk.record.journal;
+      return other == nullptr || other->has_left;
     };
-    if (!machine.runs()) return false;
+    const auto could_tell = [&](const GatewayMachine& other) {
+      return other.runs() && other.disk.record.journal == machine.disk.record.journal &&
+             other.process()->host().role().is_current;
+    };
+    if (!machine.runs() || std::ranges::any_of(machines, could_tell)) return false;
     const gateway::Host::Role& role = machine.process()->host().role();
     return role.is_member && !role.is_current && role.roster.history != history &&
            std::ranges::any_of(machine.disk.record.others, has_left);

@@ -13,11 +13,15 @@ struct Gateway;
 // A spool's folder. Copy it to have an old disk later.
 struct SpoolDisk final : gateway::HostDisk {
   void save(const gateway::HostRecord& next) override {
-    if (next.journal != record.journal) journal = {};
+    if (next.journal != record.journal) {
+      journal = {};
+      forgotten_roster = {};
+    }
     record = next;
   }
   journal::JournalDisk& copy() override { return journal; }
   void keep(const gateway::UndeliveredReadings& readings, const Campus&) override;
+  const grove::journal::Roster& roster() const { return journal.promises().roster; }
   Micros absence(Micros unix_time) const {
     return served_at && served_at <= unix_time ? unix_time - *served_at : never;
   }
@@ -26,6 +30,7 @@ struct SpoolDisk final : gateway::HostDisk {
   MemoryDisk journal;
   std::shared_ptr<const Campus> fetched_campus;
   std::optional<Micros> served_at;  // By the machine's clock.
+  Revision forgotten_roster;  // What the machine had before it got this as an old disk. No process sees it.
 };
 
 // One host of a gateway: what outlasts the processes on it.
@@ -38,6 +43,8 @@ class GatewayMachine {
   // Null while it is down.
   GatewayProcess* process() const { return process_.get(); }
   bool runs() const;
+  // The roster on its disk makes it the partner of a machine that is lost.
+  bool has_lost_partner() const;
   void log(std::string_view text) const { scene.world.log(name(), text); }
 
   // Starts or thaws the process.
@@ -74,10 +81,15 @@ struct Gateway {
   // Null if none runs as that.
   GatewayMachine* primary();
   GatewayMachine* find(std::string_view name);
+  // A spare's copy counts only until all of its members have gone to other journals.
   bool keeps(JournalId journal) const;
   // All machines run, and two are current members of a roster that the keeper could change.
   bool has_two_copies(HistoryId history);
-  // Since a restore, a member needs the word of a host that has left its journal.
+  // If not, there is nothing to copy, and its hosts need not share a journal.
+  bool has_sensors() const;
+  // Some running member neither writes nor follows.
+  bool has_waiting_member() const;
+  // Since a restore no member is current, and a host that is gone for good may have had a later roster.
   bool awaits_former_host(HistoryId history);
 
   gateway::HostSettings settings;
@@ -86,8 +98,8 @@ struct Gateway {
   gateway::Mappings mappings;
   std::unique_ptr<BrokerNode> broker;  // May be null.
   std::deque<GatewayMachine> machines;
+  std::set<std::string> used_names;
   Mending mending = Mending::nothing;
-  bool has_lost_machine = false;
   bool is_dismissed = false;  // Another gateway has its segments.
   // The rosters under which a member has asked to leave one copy, and until when that may reach the keeper.
   std::map<std::pair<JournalId, Revision>, Micros> shrinking;

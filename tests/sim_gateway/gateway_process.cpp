@@ -184,6 +184,9 @@ void GatewayProcess::review() {
   // With its last host the gateway itself goes.
   if (host_.membership.has_elder() || (host_.is_leaving() && host_.leads() && host_.role().members == 1))
     scene_.doubt_all_holds();
+  // With no word from the collector, nothing could tell it that it dates its broker's readings an hour ahead.
+  if (gateway_.broker && (input_ || steps.start_inputs) && !host_.admission().seats.history())
+    machine_.clock_error = std::min(machine_.clock_error, slow_clock_error);
   if (steps.start_inputs && gateway_.broker)
     input_.emplace(*this, *gateway_.broker, gateway_.mqtt, scene_.random.bits());
   poll_inputs();

@@ -140,8 +140,18 @@ void Site::await_successes() {
 bool Site::has_followed_edits() {
   const ReplicaNode* const leader = scene_.leader();
   if (scene_.is_restoring()) return false;
-  const Timeline timeline = timeline_of(leader->collector().ledger());
+  const Ledger& ledger = leader->collector().ledger();
+  const Timeline timeline = timeline_of(ledger);
   bool has = true;
+  // Until its journal has ended a seat, the timeline only guesses where.
+  const auto check = [&](SensorId id, const Seat& seat) {
+    has &= !seat.is_open() || !timeline.campus->sensors[id].retired();
+  };
+  for (const auto& [key, account] : ledger.seats().accounts()) {
+    if (account.offer) account.offer->seats.for_each(check);
+    for (const std::uint64_t token : account.leases)
+      ledger.leases().find(token)->seating->seats.for_each(check);
+  }
   timeline.campus->sensors.for_each([&](SensorId id, const Sensor& sensor) {
     has &=
         sensor.retired() ? timeline.last_end_of(id) <= scene_.round() : timeline.expects(id, scene_.round());
@@ -167,9 +177,11 @@ void Site::recover() {
 
 void Site::ride_out_one_fault() {
   Gateway& gateway = gateways_.front();
-  if (gateway.machines.size() == 1) return;
-  await("there are two copies",
-        [&] { return gateway.has_two_copies(operator_->history()) && operator_->is_idle(); });
+  if (gateway.machines.size() == 1 || !gateway.has_sensors()) return;
+  await("there are two copies", [&] {
+    return gateway.has_two_copies(operator_->history()) && gateway.mending == Gateway::Mending::nothing &&
+           operator_->is_idle();
+  });
   if (!random_.one_in(4)) return;
   GatewayMachine& victim = random_.one_in(2) ? *gateway.primary() : random_.among(gateway.machines);
   faults_->strike_down(victim, max_pause_of_intake);
@@ -180,8 +192,10 @@ void Site::ride_out_one_fault() {
     const std::uint64_t ended = machine.process()->host().admission().spool.writes_ended();
     return ended > writes.emplace(&machine, ended + 1).first->second;
   };
+  devices_->set_busy(true);
   await(
       "intake resumes", [&] { return std::ranges::any_of(gateway.machines, goes_on); }, max_pause_of_intake);
+  devices_->set_busy(false);
   tally(Sight::takeover);
   await("the machine is back", [&] { return gateway.has_two_copies(operator_->history()); });
 }

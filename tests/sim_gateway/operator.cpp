@@ -47,7 +47,9 @@ Operator::Operator(Scene& scene, Reader& reader, std::deque<Gateway>& gateways, 
 void Operator::tend() {
   world_.network.after(random_.between(1, 400) * millisecond, [this] { tend(); });
   for (Gateway& gateway : gateways_) {
-    if (gateway.mending != Gateway::Mending::nothing && gateway.has_two_copies(history_))
+    if (gateway.mending != Gateway::Mending::nothing &&
+        (gateway.has_two_copies(history_) ||
+         (is_calm() && !gateway.has_sensors() && !gateway.has_waiting_member())))
       gateway.mending = Gateway::Mending::nothing;
     for (GatewayMachine& machine : gateway.machines) supervise(machine);
   }
@@ -55,9 +57,14 @@ void Operator::tend() {
   if (command_ && !command_->advance()) command_.reset();
   ReplicaNode* const leader = scene_.leader();
   if (leader == nullptr) return;
+  give_up_unawaited(leader->collector().ledger());
   if (applies_again_at_) return apply_again(*leader);
   std::erase_if(lost_, [&](Gateway* gateway) { return finish_retiring(*gateway, *leader); });
-  if (history_ != 0) retire_the_lost(*leader);
+  if (history_ != 0) {
+    retire_the_lost(*leader);
+  } else {
+    for (const JournalId journal : wiped_) try_to_retire(journal, *leader);
+  }
   for (Gateway& gateway : gateways_) give_up_lost_machine(gateway, *leader);
 }
 
@@ -132,11 +139,38 @@ void Operator::back_up() {
   if (leader->collector().ledger().journals().all().empty()) return;
   world_.log("the operator", fmt::format("takes backup {}", backups_.size()));
   backups_.push_back({leader->disk, reader_.results()});
+  for (const auto& [journal, entry] : leader->collector().ledger().journals().all())
+    backups_.back().rosters[journal] = entry.keeper.roster();
+}
+
+// All that such a host can see would have gone back together.
+bool Operator::would_confirm_old_disk(const Backup& backup) const {
+  const auto is_misled = [&](const GatewayMachine& machine) {
+    journal::Roster seen = machine.disk.roster();
+    const auto known = backup.rosters.find(machine.disk.record.journal);
+    if (known != backup.rosters.end() && known->second.revision > seen.revision) seen = known->second;
+    return seen.revision < machine.disk.forgotten_roster && seen.names() == std::vector{machine.name()};
+  };
+  return std::ranges::any_of(
+      gateways_, [&](const Gateway& gateway) { return std::ranges::any_of(gateway.machines, is_misled); });
+}
+
+// A restored log that has no seats of a gateway waits for it only until the roll call ends.
+void Operator::give_up_unawaited(const Ledger& ledger) {
+  if (history_ == 0) return;
+  for (const Gateway* const gateway : lost_) {
+    for (const GatewayMachine& machine : gateway->machines) {
+      const JournalId journal = machine.disk.record.journal;
+      if (!ledger.journals().all().contains(journal) || !ledger.seats().holds_rounds(journal))
+        scene_.contract.give_up(journal);
+    }
+  }
 }
 
 void Operator::restore() {
   if (backups_.empty()) return;
   backups_.resize(1 + random_.below(backups_.size()));
+  if (would_confirm_old_disk(backups_.back())) return;
   world_.log("the operator", fmt::format("restores backup {}", backups_.size() - 1));
   tally(Sight::restore);
   history_ = std::max<HistoryId>(history_ + 1, true_clock_offset / second);
@@ -156,7 +190,9 @@ void Operator::restore() {
   applies_again_at_ = world_.network.now() + outage + random_.between(0, random_.pick({1, 5, 40}) * second);
   std::ranges::for_each(senders_, &DirectSender::quit);
   for (Gateway& gateway : gateways_) {
-    if (gateway.has_lost_machine) gateway.mending = Gateway::Mending::needs_person;
+    if (gateway.mending == Gateway::Mending::lost_machine &&
+        std::ranges::any_of(gateway.machines, &GatewayMachine::has_lost_partner))
+      gateway.mending = Gateway::Mending::needs_person;
     // One that has left since the backup must run once more.
     for (GatewayMachine& machine : gateway.machines) machine.has_left = false;
   }
@@ -229,6 +265,8 @@ bool Operator::finish_retiring(Gateway& gateway, ReplicaNode& leader) {
   // A restore that undid this would need a person to judge what is left of the journal.
   if (found != nullptr) backups_.clear();
   for (GatewayMachine& machine : gateway.machines) {
+    if (found == nullptr || found->disk.record.journal != machine.disk.record.journal)
+      wiped_.insert(machine.disk.record.journal);
     if (&machine != found) machine.replace();
     machine.away_until = world_.network.now() + random_.between(0, 3 * second);
   }
@@ -277,7 +315,7 @@ bool Operator::is_given_up(JournalId journal) const {
 bool Operator::is_calm() const { return world_.network.now() - patience > calm_since_; }
 
 void Operator::give_up_lost_machine(Gateway& gateway, ReplicaNode& leader) {
-  if (!is_calm() || command_ ||
+  if (!is_calm() || command_ || !gateway.has_waiting_member() ||
       (gateway.mending != Gateway::Mending::needs_person && !gateway.awaits_former_host(history_)))
     return;
   const Campus& campus = *leader.collector().ledger().campus();

@@ -39,11 +39,14 @@ class Operator {
   struct Backup {
     testing::MemoryStorage disk;
     Reader::Results results;
+    std::map<JournalId, journal::Roster> rosters;
   };
 
   void tend();
   void supervise(GatewayMachine& machine);
   void serve_direct_segments();
+  bool would_confirm_old_disk(const Backup& backup) const;
+  void give_up_unawaited(const Ledger& ledger);
   void apply_again(ReplicaNode& leader);
   void retire_the_lost(ReplicaNode& leader);
   bool finish_retiring(Gateway& gateway, ReplicaNode& leader);
@@ -69,6 +72,7 @@ class Operator {
   std::shared_ptr<const Campus> directory_;  // As of the last restore.
   std::optional<Campus> reapplied_;
   std::vector<Gateway*> lost_;
+  std::set<JournalId> wiped_;  // A report of these may still be on its way, and earn an offer.
   std::optional<RetireCommand> command_;
   bool names_segment_ = false;
   Micros calm_since_ = never;

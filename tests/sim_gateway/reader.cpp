@@ -82,8 +82,9 @@ void Reader::follow_edit(const Campus& campus) {
     scene_.contract.place(state.number, place);
     const std::string metric =
         sensor != nullptr ? campus.metrics[campus.series[sensor->series].metric].name : "";
-    if (!state.segment.empty() && (owner_of(state.segment) != owner_of(segment) || state.metric != metric))
+    if (!state.segment.empty() && owner_of(state.segment) != owner_of(segment))
       scene_.contract.doubt_holds(state.number);
+    if (!state.segment.empty() && state.metric != metric) scene_.contract.doubt_running_holds(state.number);
     state.segment = segment;
     state.metric = metric;
     state.hold = place.hold;

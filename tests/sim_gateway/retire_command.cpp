@@ -21,11 +21,12 @@ bool RetireCommand::advance() try {
   const Micros now = scene_.world.network.now();
   if (!leader_.leads() || leader_.disk.term() != term_) return end("has lost its replica");
   const std::vector<SignOfLife> signs = leader_.collector().signs_of_life(sensors_);
-  if (check_.objection(signs)) return end("refuses, since a gateway is in reach");
+  if (proposed_at_ ? left_.objection(check_, signs) : check_.objection(signs))
+    return end("refuses, since a gateway is in reach");
   if (proposed_at_) return now - *proposed_at_ < commit_patience;
   if (!check_.has_listened(signs, now)) return true;
 
-  const Retirement left = narrow_down(sensors_, check_, signs);
+  const Retirement& left = left_ = narrow_down(sensors_, check_, signs);
   leader_.call([&](Collector& collector) { propose(left, collector, withdrawal_.get_token()); });
   scene_.world.log("grove retire", fmt::format("retires {} sensors, spares {} segments and keeps {} copies",
                                                left.sensors.size(), left.spared.size(), left.kept.size()));

@@ -25,6 +25,7 @@ class RetireCommand {
   const SensorSet sensors_;
   const LifeCheck check_;
   std::stop_source withdrawal_;
+  Retirement left_;
   std::optional<Micros> proposed_at_;
 };
 

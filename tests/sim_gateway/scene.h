@@ -60,9 +60,7 @@ struct Scene {
     givers.insert(giver);
     contract.acknowledge(reading, giver, now() + clock_margin);
   }
-  void doubt_all_holds() {
-    for (const auto& [name, sensor] : sensors) contract.doubt_holds(sensor.number);
-  }
+  void doubt_all_holds() { contract.doubt_all_holds(); }
 
   static constexpr std::uint64_t value_count = 500'000'000;
 

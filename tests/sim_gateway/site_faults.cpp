@@ -129,8 +129,8 @@ void SiteFaults::later(Micros delay, std::function<void()> action) {
 bool SiteFaults::keep_away(GatewayMachine& machine, Micros duration, std::string_view why,
                            bool ends_process) {
   if (!machine.runs()) return false;
-  Gateway::Mending& mending = machine.gateway.mending;
-  if (ends_process && mending == Gateway::Mending::lost_machine) mending = Gateway::Mending::needs_person;
+  if (ends_process && machine.gateway.mending == Gateway::Mending::lost_machine && machine.has_lost_partner())
+    machine.gateway.mending = Gateway::Mending::needs_person;
   machine.log(fmt::format("{} for {} ms", why, duration / millisecond));
   machine.away_until = world_.network.now() + duration;
   later(duration, [] {});
@@ -172,9 +172,10 @@ void SiteFaults::lose_disk(GatewayMachine& machine, Micros duration) {
     return;
   tally(gets_old ? Sight::old_disk : Sight::lost_machine);
   machine.gateway.mending = gets_old ? Gateway::Mending::old_disk : Gateway::Mending::lost_machine;
-  machine.gateway.has_lost_machine |= !gets_old;
   if (!gets_old) return machine.replace();
+  const Revision roster = machine.disk.roster().revision;
   machine.disk = old->second;
+  machine.disk.forgotten_roster = roster;
   machine.cut_power();
 }
 

@@ -13,6 +13,7 @@ struct PowerCut {};
 class MemoryDisk final : public journal::JournalDisk {
  public:
   LogIndex synced_index() const { return synced_index_; }
+  const journal::Promises& promises() const { return promises_; }
   // So many changes from now, it throws PowerCut.
   void fail_after(unsigned changes) { changes_left_ = changes; }
   void lose_unsynced(Random& random) {

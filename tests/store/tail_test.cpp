@@ -1,6 +1,8 @@
 #include "store/tail.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include "sim/network.h"
 
@@ -39,6 +41,27 @@ TEST(Tail, GivesALongRangeExactlyInFewSubtotals) {
     ASSERT_LT(visits, rounds.size() / 60 + 600);
     ASSERT_EQ(tail.first_round(3, rounds), rounds.first);
     ASSERT_EQ(tail.last_round(3, rounds), rounds.end - 1);
+  }
+}
+
+TEST(Tail, GivesItsPagesBackToTheSystem) {
+  // An allocator would learn to keep pieces of this size.
+  for (int turn = 0; turn < 4; ++turn) {
+    std::optional<Tail> tail(4 << 20);
+    const std::array<std::uint64_t, 1> bands{1};
+    for (Round round = 0; round < 50'000; ++round) tail->add(0, round, {{.count = 1}, {}, bands});
+    const char* place = nullptr;
+    tail->for_each(0, {25'000, 25'001}, [&](Round, const Cell& cell) {
+      place = reinterpret_cast<const char*>(cell.bands.data());
+    });
+    char* const page = const_cast<char*>(place) - reinterpret_cast<std::uintptr_t>(place) % getpagesize();
+    const auto is_resident = [&] {
+      unsigned char state = 0;
+      return mincore(page, 1, &state) == 0 && (state & 1) != 0;
+    };
+    ASSERT_TRUE(is_resident());
+    tail.reset();
+    EXPECT_FALSE(is_resident());
   }
 }
 

@@ -283,7 +283,7 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
     changes.emplace_back(
         "the read token is removed. Copies of it work until `grove rotate --token read` and `grove revoke`");
   if (const std::size_t written = write_files(bundle))
-    changes.push_back(fmt::format("{} files written", written));
+    changes.push_back(fmt::format("{} file{} written", written, written == 1 ? "" : "s"));
   if (const std::size_t removed = remove_site_certificates(bundle))
     changes.push_back(fmt::format("{} files removed", removed));
   const std::set<std::string> kept = units_to_keep(bundle);

@@ -208,7 +208,7 @@ std::string describe(const GatewayPlan::WeakPoint& point) {
   if (point.has_one_copy)
     return fmt::format("gateway {} has one copy of its readings, on {}: {}", point.gateway, point.host,
                        point.reason);
-  return fmt::format("gateway {} has two copies, but {} without {}: {}", point.gateway,
+  return fmt::format("gateway {} has two hosts, but {} without {}: {}", point.gateway,
                      point.keeps_some_inputs ? "misses some readings" : "takes no readings", point.host,
                      point.reason);
 }

@@ -179,7 +179,7 @@ std::string restore_collector(std::span<const ReplicaSettings> replicas, const f
     damaged = restore_replica(replica, backup, term, std::exchange(unchecked, {}));
   return fmt::format(
       "Restored {} of {} replicas. What each held is in the folder {}{} of its data directory. Once every "
-      "replica is restored, start them, and restart every source.{}",
+      "replica is restored, start them, and restart every source but the gateways.{}",
       replicas.size(), replicas.front().count, aside_prefix, term,
       damaged.empty() ? ""
                       : fmt::format(" Warning: the backup's {} is damaged, so some queries will fail.",

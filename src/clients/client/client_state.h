@@ -49,6 +49,7 @@ struct Client::State {
   RefusalReporter refusals{loop};
   std::size_t connections = 0;
   std::set<SensorId> fed_sensors;  // Of all its feeds so far.
+  std::uint64_t drawn_token = 0;   // The last. No earlier release has used it.
   // By token. A program may give one token to a feed for each segment.
   std::map<std::uint64_t, std::map<std::string, std::optional<SensorId>>> ids_by_token;
   std::map<std::uint64_t, Turn::Line> lines;

@@ -9,6 +9,7 @@
 #include "clients/client/leap.h"
 #include "clients/client/lease_search.h"
 #include "clients/client/segment_feed.h"
+#include "clients/client/segment_token.h"
 #include "model/campus/names.h"
 #include "model/moments/lease.h"
 
@@ -19,7 +20,7 @@ using SystemTime = std::chrono::system_clock::time_point;
 
 constexpr Micros search_patience = 30 * second;
 
-// Small enough that adding a segment's id never wraps to 0.
+// Small enough for a program to store as a signed number.
 std::uint64_t fresh_token() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 62)(device);
@@ -58,6 +59,7 @@ class Feed::State {
     if (!knows_token) {
       options.token = fresh_token();
       options.token_was_granted = false;
+      client.drawn_token = options.token;
     }
     on_verdicts = [this](Round round, std::span<const std::size_t> sensors, Verdict verdict) {
       if (!options.on_verdict) return;
@@ -81,9 +83,8 @@ class Feed::State {
     std::vector<std::filesystem::path> files;
     for (SegmentFeed& segment : segments) {
       client.refusals.remove_feed(segment);
-      // A token that was refused may be that of another segment's lease, whose file has the same name.
-      const std::filesystem::path* const file = segment.sent_rows().file();
-      if (file != nullptr && segment.stop_reason() != Verdict::not_allowed) files.push_back(*file);
+      // A token that was refused may have a lease of other sensors, whose file has the same name.
+      if (segment.stop_reason() != Verdict::not_allowed) segment.sent_rows().list_files(files);
     }
     client.sent_rows.on_feed_gone(options.token, files, is_leaving && all_sources(&Source::stopped));
   }
@@ -318,6 +319,8 @@ class Feed::State {
   void open_segment(SegmentId segment, const std::vector<SensorId>& sensors) {
     client.allow_connections(1);
     SourceConfig config = source_config(client.campus, sensors, segment_token(options.token, segment));
+    if (options.token != client.drawn_token)
+      config.former_token = former_segment_token(options.token, segment);
     config.token_was_granted = options.token_was_granted;
     config.may_restart = true;
     config.run = run;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "clients/client/segment_token.h"
 #include "io/net/tls_transport.h"
 #include "model/campus/names.h"
 #include "protocol/source/source.h"
@@ -144,6 +145,7 @@ std::set<LeaseSearch::Ids> LeaseSearch::leased_among(const std::set<Ids>& parts,
         !std::filesystem::exists(client_.deployment.settings_file({Peer::Role::source, segment.name})))
       continue;
     SourceConfig config = source_config(campus, part, segment_token(token_, id));
+    config.former_token = former_segment_token(token_, id);
     config.token_was_granted = true;
     if (lease_ == LeaseKind::binding) config.binding.emplace();
     probes.emplace_back(loop, client_.deployment.source_network(segment.name), std::move(config), part);

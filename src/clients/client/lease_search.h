@@ -10,11 +10,6 @@
 
 namespace grove {
 
-// A feed has one lease on each of its segments.
-inline std::uint64_t segment_token(std::uint64_t feed_token, SegmentId segment) {
-  return feed_token + segment;
-}
-
 class CollectorSilent : public UserError {
  public:
   using UserError::UserError;

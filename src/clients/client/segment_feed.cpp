@@ -22,7 +22,7 @@ SegmentFeed::SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes,
       report_(report),
       row_(places.size()),
       awaited_(std::move(places)),
-      sent_rows_(sent_rows_folder, config.token, config.run),
+      sent_rows_(sent_rows_folder, config),
       is_restart_(config.token_was_granted),
       name_(std::move(name)),
       routes_(routes),
@@ -41,6 +41,7 @@ Micros SegmentFeed::poll(Micros now) {
   if (on_refusal_ && source_.stopped() && !has_ended() && source_.passed_before() == nullptr)
     std::exchange(on_refusal_, {})();
   if (source_.attached() || source_.stopped()) turn_.reset();
+  if (source_.has_former_lease()) sent_rows_.adopt_former_file();
   sent_rows_.write(source_.first_unanswered());
   if (source_.is_outdated() && outdated_from_ == no_round)
     outdated_from_ = clock_round() + static_cast<Round>(edit_notice / source_.clock()->period) + 2;
@@ -224,6 +225,7 @@ bool SegmentFeed::tell_troubles(const std::vector<Trouble>& troubles) {
 }
 
 void SegmentFeed::report(const VerdictRun& run) {
+  if (source_.has_former_lease()) sent_rows_.adopt_former_file();
   awaited_.answer(run.rounds, run.first_sensor, run.end_sensor,
                   [&](Round round, std::span<const std::size_t> answered) {
                     const std::optional<RunId> other = source_.other_run_in(round);

@@ -7,6 +7,7 @@
 #include <bit>
 #include <utility>
 
+#include "clients/client/segment_token.h"
 #include "io/deploy/files.h"
 
 namespace grove {
@@ -21,12 +22,6 @@ constexpr std::size_t rows_in_file = std::size_t{1} << 17;
 constexpr std::size_t rows_in_memory = 1024;
 constexpr std::chrono::days unused_life{30};
 
-std::uint64_t mixed(std::uint64_t bits) {
-  bits = (bits ^ (bits >> 32)) * 0xbf58476d1ce4e5b9;
-  bits = (bits ^ (bits >> 29)) * 0x94d049bb133111eb;
-  return bits ^ (bits >> 32);
-}
-
 // It covers the round too, so that a damaged entry matches nothing.
 std::uint64_t digest_of(Round round, std::span<const std::uint64_t> row) {
   std::uint64_t sum = 0;
@@ -37,8 +32,12 @@ std::uint64_t digest_of(Round round, std::span<const std::uint64_t> row) {
 
 }  // namespace
 
-SentRows::SentRows(const fs::path& folder, std::uint64_t token, RunId run)
-    : token_(token), run_(run), file_(file_of(folder, token)) {}
+SentRows::SentRows(const fs::path& folder, const SourceConfig& source)
+    : token_(source.token),
+      former_token_(source.former_token),
+      is_restart_(source.token_was_granted),
+      run_(source.run),
+      file_(file_of(folder, token_)) {}
 
 fs::path SentRows::file_of(const fs::path& folder, std::uint64_t token) {
   return folder / fmt::format("{:016x}.1", token);
@@ -46,16 +45,33 @@ fs::path SentRows::file_of(const fs::path& folder, std::uint64_t token) {
 
 void SentRows::keep(RefusalLog& refusals) {
   if (std::exchange(refusals_, &refusals) != nullptr) return;
-  earlier_ = read();
+  earlier_ = read(file_);
   count_ = earlier_.size();
-  std::vector<Entry> lost;
-  for (const Round round : refusals.take_rounds_of(token_)) {
-    if (!was_refused_earlier(round)) lost.push_back(refusal_of(round));
+  // Rows come before the collector says whose that file is, so it is only copied.
+  if (is_restart_ && earlier_.empty()) add_earlier(read(former_file()));
+  for (const std::uint64_t token : {token_, former_token_}) {
+    std::vector<Entry> refused;
+    for (const Round round : refusals.take_rounds_of(token)) refused.push_back(refusal_of(round));
+    add_earlier(std::move(refused));
   }
-  unwritten_.insert(unwritten_.end(), lost.begin(), lost.end());
-  earlier_.insert(earlier_.end(), lost.begin(), lost.end());
-  std::ranges::sort(earlier_);
   write(0);
+}
+
+void SentRows::adopt_former_file() {
+  if (!std::exchange(owns_former_file_, true)) add_earlier(read(former_file()));
+}
+
+void SentRows::add_earlier(std::vector<Entry> entries) {
+  std::erase_if(entries, [&](Entry entry) { return std::ranges::binary_search(earlier_, entry); });
+  if (entries.empty()) return;
+  unwritten_.insert(unwritten_.end(), entries.begin(), entries.end());
+  earlier_.insert(earlier_.end(), entries.begin(), entries.end());
+  std::ranges::sort(earlier_);
+}
+
+void SentRows::list_files(std::vector<fs::path>& files) const {
+  if (refusals_ != nullptr) files.push_back(file_);
+  if (owns_former_file_) files.push_back(former_file());
 }
 
 SentRows::Entry SentRows::signed_by(RunId run, Entry row) {
@@ -118,22 +134,22 @@ void SentRows::write(Round settled_below) {
   while (!unsettled_.empty() && unsettled_.front().round < settled_below) unsettled_.pop_front();
   append();
   if (!out_ || count_ < 2 * std::max(rows_in_file, count_after_trim_)) return;
-  const std::vector<Entry> entries = read();
+  const std::vector<Entry> entries = read(file_);
   const std::size_t settled = std::ranges::lower_bound(entries, Entry{settled_below}) - entries.begin();
   replace(std::span(entries).subspan(settled - std::min(settled, rows_in_file)));
   count_after_trim_ = count_;
 }
 
-std::vector<SentRows::Entry> SentRows::read() const try {
-  if (::access(file_.c_str(), R_OK) != 0) return {};
-  const std::string bytes = read_text_file(file_);
+std::vector<SentRows::Entry> SentRows::read(const fs::path& file) try {
+  if (::access(file.c_str(), R_OK) != 0) return {};
+  const std::string bytes = read_text_file(file);
   std::vector<Entry> entries(bytes.size() / sizeof(Entry));
   std::ranges::copy_n(bytes.data(), static_cast<std::ptrdiff_t>(entries.size() * sizeof(Entry)),
                       reinterpret_cast<char*>(entries.data()));
   std::ranges::sort(entries);
   return entries;
 } catch (const std::runtime_error&) {
-  ::unlink(file_.c_str());
+  ::unlink(file.c_str());
   return {};
 }
 

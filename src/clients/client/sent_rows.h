@@ -10,6 +10,7 @@
 #include "clients/client/refusal_log.h"
 #include "io/net/descriptor.h"
 #include "model/moments/stint.h"
+#include "protocol/source/source_config.h"
 
 namespace grove {
 
@@ -22,11 +23,13 @@ namespace grove {
 class SentRows {
  public:
   // Until keep() it has the last rows in memory, and no file.
-  SentRows(const std::filesystem::path& folder, std::uint64_t token, RunId run);
+  SentRows(const std::filesystem::path& folder, const SourceConfig& source);
   // Keeps the reference.
   void keep(RefusalLog& refusals);
   static std::filesystem::path file_of(const std::filesystem::path& folder, std::uint64_t token);
-  const std::filesystem::path* file() const { return refusals_ != nullptr ? &file_ : nullptr; }
+  // Once the collector has shown that the source's former token is its own.
+  void adopt_former_file();
+  void list_files(std::vector<std::filesystem::path>& files) const;
 
   // Rounds increase. The second is for a row that will not go out, since the lease has passed its round.
   void offer(Round round, std::span<const std::uint64_t> row);
@@ -53,10 +56,15 @@ class SentRows {
   static Entry signed_by(RunId run, Entry row);
   static Entry refusal_of(Round round);
   void append();
-  std::vector<Entry> read() const;
+  void add_earlier(std::vector<Entry> entries);
+  std::filesystem::path former_file() const { return file_of(file_.parent_path(), former_token_); }
+  static std::vector<Entry> read(const std::filesystem::path& file);
   void replace(std::span<const Entry> entries);
 
   std::uint64_t token_;
+  std::uint64_t former_token_;
+  bool owns_former_file_ = false;
+  bool is_restart_;
   RunId run_;
   std::deque<Entry> unsettled_;  // These alone are not signed.
   std::vector<Entry> unwritten_;

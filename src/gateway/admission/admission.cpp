@@ -15,7 +15,6 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
       report(verdicts),
       holds(spool, sealer, report),
       seats(spool, holds, sealer, report) {
-  if (spool.collector()) newest_stamp_ = now.unix_time;
   ways_.restore(spool.notes(HoldWays::note_key));
   recent_.restore(spool.notes(RecentReadings::note_key));
   waiting_.restore(spool.notes(WaitingReadings::note_key));
@@ -25,7 +24,7 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
     if (lease.terms().is_closed) return;
     const LeaseProgress& progress = lease.progress();
     served_at = std::max(served_at.value_or(0),
-                         std::min(clock().start_of(progress.passed_below),
+                         std::min(clock().start_of(std::max(progress.passed_below, progress.repeated_below)),
                                   clock().start_of(progress.sealed_below) + settings.lateness));
   });
   if (!served_at) return;
@@ -36,9 +35,15 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
 void Admission::serve(const std::shared_ptr<const Campus>& next, std::span<const SensorId> sensors,
                       Instant now) {
   GROVE_ASSERT(std::ranges::is_sorted(sensors));
-  newest_before_edit_ = std::min(newest_stamp_, now.unix_time);
+  std::exchange(newest_plain_, next->sensors.alike<Micros>()).for_each([&](SensorNumber number, Micros time) {
+    if (newest_plain_.stores(number)) newest_plain_[number] = time;
+  });
   renumber_waiting(*next, sensors);
-  if (next != spool.campus()) spool.set_campus(next);
+  if (next != spool.campus()) {
+    const HoldKeeper::PollPeriods former = holds.poll_periods();
+    spool.set_campus(next);
+    holds.follow_edit(former, sensors);
+  }
   report.set_campus(next);
   seats.want(sensors, now);
 }

@@ -129,6 +129,8 @@ class Admission {
   Refusals refuse(const Judging& judging);
   std::uint64_t proof_of(SensorId sensor, Micros time, std::uint64_t steps) const;
   std::uint64_t proof_as_retry(SensorId sensor, Micros time, std::uint64_t steps);
+  void note_plain(SensorNumber sensor, Micros time);
+  bool outdates_plain(SensorId sensor, const Batch::Offer& offer);
   bool lacks_own_round(const Judging& judging, const Batch::Offer& offer);
   bool is_overtaken(Judging& judging, const Batch::Offer& offer) const;
   void end_hold(const Judging& judging, const Batch::HoldEnd& end);
@@ -148,8 +150,7 @@ class Admission {
   void note_waiting();
 
   std::optional<SegmentId> overfilled_by_broker_;
-  Micros newest_stamp_ = 0;
-  Micros newest_before_edit_ = 0;
+  IdTable<Micros> newest_plain_;  // By number: the time of this term's newest reading without a hold.
   RecentReadings recent_;
   HoldWays ways_;
   WaitingReadings waiting_;

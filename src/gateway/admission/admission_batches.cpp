@@ -48,7 +48,6 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   sealer.note_taken(judging.newest_overdue, now);
   sealer.note_oldest_taken(judging.oldest, now);
   sealer.note_newest_stamp(judging.newest_stamp, now);
-  newest_stamp_ = std::max(newest_stamp_, judging.newest_stamp);
   report.flush();
   return refusals;
 }
@@ -76,6 +75,7 @@ std::size_t Admission::store_run(Judging& judging, const SensorRuns::Run& run) {
   }
   for (std::size_t index = 0; index < count; ++index)
     note_accepted(judging, sensor, run.times[index], run.steps[index]);
+  if (count > 0) note_plain(number, run.times[count - 1]);
   return count;
 }
 
@@ -140,20 +140,35 @@ std::optional<Verdict> Admission::accept(Judging& judging, const Batch::Offer& o
   // An edit may have taken the hold away while its values still stand.
   if (table.is_held(offer.sensor) || (timeline != nullptr && round < timeline->values_end())) {
     if (is_overtaken(judging, offer)) return Verdict::late;
-    // A new value in the round of the last reading without a hold is the sensor's state, unless it may be
-    // the older of the two.
-    if (table.is_held(offer.sensor) && offer.unix_time >= newest_before_edit_ &&
-        round + 1 == holds.held_from(number) &&
-        !recent_.has_reading(proof_of(sensor, offer.unix_time, offer.value.steps)))
+    if (table.is_held(offer.sensor) && outdates_plain(sensor, offer))
       spool.hold(number, HeldSensor::Begun{round});
-    const HoldKeeper::Taken taken = holds.take(sensor, campus().sensors[sensor].hold, offer, judging.now);
+    const HoldKeeper::Taken taken =
+        holds.take(sensor, campus().sensors[sensor].hold, offer, judging.now, judging.batch.serial());
+    if (judging.batch.is_polled) holds.note_polled(sensor, offer.unix_time);
     if (!taken.is_plain) return taken.refusal;
   } else if (timeline != nullptr && round >= spool.holds().at(number).held_from) {
     spool.hold(number, timeline->values_end() <= holds.open_from(number)
                            ? HeldSensor::Event(HeldSensor::Dropped{})
                            : HeldSensor::Begun{round + 1});
   }
-  return store(sensor, round, offer.value.steps);
+  const std::optional<Verdict> refusal = store(sensor, round, offer.value.steps);
+  if (!refusal) note_plain(number, offer.unix_time);
+  return refusal;
+}
+
+inline void Admission::note_plain(SensorNumber sensor, Micros time) {
+  Micros& newest = newest_plain_[sensor];
+  newest = std::max(newest, time);
+}
+
+// A new value in the round of the last reading without a hold is the sensor's state, unless it may be the
+// older of the two.
+bool Admission::outdates_plain(SensorId sensor, const Batch::Offer& offer) {
+  const SensorNumber number = spool.number_of(sensor);
+  const Round round = clock().round_at(offer.unix_time);
+  return round + 1 == holds.held_from(number) && round_of(newest_plain_[number]) == round &&
+         offer.unix_time >= newest_plain_[number] &&
+         !recent_.has_reading(proof_of(sensor, offer.unix_time, offer.value.steps));
 }
 
 std::optional<Verdict> Admission::store(SensorId sensor, Round round, std::uint64_t steps) {
@@ -183,8 +198,13 @@ bool Admission::lacks_own_round(const Judging& judging, const Batch::Offer& offe
   if (seat == nullptr || seat->seat().taken.contains(round) ||
       rescaled(offer.value.steps, campus().metric_of(sensor), campus().metric_of(seat->id())).refusal)
     return true;
-  if (round >= seat->lease->progress().sealed_below) return round < holds.open_from(number);
-  return offer.unix_time < judging.overdue_before || !seat->lease->is_filled(round, seat->position);
+  if (round >= seat->lease->progress().sealed_below && round < holds.open_from(number)) return true;
+  // Leases are sealed one by one, so a later seat may have repeated an older value for good.
+  return std::ranges::any_of(spool.seats_of(number), [&](const Spool::SeatRef each) {
+    const Round first = std::max(round, each.seat().rounds.first);
+    return first < std::min(each.lease->progress().sealed_below, each.seat().rounds.end) &&
+           (offer.unix_time < judging.overdue_before || !each.lease->is_filled(first, each.position));
+  });
 }
 
 // A value whose own round is closed stands for the open ones, unless a newer one of its batch takes those.
@@ -206,7 +226,7 @@ void Admission::end_hold(const Judging& judging, const Batch::HoldEnd& end) {
       (way->empty() || std::ranges::count(settings.sessions, *way) > 0))
     return;
   let_wait(judging.batch, end);
-  holds.end(spool.number_of(sensor.id), end, judging.horizon, judging.now);
+  holds.end(spool.number_of(sensor.id), end, judging.horizon, judging.now, judging.batch.serial());
 }
 
 // It is in the scale of the reading's seat, which no edit changes.

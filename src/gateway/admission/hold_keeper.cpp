@@ -1,5 +1,6 @@
 #include "gateway/admission/hold_keeper.h"
 
+#include "gateway/admission/poll_period.h"
 #include "gateway/admission/scales.h"
 #include "model/moments/supplement.h"
 
@@ -24,12 +25,17 @@ bool has_value_in(const HoldTimeline& timeline, Round round) {
   return has;
 }
 
+auto present_of(const HoldTimeline& timeline) {
+  return timeline.is_live() ? std::optional(timeline.present()) : std::nullopt;
+}
+
 }  // namespace
 
 HoldKeeper::HoldKeeper(Spool& spool, const Sealer& sealer, VerdictReport& report)
     : spool_(spool), sealer_(sealer), report_(report) {
   for (const auto& [sensor, held] : spool.holds()) {
     note_change(sensor, 0);
+    watched_.insert(sensor);
     for (const Spool::SeatRef seat : spool.seats_of(sensor)) note_taken_back(seat, {0, no_round});
   }
 }
@@ -93,9 +99,13 @@ void HoldKeeper::schedule(SensorNumber sensor, Chore& chore, Round due) {
   if (due != no_round) due_.emplace(due, sensor);
 }
 
-HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now) {
+HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now,
+                                   std::uint64_t serial) {
   const SensorNumber number = spool_.number_of(sensor);
   const HoldTimeline& timeline = prepare(number);
+  follow_interruptions(now);
+  if (sealer_.was_frozen(now)) end_at_next_poll(number, period_of(number));
+  watched_.insert(number);
   const HeldValue::Report held = HeldValue::report(moment_of(clock(), offer.unix_time), offer.value.steps,
                                                    std::max<Micros>(hold, 1), clock().period);
   const Round round = held.at.round;
@@ -111,11 +121,14 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
   // A value of another metric cannot count in this round, so it must not displace one that can.
   const bool has_cell = seat != nullptr &&
                         !rescaled(held.steps, campus.metric_of(sensor), campus.metric_of(seat->id())).refusal;
-  if (!has_cell && hold == 0) return {.is_plain = true};
+  // A reading without a hold has only its own round, and its sender must hear if that is closed.
+  if (hold == 0 && (!has_cell || round < seat->lease->progress().sealed_below)) return {.is_plain = true};
   if (!has_cell && seat != nullptr && timeline.waits_for(round)) return {false, Verdict::duplicate};
   const HeldSensor::Value value{{held.at, held.steps, held.end},
                                 campus.series[campus.sensors[sensor].series].metric};
+  const auto before = present_of(timeline);
   const HoldTimeline::Outcome outcome = spool_.hold(number, value);
+  if (present_of(timeline) != before) chores_[number].present_serial = serial;
   note_change(number, round);
   if (outcome == HoldTimeline::Outcome::duplicate) return {false, Verdict::duplicate};
   if (outcome == HoldTimeline::Outcome::closed) return {.is_plain = true};
@@ -131,22 +144,38 @@ Round HoldKeeper::held_from(SensorNumber sensor) {
   return spool_.holds().at(sensor).held_from;
 }
 
-void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now) {
+// A clock that is far behind would end values before their own times.
+Round HoldKeeper::arrival_of(const Batch::HoldEnd& end, Round reports_end, Micros horizon,
+                             Instant now) const {
+  const bool precedes_value = clock().round_at(end.arrival) + 1 < reports_end;
+  const Micros own_time = end.arrival + (precedes_value ? sealer_.clock_lag(now) : 0);
+  const Micros latest = sealer_.latest_arrival(now);
+  // No value is taken this early, so the clock was wrong even if nothing else shows that.
+  const auto is_impossible = [&](Micros time) {
+    return precedes_value && time + max_credible_lead < clock().start_of(reports_end - 1);
+  };
+  if (!sealer_.has_heard_collector() && is_impossible(end.arrival))
+    return std::max(clock().round_at(latest), reports_end);
+  if (is_impossible(own_time)) return clock().round_at(latest);
+  // On a slow link the collector's time is old, and a birth would end values that are only just before it.
+  const bool is_timely_birth = end.kind == End::Kind::restart && own_time <= horizon;
+  return clock().round_at(is_timely_birth ? own_time : std::min(own_time, latest));
+}
+
+void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now,
+                     std::uint64_t serial) {
   if (spool_.seats_of(sensor).empty()) return;
   // A time from a wrong clock says nothing.
   const bool is_unstamped = end.kind == End::Kind::stamped && end.unix_time > horizon;
   const HoldTimeline* const timeline = timeline_of(sensor);
-  // A clock that is far behind would end values before their own times.
-  const bool precedes_value =
-      timeline != nullptr && clock().round_at(end.arrival) + 1 < timeline->reports_end();
-  const Micros own_time = end.arrival + (precedes_value ? sealer_.clock_lag(now) : 0);
-  // On a slow link the collector's time is old, and a birth would end values that are only just before it.
-  const bool is_timely_birth = end.kind == End::Kind::restart && own_time <= horizon;
-  const Micros arrival = is_timely_birth ? own_time : std::min(own_time, sealer_.latest_arrival(now));
-  const End event{is_unstamped ? End::Kind::unstamped : end.kind, moment_of(clock(), end.unix_time),
-                  clock().round_at(arrival)};
+  End event{is_unstamped ? End::Kind::unstamped : end.kind, moment_of(clock(), end.unix_time),
+            arrival_of(end, timeline != nullptr ? timeline->reports_end() : 0, horizon, now)};
   if (event.only_announces() && (timeline == nullptr || timeline->is_live())) return;
-  prepare(sensor);
+  const auto present = present_of(prepare(sensor));
+  // The present value has overtaken it.
+  if ((event.kind == End::Kind::stamped || event.kind == End::Kind::unstamped) && present &&
+      event.at < present->first && serial < chores_[sensor].present_serial)
+    event.kind = End::Kind::past;
   spool_.hold(sensor, event);
   note_change(sensor, std::min(event.at.round, event.arrival));
 }
@@ -167,7 +196,58 @@ void HoldKeeper::stop_at(SensorNumber sensor, Round round) {
   note_change(sensor, round);
 }
 
+HoldKeeper::PollPeriods HoldKeeper::poll_periods() const {
+  PollPeriods periods;
+  for (const auto& [sensor, held] : spool_.holds()) {
+    if (const std::optional<Micros> period = period_of(sensor)) periods.emplace(sensor, *period);
+  }
+  return periods;
+}
+
+void HoldKeeper::follow_edit(const PollPeriods& former, std::span<const SensorId> sensors) {
+  for (const SensorId sensor : sensors) {
+    const SensorNumber number = spool_.number_of(sensor);
+    const auto known = former.find(number);
+    if (unpolled_.erase(number) == 0 && known == former.end()) continue;
+    const std::optional<Micros> period = poll_period(*spool_.campus(), sensor);
+    if (known != former.end() && period != known->second) end_at_next_poll(number, known->second);
+    if (!period) unpolled_.insert(number);
+  }
+}
+
+void HoldKeeper::note_polled(SensorId sensor, Micros unix_time) {
+  const SensorNumber number = spool_.number_of(sensor);
+  if (unpolled_.contains(number)) return end_at_next_poll(number, clock().period);
+  if (unix_time >= interrupted_until_) return;
+  const std::optional<Micros> period = poll_period(*spool_.campus(), sensor);
+  if (period && unix_time + *period < interrupted_until_) end_at_next_poll(number, period);
+}
+
+void HoldKeeper::follow_interruptions(Instant now) {
+  interrupted_until_ = std::min(interrupted_until_, now.unix_time);  // The clock may have been set back.
+  if (std::exchange(interruptions_, sealer_.interruptions()) == sealer_.interruptions()) return;
+  interrupted_until_ = now.unix_time;
+  for (const SensorNumber sensor : std::exchange(watched_, {})) end_at_next_poll(sensor, period_of(sensor));
+}
+
+std::optional<Micros> HoldKeeper::period_of(SensorNumber sensor) const {
+  if (spool_.seats_of(sensor).empty()) return std::nullopt;
+  return poll_period(*spool_.campus(), spool_.seats_of(sensor).back().id());
+}
+
+void HoldKeeper::end_at_next_poll(SensorNumber sensor, std::optional<Micros> period) {
+  const HoldTimeline* const timeline = timeline_of(sensor);
+  if (timeline == nullptr || !timeline->is_live() || !period) return;
+  const HoldTimeline::Moment polled = timeline->present().first;
+  const HoldTimeline::Moment due =
+      moment_of(clock(), clock().start_of(polled.round) + polled.offset + *period);
+  // This kind spares newer values, even those from before that time.
+  spool_.hold(sensor, End{.kind = End::Kind::past, .at = due});
+  note_change(sensor, due.round);
+}
+
 Micros HoldKeeper::tend(Instant now) {
+  follow_interruptions(now);
   if (!behind_backlog_.empty() && !sealer_.awaits_backlog(now)) {
     for (const SensorNumber sensor : std::exchange(behind_backlog_, {})) note_change(sensor, no_round);
   }

@@ -2,6 +2,7 @@
 
 #include <set>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "gateway/admission/hold_delay.h"
 #include "gateway/admission/sealer.h"
@@ -33,16 +34,25 @@ class HoldKeeper {
   Round taken_end(SensorNumber sensor) const;
 
   // The sensor must have a seat. `hold` may be 0, for one whose earlier values may still stand.
-  Taken take(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now);
+  // `serial` is its batch's, here and for an end.
+  Taken take(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now, std::uint64_t serial);
   // Its readings before this round came without a hold. The sensor must have a seat.
   Round held_from(SensorNumber sensor);
   // The sensor is dead or bad. `horizon` is the latest time that a reading may have.
-  void end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now);
+  void end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now, std::uint64_t serial);
   // How a value that is refused ends the hold of the one before it, if it does.
   std::optional<Batch::HoldEnd::Kind> end_by_refused(SensorNumber sensor, Micros unix_time) const;
   // Nothing more will be heard of the sensor's value, or it has no `hold_s` any more.
   void stop(SensorNumber sensor, Instant now);
   void stop_at(SensorNumber sensor, Round round);
+
+  // A polled value rests on a watch of its device. If that lapses or is edited, the value stands only until
+  // its next poll was due.
+  using PollPeriods = std::unordered_map<SensorNumber, Micros>;
+  PollPeriods poll_periods() const;
+  void follow_edit(const PollPeriods& former, std::span<const SensorId> sensors);
+  // Call it after take(), since an answer can outlast the watch that asked for it.
+  void note_polled(SensorId sensor, Micros unix_time);
 
   // Does all that is due. Call it with the same time before anything is sealed. Returns when it is next due.
   Micros tend(Instant now);
@@ -61,11 +71,16 @@ class HoldKeeper {
     Round reports_before = 0;         // The end of the last report that was counted.
     bool is_dense = false;            // That one followed another at once.
     Round taken_back_below = 0;  // The collector may still show repeats before this that have been ended.
+    std::uint64_t present_serial = 0;  // Of the batch that brought the present value.
     HoldDelay delay;
   };
 
   const RoundClock& clock() const { return spool_.collector()->clock; }
   const HoldTimeline& prepare(SensorNumber sensor);
+  void follow_interruptions(Instant now);
+  std::optional<Micros> period_of(SensorNumber sensor) const;
+  void end_at_next_poll(SensorNumber sensor, std::optional<Micros> period);
+  Round arrival_of(const Batch::HoldEnd& end, Round reports_end, Micros horizon, Instant now) const;
   void note_change(SensorNumber sensor, Round from);
   void note_taken_back(Spool::SeatRef seat, RoundRange rounds);
   void schedule(SensorNumber sensor, Chore& chore, Round due);
@@ -87,6 +102,10 @@ class HoldKeeper {
   std::set<std::pair<Round, SensorNumber>> due_;
   std::set<std::pair<Round, SensorNumber>> untold_;
   std::set<SensorNumber> behind_backlog_;
+  std::uint64_t interruptions_ = 0;            // The sealer's, as far as they have been followed.
+  std::unordered_set<SensorNumber> watched_;   // Their values have met no interruption yet.
+  Micros interrupted_until_ = 0;               // In Unix time.
+  std::unordered_set<SensorNumber> unpolled_;  // An edit has ended their polls.
 };
 
 }  // namespace grove::gateway

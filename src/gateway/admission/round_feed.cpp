@@ -36,7 +36,7 @@ struct Grid {
 }  // namespace
 
 RoundFeed::RoundFeed(const SpooledLease& lease, Spool& spool, const Pass& pass, Micros lateness,
-                     FeedListener& listener, Transport& transport)
+                     FeedListener& listener, Transport& transport, std::vector<OldLease> old_leases)
     : spool_(spool),
       listener_(listener),
       source_(
@@ -47,14 +47,14 @@ RoundFeed::RoundFeed(const SpooledLease& lease, Spool& spool, const Pass& pass, 
           }),
       fed_below_(lease.progress().answered.row),
       fed_supplements_(lease.progress().answered.addition),
-      amended_(AmendedRows::of(lease, spool)),
-      may_amend_(!lease.terms().lease.is_converted() || amended_.history == pass.history) {}
+      converted_(lease.token(), SentBeforeUpgrade::of(lease, spool), std::move(old_leases)) {}
 
 void RoundFeed::note_starts(const SpooledLease& lease) {
   if (barred_below_) return;
   barred_below_ = 0;
   for (const LeaseRun& run : source_.runs()) starts_.insert(starts_.end(), run.count, run.start);
   for (std::uint32_t position = 0; position < starts_.size(); ++position) {
+    starts_[position] = std::max(starts_[position], converted_.first_round(lease.sensors()[position]));
     if (starts_[position] > lease.seats()[position].rounds.first)
       barred_below_ = std::max(*barred_below_, starts_[position]);
   }
@@ -73,16 +73,20 @@ bool RoundFeed::has_delivered_all(const SpooledLease& lease) const {
 }
 
 // What is saved for the second time, after a restore, is no news.
-void RoundFeed::report(const SpooledLease& lease, std::span<const Addition> additions, Verdict verdict,
-                       bool is_news) {
-  if (starts_.empty() && may_amend_) {
+void RoundFeed::report(const SpooledLease& lease, const Addition& addition, Verdict verdict, bool is_news) {
+  if (is_barred(addition.position, addition.rounds.first)) verdict = Verdict::late;
+  if (is_news || verdict != Verdict::saved) listener_.on_answered(lease, {&addition, 1}, verdict);
+}
+
+void RoundFeed::report(const SpooledLease& lease, std::uint64_t first_number,
+                       std::span<const Addition> additions, Verdict verdict, bool is_news) {
+  if (starts_.empty() && !lease.terms().lease.is_converted()) {
     if (is_news || verdict != Verdict::saved) listener_.on_answered(lease, additions, verdict);
     return;
   }
-  for (const Addition& each : additions) {
-    const Verdict own =
-        is_barred(each.position, each.rounds.first) || is_void(each) ? Verdict::late : verdict;
-    if (is_news || own != Verdict::saved) listener_.on_answered(lease, {&each, 1}, own);
+  for (std::uint64_t number = first_number; const Addition& each : additions) {
+    const bool counts = converted_.lacking(number++, each, lease.sensors()[each.position]).has_value();
+    report(lease, each, counts ? verdict : Verdict::late, is_news);
   }
 }
 
@@ -98,7 +102,7 @@ void RoundFeed::take_verdicts(SpooledLease& lease) {
       if (strip.position < run.first_sensor || strip.position >= run.end_sensor) return;
       if (is_plain) return listener_.on_answered(lease, readings, run.verdict);
       readings.for_each([&](Round row, std::uint64_t steps) {
-        report(lease, std::array{Addition::reading(row - strip.shift, strip.position, steps)}, run.verdict,
+        report(lease, Addition::reading(row - strip.shift, strip.position, steps), run.verdict,
                row >= progress.reported.row);
       });
     });
@@ -115,7 +119,7 @@ void RoundFeed::take_verdicts(SpooledLease& lease) {
           is_news ? end : std::clamp(progress.reported.addition, answered.addition, end);
       const std::size_t count = until - std::exchange(answered.addition, until);
       GROVE_ASSERT(count <= additions.size());
-      report(lease, additions.first(count), verdict, is_news);
+      report(lease, until - count, additions.first(count), verdict, is_news);
       additions = additions.subspan(count);
     }
   }
@@ -231,18 +235,26 @@ void RoundFeed::feed_source(SpooledLease& lease) {
   fed_below_ = std::max(fed_below_, passed_below);
 
   for (; fed_supplements_ < durable.additions_end; ++fed_supplements_) {
-    Addition addition = lease.additions()[fed_supplements_ - lease.progress().answered.addition];
-    if (amends(addition) && lease.progress().answered.row < amended_.end &&
+    const Addition& addition = lease.additions()[fed_supplements_ - lease.progress().answered.addition];
+    if (amends(addition) && lease.progress().answered.row < converted_.rows_end() &&
         fed_supplements_ >= source_.committed_supplements())
       break;
-    if (is_void(addition)) addition.rounds.first = addition.rounds.end;
-    if (addition.kind == Addition::Kind::replacement) addition.kind = Addition::Kind::reading;
-    if (is_barred(addition.position, addition.rounds.first))
-      addition.rounds.first = starts_[addition.position];
-    if (addition.rounds.empty()) addition.kind = Addition::Kind::receipt;
-    source_.supplement(addition);
+    source_.supplement(to_send(lease, fed_supplements_, addition));
   }
   source_.seal(durable.progress.promised_below, durable.progress.repeated_below);
+}
+
+// One that adds nothing still uses up its number.
+Addition RoundFeed::to_send(const SpooledLease& lease, std::uint64_t number, const Addition& stored) const {
+  const std::optional<Addition> lacking =
+      converted_.lacking(number, stored, lease.sensors()[stored.position]);
+  Addition addition = lacking.value_or(stored);
+  RoundRange& rounds = addition.rounds;
+  if (!lacking) rounds.first = rounds.end;
+  if (is_barred(addition.position, rounds.first)) rounds.first = starts_[addition.position];
+  if (rounds.empty()) addition.kind = Addition::Kind::receipt;
+  if (addition.kind != Addition::Kind::replacement) return addition;
+  return {rounds, addition.steps + Repeat::revocable, addition.position, Addition::Kind::repeat};
 }
 
 // The rows are within one block.

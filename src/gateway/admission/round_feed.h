@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "gateway/admission/amendments.h"
+#include "gateway/admission/converted_lease.h"
 #include "gateway/admission/thrift.h"
 #include "gateway/spool/spool.h"
 #include "protocol/source/source.h"
@@ -39,7 +39,7 @@ class RoundFeed {
  public:
   // Keeps the spool, the listener and the transport.
   RoundFeed(const SpooledLease& lease, Spool& spool, const Pass& pass, Micros lateness,
-            FeedListener& listener, Transport& transport);
+            FeedListener& listener, Transport& transport, std::vector<OldLease> old_leases = {});
   RoundFeed(const RoundFeed&) = delete;
   RoundFeed& operator=(const RoundFeed&) = delete;
   ~RoundFeed() = default;
@@ -70,8 +70,10 @@ class RoundFeed {
   bool is_barred(std::uint32_t position, Round round) const {
     return !starts_.empty() && round < starts_[position];
   }
-  bool is_void(const Addition& addition) const { return !may_amend_ && amends(addition); }
-  void report(const SpooledLease& lease, std::span<const Addition> additions, Verdict verdict, bool is_news);
+  void report(const SpooledLease& lease, const Addition& addition, Verdict verdict, bool is_news);
+  void report(const SpooledLease& lease, std::uint64_t first_number, std::span<const Addition> additions,
+              Verdict verdict, bool is_news);
+  Addition to_send(const SpooledLease& lease, std::uint64_t number, const Addition& stored) const;
   void submit_rows(const SpooledLease& lease, RoundRange rows);
 
   Spool& spool_;
@@ -81,8 +83,7 @@ class RoundFeed {
   Source source_;
   Round fed_below_;
   std::uint64_t fed_supplements_;
-  AmendedRows amended_;
-  bool may_amend_;
+  ConvertedLease converted_;
   std::vector<Round> filled_below_;  // By position. Each sensor has filled its unsealed rounds before this.
   std::uint32_t least_filled_ = 0;   // The position of the lowest of those.
   // By position, if a restored log takes some sensor only from later on than its seat begins.

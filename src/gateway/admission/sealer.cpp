@@ -102,7 +102,9 @@ Micros Sealer::latest_present(Instant now) const {
 }
 
 Micros Sealer::clock_lag(Instant now) const {
-  const Micros lag = ended_before(now) - now.unix_time;
+  // Until the collector is heard, the present is at least as late as the last service and the time since.
+  const Micros lag =
+      (is_resuming_ && !collector_offset_ ? now.steady + settled_offset_ : ended_before(now)) - now.unix_time;
   return lag > lead_tolerance ? lag : 0;
 }
 
@@ -113,12 +115,13 @@ void Sealer::prolong_wait(Instant now) {
 void Sealer::await_senders(Instant now) {
   backlog_until_ = std::max(backlog_until_, now.steady + std::min(lateness_, flush_patience));
   backlogs_.clear();
+  ++interruptions_;
   // A freeze may come before the first step.
   if (!ran_at_) ran_at_ = now.unix_time;
 }
 
 void Sealer::note_running(Instant now) {
-  if (ran_at_ && now.unix_time - *ran_at_ > 3 * step()) await_senders(now);
+  if (was_frozen(now)) await_senders(now);
   ran_at_ = now.unix_time;
 }
 
@@ -167,7 +170,7 @@ Micros Sealer::ended_before(Instant now) const {
 
 Micros Sealer::latest_arrival(Instant now) const {
   const Micros ended = ended_before(now);
-  if (!collector_offset_) return ended;
+  if (!collector_offset_) return ended + clock_lag(now);
   const Micros freshest = now.steady + std::ranges::max(highest_offsets_);
   return freshest > ended + max_unheard_error ? ended : std::max(ended, std::min(freshest, now.unix_time));
 }

@@ -32,6 +32,7 @@ class Sealer {
 
   // `leap` is how far the collector knows it to have leapt lately.
   void note_collector_time(Micros unix_time, Instant now, Micros leap = 0);
+  bool has_heard_collector() const { return collector_offset_.has_value(); }
   // For the first lease after a start: it or its predecessor was last served at about this time, if at all.
   // Without a steady clock since then, a long absence looks just like clocks that are ahead. So sealing goes
   // on from that time, until a sender confirms the present, or none has kept an older time for the lateness.
@@ -57,6 +58,10 @@ class Sealer {
   // Call it at each step at which the spool has kept up. After a longer gap the gateway or its disk was
   // frozen, and senders are awaited.
   void note_running(Instant now);
+  // Whether the next such call will find a gap.
+  bool was_frozen(Instant now) const { return ran_at_ && now.unix_time - *ran_at_ > 3 * step(); }
+  // It rises with each restart, takeover and freeze, and while senders are turned away.
+  std::uint64_t interruptions() const { return interruptions_; }
   // Whether a broker, which keeps a backlog for the gateway, is out of reach. It is awaited for `patience`.
   void note_broker(bool is_away, Micros patience, Instant now);
   // A standby stays off the brokers, so that time does not count.
@@ -120,6 +125,7 @@ class Sealer {
   Micros broker_awaited_until_ = 0;
   std::optional<Micros> broker_away_since_;
   Micros backlog_reached_ = 0;
+  std::uint64_t interruptions_ = 0;
   std::unordered_map<SensorId, Backlog> backlogs_;
   bool has_resumed_ = false;  // Or the collector has told it of a leap, which is better to go by.
   bool is_resuming_ = false;

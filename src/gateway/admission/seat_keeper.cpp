@@ -1,5 +1,6 @@
 #include "gateway/admission/seat_keeper.h"
 
+#include "protocol/brief_absence.h"
 #include "protocol/seats/sensors_digest.h"
 
 namespace grove::gateway {
@@ -8,6 +9,8 @@ namespace {
 using State = LeaseStanding::State;
 
 constexpr Micros longest_silence = 30 * second;
+// Less than the roll call, so that a backlog is on its way by the time that rounds may become final.
+constexpr Micros successors_time = 20 * second;
 
 // By number: the first of the ids under which the sensor has been in service without a break.
 IdTable<SensorId> firsts_since_return(const Spool& spool) {
@@ -83,17 +86,23 @@ bool SeatKeeper::has_any_seat() const {
   });
 }
 
-bool SeatKeeper::hear(const CollectorNews& news) {
+bool SeatKeeper::hear(const CollectorNews& news, Micros now) {
   const std::optional<Spool::Collector>& known = spool_.collector();
   const bool is_other_log = known && known->founded_unix != news.founded_unix;
   if (news.history < history_ || (is_other_log && news.history == 0)) return false;
-  if (std::exchange(history_, news.history) != news.history) {
+  if (history_ != news.history) {
+    const bool was_confirmed = news_ && !has_unconfirmed_lease();
+    history_ = news.history;
+    history_heard_at_ = now;
     for (auto& [segment, heard] : heard_) {
+      if (was_confirmed) lost_touch_at_ = std::max({lost_touch_at_, news_at_, heard.in_touch_at});
       heard.serial = 0;
       heard.leases.clear();
     }
   }
   news_ = news;
+  news_at_ = now;
+
   if (!is_other_log) return true;
   // A log that has begun with nothing gets only what was never delivered.
   std::vector<std::uint64_t> delivered;
@@ -106,6 +115,18 @@ bool SeatKeeper::hear(const CollectorNews& news) {
   for (const std::uint64_t token : delivered) spool_.forget(*spool_.find(token));
   if (!has_others) spool_.set_collector({news.founded_unix, news.clock});
   return true;
+}
+
+// A history in which a lease has only waited does not vouch for the one before.
+bool SeatKeeper::has_unconfirmed_lease() const {
+  bool has = false;
+  spool_.for_each_lease([&](const SpooledLease& lease) {
+    const auto& standings = heard_.at(lease.terms().segment).leases;
+    const auto known = standings.find(lease.token());
+    has |= is_undelivered(lease) && lease.terms().lease.order.history < history_ &&
+           (known == standings.end() || known->second.state != State::open);
+  });
+  return has;
 }
 
 bool SeatKeeper::is_undelivered(const SpooledLease& lease) const {
@@ -167,11 +188,22 @@ void SeatKeeper::hear(SegmentId segment, const SeatAnswer& answer, std::uint64_t
   heard.held = answer.held;
   heard.is_contested = answer.is_contested;
   for (const LeaseStanding& standing : answer.leases) {
-    if (SpooledLease* const lease = spool_.find(standing.token)) compare(*lease, standing, now);
+    SpooledLease* const lease = spool_.find(standing.token);
+    if (lease != nullptr &&
+        (standing.state != State::open || !may_have_successor(*lease, answer, now.steady)))
+      compare(*lease, standing, now);
   }
   end_unwanted(segment, answer, now);
   if (answer.offer) adopt(segment, *answer.offer, new_token, now);
   review_lack(segment, now);
+}
+
+// The lost history may have retired this journal unheard. Its rows would take the rounds of its successor,
+// which therefore gets time to speak first.
+bool SeatKeeper::may_have_successor(const SpooledLease& lease, const SeatAnswer& answer, Micros now) const {
+  return answer.roll_call_age && *answer.roll_call_age < successors_time &&
+         std::min(now - *answer.roll_call_age, history_heard_at_) >= lost_touch_at_ + brief_absence &&
+         lease.terms().lease.order.history < history_;
 }
 
 void SeatKeeper::compare(SpooledLease& lease, const LeaseStanding& standing, Instant now) {

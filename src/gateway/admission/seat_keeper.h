@@ -40,7 +40,7 @@ class SeatKeeper {
   const std::map<SegmentId, Heard>& all_heard() const { return heard_; }
 
   // False for an answer from an earlier history, or from another log.
-  bool hear(const CollectorNews& news);
+  bool hear(const CollectorNews& news, Micros now);
   // Whether the log has to hear of it.
   bool is_undelivered(const SpooledLease& lease) const;
   // The log has all that it should, and knows it.
@@ -70,6 +70,8 @@ class SeatKeeper {
 
  private:
   bool is_removed(SegmentId segment) const { return spool_.campus()->segments[segment].relays.empty(); }
+  bool has_unconfirmed_lease() const;
+  bool may_have_successor(const SpooledLease& lease, const SeatAnswer& answer, Micros now) const;
   void compare(SpooledLease& lease, const LeaseStanding& standing, Instant now);
   void give_up(SpooledLease& lease, const LeaseStanding& standing, Instant now);
   void end_unwanted(SegmentId segment, const SeatAnswer& answer, Instant now);
@@ -95,6 +97,9 @@ class SeatKeeper {
   std::set<SegmentId> lacking_;
   std::optional<HistoryId> history_;
   std::optional<CollectorNews> news_;
+  Micros news_at_ = 0;
+  Micros history_heard_at_ = 0;    // For the first time. An edit may begin its roll call again.
+  Micros lost_touch_at_ = -never;  // With the history before this one.
 };
 
 // The journal's only copy has gone back in time, so its cells and rows cannot be trusted.

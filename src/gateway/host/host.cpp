@@ -119,6 +119,7 @@ void Host::serve(Instant now) {
   SensorSet set;
   for (const SensorId id : sensors) set.append(id);
   sensors_digest_ = sensors_digest(*campus_, set);
+  gives_way_ = membership.has_elder();
   if (leads_)
     admission_->serve(campus_, is_closing_ || gives_way_ ? std::span<const SensorId>() : sensors, now);
   review_queue();
@@ -187,9 +188,8 @@ void Host::set_role(Role role, Micros now) {
 void Host::lead(Spool spool, Instant now) {
   const std::uint32_t last_version = spool.campus() ? spool.campus()->version : 0;
   if (const std::shared_ptr<const Campus>& own = spool.campus()) {
-    // A segment that it takes on now would stay as an older version has it.
-    if (own->version > campus_->version && !std::ranges::includes(own_segments(*own), own_segments(*campus_)))
-      around.request_campus();
+    // Another host has cut that, perhaps without some segment that this one has chosen.
+    if (own->version > campus_->version) around.request_campus();
     try {
       campus_ = own->version > campus_->version ? with_segments_of(*own, *campus_) : campus_;
       campus_ = campus_for(spool, campus_);
@@ -229,13 +229,13 @@ void Host::note_campus_version(std::uint32_t version) {
 bool Host::hear(const CollectorNews& news, Instant now) {
   if (leads_) {
     const std::optional<HistoryId> history = admission_->seats.history();
-    if (!admission_->seats.hear(news)) return false;
+    if (!admission_->seats.hear(news, now.steady)) return false;
     admission_->sealer.note_collector_time(news.unix_time, now, news.unsettled_leap);
     if (history != news.history) list_segments();
   }
   if (news_ && news_->first.history != news.history) {
     told_version_ = 0;
-    membership.ask_again();  // The log may not know this journal, and then takes no report of its seats.
+    membership.on_restore();
     around.note("the collector was restored");
   }
   news_ = {news, now};
@@ -310,7 +310,7 @@ void Host::review_primary(Instant now) {
     forget_receipts(admission.spool);
     serve(now);
   }
-  if (std::exchange(gives_way_, membership.has_elder()) != membership.has_elder()) serve(now);
+  if (gives_way_ != membership.has_elder()) serve(now);
   note_leaves();
   review_queue();
   if (phase(now) == Phase::confirming) admission.await_senders(now);
@@ -325,7 +325,8 @@ bool Host::is_free(Instant now) const {
 }
 
 void Host::review_question(Instant now) {
-  const bool awaits_partner = !leads_ && role_.is_member && !role_.is_following;
+  // The first roster after a restore leaves a primary in office, but not current.
+  const bool awaits_partner = !(leads_ && role_.is_current) && role_.is_member && !role_.is_following;
   HostReport own{
       .proposal = proposal_,
       .gateway = settings.gateway.size() <= max_report_text_bytes ? settings.gateway : "",
@@ -374,8 +375,9 @@ bool Host::has_finished(Instant now) const {
 }
 
 bool Host::has_left(Instant now) const {
-  return finished_at_ != never &&
-         (now.steady - finished_at_ >= farewell_time || membership.has_said_goodbye());
+  // A spare may have been made a member unawares, and the other would then wait for it.
+  const Micros patience = !leads_ && role_.members > 0 ? spare_memory : farewell_time;
+  return finished_at_ != never && (now.steady - finished_at_ >= patience || membership.has_said_goodbye());
 }
 
 bool Host::has_successor(Micros now) {

@@ -37,9 +37,11 @@ bool follows_restore(const Campus& next, const Campus& own) {
   return keeps_ids(own, next) && encode_numbered(next) != encode_numbered(own);
 }
 
-// The backup's own campus would bring back scales that have been corrected since.
+// The backup's own campus would bring back scales that have been corrected since. One's own of the same
+// version may be pieced together from the slices of several hosts.
 bool supersedes(const Campus& next, const Campus& own) {
-  return next.version > own.version || (follows_restore(next, own) && adds_or_retires_ids(next, own));
+  return next.version > own.version ||
+         (follows_restore(next, own) && (next.version == own.version || adds_or_retires_ids(next, own)));
 }
 
 std::shared_ptr<const Campus> with_segments_of(const Campus& campus, const Campus& other) {

@@ -46,6 +46,11 @@ class Membership {
   // For the journal.
   void ask(const journal::RosterRequest& request);
   void ask_again() { is_due_ = true; }
+  // The log may need its copy again, whatever it has said. It may not know the journal either.
+  void on_restore() {
+    free_since_ = 0;
+    ask_again();
+  }
   std::vector<journal::RosterAnswer> take_answers() { return std::exchange(answers_, {}); }
 
   // Makes a new question if one is due. `own` has all that only the host knows. With `is_urgent` one is due

@@ -22,7 +22,8 @@ SourceConfig line_config(const Campus& campus, SegmentId segment) {
 Uplink::Session::Session(const SpooledLease& lease, Host& host, Transport& transport)
     : admission(host.admission()),
       feed(lease, admission.spool, {*admission.seats.history(), host.role().roster},
-           admission.settings.lateness, *this, transport) {}
+           admission.settings.lateness, *this, transport,
+           admission.seats.heard(lease.terms().segment).leases.at(lease.token()).old_leases) {}
 
 void Uplink::Session::on_answered(const SpooledLease& lease, const RowStore::Slice& readings,
                                   Verdict verdict) {

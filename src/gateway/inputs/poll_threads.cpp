@@ -73,6 +73,7 @@ void PollThreads::store_results(const std::stop_token& stop) {
 void PollThreads::store(const std::vector<Result>& results, const std::stop_token& stop) {
   const std::shared_ptr<const SensorTable> table = context_.table();
   Batch batch(*table, unix_now());
+  batch.is_polled = true;
   for (const auto& [name, time, value] : results) {
     const SensorTable::Name* const sensor = table->find_name(name);
     if (sensor == nullptr) continue;  // An edit has just removed it.

@@ -152,7 +152,7 @@ Micros Journal::poll(Micros now) {
   if (is_sync_due_) copy_.sync();
   if (follower_) follower_->advance(now);
   if (is_standing_by()) standing_.on_caught_up();
-  standing_.review(now - started_at_);
+  standing_.review(now - started_at_, history_);
   watch_disk(now);
   choose_role();
   tell_others(now);

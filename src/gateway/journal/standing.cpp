@@ -9,7 +9,7 @@ void Standing::on_roster(const Roster& later) {
   is_current_ &= own != nullptr && own->since <= copy_.roster().revision;
 }
 
-void Standing::review(Micros running_for) {
+void Standing::review(Micros running_for, HistoryId history) {
   const Roster& roster = copy_.roster();
   // No later roster can be in use without its only member.
   const bool is_alone_and_sure = is_disk_trusted_ && roster.members.size() == 1 && roster.has(self_);
@@ -17,11 +17,14 @@ void Standing::review(Micros running_for) {
     return other.second.status() || !first_hosts_.contains(other.first);
   });
   knows_roster_ |= is_alone_and_sure;
+  // Neither an old disk nor a restored keeper need list the host that has joined since.
+  awaits_strangers_ = !is_current_ && !is_alone_and_sure && history > roster.revision.history &&
+                      roster.names() == std::vector{self_} && running_for < max_time_to_join;
   const bool has_never_served = !roster.allows_service() && roster.given_up_before == Revision{};
   // Only the keeper or a spare can tell an only member that its disk is old.
   const bool has_asked = is_alone_and_sure || roster.members.size() > 1 ||
                          (has_heard_keeper_ && (has_heard_all() || running_for >= max_time_to_join));
-  if (!is_current_ && knows_roster_ && roster.has(self_))
+  if (!is_current_ && knows_roster() && roster.has(self_))
     is_current_ = has_asked && (has_never_served || is_furthest());
   is_current_ &= copy_.last() >= copy_.committed() && copy_.promised().roster <= roster.revision;
 }

@@ -15,7 +15,7 @@ class Standing {
       : self_(std::move(self)), copy_(copy), others_(others) {}
 
   // Its roster is no older than any that it has acted on. Until then it takes part in nothing.
-  bool knows_roster() const { return knows_roster_; }
+  bool knows_roster() const { return knows_roster_ && !awaits_strangers_; }
   // Its copy has every committed record, and no record can be committed without it.
   bool is_current() const { return is_current_; }
   // It is the only member, and its copy lacks committed records. No waiting will mend that.
@@ -35,7 +35,7 @@ class Standing {
   // It has synced all that its primary had when it began to follow.
   void on_caught_up() { is_current_ = copy_.roster().has(self_); }
   // Draws what follows from the others' statuses.
-  void review(Micros running_for);
+  void review(Micros running_for, HistoryId history);
 
  private:
   bool has_heard_all() const;
@@ -48,6 +48,7 @@ class Standing {
   bool has_heard_keeper_ = false;
   bool is_disk_trusted_ = false;
   bool knows_roster_ = false;
+  bool awaits_strangers_ = false;
   bool is_current_ = false;
   std::uint64_t question_ = 0;
 };

@@ -65,12 +65,11 @@ void orphan_holds(Admission& admission, const std::string& former) {
   Spool& spool = admission.spool;
   std::set<std::string> heard;
   for (const std::string& session : admission.settings.sessions) {
-    for (const auto& source : read_sources(spool.notes(wills_key_prefix + session), admission.campus()))
+    for (const auto& source : read_sources(spool.notes(wills_key_prefix + session)))
       heard.insert(source.first);
   }
   InputNote note{orphans_key_prefix + admission.settings.sessions.front(), false, {}};
-  for (const auto& [sensor, topic] :
-       read_sources(spool.notes(wills_key_prefix + former), admission.campus())) {
+  for (const auto& [sensor, topic] : read_sources(spool.notes(wills_key_prefix + former))) {
     if (!heard.contains(sensor) || admission.ways().way_of(sensor) == former)
       write_source(note.bytes, sensor, topic);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -146,10 +147,13 @@ class Batch {
   const SensorTable& table() const { return table_; }
   const Mappings& mappings() const { return table_.mappings(); }
   Micros arrival() const { return arrival_; }
+  // The order of arrival, whatever the clock does. A batch that waits for a seat is admitted out of order.
+  std::uint64_t serial() const { return serial_; }
 
   bool can_be_resent = false;  // Its sender tries again if it is turned away.
-  std::string_view session;    // Its name, if the batch is from a broker.
-  Provenance provenance;       // Of the messages that are added next.
+  bool is_polled = false;
+  std::string_view session;  // Its name, if the batch is from a broker.
+  Provenance provenance;     // Of the messages that are added next.
   // If it is set, another gateway may have read those messages for these sensors, which are sorted.
   const std::vector<Slot>* newcomers = nullptr;
   const std::vector<Slot>* takeovers = nullptr;  // The same, even under a topic that names their segment.
@@ -175,8 +179,11 @@ class Batch {
   std::string_view name_for(const Message& message, std::string_view field);
   const std::vector<NamedUnit>& units_of_measurement(const Message& message, const Mapping& mapping);
 
+  static inline std::atomic<std::uint64_t> last_serial = 0;
+
   const SensorTable& table_;
   Micros arrival_;
+  std::uint64_t serial_ = ++last_serial;
   std::vector<std::size_t> offers_in_assumed_zones_;
   std::vector<std::size_t> offers_with_ages_;
   mutable std::map<Slot, std::size_t> last_offers_;  // Of held sensors, among the first `indexed_offers_`.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/process/api_rest.h"
 #include "io/net/event_loop.h"
 #include "nodes/api/api_client.h"
 
@@ -22,12 +23,22 @@ ApiAsker::ApiAsker(Deployment deployment, Intake& intake, std::function<void(std
       thread_([this](const std::stop_token& stop) {
         std::mutex mutex;
         std::unique_lock lock(mutex);
+        ApiRest rest;
         while (!std::condition_variable_any().wait_for(lock, stop, look_period,
-                                                       [&] { return stop.stop_requested(); }))
-          ask();
+                                                       [&] { return stop.stop_requested(); })) {
+          const Micros began = EventLoop::now();
+          try {
+            if (!rest.lasts(began)) ask();
+          } catch (const OldSpool&) {
+            on_failure_(std::current_exception());
+          } catch (const std::exception& error) {
+            rest.on_failure(began, EventLoop::now());
+            spdlog::debug("the collector's API does not answer: {}", error.what());
+          }
+        }
       }) {}
 
-void ApiAsker::ask() try {
+void ApiAsker::ask() {
   std::optional<Membership::Question> question;
   const SegmentId segment = intake_.with_host([&](const Host& host) {
     if (EventLoop::now() - host.membership.unanswered_since() >= relay_patience)
@@ -38,10 +49,6 @@ void ApiAsker::ask() try {
   const GatewayAnswer answer =
       ApiClient(api_addresses(deployment_), api_patience).report_host(segment, question->report);
   intake_.with_host([&](Host& host) { host.hear(question->number, answer, Intake::now()); });
-} catch (const OldSpool&) {
-  on_failure_(std::current_exception());
-} catch (const std::exception& error) {
-  spdlog::debug("the collector's API does not answer: {}", error.what());
 }
 
 }  // namespace grove::gateway

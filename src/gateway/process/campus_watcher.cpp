@@ -8,7 +8,9 @@
 
 #include "base/errors.h"
 #include "gateway/host/journal_campus.h"
+#include "gateway/process/api_rest.h"
 #include "io/deploy/files.h"
+#include "io/net/event_loop.h"
 #include "nodes/api/api_client.h"
 
 namespace grove::gateway {
@@ -51,11 +53,16 @@ void CampusWatcher::watch(const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::string last_error;
+  ApiRest rest;
   while (!std::condition_variable_any().wait_for(lock, stop, look_period,
                                                  [&] { return stop.stop_requested(); })) {
+    const Micros began = EventLoop::now();
     try {
-      look();
+      // A new bundle may have the addresses that end the failures.
+      if (!rest.lasts(began) || fs::last_write_time(deployment_.numbered_campus_file()) != written_at_)
+        look();
     } catch (const std::exception& error) {
+      rest.on_failure(began, EventLoop::now());
       if (std::exchange(last_error, error.what()) != error.what())
         spdlog::warn("cannot get the newest campus, and goes on with version {}: {}",
                      gateway_.campus()->version, error.what());

@@ -126,7 +126,9 @@ AnswerWatch::Outcome WatchedAnswers::after_reset(Micros now) const {
   if (empty()) return Outcome::read;
   const Answer& last = answers_.back();
   const bool was_in_vain = last.sent_at == 0 || (last.was_abandoned && !is_acknowledged(socket_));
-  if (!was_in_vain && now - last.sent_at < reaction_time) return Outcome::read;
+  // One that was seen to leave it unread may have read it since that look.
+  if (!was_in_vain && now - last.sent_at < reaction_time)
+    return last.was_seen_unread ? Outcome::unknown : Outcome::read;
   return answers_.size() == 1 && (was_in_vain || last.was_seen_unread) ? Outcome::unread : Outcome::unknown;
 }
 

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <list>
+#include <ranges>
 #include <thread>
 
 #include "io/http/http_session.h"
@@ -19,6 +20,9 @@ namespace {
 
 // Time for a new client to shake hands and ask, before its place may go to another.
 constexpr Micros least_idle_time = 250 * millisecond;
+constexpr Micros share_check_period = 250 * millisecond;
+// However few descriptors are free, so that someone can still ask what is wrong.
+constexpr int least_connections = 8;
 
 int choose_certificate(SSL* tls, int* /*alert*/, void* site_context) {
   const char* name = SSL_get_servername(tls, TLSEXT_NAMETYPE_host_name);
@@ -94,9 +98,38 @@ class HttpServer::Acceptor final : private Listener::Owner {
   }
 
   bool make_room(bool out_of_descriptors) override {
-    if (!out_of_descriptors && clients_.size() < shared_.service.limits.connections) return true;
+    if (!out_of_descriptors && clients_.size() < most_clients()) return true;
     shared_.sheds_connections = true;
     // The listener pauses while they end, so many give way at a time.
+    evict_idle(1 + clients_.size() / 8);
+    return false;
+  }
+
+  // Clients get half of the descriptors that the rest of the process leaves, so the rest always has room to
+  // grow.
+  std::size_t most_clients() const {
+    const int left = Descriptor::free_count() + static_cast<int>(clients_.size()) - spared_descriptors();
+    return std::min<std::size_t>(shared_.service.limits.connections, std::max(left / 2, least_connections));
+  }
+
+  // Their share shrinks as the rest grows. Idle clients leave at once, and busy ones after their answer.
+  void keep_to_share() {
+    const Micros now = EventLoop::now();
+    const std::size_t excess = clients_.size() - std::min(clients_.size(), most_clients());
+    if (excess > 0) {
+      shared_.sheds_connections = true;
+      evict_idle(excess);
+    }
+    const bool is_short = excess > 0 && Descriptor::free_count() < spared_descriptors();
+    short_since_ = is_short ? std::min(short_since_, now) : never;
+    // A stream's answer never ends.
+    if (is_short && now - short_since_ >= shared_.service.limits.stall) {
+      for (Client& client : clients_ | std::views::take(excess)) client.session.stop();
+    }
+    if (clients_.size() > least_connections) share_check_.set(now + share_check_period);
+  }
+
+  void evict_idle(std::size_t count) {
     std::vector<std::pair<Micros, HttpSession*>> idle;
     const Micros latest = EventLoop::now() - least_idle_time;
     for (Client& client : clients_) {
@@ -104,9 +137,8 @@ class HttpServer::Acceptor final : private Listener::Owner {
         idle.emplace_back(since, &client.session);
     }
     std::ranges::sort(idle);
-    idle.resize(std::min(idle.size(), 1 + clients_.size() / 8));
+    idle.resize(std::min(idle.size(), count));
     for (const auto& [since, session] : idle) session->evict();
-    return false;
   }
 
   // More than the links between nodes do, so that clients never keep those out.
@@ -118,6 +150,7 @@ class HttpServer::Acceptor final : private Listener::Owner {
     setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
     const auto client = clients_.emplace(clients_.end(), std::move(socket), shared_, loop_);
     note_crowding();
+    share_check_.set(std::min(share_check_.due(), EventLoop::now() + share_check_period));
     try {
       client->thread = std::jthread([this, client] {
         client->session.run();
@@ -135,11 +168,13 @@ class HttpServer::Acceptor final : private Listener::Owner {
   }
 
   // Busy clients are never idle for long. Closing after an answer lets others in, and costs them no request.
-  void note_crowding() { shared_.sheds_connections = clients_.size() >= shared_.service.limits.connections; }
+  void note_crowding() { shared_.sheds_connections = clients_.size() >= most_clients(); }
 
   HttpSession::Shared shared_;
   EventLoop loop_;
   std::list<Client> clients_;
+  Timer share_check_{loop_, [this] { keep_to_share(); }};
+  Micros short_since_ = never;  // Of descriptors, while the clients have more than their share.
   std::optional<Listener> listener_;
   int port_;
   std::thread thread_;

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 
 namespace grove {
@@ -38,11 +37,8 @@ void Listener::on_ready(std::uint32_t /*epoll_events*/) {
   if (!owner_.make_room(true)) pause();
 }
 
-// A new descriptor gets the lowest free number, so this keeps connections out of the highest ones.
 bool Listener::has_descriptor_to_spare() const {
-  const Descriptor next(fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0));
-  const int limit = getdtablesize();
-  return next && next.get() < std::max(limit - owner_.spared_descriptors(), limit / 2);
+  return Descriptor(fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0)).spares(owner_.spared_descriptors());
 }
 
 void Listener::pause() {

@@ -22,6 +22,8 @@ namespace {
 // The kernel keeps a connection that has sent nothing to itself for about this long.
 constexpr int silent_connection_seconds = 5;
 constexpr int max_waiting_connections = 4096;
+// A dial that fails is tried again, but a process cannot do without its files.
+constexpr int descriptors_for_files = 16;
 
 [[noreturn]] void throw_errno(const std::string& action) {
   throw UserError(fmt::format("{}: {}", action, std::strerror(errno)));
@@ -138,6 +140,7 @@ Descriptor start_listening(const Endpoint& endpoint) {
 
 Descriptor start_connecting(const SocketAddress& address, const std::filesystem::path& network_namespace) {
   Descriptor socket = make_socket(address, network_namespace);
+  if (!socket.spares(descriptors_for_files)) throw UserError(std::strerror(EMFILE));
   if (connect(socket.get(), raw(address), address.size) != 0 && errno != EINPROGRESS) {
     throw UserError(std::strerror(errno));
   }

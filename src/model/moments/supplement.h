@@ -24,6 +24,7 @@ struct Repeat {
   static constexpr std::uint64_t withdrawn = revocable * 2;
 
   bool is_amendment() const { return steps >= revocable && steps < withdrawn + revocable; }
+  bool is_withdrawal() const { return is_amendment() && steps >= withdrawn; }
   std::uint64_t value() const { return is_amendment() ? steps % revocable : steps; }
 
   bool operator==(const Repeat&) const = default;

@@ -160,8 +160,9 @@ Retirement commit_retiring(const Backend& backend, const Request& request, const
   await_kept_copies(backend, request, left);
   if (left.sensors.empty()) return left;
   // A lease has signs of life only until its retirement goes into the log.
-  const auto withdraw_if_live = [sensors, check, withdrawal](Collector& collector, const ReplicaStatus&) {
-    const std::optional<SegmentId> live = check.objection(collector.signs_of_life(sensors));
+  const auto withdraw_if_live = [sensors, check, left, withdrawal](Collector& collector,
+                                                                   const ReplicaStatus&) {
+    const std::optional<SegmentId> live = left.objection(check, collector.signs_of_life(sensors));
     if (live) std::stop_source(withdrawal).request_stop();
     return live;
   };

@@ -1,40 +1,55 @@
 #include "nodes/api/complete_events.h"
 
+#include "protocol/consensus/replica_status.h"
+#include "results/series_index.h"
+
 namespace grove {
 namespace {
 
 constexpr std::chrono::milliseconds look_interval{50};
 
+HistoryId history_at(const Backend& backend) {
+  return backend.on_loop([](Collector&, const ReplicaStatus& replica) { return history_of(replica.term); });
+}
+
 }  // namespace
 
 CompleteEvents::CompleteEvents(const Backend& backend, Query query, View view)
-    : EventWriter(backend, std::move(query), std::move(view)), cursor_(0) {
+    : EventWriter(backend, std::move(query), std::move(view)),
+      history_(history_at(backend)),
+      cursor_(first_cursor()) {}
+
+CompleteCursor CompleteEvents::first_cursor() {
   if (query_.choice.top != 0)
     throw UserError(
         "rows become complete one by one, so a stream cannot rank them: ask for final ones instead");
   query_.prepare_to_follow(view_);
-  cursor_ =
-      query_.cursor.empty() ? CompleteCursor(query_.rounds.first) : CompleteCursor(query_.cursor, view_);
+  RankedSeries series = RankedSeries::of(view_, history_);
+  if (query_.cursor.empty()) return {query_.rounds.first, std::move(series)};
+  return {query_.cursor, std::move(series)};
 }
 
 void CompleteEvents::write_rows() {
   if (query_.window == Listing::whole_range) add_event("to", std::to_string(query_.rounds.end));
-  for (;; wait(look_interval)) {
+  while (true) {
     view_.step();
     const std::vector<Round> ends = complete_below();
     while (std::optional<CompleteCursor::Batch> batch = cursor_.next(rows_.selection().groups(), ends)) {
       batch_ = std::move(*batch);
-      rows_.selection().require_exact_from(batch_.rounds.first);  // An id can go back further than the query.
+      pass_rounds_before_series();
+      // An id can go back further than the query.
+      if (!batch_.rounds.empty()) rows_.selection().require_exact_from(batch_.rounds.first);
       pass_dropped_rounds();
       write_batch();
     }
     if ((ends.empty() ? view_.final_below : std::ranges::min(ends)) >= query_.rounds.end) return;
+    if (wait(look_interval)) cursor_.follow(RankedSeries::of(view_, history_));
   }
 }
 
 std::string CompleteEvents::position() {
   cursor_.advance(rows_.selection().groups(), batch_.places, batch_.rounds.first);
-  return cursor_.text(rows_.selection().groups(), view_);
+  return cursor_.text(rows_.selection().groups());
 }
 
 std::vector<Round> CompleteEvents::complete_below() const {
@@ -48,6 +63,32 @@ std::vector<Round> CompleteEvents::complete_below() const {
     ends.push_back(below == end ? end : window.first);
   }
   return ends;
+}
+
+// A new series begins at the stream's start, which may lie months before its first row.
+void CompleteEvents::pass_rounds_before_series() {
+  const Timeline& timeline = *view_.timeline;
+  const std::vector<Selection::Group>& groups = rows_.selection().groups();
+  const std::span<const SeriesId> ends = timeline.index->series_ends(view_.campus());
+  const SeriesId oldest = groups[batch_.places.front()].series.front();
+  const std::uint32_t version = std::ranges::upper_bound(ends, oldest) - ends.begin() + 1;
+  RoundRange empty = intersection(batch_.rounds, {0, timeline.rounds_of(version).first});
+  if (empty.empty()) return;
+  // A late reading can stand in for one of its sensor's former series.
+  auto series = std::make_shared<std::vector<SeriesId>>();
+  for (const std::uint32_t place : batch_.places)
+    std::ranges::copy(groups[place].series, std::back_inserter(*series));
+  std::ranges::sort(*series);
+  for (const Timeline::Correction& correction : timeline.corrections_for(empty)) {
+    const RoundRange corrected = intersection(correction.rounds, empty);
+    if (!corrected.empty() && std::ranges::binary_search(*series, correction.series))
+      empty.end = corrected.first;
+  }
+  View own = view_;
+  own.visible = std::move(series);
+  if (!empty.empty()) empty.end = first_occupied(own, empty).value_or(empty.end);
+  batch_.rounds.first =
+      empty.end == batch_.rounds.end ? empty.end : listing_.window_of(view_, empty.end, batch_.rounds).first;
 }
 
 // A site that was away for longer than the retention must not end the stream of all the others.

@@ -14,11 +14,14 @@ class CompleteEvents : public EventWriter {
   void write_rows() override;
   std::string position() override;
 
+  CompleteCursor first_cursor();
   // By group, the end of its last complete round or window.
   std::vector<Round> complete_below() const;
+  void pass_rounds_before_series();
   void pass_dropped_rounds();
   void write_batch();
 
+  HistoryId history_;  // A replica restarts for the next.
   CompleteCursor cursor_;
   CompleteCursor::Batch
       batch_;  // Its groups have had the rounds before its first, which the cursor may not know.

@@ -123,7 +123,7 @@ std::vector<std::string> release_lines(const json& releases) {
   std::vector<std::string> lines;
   for (const json& one : releases) {
     std::string& line =
-        lines.emplace_back(fmt::format("{} of release {}", text_of(one["count"]), text_of(one["release"])));
+        lines.emplace_back(fmt::format("{} of {}", counted(one["count"], "relay"), text_of(one["release"])));
     if (releases.size() == 1) break;
     std::vector<std::string> names = one["names"];
     names.resize(std::min(names.size(), max_relays_shown));
@@ -178,17 +178,17 @@ void add_campus(std::string& out, const json& status) {
   add_section(
       out, "Relays",
       {fmt::format("{}, of which {} failed{}", at("/relays/total"), at("/relays/failed/count"), when)});
-  add_section(out, "", release_lines(status["relays"]["releases"]));
+  add_section(out, "Releases", release_lines(status["relays"]["releases"]));
   add_section(out, "Links",
               {fmt::format("{}, of which {} down and {} slow{}", at("/links/total"), at("/links/down"),
                            at("/links/slow"), when)});
   if (!shares.empty())
     add_section(out, "Trees", {fmt::format("{}, with {}", shares.size(), fmt::join(shares, ", "))});
   add_section(out, "Limiting", link_lines(status["links"]["limiting"]));
-  add_section(out, "Busiest", link_lines(status["links"]["busiest"]));
-  if (const json& segment = status["links"]["busiest_segment"]; !segment.is_null()) {
-    add_section(out, "", {use_line("segment " + text_of(segment["name"]), segment)});
-  }
+  std::vector<std::string> busiest = link_lines(status["links"]["busiest"]);
+  if (const json& segment = status["links"]["busiest_segment"]; !segment.is_null())
+    busiest.push_back(use_line("segment " + text_of(segment["name"]), segment));
+  add_section(out, "Busiest", busiest);
 }
 
 }  // namespace

@@ -88,7 +88,7 @@ void RepeatBook::take(const Supplement& supplement, const Ledger& ledger) {
   if (supplement.has_gap) cut(open, [&](SensorId) { return open.shown.end; });
   for (const Repeat& repeat : supplement.repeats) {
     if (repeat.is_amendment()) {
-      if (lease.seating->order <= last_converted_offer) amend(repeat, *ledger.campus());
+      if (lease.seating->order <= last_converted_offer) amend(placed(repeat, ledger), *ledger.campus());
       continue;
     }
     overwrite(open, repeat, *lease.seating->seats.find(repeat.sensor),
@@ -97,10 +97,19 @@ void RepeatBook::take(const Supplement& supplement, const Ledger& ledger) {
   follow(lease, ledger);
 }
 
+// Earlier releases counted a cell under the id that its sensor had in that round, if that had the same scale.
+Repeat RepeatBook::placed(Repeat amendment, const Ledger& ledger) {
+  const Campus& campus = *ledger.campus();
+  const SensorId counting = ledger.counting_id(amendment.sensor, amendment.rounds.first);
+  if (amendment.is_withdrawal() || &campus.metric_of(counting) == &campus.metric_of(amendment.sensor))
+    amendment.sensor = counting;
+  return amendment;
+}
+
 void RepeatBook::amend(const Repeat& repeat, const Campus& campus) {
   const SeriesId series = campus.sensors[repeat.sensor].series;
   const Round round = repeat.rounds.first;
-  if (repeat.steps < Repeat::withdrawn) {
+  if (!repeat.is_withdrawal()) {
     state_.revocable_.edit(edition_).set(series, repeat.sensor, round, repeat.value());
   } else if (state_.revocable_->at(series, repeat.sensor, round) != no_reading) {
     state_.revocable_.edit(edition_).set(series, repeat.sensor, round, no_reading);

@@ -31,12 +31,21 @@ bool LifeCheck::is_live(const SignOfLife& sign) const {
   return means(sign) && sign.heard_at >= asked_at + news_travel_time;
 }
 
+bool LifeCheck::keeps(const SignOfLife& sign) const {
+  return sign.survivors && sign.heard_at < asked_at + news_travel_time;
+}
+
 std::optional<SegmentId> LifeCheck::objection(std::span<const SignOfLife> signs) const {
   // Then it is those that are meant, and not a gateway that shares their segment.
-  if (std::ranges::any_of(signs, [&](const SignOfLife& sign) { return sign.survivors && !is_live(sign); }))
-    return std::nullopt;
-  const auto live =
-      std::ranges::find_if(signs, [&](const auto& sign) { return is_live(sign) && !sign.has_lost_copy; });
+  if (std::ranges::any_of(signs, [&](const SignOfLife& sign) { return keeps(sign); })) return std::nullopt;
+  // Likewise for a silent holder. After an edit of its sensors, only the segment still names it.
+  std::set<SegmentId> with_silent;
+  for (const SignOfLife& sign : signs) {
+    if (means(sign) && !is_live(sign)) with_silent.insert(sign.segment);
+  }
+  const auto live = std::ranges::find_if(signs, [&](const SignOfLife& sign) {
+    return is_live(sign) && !sign.has_lost_copy && !with_silent.contains(sign.segment);
+  });
   return live == signs.end() || is_forced ? std::nullopt : std::optional(live->segment);
 }
 
@@ -48,7 +57,7 @@ bool LifeCheck::has_listened(std::span<const SignOfLife> signs, Micros now) cons
 }
 
 Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, std::span<const SignOfLife> signs) {
-  const auto is_kept = [&](const SignOfLife& sign) { return sign.survivors && !check.is_live(sign); };
+  const auto is_kept = [&](const SignOfLife& sign) { return check.keeps(sign); };
   const auto stays = [&](const SignOfLife& sign) {
     return is_kept(sign) || !check.means(sign) ||
            (check.is_live(sign) && (sign.has_lost_copy || !check.is_forced));
@@ -60,19 +69,38 @@ Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, std::sp
   }
   Retirement left;
   std::set<SensorId> staying;
+  std::vector<const SignOfLife*> ending;
   for (const SignOfLife& sign : signs) {
     if (stays(sign) || staying_journals.contains(sign.journal)) {
       if (is_kept(sign)) left.kept.emplace(sign.segment, *sign.survivors);
       if (!is_kept(sign)) left.spared.insert(sign.segment);
       sign.sensors.for_each([&](SensorId id) { staying.insert(id); });
-    } else if (sign.journal != 0) {
-      left.journals.insert(sign.journal);
+    } else {
+      ending.push_back(&sign);
     }
+  }
+  for (const SignOfLife* const sign : ending) {
+    left.spared.erase(sign->segment);
+    if (sign->journal != 0) left.journals.insert(sign->journal);
+    // Naming them costs a journal that stays nothing, and they may be all that names this holder.
+    sign->sensors.for_each([&](SensorId id) { staying.erase(id); });
+  }
+  for (const SignOfLife& sign : signs) {
+    if (sign.journal == 0 && stays(sign)) sign.sensors.for_each([&](SensorId id) { staying.insert(id); });
   }
   sensors.for_each([&](SensorId id) {
     if (!staying.contains(id)) left.sensors.append(id);
   });
   return left;
+}
+
+std::optional<SegmentId> Retirement::objection(const LifeCheck& check,
+                                               std::span<const SignOfLife> signs) const {
+  const auto live = std::ranges::find_if(signs, [&](const SignOfLife& sign) {
+    const bool ends = sign.journal != 0 ? journals.contains(sign.journal) : sign.sensors.overlaps(sensors);
+    return ends && check.is_live(sign);
+  });
+  return live == signs.end() || check.is_forced ? std::nullopt : std::optional(live->segment);
 }
 
 bool propose(const Retirement& retirement, Collector& collector, const std::stop_token& withdrawal) {

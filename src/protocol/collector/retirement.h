@@ -22,6 +22,8 @@ struct LifeCheck {
 
   bool means(const SignOfLife& sign) const;
   bool is_live(const SignOfLife& sign) const;
+  // Whether its members that wait are to go on without the others.
+  bool keeps(const SignOfLife& sign) const;
   std::optional<SegmentId> objection(std::span<const SignOfLife> signs) const;
   // A gateway that is stopped now must have been away too long to serve on if it returns out of reach.
   bool has_listened(std::span<const SignOfLife> signs, Micros now) const;
@@ -31,8 +33,11 @@ struct LifeCheck {
 struct Retirement {
   SensorSet sensors;
   std::set<JournalId> journals;
-  std::set<SegmentId> spared;
+  std::set<SegmentId> spared;  // Nobody there loses anything.
   std::map<SegmentId, KeepCopy> kept;
+
+  // Of a holder that it ends, and that has been heard after all.
+  std::optional<SegmentId> objection(const LifeCheck& check, std::span<const SignOfLife> signs) const;
 };
 
 Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, std::span<const SignOfLife> signs);

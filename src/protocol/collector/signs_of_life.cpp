@@ -2,17 +2,24 @@
 
 #include <cstdlib>
 
+#include "protocol/brief_absence.h"
+
 namespace grove {
 namespace {
 
 // One that waits asks twice a second.
 constexpr Micros waiting_memory = 3 * second;
+// The last copy must not be given up for a hiccup while a retirement listens.
+constexpr Micros last_copys_memory = brief_absence - second / 2;
 
-// A primary waits if it needs another roster, and a member has not confirmed this one since a restore.
-bool waits(const HostReport& report) {
-  if (!report.is_primary) return report.is_doubtful;
-  const journal::RosterRequest& request = report.roster;
-  return !request.wanted.empty() && request.roster.revision.history < request.history;
+std::optional<Micros> last_heard(JournalId journal, std::span<const SegmentId> segments, const Ledger& ledger,
+                                 const TroubleBoard& board) {
+  std::optional<Micros> last;
+  for (const SegmentId segment : segments) {
+    for (const std::uint64_t token : ledger.seats().accounts().at({segment, journal}).leases)
+      last = std::max(last, board.heard_at(token));
+  }
+  return last;
 }
 
 }  // namespace
@@ -27,7 +34,7 @@ void WaitingMembers::note(const HostReport& report, const Journals& journals, Mi
   const auto entry = journals.all().find(report.journal);
   if (entry == journals.all().end()) return;
   const std::pair member(report.journal, report.host.name);
-  if (entry->second.keeper.roster().has(report.host.name) ? waits(report)
+  if (entry->second.keeper.roster().has(report.host.name) ? report.waits_for_host()
                                                           : entry->second.giver == report.host.name) {
     heard_[member] = {unix_time, report.is_primary};
   } else {
@@ -38,11 +45,13 @@ void WaitingMembers::note(const HostReport& report, const Journals& journals, Mi
 std::optional<KeepCopy> WaitingMembers::survivors_of(JournalId journal, const Ledger& ledger,
                                                      Micros unix_time) const {
   const Journals::Entry& entry = ledger.journals().all().at(journal);
+  Micros memory = waiting_memory;
   const auto is_silent = [&](const journal::HostName& host) {
     const auto heard = heard_.find({journal, host});
-    return heard == heard_.end() || std::abs(unix_time - heard->second.unix_time) > waiting_memory;
+    return heard == heard_.end() || std::abs(unix_time - heard->second.unix_time) > memory;
   };
   std::vector<journal::HostName> hosts = entry.keeper.roster().names();
+  if (std::ranges::all_of(hosts, is_silent) && is_silent(entry.giver)) memory = last_copys_memory;
   // After a restore, even an only member needs the word of every host.
   const bool misses_host = std::erase_if(hosts, is_silent) > 0 ||
                            entry.keeper.roster().revision.history != ledger.roll_call().history();
@@ -89,6 +98,12 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
       sign.has_lost_copy = entry->second.has_lost_copy;
       sign.survivors = waiting.survivors_of(key.journal, ledger, unix_time);
     }
+    if (!sign.survivors) {
+      sign.heard_at = last_heard(key.journal, {&key.segment, 1}, ledger, board);
+    } else if (!waiting.has_primary(*sign.survivors)) {
+      // The partner that they wait for is not lost if it serves anywhere.
+      sign.heard_at = last_heard(key.journal, ledger.seats().segments_of(key.journal), ledger, board);
+    }
     return sign;
   };
   std::vector<SignOfLife> signs;
@@ -99,8 +114,6 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
   for (const SeatBook::Key key : ledger.seats().accounts_for(sensors, ledger.seat_view())) {
     const std::vector<std::uint64_t>& tokens = ledger.seats().accounts().at(key).leases;
     SignOfLife sign = sign_of(key);
-    for (const std::uint64_t token : tokens) sign.heard_at = std::max(sign.heard_at, board.heard_at(token));
-    if (sign.survivors && waiting.has_primary(*sign.survivors)) sign.heard_at.reset();
     if (tokens.empty()) signs.push_back(sign);
     for (const std::uint64_t token : tokens) {
       sign.incarnation = ledger.leases().find(token)->incarnation;

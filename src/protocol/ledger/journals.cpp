@@ -112,8 +112,8 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
   for (const SegmentId each : segments) {
     for (const auto& [key, account] : seats.accounts_in(each)) {
       const Entry& entry = entries_.at(key.journal);
-      // A restore may list it as the only member of one whose copy it has put aside.
-      const bool has_left = entry.keeper.roster().names() == std::vector{report.host.name};
+      // A restore may list it as a member of one whose copy it has put aside.
+      const bool has_left = entry.keeper.roster().has(report.host.name);
       if (is_of_gateway(entry, report) && is_in_use(key.journal) && !has_left) return key.journal;
     }
   }
@@ -147,8 +147,8 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
   if (journal == report.journal && !lacks_copy(entry, report, history)) {
     const journal::Roster& roster = entry.keeper.roster();
     // A person has given up its copies already, so the first member to return delivers what it can.
-    const bool waits = (report.is_doubtful && !report.is_primary && roster.members.size() > 1) ||
-                       roster.revision.history != history;
+    const bool waits =
+        (report.is_doubtful && roster.members.size() > 1) || roster.revision.history != history;
     if (answer.is_retired && waits && roster.has(report.host.name))
       entry.keeper.give_up_all_but({report.host.name}, history);
     const bool was_member = roster.has(report.host.name);

@@ -348,6 +348,10 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
 void Leases::forget_old(const Context& context) {
   std::erase_if(ended_, [&](const auto& item) {
     const Lease& lease = item.second;
+    // After a restore, the open rounds before its seats would be taken for a sender's.
+    if (lease.seating && lease.closed_below(context.frontiers) > context.frontiers.final_below())
+      return false;
+    if (is_record(lease)) return false;
     const Micros age = context.unix_time - lease.changed_unix;
     const Micros retention = context.campus.retention;
     return age > min_lease_memory && (lease.state == LeaseState::released ||

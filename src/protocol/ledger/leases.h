@@ -9,6 +9,7 @@
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/namesakes.h"
 #include "protocol/ledger/strays.h"
+#include "protocol/seats/reports.h"
 
 namespace grove {
 
@@ -41,7 +42,9 @@ class Leases {
   void forget_old(const Context& context);
 
   // These are for the SeatBook, and are in seated_leases.cpp.
-  // Takes the sensor from any ordinary source. Returns the seat that a gateway could have in its place.
+  // Takes this id from any ordinary source. Returns the first round that it has left free.
+  Round take_from_sender(SensorId sensor, const Context& context);
+  // The same. Returns the seat that a gateway could have, after all of the sensor's ids.
   Seat make_way(SensorId sensor, const Context& context);
   const Lease& seat(const SeatedLease& terms, JournalId journal, SegmentId segment, const Context& context);
   void set_ends(const SeatedLease& terms);
@@ -53,8 +56,16 @@ class Leases {
   bool awaits_seats(const SeatedLease& terms, SegmentId segment) const;
   // It goes on from the rows and supplements that the log has.
   const Lease& seat_converted(SeatedLease terms, JournalId journal, const Context& context);
-  // A journal has these sensors under a later lease, so no journal will show those leases' tokens.
+  // A journal has these sensors under another lease, so no journal will show those leases' tokens.
   void end_converted_predecessors(const SeatedLease& terms, SegmentId segment, const Context& context);
+  // The first round that an old lease has left open, unless another source has had the sensor since.
+  std::optional<Round> reopen_old_rounds(SensorId sensor, const Context& context) const;
+  // The converter adds this to the ended leases, and it is never forgotten.
+  static Lease record_of(const OldLease& lease, SegmentId segment);
+  static bool is_record(const Lease& lease);
+  // Those that had any of these sensors, each with the sensors that it had under whichever id.
+  std::vector<OldLease> old_leases_of(const SensorSet& sensors, const Campus& campus,
+                                      const Namesakes& namesakes) const;
 
   // Those that have a track.
   const ByToken& active() const { return active_; }

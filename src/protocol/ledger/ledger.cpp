@@ -231,10 +231,26 @@ Leases::Context Ledger::context(Micros unix_time) {
           credible_until, present()};
 }
 
+SensorId Ledger::counting_id(SensorId sensor, Round round) const {
+  std::optional<SensorId> stand_in;
+  SensorId in_service = sensor;
+  namesakes_->for_all(sensor, [&](SensorId id) {
+    const RoundRange service = service_of(campus()->sensors[id], effective_rounds_);
+    if (service.first <= round && round < service.end) in_service = id;
+    if (stand_ins_.stands_in(id, round)) stand_in = id;
+  });
+  return stand_in.value_or(in_service);
+}
+
 bool Ledger::run(const Supplement& supplement, Micros unix_time) {
   const auto is_in_range = [&](const Repeat& repeat) {
-    return repeat.sensor < frontiers_.size() &&
-           (repeat.steps == no_reading || repeat.value() <= campus()->metric_of(repeat.sensor).steps);
+    if (repeat.sensor >= frontiers_.size()) return false;
+    const auto fits = [&](SensorId id) { return repeat.value() <= campus()->metric_of(id).steps; };
+    bool any_fits = repeat.steps == no_reading || fits(repeat.sensor);
+    // It has the scale of the id that the repeat was given under.
+    if (repeat.is_withdrawal())
+      namesakes_->for_each(repeat.sensor, [&](SensorId id) { any_fits |= fits(id); });
+    return any_fits;
   };
   const Lease* const lease = leases().find(supplement.token);
   if (lease == nullptr) return false;

@@ -96,6 +96,8 @@ class Ledger {
   const RollCall& roll_call() const { return roll_call_; }
   const Strays& strays() const { return strays_; }
   const StandIns& stand_ins() const { return stand_ins_; }
+  // The id under which results expect the sensor in this round, or else the given one.
+  SensorId counting_id(SensorId sensor, Round round) const;
   const std::shared_ptr<const Namesakes>& namesakes() const { return namesakes_; }
   // The first round of a campus version that the ledger has seen.
   Round effective_round(std::uint32_t campus_version) const {

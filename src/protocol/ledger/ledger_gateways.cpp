@@ -21,7 +21,7 @@ std::set<SeatBook::Key> neighbours_of(JournalId journal, const SeatBook& seats) 
 bool prolongs_roll_call(const HostReport& report, const Ledger& ledger, Micros unix_time) {
   const RollCall& roll_call = ledger.roll_call();
   const journal::Roster& roster = report.roster.roster;
-  if (!roll_call.is_due(unix_time + RollCall::duration / 2) || report.is_primary || !report.is_doubtful ||
+  if (!roll_call.is_due(unix_time + RollCall::duration / 2) || !report.waits_for_host() ||
       !roster.allows_service() || !roster.has(report.host.name) ||
       !ledger.journals().all().contains(report.journal) || ledger.seats().is_retired(report.journal))
     return false;
@@ -89,7 +89,12 @@ GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micro
 }
 
 GatewayAnswer Ledger::answer(const SeatReport& report, SegmentId segment, Micros unix_time) const {
-  if (is_current(report, segment)) return {news(unix_time), seats_.answer(report, segment, seat_view())};
+  if (is_current(report, segment)) {
+    SeatAnswer content = seats_.answer(report, segment, seat_view());
+    content.roll_call_age = roll_call_.age(unix_time);
+    return {news(unix_time), std::move(content)};
+  }
+
   const auto account = seats_.accounts().find({segment, report.journal});
   return {news(unix_time), SeatAnswer{account == seats_.accounts().end() ? 0 : account->second.serial}};
 }
@@ -137,7 +142,10 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
     // A bootstrap has numbered the rounds anew.
     if (!of_seats.leases.empty() && of_seats.origin_unix != clock_.origin_unix)
       seats_.retire(key, seat_context(unix_time));
+    const bool awaited_gateways = seats_.awaits_gateways();
     seats_.take(of_seats, report.segment, seat_context(unix_time));
+    if (awaited_gateways && !seats_.awaits_gateways() && seats_.has_silent_segment(seat_view()))
+      roll_call_.extend(present(), unix_time);
   }
   return answer(of_seats, report.segment, unix_time);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <optional>
 #include <utility>
 
 #include "base/codec.h"
@@ -14,6 +15,7 @@ namespace grove {
 class RollCall {
  public:
   static constexpr Micros duration = 30 * second;
+  static constexpr Micros extension = 10 * second;
 
   RollCall() = default;
   // The first history of a log needs none.
@@ -23,6 +25,11 @@ class RollCall {
     history_ = history;
     is_open_ = true;
     began_unix_ = unix_time;
+  }
+  // A gateway that speaks late needs a moment for its other segments.
+  void extend(Round present, Micros unix_time) {
+    if (!is_open_ || is_due(unix_time + extension)) begin(history_, unix_time + extension - duration);
+    hold_rounds(present);
   }
   // A deployment without gateways has nothing to wait for.
   void hold_rounds(Round present) { held_present_ = std::min(held_present_, present); }
@@ -41,6 +48,12 @@ class RollCall {
   }
   void advance(Micros unix_time) {
     if (is_due(unix_time)) *this = RollCall(history_);
+  }
+
+  // Nothing once its time is up, even if it stays open for an edit.
+  std::optional<Micros> age(Micros unix_time) const {
+    const Micros passed = std::abs(unix_time - began_unix_);
+    return is_open_ && passed < duration ? std::optional(passed) : std::nullopt;
   }
 
   HistoryId history() const { return history_; }

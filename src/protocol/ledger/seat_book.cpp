@@ -87,6 +87,18 @@ bool SeatBook::awaits_gateway_in(SegmentId segment) const {
   return awaited != awaited_.end() && awaited->segment == segment;
 }
 
+bool SeatBook::has_silent_segment(const View& view) const {
+  const auto has_spoken = [&](const auto& entry) {
+    return entry.second.heard_in == view.roll_call.history();
+  };
+  for (SegmentId segment = 0; segment < view.campus.segments.size(); ++segment) {
+    if (!view.campus.segments[segment].relays.empty() &&
+        std::ranges::none_of(accounts_in(segment), has_spoken))
+      return true;
+  }
+  return false;
+}
+
 bool SeatBook::is_wanted_elsewhere(SensorId sensor, JournalId journal, const View& view) const {
   bool found = false;
   view.namesakes.for_all(sensor, [&](SensorId id) {
@@ -153,6 +165,9 @@ SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const V
       continue;
     }
     answer.leases.push_back(standing_of(*lease, view.frontiers));
+    if (named.is_converted())
+      answer.leases.back().old_leases =
+          view.leases.old_leases_of(lease->sensors, view.campus, view.namesakes);
     lease->sensors.for_each([&](SensorId id) {
       answer.is_contested = answer.is_contested || is_wanted_elsewhere(id, report.journal, view);
     });

@@ -92,6 +92,8 @@ class SeatBook {
   // They also wait for these, since the campus names a gateway there that has yet to speak.
   auto unheard_segments() const { return std::views::keys(unheard_); }
   bool awaits_gateways() const { return !awaited_.empty() || !unheard_.empty(); }
+  // Whether no journal has spoken for some segment in this history.
+  bool has_silent_segment(const View& view) const;
   const std::vector<SegmentId>& segments_of(JournalId journal) const { return segments_of_.at(journal); }
   bool holds_rounds(JournalId journal) const;
   bool is_retired(JournalId journal) const { return retired_.contains(journal); }
@@ -151,6 +153,7 @@ class SeatBook {
   void end_lease(Key key, std::uint64_t token, LeaseState reason, const Context& context);
   void note_used(SensorId sensor, RoundRange rounds, const Lease& ended, const Context& context);
   void note_stand_ins(const Lease& lease, const Context& context) const;
+  void note_stand_in(SensorId id, Seat seat, const Lease& lease, const Context& context) const;
 
   std::map<Key, Account> accounts_;
   std::set<JournalId> retired_;

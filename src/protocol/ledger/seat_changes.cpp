@@ -83,7 +83,11 @@ bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
     if (!settle_overlaps(key, terms, context)) return false;
     if (account.is_retired) return true;
     std::exchange(terms.seats, {}).for_each([&](SensorId id, Seat seat) {
-      seat.rounds.first = first_unused_round(id, seat, context);
+      // Its journal leaves those rounds alone unless it knows which of their cells are filled.
+      const std::optional<Round> reopened =
+          terms.is_converted() ? context.leases.reopen_old_rounds(id, context.of_leases) : std::nullopt;
+      if (!reopened) take_from_senders(id, context);
+      seat.rounds.first = std::max(first_unused_round(id, seat, context), reopened.value_or(0));
       seat.rounds.end = std::max(seat.rounds.first, seat.rounds.end);
       terms.seats.append(id, seat);
     });
@@ -119,7 +123,6 @@ bool SeatBook::settle_overlaps(Key key, const SeatedLease& terms, const Context&
 }
 
 Round SeatBook::first_unused_round(SensorId sensor, const Seat& seat, const Context& context) {
-  take_from_senders(sensor, context);
   Round first = std::max(seat.rounds.first, context.view.frontiers.final_below());
   context.view.namesakes.for_all(sensor, [&](SensorId id) {
     const auto used = used_.find(id);
@@ -133,8 +136,7 @@ void SeatBook::take_from_senders(SensorId sensor, const Context& context) {
   view.namesakes.for_all(sensor, [&](SensorId id) {
     const Lease* const last = view.leases.last_holder_of(id);
     if (!view.leases.was_ever_leased(id) || (last != nullptr && last->seating)) return;
-    const Seat free = context.leases.make_way(id, context.of_leases);
-    used_[id].add({0, free.rounds.first});
+    used_[id].add({0, context.leases.take_from_sender(id, context.of_leases)});
   });
 }
 
@@ -256,23 +258,41 @@ void SeatBook::follow_seal(const Lease& lease, const View& view) {
 }
 
 void SeatBook::note_stand_ins(const Lease& lease, const Context& context) const {
-  const View& view = context.view;
-  lease.seating->seats.for_each([&](SensorId id, Seat seat) {
-    // The log may hear of later seats through another segment, before it hears that this one has ended.
-    if (seat.is_open() && view.namesakes.has_any(id)) {
-      for (const Holding& other : holdings_of(id, view)) {
-        if (other.lease != nullptr && other.id != id && other.seat.rounds.first >= seat.rounds.first &&
-            other.order > lease.seating->order)
-          seat.taken.add_all(other.seat.cells());
-      }
-      view.namesakes.for_each(id, [&](SensorId other) {
-        if (const auto used = used_.find(other); used != used_.end() && other > id)
-          seat.taken.add_all(used->second);
-      });
+  lease.seating->seats.for_each([&](SensorId id, const Seat& seat) {
+    note_stand_in(id, seat, lease, context);
+    if (!seat.rounds.empty()) return;
+    // Another journal's seat may begin in the same round, and must not seem to have ended.
+    for (const Holding& other : holdings_of(id, context.view)) {
+      if (other.lease != nullptr && other.id == id && other.order > lease.seating->order)
+        note_stand_in(id, other.seat, *other.lease, context);
     }
-    context.stand_ins.follow_seat(id, seat, service_of(view.campus.sensors[id], view.version_starts),
-                                  view.frontiers.final_below(), view.namesakes);
   });
+}
+
+void SeatBook::note_stand_in(SensorId id, Seat seat, const Lease& lease, const Context& context) const {
+  const View& view = context.view;
+  if (lease.seating->order <= last_converted_offer && view.namesakes.has_any(id)) {
+    SensorSet alone;
+    alone.append(id);
+    // An earlier release has settled which id counts in those rounds.
+    for (const OldLease& old : view.leases.old_leases_of(alone, view.campus, view.namesakes))
+      seat.taken.add({0, old.rows.end()});
+  }
+  // The log may hear of later seats through another segment, before it hears that this one has ended.
+  // After a retirement it never does. Either way this one ended where those begin.
+  if ((seat.is_open() || lease.state == LeaseState::retired) && view.namesakes.has_any(id)) {
+    for (const Holding& other : holdings_of(id, view)) {
+      if (other.lease != nullptr && other.id != id && other.seat.rounds.first >= seat.rounds.first &&
+          other.order > lease.seating->order)
+        seat.taken.add({other.seat.rounds.first, no_round});
+    }
+    view.namesakes.for_each(id, [&](SensorId other) {
+      if (const auto used = used_.find(other); used != used_.end() && other > id && !used->second.empty())
+        seat.taken.add({used->second.ranges().front().first, no_round});
+    });
+  }
+  context.stand_ins.follow_seat(id, seat, service_of(view.campus.sensors[id], view.version_starts),
+                                view.frontiers.final_below(), view.namesakes);
 }
 
 void SeatBook::follow_edit(const Context& context) {

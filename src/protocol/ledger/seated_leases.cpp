@@ -3,15 +3,19 @@
 
 namespace grove {
 
-Seat Leases::make_way(SensorId sensor, const Context& context) {
+Round Leases::take_from_sender(SensorId sensor, const Context& context) {
   Frontiers& frontiers = context.frontiers;
-  start_after_namesakes(sensor, context);
   end_holder_of(sensor, LeaseState::fenced, context);
   SensorSet alone;
   alone.append(sensor);
   frontiers.pass_on_holes(alone, false);
   bring_back_if_astray(sensor, context);
-  const Round first = std::max(frontiers.frontier(sensor), frontiers.final_below());
+  return std::max(frontiers.frontier(sensor), frontiers.final_below());
+}
+
+Seat Leases::make_way(SensorId sensor, const Context& context) {
+  start_after_namesakes(sensor, context);
+  const Round first = take_from_sender(sensor, context);
   return {{first, no_round}, context.strays.taken_for(sensor, first)};
 }
 
@@ -29,6 +33,10 @@ const Lease& Leases::seat(const SeatedLease& terms, JournalId journal, SegmentId
   lease.binding = true;
   lease.seal = {first_start};
   lease.seating = {journal, terms.order, terms.seats, terms.rows_end, false, RoundSet({0, first_start})};
+  if (!terms.is_converted()) return lease;
+  // If it is retired, its successor must not get the rounds that those have filled.
+  for (const OldLease& old : old_leases_of(lease.sensors, context.campus, context.namesakes))
+    lease.supplements_end = std::max(lease.supplements_end, old.rows.end());
   return lease;
 }
 
@@ -100,6 +108,7 @@ void Leases::unseat(std::uint64_t token, LeaseState reason, const Context& conte
   std::exchange(seating.seats, {}).for_each([&](SensorId id, Seat seat) {
     if (seat.is_open()) seat.rounds.end = std::max(seat.rounds.first, cells_end);
     seating.seats.append(id, seat);
+    context.strays.take(id, seat.taken);
     context.strays.take(id, seat.ahead);
     if (frontiers.leased(id)) return;
     const Round next = std::max(seat.rounds.end, closed_below);

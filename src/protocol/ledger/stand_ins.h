@@ -34,6 +34,10 @@ class StandIns {
   void follow_seat(SensorId sensor, const Seat& seat, RoundRange service, Round final_below,
                    const Namesakes& namesakes);
 
+  bool stands_in(SensorId sensor, Round round) const {
+    const auto own = rounds_.find(sensor);
+    return own != rounds_.end() && own->second.rounds.contains(round);
+  }
   // A copy that other threads may keep. Each late reading may add a range, so sensors that have not changed
   // share theirs with the last copy.
   StandInsBySensor rounds() const;

@@ -42,6 +42,12 @@ struct HostReport {
   std::vector<journal::HostName> gone;  // Spares that are to be struck off, perhaps itself.
   std::set<RetiredPart> predecessors;   // As answers have named them.
 
+  // A primary also does if it needs another roster, and a member has not confirmed this one since a restore.
+  bool waits_for_host() const {
+    return is_doubtful ||
+           (is_primary && !roster.wanted.empty() && roster.roster.revision.history < roster.history);
+  }
+
   GROVE_FIELDS(journal, proposal, gateway, sensors_digest, host, roster, is_primary, is_free, is_doubtful,
                gone, predecessors)
 };
@@ -84,6 +90,19 @@ struct GatewayReport {
   GROVE_FIELDS(segment, content)
 };
 
+// What a log of an earlier release had of a binding lease when it was converted. It never changes.
+struct OldLease {
+  std::uint64_t token = 0;  // After its goodbye, that of its heir.
+  HistoryId history = 0;    // The last in which its holder was heard.
+  std::uint64_t incarnation = 0;
+  SensorSet sensors;
+  RoundSet rows;
+  std::uint64_t supplements = 0;
+  Round closed_below = 0;
+
+  GROVE_FIELDS(token, history, incarnation, sensors, rows, supplements, closed_below)
+};
+
 // What the log has of a seated lease.
 struct LeaseStanding {
   enum class State : std::uint8_t {
@@ -100,8 +119,10 @@ struct LeaseStanding {
   std::uint64_t supplements = 0;
   Round closed_below = 0;
   Round first_round = 0;  // After a restore, the log may take none of its earlier rounds.
+  // If it is converted: those that had its sensors, which they name by its own ids.
+  std::vector<OldLease> old_leases;
 
-  GROVE_FIELDS(token, state, rows, supplements, closed_below, first_round)
+  GROVE_FIELDS(token, state, rows, supplements, closed_below, first_round, old_leases)
 };
 
 struct HostAnswer {
@@ -138,9 +159,10 @@ struct SeatAnswer {
   // From the gateways that had the offer's sensors.
   UnansweredDigests unanswered;
   std::vector<BrokerQueue> left_queues;
+  std::optional<Micros> roll_call_age;  // In the first moments after a restore.
 
   GROVE_FIELDS(serial, is_taken, is_retired, leases, offer, removals, held, is_contested, awaits_others,
-               unanswered, left_queues)
+               unanswered, left_queues, roll_call_age)
 };
 
 // Part of every answer.

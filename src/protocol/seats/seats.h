@@ -74,9 +74,6 @@ struct SeatOffer {
 // The offers up to this one stand for leases of earlier releases, each after its first sensor.
 inline constexpr Revision last_converted_offer{0, 1 << 22};
 
-// With its order's number, the token of one that knows which cells the log's lease of its sensors has filled.
-inline constexpr std::uint64_t converted_heirs_token = std::uint64_t{0x68656972} << 32;
-
 // An offer as its journal has adopted it. Only the journal decides this, so no restore can undo it.
 struct SeatedLease {
   std::uint64_t token = 0;
@@ -86,7 +83,6 @@ struct SeatedLease {
   Round rows_end = no_round;  // Its cells from here on travel as supplements.
 
   bool is_converted() const { return order <= last_converted_offer; }
-  bool is_converted_heir() const { return is_converted() && token == converted_heirs_token + order.number; }
 
   GROVE_FIELDS(token, order, sensors_digest, seats, rows_end)
 };

@@ -156,6 +156,14 @@ void Source::on_welcome(Welcome welcome, Micros now) {
 
   const Grant& grant = welcome.grant;
   const LeaseState lease = grant.state;
+  if (config_.former_token != 0 && !grant_ &&
+      (lease == LeaseState::forgotten || lease == LeaseState::not_allowed)) {
+    config_.former_token = 0;
+    // They may be those of another source's lease.
+    passed_before_ = {};
+    stints_.clear();
+    return send_hello(Purpose::greeting);
+  }
   held_ = lease == LeaseState::held;
   require_format(grant.runs.empty() || grant.binding.has_value() == supplements_.has_value(),
                  "a grant of another kind of lease");
@@ -288,7 +296,7 @@ Micros Source::send_supplements(Channel& channel, Micros now) {
 
 void Source::send_hello(Purpose purpose, RoundRange gap_ahead) {
   const bool goodbye = purpose == Purpose::goodbye;
-  Attach attach{config_.token, is_resuming(), goodbye};
+  Attach attach{config_.former_token != 0 ? config_.former_token : config_.token, is_resuming(), goodbye};
   for (const SourceSensor& sensor : config_.sensors) attach.sensors.append(sensor.id);
   attach.sensors_digest = config_.sensors_digest;
   dating_.doubts_leap = leaps_.on_hello(backlog_.next_row(0));

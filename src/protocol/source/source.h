@@ -69,6 +69,7 @@ class Source final : public Machine {
     const std::optional<RunId> run = run_that_passed(stints_, round);
     return run == config_.run ? std::nullopt : run;
   }
+  bool has_former_lease() const { return grant_ && config_.former_token != 0; }
   Round next_round() const { return next_round_; }
   // A Hello may skip what the lease lacks before this round.
   Round first_unanswered() const { return std::min(backlog_.next_row(0), next_round_); }
@@ -170,7 +171,9 @@ class Source final : public Machine {
   void report(SupplementQueue::Numbers numbers, Verdict verdict) const;
   void stop(std::optional<Verdict> reason);
   bool is_far(Round round) const;
-  bool is_resuming() const { return config_.token_was_granted || grant_.has_value(); }
+  bool is_resuming() const {
+    return config_.token_was_granted || config_.former_token != 0 || grant_.has_value();
+  }
 
   SourceConfig config_;
   Transport& transport_;

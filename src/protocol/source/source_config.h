@@ -32,6 +32,8 @@ struct SourceConfig {
   // readings across a restart may reuse its token and hear their true verdicts: it must then offer the
   // same values as before from first_round on, and nothing new in a round that it had passed.
   std::uint64_t token = 0;
+  // Unless it is 0, the source first asks to resume a lease of this token, and takes `token` if it has none.
+  std::uint64_t former_token = 0;
   bool token_was_granted = false;  // Whether an earlier run with this token got as far as attached().
   std::optional<Binding> binding;
   // A later run may offer readings that this one refused, so the log must know those rounds from saved ones.

@@ -15,7 +15,7 @@ struct Addition {
     reading,  // Of one round.
     repeat,
     receipt,      // It adds nothing. Its answer is the verdict of a value that an earlier repeat has brought.
-    replacement,  // A converted spool's reading in the place of a withdrawn repeat. It is sent as a reading.
+    replacement,  // A converted spool's reading. It goes as an amendment, so the collector finds its series.
     last = replacement
   };
 

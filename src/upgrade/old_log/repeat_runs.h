@@ -21,6 +21,12 @@ class RepeatRuns {
   Round first_from(Round round) const;
   Round end() const { return runs_.empty() ? 0 : runs_.rbegin()->second.end; }
 
+  // Calls visit(RoundRange, steps).
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [first, run] : runs_) visit(RoundRange{first, run.end}, run.steps);
+  }
+
   friend void decode(ByteReader& in, RepeatRuns& repeats);
 
  private:

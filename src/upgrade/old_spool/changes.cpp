@@ -55,22 +55,10 @@ void skip(ByteReader& in, std::size_t times = 1) {
   for (; times > 0; --times) (decoded<Fields>(in), ...);
 }
 
-// These two served handovers and restores.
+// They served handovers.
 void skip_services(ByteReader& in) {
   skip<std::uint64_t, std::uint64_t, HistoryId>(in, 3);
   skip<std::vector<std::uint64_t>, Micros, Micros>(in);
-}
-
-void skip_deliveries(ByteReader& in, unsigned format) {
-  skip<Round, std::uint64_t>(in, 2);
-  for (int part = 0; part < 2; ++part) {
-    skip<std::uint64_t, std::uint64_t, Reading, std::optional<Reading>>(in, in.count());
-    skip<std::uint32_t, Round, RoundSet>(in, in.count());
-  }
-  if (format < 6) return;
-  const auto skip_leases = skip<std::uint64_t, Round, std::uint64_t, SensorSet>;
-  skip_leases(in, 1);
-  skip_leases(in, in.count());
 }
 
 LeaseTerms read_terms(ByteReader& in, unsigned format) {
@@ -94,7 +82,30 @@ LeaseTerms read_terms(ByteReader& in, unsigned format) {
   return terms;
 }
 
+void note_delivered(SpooledLease& lease, const LeaseProgress& progress) {
+  if (lease.holds.empty()) return lease.deliveries.reset();
+  if (!lease.terms.binds()) return;
+  const LeaseProgress& before = lease.progress;
+  if (!lease.deliveries)
+    lease.deliveries = {before.passed_below, before.answered_supplements + lease.supplements.size()};
+  Deliveries& all = *lease.deliveries;
+  all.present.first_row = std::min(all.present.first_row, before.passed_below);
+  const auto is_held = [&](const Reading& reading) {
+    return lease.holds.contains(lease.terms.sensors[reading.position]);
+  };
+  lease.rows.for_each({before.answered_below, progress.answered_below}, [&](Round row, const Reading& late) {
+    if (row > late.round && is_held(late))
+      all.waves[{late.position, row - late.round}].add({late.round, late.round + 1});
+  });
+  for (auto number = before.answered_supplements; const Reading& reading : lease.supplements) {
+    if (number >= progress.answered_supplements) break;
+    if (is_held(reading)) all.add(number, reading);
+    ++number;
+  }
+}
+
 void advance(SpooledLease& lease, const LeaseProgress& progress) {
+  note_delivered(lease, progress);
   if (progress.answered_below > lease.progress.answered_below)
     lease.rows.drop_before(progress.answered_below);
   for (auto number = lease.progress.answered_supplements;
@@ -105,6 +116,7 @@ void advance(SpooledLease& lease, const LeaseProgress& progress) {
 
 // Back to where a restored collector stood, whose `passed_below` is the end of its readings.
 void rewind(SpooledLease& lease, const LeaseProgress& collector, const std::optional<UndoneCells>& undone) {
+  lease.deliveries.reset();
   LeaseProgress& progress = lease.progress;
   progress.answered_below = std::min(progress.answered_below, collector.answered_below);
   progress.answered_supplements = std::min(progress.answered_supplements, collector.answered_supplements);
@@ -131,6 +143,29 @@ void rewind(SpooledLease& lease, const LeaseProgress& collector, const std::opti
 SensorId sensor_of(const Reading& reading, const SpooledLease& lease) {
   require_format(reading.position < lease.terms.sensors.size(), "a reading has no sensor");
   return lease.terms.sensors[reading.position];
+}
+
+// What a stranded lease has kept of the one that a restore took out of the log.
+void read_lost_lease(ByteReader& in, SpooledLease& lease) {
+  LeaseProgress& progress = lease.lost_progress.emplace();
+  skip<std::uint64_t>(in);
+  decode_all(in, progress.sealed_below, progress.passed_below);
+  const bool is_own = decoded<std::vector<SensorId>>(in) == lease.terms.sensors;
+  std::vector<Round>& starts = lease.terms.lineage.open_from;
+  decode(in, starts);
+  require_format(is_own && starts.size() == lease.terms.sensors.size(), "a lost lease has other sensors");
+  // The pages tell of no earlier round.
+  progress.sealed_below = std::max(progress.sealed_below, decoded<Round>(in));
+  for (std::size_t left = in.count(); left > 0; --left) {
+    const std::uint64_t page = in.number();
+    lease.filled.add_page(page, in.blob());
+  }
+  read_kept_holds(in);
+  if (in.done()) return;
+  // An empty estate.
+  skip<std::uint64_t, std::uint64_t, HistoryId, bool, Bytes, std::vector<std::uint64_t>, std::vector<Bytes>>(
+      in);
+  lease.deliveries = Deliveries::read(in, 6, starts.size());
 }
 
 class Replay {
@@ -231,7 +266,8 @@ void Replay::change_lease(Change kind, ByteReader& in, SpooledLease& lease) {
       return lease.filled.add_page(page, in.blob());
     }
     case Change::deliveries:
-      return skip_deliveries(in, format_);
+      lease.deliveries = Deliveries::read(in, format_, lease.terms.sensors.size());
+      return;
     case Change::timeline:
       return replay_hold_change(in, lease);
     default:
@@ -271,7 +307,13 @@ void Replay::set_terms(const LeaseTerms& terms) {
   };
   std::erase_if(lease.holds, is_gone);
   std::erase_if(format_2_holds_[terms.segment], is_gone);
-  if (!keeps_cells) lease.filled = {};
+  if (!keeps_cells) {
+    lease.filled = {};
+    lease.deliveries.reset();
+  }
+  if (lease.deliveries && lease.terms.token != terms.token)
+    lease.deliveries->pass_on(lease.terms.binds() ? lease.terms.lineage.pedigree.incarnation() : 0,
+                              lease.progress.answered_supplements, lease.terms.sensors, terms.sensors);
   if (!terms.lineage.is_stranded) lease.lost_rows = {};
   // A lease was replaced only once its readings were answered.
   if (lease.terms.token != terms.token) lease.progress = {};
@@ -304,8 +346,9 @@ void Replay::add_strips(ByteReader& in, SpooledLease& lease) const {
 
 Spool Replay::finish() {
   for (auto& [segment, lease] : spool_.leases) {
-    if (const Bytes& kept = lease.terms.lineage.holds; !kept.empty())
-      lease.holds.merge(read_kept_holds(kept));
+    ByteReader kept(lease.terms.lineage.holds);
+    if (!kept.done()) lease.holds.merge(read_kept_holds(kept));
+    if (!kept.done() && lease.terms.lineage.is_stranded) read_lost_lease(kept, lease);
     for (const auto& [sensor, value] : format_2_holds_[segment]) lease.holds[sensor] = HoldTimeline(value);
   }
   return std::move(spool_);

@@ -64,11 +64,10 @@ void replay_hold_change(ByteReader& in, SpooledLease& lease) {
   timeline.add(decoded<HoldTimeline::Value>(in));
 }
 
-std::map<SensorId, HoldTimeline> read_kept_holds(ByteView stored) {
+std::map<SensorId, HoldTimeline> read_kept_holds(ByteReader& in) {
   // Format 2 began with the number of values, which was never this high.
   constexpr std::size_t timelines_follow = 25'001;
   std::map<SensorId, HoldTimeline> holds;
-  ByteReader in(stored);
   const auto first = in.number<std::size_t>(timelines_follow);
   for (std::size_t left = first == timelines_follow ? in.count() : first; left > 0; --left) {
     const auto sensor = decoded<SensorId>(in);

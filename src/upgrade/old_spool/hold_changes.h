@@ -11,6 +11,6 @@ SensorId read_sensor(ByteReader& in, const SpooledLease& lease);
 // One change of a lease's held values, as formats 3 and later have it.
 void replay_hold_change(ByteReader& in, SpooledLease& lease);
 // The held values that a stranded lease has in its lineage.
-std::map<SensorId, HoldTimeline> read_kept_holds(ByteView stored);
+std::map<SensorId, HoldTimeline> read_kept_holds(ByteReader& in);
 
 }  // namespace grove::old

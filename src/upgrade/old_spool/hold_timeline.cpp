@@ -281,6 +281,16 @@ std::vector<std::pair<Round, std::uint64_t>> HoldTimeline::unanswered() const {
   return found;
 }
 
+void HoldTimeline::for_each_written(const std::function<void(RoundRange, std::uint64_t)>& visit) const {
+  repeats_.for_each([&](RoundRange rounds, std::uint64_t steps) {
+    if (steps != no_reading) visit(rounds, steps);
+  });
+  for (const auto& [round, report] : reports_) {
+    if (report.origin == Origin::reported && report.is_answered && round >= open_from_ && !repeats_.at(round))
+      visit({round, round + 1}, report.steps);
+  }
+}
+
 void HoldTimeline::save_without_repeats(ByteWriter& out) const {
   out.number(reports_.size());
   for (Round previous = 0; const auto& [round, report] : reports_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -94,6 +95,12 @@ class HoldTimeline {
 
   // The rounds and values of the reports that have neither counted nor been lost.
   std::vector<std::pair<Round, std::uint64_t>> unanswered() const;
+  bool owes(Round round, std::uint64_t steps) const {
+    const auto report = reports_.find(round);
+    return report != reports_.end() && !report->second.is_answered && report->second.steps == steps;
+  }
+  // Visits what it has put into cells, as far as it remembers that.
+  void for_each_written(const std::function<void(RoundRange, std::uint64_t)>& visit) const;
   // Whether the present value has not been ended, though it may be stale.
   bool is_live() const { return state_ == State::live; }
   // The time and the steps of that value. Requires is_live().

@@ -94,4 +94,14 @@ void Rows::for_each(const Visit& visit) const {
   }
 }
 
+void Rows::for_each(RoundRange rows, const Visit& visit) const {
+  if (rows.empty()) return;
+  const auto visit_inside = [&](Round row, const Reading& reading) {
+    if (row >= rows.first && row < rows.end) visit(row, reading);
+  };
+  for (auto block = blocks_.begin(); block != blocks_.end() && block->first < rows.end; ++block) {
+    for (const Piece& piece : block->second) piece.for_each(block->first, visit_inside);
+  }
+}
+
 }  // namespace grove::old

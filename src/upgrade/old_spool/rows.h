@@ -42,6 +42,7 @@ class Rows {
   // A strip has one sensor's readings in the block of rows from `start` on, in order and all equally late.
   void for_each_strip(const std::function<void(Round start, std::span<const RowReading>)>& visit) const;
   void for_each(const Visit& visit) const;
+  void for_each(RoundRange rows, const Visit& visit) const;
 
  private:
   // Some strips, and which of their readings are left.

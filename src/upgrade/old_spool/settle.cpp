@@ -42,11 +42,21 @@ void hold(const Deferred& item, Micros duration, RoundClock clock, HoldTimeline&
   timeline.add({at, item.steps, at.round + (at.offset + duration + clock.period - 1) / clock.period});
 }
 
+// The lost lease had it as a supplement, unless it is a copy of a report that a timeline has yet to count.
+void take_back(const Deferred& item, SpooledLease& lease) {
+  const auto held = lease.holds.find(item.sensor);
+  const bool is_held = held != lease.holds.end();
+  if (is_held && held->second.owes(item.round, item.steps)) return;
+  lease.supplements.push_back({item.round, lease.terms.position_of(item.sensor), item.steps, false,
+                               is_held ? Amendment::replacement : Amendment::none});
+}
+
 }  // namespace
 
 void assume_grant(SpooledLease& lease) {
   LeaseTerms& terms = lease.terms;
   if (terms.binds()) return;
+  lease.progress = lease.lost_progress.value_or(lease.progress);
   Round first = terms.token_was_granted ? lease.progress.answered_below : no_round;
   for (const Rows* const rows : {&lease.rows, &lease.lost_rows}) {
     rows->for_each([&](Round, const Reading& reading) {
@@ -62,6 +72,10 @@ void assume_grant(SpooledLease& lease) {
 }
 
 bool take_in(const Deferred& item, SensorId sensor, SpooledLease& lease, const Campus& campus) {
+  if (item.was_stored && lease.lost_progress) {
+    take_back(item, lease);
+    return true;
+  }
   if (const Micros duration = campus.sensors[sensor].hold; duration > 0 && !item.was_stored) {
     hold(item, duration, lease.terms.clock, lease.holds[sensor]);
     return true;
@@ -69,16 +83,21 @@ bool take_in(const Deferred& item, SensorId sensor, SpooledLease& lease, const C
   return item.ends_hold || SensorCells(lease, sensor).add(item.round, item.steps, false);
 }
 
-void catch_up_holds(SpooledLease& lease) {
-  if (lease.holds.empty()) return;
+std::vector<HeldRun> catch_up_holds(SpooledLease& lease) {
+  std::vector<HeldRun> runs;
+  if (lease.holds.empty()) return runs;
   std::map<SensorId, RoundSet> filled = lease.filled.from(lease.progress.sealed_below);
   for (auto& [sensor, timeline] : lease.holds) {
     SensorCells cells(lease, sensor);
     const Round end = std::max(filled[sensor].end(), timeline.repeats().end());
     timeline.close_before(first_open_round(lease, sensor));
     timeline.repeat(timeline.count_reports(end, cells), cells);
+    const std::uint32_t position = lease.terms.position_of(sensor);
+    timeline.for_each_written(
+        [&](RoundRange rounds, std::uint64_t steps) { runs.push_back({position, rounds, steps}); });
     timeline.close_before(end);
   }
+  return runs;
 }
 
 }  // namespace grove::old

@@ -11,7 +11,15 @@ void assume_grant(SpooledLease& lease);
 // Takes in what waited for a lease, as this sensor's. False for a reading whose cell is not open.
 bool take_in(const Deferred& item, SensorId sensor, SpooledLease& lease, const Campus& campus);
 
-// Counts and repeats each held value as far as its sensor has filled cells, and closes those rounds.
-void catch_up_holds(SpooledLease& lease);
+// Cells of one held sensor with one value.
+struct HeldRun {
+  std::uint32_t position = 0;
+  RoundRange rounds;
+  std::uint64_t steps = 0;
+};
+
+// Counts and repeats each held value as far as its sensor has filled cells, and closes those rounds. Returns
+// what the open ones among them now hold.
+std::vector<HeldRun> catch_up_holds(SpooledLease& lease);
 
 }  // namespace grove::old

@@ -6,6 +6,7 @@
 #include "base/round_clock.h"
 #include "model/campus/campus.h"
 #include "upgrade/old_log/claim.h"
+#include "upgrade/old_spool/deliveries.h"
 #include "upgrade/old_spool/filled_cells.h"
 #include "upgrade/old_spool/hold_timeline.h"
 #include "upgrade/old_spool/rows.h"
@@ -103,6 +104,9 @@ struct SpooledLease {
   std::vector<Deferred> deferred;   // Acknowledged, for the next lease.
   FilledCells filled;
   std::map<SensorId, HoldTimeline> holds;
+  std::optional<Deliveries> deliveries;
+  // While it is stranded, and knows the cells that the lost lease had filled: how far that had come.
+  std::optional<LeaseProgress> lost_progress;
 };
 
 struct Spool {

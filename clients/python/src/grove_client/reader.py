@@ -147,8 +147,9 @@ def _split_id(parameters: dict[str, object]) -> tuple[dict[str, object], Optiona
 
 
 def _update(rows: list[Row], position: Optional[str]) -> Update:
+    common = (position or "").partition(".~~")[0]  # The round, if all series have reached the same one.
     update = Update(all(row.status == "final" for row in rows), rows,
-                    int(position) if position and position.isdigit() else None)
+                    int(common) if common.isdigit() else None)
     update.position = position
     return update
 

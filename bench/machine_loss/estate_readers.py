@@ -1,0 +1,146 @@
+"""The readers, which fill the record with results."""
+import itertools
+import json
+import random
+import re
+import subprocess
+import threading
+import time
+from contextlib import suppress
+from typing import Optional
+
+from estate import PATIENCE_S, Estate
+from estate_users import NO_ANSWER, TIMEOUT_S, exchange
+from harness import GROVE, Json, wait_until
+from tellings import TOP, Access, Page, Ranking, Record, Row
+
+QUESTIONS = ["latest", "sensors", "silent", "ages", "status", "zones", "results?last=20s&top=3",
+             "results?last=2s&format=csv", "results?last=2s&group_by=shade", "rounds/{}/missing"]
+
+
+def rows_of(page: Json) -> list[Row]:
+    return [Row(row["round"], row["group"].get("device", ""), row["group"].get("shade", ""), row["count"],
+                int(row["sum"]), int(row["sum_squares"]), (int(row["min"] or 0), int(row["max"] or 0)),
+                tuple(map(int, row["band_edges"] or ())), tuple(row["bands"] or ()),
+                row.get("end_round", row["round"] + 1))
+            for row in page["results"] if row["count"]]
+
+
+class Reader:
+    def __init__(self, estate: Estate, record: Record) -> None:
+        self.estate, self.record = estate, record
+        self.ports = [int(url.rpartition(":")[2]) for url in estate.cluster.api_urls()]
+        self.read_below = 0
+        self.pages = record.pages
+
+    def ask(self, port: int, path: str, timeout_s: float = TIMEOUT_S) -> Optional[str]:
+        with suppress(*NO_ANSWER):
+            status, text = exchange(port, f"/v1/{path}", timeout_s=timeout_s)
+            assert status in (200, 503), f"{path} got {status}: {text}"
+            return text if status == 200 else None
+        return None
+
+    def page(self, port: int, query: str, timeout_s: float = TIMEOUT_S) -> Json:
+        return json.loads(self.ask(port, f"results?{query}", timeout_s) or "null")
+
+    def run(self, is_over: threading.Event) -> None:
+        """Reads each final round once, from any replica."""
+        while not is_over.wait(0.1):
+            restores, port = self.estate.restores, random.choice(self.ports)
+            if not (page := self.page(port, f"status=final&from={self.read_below}")):
+                continue
+            if restores == self.estate.restores and restores % 2 == 0 and self.pages is self.record.pages:
+                self.record.progress.append((restores // 2, page["final_below"]))
+            end = min(page["next_from"] or page["final_below"], page["final_below"])
+            if end > self.read_below:
+                self.pages.append(Page(range(self.read_below, end), rows_of(page)))
+                self.read_below = end
+            self.look_around(port, int(random.uniform(self.read_below, self.estate.now())))
+
+    def look_around(self, port: int, number: int) -> None:
+        if page := self.page(port, f"from={number}&to={number + 3}"):
+            self.record.sightings.update(rows_of(page))
+        if page := self.page(port, f"complete=true&from={number}&to={number + 5}"):
+            self.record.complete.update(rows_of(page))
+
+    def final_below(self, replica: int) -> int:
+        """Or -1, if it gives no answer."""
+        return int((self.page(self.ports[replica], "from=0&to=1") or {"final_below": -1})["final_below"])
+
+    def await_final_below(self) -> int:
+        page = wait_until(lambda: self.page(random.choice(self.ports), "from=0&to=1"), "a page", PATIENCE_S)
+        return int(page["final_below"])
+
+    def read_all(self, port: int, rounds: range, query: str = "status=final") -> Page:
+        rows: list[Row] = []
+        first: Optional[int] = rounds.start
+        while first is not None:
+            page = wait_until(lambda: self.page(port, f"{query}&from={first}&to={rounds.stop}", 60), query)
+            rows += rows_of(page)
+            first = page["next_from"]
+        return Page(rounds, rows)
+
+    def read_rankings(self) -> None:
+        for window in "7s", "all":
+            rounds = range(*sorted(random.sample(range(self.read_below), 2)))
+            candidates = self.read_all(self.ports[0], rounds, f"window={window}").rows
+            for by, order in itertools.product(["mean", "variance"], ["highest", "lowest"]):
+                query = f"window={window}&top={TOP}&by={by}&order={order}"
+                rows = self.read_all(random.choice(self.ports), rounds, query).rows
+                self.record.rankings.append(Ranking(by, order == "lowest", rows, candidates))
+
+
+class Follower:
+    """One `grove results --follow`, which must last through every fault."""
+
+    def __init__(self, estate: Estate, kind: str) -> None:
+        self.kind, self.file = kind, estate.folder / f"{kind}.jsonl"
+        with self.file.open("w") as rows, self.file.with_suffix(".log").open("w") as log:
+            self.process = subprocess.Popen(
+                [GROVE, "results", "--follow", f"--{kind}", "--from", "0", "--format", "jsonl",
+                 "--dir", estate.cluster.dir], stdout=rows, stderr=log)
+        estate.cleanup.callback(self.process.kill)
+
+    def finish(self, record: Record, end: int) -> None:
+        if self.process.poll() is not None:
+            record.troubles.append(f"stream-ended: {self.file.with_suffix('.log').read_text()}")
+        self.process.kill()
+        with self.file.open() as lines:
+            rows = rows_of({"results": (json.loads(line) for line in lines if line.endswith("\n"))})
+        record.streams[self.kind] = [row for row in rows if row.round < end]
+        self.file.unlink()
+
+
+class Tenant(Reader):
+    """Reads with a limited token."""
+
+    def __init__(self, estate: Estate, record: Record, token: str) -> None:
+        super().__init__(estate, record)
+        self.token, self.pages = token, record.tenant_pages
+        self.suspensions = 0  # Odd from a restore until the tokens are resumed.
+
+    def ask(self, port: int, path: str, timeout_s: float = TIMEOUT_S) -> Optional[str]:
+        suspensions = self.suspensions
+        with suppress(*NO_ANSWER):
+            status, text = exchange(port, f"/v1/{path}", timeout_s=timeout_s, token=self.token)
+            if "from=" not in path:
+                self.record.tenant_words.update(re.findall("[a-z]+", text))
+            elif suspensions == self.suspensions and suspensions % 2 == 0:
+                self.record.accesses.append(Access("valid", status, self.estate.now()))
+            return text if status == 200 else None
+        return None
+
+    def look_around(self, port: int, number: int) -> None:
+        self.ask(port, random.choice(QUESTIONS).format(number))
+        time.sleep(0.2)
+
+    def try_token(self, token: str, standing: str) -> None:
+        for port in self.ports:
+            with suppress(*NO_ANSWER):
+                status, _ = exchange(port, "/v1/latest", timeout_s=1, token=token)
+                self.record.accesses.append(Access(standing, status, self.estate.now()))
+
+    def read_totals(self, end: int) -> None:
+        for port in self.ports * 3:
+            rounds = range(*sorted(random.sample(range(end), 2)))
+            self.record.tenant_totals.append(self.read_all(port, rounds, "window=all&group_by="))

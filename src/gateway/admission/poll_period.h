@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/errors.h"
+#include "model/campus/bacnet_point.h"
+#include "model/campus/modbus_point.h"
+
+namespace grove::gateway {
+
+// Nothing if the sensor is not polled.
+inline std::optional<Micros> poll_period(const Campus& campus, SensorId id) {
+  const Tags& own = campus.tag_sets[campus.sensors[id].own_tags];
+  const Tags& of_segment = campus.segments[campus.sensors[id].segment].tags;
+  try {
+    if (const auto point = modbus_point_of(own, of_segment)) return point->period;
+    if (const auto point = bacnet::point_of(own, of_segment)) return point->period;
+  } catch (const UserError&) {
+    return std::nullopt;  // An earlier release stored these tags unchecked.
+  }
+  return std::nullopt;
+}
+
+}  // namespace grove::gateway

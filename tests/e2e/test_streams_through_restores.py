@@ -1,0 +1,104 @@
+"""A stream of complete rows goes on through a restore, and misses no row of a series that an edit adds."""
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from api_calls import following, request
+from conftest import Clusters
+from gateway_harness import HTTP, QUICK, Gateway
+from grove_client import Query, Reader
+from harness import Cluster, Json, wait_until
+from site_steps import apply, campus_of, put
+from test_gateway_ownership import serving
+from test_known_issues_restores import restore
+from test_limited_tokens import add_token
+
+
+def campus_with(*names: str) -> Json:
+    """Its rounds are long past, so only readings move them on."""
+    campus = campus_of({"a": ["other"], "b": list(names)}, origin="2016-01-01T00:00:00Z")
+    for segment, tenant in zip(campus["segments"], ["rival", "acme"]):
+        segment["tags"] = {"tenant": tenant}
+    return campus
+
+
+def send(site: Cluster, rounds: range, *names: str) -> None:
+    site.send((number, name, 1) for number in rounds for name in ["other", *names])
+
+
+class Follower:
+    """Each read is a new stream, which goes on from the last one's id."""
+
+    def __init__(self, site: Cluster, is_limited: bool) -> None:
+        self.reader = Reader(site.api_urls(), token=add_token(site)) if is_limited else Reader.of(site.dir)
+        self.position = "0"
+
+    def read_until(self, name: str, last: int) -> dict[str, list[int]]:
+        rounds: dict[str, list[int]] = {}
+        for update in self.reader.follow(Query(complete_only=True, from_round=self.position), patience_s=60):
+            self.position = str(update.position)
+            for row in update.rows:
+                if row.count and row.group["id"] != "other":
+                    rounds.setdefault(row.group["id"], []).append(row.round)
+            if last in rounds.get(name, []):
+                break
+        return rounds
+
+
+@pytest.mark.parametrize("is_limited", [False, True], ids=["whole", "limited"])
+@pytest.mark.parametrize("undone", [[], ["old"], ["old", "older"]], ids=["added", "id reused", "fewer"])
+def test_a_series_that_is_added_after_a_restore_comes_from_its_first_row(
+        clusters: Clusters, tmp_path: Path, undone: list[str], is_limited: bool) -> None:
+    site = clusters.up(campus_with("x"), "--replicas", 1)
+    follower = Follower(site, is_limited)
+    send(site, range(5), "x")
+    site.run("backup", tmp_path / "backup")
+    if undone:
+        apply(site, campus_with("x", *undone))
+    send(site, range(5, 20), "x", *undone)
+    site.final_results(19)
+    assert follower.read_until("x", 19)["x"] == list(range(20))
+
+    restore(site, tmp_path / "backup")
+    apply(site, campus_with("x", "new"))
+    if is_limited:
+        site.run("token", "resume")
+    send(site, range(5, 25), "x", "new")
+    site.final_results(24)
+    assert follower.read_until("x", 24) == {"x": list(range(20, 25)), "new": list(range(5, 25))}
+
+
+def test_a_series_that_is_undone_and_added_again_has_each_row_once(
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    def sums() -> list[tuple[str, float]]:
+        return sorted((row["group"]["id"], float(row["sum"])) for row in rows if row["count"])
+
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
+    quick = serving(Gateway(cleanup, site, *HTTP, *QUICK, segment="a"))
+    serving(Gateway(cleanup, site, *HTTP, "--lateness", 10, name="slow", segment="b"))
+    rows = cleanup.enter_context(following(site, "--complete"))
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_of({"a": ["x", "new"], "b": ["y", "late"]}))
+    put(quick, new=1)
+    wait_until(lambda: sums() == [("new", 1)], "the new series' row")
+    position = next(Reader.of(site.dir).follow(Query(complete_only=True))).position
+
+    restore(site, tmp_path / "backup")
+    wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
+    with request(f"{site.api_urls()[0]}/v1/events?complete=true&from={position}") as answer:
+        assert answer.status == 200
+    site.run("apply", site.campus_file)
+    put(quick, new=2)
+    wait_until(lambda: ("new", 2) in sums(), "its row after the restore", 90)
+    assert sums() == [("new", 1), ("new", 2)]
+
+
+@pytest.mark.parametrize("is_limited", [False, True], ids=["whole", "limited"])
+def test_a_stream_goes_on_from_the_id_of_an_earlier_release(clusters: Clusters, is_limited: bool) -> None:
+    site = clusters.up(campus_with("x", "y"), "--replicas", 1)
+    follower = Follower(site, is_limited)
+    # Only y had come, up to round 3.
+    follower.position = "3.AgABAAEABgIAAQABAAIBAg.2-34afb642" if is_limited else "3.AgABAAEABgIAAQABAAIBBA"
+    send(site, range(5), "x", "y")
+    site.final_results(4)
+    assert follower.read_until("x", 4) == {"x": [0, 1, 2, 3, 4], "y": [3, 4]}

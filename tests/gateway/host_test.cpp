@@ -1,0 +1,42 @@
+#include <gtest/gtest.h>
+
+#include "support/gateway_rig.h"
+
+namespace grove::gateway {
+namespace {
+
+TEST(Host, KeepsTheHoldsOfAJournalToWhichItOnceGaveWay) {
+  Campus campus = two_floors_with(second);
+  campus.sensors[0].hold = 60 * second;
+  GatewayRig elder({}, campus);
+  elder.settle(0);
+  ASSERT_EQ(elder.offer("t.0", 99), "");
+
+  const GatewayRig younger({}, campus);
+  Host& host = *younger.host;
+  const Instant now = younger.now();
+  const JournalId journal = host.membership.record().journal;
+  host.membership.hear(1000, {.journal = journal, .has_elder = true}, now.steady);
+  host.review(now);
+  host.step_down();
+  host.membership.hear(1001, {.journal = journal}, now.steady);
+
+  host.lead(std::move(elder.spool()), now);
+  EXPECT_TRUE(host.admission().holds.timeline_of(0)->is_live());
+}
+
+TEST(Membership, AHostThatWasFreeBeforeARestoreKeepsItsJournal) {
+  for (const bool is_restored : {false, true}) {
+    HostRecord record;
+    record.journal = 7;
+    Membership membership(record);
+    membership.ask_again();
+    ASSERT_TRUE(membership.review({.is_free = true}, true, second));
+    if (is_restored) membership.on_restore();
+    membership.hear(membership.question().value().number, {.journal = 8}, second);
+    EXPECT_EQ(membership.record().journal, is_restored ? 7 : 8);
+  }
+}
+
+}  // namespace
+}  // namespace grove::gateway
