@@ -20,7 +20,9 @@ namespace {
 namespace fs = std::filesystem;
 using storage::File;
 
-constexpr std::uint64_t spool_format = 8;
+constexpr std::uint64_t spool_format = 9;
+// Later formats have only added to it.
+constexpr std::uint64_t first_journal_format = 8;
 
 File locked(const fs::path& folder) {
   const bool is_new = fs::create_directories(folder);
@@ -78,7 +80,9 @@ SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, const journal::
   }
   const std::string stored = read_text_file(folder_ / "host");
   ByteReader file(as_bytes(stored));
-  require_format(file.number() == spool_format, "it was written by a newer release of Grove");
+  const std::uint64_t format = file.number();
+  require_format(format >= first_journal_format && format <= spool_format,
+                 "it was written by a newer release of Grove");
   const ByteView content = file.blob();
   require_format(file.number() == checksum_of(content), "its file `host` has a wrong checksum");
   ByteReader in(content);

@@ -430,7 +430,7 @@ void Ledger::load_checkpoint(ByteReader& in) {
   load(in);
 }
 
-void Ledger::load(ByteReader& in) {
+void Ledger::load(ByteReader& in, [[maybe_unused]] std::uint64_t format) {
   *this = {};
   if (!decoded<bool>(in)) return;
   adopt(decoded<SetCampus>(in));

@@ -14,7 +14,7 @@
 
 namespace grove {
 
-inline constexpr std::uint64_t checkpoint_format_version = 8;
+inline constexpr std::uint64_t checkpoint_format_version = 9;
 
 // The replicated state: what each round holds, who is expected, and what is final. It is a pure function
 // of the log. It holds no sums: those stay in the log's accepted partials, so open rounds cost no memory.
@@ -108,7 +108,8 @@ class Ledger {
   const LinkRates& link_rates() const { return plan_.link_rates; }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in);
+  // The converter gives format 8, which lacks the later fields.
+  void load(ByteReader& in, std::uint64_t format = checkpoint_format_version);
   // From the start of a checkpoint, which gives its format.
   void load_checkpoint(ByteReader& in);
 

@@ -15,7 +15,7 @@
 
 namespace grove {
 
-inline constexpr std::uint64_t entry_format_version = 8;
+inline constexpr std::uint64_t entry_format_version = 9;
 
 struct SetCampus {
   std::shared_ptr<const Campus> campus;

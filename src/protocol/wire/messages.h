@@ -13,7 +13,7 @@ namespace grove {
 
 inline constexpr std::uint32_t protocol_version = 6;
 // Of the messages between nodes, which must all have the same.
-inline constexpr std::uint32_t mesh_version = 7;
+inline constexpr std::uint32_t mesh_version = 8;
 // Relays still serve sources that were written for this one.
 inline constexpr std::uint32_t first_protocol_version = 1;
 inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
