@@ -30,8 +30,10 @@ class Plan {
 
   void add(const Piece& rounds) {
     if (rounds.slots.empty()) return;
-    GROVE_ASSERT(rounds.slots.end <= no_round);
-    GROVE_ASSERT(in_tails_.empty() || in_tails_.back().slots.end <= rounds.slots.first);
+    // These follow from a request, and a read changes nothing, so only the request fails.
+    if (rounds.slots.end > no_round) throw UserError("the query reaches past the last round");
+    if (!in_tails_.empty() && in_tails_.back().slots.end > rounds.slots.first)
+      throw std::invalid_argument("the rounds of a query are out of order");
     if (const Horizon& horizon = snapshot_.manifest().horizon; rounds.slots.first < horizon.earliest())
       throw RoundsDropped(rounds.slots.first, horizon.rounds);
     in_tails_.push_back(rounds);

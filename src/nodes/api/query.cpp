@@ -42,7 +42,7 @@ std::optional<Round> first_round_given(const HttpRequest& request) {
   const std::optional<std::string> start = start_given(request);
   if (!start) return std::nullopt;
   return parse_round(follows_complete_rows(request) ? start->substr(0, start->find('.')) : *start,
-                     find_header(request.headers, "Last-Event-ID") ? "Last-Event-ID" : "from");
+                     find_header(request.headers, "Last-Event-ID") ? "Last-Event-ID" : "from", no_round);
 }
 
 // A + that was not escaped in the URL arrives as a space.
@@ -156,19 +156,18 @@ void allow_only(const HttpRequest& request, std::initializer_list<std::string_vi
   }
 }
 
-Round parse_round(std::string_view text, std::string_view what) {
+Round parse_round(std::string_view text, std::string_view what, Round most) {
   Round round = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), round);
-  if (error != std::errc() || end != text.end() || round > no_round) {
-    throw UserError(
-        fmt::format("{} must be a whole number from 0 to {}, not '{:.80}'", what, no_round, text));
+  if (error != std::errc() || end != text.end() || round > most) {
+    throw UserError(fmt::format("{} must be a whole number from 0 to {}, not '{:.80}'", what, most, text));
   }
   return round;
 }
 
 std::optional<std::uint64_t> number_parameter(const HttpRequest& request, const char* name) {
   const auto text = text_parameter(request, name);
-  return text ? std::optional(parse_round(*text, name)) : std::nullopt;
+  return text ? std::optional(parse_round(*text, name, no_round)) : std::nullopt;
 }
 
 std::string choice_parameter(const HttpRequest& request, const char* name,

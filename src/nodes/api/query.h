@@ -22,7 +22,7 @@ bool flag_parameter(const HttpRequest& request, const char* name, bool otherwise
 std::string choice_parameter(const HttpRequest& request, const char* name,
                              std::initializer_list<std::string_view> choices);
 
-Round parse_round(std::string_view text, std::string_view what);
+Round parse_round(std::string_view text, std::string_view what, Round most = no_round - 1);
 // Such as 500ms, 90s, 15m, 1h, 7d or 2w.
 Micros parse_duration(std::string_view text, std::string_view what);
 // RFC 3339, or Unix seconds. A date alone is its midnight in the zone, or in UTC. A time of day needs a zone,
