@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <ranges>
+#include <utility>
 
 namespace grove::testing {
 
@@ -21,9 +22,14 @@ ConnectionId Cluster::Replica::dial(const Peer& peer) {
   return connection;
 }
 
+Micros Cluster::Replica::sync_time_left() {
+  if (std::exchange(synced_term, disk.term()) != disk.term()) syncs_until = cluster.now_ + term_sync_time;
+  return std::max<Micros>(0, syncs_until - cluster.now_);
+}
+
 void Cluster::Replica::send(ConnectionId connection, ByteView bytes) {
   const std::size_t split = cluster.random_() % bytes.size();
-  cluster.post(connection ^ 1, EventKind::bytes, bytes.first(split));
+  cluster.post(connection ^ 1, EventKind::bytes, bytes.first(split), sync_time_left());
   cluster.post(connection ^ 1, EventKind::bytes, bytes.subspan(split));
 }
 
@@ -111,18 +117,18 @@ void Cluster::begin_read(ReplicaId id) {
   replica.poll_at = 0;
 }
 
-void Cluster::post(ConnectionId to, EventKind kind, ByteView bytes) {
+void Cluster::post(ConnectionId to, EventKind kind, ByteView bytes, Micros wait) {
   const auto end = ends_.find(to);
   if (end == ends_.end()) return;
   const auto delay = static_cast<Micros>(random_() % (2 * millisecond));
-  end->second.inbox.push_back({kind, now_ + delay, Bytes(bytes.begin(), bytes.end())});
+  end->second.inbox.push_back({kind, now_ + wait + delay, Bytes(bytes.begin(), bytes.end())});
 }
 
 void Cluster::deliver(ConnectionId connection) {
   while (ends_.contains(connection)) {
     End& end = ends_.at(connection);
     Replica& owner = (*this)[end.owner];
-    if (owner.paused || cuts_.contains({end.peer, end.owner})) return;
+    if (owner.paused || owner.sync_time_left() > 0 || cuts_.contains({end.peer, end.owner})) return;
     if (end.inbox.empty() || end.inbox.front().due > now_) return;
     const Event event = std::move(end.inbox.front());
     end.inbox.pop_front();
@@ -185,7 +191,7 @@ void Cluster::run(Micros duration) {
     const std::vector<ConnectionId> connections(open.begin(), open.end());
     for (const ConnectionId connection : connections) deliver(connection);
     for (Replica& replica : replicas_) {
-      if (replica.consensus && !replica.paused) step(replica);
+      if (replica.consensus && !replica.paused && replica.sync_time_left() == 0) step(replica);
     }
   }
 }

@@ -25,6 +25,7 @@ class Cluster {
     void restore(LogIndex index, ByteView checkpoint) override;
     bool is_whole() const override { return cluster.copy_time == 0 || disk.flushed >= restored_at; }
     bool can_apply() const override { return !is_busy; }
+    Micros sync_time_left();
 
     Cluster& cluster;
     ReplicaId id;
@@ -39,6 +40,9 @@ class Cluster {
     std::size_t reads_passed = 0;
     std::map<std::uint64_t, std::size_t> open_reads;  // The count that each ticket must see.
     Micros poll_at = 0;
+    Micros term_sync_time = 0;  // For so long after saving a term it does nothing, and nothing leaves it.
+    Term synced_term = 0;
+    Micros syncs_until = 0;
   };
 
   explicit Cluster(std::uint32_t count, std::uint64_t seed = 1);
@@ -81,7 +85,7 @@ class Cluster {
     std::deque<Event> inbox;
   };
 
-  void post(ConnectionId to, EventKind kind, ByteView bytes = {});
+  void post(ConnectionId to, EventKind kind, ByteView bytes = {}, Micros wait = 0);
   void deliver(ConnectionId connection);
   void copy_from_peers(Replica& replica);
   void step(Replica& replica);

@@ -25,6 +25,11 @@ class MemoryStorage final : public LogStorage {
   bool has_unsynced() const { return synced_index_ < last().index; }
   // A power loss.
   void lose_unsynced() { truncate_after(synced_index_); }
+  // What a start does on finding the next entry damaged.
+  void cut_after(LogIndex index) {
+    once_reached_ = std::max(once_reached_, last());
+    truncate_after(index);
+  }
   void set_full(bool full) { full_ = full; }
   void set_hanging(bool hangs) { hangs_ = hangs; }
   void damage(LogIndex index) { damaged_ = index; }
@@ -37,6 +42,7 @@ class MemoryStorage final : public LogStorage {
   LogPosition last() const override {
     return entries_.empty() ? base_ : LogPosition{entries_.back().term, base_.index + entries_.size()};
   }
+  LogPosition once_reached() const override { return once_reached_; }
   LogIndex synced_index() const override { return synced_index_; }
   std::size_t unsynced_bytes() const override {
     std::size_t total = 0;
@@ -48,6 +54,7 @@ class MemoryStorage final : public LogStorage {
 
   void append(StoredEntry entry) override { entries_.push_back(std::move(entry)); }
   void truncate_after(LogIndex index) override {
+    require_format(!truncation_fails, "the end of the log was damaged after it was written");
     was_founder_ |= index == log_origin.index && synced_index_ > index;
     entries_.resize(index - base_.index);
     synced_index_ = std::min(synced_index_, index);
@@ -63,6 +70,7 @@ class MemoryStorage final : public LogStorage {
   }
   LogIndex flushed = 0;  // The application keeps what the entries up to here gave it, beside the log.
   bool reads_singly = false;
+  bool truncation_fails = false;
 
   std::optional<LogIndex> damaged_index() const override {
     return damaged_ > base_.index ? std::optional(damaged_) : std::nullopt;
@@ -97,6 +105,7 @@ class MemoryStorage final : public LogStorage {
 
   Term term_ = 0;
   LogPosition base_ = log_origin;
+  LogPosition once_reached_;
   std::deque<StoredEntry> entries_;
   LogIndex synced_index_ = log_origin.index;
   std::map<LogIndex, std::shared_ptr<const Checkpoint>> checkpoints_;

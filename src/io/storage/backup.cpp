@@ -64,6 +64,7 @@ CopiedLog check_and_raise_term(const fs::path& copy, Term term) {
   DiskLog log(copy, storage::OnLoss::refuse);
   if (is_empty(log.last())) throw UserError("it is empty, so this is not the disk of a replica that has run");
   log.read(log.first_index(), log.last().index + 1, [](LogIndex, ByteView) {});
+  log.forget_loss();
   log.save_term(std::max(term, log.term()));
   return {log.base(), log.last()};
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "io/storage/founder_mark.h"
 #include "io/storage/one_history.h"
 
@@ -28,19 +30,21 @@ File DiskLog::lock_directory(const std::filesystem::path& data_dir) {
 }
 
 DiskLog::DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
-                 storage::LogWriter::Callbacks callbacks)
+                 storage::LogWriter::Callbacks callbacks, const std::optional<storage::LoneReplica>& lone)
     : lock_(lock_directory(data_dir)),
       note_(callbacks.note),
       state_file_(data_dir),
       segments_(data_dir),
       checkpoints_(data_dir) {
-  const storage::RepairedLog repaired = repair_log(data_dir, state_file_, segments_, checkpoints_, on_loss);
+  const storage::RepairedLog repaired =
+      repair_log(data_dir, state_file_, segments_, checkpoints_, on_loss, lone);
+  state_ = *state_file_.state();
   if (!repaired.loss.empty()) note_(repaired.loss);
   last_ = repaired.last;
   first_index_ = base().index + 1;
   writer_.emplace(data_dir, segments_, last_, std::move(callbacks));
   if (storage::take_founder_mark(data_dir) && term() == 0 && !storage::was_used(data_dir))
-    state_file_.save({.term = log_origin.term});
+    save_term(log_origin.term);
   storage::mark_as_used(data_dir);
   storage::sync_folder(data_dir);
   storage::sync_folder(data_dir / "..");
@@ -48,6 +52,28 @@ DiskLog::DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
 
 bool DiskLog::is_in_use(const std::filesystem::path& data_dir) {
   return exists(data_dir / lock_name) && !File(data_dir / lock_name, File::Mode::read).try_lock();
+}
+
+void DiskLog::save_state(const std::function<void(storage::State&)>& change) {
+  const std::scoped_lock lock(state_file_mutex_);
+  storage::State state = *state_file_.state();
+  change(state);
+  state_file_.save(state);
+}
+
+void DiskLog::save_term(Term term) {
+  save_state([&](storage::State& state) { state.term = term; });
+  state_.term = term;
+}
+
+void DiskLog::forget_loss() {
+  if (std::exchange(state_.once_reached, {}) != LogPosition{})
+    save_state([](storage::State& state) { state.once_reached = {}; });
+}
+
+void DiskLog::become_founder() {
+  forget_loss();
+  writer_->become_founder();
 }
 
 void DiskLog::append(StoredEntry entry) {
@@ -168,7 +194,7 @@ std::optional<Checkpoint> DiskLog::load_checkpoint(LogIndex index) {
 }
 
 void DiskLog::move_base(LogPosition base) {
-  state_file_.save({term(), base});
+  state_.base = base;
   first_index_ = base.index + 1;
 }
 
@@ -179,6 +205,8 @@ void DiskLog::drop_before(LogIndex index) {
   const LogPosition base = checkpoint->position;
   move_base(base);
   start_chore([this, base] {
+    // A leader that waited for a slow disk here would lose the lead.
+    save_state([&](storage::State& state) { state.base = base; });
     segments_.drop_through(base.index);
     checkpoints_.keep_only(base.index, std::numeric_limits<LogIndex>::max());
   });
@@ -188,9 +216,9 @@ void DiskLog::reset(const Checkpoint& checkpoint) {
   if (chore_.valid()) chore_.wait();
   const LogPosition base = checkpoint.position;
   checkpoints_.save(checkpoint);
-  first_index_ = base.index + 1;
+  move_base(base);
   // A segment after the checkpoint, with the old base, would pass for a log with a hole that nobody can fill.
-  writer_->restart_after(base.index, [&] { move_base(base); });
+  writer_->restart_after(base.index, [&] { save_state([&](storage::State& state) { state.base = base; }); });
   checkpoints_.keep_only(base.index, base.index);
   last_ = base;
   recent_.clear();

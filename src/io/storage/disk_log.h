@@ -15,7 +15,7 @@ class DiskLog final : public LogStorage, public LogReader {
  public:
   // Makes the directory if need be, locks it and repairs the log's tail. Throws UserError.
   DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
-          storage::LogWriter::Callbacks callbacks = {});
+          storage::LogWriter::Callbacks callbacks = {}, const std::optional<storage::LoneReplica>& lone = {});
 
   static constexpr std::string_view lock_name = "lock";
   // Keeps other processes out while the file is open.
@@ -23,12 +23,15 @@ class DiskLog final : public LogStorage, public LogReader {
   // Whether a process has a DiskLog on this directory.
   static bool is_in_use(const std::filesystem::path& data_dir);
 
-  Term term() const override { return state_file_.state()->term; }
-  void save_term(Term term) override { state_file_.save({term, base()}); }
+  Term term() const override { return state_.term; }
+  void save_term(Term term) override;
   bool is_founder() const override { return writer_->is_founder(); }
-  void become_founder() override { writer_->become_founder(); }
-  LogPosition base() const override { return state_file_.state()->base; }
+  void become_founder() override;
+  LogPosition base() const override { return state_.base; }
   LogPosition last() const override { return last_; }
+  LogPosition once_reached() const override { return state_.once_reached; }
+  // For a log that is to begin a history.
+  void forget_loss();
   LogIndex synced_index() const override { return writer_->synced_index(); }
   std::size_t unsynced_bytes() const override { return writer_->unsynced_bytes(); }
   bool has_room() const override { return writer_->has_room(); }
@@ -49,13 +52,16 @@ class DiskLog final : public LogStorage, public LogReader {
  private:
   LogIndex first_recent_index() const { return last_.index + 1 - recent_.size(); }
   void move_base(LogPosition base);
+  void save_state(const std::function<void(storage::State&)>& change);
   void report_damage(storage::Place place) const;
   bool chore_is_running() const;
   void start_chore(std::function<void()> work);
 
   storage::File lock_;
   std::function<void(std::string_view)> note_;
+  std::mutex state_file_mutex_;
   storage::StateFile state_file_;
+  storage::State state_;  // Its base may be ahead of the file's.
   storage::Segments segments_;
   storage::CheckpointFiles checkpoints_;
   LogPosition last_;

@@ -73,6 +73,8 @@ std::uint64_t claimed_record_bytes(ByteView header) {
   return record_header_bytes + header_of<RecordHeader>(header).content_bytes.value();
 }
 
+LogIndex claimed_index(ByteView header) { return header_of<RecordHeader>(header).index.value(); }
+
 std::optional<Record> parse_record(ByteView bytes) {
   const auto content = sound_content<RecordHeader>(bytes);
   if (!content || record_header_bytes + content->size() != bytes.size()) return std::nullopt;

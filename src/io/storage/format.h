@@ -18,6 +18,7 @@ struct Record {
 void append_record(const Record& record, Bytes& out);
 // The whole size that a record's header claims.
 std::uint64_t claimed_record_bytes(ByteView header);
+LogIndex claimed_index(ByteView header);
 // Null unless these bytes are exactly one sound record.
 std::optional<Record> parse_record(ByteView bytes);
 

@@ -9,6 +9,9 @@ constexpr std::uint64_t mark_spacing_bytes = std::uint64_t{32} << 10;
 constexpr std::size_t first_read_bytes = 2 * mark_spacing_bytes;
 constexpr std::size_t max_read_ahead_bytes = std::size_t{1} << 20;
 
+// A file that is gone, or a bad sector, is damage. Being short of descriptors or rights is not.
+bool is_damage(int error) { return error == ENOENT || error == EIO; }
+
 // A window on a file that is read from front to back. It reads further ahead the longer it is used.
 class ReadAhead {
  public:
@@ -95,13 +98,34 @@ Mark scan_segment(const std::filesystem::path& path, Mark start, LogIndex end, c
       if (!file) file.emplace(path);
       record = file->record_at(at.offset);
     } catch (const UserError&) {
-      // A file that is gone, or a bad sector, is damage. Being short of descriptors or rights is not.
-      if (errno != ENOENT && errno != EIO) throw;
+      if (!is_damage(errno)) throw;
     }
     if (!record || record->position.index != at.index || !visit(*record, at.offset)) break;
     at = {at.index + 1, at.offset + record_header_bytes + record->content.size()};
   }
   return at;
+}
+
+std::optional<Mark> next_sound_record(const std::filesystem::path& path, Mark damaged) {
+  std::error_code is_gone;
+  const std::uint64_t size = file_size(path, is_gone);
+  if (is_gone) return std::nullopt;
+  for (std::uint64_t start = damaged.offset + 1; start < size; start += first_read_bytes) {
+    Bytes piece(first_read_bytes + record_header_bytes);
+    try {
+      piece.resize(File(path, File::Mode::read).read_at(start, piece));
+    } catch (const UserError&) {
+      if (!is_damage(errno)) throw;
+    }
+    for (std::size_t at = 0; at + record_header_bytes <= piece.size(); ++at) {
+      const Mark mark{claimed_index(ByteView(piece).subspan(at)), start + at};
+      const LogIndex most = damaged.index + (mark.offset - damaged.offset) / record_header_bytes;
+      if (mark.index <= damaged.index || mark.index > most) continue;
+      const auto take = [](const Record&, std::uint64_t) { return true; };
+      if (scan_segment(path, mark, mark.index + 1, take).index > mark.index) return mark;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace grove::storage

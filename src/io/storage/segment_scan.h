@@ -40,4 +40,7 @@ using RecordVisitor = std::function<bool(const Record& record, std::uint64_t off
 // or if the file ends or is damaged or unreadable there.
 Mark scan_segment(const std::filesystem::path& path, Mark start, LogIndex end, const RecordVisitor& visit);
 
+// The first sound record after one that is damaged.
+std::optional<Mark> next_sound_record(const std::filesystem::path& path, Mark damaged);
+
 }  // namespace grove::storage

@@ -76,12 +76,37 @@ Place Segments::walk(LogIndex first, LogIndex end, const std::function<bool(cons
   for (;;) {
     const Located located = locate(first);
     if (located.segment == 0) return {};
-    const Mark stop = scan_segment(
-        files_.path(located.segment), located.marks->at_or_before(first), std::min(end, located.end),
-        [&](const Record& record, std::uint64_t) { return record.position.index < first || visit(record); });
+    const std::filesystem::path path = files_.path(located.segment);
+    const auto scan_from = [&](Mark start) {
+      return scan_segment(path, start, std::min(end, located.end), [&](const Record& record, std::uint64_t) {
+        return record.position.index < first || visit(record);
+      });
+    };
+    Mark stop = scan_from(located.marks->at_or_before(first));
+    // Damage to entries that nobody has asked for must not hide the others.
+    while (stop.index < first) {
+      const std::optional<Mark> next = next_sound_record(path, stop);
+      if (!next || next->index > first) break;
+      stop = scan_from(*next);
+    }
     if (stop.index != located.end || stop.index == end) return {located.segment, stop};
     first = stop.index;
   }
+}
+
+LogPosition Segments::last_sound_from(Place place) const {
+  LogPosition last;
+  const auto note = [&](const Record& record, std::uint64_t) {
+    last = std::max(last, record.position);
+    return true;
+  };
+  for (const LogIndex segment : files_.list()) {
+    if (segment < place.segment) continue;
+    const std::filesystem::path path = files_.path(segment);
+    for (std::optional<Mark> next = segment == place.segment ? place.mark : Mark{segment, 0}; next;)
+      next = next_sound_record(path, scan_segment(path, *next, no_end, note));
+  }
+  return last;
 }
 
 LogIndex Segments::mend(Place place, std::span<const StoredEntry> entries) {

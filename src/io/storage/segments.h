@@ -25,8 +25,10 @@ class Segments {
   LogIndex newest() const;
 
   // Visits the entries from `first` to `end - 1` while `visit` returns true, and returns where it stopped.
-  // That is before `first` if the way to it is damaged, and index 0 if it has been dropped.
+  // That is before `first` if damage reaches from there to it, and index 0 if it has been dropped.
   Place walk(LogIndex first, LogIndex end, const std::function<bool(const Record&)>& visit) const;
+  // The last sound record, however much is damaged between it and this place.
+  LogPosition last_sound_from(Place place) const;
   // Writes entries from `place` on, as far as its segment goes. Returns the index after the last.
   LogIndex mend(Place place, std::span<const StoredEntry> entries);
   // Stands in for files that have gone missing, so that they can be mended.

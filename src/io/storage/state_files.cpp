@@ -17,6 +17,7 @@ StateFile::StateFile(const std::filesystem::path& folder) : file_(folder / name)
   if (!file_.found()) return;
   ByteReader reader(*file_.found());
   state_ = State{reader.number(), {reader.number(), reader.number()}};
+  if (!reader.done()) state_->once_reached = {reader.number(), reader.number()};
 }
 
 Term StateFile::term_in(const std::filesystem::path& folder) {
@@ -24,7 +25,8 @@ Term StateFile::term_in(const std::filesystem::path& folder) {
 }
 
 void StateFile::save(const State& state) {
-  file_.save(bytes_of({state.term, state.base.term, state.base.index}));
+  file_.save(bytes_of(
+      {state.term, state.base.term, state.base.index, state.once_reached.term, state.once_reached.index}));
   state_ = state;
 }
 

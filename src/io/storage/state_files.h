@@ -12,6 +12,7 @@ namespace grove::storage {
 struct State {
   Term term = 0;
   LogPosition base = log_origin;
+  LogPosition once_reached;  // See LogStorage.
 };
 
 class StateFile {

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "io/deploy/settings.h"
-#include "protocol/consensus/log_storage.h"
+#include "io/storage/log_repair.h"
 
 namespace grove {
 
@@ -11,6 +11,9 @@ namespace grove {
 // nobody may know what that was. So this begins a history that is named by the Unix time, or follows that of
 // a term that is known.
 Term term_above_any_earlier(Term known = 0);
+
+// Null if the replica has peers.
+std::optional<storage::LoneReplica> as_lone_replica(const ReplicaSettings& replica);
 
 // Tells a replica to go on although saved readings may be lost. One of several must be running and
 // waiting for a peer. A lone replica must be stopped, and loses the damaged tail of its log.

@@ -44,10 +44,11 @@ std::filesystem::path without_old_request(std::filesystem::path data_dir) {
 Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
     : loop_(loop),
       data_dir_(without_old_request(settings.data_dir)),
+      is_lone_(settings.count == 1),
       api_url_(ApiAddress{settings.api.host, settings.api.port, settings.api_tls}.url()),
       daily_backup_(settings),
       log_(data_dir_, settings.count == 1 ? storage::OnLoss::refuse : storage::OnLoss::cut,
-           {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}),
+           {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}, as_lone_replica(settings)),
       results_(data_dir_, {settings.count - 1, std::bind_front(&Replica::send_aside, this)},
                [this] { wake_from_any_thread(); }),
       // Both machines bound what they send, but an entry of the largest size must pass.
@@ -134,7 +135,8 @@ void Replica::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
 // A restart then replays only what is not flushed, and the log can be cut there.
 void Replica::checkpoint_at_seal(LogIndex applied) {
   const Micros now = EventLoop::now();
-  if (results_.sealed() != applied || now < checkpoint_due_) return;
+  // A lone replica could not get past a damaged entry between its checkpoint and the end of its blocks.
+  if (results_.sealed() != applied || (now < checkpoint_due_ && !is_lone_)) return;
   checkpoint_due_ = now + LogMargin::length(retention()) / checkpoints_per_retention;
   consensus_.request_checkpoint();
 }
@@ -142,6 +144,9 @@ void Replica::checkpoint_at_seal(LogIndex applied) {
 void Replica::cut_log(Micros now) {
   // Until the replay has reached them, the blocks may be of another log.
   if (!results_.is_current()) return;
+  // Nobody can mend it, and no backup could be made.
+  if (const auto damaged = log_.damaged_index(); is_lone_ && damaged && *damaged <= results_.flushed())
+    consensus_.drop_before(results_.flushed() + 1);
   const LogIndex droppable = log_margin_.advance(results_.flushed(), now, retention());
   // The newest checkpoint's entry stays, and with it an earlier checkpoint, in case that one gets damaged.
   consensus_.drop_before(std::min(droppable, log_.newest_checkpoint_index()));

@@ -81,6 +81,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
 
   EventLoop& loop_;
   std::filesystem::path data_dir_;
+  bool is_lone_;
   std::string api_url_;
   DailyBackup daily_backup_;
   std::atomic<bool> wake_is_posted_ = false;

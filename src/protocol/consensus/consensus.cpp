@@ -63,7 +63,7 @@ void Consensus::on_connected(ConnectionId connection, const Peer& peer, Micros n
   transport_.close(connection);
 }
 
-void Consensus::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+void Consensus::on_bytes(ConnectionId connection, ByteView bytes, Micros now) try {
   set_time(now);
   Member* member = find(connection);
   if (member == nullptr) return;
@@ -74,6 +74,10 @@ void Consensus::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
     member->led_term = tenure_.leader == member->link.peer() ? std::optional(tenure_.term) : std::nullopt;
     member->heard_at = now;
   }
+} catch (const MalformedInput& error) {
+  // The link has dealt with the peer's bytes, so these were the disk's. The transport would only drop the
+  // connection, and the core would go on with a log that the disk does not have.
+  throw UserError(std::string("cannot read this replica's own data: ") + error.what());
 }
 
 void Consensus::on_closed(ConnectionId connection, Micros now) {
@@ -160,6 +164,8 @@ void Consensus::tick() {
   request_mending();
   if (!applier_->is_whole()) broadcast(replica_message::Committed{applier_->applied()});
   watch_disk();
+  // A slow sync of the term can outlast the connection.
+  if (tenure_.vote_request) broadcast(*tenure_.vote_request);
   if (!leads()) return;
   core_->check_majority();
   follow_core();

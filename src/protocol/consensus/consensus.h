@@ -28,7 +28,7 @@ struct ConsensusSettings {
 
 // One replica of the log, without I/O. Give it the connections of peers whose role is replica, and poll
 // it when the storage has synced something and after any call that is not const. Any call may throw
-// UserError if the disk contradicts what the others have committed, which takes an override or a restore.
+// UserError if the disk fails, or contradicts what the others have committed after an override or a restore.
 class Consensus final : public Machine, public ReplicatedLog {
  public:
   // Keeps the references. The storage must have nothing unsynced.
@@ -118,6 +118,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   // consensus_recovery.cpp
   bool is_behind_floor() const { return !restart_rule_.may_lead(storage_.last()); }
   void send_probe();
+  LogPosition log_to_report();
   void send_report(Member& to, std::uint64_t probe_number);
   void on_report(Member& from, Term term, const replica_message::Report& report);
   void confirm_reads();
@@ -139,6 +140,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   void delay_election();
   void hasten_election();
   void campaign();
+  void ask_for_votes(const std::optional<replica_message::VoteRequest>& request);
   void handle(Member& from, const replica_message::VoteRequest& request);
   void handle(Member& from, const replica_message::Vote& vote);
 
@@ -171,6 +173,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   Micros tick_at_ = 0;
   Micros election_at_ = never;
   unsigned elections_without_leader_ = 0;
+  unsigned terms_without_leader_ = 0;
   Patience patience_;
   std::uint64_t probe_number_ = 0;
   bool probe_wanted_ = false;
@@ -194,6 +197,8 @@ class Consensus final : public Machine, public ReplicatedLog {
     Micros acknowledged_at = 0;
     bool owes_acknowledgment = false;
     replica_message::Report leader_report;  // The newest that answers a probe and has a commit index.
+    // As a candidate whose pre-vote has passed.
+    std::optional<replica_message::VoteRequest> vote_request;
     // As the leader.
     Micros elected_at = 0;
     LogIndex opening_index = 0;

@@ -5,9 +5,13 @@
 namespace grove {
 namespace {
 
-// Slow disks make slow elections, so the timeout grows while they fail.
+// The timeout grows while elections fail.
 constexpr unsigned max_timeout_multiple = 4;
 constexpr unsigned elections_per_multiple = 3;
+// A term begins only if a majority is in reach. Its vote then waits for the candidate's disk and the voter's,
+// so terms that elect nobody double the timeout. To hand on the lead takes two.
+constexpr unsigned usual_terms_without_leader = 2;
+constexpr unsigned max_doublings = 5;
 // Replicas that all see the leader go at once stand in the order of their numbers, this far apart.
 constexpr Micros candidacy_stagger = 15 * millisecond;
 
@@ -21,7 +25,10 @@ void Consensus::adopt_term(Term term) {
 // Acts on a change of the core's term or role, before any message can tell of it.
 void Consensus::follow_core() {
   if (core_->term() == tenure_.term && core_->role() == tenure_.role) return;
-  if (core_->term() > storage_.term()) storage_.save_term(core_->term());
+  if (core_->term() > storage_.term()) {
+    storage_.save_term(core_->term());
+    ++terms_without_leader_;
+  }
   tenure_ = {.term = core_->term(), .role = core_->role()};
   for (Member& member : members_) {
     member.feed.reset();
@@ -30,7 +37,7 @@ void Consensus::follow_core() {
   if (!leads()) return delay_election();
 
   election_at_ = never;
-  elections_without_leader_ = 0;
+  elections_without_leader_ = terms_without_leader_ = 0;
   tenure_.leader = settings_.id;
   tenure_.elected_at = now_;
   for (Member& member : members_) member.feed.emplace(storage_.last().index);
@@ -47,7 +54,10 @@ void Consensus::delay_election() {
   const unsigned multiple =
       stands_last() ? max_timeout_multiple
                     : std::min(1 + elections_without_leader_ / elections_per_multiple, max_timeout_multiple);
-  const Micros timeout = std::max(multiple * settings_.election_timeout, election_timeout());
+  const unsigned failed_terms =
+      std::max(terms_without_leader_, usual_terms_without_leader) - usual_terms_without_leader;
+  const Micros timeout = std::max(multiple * settings_.election_timeout, election_timeout())
+                         << std::min(failed_terms, max_doublings);
   election_at_ = now_ + timeout + static_cast<Micros>(random_() % (timeout / 2));
 }
 
@@ -66,9 +76,14 @@ void Consensus::campaign() {
   delay_election();
   if (is_behind_floor() || applier_->is_stuck() || !applier_->is_whole()) return;
   core_->on_synced(storage_.last().index);
-  const auto request = core_->campaign();
+  ask_for_votes(core_->campaign());
+}
+
+void Consensus::ask_for_votes(const std::optional<replica_message::VoteRequest>& request) {
   follow_core();
-  if (request) broadcast(*request);
+  if (!request) return;
+  tenure_.vote_request = request->pre_vote ? std::nullopt : request;
+  broadcast(*request);
 }
 
 void Consensus::handle(Member& from, const replica_message::VoteRequest& request) {
@@ -85,9 +100,7 @@ void Consensus::handle(Member& from, const replica_message::VoteRequest& request
 }
 
 void Consensus::handle(Member& from, const replica_message::Vote& vote) {
-  const auto request = core_->on_vote(from.link.peer(), vote);
-  follow_core();
-  if (request) broadcast(*request);
+  ask_for_votes(core_->on_vote(from.link.peer(), vote));
 }
 
 }  // namespace grove

@@ -1,5 +1,6 @@
 // Probes and what follows from them: the restart rule and confirmed reads. Also the mending of entries.
 
+#include "base/history_id.h"
 #include "protocol/consensus/consensus.h"
 
 namespace grove {
@@ -14,6 +15,12 @@ std::vector<StoredEntry> committed_part(LogIndex first, std::vector<StoredEntry>
   return entries;
 }
 
+// A clock names the history that is wanted, and an earlier one may have been named by a faster clock.
+Term term_of_new_history(Term wanted, Term known) {
+  const Term least = history_of(known) == 0 ? known : first_term_of(history_of(known) + 1);
+  return std::max(wanted, least) + 1;  // The first of a history would found a log.
+}
+
 }  // namespace
 
 void Consensus::send_probe() {
@@ -21,21 +28,34 @@ void Consensus::send_probe() {
   broadcast(replica_message::Probe{++probe_number_});
 }
 
+// Entries that wait for a full or hung disk were promised to nobody. This replica cannot stand with them, so
+// as the others' floor they would leave no candidate.
+LogPosition Consensus::log_to_report() {
+  const LogIndex synced = storage_.synced_index();
+  if (synced == storage_.last().index || (storage_.has_room() && !disk_hangs())) return storage_.last();
+  if (synced == storage_.base().index) return storage_.base();
+  const std::vector<StoredEntry> entries = storage_.read(synced, 1);
+  return entries.empty() ? storage_.last() : LogPosition{entries.front().term, synced};
+}
+
 void Consensus::send_report(Member& to, std::uint64_t probe_number) {
   const bool knows_all_commits = leads() && commit_index_ >= tenure_.opening_index;
-  const bool unproven = recovering() || (is_behind_floor() && !restart_rule_.overridden());
+  const LogPosition log = log_to_report();
+  const bool is_excused = restart_rule_.overridden() && !restart_rule_.override_is_pending();
+  const bool unproven = recovering() || (!restart_rule_.may_lead(log) && !is_excused);
   to.link.send(replica_message::Report{.probe_number = probe_number,
                                        .unproven = unproven,
-                                       .last = storage_.last(),
+                                       .last = log,
                                        .leader_commit = knows_all_commits ? commit_index_ : 0,
-                                       .is_founder = storage_.is_founder()},
+                                       .is_founder = storage_.is_founder(),
+                                       .once_reached = storage_.once_reached()},
                now_);
 }
 
 void Consensus::on_report(Member& from, Term term, const replica_message::Report& report) {
   if (recovering() || is_behind_floor()) {
     restart_rule_.on_answer(from.link.peer(), report.probe_number,
-                            {term, report.last, report.unproven, report.is_founder});
+                            {term, report.last, report.unproven, report.is_founder, report.once_reached});
     conclude_survey();
   }
   if (recovering() || report.unproven || term != core_->term() || report.probe_number == 0) return;
@@ -59,10 +79,16 @@ void Consensus::conclude_survey() {
     storage_.save_term(term);
     storage_.become_founder();
   }
+  const bool is_override = restart_rule_.override_is_pending();
   const auto findings = restart_rule_.conclude(storage_, probe_number_ + 1);
-  if (!findings || !recovering()) return;
+  if (!findings) return;
   // A lone replica wins no election, so its new term is made here.
-  const Term term = std::max(findings->highest_term + (members_.empty() ? 1 : 0), override_term_);
+  const Term term = is_override ? term_of_new_history(override_term_, findings->highest_term)
+                                : findings->highest_term + (members_.empty() ? 1 : 0);
+  if (!recovering()) {
+    if (is_override) adopt_term(term);
+    return;
+  }
   if (term > storage_.term()) storage_.save_term(term);
   start_core(newest_checkpoint_at_start_);
   if (!members_.empty()) hasten_election();
@@ -74,7 +100,7 @@ void Consensus::found_log() {
 
 void Consensus::override_restart_rule(Term term) {
   if (!waits_for_peers()) return;
-  override_term_ = term + 1;  // The first of a history would found a log.
+  override_term_ = term;
   restart_rule_.override();
 }
 

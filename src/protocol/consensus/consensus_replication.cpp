@@ -45,7 +45,7 @@ void Consensus::append_own(Bytes content) {
 void Consensus::hear_leader(const Member& leader) {
   tenure_.leader = leader.link.peer();
   tenure_.leader_heard_at = now_;
-  elections_without_leader_ = 0;
+  elections_without_leader_ = terms_without_leader_ = 0;
   delay_election();
 }
 

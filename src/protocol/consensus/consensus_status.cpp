@@ -13,6 +13,16 @@ namespace {
 // A replica this far behind is reported as catching up.
 constexpr LogIndex max_unremarkable_lag = 4096;
 
+std::string advice_on_loss(ReplicaId replica, LogPosition log) {
+  return fmt::format(
+      "replica {0} has {1}, so it cannot vouch for replicas that have restarted, nor they for it. {2}, "
+      "`grove override` on replica {0} accepts the others' logs, and loses whatever they lack",
+      replica,
+      is_empty(log) ? "an empty disk" : fmt::format("lost the entries after {} to damage", log.index),
+      is_empty(log) ? "Bring back its disk. If that is gone for good"
+                    : "No replica that answers has them all. If no other disk or backup does");
+}
+
 }  // namespace
 
 std::string Consensus::what_it_waits_for() const {
@@ -21,17 +31,20 @@ std::string Consensus::what_it_waits_for() const {
            "`grove found` begins it. `grove bootstrap` starts again with no results";
   }
   std::vector<ReplicaId> silent;
-  ReplicaId empty = 0;
-  const bool own_is_empty = RestartRule::shows_loss(storage_);
+  std::map<ReplicaId, LogPosition> with_loss;
+  const bool own_loss_counts = restart_rule_.shows_loss(storage_) && !restart_rule_.overridden();
   for (const Member& member : members_) {
     const auto answer = restart_rule_.answers().find(member.link.peer());
     if (answer == restart_rule_.answers().end()) {
       silent.push_back(member.link.peer());
-    } else if (answer->second.unproven && answer->second.shows_loss() != own_is_empty) {
-      empty = own_is_empty ? settings_.id : member.link.peer();
+    } else if (answer->second.unproven && restart_rule_.shows_loss(answer->second, storage_)) {
+      // An override of one empty replica does nothing for another.
+      if (!is_empty(answer->second.log) || !is_empty(storage_.last()))
+        with_loss[member.link.peer()] = answer->second.log;
+    } else if (answer->second.unproven && own_loss_counts) {
+      with_loss[settings_.id] = storage_.last();
     }
   }
-  if (empty == settings_.id && restart_rule_.overridden()) empty = 0;
   std::vector<std::string> reasons;
   if (!silent.empty()) {
     reasons.push_back(fmt::format(
@@ -40,14 +53,7 @@ std::string Consensus::what_it_waits_for() const {
         "on replica {} goes on without it, and loses whatever only it held",
         fmt::join(silent, " or "), settings_.id));
   }
-  if (empty != 0) {
-    reasons.push_back(fmt::format(
-        "replica {0} has an empty disk, so it cannot vouch for replicas that have restarted, nor they for "
-        "it. "
-        "Bring back its disk. If that is gone for good, `grove override` on replica {0} accepts the others' "
-        "logs, and loses whatever they lack",
-        empty));
-  }
+  for (const auto& [replica, log] : with_loss) reasons.push_back(advice_on_loss(replica, log));
   return fmt::format("{}", fmt::join(reasons, "; also, "));
 }
 
@@ -61,7 +67,7 @@ bool Consensus::could_lead() const {
 }
 
 std::string Consensus::trouble() const {
-  if (recovering() && members_.empty() && !RestartRule::shows_loss(storage_)) return "starting";
+  if (recovering() && members_.empty() && !restart_rule_.shows_loss(storage_)) return "starting";
   if (std::string reason = waits_for_peers() ? what_it_waits_for() : ""; !reason.empty()) return reason;
   if (!storage_.has_room())
     return "its disk is full or failing: make room, but delete nothing in its data directory";

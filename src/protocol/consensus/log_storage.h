@@ -63,6 +63,8 @@ class LogStorage {
   // What precedes the first entry that is kept: the origin, or a checkpoint.
   virtual LogPosition base() const = 0;
   virtual LogPosition last() const = 0;
+  // How far the log went before damage cut it. Until it is that long again, it lacks what it has promised.
+  virtual LogPosition once_reached() const = 0;
   virtual LogIndex synced_index() const = 0;
   virtual std::size_t unsynced_bytes() const = 0;
   // False when the disk is nearly full or failing. Appends are still taken, and wait.
@@ -77,7 +79,7 @@ class LogStorage {
   virtual void save_checkpoint(Checkpoint checkpoint) = 0;
   // The newest at or before `index` and not before base(). Null stands for the origin.
   virtual std::optional<Checkpoint> load_checkpoint(LogIndex index) = 0;
-  // Moves base() to the newest checkpoint before `index`, if there is one.
+  // Moves base() to the newest checkpoint before `index`, if there is one. A crash may undo that.
   virtual void drop_before(LogIndex index) = 0;
   // Replaces the whole log with a checkpoint. Durable on return.
   virtual void reset(const Checkpoint& checkpoint) = 0;

@@ -21,8 +21,9 @@ struct Report {
   LogPosition last;
   LogIndex leader_commit = 0;  // 0 unless the sender leads and has committed an entry of its term.
   bool is_founder = false;
+  LogPosition once_reached;
 
-  GROVE_FIELDS(probe_number, unproven, last, leader_commit, is_founder)
+  GROVE_FIELDS(probe_number, unproven, last, leader_commit, is_founder, once_reached)
 };
 
 struct VoteRequest {

@@ -20,8 +20,22 @@ bool RestartRule::all_are_empty(LogPosition own_log) const {
          std::ranges::all_of(answers_, [](const auto& entry) { return is_empty(entry.second.log); });
 }
 
+bool RestartRule::shows_loss(const Answer& answer, const LogStorage& own) const {
+  if (is_empty(answer.log)) return !answer.is_founder;
+  // Only the operator cuts the log of a lone replica.
+  return peer_count_ != 0 && std::max(own.last(), sum_up(0).best_log) < answer.once_reached;
+}
+
+bool RestartRule::shows_loss(const LogStorage& own) const {
+  return shows_loss({.log = own.last(), .is_founder = own.is_founder(), .once_reached = own.once_reached()},
+                    own);
+}
+
 bool RestartRule::vouches(const Answer& answer, const LogStorage& own) const {
-  return !answer.unproven || (!answer.shows_loss() && (!shows_loss(own) || overridden_));
+  if (!answer.unproven) return true;
+  // Every log may have been cut.
+  if (overridden_) return !is_empty(answer.log) || answer.is_founder;
+  return !shows_loss(answer, own) && !shows_loss(own);
 }
 
 RestartRule::Findings RestartRule::sum_up(Term own_term) const {

@@ -15,6 +15,7 @@ namespace grove {
 // so any two peers include one of that majority. That one remembers, as long as only one disk is lost at a
 // time. An empty disk is a loss that shows. So while a replica is empty, another that has yet to be vouched
 // for may be a second loss, and neither's word counts for the other. Only a founder is empty without a loss.
+// A log that damage has cut is such a loss too, unless another is known to be as long as it was.
 class RestartRule {
  public:
   struct Answer {
@@ -22,8 +23,7 @@ class RestartRule {
     LogPosition log;
     bool unproven = false;  // It has yet to meet this rule itself.
     bool is_founder = false;
-
-    bool shows_loss() const { return is_empty(log) && !is_founder; }
+    LogPosition once_reached;
   };
 
   struct Findings {
@@ -37,10 +37,11 @@ class RestartRule {
   bool may_lead(LogPosition log) const { return log >= floor_; }
   LogPosition floor() const { return floor_; }
 
-  // The operator accepts the risk: this survey needs one peer fewer, and an empty disk is no longer held
+  // The operator accepts the risk: this survey needs one peer fewer, and its own loss is no longer held
   // against this replica.
   void override() { one_peer_waived_ = overridden_ = true; }
   bool overridden() const { return overridden_; }
+  bool override_is_pending() const { return one_peer_waived_; }
 
   void on_answer(ReplicaId peer, std::uint64_t probe_number, const Answer& answer);
   const std::map<ReplicaId, Answer>& answers() const { return answers_; }
@@ -48,7 +49,8 @@ class RestartRule {
   bool all_are_empty(LogPosition own_log) const;
   // If they are, the term in which the operator has told them to begin a log. Otherwise 0.
   Term founding_term(const LogStorage& own) const;
-  static bool shows_loss(const LogStorage& own) { return is_empty(own.last()) && !own.is_founder(); }
+  bool shows_loss(const Answer& answer, const LogStorage& own) const;
+  bool shows_loss(const LogStorage& own) const;
 
   // Ends a survey once enough peers have vouched, and begins the next. A later survey replaces the
   // floor, which may be an entry that was never synced and that nobody holds any more.
