@@ -54,25 +54,34 @@ def counted(site: Cluster, gateway: Gateway) -> dict[str, list[float]]:
     return {sensor: found for sensor in "xyz" if (found := values(site, sensor))}
 
 
-@pytest.mark.parametrize("loss", ["unread", "gone before it", "pipelined"])
+@pytest.mark.parametrize("loss", ["unread", "pipelined"])
 def test_a_retry_counts_once_and_the_next_equal_reading_counts(cleanup: ExitStack, site: Cluster,
                                                                loss: str) -> None:
     gateway = serve(cleanup, site)
-    if loss == "gone before it":
-        with paused(gateway):
-            ask(gateway, LINE).close()
-    else:
-        await_answer(ask(gateway, LINE, *["witness value=2"] * (loss == "pipelined"))).close()
+    await_answer(ask(gateway, LINE, *["witness value=2"] * (loss == "pipelined"))).close()
     wait_until(lambda: values(site, "x"), "the first attempt to count")
-    for status in 400 if loss == "pipelined" else 204, 204:
+    for status in 400, 204:
         await_round(site, 2)
         assert gateway.write(LINE) == status
     assert counted(site, gateway) == {"x": [21, 21]}
 
 
-def test_a_retry_counts_once_if_the_answer_lay_unread_only_briefly(cleanup: ExitStack, site: Cluster) -> None:
+def test_a_write_that_was_given_up_gives_way_to_its_retry(cleanup: ExitStack, site: Cluster) -> None:
     gateway = serve(cleanup, site)
-    await_answer(ask(gateway, LINE), unread_s=0.2).close()
+    with paused(gateway):
+        ask(gateway, LINE).close()
+        pause(0.2)
+    for _ in range(2):
+        await_round(site, 2)
+        assert gateway.ready().write(LINE) == 204
+    assert counted(site, gateway) == {"x": [21, 21]}
+
+
+@pytest.mark.parametrize("unread_s", [0, 0.2])
+def test_a_retry_counts_once_if_the_answer_lay_unread_only_briefly(cleanup: ExitStack, site: Cluster,
+                                                                   unread_s: float) -> None:
+    gateway = serve(cleanup, site)
+    await_answer(ask(gateway, LINE), unread_s).close()
     await_round(site, 2)
     gateway.write(LINE)
     assert counted(site, gateway) == {"x": [21]}
@@ -84,7 +93,7 @@ def test_new_lines_beside_a_retry_count(cleanup: ExitStack, site: Cluster, line:
     await_round(site, 2)
     await_answer(ask(gateway, line)).close()
     await_round(site, 2)
-    assert gateway.write("y value=21", line, f"z value=3 {now_ms()}") == 204
+    assert gateway.write("y value=21", line, f"z value=3 {now_ms()}") == 400
     assert counted(site, gateway) == {"x": [21], "y": [21], "z": [3]}
 
 
@@ -135,17 +144,27 @@ def test_a_steady_value_whose_answers_are_read_always_counts(cleanup: ExitStack,
     assert counted(site, gateway.ready()) == {"x": [21] * 8}
 
 
-@pytest.mark.parametrize("idle_s", [0, 0.6])
-def test_a_writer_that_resets_after_reading_loses_nothing(cleanup: ExitStack, site: Cluster,
-                                                          idle_s: float) -> None:
+@pytest.mark.parametrize("busy_s, idle_s", [(0, 0), (0, 0.6), (0.4, 0)])
+def test_a_writer_that_resets_after_reading_gets_no_false_success(cleanup: ExitStack, site: Cluster,
+                                                                  busy_s: float, idle_s: float) -> None:
     gateway = serve(cleanup, site)
+    successes = 0
     for _ in range(3):
-        connection = ask(gateway, LINE)
-        assert b" 204 " in connection.recv(1000)
+        connection = await_answer(ask(gateway, LINE), busy_s)
+        successes += b" 204 " in connection.recv(1000)
         pause(idle_s)
         reset(connection)
         await_round(site, 2)
-    assert counted(site, gateway) == {"x": [21] * 3}
+    assert successes >= (3 if idle_s else 1)
+    assert counted(site, gateway) == {"x": [21] * successes}
+
+
+def test_a_retry_beside_an_open_connection_counts_once(cleanup: ExitStack, site: Cluster) -> None:
+    gateway = serve(cleanup, site)
+    with await_answer(ask(gateway, LINE)):
+        assert gateway.write(LINE) == 503
+    assert gateway.write(LINE) == 400
+    assert counted(site, gateway) == {"x": [21]}
 
 
 def behind_haproxy(cleanup: ExitStack, gateway: Gateway, folder: Path) -> http.client.HTTPConnection:
@@ -180,13 +199,14 @@ def test_a_steady_value_behind_haproxy_always_counts(cleanup: ExitStack, site: C
     assert counted(site, gateway) == {"x": [21] * 4}
 
 
-def test_a_writer_elsewhere_that_leaves_its_answer_unread_counts_once(cleanup: ExitStack,
-                                                                      site: Cluster) -> None:
+@pytest.mark.parametrize("unread_s", [0, 0.6])
+def test_a_writer_elsewhere_that_leaves_its_answer_unread_counts_once(cleanup: ExitStack, site: Cluster,
+                                                                      unread_s: float) -> None:
     gateway = Gateway(cleanup, site, "--influx", "[::1]:0", segment="s").ready()
     put(gateway, witness=1)
     writer = http.client.HTTPConnection("::1", port_of(gateway))
     writer.request("POST", "/write", LINE)
-    await_answer(writer.sock).close()
+    await_answer(writer.sock, unread_s).close()
     await_round(site, 2)
     assert gateway.write(LINE) == 400
     assert counted(site, gateway) == {"x": [21]}
@@ -197,7 +217,7 @@ def test_a_retry_keeps_a_hold_unless_it_may_be_a_change(cleanup: ExitStack, clus
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 1, segment="s").ready()
     put(gateway, witness=1)
     await_answer(ask(gateway, "x value=1\ny value=1")).close()
-    for line, status in ("y value=2", 204), ("x value=1", 204), ("y value=1", 400):
+    for line, status in ("y value=2", 204), ("x value=1", 400), ("y value=1", 400):
         await_round(site, 2)
         assert gateway.write(line) == status
     assert is_held(site, "x") and not is_held(site, "y")

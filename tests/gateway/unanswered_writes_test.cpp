@@ -54,7 +54,7 @@ TEST_F(UnansweredWritesTest, WritersThatRetryHaveEachSteadyReadingCountedOnce) {
   for (int step = 0; step < 30'000; ++step) {
     const Key writer = random() % answers.size();
     const auto draw = random() % 1000;
-    const auto fate = static_cast<UnansweredWrites::Fate>(draw % 3);
+    const auto fate = static_cast<UnansweredWrites::Fate>(draw % 2);
     counts[writer] +=
         write({writer + 1}, draw == 1 ? std::nullopt : std::optional(fate)).front() == fresh ? 1 : 0;
     ASSERT_EQ(counts[writer], answers[writer] + 1) << step;
@@ -67,7 +67,7 @@ TEST_F(UnansweredWritesTest, ASuccessorDoubtsTheSameValuesOrAllIfTheyAreMany) {
   const auto key = UnansweredWrites::key_of;
   write({key("old", 1)}, unknown);
   now += UnansweredWrites::retry_time - 1;
-  write({key("few", 1), key("kept", 1)}, success_lost);
+  write({key("few", 1), key("kept", 1)}, unknown);
   for (std::uint64_t steps = 0; steps <= max_unanswered_digests; ++steps)
     write({key("many", steps)}, unknown);
   const std::map<SensorId, std::string_view> names{{0, "few"}, {1, "many"}, {2, "old"}};
@@ -82,21 +82,21 @@ TEST_F(UnansweredWritesTest, ASuccessorDoubtsTheSameValuesOrAllIfTheyAreMany) {
   EXPECT_THAT(write({key("many", 1)}, answered), ElementsAre(fresh));
 }
 
-TEST_F(UnansweredWritesTest, OnlyTheFirstRetryOfALostSuccessGetsOne) {
-  write({1, 2}, success_lost);
+TEST_F(UnansweredWritesTest, AnEqualReadingIsInDoubtUntilOneHasHadItsAnswer) {
+  write({1, 2}, unknown);
   write({3}, unknown);
-  EXPECT_THAT(write({1, 1, 3, 4}, success_lost), ElementsAre(retry, doubtful, doubtful, fresh));
-  EXPECT_THAT(write({1, 4}, answered), ElementsAre(doubtful, retry));
+  EXPECT_THAT(write({1, 1, 3, 4}, unknown), ElementsAre(doubtful, doubtful, doubtful, fresh));
+  EXPECT_THAT(write({1, 4}, answered), ElementsAre(doubtful, doubtful));
   restart();
   EXPECT_THAT(write({1, 2, 3, 4}, answered), ElementsAre(fresh, doubtful, doubtful, fresh));
 }
 
 TEST_F(UnansweredWritesTest, AWriterThatNeverReadsIsNotSilencedForGood) {
-  write({1}, success_lost);
+  write({1}, unknown);
   now += UnansweredWrites::retry_time - 20 * second;
-  EXPECT_THAT(write({1}, success_lost), ElementsAre(retry));
+  EXPECT_THAT(write({1}, unknown), ElementsAre(doubtful));
   now += 20 * second;
-  EXPECT_THAT(write({1}, success_lost), ElementsAre(fresh));
+  EXPECT_THAT(write({1}, unknown), ElementsAre(fresh));
 }
 
 TEST_F(UnansweredWritesTest, AnEqualReadingWaitsUntilTheAnswerHasArrived) {
@@ -122,9 +122,9 @@ TEST_F(UnansweredWritesTest, AStoredNoteKeepsItsMeaning) {
 TEST_F(UnansweredWritesTest, AtItsLimitItTakesOnlyRetries) {
   std::vector<Key> keys(UnansweredWrites::max_readings);
   std::iota(keys.begin(), keys.end(), 1);
-  write(keys, success_lost);
+  write(keys, unknown);
   EXPECT_FALSE(writes.begin(std::vector<Key>{0}, {}, now, now));
-  EXPECT_THAT(write({1}, answered), ElementsAre(retry));
+  EXPECT_THAT(write({1}, answered), ElementsAre(doubtful));
   EXPECT_THAT(write({0}, answered), ElementsAre(fresh));
 }
 

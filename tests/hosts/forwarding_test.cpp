@@ -49,7 +49,9 @@ class ForwardingTest : public HostsTest {
     return std::async(std::launch::async, [=, this] {
       HttpResponse response;
       try {
-        forwarder.forward({.path = path, .params = {{"precision", "ms"}}, .body = body}, response);
+        forwarder.forward(
+            {.path = path, .params = {{"precision", "ms"}}, .body = body, .cancellation = hangup.get_token()},
+            response);
       } catch (const HttpError& error) {
         response.status = error.status;
         response.body = error.what();
@@ -71,6 +73,7 @@ class ForwardingTest : public HostsTest {
   }
 
   std::atomic<int> begun = 0;
+  std::stop_source hangup;
   RemoteClient last_client;
   std::vector<Outcome> outcomes;
   RecordingHost backup = host("backup", "east");
@@ -95,14 +98,14 @@ TEST_F(ForwardingTest, EachOfManyRequestsGetsItsOwnAnswerHoweverLarge) {
 }
 
 TEST_F(ForwardingTest, ThePrimaryHearsWhatBecameOfEachAnswerEvenOfAnError) {
-  for (const Outcome outcome : {Outcome::read, Outcome::unread, Outcome::unknown}) {
+  for (const Outcome outcome : {Outcome::read, Outcome::unknown}) {
     const HttpResponse response = await(ask("/fails"));
     EXPECT_EQ(response.status, 400);
     EXPECT_EQ(response.body, "partial write");
     response.watch->on_end(outcome);
   }
-  ASSERT_TRUE(run_until([&] { return outcomes.size() == 3; }));
-  EXPECT_THAT(outcomes, ElementsAre(Outcome::read, Outcome::unread, Outcome::unknown));
+  ASSERT_TRUE(run_until([&] { return outcomes.size() == 2; }));
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::read, Outcome::unknown));
 }
 
 TEST_F(ForwardingTest, AnAnswerHasArrivedOnlyByALookAtTheClientSinceTheQuestion) {
@@ -113,16 +116,27 @@ TEST_F(ForwardingTest, AnAnswerHasArrivedOnlyByALookAtTheClientSinceTheQuestion)
     return tries > 0;
   };
   EXPECT_FALSE(has_arrived(20));
-  Descriptor client = start_listening({"127.0.0.1"});
-  const Descriptor socket = start_connecting(resolve({"127.0.0.1", local_port(client)}).get().front(), {});
+  const Descriptor listener = start_listening({"127.0.0.1"});
+  const Descriptor socket = start_connecting(resolve({"127.0.0.1", local_port(listener)}).get().front(), {});
   ASSERT_TRUE(run_until([&] { return ::send(socket.get(), "204", 3, MSG_NOSIGNAL) == 3; }));
   WatchedAnswers answers(socket.get());
   answers.add(response.watch);
   answers.note_sent(EventLoop::now());
+  Descriptor client(::accept(listener.get(), nullptr, nullptr));
+  EXPECT_FALSE(has_arrived(100)) << "it lies unread";
+  std::array<char, 3> answer{};
+  ASSERT_EQ(::recv(client.get(), answer.data(), answer.size(), 0), 3);
   EXPECT_TRUE(has_arrived(30'000));
   client = {};
   ASSERT_TRUE(run_until([&] { return !response.watch->has_arrived(); }));
   EXPECT_FALSE(has_arrived(20));
+}
+
+TEST_F(ForwardingTest, ThePrimaryHearsThatAClientHasHungUp) {
+  std::future<HttpResponse> waiting = ask("/hangs");
+  ASSERT_TRUE(run_until([&] { return begun == 1; }));
+  hangup.request_stop();
+  EXPECT_EQ(await(std::move(waiting)).status, 200);
 }
 
 TEST_F(ForwardingTest, NothingPassesForReadOnceEitherHostHasLostTheOther) {
@@ -137,7 +151,7 @@ TEST_F(ForwardingTest, NothingPassesForReadOnceEitherHostHasLostTheOther) {
     EXPECT_EQ(await(std::move(waiting)).status, 503);
     EXPECT_EQ(await(ask("/")).status, 503);
     ASSERT_TRUE(run_until([&] { return outcomes.size() == 2; }));
-    EXPECT_THAT(outcomes, ElementsAre(Outcome::unknown, Outcome::unread));
+    EXPECT_THAT(outcomes, ElementsAre(Outcome::unknown, Outcome::unknown));
 
     connect_journal();
     EXPECT_EQ(await(ask("/")).status, 200);

@@ -10,6 +10,7 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
                      Instant now)
     : settings(std::move(given)),
       term(own_term),
+      term_began_at(now.steady),
       spool(std::move(folded)),
       sealer(settings.lateness),
       report(verdicts),

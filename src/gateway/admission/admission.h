@@ -80,6 +80,7 @@ class Admission {
 
   const IntakeSettings settings;
   const std::uint64_t term;
+  const Micros term_began_at;  // By the steady clock. Until then another host may have taken readings.
   Spool spool;
   Sealer sealer;
   VerdictReport& report;

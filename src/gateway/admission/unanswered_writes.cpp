@@ -33,7 +33,7 @@ void UnansweredWrites::restore(std::span<const Bytes> notes, Micros now) {
     ByteReader in(note);
     const auto added = decoded<std::vector<Key>>(in);
     const auto removed = decoded<std::vector<Key>>(in);
-    for (const Key key : added) lost_.emplace(key, Lost{now + retry_time});
+    for (const Key key : added) lost_.emplace(key, now + retry_time);
     for (const Key key : removed) lost_.extract(key);
     noted_count_ += added.size() + removed.size();
   }
@@ -53,8 +53,8 @@ void UnansweredWrites::forget_old(Micros now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + sweep_period;
   std::erase_if(lost_, [&](const auto& lost) {
-    if (lost.second.until <= now) removed_.push_back(lost.first);
-    return lost.second.until <= now;
+    if (lost.second <= now) removed_.push_back(lost.first);
+    return lost.second <= now;
   });
 }
 
@@ -72,9 +72,9 @@ std::optional<UnansweredWrites::Begun> UnansweredWrites::begin(std::span<const K
   for (const Key key : keys) {
     latest_[key] = begun.ticket;
     if (const auto lost = lost_.extract(key)) {
-      write.retried.emplace_back(key, lost.mapped().until);
+      write.retried.emplace_back(key, lost.mapped());
       retried.insert(key);
-      begun.novelties.push_back(lost.mapped().next);
+      begun.novelties.push_back(Novelty::doubtful);
     } else {
       const bool is_in_doubt = retried.contains(key) || is_lost(for_any_value(key));
       begun.novelties.push_back(is_in_doubt ? Novelty::doubtful : Novelty::fresh);
@@ -94,20 +94,19 @@ void UnansweredWrites::end(Ticket ticket, Fate fate, Micros now) {
     if (const auto latest = latest_.find(key); latest != latest_.end() && latest->second == ticket)
       latest_.erase(latest);
   }
-  const auto settle = [&](Key key, Lost lost) {
+  const auto settle = [&](Key key, Micros until) {
     if (fate == Fate::answered) return removed_.push_back(key);
-    lost_.emplace(key, lost);
+    lost_.emplace(key, until);
   };
-  for (const Key key : write.stored)
-    settle(key, {now + retry_time, fate == Fate::success_lost ? Novelty::retry : Novelty::doubtful});
+  for (const Key key : write.stored) settle(key, now + retry_time);
   // A writer that seems to lose every answer may reset its connections by habit, and have a steady value.
-  for (const auto& [key, until] : write.retried) settle(key, {until});
+  for (const auto& [key, until] : write.retried) settle(key, until);
 }
 
 std::vector<UnansweredWrites::Key> UnansweredWrites::keys_in_doubt(Micros now) const {
   std::vector<Key> keys;
-  for (const auto& [key, lost] : lost_) {
-    if (lost.until > now) keys.push_back(key);
+  for (const auto& [key, until] : lost_) {
+    if (until > now) keys.push_back(key);
   }
   for (const auto& [ticket, write] : open_) {
     keys.insert(keys.end(), write.stored.begin(), write.stored.end());
@@ -134,7 +133,7 @@ void UnansweredWrites::inherit(std::string_view sensor, const std::set<std::uint
   for (const std::uint32_t digest : digests) {
     const Key key = for_any_value(key_of(sensor, 0)) | (digest & value_mask);
     if (lost_.contains(key)) continue;
-    lost_.emplace(key, Lost{now + retry_time});
+    lost_.emplace(key, now + retry_time);
     added_.push_back(key);
   }
 }

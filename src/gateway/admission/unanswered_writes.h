@@ -28,13 +28,11 @@ class UnansweredWrites {
 
   enum class Novelty : std::uint8_t {
     fresh,
-    retry,     // It equals a reading that counts, and whose success nobody has read.
-    doubtful,  // It may be a retry, but a success could be false.
+    doubtful,  // It may be a retry or a new reading, so it neither counts nor gets success.
   };
 
   enum class Fate : std::uint8_t {
     answered,
-    success_lost,
     unknown,  // The writer may try again, and its readings may or may not count.
   };
 
@@ -69,11 +67,6 @@ class UnansweredWrites {
   std::optional<Note> take_note();
 
  private:
-  struct Lost {
-    Micros until = 0;
-    Novelty next = Novelty::doubtful;  // What an equal reading is.
-  };
-
   struct Write {
     HasArrived has_answer_arrived;
     std::vector<Key> keys;
@@ -86,8 +79,8 @@ class UnansweredWrites {
   std::vector<Key> keys_in_doubt(Micros now) const;
 
   absl::flat_hash_map<Ticket, Write> open_;
-  absl::flat_hash_map<Key, Ticket> latest_;  // Among the open writes.
-  std::unordered_multimap<Key, Lost> lost_;
+  absl::flat_hash_map<Key, Ticket> latest_;    // Among the open writes.
+  std::unordered_multimap<Key, Micros> lost_;  // Each until then.
   Ticket next_ticket_ = 0;
   Micros next_sweep_ = 0;
 

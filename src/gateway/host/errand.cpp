@@ -13,13 +13,17 @@ Errand::Need Errand::advance(Instant now) {
 
   if (!writes_needed_) {
     const Micros unix_time = std::exchange(arrival_, std::nullopt).value_or(now.unix_time);
+    std::span<const SensorRuns::Run> runs = runs_.all();
     if (!batch_.offers.empty()) {
       if (phase == Phase::handing_over) throw NotServing();
       if (phase == Phase::confirming || !admission.can_admit(batch_, now)) return Need::turn;
       if (admission.leaves_with_sender(batch_))
         throw NotServing("this gateway has no lease for these sensors yet");
+      const std::size_t offered = batch_.offers.size();
+      if (screen_ && !screen_(admission, now)) return Need::turn;
+      if (batch_.offers.size() != offered) runs = {};
     }
-    refusals_ = admission.admit(batch_, {now.steady, unix_time}, runs_.all(), sender_);
+    refusals_ = admission.admit(batch_, {now.steady, unix_time}, runs, sender_);
     for (const InputNote& note : make_notes_ ? make_notes_(refusals_) : std::vector<InputNote>())
       admission.spool.add_note(note);
     writes_needed_ = admission.spool.writes_needed();

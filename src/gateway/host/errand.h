@@ -19,6 +19,9 @@ class Errand {
  public:
   // Called once it is known which of the offers are refused. The notes are stored with the others.
   using MakeNotes = std::function<std::vector<InputNote>(const Refusals&)>;
+  // Has the last word just before the batch is admitted, and may withdraw offers from it or throw NotServing.
+  // False if the batch must wait.
+  using Screen = std::function<bool(Admission&, Instant)>;
 
   enum class Need : std::uint8_t {
     turn,  // A new sensor awaits its seat, or the gateway is in doubt.
@@ -29,11 +32,12 @@ class Errand {
   // Keeps the references, and does not use the host yet. A broker's input, which remembers its
   // session, gives the term in which it began.
   Errand(Host& host, const Batch& batch, Micros arrival, MakeNotes make_notes = {},
-         std::optional<std::uint64_t> term = {})
+         std::optional<std::uint64_t> term = {}, Screen screen = {})
       : host_(host),
         batch_(batch),
         runs_(batch),
         make_notes_(std::move(make_notes)),
+        screen_(std::move(screen)),
         arrival_(arrival),
         term_(term),
         sender_(term ? Sender::broker : Sender::hears_refusals) {}
@@ -52,6 +56,7 @@ class Errand {
   const Batch& batch_;
   SensorRuns runs_;
   MakeNotes make_notes_;
+  Screen screen_;
   std::optional<Micros> arrival_;  // Until it has had to wait.
   std::optional<std::uint64_t> term_;
   Micros began_at_ = never;

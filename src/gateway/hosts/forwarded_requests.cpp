@@ -10,8 +10,7 @@ using forwarding::ToPrimary;
 using Outcome = AnswerWatch::Outcome;
 
 Outcome outcome_of(ToPrimary::Kind kind) {
-  if (kind == ToPrimary::Kind::read) return Outcome::read;
-  return kind == ToPrimary::Kind::unread ? Outcome::unread : Outcome::unknown;
+  return kind == ToPrimary::Kind::read ? Outcome::read : Outcome::unknown;
 }
 
 int status_of(const std::exception& error) {
@@ -22,7 +21,9 @@ int status_of(const std::exception& error) {
 }  // namespace
 
 ForwardedRequests::~ForwardedRequests() {
-  for (auto& [connection, caller] : callers_) caller.is_gone.request_stop();
+  for (auto& [connection, caller] : callers_) {
+    for (auto& [id, open] : caller.open) open.is_gone.request_stop();
+  }
 }
 
 void ForwardedRequests::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
@@ -45,8 +46,8 @@ void ForwardedRequests::on_bytes(ConnectionId connection, ByteView bytes, Micros
 
 void ForwardedRequests::on_closed(ConnectionId connection, Micros /*now*/) {
   auto caller = callers_.extract(connection);
-  caller.mapped().is_gone.request_stop();
-  for (const auto& [id, open] : caller.mapped().open) {
+  for (auto& [id, open] : caller.mapped().open) {
+    open.is_gone.request_stop();
     if (open.watch) open.watch->on_end(Outcome::unknown);
   }
 }
@@ -56,6 +57,7 @@ void ForwardedRequests::start(ConnectionId connection, Caller& caller, ToPrimary
   require_format(turn->try_take(forwarding::weight_of(request.body)), "too many requests are under way");
   const auto [open, is_new] = caller.open.try_emplace(request.id);
   require_format(is_new, "two requests have one number");
+  if (request.has_hung_up) open->second.is_gone.request_stop();
   const auto has_arrived = [this, connection, id = request.id, arrival = open->second.arrival](Micros since) {
     if (arrival->seen_after > since) return true;
     if (Micros unasked = never; arrival->asked_at.compare_exchange_strong(unasked, EventLoop::now()))
@@ -63,7 +65,7 @@ void ForwardedRequests::start(ConnectionId connection, Caller& caller, ToPrimary
     return false;
   };
   auto work = [this, connection, request = std::move(request), turn = std::move(turn),
-               client = RemoteClient{caller.is_gone.get_token(), has_arrived}]() mutable {
+               client = RemoteClient{open->second.is_gone.get_token(), has_arrived}]() mutable {
     Unsent unsent = answer(connection, std::move(request), client);
     turn.reset();
     queue(std::move(unsent));
@@ -74,7 +76,9 @@ void ForwardedRequests::start(ConnectionId connection, Caller& caller, ToPrimary
 void ForwardedRequests::take_news(Caller& caller, const ToPrimary& news) {
   const auto open = caller.open.find(news.id);
   if (open == caller.open.end()) return;  // A question has crossed its end.
-  if (news.kind == ToPrimary::Kind::has_arrived || news.kind == ToPrimary::Kind::has_not_arrived) {
+  if (news.kind == ToPrimary::Kind::hung_up) {
+    open->second.is_gone.request_stop();
+  } else if (news.kind == ToPrimary::Kind::has_arrived || news.kind == ToPrimary::Kind::has_not_arrived) {
     Arrival& arrival = *open->second.arrival;
     require_format(arrival.asked_at != never, "it answers no question");
     if (news.kind == ToPrimary::Kind::has_arrived) arrival.seen_after = arrival.asked_at.load();
@@ -123,7 +127,7 @@ Micros ForwardedRequests::poll(Micros now) {
   for (const Unsent& unsent : all) {
     const auto caller = callers_.find(unsent.connection);
     if (caller == callers_.end()) {
-      if (unsent.watch) unsent.watch->on_end(Outcome::unread);
+      if (unsent.watch) unsent.watch->on_end(Outcome::unknown);
       continue;
     }
     forwarding::send(caller->second.link, unsent.message, now);

@@ -40,11 +40,11 @@ class ForwardedRequests final : public Machine {
   // From a request until its answer, or the end of that answer's watch.
   struct Open {
     std::shared_ptr<Arrival> arrival = std::make_shared<Arrival>();
+    std::stop_source is_gone;
     std::shared_ptr<AnswerWatch> watch;
   };
   struct Caller {
     PeerLink link;
-    std::stop_source is_gone;
     std::map<RequestId, Open> open;
     forwarding::ClockOffset clock;
   };

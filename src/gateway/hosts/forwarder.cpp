@@ -1,5 +1,6 @@
 #include "gateway/hosts/forwarder.h"
 
+#include "gateway/hosts/remote_client.h"
 #include "io/net/event_loop.h"
 
 namespace grove::gateway {
@@ -12,8 +13,7 @@ constexpr std::chrono::milliseconds stop_poll{100};
 constexpr Micros tick_gap = 10 * second;
 
 ToPrimary::Kind kind_of(AnswerWatch::Outcome outcome) {
-  if (outcome == AnswerWatch::Outcome::read) return ToPrimary::Kind::read;
-  return outcome == AnswerWatch::Outcome::unread ? ToPrimary::Kind::unread : ToPrimary::Kind::unknown;
+  return outcome == AnswerWatch::Outcome::read ? ToPrimary::Kind::read : ToPrimary::Kind::unknown;
 }
 
 }  // namespace
@@ -36,6 +36,11 @@ void Forwarder::forward(const HttpRequest& request, HttpResponse& response) {
   std::unique_lock lock(mutex_);
   const std::weak_ptr<Session> session = with_primary_;
   const RequestId id = message.id = ++last_id_;
+  // Some clients end their side at once, and still read the answer.
+  const auto has_given_up = [&] {
+    return request.cancellation.stop_requested() && EventLoop::now() - request.received_at > least_retry_gap;
+  };
+  bool is_told = message.has_hung_up = has_given_up();
   std::future<std::optional<FromPrimary>> awaited;
   if (const std::shared_ptr<Session> open = session.lock()) {
     open->unsent.push_back(std::move(message));
@@ -46,6 +51,7 @@ void Forwarder::forward(const HttpRequest& request, HttpResponse& response) {
 
   while (awaited.valid() && awaited.wait_for(stop_poll) != std::future_status::ready) {
     if (EventLoop::now() >= deadline_) awaited = {};
+    if (has_given_up() && !std::exchange(is_told, true)) tell(session, ToPrimary::Kind::hung_up, id);
   }
   std::optional<FromPrimary> answer = awaited.valid() ? awaited.get() : std::nullopt;
   if (!answer) {
@@ -59,15 +65,17 @@ void Forwarder::forward(const HttpRequest& request, HttpResponse& response) {
   response.body = std::move(answer->text);
 }
 
+void Forwarder::tell(const std::weak_ptr<Session>& session, ToPrimary::Kind news, RequestId id) {
+  if (const std::scoped_lock lock(mutex_); const std::shared_ptr<Session> open = session.lock()) {
+    if (news != ToPrimary::Kind::hung_up) open->watches.erase(id);
+    open->unsent.push_back({news, id});
+  }
+  wake_();
+}
+
 std::shared_ptr<AnswerWatch> Forwarder::watch_answer(const std::weak_ptr<Session>& session, RequestId id) {
   auto watch = std::make_shared<AnswerWatch>();
-  watch->on_end = [this, session, id](AnswerWatch::Outcome outcome) {
-    if (const std::scoped_lock lock(mutex_); const std::shared_ptr<Session> open = session.lock()) {
-      open->watches.erase(id);
-      open->unsent.push_back({kind_of(outcome), id});
-    }
-    wake_();
-  };
+  watch->on_end = [this, session, id](AnswerWatch::Outcome outcome) { tell(session, kind_of(outcome), id); };
   if (const std::scoped_lock lock(mutex_); const std::shared_ptr<Session> open = session.lock())
     open->watches[id] = watch;
   return watch;

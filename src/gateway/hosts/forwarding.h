@@ -31,12 +31,12 @@ struct ToPrimary {
   enum class Kind : std::uint8_t {
     tick,  // By these the primary can tell a request's delay.
     request,
+    hung_up,  // Its client has, before the answer.
     // What the client's socket shows, once the primary has asked.
     has_arrived,
     has_not_arrived,
     // How the watch of an answer has ended.
     read,
-    unread,
     unknown,
     last = unknown
   };
@@ -48,8 +48,9 @@ struct ToPrimary {
   std::string body;
   Micros received_at = 0;  // These two are by its host's steady clock.
   Micros sent_at = 0;
+  bool has_hung_up = false;
 
-  GROVE_FIELDS(kind, id, path, params, body, received_at, sent_at)
+  GROVE_FIELDS(kind, id, path, params, body, received_at, sent_at, has_hung_up)
 };
 
 struct FromPrimary {

@@ -20,8 +20,9 @@ bool Intake::has_room(std::optional<std::uint64_t> term) {
 }
 
 Refusals Intake::take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes,
-                      std::optional<std::uint64_t> term, const std::stop_token& stop) {
-  Errand errand(host_, batch, unix_time, make_notes, term);
+                      std::optional<std::uint64_t> term, const std::stop_token& stop,
+                      const Errand::Screen& screen) {
+  Errand errand(host_, batch, unix_time, make_notes, term, screen);
   std::unique_lock lock(mutex_);
   Micros stopped_at = never;
   for (Errand::Need need{}; (need = errand.advance(now())) != Errand::Need::nothing;

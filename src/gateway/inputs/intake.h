@@ -22,7 +22,8 @@ class Intake {
   // are the notes. It waits for a new sensor's seat, and while the gateway is in doubt. If it throws,
   // acknowledge nothing. `stop` ends that wait, which may need the very thread that asks to stop.
   Refusals take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes = {},
-                std::optional<std::uint64_t> term = {}, const std::stop_token& stop = {});
+                std::optional<std::uint64_t> term = {}, const std::stop_token& stop = {},
+                const Errand::Screen& screen = {});
   // Another gateway may have taken over, so take nothing more until the collector has denied that.
   void doubt();
 

@@ -56,24 +56,22 @@ void LineWriter::write(const HttpRequest& request, HttpResponse& response, const
     throw HttpError(400, fmt::format("nothing was written: {}",
                                      batch.loss_count > 0 ? batch.first_loss : "a value is not a number"));
   }
-  std::optional<Refusals> refusals;
+  Refusals refusals;
   try {
     refusals = retries_.take(batch, request, response, remote);
+  } catch (const MustComeAgain& reason) {
+    response.set_header("Retry-After", "1");
+    throw HttpError(503, reason.what());
   } catch (const std::exception& error) {
     context_.fail(std::current_exception());
     throw HttpError(503, error.what());
   }
-  if (!refusals) {
-    response.set_header("Retry-After", "1");
-    throw HttpError(503,
-                    "a line has no timestamp, and may be the retry of a write that still awaits its answer");
-  }
   response.status = 204;
-  if (batch.loss_count + refusals->count == 0) return;
+  if (batch.loss_count + refusals.count == 0) return;
   // These words tell Telegraf that the rest was taken and that a retry would not help.
   throw HttpError(400, fmt::format("partial write: {} dropped={}",
-                                   batch.loss_count > 0 ? batch.first_loss : refusals->first,
-                                   batch.loss_count + refusals->count - refusals->kept_count));
+                                   batch.loss_count > 0 ? batch.first_loss : refusals.first,
+                                   batch.loss_count + refusals.count - refusals.kept_count));
 }
 
 }  // namespace grove::gateway

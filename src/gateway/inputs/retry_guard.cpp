@@ -11,8 +11,6 @@ using Novelty = UnansweredWrites::Novelty;
 
 // For the answer to an equal reading.
 constexpr Micros patience = 3 * second;
-// No writer gives up a request and tries again sooner, and the kernel's times are far finer.
-constexpr Micros least_retry_gap = 100 * millisecond;
 
 std::vector<UnansweredWrites::Key> keys_of(const Batch& batch, std::span<const std::size_t> places) {
   std::vector<UnansweredWrites::Key> keys;
@@ -42,45 +40,52 @@ void withdraw_retries(const Admission& admission, Batch& batch, std::span<const 
     const std::optional<Batch::Offer> present = admission.present_value(batch.table().id_of(offer.sensor));
     const bool may_be_news =
         batch.table().is_held(offer.sensor) && (!present || present->value.steps != offer.value.steps);
-    copies.push_back({places[index], novelties[index] == Novelty::retry && !may_be_news, may_be_news});
+    copies.push_back({.offer = places[index], .ends_hold = may_be_news});
   }
   batch.withdraw(copies, "it has no timestamp, and may be the retry of a write whose answer was not read");
 }
 
+// Its writer may have had the answer to a retry since, from a host or a gateway that has forgotten it.
+bool may_have_been_retried(const Admission& admission, const HttpRequest& request, Micros now) {
+  const Micros unwatched_until = request.cancellation.stop_requested() ? now : admission.term_began_at;
+  return unwatched_until - request.received_at > least_retry_gap;
+}
+
 }  // namespace
 
-std::optional<Refusals> RetryGuard::take(Batch& batch, const HttpRequest& request, HttpResponse& response,
-                                         const RemoteClient& remote) {
+Refusals RetryGuard::take(Batch& batch, const HttpRequest& request, HttpResponse& response,
+                          const RemoteClient& remote) {
   if (batch.untimed_offers().empty()) return intake_.take(batch, batch.arrival());
   const auto watch = std::make_shared<AnswerWatch>();
   UnansweredWrites::HasArrived has_arrived = remote.has_answer_arrived;
   if (!has_arrived) has_arrived = [watch](Micros /*since*/) { return watch->has_arrived(); };
-  const Micros came_at = Intake::now().steady;
+  Micros came_at = never;
   std::optional<Write> write;
-  while (!(write = intake_.with_host([&](Host& host) {
-    const bool may_begin = host.phase(Intake::now()) == Phase::serving && !remote.is_gone.stop_requested();
-    return may_begin ? begin(host.admission(), batch, has_arrived, came_at, request.received_at)
-                     : std::nullopt;
-  }))) {
-    if (Intake::now().steady > came_at + patience || remote.is_gone.stop_requested()) return std::nullopt;
-    // Each try takes the intake's lock for a time that grows with the batch.
-    std::this_thread::sleep_for(std::chrono::microseconds(500 + batch.offers.size()));
-  }
+  const auto screen = [&](Admission& admission, Instant now) {
+    if (remote.is_gone.stop_requested() || may_have_been_retried(admission, request, now.steady))
+      throw MustComeAgain("a line has no timestamp, and has waited while its retry may have been taken");
+    came_at = std::min(came_at, now.steady);
+    write = begin(admission, batch, has_arrived, came_at, request.received_at);
+    if (!write && now.steady > came_at + patience)
+      throw MustComeAgain(
+          "a line has no timestamp, and may be the retry of a write that still awaits its answer");
+    return write.has_value();
+  };
   const auto make_notes = [&](const Refusals& refusals) {
+    if (!write) return std::vector<InputNote>();
     write->writes->note_stored(write->ticket, keys_of(batch, stored_untimed_offers(batch, refusals)));
     return take_notes(*write);
   };
   try {
-    Refusals refusals = intake_.take(batch, batch.arrival(), make_notes);
-    const Fate if_unread = refusals.undecided.empty() ? Fate::success_lost : Fate::unknown;
-    watch->on_end = [this, begun = *write, if_unread](AnswerWatch::Outcome outcome) {
-      if (outcome == AnswerWatch::Outcome::read) return end(begun, Fate::answered);
-      end(begun, outcome == AnswerWatch::Outcome::unread ? if_unread : Fate::unknown);
+    Refusals refusals = intake_.take(batch, batch.arrival(), make_notes, {}, {}, screen);
+    if (!write) return refusals;
+    watch->on_end = [this, begun = *write](AnswerWatch::Outcome outcome) {
+      end(begun, outcome == AnswerWatch::Outcome::read ? Fate::answered : Fate::unknown);
     };
     response.watch = watch;
     return refusals;
   } catch (...) {
-    end(*write, Fate::unknown);
+    if (write) end(*write, Fate::unknown);
     throw;
   }
 }
@@ -119,6 +124,7 @@ void RetryGuard::end(const Write& write, Fate fate) {
     if (write.writes != admission.unanswered) return;
     for (const InputNote& note : take_notes(write)) admission.spool.add_note(note);
   });
+  intake_.notify();  // An equal reading may wait for this.
 }
 
 std::vector<InputNote> RetryGuard::take_notes(const Write& write) const {

@@ -9,16 +9,20 @@
 
 namespace grove::gateway {
 
+class MustComeAgain : public UserError {
+ public:
+  using UserError::UserError;
+};
+
 // Takes the batches of HTTP requests to the intake, less the readings without timestamps that may be retries.
 // Thread-safe. It must outlive the connections.
 class RetryGuard {
  public:
   explicit RetryGuard(Intake& intake) : intake_(intake) {}
 
-  // As Intake::take(). A possible retry that must get no success becomes one of the batch's losses. Returns
-  // nothing, and takes nothing, if the request must come again later.
-  std::optional<Refusals> take(Batch& batch, const HttpRequest& request, HttpResponse& response,
-                               const RemoteClient& remote);
+  // As Intake::take(). A possible retry becomes one of the batch's losses. Throws
+  // MustComeAgain, and then nothing is taken.
+  Refusals take(Batch& batch, const HttpRequest& request, HttpResponse& response, const RemoteClient& remote);
 
  private:
   using Key = UnansweredWrites::Key;

@@ -242,8 +242,7 @@ void Batch::withdraw(std::span<const Copy> copies, std::string_view doubt) {
     add_doubtful(name, doubt);
     if (copy.ends_hold)
       new_ends.push_back({sensor, arrival_, copy.offer, HoldEnd::Kind::unstamped, arrival_});
-    if (!copy.is_harmless && loss_count++ == 0)
-      first_loss = fmt::format("{}: {}: {}", name, to_string(Verdict::duplicate), doubt);
+    if (loss_count++ == 0) first_loss = fmt::format("{}: {}: {}", name, to_string(Verdict::duplicate), doubt);
   }
   const auto is_copy = [&](std::size_t place) {
     return std::ranges::binary_search(copies, place, {}, &Copy::offer);

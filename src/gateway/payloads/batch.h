@@ -74,7 +74,6 @@ class Batch {
   // One of `offers` that may have been taken before.
   struct Copy {
     std::size_t offer = 0;
-    bool is_harmless = false;  // Its sender may hear success.
     bool ends_hold = false;
   };
 

@@ -18,8 +18,6 @@ namespace grove {
 namespace {
 
 constexpr int size_of_fin = 1;
-// A client that hangs up this soon after an answer does so because it has seen it.
-constexpr Micros reaction_time = 250 * millisecond;
 
 // The bytes that wait at the other end, if that is an IPv4 socket of this machine.
 std::optional<std::uint32_t> unread_at_peer(int socket) {
@@ -51,6 +49,7 @@ std::optional<std::uint32_t> unread_at_peer(int socket) {
       recv(kernel.get(), &reply, sizeof reply, MSG_DONTWAIT) < 0 ||
       reply.head.nlmsg_type != SOCK_DIAG_BY_FAMILY || reply.body.id.idiag_dport != own.sin_port)
     return std::nullopt;
+  if (reply.body.idiag_inode == 0) return std::nullopt;  // Its owner has closed it.
   return reply.body.idiag_rqueue;
 }
 
@@ -69,6 +68,13 @@ tcp_info info_of(int socket) {
 // SO_ERROR would take the error from the connection's own thread.
 bool is_closed(int socket) { return info_of(socket).tcpi_state == TCP_CLOSE; }
 
+// What is still on its way is in no queue of the client, so the order matters.
+bool is_seen_read(int socket) {
+  if (!is_acknowledged(socket)) return false;
+  const std::optional<std::uint32_t> unread = unread_at_peer(socket);
+  return unread && *unread <= size_of_fin && !is_closed(socket);
+}
+
 }  // namespace
 
 Micros last_received_at(int socket) {
@@ -76,9 +82,11 @@ Micros last_received_at(int socket) {
   return now - info_of(socket).tcpi_last_data_recv * millisecond;
 }
 
+bool has_hung_up(int socket) { return info_of(socket).tcpi_state != TCP_ESTABLISHED; }
+
 bool AnswerWatch::has_arrived() const {
   const std::scoped_lock lock(mutex_);
-  return socket_ >= 0 && is_acknowledged(socket_) && !is_closed(socket_);
+  return socket_ >= 0 && is_seen_read(socket_);
 }
 
 void AnswerWatch::set_socket(int socket) {
@@ -86,9 +94,7 @@ void AnswerWatch::set_socket(int socket) {
   socket_ = socket;
 }
 
-void WatchedAnswers::add(std::shared_ptr<AnswerWatch> watch) {
-  answers_.push_back({std::move(watch), info_of(socket_).tcpi_state != TCP_ESTABLISHED});
-}
+void WatchedAnswers::add(std::shared_ptr<AnswerWatch> watch) { answers_.push_back({std::move(watch)}); }
 
 void WatchedAnswers::note_sent(Micros now) {
   answers_.back().sent_at = now;
@@ -104,11 +110,22 @@ void WatchedAnswers::end(Outcome outcome, Micros sent_before) {
   }
 }
 
+void WatchedAnswers::send_next_with_end() const {
+  const int on = 1;
+  setsockopt(socket_, IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+}
+
 // No event of a socket tells of an acknowledgment.
-AnswerWatch::Outcome WatchedAnswers::await_arrival(Micros deadline) const {
-  while (!is_acknowledged(socket_) && !is_closed(socket_) && EventLoop::now() < deadline)
+AnswerWatch::Outcome WatchedAnswers::await_hangup(Micros deadline) const {
+  while (!is_closed(socket_)) {
+    if (empty() || is_seen_read(socket_)) return Outcome::read;
+    if (EventLoop::now() >= deadline) return Outcome::unknown;
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
-  return is_acknowledged(socket_) ? Outcome::read : Outcome::unread;
+  }
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket_, SOL_SOCKET, SO_ERROR, &error, &size);
+  return error == 0 && is_acknowledged(socket_) ? Outcome::read : Outcome::unknown;
 }
 
 bool WatchedAnswers::can_look_at_client() {
@@ -117,19 +134,7 @@ bool WatchedAnswers::can_look_at_client() {
 }
 
 void WatchedAnswers::look_at_client() {
-  const std::optional<std::uint32_t> unread = unread_at_peer(socket_);
-  answers_.back().was_seen_unread = unread.value_or(0) > size_of_fin;
-  if (unread && !answers_.back().was_seen_unread && is_acknowledged(socket_)) end(Outcome::read);
-}
-
-AnswerWatch::Outcome WatchedAnswers::after_reset(Micros now) const {
-  if (empty()) return Outcome::read;
-  const Answer& last = answers_.back();
-  const bool was_in_vain = last.sent_at == 0 || (last.was_abandoned && !is_acknowledged(socket_));
-  // One that was seen to leave it unread may have read it since that look.
-  if (!was_in_vain && now - last.sent_at < reaction_time)
-    return last.was_seen_unread ? Outcome::unknown : Outcome::read;
-  return answers_.size() == 1 && (was_in_vain || last.was_seen_unread) ? Outcome::unread : Outcome::unknown;
+  if (is_seen_read(socket_)) end(Outcome::read);
 }
 
 }  // namespace grove

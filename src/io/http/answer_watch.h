@@ -12,16 +12,17 @@ namespace grove {
 
 // When the TCP socket last received data, even if the process was frozen then.
 Micros last_received_at(int socket);
+bool has_hung_up(int socket);
 
 // Tells a handler what became of its answer, as far as TCP shows it. Thread-safe.
 class AnswerWatch {
  public:
-  enum class Outcome : std::uint8_t { read, unread, unknown };
+  enum class Outcome : std::uint8_t { read, unknown };
 
   // The connection's thread calls this once.
   std::function<void(Outcome)> on_end;
 
-  // Whether the client's machine has the answer, and the connection still stands. False after on_end.
+  // Whether the client is on this machine, and is seen to have read the answer. False after on_end.
   bool has_arrived() const;
 
  private:
@@ -33,7 +34,8 @@ class AnswerWatch {
   int socket_ = -1;
 };
 
-// The watched answers of one connection, for its thread.
+// The watched answers of one connection, for its thread. A client that closes it with an answer unread resets
+// it, so a reset never shows that one was read.
 class WatchedAnswers {
  public:
   using Outcome = AnswerWatch::Outcome;
@@ -48,20 +50,19 @@ class WatchedAnswers {
   void note_sent(Micros now);
   // For those that were sent before that time.
   void end(Outcome outcome, Micros sent_before = never);
-  // They pass for read if the client's machine acknowledges all of them by then.
-  Outcome await_arrival(Micros deadline) const;
+  // The next answer leaves together with the connection's end. A client that resets by habit once it has an
+  // answer, as HAProxy does, then hangs up in order.
+  void send_next_with_end() const;
+  // After this side's end. They pass for read if the client hangs up in order by then.
+  Outcome await_hangup(Micros deadline) const;
   bool can_look_at_client();
   // Ends them if the client is on this machine, and has read them.
   void look_at_client();
-  // A client resets a connection if it closes it with an answer unread. But some, such as HAProxy, always do.
-  Outcome after_reset(Micros now) const;
 
  private:
   struct Answer {
     std::shared_ptr<AnswerWatch> watch;
-    bool was_abandoned = false;  // The client had hung up before it was sent.
     Micros sent_at = 0;
-    bool was_seen_unread = false;
   };
 
   int socket_;

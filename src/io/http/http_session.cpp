@@ -67,23 +67,24 @@ AnswerWatch::Outcome HttpSession::serve_all() try {
   if (watched_.empty()) socket_.end_tls();
   shutdown(descriptor(), SHUT_WR);
   watch_answers();
-  if (!socket_.linger(EventLoop::now() + limits_.stall)) return watched_.after_reset(EventLoop::now());
-  return watched_.await_arrival(watched_.empty() ? 0 : EventLoop::now() + acknowledgment_time);
+  if (!socket_.linger(EventLoop::now() + (watched_.empty() ? limits_.stall : limits_.idle)))
+    return AnswerWatch::Outcome::unknown;
+  return watched_.await_hangup(EventLoop::now() + acknowledgment_time);
 } catch (const ConnectionLost& error) {
   // Anyone who reaches the port can cause this, at any rate.
   spdlog::debug("an HTTP connection ended: {}", error.what());
-  return watched_.after_reset(EventLoop::now());
+  return AnswerWatch::Outcome::unknown;
 } catch (const std::exception& error) {
   spdlog::error("an HTTP connection failed: {}", error.what());
   return AnswerWatch::Outcome::unknown;
 }
 
-// Until the client's next sign. One that keeps the connection for long has read them.
+// Until the client's next sign, for a while.
 void HttpSession::watch_answers() {
   const Micros deadline = EventLoop::now() + limits_.stall;
-  while (!watched_.empty() && !reader_.has_unread_bytes() &&
+  while (!watched_.empty() && !reader_.has_unread_bytes() && EventLoop::now() < deadline &&
          !socket_.has_input(EventLoop::now() + look_period))
-    EventLoop::now() < deadline ? watched_.look_at_client() : watched_.end(watched_.await_arrival(0));
+    watched_.look_at_client();
 }
 
 bool HttpSession::await_request(Micros patience) {
@@ -135,6 +136,7 @@ bool HttpSession::answer(HttpHead head) {
   has_asked_ahead_ = !watched_.empty() && (reader_.has_unread_bytes() || socket_.has_input(0));
   // Such a client shows that it has read the answer by hanging up at once. A later reset would show nothing.
   if (response.watch && !has_asked_ahead_ && !watched_.can_look_at_client()) head.keeps_alive = false;
+  if (response.watch && !head.keeps_alive) watched_.send_next_with_end();
   const bool goes_on = send(head, response);
   if (response.watch) watched_.note_sent(EventLoop::now());
   return goes_on;
@@ -155,6 +157,7 @@ void HttpSession::handle(const HttpHead& head, HttpRequest& request, Quota::Shar
     }
     request.body = body.read(reader_, limits_);
     request.received_at = last_received_at(descriptor());
+    if (has_hung_up(descriptor())) cancel();  // The server's own thread may see that too late.
   } else if (route.max_body_bytes != 0 && !head.content_length && reader_.has_unread_bytes()) {
     throw HttpError(411, "a body needs Content-Length or chunks");
   }
