@@ -72,9 +72,9 @@ def test_a_lost_answer_is_known_at_either_host(pair: Pair) -> None:
     for value, (first, second) in enumerate(itertools.product((pair.backup, pair.primary), repeat=2)):
         await_round(pair.site, 2)
         await_answer(ask(first, f"x value={value}")).close()
-        for _ in "the retry", "a new reading":
+        for status in 400, 204:
             await_round(pair.site, 2)
-            assert second.write(f"x value={value}") == 204
+            assert second.write(f"x value={value}") == status
     assert pair.counted() == [0, 0, 1, 1, 2, 2, 3, 3]
 
 
@@ -91,8 +91,10 @@ def test_a_steady_value_counts_through_both_hosts_and_a_stop(cleanup: ExitStack,
     assert pair.counted() == [21] * 5
 
 
-def test_an_answer_that_waits_in_its_writers_socket_holds_up_no_other(cleanup: ExitStack, pair: Pair) -> None:
-    cleanup.enter_context(await_answer(ask(pair.backup, LINE)))
+def test_an_equal_reading_waits_until_the_answer_is_read(cleanup: ExitStack, pair: Pair) -> None:
+    connection = cleanup.enter_context(await_answer(ask(pair.backup, LINE)))
+    assert pair.primary.write(LINE) == 503
+    connection.recv(1000)
     assert pair.primary.write(LINE) == 204
     assert pair.counted() == [21, 21]
 

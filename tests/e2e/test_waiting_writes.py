@@ -9,23 +9,24 @@ from harness import wait_until
 from site_steps import apply, await_round, campus_of, end, put
 from test_mqtt_moves import paused
 from test_mqtt_sessions import values
-from test_untimed_retries import LINE, SENSORS, ask, await_answer, serve
+from test_untimed_retries import LINE, ask, await_answer, serve
 
 
 @pytest.mark.parametrize("hangs_up", [True, False], ids=["given up", "kept by a proxy"])
 def test_a_try_at_a_frozen_standby_does_not_count_beside_its_retry(cleanup: ExitStack, clusters: Clusters,
                                                                    tmp_path: Path, hangs_up: bool) -> None:
-    site = clusters.up(campus_of(SENSORS), "--replicas", 1)
+    lines = {f"x{index}": f"x{index} value=21" for index in range(60)}
+    site = clusters.up(campus_of({"s": [*lines, "witness"]}), "--replicas", 1)
     primary = serve(cleanup, site)
     standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "next", name="next", segment="s")
     standby.logged("as the second copy")
     with paused(standby):
-        first_try = cleanup.enter_context(ask(standby, LINE))
-        if hangs_up:
-            first_try.close()
+        first_tries = [cleanup.enter_context(ask(standby, line)) for line in lines.values()]
+        while hangs_up and first_tries:
+            first_tries.pop().close()
         await_round(site, 2)
         put(primary, witness=2)
-        assert primary.write(LINE) == 204
+        assert primary.write(*lines.values()) == 204
         await_round(site, 2)
         put(primary, witness=3)
         end(primary)
@@ -33,12 +34,13 @@ def test_a_try_at_a_frozen_standby_does_not_count_beside_its_retry(cleanup: Exit
         put(primary.ready(), witness=4)
     await_round(site, 2)
     put(standby, witness=5)
-    if not hangs_up:
+    for first_try in first_tries:
         assert b" 204 " not in first_try.recv(1000)
     await_round(site, 2)
-    put(standby, x=22)
-    wait_until(lambda: 22 in values(site, "x"), "the last reading to count")
-    assert values(site, "x") == [21, 22]
+    put(standby, witness=6)
+    wait_until(lambda: 6 in values(site, "witness"), "the last reading to count")
+    counted = [row["group"]["id"] for row in site.results() if row["count"]]
+    assert sorted(name for name in counted if name in lines) == sorted(lines)
 
 
 def test_a_retry_that_waits_for_a_moved_sensor_counts_once(cleanup: ExitStack, clusters: Clusters) -> None:
