@@ -23,13 +23,25 @@ function(grove_module name)
 endfunction()
 
 # Makes the test program <name>_test from this folder's sources, linked to the remaining arguments.
+# With SHARDS N, its tests run in N processes side by side.
 function(grove_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" SHARDS "")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  add_test(NAME ${name} COMMAND ${name}_test)
-  set_tests_properties(${name} PROPERTIES LABELS unit)
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${arg_UNPARSED_ARGUMENTS})
+  if(arg_SHARDS)
+    math(EXPR last "${arg_SHARDS} - 1")
+    foreach(shard RANGE ${last})
+      add_test(NAME ${name}_${shard} COMMAND ${name}_test
+               --gtest_output=xml:${PROJECT_BINARY_DIR}/reports/gtest/${name}_${shard}_test.xml)
+      set_tests_properties(${name}_${shard} PROPERTIES LABELS unit ENVIRONMENT
+                           "GTEST_TOTAL_SHARDS=${arg_SHARDS};GTEST_SHARD_INDEX=${shard}")
+    endforeach()
+  else()
+    add_test(NAME ${name} COMMAND ${name}_test)
+    set_tests_properties(${name} PROPERTIES LABELS unit)
+  endif()
   add_dependencies(unit_tests ${name}_test)
 endfunction()

@@ -2,7 +2,6 @@
 """Audits Grove's promises on real processes. docs/dev/audit.md says what is checked."""
 import argparse
 import json
-import os
 import signal
 import subprocess
 import sys
@@ -123,7 +122,7 @@ def hold_trial(options: argparse.Namespace) -> tuple[list[str], object]:
             try:
                 stage()
             except Breach as breach:
-                trial.fail(f"{breach} (load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores)")
+                trial.fail(f"{breach} ({trial.circumstances()})")
                 lab.note(f"status: {json.dumps(lab.leader_status())}")
         breaches = list(trial.breaches)  # Taking the lab down may upset the readers.
     return breaches, trial.figures

@@ -1,26 +1,23 @@
 """Stands in for audit-sources: untidy devices that reach gateways by line protocol and by MQTT."""
-import heapq
 import itertools
-import random
+import json
+import sys
 import threading
-import time
 from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Callable, Iterator, Optional
+from typing import Iterator
 
 from acknowledgments import Message, Transcript
-from campus_model import Json
-from door_record import DoorRecord
-from gateway_pair import GatewayPair, Writer
-from lab_commands import Lab, Spawn
+from campus_model import Json, demand
+from gateway_pair import GatewayPair
+from lab_commands import Lab, Process, Spawn, launch, whole_lines
 from run_file import RUN, SAVED, SKIPPED
 from source_process import Progress
+from timetable import ECHO_SALT, Timetable
 
 LAST_ROUNDS = 30  # The end is set this far ahead, past every reading without a time.
 CLOCKLESS_GAP_ROUNDS = 4
-ECHO_SALT = 1 << 20  # A second reading for a filled round has another value.
-Post = Callable[[Message, int], bool]  # Sends a message with the values of a salt, or fails for now.
 
 
 def equip(campus: Json) -> None:
@@ -37,32 +34,23 @@ def equip(campus: Json) -> None:
             for device, count in devices.items()]
 
 
-class Devices:
+class Devices(Timetable):
     def __init__(self, lab: Lab, record: Path, lateness_s: float, spawn: Spawn, cleanup: ExitStack) -> None:
-        self.campus = lab.campus
+        super().__init__(lab.campus, lab.await_leader()["campus"], lateness_s * lab.campus.rounds_per_s)
         self.folder = record
         self.spawn = spawn
-        self.clock = lab.await_leader()["campus"]
-        self.record = DoorRecord(lab.campus)
-        self.transcript = Transcript(lateness_s * lab.campus.rounds_per_s)
+        self.cleanup = cleanup
+        self.transcript = Transcript(self.lateness)
         self.saved: dict[int, dict[int, float]] = defaultdict(dict)  # When, by sensor and round.
-        self.devices: list[dict[str, list[int]]] = [defaultdict(list) for _ in lab.campus.segments]
-        for index, sensor in enumerate(lab.campus.sensors):
-            self.devices[sensor.segment][sensor.name.rpartition(".")[0]].append(index)
         self.pairs = [GatewayPair(lab, segments, lateness_s, self.gateway_arguments, self.now, self.hear,
                                   spawn, cleanup)
                       for segments in lab.campus.buildings().values()]
         self.spare_is_taken: dict[int, bool] = {}  # At its last answer, by segment.
         self.threads: list[threading.Thread] = []
-        self.closing = threading.Event()
-        self.first = 0
-        self.last_end: Optional[int] = None
+        self.writers: list[Process] = []
 
     def gateway_arguments(self, names: list[str]) -> list[object]:
         return [*names]
-
-    def now(self) -> float:
-        return float((time.time_ns() // 1000 - self.clock["origin_unix_us"]) / self.clock["round_us"])
 
     def hear(self, number: int, sensor: str, verdict: str) -> None:
         if verdict == "saved":
@@ -70,64 +58,29 @@ class Devices:
             self.saved[index].setdefault(number, self.now())
             self.record.note_saved(index, number)
 
-    def delay(self, device: str, number: int, dice: random.Random) -> Optional[float]:
-        """From the round's start to its sending, if it is sent."""
-        lateness = self.transcript.lateness
-        if "-fitful-" in device:
-            is_asleep = (number + 37 * len(device)) // 50 % 3 == 0
-            return None if is_asleep else dice.choices([0, 1.5, 3 * lateness / 2], [10, 9, 1])[0]
-        return dice.uniform(0, lateness / 4) if "-slow-" in device else 0
+    def start_writers(self, pair: GatewayPair, segment: int) -> None:
+        writers = launch(self.cleanup, pair.folder / "writers.log", sys.executable,
+                         Path(__file__).with_name("http_devices.py"))
+        print(json.dumps([str(self.campus.path), self.clock, self.lateness, self.first, segment, pair.ports]),
+              file=writers.stdin)
+        self.writers.append(writers)
+        self.threads.append(self.spawn(self.note_writes, writers, segment))
 
-    def feed(self, segments: list[int], doors: tuple[str, ...], post: Post,
-             between: Callable[[], None] = lambda: None) -> None:
-        """Sends in the order in which messages fall due, and so keeps a backlog in that order."""
-        dice = random.Random(str((segments, doors)))
-        queue: list[tuple[float, int, Message, int]] = []
-        order = itertools.count()
-        number = self.first
-        while not self.closing.wait(0.01) and (queue or number != self.last_end):
-            while number <= self.now() and number != self.last_end:
-                for segment in segments:
-                    for device, sensors in self.devices[segment].items():
-                        if device.endswith(doors) and (delay := self.delay(device, number, dice)) is not None:
-                            message = Message(segment, device, sensors, number)
-                            heapq.heappush(queue, (number + delay, next(order), message, segment))
-                            if dice.random() < 0.02:
-                                heapq.heappush(queue, (number + delay + 3, next(order), message, ECHO_SALT))
-                number += 1
-            now = self.now()
-            while queue and queue[0][0] <= now and not self.closing.is_set():
-                _, _, message, salt = queue[0]
-                if (salt != ECHO_SALT or message.acknowledged) and not post(message, salt):
-                    break
-                heapq.heappop(queue)
-            between()
-
-    def readings(self, message: Message, salt: int) -> Iterator[tuple[str, str]]:
-        return ((self.campus.sensors[one].name, self.record.value(salt, one, message.round))
-                for one in message.sensors)
-
-    def time_us(self, message: Message) -> int:
-        return int(self.clock["origin_unix_us"] + message.round * self.clock["round_us"])
-
-    def feed_http(self, pair: GatewayPair, segment: int) -> None:
-        writer = Writer(pair)
-
-        def post(message: Message, salt: int) -> bool:
-            sent = self.now()
-            status = writer.write("".join(f"air,sensor={name} value={value} {self.time_us(message)}\n"
-                                          for name, value in self.readings(message, salt)))
-            if salt != ECHO_SALT:
-                if not message.sent:
-                    self.transcript.messages.append(message)
-                message.sent = sent
-                message.unanswered += status is None
-                if status in (204, 400):
-                    (message.acknowledged if status == 204 else message.refused).append(self.now())
-                    if message.device.endswith("spare"):
-                        self.spare_is_taken[segment] = status == 204
-            return status in (204, 400)
-        self.feed([segment], ("http", "spare"), post)
+    def note_writes(self, writers: Process, segment: int) -> None:
+        latest: dict[str, Message] = {}
+        for device, number, sent, status, answered in map(json.loads, whole_lines(writers)):
+            message = latest.get(device)
+            if not message or message.round != number:
+                message = Message(segment, device, self.devices[segment][device], number, sent)
+                latest[device] = message
+                self.transcript.messages.append(message)
+            message.sent = sent
+            message.unanswered += status is None
+            if status in (204, 400):
+                (message.acknowledged if status == 204 else message.refused).append(answered)
+                if device.endswith("spare"):
+                    self.spare_is_taken[segment] = status == 204
+        demand(writers.wait() == 0, f"the writers of segment {segment} failed: see writers.log")
 
     def feed_mqtt(self, pair: GatewayPair) -> None:
         tap = pair.tap
@@ -178,10 +131,13 @@ class Devices:
         self.first = first
         for pair in self.pairs:
             self.threads.append(self.spawn(self.feed_mqtt, pair))
-            self.threads += [self.spawn(self.feed_http, pair, segment) for segment in pair.segments]
+            for segment in pair.segments:
+                self.start_writers(pair, segment)
 
     def end(self) -> int:
         self.last_end = int(self.now()) + LAST_ROUNDS
+        for writers in [one for one in self.writers if one.poll() is None]:
+            print(self.last_end, file=writers.stdin)
         return self.last_end
 
     def strike(self, verb: str, segment: int) -> bool:
@@ -196,6 +152,9 @@ class Devices:
         if self.closing.is_set():
             return
         self.closing.set()
+        for writers in self.writers:
+            assert writers.stdin
+            writers.stdin.close()
         for thread in self.threads:
             thread.join()
         self.write_record()

@@ -82,24 +82,26 @@ class Gateway(Door):
                 self.record.hear(self.life, sensor, number, verdict)
                 known.add(verdict)
 
-    def offer(self, number: int, values: dict[str, str], time_us: int) -> bool:
-        body = "".join(f"air,sensor={name} value={value} {time_us}000\n" for name, value in values.items())
-        was_retried = number in self.retried
+    def time_us(self, number: int) -> int:
+        return int(self.clock["origin_unix_us"] + number * self.clock["round_us"])
+
+    def offer(self, life: Life, rounds: range) -> bool:
+        """A backlog goes in one request. Round by round it would grow wherever an answer takes a round."""
+        body = "".join(f"air,sensor={name} value={value} {self.time_us(number)}000\n"
+                       for number in rounds for name, value in self.record.values(life, number).items())
         try:
             urllib.request.urlopen(f"http://127.0.0.1:{self.port}/write", body.encode(), timeout=10).close()
         except NO_ANSWER as error:
-            self.retried.add(number)
-            return was_retried and getattr(error, "code", 0) == 400
+            if getattr(error, "code", 0) != 400:
+                self.retried.update(rounds)
+                return False
         return True
 
     def step(self, first: int, due: int, last_end: Optional[int]) -> bool:
         life = self.life = self.life or self.record.begin_life(self.segment, first)
         self.record.unordered_lives.add(life.id)
-        while life.end < due:
-            time_us = self.clock["origin_unix_us"] + life.end * self.clock["round_us"]
-            if not self.offer(life.end, self.record.values(life, life.end), time_us):
-                break
-            life.end += 1
+        if life.end < due and self.offer(life, range(life.end, due)):
+            life.end = due
         return len(self.verdicts) >= (due - first) * len(self.sensors)
 
     def crash(self) -> None:
@@ -135,12 +137,16 @@ class MqttGateway(Gateway):
     def ready_metrics(self) -> tuple[str, ...]:
         return (*super().ready_metrics(), "broker_connected")
 
-    def offer(self, number: int, values: dict[str, str], time_us: int) -> bool:
+    def offer(self, life: Life, rounds: range) -> bool:
+        for number in rounds:
+            self.publish(self.record.values(life, number), self.time_us(number))
+        return True
+
+    def publish(self, values: dict[str, str], time_us: int) -> None:
         for device, publisher in self.publishers.items():
             fields = "".join(f'"{sensor.rpartition(".")[2]}": {value}, ' for sensor, value in values.items()
                              if sensor.rpartition(".")[0] == device)
             print(f'{{{fields}"ts": {time_us}}}', file=publisher.stdin)
-        return True
 
 
 class SendCommand(Door):

@@ -92,8 +92,8 @@ class GatewayPair:
 class Writer:
     """A line-protocol client that turns to the other gateway whenever it gets no answer, or a 503."""
 
-    def __init__(self, pair: GatewayPair) -> None:
-        self.connections = [HTTPConnection("127.0.0.1", port, timeout=3) for port in pair.ports]
+    def __init__(self, ports: list[int]) -> None:
+        self.connections = [HTTPConnection("127.0.0.1", port, timeout=3) for port in ports]
 
     def write(self, lines: str) -> Optional[int]:
         """The status, or None if the lines may have been taken without one."""

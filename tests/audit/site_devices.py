@@ -27,7 +27,6 @@ class SiteDevices(Devices):
         self.mapping.write_text(json.dumps(MAPPING))
         self.moved_at: dict[int, int] = {}  # The newest acknowledged round of each segment's mover.
         super().__init__(lab, record, 4 + 12 * scale, spawn, cleanup)
-        self.cleanup = cleanup
 
     def gateway_arguments(self, names: list[str]) -> list[object]:
         return [f"{names[0][0]}-*", "--mapping", self.mapping, "--sparkplug", "--modbus"]
@@ -80,7 +79,7 @@ class SiteDevices(Devices):
         return status
 
     def by_http(self, pair: GatewayPair, is_singly: bool) -> Flush:
-        writer = Writer(pair)
+        writer = Writer(pair.ports)
 
         def flush(backlog: list[Message]) -> bool:
             while batch := backlog[:1 if is_singly else None]:
@@ -94,7 +93,7 @@ class SiteDevices(Devices):
 
     def to_every_gateway(self) -> Flush:
         """For a sensor that edits move about. Each building gets each reading twice."""
-        writers = [Writer(pair) for pair in self.pairs]
+        writers = [Writer(pair.ports) for pair in self.pairs]
         earlier: list[Message] = []
 
         def flush(backlog: list[Message]) -> bool:

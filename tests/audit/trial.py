@@ -1,5 +1,6 @@
 """One campus under load and watched by readers, from `grove up` to the judgement of its record."""
 import json
+import os
 import subprocess
 import threading
 import time
@@ -48,6 +49,16 @@ class Trial:
     def fail(self, breach: str) -> None:
         self.breaches.append(breach)
         self.lab.note(f"BREACH {breach}")
+
+    def circumstances(self) -> str:
+        """Tells a stall of Grove's from an audit that is starved of processors."""
+        share = time.process_time() / (time.monotonic() - self.lab.began)
+        load = f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores, the audit used {share:.2f}"
+        if not self.watchers:
+            return load
+        progress = self.sources.progress()
+        return (f"{load}, round {progress.due} is due, saved below {progress.saved_end}, "
+                f"final below {self.readers.final_below}")
 
     def begin(self, rounds_per_s: float, max_buffer_bytes: int = 256 << 20, gaps: bool = False) -> None:
         self.begin_with(SourceProcess(self.lab, self.record, rounds_per_s, max_buffer_bytes, gaps),

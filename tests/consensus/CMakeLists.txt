@@ -1,1 +1,1 @@
-grove_test(consensus grove_consensus)
+grove_test(consensus grove_consensus SHARDS 6)

@@ -15,12 +15,22 @@ RUN = struct.Struct("<2I3Q")  # Life, sensor, first, end, outcome: see tests/aud
 SAVED, LATE, SKIPPED = 0, 1, 255
 
 
+def print_logs(folder: Path) -> None:
+    """CI keeps only a failed test's output."""
+    for path in [folder / "story.txt", *folder.glob("*.log"), *folder.glob("gateway-*/*.log"),
+                 *folder.glob("run/logs/collector*")]:
+        lines = path.read_text(errors="replace").splitlines()[-(200 if path.suffix == ".txt" else 25):]
+        print(f"--- {path.relative_to(folder)}", *(line[:2000] for line in lines), sep="\n")
+
+
 def audit(what: str, folder: Path, *options: object) -> Json:
     links = "kernel" if kernel_links_available() else "paced"
     command = [sys.executable, ROOT / "tests/audit/audit.py", what, folder, "--links", links, *options]
     done = subprocess.run([str(word) for word in command], stdout=subprocess.PIPE, text=True)
     shutil.rmtree(folder / "run" / "data", ignore_errors=True)
     report = json.loads(done.stdout)
+    if report["breaches"] and what != "record":
+        print_logs(folder)
     assert done.returncode == (1 if report["breaches"] else 0)
     return report
 

@@ -1,1 +1,1 @@
-grove_test(fuzz grove_sim grove_gateway_spool)
+grove_test(fuzz grove_sim grove_gateway_spool SHARDS 6)
