@@ -20,10 +20,11 @@ using Part = Respelling::Part;
 constexpr unsigned sensor_depth = 4;
 
 // The required columns always give these.
-constexpr std::array always_listed{"metrics",       "metrics.min",   "metrics.max",      "metrics.resolution",
-                                   "relays",        "links",         "links.a",          "links.b",
-                                   "links.mbps",    "segments",      "segments.sensors", "sensors.metric",
-                                   "sensors.count", "gateways.host", "gateways.hosts",   "gateways.segments"};
+constexpr std::array always_listed{
+    "metrics",       "metrics.min",    "metrics.max",      "metrics.resolution",
+    "relays",        "links",          "links.a",          "links.b",
+    "links.mbps",    "segments",       "segments.sensors", "sensors.metric",
+    "gateways.host", "gateways.hosts", "gateways.segments"};
 
 // A blank cell takes back the unit that a list gave, but not one that was written into the campus file. This
 // field of a sensor tells them apart.

@@ -130,17 +130,26 @@ class PointList {
     Spellings values;
   };
 
+  std::array<Column, 5> columns_in_metrics_unit() const {
+    return {columns_.min, columns_.max, columns_.resolution, columns_.error_codes, columns_.bands};
+  }
+
   void describe(Listed& listed) const {
     for (const auto& [field, column] : {std::pair{"metrics.unit", columns_.unit},
                                         {"metrics.error_codes", columns_.error_codes},
                                         {"metrics.bands", columns_.bands},
                                         {"segments.mbps", columns_.rate},
+                                        {"sensors.count", columns_.count},
                                         {"sensors.hold_s", columns_.period},
                                         {"sensors.scale", columns_.scale},
                                         {"sensors.offset", columns_.offset},
                                         {"sensors.unit", columns_.sensor_unit},
                                         {"segments.relays", columns_.backup}}) {
       if (column) listed.fields.insert(field);
+    }
+    for (const Column column : columns_in_metrics_unit()) {
+      if (find_unit(split_title(table_.cell(0, column)).unit) != nullptr)
+        listed.fields.insert("metrics.unit");
     }
     // An earlier release may have taken any column for a tag.
     for (const std::string_view title : table_.header()) listed.tags.insert(folded(title));
@@ -339,8 +348,7 @@ class PointList {
   // From its rows or from a title such as "min (°F)". Limits are not converted, since few would stay exact.
   std::string unit_of(const MetricRows& metric) const {
     std::string unit = metric.unit.value.value_or("");
-    for (const Column column :
-         {columns_.min, columns_.max, columns_.resolution, columns_.error_codes, columns_.bands}) {
+    for (const Column column : columns_in_metrics_unit()) {
       const std::string_view stated = split_title(table_.cell(0, column)).unit;
       if (find_unit(stated) == nullptr) continue;
       if (unit.empty()) unit = stated;

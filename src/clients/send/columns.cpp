@@ -86,6 +86,7 @@ class ColumnFinder {
     if (!conflict_.empty()) throw UserError(conflict_);
     if (columns_.timed) {
       find_zone();
+      find_date_format();
       columns_.last_seen = take(first_time_of(Role::last_seen));
     }
     find_factors();
@@ -257,6 +258,13 @@ class ColumnFinder {
     }
   }
 
+  void find_date_format() {
+    columns_.date_format = date_format_in(row_[columns_.moment]);
+    for (const Preamble::Line& line : preamble_.lines()) {
+      if (!columns_.date_format) columns_.date_format = date_format_in(line.text);
+    }
+  }
+
   // Every line that speaks of zones must name the one that is used.
   void find_zone_above() {
     std::vector<std::pair<std::string_view, std::string_view>> unused;  // Parts of lines, and those lines.
@@ -331,11 +339,15 @@ class ColumnFinder {
   }
 
   // For a column whose title is no sensor's name, so that any word of it may be the unit.
+  // What is doubtful is left to the rule for names.
   std::string_view unit_of_values(std::size_t column) const {
-    const std::string_view unit = split_title(row_[column]).unit;
-    if (find_unit(unit) != nullptr || sensors_.find(row_[column])) return unit;
-    const std::string_view within = unit_within(without_unit(row_[column]));
-    return within.empty() || !unit.empty() ? unit : within;
+    const Title title = split_title(row_[column]);
+    if (title.unit_is_doubtful) return sensors_.find(title.name) ? title.unit : "";
+    if (!title.unit.empty() || sensors_.find(row_[column])) return title.unit;
+    const std::string_view head = without_unit(row_[column]);
+    const std::string_view within = unit_within(head);
+    const NamedUnit named = unit_for(find_unit(within), units_in_name(head));
+    return named.unit == nullptr || named.is_sure() ? within : "";
   }
 
   std::optional<SensorId> only_sensor(Column value) {

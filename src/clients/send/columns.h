@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "clients/send/date_format.h"
 #include "clients/send/dialect.h"
 #include "clients/send/preamble.h"
 #include "clients/send/sensor_names.h"
@@ -54,6 +55,7 @@ struct Columns {
   std::vector<std::size_t> rest_of_time;   // The time of day or the zone, where they stand apart.
   std::optional<std::size_t> time_of_day;  // The last part but for the zone, if there are several.
   std::optional<absl::TimeZone> zone;      // As the file states it.
+  std::optional<DateFormat> date_format;
   bool title_states_zone = false;
   std::string may_name_zone;  // A remark that is not understood, or does not agree with `zone`.
   std::optional<std::size_t> last_seen;

@@ -32,7 +32,7 @@ struct Dialect {
 
   TimeParser time_parser() const {
     TimeParser parser(time_zone.empty() ? "UTC" : time_zone, date_order);
-    parser.apply_order_to_dots();
+    if (date_order) parser.state_order(*date_order);
     return parser;
   }
 };

@@ -418,7 +418,11 @@ bool EntryParser::read_new_moment(std::string_view text) {
     return false;
   if (moment_text_.empty()) {
     look_for_zone_in_cells();
+    if (!columns_.date_format) columns_.date_format = date_format_in(text);
     if (take_row_of_units(text)) return false;
+    if (const auto& format = columns_.date_format;
+        format && !dialect_.date_order && text.find(format->mark) <= 2)
+      times_.state_order(format->order);
   }
   moment_text_ = text;
   if (!columns_.timed) {
@@ -704,7 +708,10 @@ EntryParser::Name EntryParser::find_unit_in_name(SensorId sensor) const {
   if (!columns_.values[0].unit.empty()) return {named};
   if (titled.unit == nullptr || (named.is_sure() && (!titled.is_sure() || titled.unit == named.unit)))
     return {named};
-  return {{titled.unit, named.is_sure() ? NamedUnit::Certainty::doubtful : titled.certainty}, true};
+  return {{.unit = titled.unit,
+           .certainty = named.is_sure() ? NamedUnit::Certainty::doubtful : titled.certainty,
+           .may_be_rating = titled.may_be_rating},
+          true};
 }
 
 // Takes a good status off `text`.

@@ -17,7 +17,7 @@ std::vector<std::size_t> FactorColumns::find_nearest(SensorId sensor, const Colu
   std::map<std::uint32_t, std::vector<std::size_t>> by_distance;
   for (const std::size_t column : columns_.factors) {
     const std::string_view subject = read_factor_key(columns_.titles[column]).subject;
-    if (const auto distance = distance_of_factor(subject, name, metric.name, unit))
+    if (const auto distance = distance_of_factor(columns_.titles[column], subject, name, metric.name, unit))
       by_distance[*distance].push_back(column);
   }
   return by_distance.empty() ? std::vector<std::size_t>() : by_distance.begin()->second;
@@ -30,6 +30,7 @@ std::string FactorColumns::check(Cells row, SensorId sensor, const Columns::Valu
   for (const std::size_t column : nearest->second) {
     if (column >= row.size()) break;
     const std::string& title = columns_.titles[column];
+    if (may_be_power_factor(title, row[column]) && are_keys_of_a_meter(columns_.titles)) continue;
     const std::string scale = missing_scale(read_factor_key(title).role, row[column],
                                             calibration != nullptr ? to_double(calibration->scale) : 1);
     if (scale.empty()) continue;

@@ -93,6 +93,8 @@ std::string UnknownColumns::check(Cells row) {
 }
 
 bool UnknownColumns::Suspect::may_be_status(std::string_view text) {
+  // HOBOware marks events such as "Stopped" so.
+  if (text == "Logged") return false;
   if (is_blank(text) || (!tag_values.empty() && tag_values.contains(folded(text)))) return false;
   std::optional<Decimal> number = parse_decimal(text);
   if (!number) number = parse_decimal(text, ',');

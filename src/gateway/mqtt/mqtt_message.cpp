@@ -145,7 +145,10 @@ void parse_payload(std::string_view topic, std::string_view device, std::string_
   const Mapping& mapping = batch.mappings().for_topic(topic);
   if (payload.starts_with('{') || payload.starts_with('['))
     return parse_json_payload(topic, device, payload, mapping, batch);
-  if (payload.find('{') != std::string_view::npos)
+  // Niagara puts a status such as {ok} after the value.
+  const std::string_view status = split_off_status(payload).status;
+  if (payload.find('{') != std::string_view::npos &&
+      (status.empty() || status.find('"') != std::string_view::npos))
     return refuse_unreadable(device, "other text comes before its JSON", batch);
   parse_plain_payload(device, payload, mapping, batch);
 }

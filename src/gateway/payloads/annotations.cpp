@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "gateway/payloads/text.h"
 #include "model/campus/unit.h"
+#include "model/readings/stated_factor.h"
 
 namespace grove::gateway {
 namespace {
@@ -225,11 +227,17 @@ Annotation Annotations::by_convention(const Message::Field& field) const {
 // Also in a table such as "scale": {"power": 0.1}.
 Annotation Annotations::as_factor(const Message::Field& field, const Mapping& mapping,
                                   const SensorTable& table) {
+  if (mapping.is_certain() && !mapping.has_users_fields()) return {};
   const Message::Object& object = message_->objects[field.object];
   const Meaning own = read_factor_key(field.key);
   const bool is_in_table = own.role == Role::none;
   const Role role = is_in_table ? read_factor_key(object.key).role : own.role;
   if (role == Role::none || !NumberText::scan(field.text) || is_reading(field, mapping, table)) return {};
+  if (may_be_power_factor(field.key, field.text)) {
+    if (!is_of_meter_)
+      is_of_meter_ = are_keys_of_a_meter(message_->fields | std::views::transform(&Message::Field::key));
+    if (*is_of_meter_) return {};
+  }
   return {.role = role,
           .subject = is_in_table ? as_subject(field.key) : own.subject,
           .scope = is_in_table ? object.parent : field.object};
@@ -382,6 +390,7 @@ bool Annotations::read(const Message& message, const Mapping& mapping, const Sen
   has_link_quality_.reset();
   keys_of_numbers_.reset();
   device_.reset();
+  is_of_meter_.reset();
   const bool is_mapped = mapping.time || mapping.unit || mapping.quality;
   const bool is_in_doubt = mapping.is_guess && !(mapping.is_for_zigbee2mqtt() && has_link_quality());
   const bool has_usual_time = is_in_doubt && falls_back(Role::time, message, mapping);

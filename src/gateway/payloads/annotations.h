@@ -108,6 +108,7 @@ class Annotations {
 
   const Message* message_ = nullptr;
   std::optional<const SensorTable::Name*> device_;
+  std::optional<bool> is_of_meter_;
   std::vector<Annotation> all_;  // In order of scope.
   std::size_t unit_count_ = 0;
   std::vector<bool> is_annotation_;

@@ -179,17 +179,19 @@ Mappings::Mappings(std::span<const std::string> sources) {
                                   fmt::join(std::views::keys(ready_mappings()), ", ")));
     }
     try {
-      add(ready == ready_mappings().end() ? read_text_file(source) : ready->second);
+      const bool is_ready = ready != ready_mappings().end();
+      add(is_ready ? ready->second : read_text_file(source), is_ready);
     } catch (const UserError& error) {
       throw UserError(fmt::format("{}: {}", source, error.what()));
     }
   }
 }
 
-void Mappings::add(std::string_view json) {
+void Mappings::add(std::string_view json, bool is_ready) {
   const JsonValue root = parse_json(json);
   for (const JsonValue& one : one_or_many(root)) {
     mappings_.push_back(read_mapping(one));
+    mappings_.back().is_ready = is_ready;
     std::ranges::copy(mappings_.back().wills, std::back_inserter(wills_));
     if (guess_ || mappings_.back().topics.empty()) continue;
     guess_ = mappings_.back();

@@ -43,6 +43,10 @@ struct Mapping {
   // False if it has topics, and this is none of them.
   bool is_meant_for(std::string_view topic) const;
   bool is_for_zigbee2mqtt() const { return !topics.empty() && topics.front().starts_with("zigbee2mqtt/"); }
+  // Whether the message is known to have its maker's form.
+  bool is_certain() const { return is_ready && !is_guess; }
+  // The Things Network passes on whatever a user's decoder writes, factors included.
+  bool has_users_fields() const { return !values.empty() && values.front().ends_with("decoded_payload"); }
   const Rule* rule_for(std::string_view field) const;
 
   std::vector<std::string> topics;
@@ -61,6 +65,7 @@ struct Mapping {
   Micros stale_after = max_silence;
   std::vector<Rule> rules;
   std::vector<Will> wills;
+  bool is_ready = false;
   // It reads topics that no mapping names, since its own may have been renamed. So it must neither drop a
   // sensor's value in silence, nor pass over the only time or unit of a message.
   bool is_guess = false;
@@ -74,7 +79,7 @@ class Mappings {
   explicit Mappings(std::span<const std::string> sources);
 
   // Adds one mapping or a list of them. Throws UserError.
-  void add(std::string_view json);
+  void add(std::string_view json, bool is_ready = false);
 
   // Topics under grove/ follow the conventions, unless these filters leave the first mapping none of its own.
   void note_subscriptions(const std::vector<std::string>& filters);

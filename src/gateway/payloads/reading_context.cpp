@@ -168,7 +168,7 @@ std::optional<std::uint32_t> distance_of(const Annotation& factor, const Reading
                                 : field.object == 0      ? reading.message.device
                                                          : reading.message.objects[field.object].key;
   const MetricReader& metric = *reading.match.metric;
-  return distance_of_factor(factor.subject, name, metric.name(), metric.unit());
+  return distance_of_factor(factor.field->key, factor.subject, name, metric.name(), metric.unit());
 }
 
 std::optional<Objection> check_factors(const ReadingContext& reading, const Mapping::Rule* rule) {
@@ -286,7 +286,8 @@ class UnitSearch {
     } else if (!reading_.units_of_measurement.empty()) {
       add_measurement();
     }
-    evidence_.name(named_, name_);
+    // The maker's own field for the unit knows better than a name that a user chose.
+    evidence_.name(named_, name_, reading_.mapping.is_certain() ? distance : 0);
     return evidence_.rule();
   }
 
@@ -459,7 +460,7 @@ std::optional<Micros> time_of_message(const Annotations& annotations, const Mapp
 }
 
 std::optional<Objection> ReadingContext::check_quantity() const {
-  if (field.key != sole_field && field.key != "v") return std::nullopt;
+  if (!is_value_key(field.key) && field.key != "v") return std::nullopt;
   if (field.key == sole_field && measures_another_quantity(*this)) {
     return Objection{
         Verdict::unknown_sensor,
@@ -471,7 +472,10 @@ std::optional<Objection> ReadingContext::check_quantity() const {
   std::optional<Objection> objection;
   annotations.visit_scopes(field, [&](Scope scope) {
     const auto other = std::ranges::find_if(scope, [&](const Annotation& one) {
-      return one.role == Role::quantity && (field.key == sole_field || one.field->key == "n") &&
+      // "type": "Import (kW)" has passed for a unit.
+      const Meaning meaning = one.role == Role::unit ? read_key(one.field->key) : Meaning{one.role};
+      return meaning.role == Role::quantity && meaning.subject.empty() &&
+             (field.key != "v" || one.field->key == "n") &&
              names_another_quantity(one.text(), match.metric->name(), match.metric->unit());
     });
     if (other != scope.end()) {

@@ -175,6 +175,12 @@ TimeParser::TimeParser(const std::string& zone, std::optional<DateOrder> order)
   zone_ = *found;
 }
 
+void TimeParser::state_order(DateOrder order) {
+  order_holds_for_dots_ = order != DateOrder::year_first;
+  order_ = order_holds_for_dots_ ? std::optional(order) : std::nullopt;
+  short_dates_ = {stated_year(order), absl::ToCivilDay(absl::Now(), absl::UTCTimeZone())};
+}
+
 std::optional<TimeParser::Time> TimeParser::parse(std::string_view text) {
   problem_ = "is not a time such as 2024-01-31 17:30:00, or seconds since 1970";
   if (text.size() > max_time_bytes) return std::nullopt;

@@ -52,8 +52,8 @@ class TimeParser {
   const ShortDates& short_dates() const { return short_dates_; }
 
   void set_zone(absl::TimeZone zone) { zone_ = zone; }
-  // Otherwise 01.02.2024 has the day first, whatever other dates have.
-  void apply_order_to_dots() { order_holds_for_dots_ = order_.has_value(); }
+  // Unlike the constructor's, it also holds for 01.02.2024, which otherwise has the day first.
+  void state_order(DateOrder order);
 
  private:
   // What a clock showed, in microseconds since it showed 1970.

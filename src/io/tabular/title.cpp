@@ -32,7 +32,10 @@ Title split_title(std::string_view title) {
   for (std::size_t gap = head.find_first_of(" _/"); gap != npos; gap = head.find_first_of(" _/", gap + 1)) {
     if (may_end_a_name(find_unit(head.substr(gap + 1)))) {
       const std::string_view name = head.substr(0, gap);
-      return {trimmed(name.substr(0, name.find_last_not_of("/ ") + 1)), trimmed(head.substr(gap + 1))};
+      const std::string_view unit = trimmed(head.substr(gap + 1));
+      const bool is_doubtful = may_be_label_or_rating(name, unit);
+      if (is_doubtful && !bracketed.unit.empty()) break;
+      return {trimmed(name.substr(0, name.find_last_not_of("/ ") + 1)), unit, false, is_doubtful};
     }
   }
   return bracketed.unit.empty() ? Title{head} : bracketed;

@@ -12,6 +12,7 @@ struct Title {
   std::string_view name;
   std::string_view unit;
   bool unit_in_brackets = false;  // Otherwise it may well be the end of the name, as in "pump_a".
+  bool unit_is_doubtful = false;  // As in "Zone C" and "Solar 5 kW".
 };
 
 // Takes "hall (°F)", "hall [°F]", "hall_degF" and "Temp, °F (S/N: 1001)".

@@ -25,6 +25,7 @@ constexpr Unit units[] = {
     {"temperature", "centicelsius centidegreescelsius", 1, 100},
     {"temperature", "decicelsius decidegreescelsius", 1, 10},
     {"share", "% %RH RH% RH %rF %r.H. percent pct percentrelativehumidity"},
+    {"share", "0..1", 100},
     {"concentration", "ppm partspermillion"},
     {"concentration", "ppb partsperbillion", 1, kilo},
     {"density", "ug/m3"},
@@ -84,7 +85,7 @@ constexpr Unit units[] = {
     {"pressure", "psi psig poundsforcepersquareinch poundspersquareinch", 44'482'216'152'605, 6'451'600'000},
     {"pressure", "mmHg millimetersofmercury", 133'322'387'415, giga},
     {"pressure", "inHg inchesofmercury", 3'386'388'640'341, giga},
-    {"pressure", "inH2O inWC inWG in.w.c. in.wc inchesofwater", 24'908'891, 100 * kilo},
+    {"pressure", "inH2O inWC inWG in.w.c. in.wc in/wc in.w.g. in.H2O inchesofwater", 24'908'891, 100 * kilo},
     {"pressure", "mmH2O millimetersofwater", 980'665, 100 * kilo},
     {"pressure", "cmH2O centimetersofwater", 980'665, 10 * kilo},
     {"illuminance", "lx lux luxes"},
@@ -175,7 +176,9 @@ std::string plain_spelling(std::string_view spelling) {
       {"/sec", "/s"},
       // A degree sign as HOBOware writes it on a Mac, and in Windows-1252.
       {"*", ""},
-      {"\xb0", ""}};
+      {"\xb0", ""},
+      // What comes before °, µ and ² if UTF-8 was read as Windows-1252.
+      {"Â", ""}};
   std::string plain = absl::StrReplaceAll(normalized(spelling), replacements);
   for (const std::string_view degrees : {"degrees", "degree", "deg"}) {
     if (absl::AsciiStrToLower(plain).starts_with(degrees)) return plain.substr(degrees.size());

@@ -15,13 +15,18 @@ constexpr std::size_t npos = std::string_view::npos;
 constexpr std::size_t max_name_bytes = 1024;
 constexpr std::size_t max_unit_bytes = 32;
 
-// Words that are a unit only perhaps, or that may be either of two.
+// Words that are a unit only perhaps, or that may be either of two. Only the first letter's case matters.
 constexpr std::pair<std::string_view, std::string_view> doubtful_words[] = {
-    {"in", "in"},        {"mw", "mW"},         {"mwh", "mWh"},    {"mpa", "MPa"},
-    {"mb", "mbar"},      {"ms", "m/s"},        {"ls", "L/s"},     {"imperial", "F"},
-    {"imperial", "mph"}, {"imperial", "inHg"}, {"imperial", "in"}};
+    {"in", "in"},       {"mw", "mW"},         {"mwh", "mWh"},      {"mpa", "MPa"},      {"mb", "mbar"},
+    {"ms", "m/s"},      {"ls", "L/s"},        {"imperial", "F"},   {"imperial", "mph"}, {"imperial", "inHg"},
+    {"imperial", "in"}, {"Mw", "MW"},         {"Mwh", "MWh"},      {"Mpa", "MPa"},      {"ratio", "0..1"},
+    {"Ratio", "0..1"},  {"fraction", "0..1"}, {"Fraction", "0..1"}};
 
 bool is_number(std::string_view word) { return std::ranges::all_of(word, absl::ascii_isdigit); }
+
+bool is_statistic(std::string_view word) {
+  return is_among({"avg", "mean", "min", "max", "tot", "total", "std"}, word);
+}
 
 // Of a path, the last key that is neither an index nor `value`.
 std::string_view last_key(std::string_view path) {
@@ -41,6 +46,26 @@ bool may_start_ending(std::string_view key, std::size_t at) {
          (absl::ascii_isupper(key[at]) && (absl::ascii_islower(before) || absl::ascii_isdigit(before)));
 }
 
+std::string_view last_word(std::string_view text) {
+  const std::vector<std::string_view> words =
+      words_of_key(text.substr(text.size() - std::min(text.size(), max_unit_bytes / 2)));
+  return words.empty() ? "" : words.back();
+}
+
+// Unlike that of temperature_zone_c.
+bool letter_is_unit_after(std::string_view text) {
+  std::string_view word = last_word(text);
+  if (is_statistic(word)) word = last_word({text.begin(), word.begin()});
+  return same_but_for_case(word, "t") || is_value_key(word) || names_a_quantity(word);
+}
+
+// No machine is named after a temperature or a share.
+bool may_be_rating(std::string_view before, const Unit* unit) {
+  const std::string_view word = last_word(before);
+  return !word.empty() && is_number(word) &&
+         !is_among({"temperature", "share", "concentration", "density"}, unit->quantity);
+}
+
 NamedUnit unit_after(std::string_view stem, std::string_view ending) {
   if (ending == "in" || ending.find_first_of("- ") != npos) return {};
   std::string spelling(ending);
@@ -49,9 +74,11 @@ NamedUnit unit_after(std::string_view stem, std::string_view ending) {
   // Unlike deg_f and watt_hours, m_a is no mA.
   if (unit == nullptr && ending.size() > 4) unit = recall<find_unit>(ending);
   if (unit == nullptr) return {};
-  if (ending.size() > 1) return {unit, Certainty::word};
-  const bool is_clear = stem == "t" || stem == "t_" || stem.starts_with("value") || names_a_quantity(stem);
-  return {unit, is_clear ? Certainty::letter : Certainty::initial};
+  if (ending.size() > 1)
+    return {.unit = unit, .certainty = Certainty::word, .may_be_rating = may_be_rating(stem, unit)};
+  if (letter_is_unit_after(stem)) return {unit, Certainty::letter};
+  return {unit,
+          stem.starts_with("value") || names_a_quantity(stem) ? Certainty::doubtful : Certainty::initial};
 }
 
 // Weather stations part no words: tempf, soiltemp1f, windspeedmph, dailyrainin.
@@ -165,8 +192,15 @@ std::vector<UnitWord> unit_words_of(std::string_view text) {
       if (unit == nullptr) unit = recall<find_unit>(phrase);
       const std::string_view word_after = last + 1 < words.size() ? words[last + 1] : "";
       for (const auto& [word, spelling] : doubtful_words) {
-        if (phrase == word && recall<find_unit>(spelling) != unit)
+        if (phrase[0] == word[0] && same_but_for_case(phrase, word) && recall<find_unit>(spelling) != unit)
           found.push_back({recall<find_unit>(spelling), phrase, false, word_before, word_after});
+      }
+      if (unit == nullptr && last == first) {
+        // As in kWh/day.
+        const std::string_view dividend = phrase.substr(0, phrase.find('/'));
+        const Unit* const divided = recall<find_unit>(dividend);
+        if (divided != nullptr && is_surely_a_unit(divided, dividend, ""))
+          found.push_back({divided, dividend, false, word_before, word_after});
       }
       if (unit == nullptr) continue;
       const bool is_sure = is_surely_a_unit(unit, phrase, {text.begin(), phrase.begin()});
@@ -181,13 +215,14 @@ std::vector<UnitWord> unit_words_of(std::string_view text) {
 
 Certainty certainty_within(const UnitWord& word, std::string_view key) {
   const bool is_letter = word.text.size() == 1;
-  if (is_letter && !word.is_sure) {
-    const bool is_logged = is_among({"avg", "mean", "min", "max", "tot", "total", "std"}, word.word_after);
-    return is_logged ? Certainty::doubtful : Certainty::none;
-  }
+  if (is_letter && !word.is_sure)
+    return is_statistic(word.word_after) ? Certainty::doubtful : Certainty::none;
   // In another key or after a number it may be the equipment's rating.
   const bool is_in_key = word.text.begin() >= key.begin();
-  if (is_letter) return is_in_key ? Certainty::letter : Certainty::none;
+  if (is_letter && !is_in_key) return Certainty::none;
+  if (is_letter)
+    return may_be_label_or_rating({key.begin(), word.text.begin()}, word.text) ? Certainty::doubtful
+                                                                               : Certainty::letter;
   const bool follows_number = !word.word_before.empty() && is_number(word.word_before);
   return word.is_sure && is_in_key && !follows_number ? Certainty::word : Certainty::doubtful;
 }
@@ -215,10 +250,6 @@ bool is_divided(const UnitWord& word) {
   return same_but_for_case(word.word_after, "per") && !is_among({"in", "min"}, word.text);
 }
 
-bool is_electric(const Unit* unit) {
-  return unit != nullptr && (unit->quantity.ends_with("power") || unit->quantity == "energy");
-}
-
 // Short words are too often something else: rh is also a reheat coil.
 bool is_plainly_wrong(const NamedUnit& named, const Unit* metric_unit) {
   if (measure_the_same(named.unit, metric_unit) || (named.is_divided && metric_unit != nullptr)) return true;
@@ -232,6 +263,16 @@ bool is_plainly_wrong(const NamedUnit& named, const Unit* metric_unit) {
 }
 
 }  // namespace
+
+bool is_electric(const Unit* unit) {
+  return unit != nullptr && (unit->quantity.ends_with("power") || unit->quantity == "energy");
+}
+
+bool may_be_label_or_rating(std::string_view before, std::string_view unit) {
+  const Unit* const known = recall<find_unit>(unit);
+  if (known == nullptr) return false;
+  return unit.size() == 1 && unit != "%" ? !letter_is_unit_after(before) : may_be_rating(before, known);
+}
 
 bool may_end_a_name(const Unit* unit) {
   return unit != nullptr && unit->quantity != "length" && unit->quantity != "duration";

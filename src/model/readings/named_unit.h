@@ -22,10 +22,11 @@ struct NamedUnit {
   const Unit* unit = nullptr;
   Certainty certainty = Certainty::none;
   bool is_last = true;
-  bool is_divided = false;  // The cm of speed_cm_per_s.
-  bool has_factor = false;  // temp_x10, which does not say whether to multiply or to divide.
+  bool is_divided = false;     // The cm of speed_cm_per_s.
+  bool has_factor = false;     // temp_x10, which does not say whether to multiply or to divide.
+  bool may_be_rating = false;  // solar_5_kw
 
-  bool is_sure() const { return certainty >= Certainty::letter; }
+  bool is_sure() const { return certainty >= Certainty::letter && !may_be_rating; }
   std::string_view spelling() const { return unit->spellings.substr(0, unit->spellings.find(' ')); }
 };
 
@@ -51,6 +52,12 @@ const Unit* sure_unit_in(std::string_view text);
 // Every word of a remark that may give values their unit. That is one which can only be a unit, and any other
 // that ends a phrase or follows "in", unless it is a size or a label: "2 m", "Type: K".
 std::vector<std::string_view> units_mentioned_in(std::string_view text);
+
+// Whether a unit's spelling may mean something else after that text: "Zone C", "Solar 5 kW".
+bool may_be_label_or_rating(std::string_view before, std::string_view unit);
+
+// A power or an energy, which are often taken for each other.
+bool is_electric(const Unit* unit);
 
 // Names such as t_in and t_min end in what could be a unit, but is not.
 bool may_end_a_name(const Unit* unit);

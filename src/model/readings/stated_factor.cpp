@@ -8,13 +8,35 @@
 #include "model/readings/recall.h"
 
 namespace grove {
+namespace {
 
-std::optional<std::uint32_t> distance_of_factor(std::string_view subject, std::string_view name,
-                                                std::string_view metric, const Unit* metric_unit) {
+// SF is also a supply fan or square feet, and a scale may be Beaufort's.
+bool may_scale_longer_name(std::string_view key, std::string_view subject, std::string_view name) {
+  if (!before_last_words("sf", key) && !before_last_words("scale", key)) return true;
+  const bool is_of_sunspec = key.ends_with("_SF") && std::ranges::none_of(name, is_key_separator);
+  return is_of_sunspec || names_any_quantity(subject) || recall<find_unit>(subject) != nullptr;
+}
+
+std::optional<Decimal> number_in(std::string_view text) {
+  const std::optional<Decimal> number = parse_decimal(text);
+  return number ? number : parse_decimal(text, ',');
+}
+
+}  // namespace
+
+bool may_be_power_factor(std::string_view key, std::string_view text) {
+  const std::optional<Decimal> number = same_but_for_case(key, "factor") ? number_in(text) : std::nullopt;
+  return number && std::abs(to_double(*number)) <= 1;
+}
+
+std::optional<std::uint32_t> distance_of_factor(std::string_view key, std::string_view subject,
+                                                std::string_view name, std::string_view metric,
+                                                const Unit* metric_unit) {
   constexpr std::uint32_t farthest = max_key_bytes * (max_key_bytes + 1);
   if (subject.empty()) return farthest;
   // SunSpec's V_SF is that of PhVphA, rather than A_SF. And VAr_SF is that of VAr, rather than V_SF.
-  if (const std::size_t start = name.substr(0, max_key_bytes).find(subject); start != name.npos)
+  if (const std::size_t start = name.substr(0, max_key_bytes).find(subject);
+      start != name.npos && (name.ends_with(subject) || may_scale_longer_name(key, subject, name)))
     return (start + 1) * max_key_bytes - subject.size();
   const bool names_metric = (is_quantity(subject) && names_quantity_of(subject, metric, metric_unit)) ||
                             measure_the_same(recall<find_unit>(subject), metric_unit);
@@ -22,8 +44,7 @@ std::optional<std::uint32_t> distance_of_factor(std::string_view subject, std::s
 }
 
 std::string missing_scale(Role role, std::string_view text, double declared) {
-  std::optional<Decimal> exact = parse_decimal(text);
-  if (!exact) exact = parse_decimal(text, ',');
+  const std::optional<Decimal> exact = number_in(text);
   if (!exact) return "";
   const double number = to_double(*exact);
   if (exact->scale == 0 && std::abs(number) < 10 &&

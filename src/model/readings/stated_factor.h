@@ -11,10 +11,22 @@
 // it, so it is never used. In files, messages and lines alike, it must agree with the declared scale.
 namespace grove {
 
-// How far a factor with this subject is from the value of that name and metric, or nothing if it is about
-// another. Only the nearest count.
-std::optional<std::uint32_t> distance_of_factor(std::string_view subject, std::string_view name,
-                                                std::string_view metric, const Unit* metric_unit);
+// How far a factor with this key and subject is from the value of that name and metric, or nothing if it is
+// about another. Only the nearest count.
+std::optional<std::uint32_t> distance_of_factor(std::string_view key, std::string_view subject,
+                                                std::string_view name, std::string_view metric,
+                                                const Unit* metric_unit);
+
+// Whether these are the keys of an electricity meter, whose lone "factor" is its power factor.
+template <class Keys>
+bool are_keys_of_a_meter(const Keys& keys) {
+  const auto has = [&](std::string_view word) {
+    return std::ranges::any_of(keys, [&](std::string_view key) { return starts_like(key, word); });
+  };
+  return has("power") && (has("voltage") || has("current"));
+}
+
+bool may_be_power_factor(std::string_view key, std::string_view text);
 
 // What the user must declare. Empty if the factor's text agrees with the scale `declared`, or is no number.
 std::string missing_scale(Role role, std::string_view text, double declared);

@@ -77,8 +77,12 @@ Ruling UnitEvidence::rule() const {
     return {nearest_, Flaw::doubt,
             fmt::format(R"(the name {} may state a factor, but the sensor has no "scale")", shown(name_))};
   }
-  const bool name_matters = is_stated ? named_.is_sure() && name_distance_ <= nearest_.distance
-                                      : named_.is_sure() || (named_.unit != nullptr && named_.unit != known_);
+  // A "kWh meter" has a power too.
+  const bool names_the_device =
+      !measure_the_same(named_.unit, known_) && measure_the_same(recall<find_unit>(nearest_.unit), known_);
+  const bool name_matters = is_stated
+                                ? named_.is_sure() && name_distance_ <= nearest_.distance && !names_the_device
+                                : named_.is_sure() || (named_.unit != nullptr && named_.unit != known_);
   if (name_matters) return rule_on_name();
   const Claim* const mention = mention_against(nearest_);
   if (mention == nullptr) return {nearest_};

@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "model/readings/named_unit.h"
 #include "model/readings/recall.h"
 
 namespace grove {
@@ -369,6 +370,12 @@ bool names_any_quantity(std::string_view text) {
 }
 
 bool names_another_quantity(std::string_view text, std::string_view metric, const Unit* metric_unit) {
+  if (is_electric(metric_unit) && !same_but_for_case(text, metric)) {
+    const Unit* const stated = recall<sure_unit_in>(text.substr(0, max_key_bytes));
+    if (is_electric(stated) && !measure_the_same(stated, metric_unit) &&
+        !names_quantity_of(text, metric, metric_unit))
+      return true;
+  }
   const auto is_of_metric = [&](const QuantityWord& word) {
     return has_word(metric, word) || (metric_unit != nullptr && metric_unit->quantity == word.quantity);
   };

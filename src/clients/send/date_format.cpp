@@ -1,0 +1,32 @@
+#include "clients/send/date_format.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <regex>
+
+#include "base/errors.h"
+#include "io/tabular/cell_text.h"
+
+namespace grove::send {
+
+std::optional<DateFormat> date_format_in(std::string_view text) {
+  constexpr std::size_t max_text_bytes = 1024;
+  static const std::regex format(
+      fmt::format("(?:^|[^A-Z]){0}([./-]){0}\\2{0}", "%?(DD?|TT|GG|MM?|YYYY|YY?|JJJJ|JJ|AAAA|AA)"));
+  const std::string upper = absl::AsciiStrToUpper(std::string(text.substr(0, max_text_bytes)));
+  std::smatch parts;
+  if (!std::regex_search(upper, parts, format)) return std::nullopt;
+  const char first = *parts[1].first;
+  const char mark = *parts[2].first;
+  const char last = *parts[4].first;
+  if (first == 'M') return DateFormat{DateOrder::month_first, mark};
+  if (last == 'M')
+    throw UserError(fmt::format("the dates of {} end in the month, which Grove does not read", shown(text)));
+  if (*parts[3].first != 'M') return std::nullopt;
+  // A J is a French day, or a German year.
+  const bool starts_with_year = first == 'Y' || first == 'A' || (first == 'J' && last != 'A');
+  return DateFormat{starts_with_year ? DateOrder::year_first : DateOrder::day_first, mark};
+}
+
+}  // namespace grove::send

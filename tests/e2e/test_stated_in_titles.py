@@ -1,0 +1,55 @@
+"""What a column's title states is used, by `grove send` and by a second `grove import`."""
+import json
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from harness import Cluster, Json, grove
+from site_steps import campus_of
+
+
+@pytest.fixture(scope="module")
+def site(module_clusters: Clusters) -> Cluster:
+    """A round is an hour of 2024."""
+    return module_clusters.up(campus_of({"bus": ["a"]}, 3_600_000, origin="2024-01-01T00:00:00Z"),
+                              "--replicas", 1)
+
+
+@pytest.mark.parametrize("text, day", [
+    ("Date (MM.DD.YYYY),Time,a\n03.05.2024,10:00,20", 64),
+    ("Date (MM/DD/YY),a\n03/06/24,20", 65),
+    ("Time (dd/mm/yyyy hh:mm),a\n07/03/2024 10:00,20", 66),
+    ("Date (JJ/MM/AAAA),a\n08/03/2024,20", 67),
+    ("Date (JJ.MM.TT),a\n24.03.09,20", 68),
+    ("Date (%m-%d-%Y),a\n03-10-2024,20", 69),
+    ("Date format: MM.DD.YYYY\ndate,a\n03.11.2024,20", 70),
+    ("date,a\nMM.DD.YYYY,°C\n03.12.2024,20", 71),
+    # A spreadsheet has written these dates anew.
+    ("Date (MM/DD/YYYY),a\n01.04.2024,20", 91)])
+def test_a_stated_date_format_is_used(site: Cluster, tmp_path: Path, text: str, day: int) -> None:
+    (tmp_path / "rows.csv").write_text(text + "\n")
+    hour = 24 * day + 10 * ("10:00" in text)
+    assert site.run("send", tmp_path / "rows.csv").stdout.splitlines()[1:] == [f"{hour},a,saved"]
+
+
+def imported(folder: Path, points: str) -> Json:
+    (folder / "links.csv").write_text("a,b,mbps\nr1,collector,100\n")
+    (folder / "points.csv").write_text(points + "\n")
+    grove("import", folder / "points.csv", folder / "links.csv", "--round-ms", 1000, "-o", folder / "c.json")
+    return json.loads((folder / "c.json").read_text())
+
+
+def test_another_import_takes_the_unit_in_its_titles(tmp_path: Path) -> None:
+    imported(tmp_path, "sensor,metric,relay,min (°C),max (°C),resolution\nhall,t,r1,-40,125,0.01")
+    campus = imported(tmp_path, "sensor,metric,relay,min (°F),max (°F),resolution\nhall,t,r1,-40,257,0.01")
+    assert campus["metrics"][0]["unit"] == "°F"
+    campus = imported(tmp_path, "sensor,metric,relay,min,max,resolution\nhall,t,r1,-40,257,0.01")
+    assert campus["metrics"][0]["unit"] == "°F"
+
+
+def test_another_import_changes_a_count_only_by_its_column(tmp_path: Path) -> None:
+    def count_after(title: str, cell: str) -> object:
+        campus = imported(tmp_path, f"sensor,metric,relay,min,max,resolution{title}\nhall,t,r1,0,9,1{cell}")
+        return campus["segments"][0]["sensors"][0].get("count")
+    assert [count_after(",count", ",24"), count_after("", ""), count_after(",count", ",")] == [24, 24, None]

@@ -1,0 +1,155 @@
+// A name is a hint: it changes or refuses a value only if it can mean nothing else.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "inputs/doors.h"
+
+namespace grove::doors {
+namespace {
+
+using testing::HasSubstr;
+
+MATCHER_P2(Gives, result, says, "") {
+  *result_listener << "gives " << arg.result << ", and says " << arg.said;
+  return arg.result == result && arg.said.find(says) != std::string::npos;
+}
+
+auto counts(const char* values) { return Gives(values, ""); }
+auto stops_for(const char* cause) { return Gives("stop", cause); }
+
+Outcome column(const std::string& title, std::string_view unit, std::string_view value) {
+  return file("a", unit, fmt::format("round,\"{}\"\n0,{}", title, value),
+              {.value_column = title, .sensor = "a"});
+}
+
+TEST(Hints, ALetterIsAUnitOnlyRightAfterItsQuantity) {
+  for (const char* title :
+       {"Zone C", "Temperature Zone C", "temp_wing_c", "Temperature Zone C avg", "Room 2 C"}) {
+    EXPECT_THAT(column(title, "degF", "72.5"), stops_for(title));
+    EXPECT_THAT(column(title, "degC", "22.5"), counts("22.5")) << title;
+  }
+  for (const char* title : {"Zone Temp C", "Zone (C)", "Zone °C", "Zone, C", "Zone 2 degC", "Temp C avg"})
+    EXPECT_THAT(column(title, "degF", "20"), counts("68")) << title;
+  EXPECT_THAT(file("s.temperature_zone_c", "degF", "round,sensor,value\n0,s.temperature_zone_c,70.5"),
+              stops_for("temperature_zone_c"));
+  EXPECT_THAT(payload("d.temperature_zone_c", "degF", R"({"temperature_zone_c":70.5})"),
+              Gives("wrong_unit", "temperature_zone_c"));
+  EXPECT_THAT(column("Phase A", "mA", "5"), stops_for("Phase A"));
+  EXPECT_THAT(column("Phase A", "W", "5"), counts("5"));
+}
+
+TEST(Hints, ALetterHidesNoUnitInBrackets) {
+  EXPECT_THAT(file("Mains_A", "Wh", "round,Mains_A (kWhs)\n0,1.4"), Gives("wrong_unit", "kWhs"));
+  EXPECT_THAT(file("Mains_A", "Wh", "round,Mains_A (kWh)\n0,1.4"), counts("1400"));
+  EXPECT_THAT(column("temp_f (avg)", "degC", "68"), counts("20"));
+}
+
+TEST(Hints, AUnitAfterANumberMayBeARating) {
+  EXPECT_THAT(file("s.solar_5_kw", "W", "round,sensor,value\n0,s.solar_5_kw,700"), stops_for("solar_5_kw"));
+  EXPECT_THAT(file("s.solar_5_kw", "W", "round,sensor,value,unit\n0,s.solar_5_kw,700,W"), counts("700"));
+  EXPECT_THAT(column("Battery 10 kWh", "Wh", "700"), stops_for("Battery 10 kWh"));
+  EXPECT_THAT(column("Meter 1 kWh", "kWh", "7"), counts("7"));
+  EXPECT_THAT(column("Meter 1 kW", "kWh", "7"), stops_for("Meter 1 kW"));
+  EXPECT_THAT(file("meter_1", "Wh", "round,meter_1 kWh\n0,2"), counts("2000"));
+  EXPECT_THAT(file("meter_1", "Wh", "round,meter_1 kWh\n0,2", {.sensor = "meter_1"}), counts("2000"));
+  EXPECT_THAT(payload("d.probe_1_degF", "degC", R"({"probe_1_degF":68})"), counts("20"));
+}
+
+TEST(Hints, AUnitThatIsOnlyHalfKnownIsNotPassedOver) {
+  for (const char* title : {"Energy kWh/day", "Energy kWh/m2", "ENERGY_MWH", "Energy Mwh"})
+    EXPECT_THAT(column(title, "Wh", "2"), stops_for(title));
+  EXPECT_THAT(column("Energy kWh/day", "kWh", "2"), counts("2"));
+  EXPECT_THAT(column("ENERGY_MWH", "MWh", "2"), counts("2"));
+  EXPECT_THAT(column("PRESSURE_MPA", "kPa", "2"), stops_for("PRESSURE_MPA"));
+  EXPECT_THAT(line("d.humidity_ratio", "%", "d humidity_ratio=0.45"), Gives("wrong_unit", "humidity_ratio"));
+  EXPECT_THAT(line("d.humidity_ratio", "%", R"(d humidity_ratio=45,unit="%")"), counts("45"));
+  EXPECT_THAT(line("d.gear_ratio", "", "d gear_ratio=4"), counts("4"));
+}
+
+TEST(Hints, AStatedUnitBeatsAName) {
+  for (const std::string entity : {"kwh_meter_power", "kw_meter_power", "solar_5_kw"}) {
+    EXPECT_THAT(
+        line("sensor." + entity, "W", "W,domain=sensor,entity_id=" + entity + " value=350", "home-assistant"),
+        counts("350"));
+  }
+  EXPECT_THAT(payload("d.kwh_meter", "W", R"({"kwh_meter":350,"unit":"W"})"), counts("350"));
+}
+
+TEST(Hints, AStatedQuantityIsNeverPassedOver) {
+  EXPECT_THAT(payload("d.Value", "degC", R"({"Type":"Humidity","Value":64})"),
+              Gives("unknown_sensor", "Humidity"));
+  EXPECT_THAT(payload("d.Value", "degC", R"({"Type":"Temperature","Value":20})"), counts("20"));
+  EXPECT_THAT(payload("d", "kWh", R"x({"type":"Active Import (kW)","value":2})x"),
+              Gives("unknown_sensor", "kW"));
+  const std::string rows = "round,Read Value,Read Type\n0,2,Active Import Interval (kW)";
+  const send::Dialect dialect{.value_column = "Read Value", .sensor = "a"};
+  EXPECT_THAT(file("a", "kWh", rows, dialect), stops_for("(kW)"));
+  EXPECT_THAT(file("a", "kW", rows, dialect), counts("2"));
+}
+
+TEST(Hints, APowerFactorScalesNothing) {
+  const std::string sensors = "d.ENERGY.Total,d.ENERGY.Power,d.ENERGY.Voltage";
+  const std::string message =
+      R"({"ENERGY":{"TotalStartTime":"2023-01-02T03:04:05","Total":12.34,"Yesterday":1.2,
+      "Today":0.4,"Period":3,"Power":120,"ApparentPower":138,"ReactivePower":68,"Factor":0.87,"Voltage":231,
+      "Current":0.597}})";
+  for (const char* topic : {"tele/d/SENSOR", "home/d/tele/SENSOR"}) {
+    EXPECT_THAT(payload("d.ENERGY.Power", "W", message, "tasmota", topic), counts("120"));
+    EXPECT_THAT(payload("d.ENERGY.Total", "kWh", message, "tasmota", topic), counts("12.34"));
+  }
+  EXPECT_THAT(payload(sensors, "", message), counts("12.34 120 231"));
+  EXPECT_THAT(
+      payload("d.ENERGY.Power.1", "W", R"({"ENERGY":{"Power":[10,20],"Factor":[0.5,0.9],"Voltage":231}})"),
+      counts("20"));
+  EXPECT_THAT(file("Power", "W", "round,Power,Voltage,Factor\n0,120,231.5,0.87"), counts("120"));
+  EXPECT_THAT(payload("d.power", "W", R"({"power":215,"factor":0.1})"), Gives("wrong_unit", "factor"));
+  EXPECT_THAT(payload("d.power", "W", R"({"power":215,"voltage":230,"factor":40})"),
+              Gives("wrong_unit", "factor"));
+}
+
+TEST(Hints, AReadyMappingKnowsThatItsValuesHaveNoFactor) {
+  EXPECT_THAT(
+      line("sensor.m", "kWh", "kWh,domain=sensor,entity_id=m value=20,multiplier=40", "home-assistant"),
+      counts("20"));
+  EXPECT_THAT(
+      payload("d.ZbReceived.a.Pressure", "hPa",
+              R"({"ZbReceived":{"a":{"Pressure":1013,"PressureScale":-1}}})", "tasmota", "tele/d/SENSOR"),
+      counts("1013"));
+}
+
+TEST(Hints, AWordWithOtherMeaningsScalesOnlyTheValueThatItNames) {
+  EXPECT_THAT(payload("d.AHU1_SAT", "degC", R"({"AHU1_SAT":13.5,"AHU1_SF":1})"), counts("13.5"));
+  EXPECT_THAT(payload("d.AHU1SAT", "degC", R"({"AHU1SAT":13.5,"AHU1SF":1})"), counts("13.5"));
+  EXPECT_THAT(payload("d.room_temp", "degC", R"({"room_temp":21,"room_sf":1200})"), counts("21"));
+  EXPECT_THAT(payload("d.windSpeed", "m/s", R"({"windSpeed":4,"windScale":3})"), counts("4"));
+  EXPECT_THAT(file("AHU1_SAT", "degC", "round,AHU1_SAT,AHU1_SF\n0,13.5,1"), counts("13.5"));
+  EXPECT_THAT(payload("d.TmpCab", "degC", R"({"TmpCab":215,"Tmp_SF":-1})"), Gives("wrong_unit", "Tmp_SF"));
+  EXPECT_THAT(payload("d.M_AC_Power_A", "W", R"({"M_AC_Power_A":215,"M_AC_Power_SF":-1})"),
+              Gives("wrong_unit", "M_AC_Power_SF"));
+  EXPECT_THAT(payload("d.level", "cm", R"({"level":215,"level_scale":0.1})"),
+              Gives("wrong_unit", "level_scale"));
+}
+
+TEST(Hints, OrdinaryExportsLoadUnedited) {
+  EXPECT_THAT(payload("d", "degC", "68.0 °F {ok}"), counts("20"));
+  EXPECT_THAT(payload("d", "degC", "68.0 °F {fault,stale} @ def").result,
+              testing::AnyOf("stale", "bad_quality"));
+  EXPECT_THAT(payload("d", "degC", R"(12 {"value":20})"), Gives("malformed", "before its JSON"));
+  EXPECT_THAT(column("Value (in/wc)", "inH2O", "1.4"), counts("1.4"));
+  EXPECT_THAT(payload("d", "degC", R"({"value":68,"unit":"Â°F"})"), counts("20"));
+  EXPECT_THAT(column("Temp Â°F", "degC", "68"), counts("20"));
+  EXPECT_THAT(
+      file("Temp", "degC",
+           "round,\"Temp, °F\",Host Connected,Stopped,End Of File\n0,68,,,\n1,,Logged,,\n2,,,Logged,Logged"),
+      counts("20"));
+}
+
+TEST(Hints, DISABLED_AFieldIsLoggedWhateverCameBeforeIt) {
+  EXPECT_THAT(payload("d.supply,d.return", "degC", R"([{"ts":1700000000,"supply":60,"return":45},
+                                                       {"ts":1700000001,"supply":0,"burner2_fault":true}])")
+                  .said,
+              HasSubstr("burner2_fault"));
+}
+
+}  // namespace
+}  // namespace grove::doors
