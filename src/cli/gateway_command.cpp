@@ -203,6 +203,8 @@ const Command gateway_command([](CLI::App& grove) {
                      "[HOST:]PORT, where it listens for those [any free port]");
   command.add_flag("--reserve", settings.is_reserve,
                    "Serve only while no other host can. It needs no input to keep a copy");
+  command.add_flag("--lacks-inputs", settings.lacks_some_inputs,
+                   "Some senders reach only the other host, so rounds stay open while that is away");
   command.add_flag("--moved-spool", settings.spool_was_moved,
                    "The spool is a copy whose original is out of use");
   command

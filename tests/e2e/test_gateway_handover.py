@@ -51,7 +51,8 @@ def test_births_reach_a_successor(
     wait_until(lambda: total(site) == 3, "the birth's values")
     birth_rounds = {row["round"] for row in site.results() if row["count"]}
     twin.process.send_signal(signal.SIGSTOP)
-    first.hand_over()
+    first.process.terminate()
+    assert first.process.wait(30) == 0
     campus["segments"][1]["sensors"] += campus["segments"][0]["sensors"]
     campus["segments"][0]["sensors"] = []
     apply(site, campus)

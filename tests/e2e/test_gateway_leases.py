@@ -143,7 +143,7 @@ def test_a_twin_stands_by_until_the_handover(
     assert counted(site, twin) == (42, 46)
 
 
-def test_a_handover_keeps_open_rounds_open(
+def test_a_slow_takeover_keeps_open_rounds_open(
     cleanup: ExitStack, busy_site: Cluster, broker: Broker, tmp_path: Path
 ) -> None:
     inputs = (*HTTP, "--mqtt", broker.url)
@@ -153,7 +153,8 @@ def test_a_handover_keeps_open_rounds_open(
     lines = lines_from(now_ms(), 40)
     assert first.write(*lines[1::2]) == 204
     twin.process.send_signal(signal.SIGSTOP)
-    first.hand_over()
+    first.process.terminate()
+    assert first.process.wait(30) == 0
     broker.publish("grove/bus1/f1-t.1", f"1 {now_ms()}")
     time.sleep(SEVERAL_GRACES_S)
     twin.process.send_signal(signal.SIGCONT)

@@ -230,10 +230,15 @@ def test_a_successor_reads_a_sparkplug_backlog_by_the_births_that_it_inherits(
     site.expect({"plant.edge.ahu.in": "1", "plant.edge.ahu.out": "2"})
     birth_rounds = {row["round"] for row in site.rows()}
     twin.process.send_signal(signal.SIGSTOP)
-    site.gateway.hand_over()
+    site.cluster.fault("pause", "collector-1")  # So the first cannot go on alone while the backlog grows.
+    site.gateway.process.send_signal(signal.SIGUSR1)
+    site.gateway.logged("handing over")
     for alias, value in ((1, 10), (2, 20)):
         node.call("publishBare", AHU_DATA, aliased(alias, value, now_ms() + 1000), 1)
     twin.process.send_signal(signal.SIGCONT)
+    twin.logged("serving")
+    site.cluster.fault("kill", "collector-1")
+    site.cluster.run("start", "collector-1")
     wait_until(lambda: len(site.rows()) >= 4, "the backlog")
     assert twin.tally(2, birth_rounds) == {"saved": 2}
     site.gateway = twin

@@ -48,6 +48,7 @@ def gateway_of(cleanup: ExitStack, site: Cluster, name: str, *segments: str) -> 
 
 def check_handover(site: Cluster, successor: Gateway, first: int, late_ms: int) -> None:
     """The rounds are still open, and the value is still held."""
+    successor.logged("serving")
     wait_until(lambda: successor.write(f"slow value=9 {late_ms}") != 503, "the successor", 60)
     last = await_round(site, 5)
     successor.hand_over()

@@ -69,10 +69,11 @@ def test_a_successor_that_is_dismissed_before_its_lease_passes_on_rounds_and_hol
     two.logged("standing by")
     two.process.send_signal(signal.SIGSTOP)
     mark = dismiss(site, "one", one)
-    assert one.process.wait(30) == 0
+    one.logged("handing over")
     apply(site, campus)
     dismiss(site, "two", two)
     two.process.send_signal(signal.SIGCONT)
+    assert one.process.wait(30) == 0
     wait_until(lambda: two.process.poll() is not None or AWAITS in two.log_file.read_text(), "its answer")
     mark.unlink()
     one.start()
@@ -100,7 +101,7 @@ def test_a_gateway_whose_standby_has_gone_waits_for_its_successor(cleanup: ExitS
     check_handover(site, gateway_of(cleanup, site, "two", "a"), first, late_ms)
 
 
-def test_a_standby_that_the_campus_names_stays_in_line_through_a_restart(
+def test_a_dismissed_host_waits_for_a_standby_that_is_restarting(
     cleanup: ExitStack, clusters: Clusters, machines: Machines
 ) -> None:
     campus = with_held_sensor({"a": ["held", "slow"]}, {"one": ["a"], "two": ["a"]})
@@ -111,8 +112,10 @@ def test_a_standby_that_the_campus_names_stays_in_line_through_a_restart(
     two = gateway_of(cleanup, site, "two", "a")
     two.logged("standing by")
     end(two)
-    one.hand_over()
+    dismiss(site, "one", one)
+    one.logged(AWAITS)
     two.start()
+    assert one.process.wait(30) == 0
     two.logged("serving")
     assert two.write(f"slow value=9 {late_ms}") == 204
     check_handover(site, two, first, late_ms)

@@ -94,7 +94,8 @@ def test_the_queue_is_read_under_another_spelling_of_the_segments(
         standby = launch(cleanup, site, broker, name, after)
         standby.logged("as the second copy")
         standby.process.send_signal(signal.SIGSTOP)
-        gateway.hand_over()
+        gateway.process.terminate()
+        assert gateway.process.wait(30) == 0
     last = round_at(site, now_ms())
     wait_until(lambda: round_at(site, now_ms()) > last + 1, "another round")
     broker.publish("site/a", 2)

@@ -236,7 +236,8 @@ def test_a_successor_reads_a_backlog_by_the_birth_that_it_inherits_only_at_qos_1
     heir = Gateway(cleanup, site.cluster, *options, "--spool", tmp_path / "heir", name="heir")
     heir.logged("standing by")
     heir.process.send_signal(signal.SIGSTOP)
-    site.gateway.hand_over()
+    site.gateway.process.terminate()
+    assert site.gateway.process.wait(30) == 0
     for step in range(1, 6):
         node.call("publishBare", "spBv1.0/plant/NDATA/edge", aliased(1, 10, now_ms() + 1000 * step), qos)
     heir.process.send_signal(signal.SIGCONT)

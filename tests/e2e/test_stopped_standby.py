@@ -3,40 +3,53 @@ import signal
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
+
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, now_ms, readable
+from gateway_harness import HTTP, Gateway, final_below, now_ms, readable, round_at
 from harness import Cluster, wait_until
-from site_steps import await_round, campus_of, end, pause, put
+from site_steps import await_round, campus_of, end, final_rows, pause, present, put
+
+OPTIONS = (*HTTP, "--lateness", 10)
 
 
 def pair_with_open_rounds(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> tuple[Gateway, Gateway, int]:
     """Also returns a time whose round has ended and is still open."""
-    gateway = Gateway(cleanup, site, *HTTP, segment="*").fully_ready()
-    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
-    standby.logged("standing by")
+    gateway = Gateway(cleanup, site, *OPTIONS, segment="*").fully_ready()
+    standby = Gateway(cleanup, site, *OPTIONS, "--spool", tmp_path / "standby", segment="*", name="standby")
+    standby.logged("standing by, as the second copy")
     late_ms = now_ms()
     await_round(site, 5)
     return gateway, standby, late_ms
 
 
-def test_a_standby_that_is_restarted_just_after_a_handover_has_the_open_rounds(
-    clusters: Clusters, cleanup: ExitStack, tmp_path: Path
+def expect_each_success_once(site: Cluster, standby: Gateway, late_ms: int) -> None:
+    """The late round is still open only if the standby had taken over before it stopped."""
+    standby.start()
+    standby.fully_ready().logged("serving")
+    answer = standby.write(f"y value=10 {late_ms}")
+    assert answer in (204, 400)
+    put(standby, y=100)
+    rows = final_rows(site, 0, present(site) + 31)
+    assert sum(float(row["sum"]) for row in rows) == (112 if answer == 204 else 102)
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL, signal.SIGSTOP])
+def test_a_gateway_whose_standby_does_not_answer_delivers_and_seals_before_it_leaves(
+    clusters: Clusters, cleanup: ExitStack, tmp_path: Path, how: signal.Signals
 ) -> None:
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
     gateway, standby, late_ms = pair_with_open_rounds(cleanup, site, tmp_path)
-    put(gateway, x=1, y=1)
-    wait_until(lambda: readable(site) == 2, "the readings")
-    standby.process.send_signal(signal.SIGSTOP)
+    assert gateway.write(f"x value=1 {late_ms}") == 204
+    standby.process.send_signal(how)
+    if how != signal.SIGSTOP:
+        standby.process.wait(30)
     gateway.hand_over()
-    standby.process.terminate()
-    standby.process.send_signal(signal.SIGCONT)
-    assert standby.process.wait(30) == 0
-    standby.start()
-    standby.logged("serving")
-    assert standby.write(f"x value=2 {late_ms}", f"y value=2 {late_ms}") == 204
+    wait_until(lambda: final_below(site) > round_at(site, late_ms), "the round to be final")
+    assert readable(site) == 1
 
 
-def test_a_standby_that_is_restarted_within_a_handover_has_the_open_rounds(
+def test_a_standby_that_is_restarted_within_a_handover_loses_nothing(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
@@ -47,12 +60,10 @@ def test_a_standby_that_is_restarted_within_a_handover_has_the_open_rounds(
     gateway.logged("handing over")
     end(standby)
     assert gateway.process.wait(30) == 0
-    standby.start()
-    standby.logged("serving")
-    assert standby.write(f"x value=2 {late_ms}", f"y value=2 {late_ms}") == 204
+    expect_each_success_once(site, standby, late_ms)
 
 
-def test_a_stopped_standby_keeps_the_open_rounds_though_a_relay_is_silent(
+def test_a_standby_that_stops_as_it_is_needed_loses_nothing_though_a_relay_is_silent(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
@@ -66,27 +77,20 @@ def test_a_stopped_standby_keeps_the_open_rounds_though_a_relay_is_silent(
     gateway.logged("handing over")
     site.fault("resume", "r-a")
     assert standby.process.wait(30) == gateway.process.wait(30) == 0
-    standby.start()
-    standby.logged("serving")
-    assert standby.write(f"y value=2 {late_ms}") == 204
+    expect_each_success_once(site, standby, late_ms)
 
 
-def test_a_handover_to_a_standby_that_is_lost_leaves_the_readings_with_the_first_host(
+def test_a_gateway_whose_standby_is_lost_stays_until_it_has_delivered(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="s").ready()
-    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="s", name="standby")
-    standby.logged("standing by, as the second copy")
+    gateway, standby, _ = pair_with_open_rounds(cleanup, site, tmp_path)
     site.fault("pause", "r-s")
     put(gateway, x=1)
-    standby.process.send_signal(signal.SIGSTOP)
-    gateway.hand_over()
     standby.crash()
+    gateway.process.send_signal(signal.SIGUSR1)
+    pause(8)
+    assert gateway.process.poll() is None
     site.fault("resume", "r-s")
-    gateway.start()
-    wait_until(lambda: "copy that is left" in site.run("retire", "--segment", "s", "--dry-run").stdout,
-               "the first host")
-    assert "copy that is left" in site.run("retire", "--segment", "s").stdout
+    assert gateway.process.wait(30) == 0
     wait_until(lambda: readable(site) == 1, "the reading")
-    assert gateway.write(f"x value=2 {now_ms()}") == 204

@@ -193,3 +193,23 @@ def test_hosts_are_installed_replaced_rekeyed_and_removed(cleanup: ExitStack, cl
     wait_until(lambda: not fleet[two].units() and len(fleet[center].units()) == 2, "both hosts to end")
     assert [row["mean"] for row in site.results() if row["count"]] == [1, 2, 3]
     assert site.status()["sensors"]["expected"] == 0
+
+
+def test_a_machine_with_two_names_is_not_its_own_reserve(clusters: Clusters, package: Path,
+                                                         tmp_path: Path) -> None:
+    center, relay, named = [own_loopback(index) for index in range(3)]
+    site = clusters.prepare()
+    site.campus_file.write_text(json.dumps({
+        **campus_of({"a": ["x"]}), "addresses": {"collector": center, "r-a": f"{relay}:{free_port()}"},
+        "gateways": [{"name": "g", "host": named, "segments": ["a"], "options": ["--influx", 0]}]}))
+    site.run("init", site.campus_file, "--replicas", 1)
+    for first, second in (named, relay), (relay, named):
+        with ExitStack() as own:
+            machine = Machine(own, tmp_path / first)
+            shutil.copy(package, machine.root / "var/cache/grove.deb")
+            machine.run("dpkg", "--install", "/var/cache/grove.deb")
+            machine.run("grove", "install", "-", stdin=(site.dir / f"bundles/{first}.bundle").read_text())
+            done = machine.run("grove", "install", "-", check=False,
+                               stdin=(site.dir / f"bundles/{second}.bundle").read_text())
+            assert done.returncode != 0 and "gateway g has one copy" in done.stderr
+            assert "--reserve" not in machine.run("cat", "/etc/grove/gateway-g.conf").stdout

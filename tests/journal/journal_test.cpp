@@ -182,10 +182,53 @@ TEST(Journal, ASpareThatComesTooLateSetsAsideWhatWasCommitted) {
   OldOnlyMember rig;
   rig.spare.kill();
   rig.only.start();
-  rig.pass(10 * second);
+  rig.pass(70 * second);
   rig.spare.start();
   rig.pass(10 * second);
   EXPECT_TRUE(rig.spare.disk.aside.contains(rig.lost.index));
+}
+
+TEST(Journal, AnOldDiskDoesNotOutvoteASpareThatBootsSlowly) {
+  OldOnlyMember rig;
+  rig.spare.kill();
+  rig.only.start();
+  rig.pass(50 * second);
+  rig.spare.start();
+  rig.pass(60 * second);
+  EXPECT_EQ(rig.site.serving(), nullptr);
+  EXPECT_TRUE(rig.spare.journal()->copy().is_committed(rig.lost));
+}
+
+TEST(Journal, AReserveDoesNotOustAHostThatOnlyItCannotHear) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Rig rig(2, seed);
+    auto& hosts = rig.site.hosts;
+    SiteHost& reserve = hosts[seed % 2];
+    reserve.kill();
+    reserve.is_reserve = true;
+    reserve.start();
+    rig.pass(10 * second + rig.random.between(0, 10 * second));
+    for (auto& [ends, path] : rig.network.paths()) path.cut = true;
+    for (SiteHost& one : hosts) one.is_uplink_cut = seed % 3 == 0;
+    rig.pass(rig.random.between(0, 20 * second));
+    for (SiteHost& one : hosts) one.is_uplink_cut = false;
+    rig.pass(10 * second);
+    ASSERT_EQ(rig.site.serving(), &hosts[1 - seed % 2]) << seed;
+  }
+}
+
+TEST(Journal, NeitherAReserveNorADismissedHostIsAnHeir) {
+  Rig rig(2);
+  SiteHost& other = rig.site.hosts[1];
+  EXPECT_TRUE(rig.primary().has_heir());
+  other.journal()->set_intent({.tenure = journal::Tenure::dismissed});
+  rig.pass(second);
+  EXPECT_FALSE(rig.primary().has_heir());
+  other.kill();
+  other.is_reserve = true;
+  other.start();
+  rig.pass(10 * second);
+  EXPECT_FALSE(rig.primary().has_heir());
 }
 
 TEST(Journal, ALeavingPrimaryHandsOverAndEndsAsNoMember) {

@@ -32,7 +32,7 @@ class GatewayPlanTest : public testing::Test {
   }
 
   GatewayEntry& add(const std::string& name, const std::string& host, const std::vector<std::string>& relays,
-                    const std::string& options = "--influx 8086") {
+                    const std::string& options = "--influx 0.0.0.0:8086") {
     file.segments.push_back({.name = name + "-bus", .relays = relays, .mbps = 10});
     file.segments.back().sensors.push_back({.name = name + "-t", .metric = "t"});
     file.gateways.push_back({name, host, {name + "-*"}, absl::StrSplit(options, ' ')});
@@ -56,12 +56,13 @@ class GatewayPlanTest : public testing::Test {
 };
 
 TEST_F(GatewayPlanTest, ARelaysMachineIsTheReserve) {
-  add("g", "f1", {"f1", "f2"}, "--mqtt mqtt://broker --mapping=tasmota --bacnet f1 --influx 8086");
+  add("g", "f1", {"f1", "f2"}, "--mqtt mqtt://broker --mapping=tasmota --bacnet f1 --influx 0.0.0.0:8086");
   EXPECT_THAT(hosts(), UnorderedElementsAre("f1", "f2"));
   EXPECT_EQ(command_at("f1"),
-            "g-* --mqtt mqtt://broker --mapping=tasmota --bacnet f1 --influx 8086 --name g");
+            "g-* --mqtt mqtt://broker --mapping=tasmota --bacnet f1 --influx 0.0.0.0:8086 --name g");
   EXPECT_EQ(command_at("f2"),
-            "g-* --mqtt mqtt://broker --mapping=tasmota --bacnet f2:47808 --influx 8086 --name g --reserve");
+            "g-* --mqtt mqtt://broker --mapping=tasmota --bacnet f2:47808 --influx 0.0.0.0:8086 --name g "
+            "--reserve");
   EXPECT_THAT(notes(), IsEmpty());
   EXPECT_THAT(Slicer(campus()).segments_at("f2"), ElementsAre(0));
 }
@@ -103,17 +104,44 @@ TEST_F(GatewayPlanTest, AReserveNeverPollsItsOwnLoopback) {
   EXPECT_EQ(command_at("f1"), "g-* --name g --reserve");
 }
 
-TEST_F(GatewayPlanTest, NeighboursKeepEachOthersCopiesWithoutSharingAPort) {
+TEST_F(GatewayPlanTest, NoReserveIsOnANeighboursMachine) {
   add("a", "f1", {"f1", "f2"});
   add("b", "f2", {"f2", "f1"});
-  EXPECT_THAT(command_at("f1"), MatchesRegex(R"(b-\* --influx 7[45].. --name b --reserve)"));
-  const std::string port = units_at("f2").back().arguments[2];
+  EXPECT_EQ(units_at("f1").size() + units_at("f2").size(), 2);
+  EXPECT_THAT(Slicer(campus()).segments_at("f2"), ElementsAre(1));
+  file.gateways.pop_back();
+  EXPECT_THAT(hosts(), ElementsAre("f1")) << "the neighbour has only senders";
+}
+
+TEST_F(GatewayPlanTest, AMachineIsNotItsOwnReserve) {
+  add("g", "F1.example.org", {"f1", "f2"});
+  EXPECT_THAT(hosts(), UnorderedElementsAre("F1.example.org", "f2"));
+}
+
+TEST_F(GatewayPlanTest, NeighboursKeepEachOthersCopiesWithoutSharingAPort) {
+  add("a", "", {"f1", "f2"}).hosts = {"f1", "f2"};
+  add("b", "", {"f2", "f1"}).hosts = {"f2", "f1"};
+  EXPECT_THAT(command_at("f1"), MatchesRegex(R"(b-\* --influx 0.0.0.0:7[45].. --name b --reserve)"));
+  const std::string port = units_at("f2").back().arguments[2].substr(8);
   EXPECT_THAT(notes(),
               ElementsAre(HasSubstr("8086 is taken on f2, so its writers must also try port " + port)));
 
   for (GatewayEntry& gateway : file.gateways) gateway.options = {"--mqtt", "broker", "--metrics", "9100"};
-  EXPECT_EQ(command_at("f2"), "a-* --mqtt broker --name a --reserve");
+  EXPECT_EQ(command_at("f2"), "a-* --mqtt broker --name a");
   EXPECT_THAT(notes(), IsEmpty());
+}
+
+TEST_F(GatewayPlanTest, AReserveKeepsRoundsOpenForSendersThatCannotReachIt) {
+  for (const std::string tie : {"--influx 8086", "--influx 127.0.0.1:8086", "--mqtt mqtt://box:1884"}) {
+    file.gateways.clear();
+    file.segments.clear();
+    add("g", "box", {"f1"}, tie);
+    EXPECT_EQ(command_at("f1"), "g-* --name g --reserve");
+    EXPECT_THAT(notes(), ElementsAre(HasSubstr("takes no readings without box: " + tie)));
+    file.gateways[0].options.emplace_back("--modbus");
+    EXPECT_EQ(command_at("f1"), "g-* " + tie + " --modbus --name g --reserve --lacks-inputs");
+    EXPECT_THAT(notes(), ElementsAre(HasSubstr("misses some readings without box: " + tie)));
+  }
 }
 
 TEST_F(GatewayPlanTest, ALocalBrokerCostsAReserveNoOtherInput) {
@@ -127,7 +155,7 @@ TEST_F(GatewayPlanTest, ALocalBrokerCostsAReserveNoOtherInput) {
     EXPECT_EQ(command_at("f1"), "g-* --name g --reserve");
     EXPECT_THAT(notes(), ElementsAre(HasSubstr("takes no readings without box: --mqtt " + local)));
     file.gateways[0].options.emplace_back("--modbus");
-    EXPECT_EQ(command_at("f1"), "g-* --mqtt " + remote + " --modbus --name g --reserve");
+    EXPECT_EQ(command_at("f1"), "g-* --mqtt " + remote + " --modbus --name g --reserve --lacks-inputs");
     EXPECT_THAT(notes(), ElementsAre(HasSubstr("misses some readings without box: --mqtt " + local)));
   }
 }

@@ -46,18 +46,20 @@ class GatewayRig {
  public:
   explicit GatewayRig(IntakeSettings intake = {}, const Campus& campus = two_floors_with(second),
                       JournalLimits limits = {})
-      : collector(std::make_shared<const Campus>(campus)), intake_(std::move(intake)), limits_(limits) {
+      : collector(std::make_shared<const Campus>(campus)),
+        settings{"gateway", {{"*"}}, std::move(intake)},
+        limits_(limits) {
     restart();
   }
 
-  Instant now() const { return {elapsed, collector.ledger.clock().origin_unix + elapsed}; }
+  Instant now() const { return {elapsed, collector.ledger.clock().origin_unix + elapsed + clock_error}; }
   Admission& admission() const { return host->admission(); }
   Spool& spool() const { return admission().spool; }
 
   void restart() {
     const auto ignore = [](auto&&...) {};
     host = std::make_unique<Host>(
-        HostSettings{"gateway", {{"*"}}, intake_}, disk.record, collector.ledger.campus(), never,
+        settings, disk.record, collector.ledger.campus(), never,
         Surroundings{[this] { return ++last_random_; }, ignore,
                      [this](std::string_view text) { lines += text; }, ignore, ignore, ignore},
         now());
@@ -72,10 +74,13 @@ class GatewayRig {
          ++turn) {
       GROVE_ASSERT(turn < 1000);
       answer_host();
-      scribe_->exchange(*host, now());
-      scribe_->work(scribe_time_ += 100 * millisecond);
-      scribe_->exchange(*host, now());
+      poll_scribe();
     }
+  }
+  void poll_scribe() {
+    scribe_->exchange(*host, now());
+    scribe_->work(scribe_time_ += 100 * millisecond);
+    scribe_->exchange(*host, now());
   }
   void answer_host() {
     host->review(now());
@@ -108,7 +113,9 @@ class GatewayRig {
   }
 
   Micros elapsed = 100 * second;
+  Micros clock_error = 0;
   testing::LedgerRig collector;
+  HostSettings settings;  // From the next restart on.
   MemoryHostDisk disk;
   std::string lines;
   Refusals last_refusals;
@@ -120,7 +127,6 @@ class GatewayRig {
     return std::get<GatewayAnswer>(collector.commit(report));
   }
 
-  IntakeSettings intake_;
   JournalLimits limits_;
   testing::RecordingTransport transport_;
   std::unique_ptr<Scribe> scribe_;

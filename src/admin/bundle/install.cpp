@@ -181,6 +181,30 @@ void take_units_from_other_records(const Bundle& bundle) {
   }
 }
 
+bool is_reserve(const Unit& gateway) { return std::ranges::count(gateway.arguments, "--reserve") > 0; }
+
+// Two bundles of one campus may take this machine, under two names, for both hosts of a gateway. The one
+// that is no reserve then keeps the unit. Returns what the operator must hear, or "".
+std::string settle_shared_gateways(Bundle& bundle) {
+  std::string complaint;
+  for (const fs::path& record : fs::directory_iterator(records_folder())) {
+    if (record.extension() != ".json") continue;
+    const Bundle other = read_bundle(record);
+    if (other.host == bundle.host || other.campus_version != bundle.campus_version) continue;
+    for (const Unit& unit : other.units) {
+      const auto own = std::ranges::find(bundle.units, unit.name(), &Unit::name);
+      if (unit.program != "gateway" || own == bundle.units.end()) continue;
+      complaint = fmt::format(
+          "gateway {} has one copy of its readings, since its hosts {} and {} are both this machine. The "
+          "rest is "
+          "installed. Give the machine one name in the campus, and apply that",
+          unit.instance, other.host, bundle.host);
+      if (is_reserve(*own)) bundle.units.erase(own);
+    }
+  }
+  return complaint;
+}
+
 fs::path dismissal_of(const Unit& gateway) {
   return Deployment(state_folder).dismissal_mark(gateway.instance);
 }
@@ -254,7 +278,7 @@ void require_running(const Names& units) {
 
 }  // namespace
 
-Names install_bundle(const Bundle& bundle, Restart restart) {
+Names install_bundle(Bundle bundle, Restart restart) {
   if (::geteuid() != 0) throw UserError("installing a bundle needs root");
   if (!fs::exists("/run/systemd/system"))
     throw UserError("systemd does not run on this machine: start each node from its folder instead");
@@ -276,6 +300,7 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
     write_bundle(record, earlier);  // Before the only other trace of them is overwritten.
   }
 
+  const std::string complaint = settle_shared_gateways(bundle);
   Names changes;
   // A gateway that used it may be too old to read a slice.
   const bool had_read_token = remove_former_read_token(bundle);
@@ -319,6 +344,7 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   set_backup_timers(bundle, changes);
   ::syncfs(Descriptor(::open(settings_folder, O_RDONLY | O_CLOEXEC)).get());
   require_running(all);
+  if (!complaint.empty()) throw UserError(complaint);
   return changes;
 }
 

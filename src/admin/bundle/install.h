@@ -12,6 +12,6 @@ enum class Restart : bool { if_needed, always };
 // `grove install`. Puts the bundle's files in place, runs its units, and ends those that only the host's
 // earlier bundle had. It deletes no data, and is safe to repeat. Returns a line for each change. Throws
 // UserError if a unit does not stay up.
-std::vector<std::string> install_bundle(const Bundle& bundle, Restart restart);
+std::vector<std::string> install_bundle(Bundle bundle, Restart restart);
 
 }  // namespace grove::admin

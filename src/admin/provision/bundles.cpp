@@ -139,7 +139,7 @@ void check_gateway(const GatewayEntry& gateway, const Campus& campus, const Segm
     }
   }
   const GatewayOptions options(gateway.options);
-  for (const char* name : {"--dir", "--spool", "--name", "--reserve"}) {
+  for (const char* name : {"--dir", "--spool", "--name", "--reserve", "--lacks-inputs"}) {
     if (options.has(name)) throw UserError(fmt::format("leave out {}, which is set for it", name));
   }
   for (const std::string& address : options.values("--copy-address")) {

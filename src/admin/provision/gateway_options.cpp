@@ -45,6 +45,10 @@ std::string_view address_in(std::string_view url) {
 
 bool is_local(std::string_view url) { return names_loopback(host_in(address_in(url))); }
 
+bool is_at(std::string_view url, std::string_view host) {
+  return name_one_machine(host_in(address_in(url)), host);
+}
+
 }  // namespace
 
 GatewayOptions::GatewayOptions(const std::vector<std::string>& words) : options_(1) {
@@ -99,10 +103,21 @@ std::optional<std::string> GatewayOptions::local_broker() const {
       [](const std::string& name, std::string_view url) { return name == "--mqtt" && is_local(url); });
 }
 
-bool GatewayOptions::has_input_besides_local_brokers() const {
+std::optional<std::string> GatewayOptions::broker_at(std::string_view host) const {
+  return first(
+      [&](const std::string& name, std::string_view url) { return name == "--mqtt" && is_at(url, host); });
+}
+
+std::optional<std::string> GatewayOptions::local_writes() const {
+  return first([](const std::string& name, const std::string& value) {
+    return name == "--influx" && names_loopback(listening_of(name, value).host);
+  });
+}
+
+bool GatewayOptions::has_input_beyond(std::string_view host) const {
   return has("--influx") || has("--bacnet") || has("--modbus") ||
-         first([](const std::string& name, std::string_view url) {
-           return name == "--mqtt" && !is_local(url);
+         first([&](const std::string& name, std::string_view url) {
+           return name == "--mqtt" && !is_local(url) && !is_at(url, host);
          });
 }
 

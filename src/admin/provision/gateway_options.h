@@ -19,10 +19,14 @@ class GatewayOptions {
   // Each of these gives the first option of its kind with its value, or nothing.
   std::optional<std::string> file() const;
   std::optional<std::string> local_broker() const;
+  std::optional<std::string> broker_at(std::string_view host) const;
+  // One that only writers on the same machine can reach.
+  std::optional<std::string> local_writes() const;
   // One that listens on an address that is neither every machine's nor one of these.
   std::optional<std::string> address_beyond(const std::vector<std::string_view>& hosts) const;
 
-  bool has_input_besides_local_brokers() const;
+  // Brokers on loopback or on this machine do not count.
+  bool has_input_beyond(std::string_view host) const;
 
   // On which its inputs listen.
   std::vector<std::uint16_t> ports() const;

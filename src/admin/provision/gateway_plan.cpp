@@ -45,7 +45,9 @@ std::optional<std::string> local_device_of(const GatewayEntry& gateway, const Ca
       const Segment& segment = campus.segments[id];
       for (const SensorId sensor : segment.sensors) {
         const auto point = modbus_point_of(campus.tag_sets[campus.sensors[sensor].own_tags], segment.tags);
-        if (point && names_loopback(point->host)) return "the Modbus device at " + point->host;
+        if (point &&
+            (names_loopback(point->host) || name_one_machine(point->host, gateway.named_hosts().front())))
+          return "the Modbus device at " + point->host;
       }
     }
   }
@@ -124,11 +126,18 @@ GatewayPlan::Inputs GatewayPlan::inputs_at(const GatewayEntry& gateway,
   if (const auto bar = bar_to_listening(given.only("--bacnet"), hosts, host))
     return {given.without_inputs(), bar};
 
-  Inputs inputs{given.moved_to(host, hosts), local_device ? local_device : given.local_broker()};
+  const std::optional<std::string> broker =
+      given.local_broker() ? given.local_broker() : given.broker_at(hosts.front());
+  const std::optional<std::string> writes =
+      is_picked && !names_loopback(hosts.front()) ? given.local_writes() : std::nullopt;
+  Inputs inputs{given.moved_to(host, hosts), local_device ? local_device : broker};
   if (inputs.tie) *inputs.tie += " is on that machine";
+  if (writes && !inputs.tie) inputs.tie = *writes + " takes writes only from that machine";
   GatewayOptions& options = inputs.options;
   if (local_device && is_picked) options = options.without("--modbus");
-  inputs.has_some = (local_device ? options.without("--modbus") : options).has_input_besides_local_brokers();
+  const GatewayOptions polled = local_device ? options.without("--modbus") : options;
+  inputs.has_some = (writes ? polled.without("--influx") : polled).has_input_beyond(hosts.front());
+  inputs.misses_senders = writes || given.broker_at(hosts.front()) || (broker && is_picked);
   if (inputs.tie && is_picked && !inputs.has_some) return {given.without_inputs(), inputs.tie};
   if (is_picked) options = options.with_local_brokers_at(hosts.front());
   if (bar_to_listening(given.only("--metrics"), hosts, host)) options = options.without("--metrics");
@@ -146,10 +155,10 @@ void GatewayPlan::add_other_hosts(const GatewayEntry& gateway, const std::vector
   std::optional<WeakPoint> weak_point;
   bool has_stand_in = false;
   for (const std::string_view host : std::span(hosts).subspan(1)) {
-    auto [options, tie, has_some] = inputs_at(gateway, hosts, host, local_device);
+    auto [options, tie, has_some, misses_senders] = inputs_at(gateway, hosts, host, local_device);
     if (tie) weak_point = WeakPoint{gateway.name, std::string(hosts.front()), false, *tie, has_some};
     has_stand_in |= !tie;
-    add(host, {&gateway, std::move(options), gateway.hosts.empty() || tie});
+    add(host, {&gateway, std::move(options), gateway.hosts.empty() || tie, misses_senders});
   }
   if (weak_point && !has_stand_in) weak_points_.push_back(*weak_point);
 }
@@ -172,12 +181,13 @@ std::vector<Unit> GatewayPlan::units_at(const std::string& host, const std::vect
       kept[unit.instance] = port_in(unit.address);
   }
   std::vector<Unit> units;
-  for (const auto& [gateway, options, is_reserve] : machine->second.processes) {
+  for (const auto& [gateway, options, is_reserve, misses_senders] : machine->second.processes) {
     Unit& unit = units.emplace_back(
         Unit{.program = "gateway", .instance = instance_for(gateway->name), .arguments = gateway->segments});
     std::ranges::copy(options.words(), std::back_inserter(unit.arguments));
     unit.arguments.insert(unit.arguments.end(), {"--name", gateway->name});
     if (is_reserve) unit.arguments.emplace_back("--reserve");
+    if (misses_senders) unit.arguments.emplace_back("--lacks-inputs");
     if (options.has("--copy-address")) continue;
     const std::uint16_t port = kept.contains(unit.instance)
                                    ? kept[unit.instance]

@@ -37,11 +37,13 @@ class GatewayPlan {
     const GatewayEntry* gateway;
     GatewayOptions options;
     bool is_reserve = false;
+    bool misses_senders = false;
   };
   struct Inputs {
     GatewayOptions options;
     std::optional<std::string> tie;  // Why they fall short of the first host's.
     bool has_some = false;           // That work without it.
+    bool misses_senders = false;     // Beside those, and who keep their readings for the first host.
   };
   struct MachineUse {
     bool has_node = false;

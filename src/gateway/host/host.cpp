@@ -6,6 +6,7 @@
 #include "gateway/admission/succession.h"
 #include "gateway/admission/takeover_notes.h"
 #include "gateway/host/journal_campus.h"
+#include "gateway/journal/timing.h"
 #include "model/campus/slice.h"
 #include "protocol/brief_absence.h"
 #include "protocol/seats/sensors_digest.h"
@@ -17,7 +18,8 @@ namespace {
 constexpr Micros longest_pause = 4 * second;
 // Each lease hears from the collector more often than this.
 constexpr Micros touch_time = enquiry_gap + second;
-constexpr Micros spare_memory = 60 * second;
+// For the other hosts to hear of a dismissal. Two that are dismissed together must not count on each other.
+constexpr Micros notice_time = second;
 constexpr Micros edit_patience = 2 * second;
 constexpr Micros farewell_time = 2 * second;
 
@@ -53,7 +55,7 @@ Phase Host::phase(Instant now) {
   if (!leads_) return role_.is_member && !role_.is_following ? Phase::confirming : Phase::standby;
   if (!admission_->seats.has_any_seat()) return Phase::standby;
   if (admission_->seats.has_other_rounds()) return Phase::confirming;
-  const bool may_write = role_.can_write || now.steady - could_write_at_ < longest_pause;
+  const bool may_write = !is_stalled && (role_.can_write || now.steady - could_write_at_ < longest_pause);
   return may_write && membership.allows_service(role_.members > 1, now.steady) ? Phase::serving
                                                                                : Phase::confirming;
 }
@@ -81,15 +83,16 @@ std::string Host::describe(Instant now) {
     return "standing by, since another gateway or a binding sender has the sensors";
   const bool is_orphan = !leads_ && !role_.is_member && membership.record().journal != 0 &&
                          now.steady - followed_at_ > Membership::asking_time;
-  return is_orphan && role_.members > 0
-             ? "standing by for a gateway that does not answer, with no copy of its readings"
-             : "";
+  return is_orphan && role_.members > 0 ? "standing by for a gateway that does not answer, with no copy that "
+                                          "is sure to have all its readings"
+                                        : "";
 }
 
 bool Host::has_room(Instant now, std::optional<std::uint64_t> term) {
   if (phase(now) != Phase::serving || (term && term != admission_->term)) return false;
   // A broker would drop what the edit has made right, such as a new sensor's readings.
-  lacks_edit_since_ = told_version_ > campus_->version ? std::min(lacks_edit_since_, now.steady) : never;
+  const bool awaits_edit = told_version_ > campus_->version && told_version_ != missed_version_;
+  lacks_edit_since_ = awaits_edit ? std::min(lacks_edit_since_, now.steady) : never;
   if (term && lacks_edit_since_ != never && now.steady - lacks_edit_since_ < edit_patience) return false;
   if (!role_.has_room) admission_->await_senders(now);
   return role_.has_room && admission_->has_room(now, term ? Sender::broker : Sender::hears_refusals);
@@ -114,14 +117,20 @@ void Host::follow(std::shared_ptr<const Campus> campus, Instant now) {
   serve(now);
 }
 
+bool Host::wants_sensors() const {
+  if (is_closing_ || gives_way_) return false;
+  // With no inputs it only keeps the place of a host that has served, and takes that of no other gateway.
+  const auto wants_some = [](const auto& each) { return !each.second.wanted.empty(); };
+  return !settings.lacks_inputs || std::ranges::any_of(admission_->spool.accounts(), wants_some);
+}
+
 void Host::serve(Instant now) {
   const std::vector<SensorId> sensors = settings.choice.in(*campus_);
   SensorSet set;
   for (const SensorId id : sensors) set.append(id);
   sensors_digest_ = sensors_digest(*campus_, set);
   gives_way_ = membership.has_elder();
-  if (leads_)
-    admission_->serve(campus_, is_closing_ || gives_way_ ? std::span<const SensorId>() : sensors, now);
+  if (leads_) admission_->serve(campus_, wants_sensors() ? sensors : std::span<const SensorId>(), now);
   review_queue();
   list_segments();
   request_write();
@@ -303,7 +312,7 @@ void Host::review_primary(Instant now) {
         [&](const SpooledLease& lease) { was_retired_ |= admission.seats.is_undelivered(lease); });
     admission.seats.give_up_removed_segments(now);
   }
-  const bool is_alone = role_.members == 1 && role_.absent.size() == membership.record().others.size();
+  const bool is_alone = !role_.another_has_inputs && (role_.members == 1 || role_.can_write);
   const bool is_last = is_leaving_ && is_alone && (!awaits_successor || has_successor(now.steady));
   if (!is_closing_ && (was_retired_ || is_last)) {
     is_closing_ = true;
@@ -336,7 +345,7 @@ void Host::review_question(Instant now) {
       .is_free = is_free(now),
       .is_doubtful = awaits_partner || (membership.is_retired() && !role_.is_current && !role_.is_following)};
   for (const auto& [host, since] : absent_since_) {
-    if (role_.is_current && now.steady - since > spare_memory) own.gone.push_back(host);
+    if (role_.is_current && now.steady - since > journal::spare_memory) own.gone.push_back(host);
   }
   const bool says_goodbye = finished_at_ != never;
   if (says_goodbye) own.gone.push_back(membership.record().name);
@@ -376,12 +385,27 @@ bool Host::has_finished(Instant now) const {
 
 bool Host::has_left(Instant now) const {
   // A spare may have been made a member unawares, and the other would then wait for it.
-  const Micros patience = !leads_ && role_.members > 0 ? spare_memory : farewell_time;
+  const Micros patience = !leads_ && role_.members > 0 ? journal::spare_memory : farewell_time;
   return finished_at_ != never && (now.steady - finished_at_ >= patience || membership.has_said_goodbye());
 }
 
+bool Host::leaves_journal(Micros now) const {
+  return is_leaving_ && (!role_.is_member || role_.another_has_inputs ||
+                         (is_closing_ && admission_->seats.has_delivered_all(now)));
+}
+
+void Host::set_tenure(journal::Tenure tenure, Micros now) {
+  if (std::exchange(tenure_, tenure) == tenure) return;
+  dismissed_at_ = std::min(dismissed_at_, now);
+  around.wake_scribe();
+}
+
 bool Host::has_successor(Micros now) {
-  if (!leads_ || role_.absent.size() < membership.record().others.size()) return true;
+  const bool has_given_notice = now - dismissed_at_ >= notice_time;
+  if (!leads_)
+    return settings.lacks_inputs ||
+           (has_given_notice && (role_.has_willing_primary || !(role_.is_member || role_.is_following)));
+  if (has_given_notice && role_.has_heir) return true;
   if (std::exchange(polls_seats_until_, now + 2 * second) <= now)
     std::ranges::for_each(segments_, around.wake_uplink);
   return std::ranges::any_of(admission_->seats.all_heard(),

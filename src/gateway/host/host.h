@@ -6,6 +6,7 @@
 #include "gateway/admission/admission.h"
 #include "gateway/host/membership.h"
 #include "gateway/host/sensor_choice.h"
+#include "gateway/journal/intent.h"
 
 namespace grove::gateway {
 
@@ -17,6 +18,7 @@ struct HostSettings {
   SensorChoice choice;
   IntakeSettings intake;
   bool lacks_inputs = false;  // Only the other hosts have them.
+  bool lacks_some_inputs = false;
 };
 
 // What the host needs from the process or the simulator around it. None may call back.
@@ -47,6 +49,10 @@ class Host {
     bool has_room = true;                      // On every member's disk.
     std::vector<journal::HostName> absent;     // The other hosts that it has no connection to.
     std::optional<journal::HostName> primary;  // If it follows one.
+    bool has_heir = false;                     // These two are as for a Journal.
+    bool has_willing_primary = false;
+    bool another_has_inputs = false;  // Of the hosts that it is connected to.
+    bool one_was_overruled = false;   // That host has listed readings, and its file is still there.
   };
 
   // `absence` is how long ago this copy last served, or `never`.
@@ -70,6 +76,8 @@ class Host {
   const std::shared_ptr<const Campus>& campus() const { return campus_; }
   // Throws UserError if that numbers the journal's sensors differently.
   void follow(std::shared_ptr<const Campus> campus, Instant now);
+  // The newest cannot be had just now, so nobody need wait for it.
+  void miss_campus() { missed_version_ = told_version_; }
   // Those that need an uplink.
   const std::set<SegmentId>& segments() const { return segments_; }
   void set_address(std::string segment, std::string address, std::string machine = "");
@@ -80,6 +88,10 @@ class Host {
   // It gives way to another host, or else delivers all and ends its seats. Stop the inputs first.
   void hand_over() { is_leaving_ = true; }
   bool is_leaving() const { return is_leaving_; }
+  // Whether another host may have the journal now. One with no inputs gets it only once all seats have ended.
+  bool leaves_journal(Micros now) const;
+  void set_tenure(journal::Tenure tenure, Micros now);
+  journal::Intent intent() const { return {!settings.lacks_inputs, tenure_}; }
   // For a stop. An offer that came after it had gone would hold up every round. False if it has any seat.
   bool withdraw(Instant now);
   bool has_left(Instant now) const;
@@ -113,10 +125,13 @@ class Host {
   std::uint64_t undelivered_count = 0;
   // It ends no seat until it has one, even if the host that it took for one has left too.
   bool awaits_successor = false;
+  // A write has been under way for so long that its role may be out of date.
+  bool is_stalled = false;
 
  private:
   bool hear(const CollectorNews& news, Instant now);
   void unless_deposed(const std::function<void()>& compare) const;
+  bool wants_sensors() const;
   void serve(Instant now);
   bool has_taken_leave_of(SegmentId segment) const;
   void note_leaves();
@@ -147,11 +162,14 @@ class Host {
   std::optional<std::pair<CollectorNews, Instant>> news_;
   bool meets_other_log_ = false;
   std::uint32_t told_version_ = 0;
+  std::uint32_t missed_version_ = 0;
   Micros lacks_edit_since_ = never;
   SegmentId asking_segment_ = 0;
   Micros asking_since_ = 0;
   Micros polls_seats_until_ = 0;
 
+  journal::Tenure tenure_ = journal::Tenure::stays;
+  Micros dismissed_at_ = never;
   bool is_leaving_ = false;
   bool is_closing_ = false;   // It wants no sensors any more.
   bool gives_way_ = false;    // Likewise, for as long as its journal has an elder.

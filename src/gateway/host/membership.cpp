@@ -71,6 +71,8 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
     if (free_since_ == 0 || number < free_since_) return true;
     // Answers that are still on their way are about the journal that it has left.
     last_answered_ = last_number_;
+    has_left_retired_ =
+        is_retired_ || std::ranges::count(answer.predecessors, record_.journal, &RetiredPart::journal) > 0;
     record_.journal = answer.journal;
     request_ = {};
     answers_.clear();

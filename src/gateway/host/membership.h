@@ -33,6 +33,8 @@ class Membership {
 
   const HostRecord& record() const { return record_; }
   bool is_retired() const { return is_retired_; }
+  // Whether the journal that it has left last was.
+  bool has_left_retired() const { return has_left_retired_; }
   bool has_elder() const { return has_elder_; }
 
   // It has been away for so long, or `never` if that is not known. A retirement may have fitted into that.
@@ -77,6 +79,7 @@ class Membership {
 
   HostRecord record_;
   bool is_retired_ = false;
+  bool has_left_retired_ = false;
   bool has_elder_ = false;
   bool has_partner_ = false;
   std::set<RetiredPart> predecessors_;

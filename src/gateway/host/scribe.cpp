@@ -1,13 +1,14 @@
 #include "gateway/host/scribe.h"
 
 #include "gateway/host/journal_campus.h"
+#include "gateway/host/salvage.h"
+#include "gateway/journal/timing.h"
 
 namespace grove::gateway {
 namespace {
 
 // The other hosts hear nothing of this one meanwhile.
 constexpr std::size_t read_bytes_per_poll = std::size_t{2} << 20;
-constexpr Micros full_disk_keeping = 240 * second;
 
 std::vector<Peer> peers_of(const HostRecord& record) {
   std::vector<Peer> peers;
@@ -35,7 +36,8 @@ void Scribe::follow_record() {
   on_hosts_(record_);
   if (journal_) return journal_->set_others(peers_of(record_), 0);
   const Peer self{Peer::Role::source, record_.name};
-  journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_, is_reserve_, record_.journal},
+  journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_, is_reserve_, record_.journal,
+                                          [this] { was_overruled_ |= list_unsaved(); }},
                    transport_, disk_.copy(),
                    [this](const journal::RosterRequest& request) { request_ = request; });
 }
@@ -55,6 +57,7 @@ void Scribe::on_closed(ConnectionId connection, Micros now) {
 Micros Scribe::work(Micros now) {
   if (next_record_) {
     if (next_record_->journal != record_.journal && journal_) {
+      if (leaves_retired_journal_) list_unsaved();
       journal_->set_others({}, now);
       journal_.reset();
       request_.reset();
@@ -67,6 +70,8 @@ Micros Scribe::work(Micros now) {
   if (!journal_) return never;
   for (const journal::RosterAnswer& answer : std::exchange(answers_, {})) journal_->hear(answer);
   if (undelivered_.size() > 0) disk_.keep(std::exchange(undelivered_, {}), *campus_);
+  was_overruled_ = was_overruled_ && disk_.has_kept();
+  journal_->set_overruled(was_overruled_);
   review_office();
   if (office_) append(*office_);
   const Micros wake = journal_->poll(now);
@@ -134,6 +139,20 @@ void Scribe::begin_reading_cargo(Office& office, const Spool& spool) const {
       std::max(office.snapshots.start_for(*office.cargo), journal_->copy().outline().first_index()));
 }
 
+// For a copy that is about to be put aside, and may be the last. True if it had any.
+bool Scribe::list_unsaved() try {
+  Office office(last_snapshot_index(journal_->copy()));
+  while (!office.cargo || !office.reader->is_at_end(journal_->copy())) read(office);
+  const std::shared_ptr<const Campus> campus = office.folded->campus();
+  if (!campus) return false;
+  office.folded->take_cargo(std::move(*office.cargo));
+  const UndeliveredReadings readings = unsaved_readings(std::move(*office.folded), exchanged_at_);
+  if (readings.size() > 0) disk_.keep(readings, *campus);
+  return readings.size() > 0;
+} catch (const MalformedInput&) {
+  return false;  // It had only begun to catch up, and has no snapshot yet.
+}
+
 Host::Role Scribe::role() const {
   const journal::Roster& roster = journal_->copy().roster();
   // A restored roster may name a host that has since given its copy up. No retirement may go on from that.
@@ -147,20 +166,28 @@ Host::Role Scribe::role() const {
           .can_write = journal_->is_serving(),
           .has_room = journal_->all_have_room(),
           .absent = journal_->absent_hosts(),
-          .primary = journal_->primary()};
+          .primary = journal_->primary(),
+          .has_heir = journal_->has_heir(),
+          .has_willing_primary = journal_->has_willing_primary(),
+          .another_has_inputs =
+              journal_->any_other([](const journal::Stance& other) { return other.intent.has_inputs; }),
+          .one_was_overruled = was_overruled_ || journal_->any_other(&journal::Stance::was_overruled)};
 }
 
 bool Scribe::exchange(Host& host, Instant now) {
   review_office();
   if (std::exchange(has_lost_office_, false)) host.step_down();
   Membership& membership = host.membership;
+  exchanged_at_ = now;
+  leaves_retired_journal_ = membership.has_left_retired();
   if (membership.record() != record_) next_record_ = membership.record();
   if (!journal_ || membership.record().journal != record_.journal) return next_record_.has_value();
 
   std::ranges::move(membership.take_answers(), std::back_inserter(answers_));
-  if (host.is_leaving()) journal_->hand_over();
+  journal_->set_intent(host.intent());
   if (host.has_fresh_copy() && is_first_journal_) journal_->trust_disk();
   host.set_role(role(), now.steady);
+  if (host.leaves_journal(now.steady)) journal_->leave();
   if (request_) {
     membership.ask(*std::exchange(request_, std::nullopt));
     host.review(now);
@@ -173,10 +200,13 @@ bool Scribe::exchange(Host& host, Instant now) {
     if (!office.cargo || !office.reader->is_at_end(journal_->copy())) return has_work;
     office.folded->take_cargo(*std::exchange(office.cargo, std::nullopt));
     office.reader.reset();
+    office.time_offset = office.snapshots.last_time() - now.steady;
     refuse_foreign_spool(*office.folded, *host.campus());
     host.lead(*std::exchange(office.folded, std::nullopt), now);
   }
-  return (end_write(office, host, now) && begin_write(office, host, now)) || has_work;
+  if (!end_write(office, host, now)) return has_work;
+  make_room(office, host, now.steady);
+  return begin_write(office, host, now) || has_work;
 }
 
 bool Scribe::end_write(Office& office, Host& host, Instant now) {
@@ -185,18 +215,32 @@ bool Scribe::end_write(Office& office, Host& host, Instant now) {
   office.is_writing = false;
   Spool& spool = host.admission().spool;
   std::ranges::for_each(spool.end_write(), host.around.wake_uplink);
-
-  // A log that has not been heard may have been restored, and need all.
-  if (office.ends_in_snapshot || office.cargo || spool.lacks_cargo() || !journal_->is_serving() ||
-      !host.admission().seats.has_compared_all())
-    return true;
-  const std::optional<LogIndex> first = office.snapshots.forget(spool, present_limits(), now.unix_time);
-  if (first) journal_->forget_before(*first);
+  forget(office, host, limits_, now.steady);
   return true;
 }
 
-JournalLimits Scribe::present_limits() const {
-  return journal_->all_have_room() ? limits_ : JournalLimits{full_disk_keeping, 0, limits_.slack_bytes};
+void Scribe::forget(Office& office, Host& host, const JournalLimits& limits, Micros now) {
+  Spool& spool = host.admission().spool;
+  // A log that has not been heard may have been restored, and need all.
+  if (office.ends_in_snapshot || office.cargo || spool.lacks_cargo() || !journal_->is_serving() ||
+      !host.admission().seats.has_compared_all())
+    return;
+  const std::optional<LogIndex> first = office.snapshots.forget(spool, limits, now + office.time_offset);
+  if (first) journal_->forget_before(*first);
+}
+
+// It needs no sender's write, since those are turned away.
+void Scribe::make_room(Office& office, Host& host, Micros now) {
+  // A collector that does not answer may be lost, and this the last copy of what it had.
+  const bool has_collector = now - host.membership.unanswered_since() < journal::max_time_to_join;
+  const std::optional<std::uint64_t> kept_bytes =
+      shortage_.review(journal_->none_has_room() && has_collector, office.snapshots.kept_bytes(), now);
+  if (!kept_bytes) return;
+  forget(office, host, {limits_.kept_for, *kept_bytes}, now);
+  Spool& spool = host.admission().spool;
+  spool.flush();  // Only what is known for good to be delivered can go.
+  office.owes_snapshot = *kept_bytes == 0 && office.snapshots.would_free_room(spool);
+  office.owes_write = office.owes_snapshot || office.ends_in_snapshot;
 }
 
 bool Scribe::begin_write(Office& office, Host& host, Instant now) {
@@ -206,7 +250,8 @@ bool Scribe::begin_write(Office& office, Host& host, Instant now) {
     return true;
   }
   const bool has_cargo = office.cargo && office.reader->is_at_end(journal_->copy());
-  if (spool.writes_needed() == spool.writes_ended() && !has_cargo) return false;
+  if (spool.writes_needed() == spool.writes_ended() && !has_cargo && !office.owes_write) return false;
+  office.owes_write = false;
 
   Spool::Write write = spool.begin_write();
   if (has_cargo) {
@@ -223,11 +268,14 @@ bool Scribe::begin_write(Office& office, Host& host, Instant now) {
   cut_into_records({false, std::move(write.changes)}, snapshot_index, office.unwritten);
   office.is_writing = true;
   office.snapshot_records = 0;
-  office.ends_in_snapshot = office.snapshots.is_due(present_limits(), now.unix_time);
+  const Micros time = now.steady + office.time_offset;
+  office.ends_in_snapshot =
+      std::exchange(office.owes_snapshot, false) ||
+      (office.snapshots.is_due(limits_, time) && (journal_->all_have_room() || snapshot_index == 0));
   if (!office.ends_in_snapshot) return true;
 
   spool.tidy();
-  office.snapshots.add(spool, now.unix_time);
+  office.snapshots.add(spool, time);
   Passage snapshot{true};
   ByteWriter out(snapshot.content);
   encode(out, office.snapshots);

@@ -2,6 +2,7 @@
 
 #include "gateway/host/host.h"
 #include "gateway/host/passages.h"
+#include "gateway/host/shortage.h"
 #include "gateway/host/snapshots.h"
 #include "gateway/journal/journal.h"
 
@@ -16,6 +17,8 @@ class HostDisk {
   // Valid until the journal changes.
   virtual journal::JournalDisk& copy() = 0;
   virtual void keep(const UndeliveredReadings& readings, const Campus& campus) = 0;
+  // Whether it still has what it was given to keep. A person deletes that.
+  virtual bool has_kept() { return true; }
 };
 
 // Keeps a host's spool in its journal. It folds the journal when the host becomes the primary, and then
@@ -55,7 +58,10 @@ class Scribe {
     std::size_t snapshot_records = 0;  // The last of those.
     std::optional<journal::Position> last_written;
     bool is_writing = false;
-    bool ends_in_snapshot = false;
+    bool ends_in_snapshot = true;  // Or may do so.
+    Micros time_offset = 0;        // Of the snapshots' times from the steady clock.
+    bool owes_write = false;       // These two are to free room.
+    bool owes_snapshot = false;
   };
 
   void follow_record();
@@ -66,7 +72,9 @@ class Scribe {
   Host::Role role() const;
   bool end_write(Office& office, Host& host, Instant now);
   bool begin_write(Office& office, Host& host, Instant now);
-  JournalLimits present_limits() const;
+  void forget(Office& office, Host& host, const JournalLimits& limits, Micros now);
+  void make_room(Office& office, Host& host, Micros now);
+  bool list_unsaved();
 
   const journal::Run run_;
   const bool is_reserve_;
@@ -81,6 +89,10 @@ class Scribe {
   std::optional<journal::RosterRequest> request_;
   std::vector<journal::RosterAnswer> answers_;
   bool is_first_journal_ = true;
+  bool leaves_retired_journal_ = false;
+  bool was_overruled_ = false;
+  Instant exchanged_at_;
+  Shortage shortage_;
 
   std::optional<Office> office_;
   std::uint64_t followings_ = 0;  // The journal's count when the office began.

@@ -17,15 +17,20 @@ struct JournalLimits {
 };
 
 // The snapshots that the journal still has. They tell where cargo begins, and what can be forgotten. Each
-// snapshot stores this list, with itself as the last.
+// snapshot stores this list, with itself as the last. Times are the journal's own, which go on from the last
+// snapshot's by a primary's steady clock. So no wrong clock makes anything old.
 class Snapshots {
  public:
   // Of the last, or 0.
   LogIndex last_index() const { return list_.empty() ? 0 : list_.back().index; }
-  bool is_due(const JournalLimits& limits, Micros unix_time) const;
+  Micros last_time() const { return list_.empty() ? 0 : list_.back().time; }
+  std::uint64_t kept_bytes() const { return list_.empty() ? 0 : bytes_ - list_.front().bytes_before; }
+  bool is_due(const JournalLimits& limits, Micros time) const;
+  // Whether only another snapshot can free room, and would free more than it takes.
+  bool would_free_room(const Spool& spool) const;
 
   void note_changes(std::size_t bytes) { bytes_ += bytes + record_overhead; }
-  void add(const Spool& spool, Micros unix_time);
+  void add(const Spool& spool, Micros time);
   // Of the one that was added last.
   void note_place(LogIndex index) { list_.back().index = index; }
   void note_size(std::size_t bytes) { bytes_ += list_.back().size = bytes; }
@@ -34,20 +39,20 @@ class Snapshots {
   LogIndex start_for(const CargoReader& reader) const;
   // Drops what is delivered and past the limits, here and from the spool. Returns the first record that is
   // still needed, if that has changed. The last snapshot must be committed, and so must a change after it.
-  std::optional<LogIndex> forget(Spool& spool, const JournalLimits& limits, Micros unix_time);
+  std::optional<LogIndex> forget(Spool& spool, const JournalLimits& limits, Micros time);
 
  private:
   static constexpr std::size_t record_overhead = 48;
 
   struct Snapshot {
     LogIndex index = 0;
-    Micros unix_time = 0;
+    Micros time = 0;
     std::uint64_t bytes_before = 0;
     std::uint64_t size = 0;
     std::map<std::uint64_t, CargoMark> cargo_ends;  // By token: of all cargo that precedes it.
     std::vector<std::uint64_t> delivered;           // The tokens of the leases that were over.
 
-    GROVE_FIELDS(index, unix_time, bytes_before, size, cargo_ends, delivered)
+    GROVE_FIELDS(index, time, bytes_before, size, cargo_ends, delivered)
   };
 
   std::vector<Snapshot> list_;

@@ -4,17 +4,35 @@
 #include <utility>
 
 namespace grove::gateway {
+namespace {
+
+// By then any other host has taken over.
+constexpr Micros longest_write = 10 * second;
+
+journal::Tenure tenure_at(Steward::Order order) {
+  if (order == Steward::Order::run) return journal::Tenure::stays;
+  return order == Steward::Order::await_successor ? journal::Tenure::dismissed : journal::Tenure::going;
+}
+
+}  // namespace
 
 Steward::Steps Steward::review(Host& host, Brokers brokers, Instant now) {
+  host.set_tenure(tenure_at(order_), now.steady);
   host.review(now);
   Admission& admission = host.admission();
   const bool serves = host.phase(now) == Phase::serving;
   if (host.leads()) {
-    if (serves && !inputs_term_) admission.sealer.await_brokers_anew();
-    admission.sealer.note_broker(brokers.one_is_away || host.settings.lacks_inputs, admission.campus().outage,
-                                 now);
+    // What only another host can receive waits for that host, however long it is away.
+    const bool misses_inputs = host.settings.lacks_inputs || host.settings.lacks_some_inputs;
+    if (misses_inputs || (serves && !inputs_term_)) admission.sealer.await_brokers_anew();
+    admission.sealer.note_broker(brokers.one_is_away || misses_inputs, admission.campus().outage, now);
+    // Rows that passed meanwhile would hide from that host how long its senders have been waiting.
+    if (host.settings.lacks_inputs) admission.await_senders(now);
     await_stalled_journal(admission, now);
+  } else {
+    writing_since_.reset();
   }
+  host.is_stalled = writing_since_ && now.steady - *writing_since_ >= longest_write;
   const bool is_retired = host.phase(now) == Phase::retired;
   Steps steps{.stop_inputs = inputs_term_ && (!host.leads() || is_retired || inputs_term_ != admission.term)};
   if (steps.stop_inputs) inputs_term_.reset();

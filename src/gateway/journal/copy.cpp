@@ -11,7 +11,11 @@ bool is_given_up(const Position& position, const Roster& roster) {
 
 }  // namespace
 
-Copy::Copy(JournalDisk& disk) : disk_(disk), contents_(disk.recover()), synced_index_(last().index) {
+Copy::Copy(JournalDisk& disk, std::function<void()> before_overruling)
+    : disk_(disk),
+      before_overruling_(std::move(before_overruling)),
+      contents_(disk.recover()),
+      synced_index_(last().index) {
   once_committed_index_ = committed_index();
   // Damage can leave promises that are older than the records.
   contents_.promises.term = std::max(promised(), last().term);
@@ -65,7 +69,10 @@ void Copy::drop_from(LogIndex index) {
 }
 
 void Copy::overrule_from(LogIndex index) {
-  if (index <= once_committed_index_) disk_.set_aside_from(std::max(index, outline().first_index()));
+  if (index <= once_committed_index_) {
+    if (before_overruling_) before_overruling_();
+    disk_.set_aside_from(std::max(index, outline().first_index()));
+  }
   drop_from(index);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "gateway/journal/journal_disk.h"
 
 namespace grove::journal {
@@ -7,8 +9,8 @@ namespace grove::journal {
 // One host's copy of the journal: its disk, and what is known to be on it.
 class Copy {
  public:
-  // Keeps the reference.
-  explicit Copy(JournalDisk& disk);
+  // Keeps the reference. `before_overruling` may read the copy while it still has all committed records.
+  explicit Copy(JournalDisk& disk, std::function<void()> before_overruling = {});
 
   const Roster& roster() const { return contents_.promises.roster; }
   const Term& promised() const { return contents_.promises.term; }
@@ -40,6 +42,7 @@ class Copy {
 
  private:
   JournalDisk& disk_;
+  std::function<void()> before_overruling_;
   JournalDisk::Contents contents_;
   LogIndex synced_index_;
   LogIndex once_committed_index_ = 0;  // The last committed_index() that was not 0.

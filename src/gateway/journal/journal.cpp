@@ -13,7 +13,7 @@ Journal::Journal(const JournalConfig& config, Transport& transport, JournalDisk&
       transport_(transport),
       disk_(disk),
       ask_keeper_(std::move(ask_keeper)),
-      copy_(disk),
+      copy_(disk, config.before_overruling),
       standing_(self_.name, copy_, others_) {
   set_others(config.others, 0);
   standing_.note_first_hosts();
@@ -39,6 +39,29 @@ bool Journal::all_have_room() const {
   return has_room_ && std::ranges::all_of(others_, [&](const auto& entry) {
            const auto& [host, other] = entry;
            return !copy_.roster().has(host) || !other.status() || other.status()->stance.has_room;
+         });
+}
+
+bool Journal::any_other(const std::function<bool(const Stance&)>& test) const {
+  return std::ranges::any_of(others_, [&](const auto& entry) {
+    return entry.second.status() && test(entry.second.status()->stance);
+  });
+}
+
+bool Journal::none_has_room() const { return !has_room_ && !any_other(&Stance::would_be_member); }
+
+bool Journal::has_heir() const {
+  return primary_ && std::ranges::any_of(others_, [&](const auto& entry) {
+           const auto& [host, other] = entry;
+           if (!other.status() || !primary_->is_close_behind(host)) return false;
+           const Stance& stance = other.status()->stance;
+           return !stance.is_reserve && stance.would_be_member() && stance.intent.tenure == Tenure::stays;
+         });
+}
+
+bool Journal::has_willing_primary() const {
+  return follower_ && any_other([](const Stance& stance) {
+           return stance.is_primary && !stance.is_reserve && stance.intent.tenure != Tenure::going;
          });
 }
 
@@ -229,7 +252,9 @@ void Journal::tell_others(Micros now) {
                               .is_leaving = is_leaving_,
                               .is_reserve = is_reserve_,
                               .has_room = has_room_,
-                              .uplink = keeper_.uplink()},
+                              .uplink = keeper_.uplink(),
+                              .intent = intent_,
+                              .was_overruled = was_overruled_},
                    .roster = copy_.roster(),
                    .last = copy_.last(),
                    .committed = copy_.committed(),
@@ -243,12 +268,6 @@ std::vector<HostName> Journal::wanted_change(Micros now) {
   if (roster.members.empty() && standing_.knows_roster()) return first_members(now);
   if (!primary_) return {};
   std::vector<HostName> wanted = choice_->wanted(roster, *primary_, others_, now);
-  // A record that is committed under this roster shows that each member has all.
-  if (leaves_to_absent_ && wanted == std::vector{self_.name} && roster.members.size() == 2 &&
-      copy_.committed().term.roster == roster.revision && absent_hosts().size() == others_.size()) {
-    wanted = roster.names();
-    std::erase(wanted, self_.name);
-  }
   const bool can_begin_service = !roster.allows_service() && primary_->is_established();
   if (wanted == roster.names() && !can_begin_service) wanted.clear();
   return wanted;
@@ -262,10 +281,24 @@ std::vector<HostName> Journal::first_members(Micros now) const {
   return {};
 }
 
+// Only the time in which the keeper answers counts, since that member could not ask it either.
+bool Journal::defers_to_missing_member(Micros now) {
+  const auto is_member = [&](const HostName& host) { return copy_.roster().has(host); };
+  const bool has_stand_in = any_other([](const Stance& stance) { return !stance.is_reserve; });
+  const bool misses_member =
+      is_reserve_ && primary_ && !has_stand_in && std::ranges::any_of(absent_hosts(), is_member);
+  misses_member_since_ = misses_member ? std::min(misses_member_since_, now) : never;
+  const Micros patience = intent_.has_inputs ? reserves_patience : patience_without_inputs;
+  return misses_member && now - std::max(misses_member_since_, keeper_.answered_since()) < patience;
+}
+
 void Journal::ask_keeper(Micros now) {
   std::vector<HostName> wanted = wanted_change(now);
   const Revision revision = copy_.roster().revision;
-  const bool is_urgent = !wanted.empty() || !standing_.knows_roster() || history_ > revision.history;
+  const bool defers = defers_to_missing_member(now);
+  if (defers) wanted.clear();
+  const bool is_urgent =
+      defers || !wanted.empty() || !standing_.knows_roster() || history_ > revision.history;
   if (!keeper_.take_turn(revision, is_urgent, now)) return;
   std::vector<HostName> hosts{self_.name};
   for (const auto& [host, other] : others_) hosts.push_back(host);

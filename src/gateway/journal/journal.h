@@ -15,6 +15,7 @@ struct JournalConfig {
   Run run = 0;
   bool is_reserve = false;  // It leads only while no other kind of member can.
   JournalId id = 0;
+  std::function<void()> before_overruling;  // As for a Copy.
 };
 
 // One host's part in a gateway's journal: docs/dev/journal.md. It chooses whether to lead or follow.
@@ -47,6 +48,14 @@ class Journal final : public Machine {
   std::vector<HostName> absent_hosts() const;
   // On the disks of this host and of the other members.
   bool all_have_room() const;
+  // Neither its own disk has room, nor that of a host which could take its place.
+  bool none_has_room() const;
+  // Another host has caught up with this primary, means to stay, and is no reserve.
+  bool has_heir() const;
+  // It follows one that is no reserve, and goes on taking readings.
+  bool has_willing_primary() const;
+  // Of the other hosts that it is connected to.
+  bool any_other(const std::function<bool(const Stance&)>& test) const;
   // If not, senders must wait. A record that will let old ones be forgotten needs only is_serving().
   bool can_append() const { return is_serving() && has_room_ && primary_->has_room(); }
 
@@ -56,8 +65,9 @@ class Journal final : public Machine {
   void forget_before(LogIndex index);
   // Gives way to another host, if there is one, until it is no member.
   void leave() { is_leaving_ = true; }
-  // The same, even if the other member is away just now, provided that it has all. Append nothing more.
-  void hand_over() { is_leaving_ = leaves_to_absent_ = true; }
+  // For the other hosts to hear.
+  void set_intent(Intent intent) { intent_ = intent; }
+  void set_overruled(bool was_overruled) { was_overruled_ = was_overruled; }
   // This copy is no old one. If it is the only member's, it then needs to ask nobody.
   void trust_disk() { standing_.trust_disk(); }
   void set_others(const std::vector<Peer>& others, Micros now);
@@ -83,6 +93,7 @@ class Journal final : public Machine {
   void tell_others(Micros now);
   std::vector<HostName> wanted_change(Micros now);
   std::vector<HostName> first_members(Micros now) const;
+  bool defers_to_missing_member(Micros now);
   void ask_keeper(Micros now);
 
   const Peer self_;
@@ -97,7 +108,8 @@ class Journal final : public Machine {
   Standing standing_;
   HistoryId history_ = 0;
   bool is_leaving_ = false;
-  bool leaves_to_absent_ = false;
+  Intent intent_;
+  bool was_overruled_ = false;
   std::uint64_t followings_ = 0;
   HostName followed_;
   bool has_room_ = false;
@@ -109,6 +121,7 @@ class Journal final : public Machine {
   bool is_sync_due_ = false;
 
   Micros started_at_ = never;
+  Micros misses_member_since_ = never;
   KeeperContact keeper_;
 };
 

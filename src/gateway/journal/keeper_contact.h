@@ -8,6 +8,8 @@ namespace grove::journal {
 class KeeperContact {
  public:
   Uplink uplink() const { return uplink_; }
+  // Since when no answer has been overdue, or `never`.
+  Micros answered_since() const { return answered_since_; }
 
   void on_answer() { unanswered_since_ = never; }
   // Call it at every poll. True if a request is to go now.

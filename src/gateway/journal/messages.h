@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "gateway/journal/intent.h"
 #include "gateway/journal/journal_disk.h"
 #include "protocol/rosters/host_entry.h"
 
@@ -22,11 +23,13 @@ struct Stance {
   bool is_reserve = false;
   bool has_room = false;
   Uplink uplink = Uplink::unsure;
+  Intent intent;
+  bool was_overruled = false;  // It had committed records that the primary lacks.
 
   bool would_be_member() const { return has_room && !is_leaving; }
   bool operator==(const Stance&) const = default;
   GROVE_FIELDS(history, promised, knows_roster, is_current, is_primary, is_following, is_leaving, is_reserve,
-               has_room, uplink)
+               has_room, uplink, intent, was_overruled)
 };
 
 // The first message on a connection, and its sign of life.

@@ -22,11 +22,13 @@ void Standing::review(Micros running_for, HistoryId history) {
                       roster.names() == std::vector{self_} && running_for < max_time_to_join;
   const bool has_never_served = !roster.allows_service() && roster.given_up_before == Revision{};
   // Only the keeper or a spare can tell an only member that its disk is old.
+  const Micros patience = roster.allows_service() && !was_current_ ? spare_memory : max_time_to_join;
   const bool has_asked = is_alone_and_sure || roster.members.size() > 1 ||
-                         (has_heard_keeper_ && (has_heard_all() || running_for >= max_time_to_join));
+                         (has_heard_keeper_ && (has_heard_all() || running_for >= patience));
   if (!is_current_ && knows_roster() && roster.has(self_))
     is_current_ = has_asked && (has_never_served || is_furthest());
   is_current_ &= copy_.last() >= copy_.committed() && copy_.promised().roster <= roster.revision;
+  was_current_ |= is_current_;
 }
 
 bool Standing::has_lost_only_copy() const {

@@ -50,6 +50,7 @@ class Standing {
   bool knows_roster_ = false;
   bool awaits_strangers_ = false;
   bool is_current_ = false;
+  bool was_current_ = false;
   std::uint64_t question_ = 0;
 };
 

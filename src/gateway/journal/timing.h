@@ -13,6 +13,11 @@ inline constexpr Micros max_silence = 3 * second;
 inline constexpr Micros max_absence = 2 * second;
 // For one that is connected, and has only a few syncs left to make.
 inline constexpr Micros max_time_to_join = 6 * second;
+// A reserve waits longer, so that a member which has only lost its way to the reserve asks the keeper first.
+inline constexpr Micros reserves_patience = 3500 * millisecond;
+inline constexpr Micros patience_without_inputs = 10 * second;
+// A spare that is away for longer is struck off.
+inline constexpr Micros spare_memory = 60 * second;
 inline constexpr Micros scrub_interval = 60 * second;
 inline constexpr Micros urgent_request_interval = 500 * millisecond;
 inline constexpr Micros calm_request_interval = 10 * second;

@@ -3,7 +3,6 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
 #include <utility>
 
 #include "base/errors.h"
@@ -49,19 +48,34 @@ void CampusWatcher::start(Gateway gateway) {
   thread_ = std::jthread([this](const std::stop_token& stop) { watch(stop); });
 }
 
+void CampusWatcher::request() {
+  const std::scoped_lock lock(mutex_);
+  is_requested_ = true;
+  requested_.notify_one();
+}
+
+// Brokers' messages wait for the answer, so the first request in a while goes at once. False at a stop.
+bool CampusWatcher::await_turn(bool may_hurry, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  requested_.wait_for(lock, stop, look_period, [&] { return may_hurry && is_requested_; });
+  return !stop.stop_requested();
+}
+
 void CampusWatcher::watch(const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
   std::string last_error;
   ApiRest rest;
-  while (!std::condition_variable_any().wait_for(lock, stop, look_period,
-                                                 [&] { return stop.stop_requested(); })) {
+  for (bool may_hurry = false; await_turn(may_hurry, stop);) {
+    may_hurry = !is_requested_ && !is_owed_;
     const Micros began = EventLoop::now();
     try {
       // A new bundle may have the addresses that end the failures.
-      if (!rest.lasts(began) || fs::last_write_time(deployment_.numbered_campus_file()) != written_at_)
+      if (!rest.lasts(began) || fs::last_write_time(deployment_.numbered_campus_file()) != written_at_) {
         look();
+      } else {
+        gateway_.miss_campus();
+      }
     } catch (const std::exception& error) {
+      gateway_.miss_campus();
       rest.on_failure(began, EventLoop::now());
       if (std::exchange(last_error, error.what()) != error.what())
         spdlog::warn("cannot get the newest campus, and goes on with version {}: {}",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <functional>
 #include <thread>
 
@@ -13,10 +14,11 @@ namespace grove::gateway {
 // `grove apply` writes them, and on request at the collector's API. It offers the gateway's slice of each.
 class CampusWatcher {
  public:
-  // Both are called on the watcher's thread. The second may throw UserError.
+  // All are called on the watcher's thread. The second may throw UserError.
   struct Gateway {
     std::function<std::shared_ptr<const Campus>()> campus;
     std::function<void(std::shared_ptr<const Campus>)> follow;
+    std::function<void()> miss_campus;  // A request has failed, or must wait.
   };
 
   // `segments` are names and patterns.
@@ -31,9 +33,10 @@ class CampusWatcher {
   void start(Gateway gateway);
   void stop() { thread_ = {}; }
   // Thread-safe.
-  void request() { is_requested_ = true; }
+  void request();
 
  private:
+  bool await_turn(bool may_hurry, const std::stop_token& stop);
   void watch(const std::stop_token& stop);
   void look();
 
@@ -46,6 +49,8 @@ class CampusWatcher {
   std::string
       installed_;  // The directory's campus, if it came after the one in use and has no higher version.
   std::atomic<bool> is_requested_ = false;
+  std::mutex mutex_;
+  std::condition_variable_any requested_;
   bool is_owed_ = false;
   std::jthread thread_;
 };

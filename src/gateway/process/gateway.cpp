@@ -167,7 +167,8 @@ Gateway::Gateway(const GatewaySettings& settings)
       edition_{std::make_shared<const Campus>(checked_campus(watcher_, settings))},
       aliases_(aliases_for(*edition_.campus, settings)),
       folder_(settings.spool_folder, settings.spool_was_moved, fmt::format("{:016x}", random_id())),
-      host_({settings.name, settings.choice, intake_settings(settings), !settings.has_input()},
+      host_({settings.name, settings.choice, intake_settings(settings), !settings.has_input(),
+             settings.lacks_some_inputs},
             folder_.record(), edition_.campus, service_.absence(), surroundings(), Intake::now()),
       context_{[this] { return edition().table; }, intake_,
                [this](const std::exception_ptr& error) {
@@ -196,7 +197,8 @@ Gateway::Gateway(const GatewaySettings& settings)
                   [this](const std::shared_ptr<const Campus>& campus) {
                     intake_.with_host([&](Host& host) { host.follow(campus, Intake::now()); });
                     loop_.post([this] { review(); });
-                  }});
+                  },
+                  [this] { intake_.with_host(std::mem_fn(&Host::miss_campus)); }});
   is_dismissed() ? ask_for_handover() : review();
   summary_.set(EventLoop::now() + summary_period);
   report_troubles();
@@ -431,6 +433,14 @@ void Gateway::report_troubles() {
     troubles.push_back({"no_inputs", 1,
                         "runs on a reserve that has no inputs, so it takes no readings until its own machine "
                         "is back or replaced"});
+  if (settings_.has_input() && settings_.lacks_some_inputs)
+    troubles.push_back({"some_inputs", 1,
+                        "runs on a reserve that lacks some inputs, so rounds wait for those until its own "
+                        "machine is back or replaced"});
+  if (intake_.with_host([](const Host& host) { return host.role().one_was_overruled; }))
+    troubles.push_back({"overruled_copy", 1,
+                        "went on from an old disk, so results may lack the readings in undelivered.csv on "
+                        "one of its hosts"});
   links_.tell_troubles(troubles);
   trouble_tick_.set(EventLoop::now() + Trouble::repeat_period);
 }

@@ -19,6 +19,7 @@ struct GatewaySettings {
   SensorChoice choice;
   std::string copy_address;  // Where it listens for its other hosts. By default, on any free port.
   bool is_reserve = false;
+  bool lacks_some_inputs = false;
   std::filesystem::path aliases_file;
   Mappings mappings;
   std::filesystem::path spool_folder;

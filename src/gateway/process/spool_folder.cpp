@@ -95,13 +95,26 @@ void SpoolFolder::save_address(const std::string& address) {
 
 void SpoolFolder::save(const HostRecord& record) {
   if (record.journal != record_.journal && fs::exists(folder_ / "journal")) {
-    // It may have the last copy of what a retirement has given up.
-    copy_.reset();
-    fs::remove_all(folder_ / "former-journal");
-    fs::rename(folder_ / "journal", folder_ / "former-journal");
-    storage::sync_folder(folder_);
+    // So no crash leaves either journal's id beside a copy that is not its own.
+    record_ = {record_.name};
+    write_record();
+    put_copy_aside();
   }
   record_ = record;
+  write_record();
+}
+
+// It may be the last copy of what a retirement has given up, and so may those before it.
+void SpoolFolder::put_copy_aside() {
+  copy_.reset();
+  fs::path aside = folder_ / "former-journal";
+  for (unsigned number = 2; fs::exists(aside); ++number)
+    aside = folder_ / fmt::format("former-journal-{}", number);
+  fs::rename(folder_ / "journal", aside);
+  storage::sync_folder(folder_);
+}
+
+void SpoolFolder::write_record() {
   Bytes content;
   ByteWriter out(content);
   encode_all(out, record_, address_);

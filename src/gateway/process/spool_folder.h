@@ -22,11 +22,15 @@ class SpoolFolder final : public HostDisk {
 
   void save(const HostRecord& record) override;
   journal::JournalDisk& copy() override;
+  bool has_kept() override { return exists(folder_ / "undelivered.csv"); }
   void keep(const UndeliveredReadings& readings, const Campus& campus) override;
   // The same, with no word in the log.
   void append_undelivered(const UndeliveredReadings& readings, const Campus& campus);
 
  private:
+  void write_record();
+  void put_copy_aside();
+
   std::filesystem::path folder_;
   storage::File lock_;
   HostRecord record_;

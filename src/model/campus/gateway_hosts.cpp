@@ -20,6 +20,12 @@ bool names_loopback(std::string_view host) {
          (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string_view::npos);
 }
 
+bool name_one_machine(std::string_view one, std::string_view other) {
+  if (one.size() > other.size()) std::swap(one, other);
+  // The longer may have a domain.
+  return absl::StartsWithIgnoreCase(std::string(other) + '.', std::string(one) + '.');
+}
+
 ReserveChoice::ReserveChoice(const Campus& campus, const SegmentIndex& index)
     : campus_(campus), index_(index) {
   if (campus.gateways.empty() || campus.is_slice()) return;
@@ -29,10 +35,17 @@ ReserveChoice::ReserveChoice(const Campus& campus, const SegmentIndex& index)
     if (next->first.find_first_not_of("-0123456789", collector.size()) == std::string::npos)
       replica_machines_.insert(host_in(next->second));
   }
+  std::set<SegmentId> served;
   for (const GatewayEntry& gateway : campus.gateways) {
+    served.merge(index.matching(gateway.segments));
     for (const std::string_view machine : relay_machines(gateway, 0))
       senders_[machine].insert(gateway.named_hosts().begin(), gateway.named_hosts().end());
   }
+  campus.segments.for_each([&](SegmentId id, const Segment& segment) {
+    if (served.contains(id) || segment.relays.empty()) return;
+    const auto stated = campus.addresses.find(campus.nodes[segment.relays.front()].name);
+    if (stated != campus.addresses.end()) homes_of_others_.insert(host_in(stated->second));
+  });
 }
 
 std::vector<std::string_view> ReserveChoice::relay_machines(const GatewayEntry& gateway,
@@ -52,14 +65,14 @@ std::string_view ReserveChoice::reserve_of(const GatewayEntry& gateway) const {
   // A slice does not show which relays other sites use.
   if (!gateway.hosts.empty() || campus_.is_slice()) return {};
   const std::vector<std::string_view> machines = relay_machines(gateway, least_mbps_for_a_copy);
-  std::set<std::string_view> site(machines.begin(), machines.end());
-  site.insert(gateway.host);
-  // With a copy beyond the uplink, an outage of that would stop the gateway.
+  // With a copy beyond the uplink, an outage of that would stop the gateway. A relay that others use may be
+  // theirs, and the next building looks just like the next floor.
   const auto is_near = [&](std::string_view machine) {
-    return machine != gateway.host && names_loopback(machine) == names_loopback(gateway.host) &&
+    return !name_one_machine(machine, gateway.host) && !homes_of_others_.contains(machine) &&
+           names_loopback(machine) == names_loopback(gateway.host) &&
            (!replica_machines_.contains(machine) || replica_machines_.contains(gateway.host)) &&
            std::ranges::all_of(senders_.at(machine),
-                               [&](std::string_view host) { return site.contains(host); });
+                               [&](std::string_view host) { return host == gateway.host; });
   };
   const auto found = std::ranges::find_if(machines, is_near);
   return found == machines.end() ? std::string_view() : *found;

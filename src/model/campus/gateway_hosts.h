@@ -10,6 +10,8 @@ namespace grove {
 std::string_view host_in(std::string_view address);
 // Whether every machine takes it for itself.
 bool names_loopback(std::string_view host);
+// As far as their spelling shows.
+bool name_one_machine(std::string_view one, std::string_view other);
 
 // Picks a reserve, which keeps the second copy of the journal, for each gateway that has only a "host". The
 // campus and the index must outlive it.
@@ -30,6 +32,8 @@ class ReserveChoice {
   std::set<std::string_view> replica_machines_;
   // The named hosts of the gateways that send through a machine's relays.
   std::unordered_map<std::string_view, std::set<std::string_view>> senders_;
+  // Those of the first relays of segments that no gateway of the campus has.
+  std::set<std::string_view> homes_of_others_;
 };
 
 }  // namespace grove

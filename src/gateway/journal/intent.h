@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/codec.h"
+
+namespace grove::journal {
+
+enum class Tenure : std::uint8_t {
+  stays,
+  dismissed,  // It takes readings until it has a successor.
+  going,
+  last = going
+};
+
+// What a host would do as the primary.
+struct Intent {
+  bool has_inputs = true;
+  Tenure tenure = Tenure::stays;
+
+  bool operator==(const Intent&) const = default;
+  GROVE_FIELDS(has_inputs, tenure)
+};
+
+}  // namespace grove::journal

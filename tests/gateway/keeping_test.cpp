@@ -1,0 +1,83 @@
+#include <gtest/gtest.h>
+
+#include "support/gateway_rig.h"
+
+// What a host keeps and forgets.
+namespace grove::gateway {
+namespace {
+
+constexpr Micros hour = 3600 * second;
+
+struct KeepingTest : ::testing::Test, GatewayRig {
+  KeepingTest() : GatewayRig({}, two_floors_with(second), {.slack_bytes = 0}) {
+    settle(0);
+    for (int count = 0; count < 20; ++count) write_note();
+  }
+
+  void write_note() {
+    spool().add_note({"input", true, Bytes(50'000)});
+    spool().add_note({"input", true});
+    write();
+  }
+  void retry_for(Micros length) {
+    for (const Micros end = elapsed + length; elapsed < end; write()) {
+      elapsed += second;
+      host->has_room(now());
+    }
+  }
+  LogIndex first_kept() { return disk.journal.recover().outline.first_index(); }
+  LogIndex last_written() { return disk.journal.recover().outline.last().index; }
+};
+
+TEST_F(KeepingTest, OnlyTimeThatHasPassedMakesRecordsOld) {
+  clock_error = 48 * hour;
+  for (int count = 0; count < 3; ++count) write_note(), retry_for(second);
+  spool().add_note({"input"});
+  write();
+  EXPECT_EQ(first_kept(), 1);
+
+  clock_error = 0;
+  elapsed += 25 * hour;
+  for (int count = 0; count < 3; ++count) spool().add_note({"input"}), write();
+  EXPECT_GT(first_kept(), 1);
+}
+
+TEST_F(KeepingTest, ADiskThatIsFullForSecondsCostsNothing) {
+  disk.journal.max_records = 0;
+  for (int count = 0; count < 5; ++count) spool().add_note({"input"}), retry_for(second);
+  EXPECT_EQ(first_kept(), 1);
+}
+
+TEST_F(KeepingTest, AFullDiskIsFreedWhileSendersRetry) {
+  disk.journal.max_records = 15;
+  retry_for(2 * second);
+  ASSERT_FALSE(host->has_room(now()));
+  retry_for(30 * second);
+  EXPECT_TRUE(host->has_room(now()));
+}
+
+TEST_F(KeepingTest, ADiskThatStaysFullIsNotWrittenTo) {
+  ASSERT_EQ(offer("t.0", 99), "");
+  write();
+  disk.journal.max_records = 0;
+  retry_for(60 * second);
+  const LogIndex before = last_written();
+  for (int count = 0; count < 10; ++count) spool().add_note({"input"}), retry_for(hour / 4);
+  EXPECT_EQ(last_written(), before + 10);
+}
+
+TEST_F(KeepingTest, AHostListsWhatItHasBeforeItLeavesARetiredJournal) {
+  ASSERT_EQ(offer("t.0", 98) + offer("t.0", 99), "");
+  write();
+  Membership& membership = host->membership;
+  membership.ask_again();
+  membership.review({.is_free = true}, true, elapsed);
+  const HostAnswer answer{.journal = 77, .predecessors = {{0, disk.record.journal}}};
+  membership.hear(membership.question().value().number, answer, elapsed);
+  poll_scribe();
+  ASSERT_EQ(disk.undelivered.size(), 2);
+  EXPECT_EQ(disk.undelivered[0].round + disk.undelivered[1].round, 98 + 99);
+}
+
+}  // namespace
+}  // namespace grove::gateway
