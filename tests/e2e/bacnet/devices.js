@@ -114,6 +114,7 @@ class Device {
     const isSelf = objectId.type === ObjectType.DEVICE && [this.instance, 4194303].includes(objectId.instance);
     const error = (errorClass, errorCode) => ({ value: { type: 'BacnetError', errorClass, errorCode } });
     if (!isSelf && !this.objects[nameOf(objectId)]) return error(ErrorClass.OBJECT, ErrorCode.UNKNOWN_OBJECT);
+    if (!isSelf && this.busy) return error(ErrorClass.DEVICE, ErrorCode.DEVICE_BUSY);
     const [type, value] = this.lookUp(objectId, property) ?? [];
     return value === undefined ? error(ErrorClass.PROPERTY, ErrorCode.UNKNOWN_PROPERTY) : { type, value };
   }

@@ -1,0 +1,143 @@
+"""Open faults of queries and of /metrics."""
+import json
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+
+from api_calls import DIRECT, get_json, get_text, request
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, final_below
+from harness import Cluster, Json, small_campus, wait_until
+from prometheus_harness import Prometheus
+from running_command import open_stream
+from site_steps import apply, campus_of, present
+from test_gateway_ownership import serving
+from test_remote_read import DAY, ORIGIN, remote_read
+from test_web_truth import begun
+
+HOUR_MS = 3_600_000
+LONG_AGO = "2016-01-01T00:00:00Z"
+
+
+@pytest.mark.xfail(reason="retired series are asked for their zone too", strict=False)
+def test_local_time_works_after_one_edit_has_added_bands_and_zones(clusters: Clusters) -> None:
+    campus = campus_of({"a": ["x"]}, HOUR_MS, origin="2016-01-01T06:00:00Z")
+    site = clusters.up(campus, "--replicas", 1)
+    site.send_and_check(range(24))
+    campus["metrics"][0]["bands"] = [20, 24]
+    campus["segments"][0]["sensors"][0]["tags"]["time_zone"] = "America/Chicago"
+    apply(site, campus)
+    site.send_and_check(range(24, 72))
+    rows = site.results("--window", "1d", "--time-zone", "local", "--since", "2016-01-03")
+    assert [(row["time"], row["count"]) for row in rows] == [("2016-01-03T00:00:00.000-06:00", 24)]
+
+
+@pytest.mark.xfail(reason="a series that is split now is taken for split in all rounds", strict=False)
+def test_a_tag_still_groups_the_rounds_before_it_split_a_series(clusters: Clusters) -> None:
+    campus: Json = {**small_campus(floors=2), "round_ms": HOUR_MS, "origin": LONG_AGO}
+    for segment, tenant in zip(campus["segments"], "XY"):
+        segment["tags"]["tenant"] = tenant
+    site = clusters.up(campus, "--replicas", 1)
+    site.send_and_check(range(48))
+    campus["segments"][1]["sensors"].append({"name": "new", "metric": "temperature", "tags": {"tenant": "X"}})
+    apply(site, campus)
+    rows = site.results("--to", 24, "--window", "all", "--group-by", "tenant")
+    assert [(row["group"]["tenant"], row["count"]) for row in rows] == [("X", 48), ("Y", 48)]
+
+
+@pytest.mark.xfail(reason="the series of both units get the same labels", strict=False)
+def test_prometheus_reads_across_an_edit_of_the_unit(cleanup: ExitStack, clusters: Clusters,
+                                                     tmp_path: Path) -> None:
+    campus = campus_of({"a": ["x"]}, HOUR_MS, origin=LONG_AGO)
+    unit = campus["metrics"][0].pop("unit")
+    site = clusters.up(campus, "--replicas", 1)
+    site.send_and_check(range(36))
+    campus["metrics"][0]["unit"] = unit
+    apply(site, campus)
+    site.send_and_check(range(36, 72))
+    points = Prometheus(cleanup, tmp_path, remote_read(site)).points(
+        "sum(sum_over_time(grove_readings[1d]))", ORIGIN + DAY, ORIGIN + 3 * DAY, DAY)
+    assert list(points.values()) == [24, 24, 24]
+
+
+@pytest.mark.xfail(reason="the minute is rounded down to whole rounds", strict=False)
+def test_metrics_cover_at_least_a_minute(clusters: Clusters) -> None:
+    site = clusters.up({**begun(timedelta(seconds=800)), "round_ms": 40_000}, "--replicas", 1)
+    site.send_and_check(range(20))
+    lines = get_text(f"{site.api_urls()[0]}/metrics").splitlines()
+    assert min(float(line.split()[-1]) for line in lines if line.startswith("grove_window_seconds")) >= 60
+
+
+@pytest.mark.xfail(reason="16 rounds share one mark of late readings", strict=False)
+def test_a_final_round_keeps_its_missing_names_when_a_later_one_gets_a_late_reading(
+        cleanup: ExitStack, clusters: Clusters) -> None:
+    def write(number: int) -> None:
+        assert gateway.write(f"slow value=1 {origin_ms + 500 * number + 100}") == 204
+
+    site = clusters.up(campus_of({"a": ["away"], "b": ["slow"]}, 500, group_by=[]), "--replicas", 1)
+    origin_ms = site.status()["campus"]["origin_unix_us"] // 1000
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 4, segment="b"))
+    sender = open_stream(cleanup, site)
+    first = present(site) + 2
+    watched = (first + 8) // 16 * 16 + 16
+    late = watched + 14
+    url = f"{site.api_urls()[0]}/v1/rounds/{watched}/missing"
+    for number in range(first, late + 6):
+        wait_until(lambda: time.time() * 1000 >= origin_ms + 500 * number, "the next round")
+        if not watched - 4 <= number < watched + 4:
+            sender.write(f"{number},away,1")
+        if number != late:
+            write(number)
+    before = get_json(url)
+    assert before["status"] == "final" and "away" in json.dumps(before["missing"])
+    write(late)
+    wait_until(lambda: final_below(site) > late, "the late reading's round to be final")
+    assert get_json(url) == before
+
+
+def on_four_processors(cleanup: ExitStack, clusters: Clusters, series: int) -> Cluster:
+    allowed = os.sched_getaffinity(0)
+    cleanup.callback(os.sched_setaffinity, 0, allowed)
+    os.sched_setaffinity(0, sorted(allowed)[-4:])
+    names = [f"s{index}" for index in range(series)]
+    return clusters.up(campus_of({"a": names}, 1000, origin=LONG_AGO), "--replicas", 1)
+
+
+@pytest.mark.xfail(reason="smaller queries pass one that waits for memory; this keeps four cores busy",
+                   strict=False, run=False)
+def test_a_large_page_gets_its_turn_among_small_ones(cleanup: ExitStack, clusters: Clusters) -> None:
+    def keep_reading() -> None:
+        while not over.is_set():
+            get_text(url)
+            answered.set()
+
+    site = on_four_processors(cleanup, clusters, 1000)
+    site.send((number, f"s{index}", (number + index) % 97) for number in range(120) for index in range(1000))
+    url = f"{site.api_urls()[0]}/v1/results?format=csv"
+    answered, over = threading.Event(), threading.Event()
+    pool = cleanup.enter_context(ThreadPoolExecutor(24))
+    cleanup.callback(over.set)
+    for _ in range(24):
+        pool.submit(keep_reading)
+    assert answered.wait(30)
+    with request(f"{url}&limit=100000") as answer:
+        assert answer.status in (200, 503)
+
+
+@pytest.mark.xfail(reason="each repetition passes over all series; this keeps two cores busy for 40 s",
+                   strict=False, run=False)
+def test_a_query_that_repeats_a_tag_stops_when_its_reader_leaves(cleanup: ExitStack,
+                                                                 clusters: Clusters) -> None:
+    url = on_four_processors(cleanup, clusters, 50_000).api_urls()[0]
+    get_text(f"{url}/v1/latest")
+    for _ in range(2):
+        with suppress(OSError):
+            DIRECT.open(f"{url}/v1/latest?group_by={','.join(['id'] * 10_000)}", timeout=1).close()
+    with DIRECT.open(f"{url}/v1/status", timeout=10) as answer:
+        assert answer.status == 200

@@ -1,0 +1,67 @@
+"""Open faults of gateways that stop for good, or return after `grove retire`."""
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import free_port, now_ms
+from harness import wait_until
+from site_steps import campus_of, end, final_rows, pause, present, put
+from test_gateway_ownership import serving
+from test_known_issues_hosts import SECOND_COPY, host, takes
+from test_mqtt_sessions import values
+
+
+@pytest.mark.xfail(reason="two copies need no word from the collector to acknowledge", strict=False)
+def test_what_a_retired_pair_acknowledges_without_an_uplink_counts(cleanup: ExitStack,
+                                                                   clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y", "z"]}), "--replicas", 1)
+    other = serving(host(cleanup, site, "other", "t"))
+    pair = [serving(host(cleanup, site, name, "s", "--copy-address", f"127.0.0.1:{free_port()}"))
+            for name in ("first", "second")]
+    pair[1].logged(SECOND_COPY)
+    pause(1)
+    for gateway in pair:
+        gateway.crash()
+    site.run("retire", "--segment", "s")
+    for node in "r-s", "collector-1":
+        site.fault("kill", node)
+    for gateway in pair:
+        gateway.start()
+    acknowledged, deadline = False, time.monotonic() + 15
+    while not acknowledged and time.monotonic() < deadline:
+        acknowledged = takes(pair[0], "x")
+        pause(0.2)
+    for node in "r-s", "collector-1":
+        site.fault("start", node)
+    wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
+    put(other, y=1, z=1)
+    final_rows(site, 0, present(site) + 1)
+    assert len(values(site, "x")) == acknowledged
+
+
+@pytest.mark.xfail(reason="it first asks for the verdicts of every segment", strict=False)
+def test_a_retired_gateway_serves_again_while_one_segment_is_out_of_reach(cleanup: ExitStack,
+                                                                          clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s1": ["x"], "s2": ["y"]}), "--replicas", 1)
+    gateway = host(cleanup, site, "gateway", "s*").fully_ready()
+    site.fault("kill", "r-s2")
+    put(gateway, x=1, y=1)
+    end(gateway)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda segment: site.run("retire", "--segment", segment), ["s1", "s2"]))
+    gateway.start()
+    pause(5)
+    wait_until(lambda: takes(gateway, "x"), "the segment in reach to be served", 15)
+
+
+@pytest.mark.xfail(reason="it waits for the clock to reach its early readings", strict=False)
+def test_an_early_reading_delays_no_final_stop(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    gateway = serving(host(cleanup, site, "gateway", "s"))
+    assert gateway.write(f"x value=1 {now_ms() + 55_000}") == 204
+    gateway.process.send_signal(signal.SIGUSR1)
+    assert gateway.process.wait(15) == 0

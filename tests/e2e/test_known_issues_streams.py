@@ -1,0 +1,111 @@
+"""Open faults of streams of results."""
+import signal
+from contextlib import ExitStack
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from api_calls import request
+from block_checks import flip_bit
+from conftest import Clusters
+from grove_client import Query, Reader
+from harness import Cluster, wait_until
+from replica_checks import data_dir
+from running_command import follow, open_stream
+from site_steps import apply, campus_of
+from test_known_issues_restores import restore
+from test_streams_through_restores import Follower, campus_with, send
+
+LONG_AGO = "2016-01-01T00:00:00Z"
+ROUNDS = 30_000  # Enough for a flush.
+SENSORS = [f"s{index}" for index in range(10)]
+
+
+def with_damaged_block(clusters: Clusters, replicas: int) -> Cluster:
+    site = clusters.up(campus_of({"a": SENSORS}, 1000, origin=LONG_AGO), "--replicas", replicas)
+    dice = Random(1)
+    site.send((number, name, dice.randrange(10_000) / 100) for number in range(ROUNDS) for name in SENSORS)
+    folder = data_dir(site, "collector-1")
+    flip_bit(wait_until(lambda: sorted(folder.glob("blocks/0-*.block")), "a block")[0])
+    return site
+
+
+def is_dropped(site: Cluster, query: str) -> bool:
+    with request(f"{site.api_urls()[0]}/v1/results?{query}") as answer:
+        return answer.status == 410
+
+
+@pytest.mark.xfail(reason="--follow retries every failure in silence", strict=False)
+def test_following_tells_of_a_lost_block(cleanup: ExitStack, clusters: Clusters) -> None:
+    follower = follow(cleanup, with_damaged_block(clusters, 1), "--group-by", "")
+    wait_until(lambda: "damaged" in follower.errors(), "word of the damage", 15)
+
+
+@pytest.mark.xfail(reason="the reader takes every failure for final", strict=False)
+def test_python_follows_on_at_a_sound_replica(clusters: Clusters) -> None:
+    reader = Reader.of(with_damaged_block(clusters, 3).dir)
+    updates = reader.follow(Query(to_round=ROUNDS, group_by=""), patience_s=15)
+    counts = [row.count for update in updates for row in update.rows if row.status == "final"]
+    assert sum(counts) == ROUNDS * len(SENSORS)
+
+
+@pytest.mark.xfail(reason="the oldest kept round is chosen without the zones of tags", strict=False)
+def test_local_hours_of_a_half_hour_zone_start_at_what_is_kept(cleanup: ExitStack,
+                                                               clusters: Clusters) -> None:
+    hour = 1200
+    campus = campus_of({"a": ["x"]}, 3000, origin=LONG_AGO, retention_s=8, minute_retention_s=8)
+    campus["segments"][0]["tags"] = {"time_zone": "Asia/Kolkata"}
+    site = clusters.up(campus, "--replicas", 1)
+    site.send((number, "x", 1) for number in range(24 * hour))
+    wait_until(lambda: is_dropped(site, f"from={23 * hour}&window=1m"), "the minutes to go")
+    follower = follow(cleanup, site, "--final", "--window", "1h", "--hours", "09:00-17:00")
+    site.send((number, "x", 1) for number in range(24 * hour, 48 * hour))
+    wait_until(lambda: sum(row["count"] for row in follower.rows()) >= 8 * hour, "the second day's rows", 8)
+
+
+@pytest.mark.xfail(reason="its own position is refused as dropped", strict=False)
+def test_complete_rows_resume_after_their_site_was_away_for_longer_than_the_retention(
+        cleanup: ExitStack, clusters: Clusters) -> None:
+    def rounds() -> list[int]:
+        return [row["round"] for row in follower.rows()]
+
+    campus = campus_of({"a": ["x", "y"], "b": ["away"]}, 1000, origin=LONG_AGO, retention_s=5, grace_s=3600)
+    site = clusters.up(campus, "--replicas", 1)
+    follower, sender = follow(cleanup, site, "--complete", "--tag", "id=away"), open_stream(cleanup, site)
+    sender.write(*(f"{number},away,1" for number in range(10)))
+    wait_until(lambda: 8 in rounds(), "the first rows")
+    sender.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(sender.process.send_signal, signal.SIGCONT)
+    site.send((number, name, 1) for number in range(300) for name in "xy")
+    wait_until(lambda: is_dropped(site, "from=200&to=201"), "the rounds to go")
+    site.fault("kill", "collector-1")
+    site.fault("start", "collector-1")
+    sender.process.send_signal(signal.SIGCONT)
+    site.send((number, name, 1) for number in range(300, 310) for name in "xy")
+    sender.write(*(f"{number},away,1" for number in range(300, 310)))
+    sender.finish()
+    wait_until(lambda: 309 in rounds() or follower.has_ended(), "the last row", 10)
+    assert rounds()[-10:] == list(range(300, 310)), follower.errors()
+
+
+@pytest.mark.xfail(reason="a position remembers too few edits", strict=False)
+def test_complete_rows_miss_none_after_a_restore_has_undone_many_edits(clusters: Clusters,
+                                                                       tmp_path: Path) -> None:
+    site = clusters.up(campus_with("x"), "--replicas", 1)
+    follower = Follower(site, is_limited=False)
+    send(site, range(5), "x")
+    site.run("backup", tmp_path / "backup")
+    names = ["x"]
+    for number in range(5, 25):
+        names.append(f"old{number}")
+        apply(site, campus_with(*names))
+        send(site, range(number, number + 1), *names)
+    site.final_results(24)
+    assert follower.read_until("x", 24)["x"] == list(range(25))
+
+    restore(site, tmp_path / "backup")
+    apply(site, campus_with("x", "new"))
+    send(site, range(5, 30), "x", "new")
+    site.final_results(29)
+    assert follower.read_until("x", 29)["new"] == list(range(5, 30))
