@@ -1,19 +1,24 @@
 """Open faults of streams of results."""
+import json
 import signal
+import time
 from contextlib import ExitStack
 from pathlib import Path
 from random import Random
+from typing import Callable, Iterable
 
 import pytest
 
-from api_calls import request
+from api_calls import events, request
 from block_checks import flip_bit
 from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms
 from grove_client import Query, Reader
-from harness import Cluster, wait_until
+from harness import Cluster, Json, wait_until
 from replica_checks import data_dir
 from running_command import follow, open_stream
-from site_steps import apply, campus_of
+from site_steps import apply, campus_of, put
+from test_gateway_ownership import serving
 from test_known_issues_restores import restore
 from test_streams_through_restores import Follower, campus_with, send
 
@@ -96,6 +101,7 @@ def test_complete_rows_miss_none_after_a_restore_has_undone_many_edits(clusters:
     follower = Follower(site, is_limited=False)
     send(site, range(5), "x")
     site.run("backup", tmp_path / "backup")
+    numbered = (site.dir / "campus.numbered").read_bytes()
     names = ["x"]
     for number in range(5, 25):
         names.append(f"old{number}")
@@ -104,8 +110,35 @@ def test_complete_rows_miss_none_after_a_restore_has_undone_many_edits(clusters:
     site.final_results(24)
     assert follower.read_until("x", 24)["x"] == list(range(25))
 
+    (site.dir / "campus.numbered").write_bytes(numbered)  # The directory is from a backup too.
     restore(site, tmp_path / "backup")
     apply(site, campus_with("x", "new"))
     send(site, range(5, 30), "x", "new")
     site.final_results(29)
     assert follower.read_until("x", 29)["new"] == list(range(5, 30))
+
+
+@pytest.mark.xfail(reason="a round that has become empty gets no row", strict=False)
+def test_a_stream_withdraws_the_repeats_that_a_late_bad_value_ends(cleanup: ExitStack,
+                                                                   clusters: Clusters) -> None:
+    def repeats(rows: Iterable[Json]) -> set[int]:
+        return {row["round"] for row in rows if row["sum"] == "7.00"}
+
+    def read_until(is_done: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + 30
+        while not is_done():
+            assert time.monotonic() < deadline
+            if (data := next(stream).get("data", "")).startswith("["):
+                newest.update({row["round"]: row for row in json.loads(data)})
+
+    site = clusters.up(campus_of({"a": ["x"]}, 25, {"hold_s": 60}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 10, segment="a"))
+    stream = events(cleanup.enter_context(request(f"{site.api_urls()[0]}/v1/events?from=0")))
+    newest: dict[int, Json] = {}
+    start_ms = now_ms() + 200
+    assert gateway.write(f"x value=7 {start_ms}") == 204
+    read_until(lambda: len(repeats(newest.values())) > 160)
+    gateway.write(f"x value=-5 {start_ms + 100}")
+    put(gateway, x=8)
+    read_until(lambda: any(row["status"] == "final" and row["sum"] == "8.00" for row in newest.values()))
+    assert repeats(newest.values()) == repeats(site.results("--final"))

@@ -1,0 +1,66 @@
+"""One reading that is dated ahead of the clock gets timely ones refused."""
+from contextlib import ExitStack
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms
+from grove_client import Sender
+from harness import Cluster
+from site_steps import await_round, campus_of, present
+from test_gateway_ownership import serving
+
+SEGMENTS = {"a": ["w", "x", "y"], "b": ["z"]}
+
+
+def send_dated(site: Cluster, sensors: str, ahead_s: int = 0) -> set[str]:
+    rows = "".join(f"{now_ms() // 1000 + ahead_s},{name},7\n" for name in sensors)
+    verdicts = site.run("send", "-", stdin="time,sensor,value\n" + rows).stdout
+    return {line.split(",")[2] for line in verdicts.splitlines()[1:]}
+
+
+def flush(sender: Sender, rounds: range) -> set[str]:
+    receipts = [sender.send(number, [7] * len(sender.sensors)) for number in rounds]
+    return {verdict.value for receipt in receipts for verdict in receipt.wait(20).verdicts.values()}
+
+
+def attach(cleanup: ExitStack, site: Cluster, sensors: str) -> Sender:
+    sender = Sender(site.dir, list(sensors))
+    cleanup.callback(sender.abandon)
+    return sender
+
+
+@pytest.mark.xfail(reason="with nobody awaited, finality follows the newest reading", strict=False)
+def test_a_stray_closes_no_round_after_everybodys_goodbye(clusters: Clusters) -> None:
+    site = clusters.up(campus_of(SEGMENTS, 1000), "--replicas", 1)
+    await_round(site, 1)
+    assert send_dated(site, "wxyz") == send_dated(site, "z", 50) == {"saved"}
+    await_round(site, 4)
+    assert send_dated(site, "wxy") == {"saved"}
+
+
+@pytest.mark.xfail(reason="a sensor is brought back only from over a minute ahead", strict=False)
+def test_a_source_that_starts_shortly_before_a_stray_takes_the_present(cleanup: ExitStack,
+                                                                       clusters: Clusters) -> None:
+    site = clusters.up(campus_of(SEGMENTS, 1000), "--replicas", 1)
+    others, first = attach(cleanup, site, "wxy"), await_round(site, 1)
+    assert flush(others, range(first, first + 1)) == {"saved"}
+    assert send_dated(site, "z") == send_dated(site, "z", 66) == {"saved"}
+    await_round(site, 9)
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="b"))
+    await_round(site, 2)
+    assert gateway.write(f"z value=7 {now_ms()}") == 204
+
+
+@pytest.mark.xfail(reason="the grace runs by frontiers that include doubted leaps", strict=False)
+def test_a_stray_of_most_sensors_uses_up_no_others_grace(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({**SEGMENTS, "c": ["v"]}, 1000, grace_s=6), "--replicas", 1)
+    largest, second, third = senders = [attach(cleanup, site, names) for names in ("wxy", "z", "v")]
+    first = present(site)
+    for sender in senders:
+        assert flush(sender, range(first, first + 1)) == {"saved"}
+    assert flush(largest, range(first + 300, first + 301)) == {"saved"}
+    rounds = range(first + 1, await_round(site, 13))
+    heard = flush(second, rounds)
+    await_round(site, 2)
+    assert heard | flush(third, rounds) == {"saved"}
