@@ -66,7 +66,9 @@ struct RelayTest : ::testing::Test {
                         {{1, new_parent, std::move(children), 1, hold_ms}},
                         0,
                         epoch,
-                        {.serial = 1, .window = 64}});
+                        {.serial = 1, .window = 64},
+                        {},
+                        parent_links});
   }
   // Each child speaks for the sensor of its own number.
   void hear_round(NodeId child, Round round, Route route = {}) { hear_round_of(child, child, round, route); }
@@ -108,6 +110,7 @@ struct RelayTest : ::testing::Test {
 
   Hello hello{.serial = 1, .attach = {.token = 1, .sensors = sensor_range(0, 2)}};
   Micros now = 0;
+  std::uint32_t parent_links = 1;
   Route last_route;
   std::map<ConnectionId, PartialEncoder> encoders;
   std::map<ConnectionId, PartialDecoder> decoders;
@@ -271,6 +274,22 @@ TEST_F(RelayTest, ACrowdHearsItsVerdictsWithALaterAckOrBeforeItWouldPing) {
   EXPECT_EQ(transport.take<Progress>(source).at(0).saved_below, 4);
 }
 
+TEST_F(RelayTest, ASourceHasItsWholeCreditBesideConnectionsThatSendNothingOnItsSegment) {
+  RelayConfig more = config();
+  more.segments.push_back({1, "thin", 0.0192, 100});
+  relay.reconfigure(more, now);
+  constexpr ConnectionId alone = 100;
+  relay.on_connected(alone, {Peer::Role::source, "thin"}, now);
+  for (ConnectionId other = source + 1; other <= source + 16; ++other)
+    relay.on_connected(other, {Peer::Role::source, "bus"}, now);
+  give_orders({});
+  hear(alone, hello);
+  hear(
+      parent,
+      Reply{transport.take<Request>(parent).at(0).ticket, {}, {LeaseState::active, 0, {}, {{2, 0, 100}}, 1}});
+  EXPECT_EQ(transport.take<Welcome>(alone).at(0).credit_end, 64);
+}
+
 TEST_F(RelayTest, ASourceHearsOfItsRoundsOnlyAfterTheAck) {
   hear_readings(attach(), {0, 3});
   EXPECT_THAT(forwarded(), SizeIs(1));
@@ -292,6 +311,26 @@ TEST_F(RelayTest, IgnoresASecondReplyToOneRequest) {
   const std::uint64_t generation = attach();
   hear(parent, Reply{{1, life, generation}, {}, {LeaseState::fenced}});
   hear_readings(generation, {0, 1});
+  EXPECT_THAT(forwarded(), SizeIs(1));
+}
+
+TEST_F(RelayTest, RepeatsAChallengedRequestOnlyOnceItsSourceHasAnsweredSince) {
+  give_orders({});
+  hear(source, hello);
+  hear(parent, Challenge{transport.take<Request>(parent).at(0).ticket, 5});
+  hear(source, Ping{});
+  EXPECT_THAT(transport.take<Request>(parent), IsEmpty());
+  ASSERT_THAT(transport.take<Ping>(source), SizeIs(1));
+  hear(source, Received{testing::frame(Ping{}).size()});
+  EXPECT_EQ(transport.take<Request>(parent).at(0).challenge, 5);
+}
+
+TEST_F(RelayTest, SendsAParentOfManyLinksOnlyItsShareUntilItAcks) {
+  parent_links = 1 << 20;
+  give_orders({left});
+  for (const Round round : {0, 1}) hear_round(left, round);
+  EXPECT_THAT(forwarded(), SizeIs(1));
+  hear(parent, ack_of(0));
   EXPECT_THAT(forwarded(), SizeIs(1));
 }
 

@@ -53,8 +53,11 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
       due = started_ + survey_time_ + min_repair_gap;
     } else {
       wake = follow_rates(ledger, now);
-      if (plans_seen_ != plans_.plans_made()) look_for_better_plan(ledger);
-      due = alarm || now >= plan_due_ ? pace_.want_change(now) : never;
+      if (plans_seen_ != plans_.plans_made()) {
+        look_for_better_plan(ledger);
+        look_for_lost_rate(ledger);
+      }
+      due = alarm || tempo_is_too_slow_ || now >= plan_due_ ? pace_.want_change(now) : never;
       if (now < plan_due_) wake = std::min(wake, plan_due_);
     }
   }
@@ -121,6 +124,14 @@ void Epochs::look_for_better_plan(const Ledger& ledger) {
                   : never;
 }
 
+// After an election or an edit, the first orders go out before the plan for the whole campus is made.
+void Epochs::look_for_lost_rate(const Ledger& ledger) {
+  const PlanChoice::Situation found = situation(ledger, ledger.link_rates());
+  choice_.study_whole_campus(found);
+  if (!is_crippled_ && clear_gain * ledger.plan().rounds_per_s < choice_.tempo_rate(found, ledger.plan()))
+    is_crippled_ = tempo_is_too_slow_ = true;
+}
+
 void Epochs::give_orders(const Ledger& ledger, Micros now) {
   const Campus& campus = *ledger.campus();
   const LinkRates measured = rates_from_survey(campus, mesh_.findings());
@@ -137,6 +148,7 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
 
   const double rate = choice_.tempo_rate(found, plan);
   is_crippled_ = clear_gain * plan.rounds_per_s < rate;
+  tempo_is_too_slow_ = false;
   std::vector<Orders> orders = orders_for(campus, found.rates, plan, rate);
   orders_.stamp(orders, choice_.first_tree(), is_restart || choice_.first_tree() != tree_before);
   survey_time_ = now - started_;

@@ -57,6 +57,7 @@ class Epochs {
   bool is_worth_repeating(const Campus& campus) const;
   LocalScope scope_for(const std::optional<Alarm>& alarm, const Campus& campus);
   void start_survey(const Campus& campus, Micros now);
+  void look_for_lost_rate(const Ledger& ledger);
   void give_orders(const Ledger& ledger, Micros now);
   void note_twins(const Campus& campus);
   Micros follow_rates(const Ledger& ledger, Micros now);
@@ -86,6 +87,7 @@ class Epochs {
   RoundSet members_;  // Of the last epoch that gave orders.
   std::vector<NodeId> twins_;
   bool is_crippled_ = false;
+  bool tempo_is_too_slow_ = false;
   std::uint64_t plans_seen_ = 0;
   Micros plan_due_ = never;
 };

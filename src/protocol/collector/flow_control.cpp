@@ -29,7 +29,7 @@ FlowControl::Heard FlowControl::sum_up_reports(const Surroundings& around, Micro
 
 void FlowControl::move_floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
   const Round slowest = ledger.spoken_below();
-  const Round window = window_.rounds(tempo, most_window_rounds(*ledger.campus()));
+  const Round window = window_.rounds(tempo, most_window_rounds_);
   // Then the sources need not be looked at one by one.
   if (ledger.leases().movers().empty() || ledger.frontiers().foremost() <= slowest + window / credit_steps)
     return floor_.set_all_at(slowest);
@@ -95,6 +95,9 @@ Framing FlowControl::framing(const Ledger& ledger, std::uint32_t window) const {
 }
 
 void FlowControl::update(const Ledger& ledger, const Surroundings& around, Micros now) {
+  const Campus& campus = *ledger.campus();
+  if (std::exchange(campus_version_, campus.version) != campus.version)
+    most_window_rounds_ = most_window_rounds(campus);
   move_floor(ledger, around.tempo, now);
   Credit next = credit_;
   const bool adjusts = now - adjusted_at_ >= standing_time;
@@ -103,7 +106,7 @@ void FlowControl::update(const Ledger& ledger, const Surroundings& around, Micro
   next.floor = floor_.floor();
   // In overload the front is not told, so that nobody above the floor passes for a straggler.
   next.lead = next.is_loaded ? 0 : front() - next.floor;
-  next.window = window_.rounds(around.tempo, most_window_rounds(*ledger.campus()));
+  next.window = window_.rounds(around.tempo, most_window_rounds_);
   next.lag_ms = static_cast<std::uint32_t>(lag_.lag() / millisecond);
   if (adjusts) next.framing = framing(ledger, next.window);
   if (next == credit_) return;

@@ -60,6 +60,8 @@ class FlowControl {
   Credit credit_{.serial = 1};
   CreditFloor floor_;
   CreditWindow window_;
+  std::uint32_t campus_version_ = 0;
+  std::uint32_t most_window_rounds_ = 0;  // In that version.
   Overload overload_;
   std::vector<CreditFloor::Source> sources_;
   std::map<std::pair<LinkId, TreeId>, Report> reports_;

@@ -25,7 +25,8 @@ bool is_close(const TreeRole& one, const TreeRole& other) {
 bool is_close(const Orders& one, const Orders& other) {
   return std::ranges::equal(one.trees, other.trees,
                             [](const TreeRole& a, const TreeRole& b) { return is_close(a, b); }) &&
-         one.tempo == other.tempo && one.guests == other.guests && one.first_tree == other.first_tree;
+         one.tempo == other.tempo && one.guests == other.guests &&
+         is_close(one.parent_links, other.parent_links) && one.first_tree == other.first_tree;
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <unordered_map>
 #include <unordered_set>
+#include <utility>
 
 #include "protocol/mesh/schedule.h"
 #include "protocol/tuning.h"
@@ -75,12 +76,43 @@ Tempo tempo_for(const Campus& campus, double rounds_per_s, Micros path_time) {
   return tempo;
 }
 
+// A round of each of its segments, which do not merge if they send different rounds.
+std::size_t most_round_bytes_at_a_relay(const Campus& campus) {
+  constexpr std::size_t sums_bytes = 20;
+  std::vector<std::size_t> by_relay(campus.nodes.size() + 1, 1);
+  std::vector<const Segment*> counted_for(campus.series.size());
+  for (const Segment& segment : campus.segments) {
+    for (const SensorId id : segment.sensors) {
+      if (std::exchange(counted_for[campus.sensors[id].series], &segment) == &segment) continue;
+      const Metric& metric = campus.metric_of(id);
+      by_relay[segment.relays.front()] += sums_bytes + (metric.has_extremes ? sizeof(Extremes) : 0) +
+                                          metric.band_edges.size() * sizeof(std::uint32_t);
+    }
+  }
+  return std::ranges::max(by_relay);
+}
+
+void count_parent_links(const Campus& campus, std::vector<Orders>& orders) {
+  std::vector<std::uint32_t> links(orders.size());
+  for (const Link& link : campus.links) {
+    for (const NodeId end : {link.a, link.b}) ++links[end];
+  }
+  for (Orders& each : orders) {
+    for (const TreeRole& role : each.trees)
+      each.parent_links = std::max(each.parent_links, links[role.parent]);
+  }
+}
+
 }  // namespace
 
 std::uint32_t most_window_rounds(const Campus& campus) {
   const std::size_t series = std::max<std::size_t>(campus.series.size(), 1);
-  return static_cast<std::uint32_t>(
-      std::clamp<std::size_t>(most_window_records(series) / series, min_window_rounds, max_window_rounds));
+  // A source that leaps may have two windows on the way.
+  constexpr std::size_t bytes_per_record = 54;
+  const std::size_t records = most_window_records(series);
+  const std::size_t rounds =
+      std::min(records / series, records * bytes_per_record / most_round_bytes_at_a_relay(campus));
+  return static_cast<std::uint32_t>(std::clamp<std::size_t>(rounds, min_window_rounds, max_window_rounds));
 }
 
 LinkRates rates_from_survey(const Campus& campus, const Echo& findings) {
@@ -153,6 +185,7 @@ std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, con
     if (home != no_node && home != campus.segments[segment].relays.front())
       orders[home].guests.push_back(segment);
   }
+  count_parent_links(campus, orders);
   const Tempo tempo = tempo_for(campus, std::max(plan.rounds_per_s, least_rounds_per_s), path_time);
   for (NodeId node = 0; node < orders.size(); ++node) {
     orders[node].relay = node;

@@ -31,8 +31,10 @@ class PlanChoice {
   // What is down may slow its own sensors to a crawl, and the others must keep their credit.
   double tempo_rate(const Situation& situation, const Plan& in_use) const;
 
- private:
+  // Unless the planner is busy.
   void study_whole_campus(const Situation& situation);
+
+ private:
   const Plan& adopt(Plan plan);
   bool carries_load(const Plan& plan) const;
 

@@ -15,6 +15,27 @@ bool has_retired(const SensorSet& sensors, const Campus& campus) {
   return found;
 }
 
+// Stands for the last grant to any other source or run from which the request would take a sensor. 0 if there
+// is none. A gateway's pass says by itself whether it is out of date.
+std::uint64_t challenge_for(const Request& request, const Ledger& ledger) {
+  const Attach& attach = request.attach;
+  const auto grant_of = [](const Lease* lease) -> std::uint64_t {
+    return lease != nullptr && lease->state <= LeaseState::lapsed && !lease->seating ? lease->incarnation + 1
+                                                                                     : 0;
+  };
+  if (request.pass) return 0;
+  if (const Lease* const own = ledger.leases().find(attach.token))
+    return own->stints.run() == request.dating.run ? 0 : grant_of(own);
+  if (attach.goodbye || attach.resuming || attach.sensors.end_id() > ledger.campus()->sensors.size())
+    return 0;
+  std::uint64_t last = 0;
+  attach.sensors.for_each([&](SensorId id) {
+    const Lease* const holder = ledger.leases().last_holder_of(id);
+    if (holder != nullptr && !holder->binding) last = std::max(last, grant_of(holder));
+  });
+  return last;
+}
+
 }  // namespace
 
 template <class Answer>
@@ -246,6 +267,12 @@ bool Questions::try_to_answer(Request& request, Micros now) {
   // A relay without a path has no orders. If an edit has emptied the plan, a survey is about to begin.
   if (trees.empty()) return false;
   if (relay >= trees.front().parent.size() || trees.front().parent[relay] == no_node) return true;
+  // A request can outlive its source, in a relay that is cut off or frozen, and must not undo a later one.
+  if (const std::uint64_t challenge = challenge_for(request, ahead);
+      challenge != 0 && challenge != request.challenge) {
+    send(Challenge{request.ticket, challenge});
+    return true;
+  }
   if (const auto lease = ahead.leases().active().find(token); lease == ahead.leases().active().end()) {
     request.gap = {};
   } else if (!request.gap.empty() && ahead.frontier(lease->second.first_starter) < request.gap.first) {

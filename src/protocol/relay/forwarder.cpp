@@ -6,8 +6,10 @@
 namespace grove {
 namespace {
 
-// For each record of the largest window. Past the first a relay waits for nobody. Past the second it drops
-// everything, and sources resend.
+// What all of a node's links together may have sent it without an ack.
+constexpr std::size_t links_bytes = std::size_t{128} << 20;
+// For each record of the largest window. Past the first a relay waits for nobody. Past the second, and twice
+// what its links may bring, it drops everything, and sources resend.
 constexpr std::size_t held_bytes_per_record = 20;
 constexpr std::size_t pending_bytes_per_record = 108;
 constexpr std::size_t max_branches = 64 * max_trees;
@@ -236,6 +238,7 @@ Micros Forwarder::forward(bool is_short_of_memory, Micros now) {
   const Uplink::MarkOf marks = [this](const Branch& branch) { return mark_of(branch); };
   for (auto& [link, uplink] : uplinks_) {
     if (uplink.branches.empty()) continue;
+    uplink.max_unacked_bytes = links_bytes / std::max(orders_.parent_links, 1U) + 1;
     wake = std::min(wake, uplink.send(mesh_.link(link), credit_, marks, now));
     if (const std::vector<Share> spoiled = uplink.take_spoiled(); !spoiled.empty())
       settle(spoiled, RoundSet({0, no_round}), now);
@@ -258,7 +261,7 @@ Micros Forwarder::poll(Micros now) {
     most_series_ = std::max(most_series_, branch.merger.series_count());
   }
   const std::size_t records = most_window_records(most_series_);
-  has_overflowed_ |= pending_bytes > records * pending_bytes_per_record;
+  has_overflowed_ |= pending_bytes > records * pending_bytes_per_record + 2 * links_bytes;
 
   const bool is_short_of_memory = pending_bytes > records * held_bytes_per_record;
   Micros wake = has_orders() && !has_overflowed_ ? forward(is_short_of_memory, now) : never;

@@ -137,6 +137,7 @@ void Relay::on_word_from_leader(MessageType type, ByteReader& in, Micros now) {
   // If it has overtaken the orders, another survey has begun, and the question will be put again.
   if (ByteReader ahead = in; !tickets_.is_ours(decoded<Ticket>(ahead)) || !forwarder_->has_orders()) return;
   if (type == MessageType::reply) return sources_.on_reply(decoded<Reply>(in));
+  if (type == MessageType::challenge) return sources_.on_challenge(decoded<Challenge>(in), now);
   if (type == MessageType::supplement_reply) return sources_.on_reply(decoded<SupplementReply>(in));
   if (type == MessageType::gateway_reply) return sources_.on_reply(decoded<GatewayReply>(in));
   require_format(type == MessageType::finding, "a message that is not for a relay");

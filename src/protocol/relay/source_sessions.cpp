@@ -202,6 +202,7 @@ void SourceSessions::drop_ticket(Session& session) {
   forwarder_->remove_source(session.input());
   if (forwarder_->is_draining(session.input())) draining_[session.input()] = session.hello->attach.token;
   connections_.erase(std::exchange(session.serial, 0));
+  if (session.stream) --stream_counts_[session.segment];
   session.stream.reset();
   set_attending(session, false);
   session.supplement.reset();
@@ -218,6 +219,7 @@ void SourceSessions::renew_ticket(ConnectionId connection, Session& session) {
   drop_ticket(session);
   session.serial = tickets_.next_serial();
   session.standing = Standing::to_ask;
+  session.challenge = 0;
   session.mark = std::max(session.hello->attach.offered.first, session.hello->gap->end);
   connections_[session.serial] = connection;
   set_mark(session);
@@ -307,6 +309,7 @@ void SourceSessions::on_reply(Reply reply) {
   Attach& attach = session->hello->attach;
   attach.resuming |= !grant.runs.empty();
   if (grant.state == LeaseState::active) {
+    if (!session->stream) ++stream_counts_[session->segment];
     session->stream.emplace(session->input(), attach.sensors, reply, session->hello->version)
         .on_welcome(forwarder_->window());
     session->standing = Standing::granted;
@@ -327,6 +330,17 @@ void SourceSessions::on_reply(Reply reply) {
                                 credit_end(*session), std::move(grant)});
   if (session->stream && session->stream->is_lagging(*forwarder_))
     session->channel.send(session->told = session->stream->progress(*forwarder_, credit_end(*session)));
+}
+
+// Bytes from the source would prove nothing, since they may have waited while this relay was frozen.
+void SourceSessions::on_challenge(const Challenge& challenge, Micros now) {
+  Session* session = session_of(challenge.ticket.serial);
+  if (!unanswered_.remove(challenge.ticket.serial) || session == nullptr) return;
+  session->standing = Standing::challenged;
+  session->challenge = challenge.number;
+  session->challenged_at = session->channel.accepted_bytes();
+  session->channel.send(Ping{});
+  session->channel.expect_traffic(now);
 }
 
 void SourceSessions::on_saved(InputId input, RoundRange rounds) {
@@ -354,10 +368,14 @@ void SourceSessions::on_refused(InputId input) {
 
 bool SourceSessions::is_crowd() const { return sessions_.size() > crowd_size; }
 
+bool SourceSessions::shares_segment_with_crowd(const Session& session) const {
+  return is_crowd() && session.stream && stream_counts_.at(session.segment) > crowd_size;
+}
+
 // Each source paces itself as if it had its segment alone. A crowd would so overflow the segment's queue,
 // and take the losses for a dead relay. So together they may have only a short time's worth on the way.
 Round SourceSessions::allowance(const Session& session) const {
-  if (!is_crowd() || !session.stream) return forwarder_->window();
+  if (!shares_segment_with_crowd(session)) return forwarder_->window();
   const EdgeAdder& adder = session.stream->adder();
   const std::size_t segment_row_bytes =
       adder.layout().plain_bytes() * segment_of(session).sensor_count / adder.sensor_count();
@@ -366,8 +384,9 @@ Round SourceSessions::allowance(const Session& session) const {
 
 Round SourceSessions::credit_end(const Session& session) const {
   const Round common = forwarder_->credit().end();
-  return is_crowd() && session.stream ? std::min(common, session.stream->next_round() + allowance(session))
-                                      : common;
+  return shares_segment_with_crowd(session)
+             ? std::min(common, session.stream->next_round() + allowance(session))
+             : common;
 }
 
 Micros SourceSessions::poll(Micros now) {
@@ -421,12 +440,14 @@ void SourceSessions::request_grant(Session& session, Micros now) {
   unanswered_.add(session.serial, session.segment, hello.attach);
   mesh_.send_up(Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
                         hello.binding.value_or(false), hello.version >= taken_rounds_protocol_version,
-                        hello.dating.value_or(Dating{}), hello.pass},
+                        hello.dating.value_or(Dating{}), hello.pass, session.challenge},
                 now);
   session.standing = Standing::asked;
 }
 
 Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
+  if (session.standing == Standing::challenged && session.channel.delivered_bytes() > session.challenged_at)
+    session.standing = Standing::to_ask;
   if (session.hello && session.standing == Standing::to_ask) request_grant(session, now);
   if (now >= no_route_at && !std::exchange(session.told_no_route, true)) session.channel.send(NoRoute{});
   const Micros wake = session.told_no_route ? never : no_route_at;

@@ -39,6 +39,7 @@ class SourceSessions {
   void on_reply(Reply reply);
   void on_reply(const SupplementReply& reply);
   void on_reply(const GatewayReply& reply);
+  void on_challenge(const Challenge& challenge, Micros now);
   void on_recall(std::uint64_t token);
   void on_saved(InputId input, RoundRange rounds);
   void on_refused(InputId input);
@@ -48,7 +49,7 @@ class SourceSessions {
 
  private:
   // Of the request for a source's latest Hello.
-  enum class Standing : std::uint8_t { to_ask, asked, granted, refused };
+  enum class Standing : std::uint8_t { to_ask, asked, challenged, granted, refused };
 
   struct Session {
     Channel channel;
@@ -57,6 +58,8 @@ class SourceSessions {
     std::optional<Hello> hello;
     std::uint64_t serial = 0;  // New for each request, and the generation of the readings that follow it.
     Standing standing = Standing::to_ask;
+    std::uint64_t challenge = 0;         // The last for this request.
+    std::uint64_t challenged_at = 0;     // In the bytes sent to it.
     std::optional<SourceStream> stream;  // Once granted.
     Round mark = 0;                      // Nobody need wait for it before this.
     Progress told;
@@ -94,6 +97,7 @@ class SourceSessions {
   std::vector<Attendance> attended_segments() const;
   void set_attending(Session& session, bool attends);
   bool is_crowd() const;
+  bool shares_segment_with_crowd(const Session& session) const;
   Round allowance(const Session& session) const;
   Round credit_end(const Session& session) const;
 
@@ -105,6 +109,7 @@ class SourceSessions {
   std::vector<ServedSegment> segments_;
   std::map<ConnectionId, Session> sessions_;
   std::map<std::uint64_t, ConnectionId> connections_;  // By serial.
+  std::map<SegmentId, std::size_t> stream_counts_;
   UnansweredRequests unanswered_;
   bool holds_requests_ = false;
   std::map<InputId, std::uint64_t> draining_;  // The tokens of streams that have ended.

@@ -8,6 +8,8 @@ namespace {
 
 // Of a partial that awaits its ack. More are not worth their memory, which serves only a resend.
 constexpr std::size_t max_kept_skips = 256;
+// Bands and extremes take more in memory than they count for in a frame.
+constexpr std::size_t most_memory_per_plain_byte = 4;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ void Uplink::on_ack(const Ack& ack, const std::function<void(Outgoing, const Rou
       const RoundSet refused = refusals.contains(number)
                                    ? intersection(RoundSet(sent->partial.rounds), refusals[number])
                                    : RoundSet();
+      unacked_bytes_ -= sent->partial.size_bytes();
       on_answer(std::move(*sent), refused);
     }
   }
@@ -43,7 +46,9 @@ void Uplink::on_ack(const Ack& ack, const std::function<void(Outgoing, const Rou
 void Uplink::send_merged(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, bool is_loaded,
                          Micros now) {
   Outgoing outgoing{{branch.leads_into, aside}};
-  if (branch.merger.take(link.encoder.record_bytes_for(max_bytes), outgoing, now))
+  const std::size_t plain_bytes =
+      std::min(link.encoder.record_bytes_for(max_bytes), parents_room() / most_memory_per_plain_byte);
+  if (branch.merger.take(plain_bytes, outgoing, now))
     return send_partial(link, std::move(outgoing), is_loaded, now);
   std::ranges::copy(outgoing.shares, std::back_inserter(spoiled_));
 }
@@ -60,6 +65,7 @@ void Uplink::send_partial(MeshLink& link, Outgoing outgoing, bool is_loaded, Mic
       outgoing.partial.drop_skips();
   });
   link.records_sent.items += outgoing.partial.rounds.size() * outgoing.partial.cover->series.size();
+  unacked_bytes_ += outgoing.partial.size_bytes();
   unacked_.emplace_back(std::move(outgoing));
 }
 
@@ -101,6 +107,7 @@ Micros Uplink::send(MeshLink& link, const Credit& credit, const MarkOf& mark_of,
   next_batch_ = std::min(next_batch_, now + std::max(channel.pacer().packet_time(), longest_batch_interval));
   if (now < next_batch_) return next_batch_;
   if (channel.room(now) == 0) return channel.next_room();
+  if (parents_room() == 0) return never;
 
   const Micros gap = std::max(channel.pacer().write_gap(credit.is_loaded, now),
                               credit.is_loaded ? longest_batch_interval : shortest_batch_interval);
@@ -111,8 +118,9 @@ Micros Uplink::send(MeshLink& link, const Credit& credit, const MarkOf& mark_of,
       oldest_ready(false) != nullptr ||
       std::ranges::any_of(branches, [](const Branch* branch) { return !branch->alone.empty(); });
   if (!is_full) send_aside(link, credit.is_loaded, aside_until, now);
-  measure_queues(channel.pacer().has_run_dry(now) && !channel.window_is_full(), now);
+  measure_queues(channel.pacer().has_run_dry(now) && !channel.window_is_full() && parents_room() > 0, now);
   send_marks(link, credit, mark_of, now);
+  if (parents_room() == 0) return never;
   if (is_full) return channel.next_room();
   if (oldest_ready(true) != nullptr) return next_batch_ = aside_until;
   next_batch_ = now + gap;
@@ -121,7 +129,7 @@ Micros Uplink::send(MeshLink& link, const Credit& credit, const MarkOf& mark_of,
 
 void Uplink::send_alone(MeshLink& link, bool is_loaded, Micros now) {
   for (Branch* branch : branches) {
-    while (!branch->alone.empty() && link.channel->room(now) > 0) {
+    while (!branch->alone.empty() && can_send(*link.channel, now)) {
       Outgoing outgoing{{.tree = branch->leads_into, .alone = true}};
       branch->alone.take(link.encoder.record_bytes_for(link.channel->room(now)), outgoing);
       send_partial(link, std::move(outgoing), is_loaded, now);
@@ -132,7 +140,7 @@ void Uplink::send_alone(MeshLink& link, bool is_loaded, Micros now) {
 // What is aside gets its share too.
 void Uplink::send_in_step(MeshLink& link, bool is_loaded, Micros now) {
   const Channel& channel = *link.channel;
-  for (Branch* main = nullptr; channel.room(now) > 0 && (main = oldest_ready(false)) != nullptr;) {
+  for (Branch* main = nullptr; can_send(channel, now) && (main = oldest_ready(false)) != nullptr;) {
     Branch* aside = oldest_ready(true);
     if (aside == nullptr) owed_aside_ = 0;
     const bool pays = owed_aside_ >= std::int64_t{Pacer::packet_header_bytes};
@@ -149,7 +157,7 @@ void Uplink::send_in_step(MeshLink& link, bool is_loaded, Micros now) {
 void Uplink::send_aside(MeshLink& link, bool is_loaded, Micros until, Micros now) {
   while (Branch* aside = oldest_ready(true)) {
     const std::size_t room = link.channel->spare_room(now, until);
-    if (room == 0) break;
+    if (room == 0 || parents_room() == 0) break;
     send_merged(link, *aside, true, room, is_loaded, now);
   }
 }
@@ -159,7 +167,7 @@ std::vector<Outgoing> Uplink::end_session() {
   for (std::optional<Outgoing>& sent : std::exchange(unacked_, {})) {
     if (sent) in_doubt.push_back(std::move(*sent));
   }
-  first_unacked_ = 0;
+  first_unacked_ = unacked_bytes_ = 0;
   spare_ = {};
   queue_ = {};
   for (Branch* branch : branches) branch->told_mark.reset();

@@ -27,6 +27,8 @@ class Uplink {
   using MarkOf = std::function<std::optional<Round>(const Branch&)>;
 
   std::vector<Branch*> branches;
+  // The parent may have to hold all that it has not acked, so this is the link's share of its memory.
+  std::size_t max_unacked_bytes = 0;
 
   // Returns when to call it again.
   Micros send(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now);
@@ -40,6 +42,10 @@ class Uplink {
   std::vector<Outgoing> end_session();
 
  private:
+  std::size_t parents_room() const { return max_unacked_bytes - std::min(max_unacked_bytes, unacked_bytes_); }
+  bool can_send(const Channel& channel, Micros now) const {
+    return parents_room() > 0 && channel.room(now) > 0;
+  }
   Branch* oldest_ready(bool aside) const;
   void send_alone(MeshLink& link, bool is_loaded, Micros now);
   void send_in_step(MeshLink& link, bool is_loaded, Micros now);
@@ -52,6 +58,7 @@ class Uplink {
 
   std::deque<std::optional<Outgoing>> unacked_;
   std::uint64_t first_unacked_ = 0;
+  std::size_t unacked_bytes_ = 0;
   std::vector<Share> spoiled_;
   SpareCapacity spare_;
   StandingQueue queue_;

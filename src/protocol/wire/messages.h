@@ -44,6 +44,7 @@ enum class MessageType : std::uint8_t {
   mark = 15,
   ack = 16,
   credit = 17,
+  challenge = 18,
   rate_news = 19,
   supplement_request = 20,
   supplement_reply = 21,
@@ -419,8 +420,9 @@ struct Orders {
   TreeId first_tree = 0;  // It rises with each new plan, and stays when a plan is only mended.
   Epoch epoch;
   Credit credit;
-  std::vector<SegmentId> guests;  // Segments that the plan expects here because their own relay is gone.
-  GROVE_FIELDS(relay, tempo, trees, first_tree, epoch, credit, guests)
+  std::vector<SegmentId> guests;   // Segments that the plan expects here because their own relay is gone.
+  std::uint32_t parent_links = 1;  // Of the parent that has most. They share its memory.
+  GROVE_FIELDS(relay, tempo, trees, first_tree, epoch, credit, guests, parent_links)
 };
 
 // Names a relay's question to the leader, and its answer. A question is repeated after each survey.
@@ -442,8 +444,18 @@ struct Request {
   bool knows_taken_rounds = true;
   Dating dating;
   Trailing<Pass> pass;
+  std::uint64_t challenge = 0;  // The last, if the source has been heard since.
 
-  GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, dating, pass)
+  GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, challenge, dating, pass)
+};
+
+// In place of a Reply that would take a sensor from another source or run. The relay asks again, with this
+// number, once the source has shown that it still lives.
+struct Challenge {
+  static constexpr auto type = MessageType::challenge;
+  Ticket ticket;
+  std::uint64_t number = 0;
+  GROVE_FIELDS(ticket, number)
 };
 
 struct Reply {
