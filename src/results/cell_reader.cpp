@@ -16,12 +16,59 @@ Round end_of_first(const RoundSet& set, Round count) {
   return no_round;
 }
 
+// Calls visit(RoundRange) for each run of these rounds that the reader may read in the series.
+template <class Visit>
+void for_each_shown(const View& view, SeriesId series, RoundRange rounds, Visit visit) {
+  if (!view.hidden || !view.hidden->contains(series)) return visit(rounds);
+  view.hidden->at(series).for_each_gap_in(rounds, [&](RoundRange shown) {
+    // Retention may have left only whole minutes or hours.
+    if (shown.first != rounds.first) shown.first = edge_from(view, shown.first);
+    if (shown.end != rounds.end) shown.end = edge_until(view, shown.end);
+    if (!shown.empty()) visit(shown);
+  });
+}
+
+void add_shown_rounds(const View& view, store::Columns::Member member, store::Table& out) {
+  std::vector<RoundRange> pieces;
+  std::vector<std::size_t> rows;
+  for (std::size_t row = 0; row < out.rows.size(); ++row) {
+    for_each_shown(view, member.series, out.rows[row], [&](RoundRange shown) {
+      pieces.push_back(shown);
+      rows.push_back(row);
+    });
+  }
+  const store::Columns alone = store::Columns::each_of({&member.series, 1});
+  store::Table part;
+  store::read_windows(*view.snapshot, alone, pieces, part, [&] { view.step(); });
+  add_previews(view, alone, part);
+  for (std::size_t piece = 0; piece < rows.size(); ++piece)
+    out.cells.add(rows[piece] * out.column_count + member.column, part.at(piece, 0));
+}
+
+// read(const Columns&) fills `out` from the store.
+template <class Read>
+void read_shown(const View& view, const store::Columns& columns, store::Table& out, Read read) {
+  if (!view.hidden) {
+    read(columns);
+    return add_previews(view, columns, out);
+  }
+  std::vector<store::Columns::Member> whole;
+  std::vector<store::Columns::Member> partly_hidden;
+  for (const store::Columns::Member member : columns.members())
+    (view.hidden->contains(member.series) ? partly_hidden : whole).push_back(member);
+  const store::Columns shown(std::move(whole), columns.count());
+  read(shown);
+  add_previews(view, shown, out);
+  for (const store::Columns::Member member : partly_hidden) add_shown_rounds(view, member, out);
+}
+
 }  // namespace
 
 void read_rounds(const View& view, const store::Columns& columns, const RoundSet& rounds, store::Table& out) {
   if (!rounds.empty()) require_kept(view, rounds.ranges().front().first);
-  store::read_rounds(*view.snapshot, columns, rounds.ranges(), out, [&] { view.step(); });
-  add_previews(view, columns, out);
+  read_shown(view, columns, out, [&](const store::Columns& shown) {
+    store::read_rounds(*view.snapshot, shown, rounds.ranges(), out, [&] { view.step(); });
+  });
 }
 
 void read_windows(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,
@@ -30,8 +77,9 @@ void read_windows(const View& view, const store::Columns& columns, std::span<con
     require_edge(view, window.first);
     require_edge(view, window.end);
   }
-  store::read_windows(*view.snapshot, columns, windows, out, [&] { view.step(); });
-  add_previews(view, columns, out);
+  read_shown(view, columns, out, [&](const store::Columns& shown) {
+    store::read_windows(*view.snapshot, shown, windows, out, [&] { view.step(); });
+  });
 }
 
 std::span<const SeriesId> occupying_series(const View& view) {
@@ -40,8 +88,11 @@ std::span<const SeriesId> occupying_series(const View& view) {
 
 std::optional<Round> first_occupied(const View& view, RoundRange rounds) {
   const Round none = rounds.end;
-  for (const SeriesId series : occupying_series(view))
-    rounds.end = view.snapshot->first_occupied(rounds, series).value_or(rounds.end);
+  for (const SeriesId series : occupying_series(view)) {
+    for_each_shown(view, series, rounds, [&](RoundRange shown) {
+      rounds.end = std::min(rounds.end, view.snapshot->first_occupied(shown, series).value_or(no_round));
+    });
+  }
   if (const RoundSet repeated = previewed(view, rounds); !repeated.empty())
     return repeated.ranges().front().first;
   return rounds.end == none ? std::nullopt : std::optional(rounds.end);
@@ -51,7 +102,10 @@ std::optional<Round> last_occupied(const View& view, RoundRange rounds) {
   std::optional<Round> last;
   for (const SeriesId series : occupying_series(view)) {
     const RoundRange later = intersection(rounds, {last ? *last + 1 : view.first_round, no_round});
-    if (!later.empty()) last = std::max(last, view.snapshot->last_occupied(later, series));
+    if (later.empty()) break;
+    for_each_shown(view, series, later, [&](RoundRange shown) {
+      last = std::max(last, view.snapshot->last_occupied(shown, series));
+    });
   }
   const RoundSet repeated =
       previewed(view, intersection(rounds, {last ? *last + 1 : view.first_round, no_round}));
@@ -65,7 +119,8 @@ RoundSet occupied(const View& view, RoundRange rounds, std::size_t most) {
   for (const SeriesId series : occupying_series(view)) {
     const RoundRange unknown{found.first_missing(rounds.first), rounds.end};
     if (unknown.empty()) break;
-    found.add_all(view.snapshot->occupied(unknown, most, series));
+    for_each_shown(view, series, unknown,
+                   [&](RoundRange shown) { found.add_all(view.snapshot->occupied(shown, most, series)); });
     rounds.end = std::min(rounds.end, end_of_first(found, most));
     view.step();
   }

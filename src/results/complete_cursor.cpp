@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <boost/crc.hpp>
 #include <charconv>
 
 #include "store/column_codec.h"
@@ -76,6 +77,7 @@ CompleteCursor::CompleteCursor(std::string_view text, RankedSeries series) try
     ByteReader in(as_bytes(code));
     start_ = in.number(no_round);
     known_ = KnownSeries(in);
+    decode(in, grouping_);
     require_format(in.remaining() == 0, "it is too long");
     unplaced_ = {{0, furthest}};
     if (tilde != 0) read_runs(text.substr(0, tilde));
@@ -108,6 +110,30 @@ void CompleteCursor::follow(RankedSeries series) {
   series_ = std::move(series);
   if (!unplaced_.empty()) place_runs();
   if (unplaced_.empty()) known_ = KnownSeries(series_);
+}
+
+std::uint32_t CompleteCursor::check_of(Groups groups, std::size_t series) const {
+  Bytes pairs;
+  ByteWriter out(pairs);
+  out.number((*series_.checks)[series]);
+  for (const Selection::Group& group : groups) {
+    for (const SeriesId id : group.series) {
+      if (series_.rank_of(id) < series)
+        encode_all(out, series_.rank_of(id), series_.rank_of(group.series.front()));
+    }
+  }
+  boost::crc_32_type check;
+  check.process_bytes(pairs.data(), pairs.size());
+  return check.checksum();
+}
+
+void CompleteCursor::require_same_groups(Groups groups) {
+  // A restore may have undone some of the series.
+  if (grouping_ && grouping_->series <= series_.size() &&
+      grouping_->check != check_of(groups, grouping_->series))
+    throw UserError(
+        "an edit of tags has moved a series to another group of this stream: start again from a round");
+  grouping_ = Grouping{series_.size(), check_of(groups, series_.size())};
 }
 
 void CompleteCursor::place_runs() {
@@ -156,6 +182,7 @@ std::string CompleteCursor::text(Groups groups) const {
   ByteWriter out(known);
   out.number(start_);
   known_.save(out);
+  encode(out, grouping_);
   return fmt::format("{}.~{}~{}", rounds.back(), to_base64(code), to_base64(known));
 }
 

@@ -8,9 +8,9 @@
 
 namespace grove {
 
-// How far a stream of complete rows has come in each group. A group goes by its first series, which edits
-// keep. A series that it has not met begins at the stream's start, since after a restore an edit can add one
-// to rounds that all others have passed.
+// How far a stream of complete rows has come in each group. A group goes by its first series. A series that
+// it has not met begins at the stream's start, since after a restore an edit can add one to rounds that all
+// others have passed.
 class CompleteCursor {
  public:
   // Groups that are all due for the same rounds.
@@ -26,12 +26,17 @@ class CompleteCursor {
   // From what text() gave. Throws UserError.
   CompleteCursor(std::string_view text, RankedSeries series);
 
-  // The furthest round, `.~`, a code of all rounds if they differ, `~`, and a code of the start and of
-  // the known series.
+  // The furthest round, `.~`, a code of all rounds if they differ, `~`, and a code of the start, the known
+  // series and their grouping.
   std::string text(Groups groups) const;
 
   // Call it after each edit. Throws UserError.
   void follow(RankedSeries series);
+
+  // For groups that an edit of tags can change, since their rows would then come twice or never. Call it at
+  // the start and after follow(). Throws UserError if a series has changed its group since the last call, or
+  // the id.
+  void require_same_groups(Groups groups);
 
   // The earliest rounds that are due, or nothing. `complete_below` is by group.
   std::optional<Batch> next(Groups groups, std::span<const Round> complete_below) const;
@@ -44,6 +49,15 @@ class CompleteCursor {
     Round round = 0;
   };
 
+  // A check of how the series of the first ranks are grouped.
+  struct Grouping {
+    std::size_t series = 0;
+    std::uint32_t check = 0;
+
+    GROVE_FIELDS(series, check)
+  };
+
+  std::uint32_t check_of(Groups groups, std::size_t series) const;
   Round of(const Selection::Group& group) const {
     return group.series.front() < by_series_.size() ? by_series_[group.series.front()] : start_;
   }
@@ -55,6 +69,7 @@ class CompleteCursor {
   Round start_ = 0;
   RankedSeries series_;
   KnownSeries known_;
+  Trailing<Grouping> grouping_;
   std::vector<Round> by_series_;
   // Of known series that a restore has undone. They are kept until an edit adds those or others.
   std::vector<Run> unplaced_;

@@ -149,6 +149,10 @@ Round Listing::list_windows(const View& view, RoundRange rounds, Round horizon, 
   std::optional<Quota::Share> room;
   store::Table table;
   store::Table counts;
+  // A complete row has the rounds that it will have when it is final.
+  Round closed_below = 0;
+  for (const store::Columns::Member member : columns_.members())
+    closed_below = std::max(closed_below, std::min(view.complete_end(member.series), view.present_end));
   while (true) {
     const RoundRange begun = intersection(rounds, {0, std::min(horizon, view.open_rounds().end)});
     const std::optional<Round> first = first_occupied(view, begun);
@@ -158,7 +162,9 @@ Round Listing::list_windows(const View& view, RoundRange rounds, Round horizon, 
     std::vector<Round> ends;
     for (Round next = *first; next < begun.end && windows.size() < most; next = rounds.first) {
       const RoundRange window = window_of(view, next, rounds);
-      windows.push_back(until_newest(view, intersection(window, {0, horizon}), counted_below));
+      windows.push_back(window.end <= closed_below
+                            ? window
+                            : until_newest(view, intersection(window, {0, horizon}), counted_below));
       ends.push_back(rounds.first = window.end);
     }
     read_windows(view, all_readings, windows, counts);

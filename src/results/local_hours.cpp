@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "io/tabular/time_zone.h"
+#include "results/sensor_labels.h"
 
 namespace grove {
 namespace {
@@ -13,23 +14,18 @@ using Member = store::Columns::Member;
 constexpr std::size_t stretches_at_once = 512;
 constexpr std::size_t series_at_once = 32;
 
-std::string_view zone_name_of(const Campus& campus, const Sensor& sensor) {
-  for (const Tags* tags : {&campus.tag_sets[sensor.own_tags], &campus.segments[sensor.segment].tags}) {
-    if (const auto found = tags->find(LocalHours::zone_tag); found != tags->end()) return found->second;
-  }
-  return {};
-}
-
 // By series. Retired sensors speak only for a series that has no others.
-std::vector<std::string_view> zone_names(const Campus& campus, std::span<const SeriesId> series) {
+std::vector<std::string_view> zone_names(const Timeline& timeline, std::span<const SeriesId> series) {
+  const Campus& campus = *timeline.campus;
   std::vector<bool> is_wanted(campus.series.size());
   for (const SeriesId id : series) is_wanted[id] = true;
   std::vector<const Sensor*> firsts(campus.series.size());
   std::vector<std::string_view> names(campus.series.size());
-  for (const Sensor& sensor : campus.sensors) {
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    const Sensor& sensor = campus.sensors[id];
     if (!is_wanted[sensor.series] || (sensor.retired() && campus.series[sensor.series].sensor_count != 0))
       continue;
-    const std::string_view name = zone_name_of(campus, sensor);
+    const std::string_view name = label_of(timeline, id, LocalHours::zone_tag);
     if (const Sensor* first = firsts[sensor.series]; first != nullptr && name != names[sensor.series]) {
       throw UserError(
           fmt::format("local times need one zone for a series, but {} and {} differ in the tag '{}'",
@@ -64,8 +60,9 @@ void add_stretches(const View& view, std::span<const Member> members, const Stre
 
 }  // namespace
 
-std::set<std::string> zones_of(const Campus& campus, std::span<const SeriesId> series) {
-  const std::vector<std::string_view> names = zone_names(campus, series);
+std::set<std::string> zones_of(const Timeline& timeline, std::span<const SeriesId> series) {
+  const Campus& campus = *timeline.campus;
+  const std::vector<std::string_view> names = zone_names(timeline, series);
   std::set<std::string> zones;
   for (const SeriesId id : series) {
     if (!names[id].empty()) {
@@ -79,10 +76,10 @@ std::set<std::string> zones_of(const Campus& campus, std::span<const SeriesId> s
   return zones;
 }
 
-LocalHours::LocalHours(Hours hours, absl::TimeZone zone, const Campus& campus,
+LocalHours::LocalHours(Hours hours, absl::TimeZone zone, const Timeline& timeline,
                        std::span<const SeriesId> series)
-    : hours_(std::move(hours)), zones_{zone}, zone_of_(campus.series.size()) {
-  const std::vector<std::string_view> names = zone_names(campus, series);
+    : hours_(std::move(hours)), zones_{zone}, zone_of_(timeline.campus->series.size()) {
+  const std::vector<std::string_view> names = zone_names(timeline, series);
   std::map<std::string_view, std::uint32_t> known{{"", 0}};
   for (const SeriesId id : series) {
     const auto [place, is_new] = known.try_emplace(names[id], zones_.size());

@@ -14,7 +14,7 @@ class LocalHours {
 
   // A series is in the zone that its sensors' tag names, or else in `zone`. Throws UserError if they differ,
   // or name no zone.
-  LocalHours(Hours hours, absl::TimeZone zone, const Campus& campus, std::span<const SeriesId> series);
+  LocalHours(Hours hours, absl::TimeZone zone, const Timeline& timeline, std::span<const SeriesId> series);
 
   // Those of the rounds that count, for each zone.
   std::vector<RoundSet> within(const Timeline& timeline, RoundRange rounds) const;
@@ -34,6 +34,6 @@ class LocalHours {
 };
 
 // Those that their sensors' tags name. Throws UserError unless each series has one.
-std::set<std::string> zones_of(const Campus& campus, std::span<const SeriesId> series);
+std::set<std::string> zones_of(const Timeline& timeline, std::span<const SeriesId> series);
 
 }  // namespace grove

@@ -82,10 +82,18 @@ void add_previews(const View& view, const store::Columns& columns, store::Table&
 }
 
 RoundSet previewed(const View& view, RoundRange rounds) {
-  const auto is_visible = [&](SeriesId series) {
+  if (!view.previews) return {};
+  const auto is_wholly_visible = [&](SeriesId series) {
+    if (view.hidden && view.hidden->contains(series)) return false;
     return !view.visible || std::ranges::binary_search(*view.visible, series);
   };
-  return view.previews ? view.previews->occupied(rounds, is_visible) : RoundSet();
+  RoundSet found = view.previews->occupied(rounds, is_wholly_visible);
+  if (!view.hidden) return found;
+  for (const auto& [id, hidden] : *view.hidden) {
+    const auto is_it = [id = id](SeriesId series) { return series == id; };
+    found.add_all(difference(view.previews->occupied(rounds, is_it), hidden));
+  }
+  return found;
 }
 
 std::vector<SensorId> previewed_sensors(const View& view, Round round) {

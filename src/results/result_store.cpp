@@ -21,13 +21,16 @@ namespace {
 constexpr Micros completeness_period = 100 * millisecond;
 constexpr std::size_t max_listed_rounds = 1 << 20;
 
-std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger, const Timeline* earlier = nullptr) {
+std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger,
+                                            const std::shared_ptr<const TagHistory>& tags,
+                                            const Timeline* earlier = nullptr) {
   if (!ledger.campus()) return nullptr;
   Timeline timeline{ledger.campus(), {}, ledger.clock().origin_unix, ledger.clock().period};
   for (std::uint32_t version = 1; version <= timeline.campus->version; ++version) {
     timeline.version_starts.push_back(ledger.effective_round(version));
   }
   if (earlier != nullptr && earlier->campus == timeline.campus) timeline.index = earlier->index;
+  if (tags) timeline.tag_history = tags;
   timeline.namesakes = ledger.namesakes();
   timeline.set_stand_ins(ledger.stand_ins().rounds());
   return std::make_shared<Timeline>(std::move(timeline));
@@ -87,7 +90,7 @@ struct ResultStore::Parts {
     const std::uint64_t revision = ledger.stand_ins().revision();
     if (std::exchange(stand_ins_revision, revision) != revision || !timeline ||
         timeline->campus != ledger.campus() || timeline->origin_unix != ledger.clock().origin_unix)
-      timeline = timeline_of(ledger, timeline.get());
+      timeline = timeline_of(ledger, tag_history, timeline.get());
   }
 
   void note_changes(const AppliedEntry& outcome, const LogEntry& entry) {
@@ -128,6 +131,7 @@ struct ResultStore::Parts {
   LogIndex applied = 0;
   Micros log_clock_offset = 0;  // From the steady clock to the time of the last entry.
   std::shared_ptr<const Timeline> timeline;
+  std::shared_ptr<const TagHistory> tag_history;
   std::optional<std::uint64_t> stand_ins_revision;  // That the timeline has.
   std::shared_ptr<RecentChanges> changes;
   bool completeness_is_stale = false;
@@ -145,6 +149,10 @@ ResultStore::ResultStore(const std::filesystem::path& data_dir, PeerLine peers, 
     : parts_(std::make_unique<Parts>(data_dir, std::move(peers), std::move(wake), upkeep_period)) {}
 
 ResultStore::~ResultStore() = default;
+
+void ResultStore::set_tag_history(const std::shared_ptr<const TagHistory>& history) {
+  parts_->tag_history = history;
+}
 
 void ResultStore::on_restored(LogIndex index, const Ledger& ledger,
                               std::shared_ptr<const Previews> previews) {
@@ -165,7 +173,7 @@ void ResultStore::on_restored(LogIndex index, const Ledger& ledger,
                   .final_below = ledger.final_below(),
                   .present_end = ledger.present(),
                   .reached = ledger.readings_end(),
-                  .timeline = timeline_of(ledger),
+                  .timeline = timeline_of(ledger, parts.tag_history),
                   .previews = std::move(previews)});
   parts.completeness_is_stale = true;
 }

@@ -14,6 +14,7 @@
 
 namespace grove {
 
+class TagHistory;
 class Ledger;
 class Previews;
 class Turns;
@@ -39,6 +40,9 @@ class ResultStore {
       const std::filesystem::path& data_dir, PeerLine peers = {}, std::function<void()> wake = [] {},
       Micros upkeep_period = second);
   ~ResultStore();
+
+  // Before the entry or checkpoint that brings its campus.
+  void set_tag_history(const std::shared_ptr<const TagHistory>& history);
 
   // For the event loop. None waits for the disk.
 

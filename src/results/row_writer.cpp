@@ -257,7 +257,8 @@ void RowWriter::choose_rows(const View& view, const Item& item) {
   std::uint32_t column = 0;
   for (const std::uint32_t place : places_) {
     const Selection::Group& group = selection_.groups()[place];
-    const bool complete = item.final || std::ranges::all_of(group.series, is_complete);
+    const bool complete =
+        item.final || (item.rounds.end == item.closes_at && std::ranges::all_of(group.series, is_complete));
     if (complete || !choice_.only_complete) rows_.push_back({place, column, complete});
     column += group.definitions.size();
   }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/nearest_word.h"
+#include "results/sensor_labels.h"
 #include "results/series_index.h"
 
 namespace grove {
@@ -15,9 +16,34 @@ namespace {
 
 using TagColumns = std::map<std::string, std::shared_ptr<const TagColumn>>;
 
+// What a series is called after it has changed hands is not its former reader's to know, and would sort that
+// reader's rounds wrongly. So those rounds are refused.
+void drop_relabelled(const Timeline& timeline, const TagChoice& limit, const std::string& name,
+                     VisibleSeries& visible, std::pair<Round, std::string>& mixed) {
+  const Campus& campus = *timeline.campus;
+  if (campus.version == 1) return;
+  std::vector<SeriesId> dropped;
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    const Sensor& sensor = campus.sensors[id];
+    if (!visible.has(sensor.series)) continue;
+    const Series& series = campus.series[sensor.series];
+    if (series.group.contains(name) || (series.sensor_count != 0 && visible.has_now(sensor.series))) continue;
+    RoundSet own(service_of(sensor, timeline.version_starts));
+    if (visible.hidden.contains(sensor.series)) own = difference(own, visible.hidden.at(sensor.series));
+    if (own.empty()) continue;
+    const std::uint32_t version = timeline.version_of(own.end() - 1);
+    if (timeline.tag_history->value_in(version, campus, id, name) == label_of(timeline, id, name) ||
+        admits(limit, sensor_tags(campus, last_id_in_place(timeline, id))))
+      continue;
+    dropped.push_back(sensor.series);
+    mixed = std::max(mixed, {std::max(own.end(), timeline.rounds_stood_in(id).end()), name});
+  }
+  for (const SeriesId series : dropped) visible.series[series] = false;
+}
+
 // Those of the tags that the filter names. `mixed` gets the round before which the filter would answer
 // wrongly, and the tag.
-TagColumns columns_for(const Timeline& timeline, const Filter& filter, const VisibleSeries& visible,
+TagColumns columns_for(const Timeline& timeline, const Filter& filter, VisibleSeries& visible,
                        std::pair<Round, std::string>& mixed) {
   const Campus& campus = *timeline.campus;
   const auto is_visible = std::bind_front(&VisibleSeries::has, &visible);
@@ -25,17 +51,22 @@ TagColumns columns_for(const Timeline& timeline, const Filter& filter, const Vis
   for (const auto& [name, values] : filter.tags) columns[name];
   for (const std::string& name : filter.group_by.value_or(std::vector<std::string>())) columns[name];
   for (auto& [name, column] : columns) {
-    column = timeline.index->column(campus, name);
+    column = timeline.index->column(timeline, name);
+    const bool is_known = column->is_in_every_group || std::ranges::any_of(column->tagged, is_visible);
+    if (filter.limit && !column->is_in_every_group)
+      drop_relabelled(timeline, *filter.limit, name, visible, mixed);
     if (std::ranges::any_of(column->split, is_visible)) {
       throw UserError(fmt::format("the tag '{}' differs within a series, as the campus's group_by is [{}]",
                                   name, fmt::join(campus.group_by, ", ")));
     }
-    if (!column->is_in_every_group && std::ranges::none_of(column->tagged, is_visible))
-      throw UserError(fmt::format("no sensor has a tag '{}'", name));
+    if (!is_known) throw UserError(fmt::format("no sensor has a tag '{}'", name));
     std::vector<SensorId> strays = column->mislabelled;
     if (filter.tags.contains(name)) strays.insert(strays.end(), column->mixed.begin(), column->mixed.end());
     for (const SensorId id : strays) {
       if (visible.has(campus.sensors[id].series)) mixed = std::max(mixed, {timeline.last_end_of(id), name});
+    }
+    for (const auto& [series, version] : column->unified_in) {
+      if (visible.has(series)) mixed = std::max(mixed, {timeline.rounds_of(version).first, name});
     }
   }
   return columns;
@@ -102,7 +133,10 @@ std::string hint_for(const Filter& filter, const TagColumns& columns, const Visi
                          advice_for(value, known));
     }
   }
-  return "";
+  if (visible.mixed.empty()) return "";
+  return fmt::format(
+      "Since round {}, a series is left out wherever it added up this token's sensors with others.",
+      visible.mixed.ranges().front().first);
 }
 
 // Metrics of the same name and unit share the id of the first of them.
@@ -191,7 +225,7 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
     groups_.push_back({.metric = series.metric, .tags = &kept});
   }
   fill_groups(std::move(members));
-  if (filter.hours) hours_ = std::make_shared<LocalHours>(*filter.hours, filter.zone, campus, series());
+  if (filter.hours) hours_ = std::make_shared<LocalHours>(*filter.hours, filter.zone, *timeline_, series());
 }
 
 void Selection::fill_groups(std::vector<std::pair<std::size_t, SeriesId>> members) {
@@ -253,10 +287,22 @@ std::vector<Round> Selection::counted_rounds(RoundRange rounds) const {
   return counts;
 }
 
+Round Selection::hidden_rounds(SeriesId series, RoundRange rounds) const {
+  const auto hidden = visible_.hidden.find(series);
+  if (hidden == visible_.hidden.end()) return 0;
+  Round count = 0;
+  for (const RoundRange run : hidden->second.ranges()) {
+    if (const RoundRange both = intersection(run, rounds); !both.empty())
+      count += counted_rounds(both)[zone_of(series)];
+  }
+  return count;
+}
+
 const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
   if (std::exchange(expected_rounds_, rounds) == rounds && !expected_.empty()) return expected_;
   const std::uint32_t first_version = timeline_->version_of(rounds.first);
-  const bool is_plain = rounds.size() == 1 && !hours_ && timeline_->corrections_for(rounds).empty();
+  const bool is_plain =
+      rounds.size() == 1 && !hours_ && visible_.hidden.empty() && timeline_->corrections_for(rounds).empty();
   if (std::exchange(expected_version_, is_plain ? first_version : 0) == first_version && is_plain)
     return expected_;
   return expected_ = expected(rounds, places());
@@ -271,14 +317,18 @@ std::vector<std::uint64_t> Selection::expected(RoundRange rounds, std::span<cons
   };
   for (auto version = timeline_->version_of(rounds.first); version <= timeline_->version_of(rounds.end - 1);
        ++version) {
-    const std::vector<Round> counted = counted_rounds(intersection(timeline_->rounds_of(version), rounds));
+    const RoundRange part = intersection(timeline_->rounds_of(version), rounds);
+    const std::vector<Round> counted = counted_rounds(part);
     const std::vector<std::uint32_t>& sensors = sensors_in(version);
-    add([&](SeriesId series) { return sensors[series] * counted[zone_of(series)]; });
+    add([&](SeriesId series) {
+      return sensors[series] * (counted[zone_of(series)] - hidden_rounds(series, part));
+    });
   }
   std::unordered_map<SeriesId, std::int64_t> more;
   for (const auto& [corrected, series, sensors] : timeline_->corrections_for(rounds)) {
     if (const RoundRange both = intersection(corrected, rounds); !both.empty())
-      more[series] += sensors * static_cast<std::int64_t>(counted_rounds(both)[zone_of(series)]);
+      more[series] += sensors * static_cast<std::int64_t>(counted_rounds(both)[zone_of(series)] -
+                                                          hidden_rounds(series, both));
   }
   if (!more.empty()) add([&](SeriesId series) { return more.contains(series) ? more[series] : 0; });
   return counts;

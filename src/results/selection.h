@@ -57,6 +57,8 @@ class Selection {
 
   // Says which values of the filter's tags no series has, or nothing. It is no error: an edit may bring them.
   const std::string& hint() const { return hint_; }
+  // Whether the limit allows the series' present sensors.
+  bool is_visible_now(SeriesId series) const { return visible_.has_now(series); }
   // The first round that the limit allows.
   Round first_visible() const { return visible_.first; }
   // Throws UserError if the filter names a tag whose values a series has mixed since that round, or the limit
@@ -81,6 +83,8 @@ class Selection {
 
   // For each zone of the hours, or once without any: how many of these rounds count.
   std::vector<Round> counted_rounds(RoundRange rounds) const;
+  // How many of those the limit hides in the series.
+  Round hidden_rounds(SeriesId series, RoundRange rounds) const;
   std::size_t zone_of(SeriesId series) const { return hours_ ? hours_->zone_of(series) : 0; }
   // Each member is a group's place and one of its series.
   void fill_groups(std::vector<std::pair<std::size_t, SeriesId>> members);

@@ -5,31 +5,22 @@
 
 #include "base/codec.h"
 #include "model/campus/names.h"
-#include "results/timeline.h"
+#include "results/sensor_labels.h"
 
 namespace grove {
-namespace {
-
-// Empty if it has none.
-std::string_view tag_of(const Campus& campus, const Sensor& sensor, const std::string& name) {
-  for (const Tags* tags : {&campus.tag_sets[sensor.own_tags], &campus.segments[sensor.segment].tags}) {
-    if (const auto found = tags->find(name); found != tags->end()) return found->second;
-  }
-  return {};
-}
-
-}  // namespace
 
 std::shared_ptr<SeriesIndex> new_series_index() { return std::make_shared<SeriesIndex>(); }
 
-TagColumn::TagColumn(const Campus& campus, const std::string& name) : values(campus.series.size()) {
+TagColumn::TagColumn(const Timeline& timeline, const std::string& name)
+    : values(timeline.campus->series.size()) {
+  const Campus& campus = *timeline.campus;
   // Series from before a tag joined group_by lack it, and have only retired sensors.
   is_in_every_group = std::ranges::count(campus.group_by, name) > 0 &&
                       std::ranges::all_of(campus.series, [&](const Series& series) {
                         return series.sensor_count != 0 || series.group.contains(name);
                       });
   const auto agreed =
-      is_in_every_group ? std::vector<std::string_view>(values.size()) : ask_sensors(campus, name);
+      is_in_every_group ? std::vector<std::string_view>(values.size()) : ask_sensors(timeline, name);
   for (SeriesId id = 0; id < values.size(); ++id) {
     const Tags& group = campus.series[id].group;
     const auto own = group.find(name);
@@ -40,17 +31,48 @@ TagColumn::TagColumn(const Campus& campus, const std::string& name) : values(cam
     values[id] = &value;
     if (series.size() == 1 && !is_ascii(value)) values_by_normal_form_.emplace(normalized(value), &value);
   }
+  if (!is_in_every_group) find_unified(timeline, name);
 }
 
-std::vector<std::string_view> TagColumn::ask_sensors(const Campus& campus, const std::string& name) {
+// A sensor's first value also stands for the time in which it had none.
+void TagColumn::find_unified(const Timeline& timeline, const std::string& name) {
+  const Campus& campus = *timeline.campus;
+  // By series and edit: the first value that is met in the version before.
+  std::map<SeriesId, std::map<std::uint32_t, std::optional<std::string_view>>> edited;
+  const auto note_edit = [&](SeriesId series, std::uint32_t version) {
+    if (values[series] != nullptr && !campus.series[series].group.contains(name)) edited[series][version];
+  };
+  for (const TagHistory::Change& change : timeline.tag_history->changes_of(name)) {
+    for (SensorId id = change.first; id < change.end; ++id)
+      note_edit(campus.sensors[id].series, change.version);
+  }
+  for (const Sensor& sensor : campus.sensors) {
+    if (sensor.retired()) note_edit(sensor.series, sensor.retired_in);
+  }
+  for (SensorId id = 0; id < campus.sensors.size() && !edited.empty(); ++id) {
+    const auto edits = edited.find(campus.sensors[id].series);
+    if (edits == edited.end()) continue;
+    for (auto& [version, first] : edits->second) {
+      if (!in_service(campus.sensors[id], version - 1)) continue;
+      std::string_view value = timeline.tag_history->value_in(version - 1, campus, id, name);
+      if (value.empty()) value = label_of(timeline, id, name);
+      if (!first) first = value;
+      if (first != value) unified_in[edits->first] = std::max(unified_in[edits->first], version);
+    }
+  }
+}
+
+std::vector<std::string_view> TagColumn::ask_sensors(const Timeline& timeline, const std::string& name) {
+  const Campus& campus = *timeline.campus;
   enum class Vote : std::uint8_t { none, agreed, differing };
   std::vector<Vote> votes(values.size());
   std::vector<std::string_view> agreed(values.size());
-  for (const Sensor& sensor : campus.sensors) {
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    const Sensor& sensor = campus.sensors[id];
     Vote& vote = votes[sensor.series];
     if (vote == Vote::differing || (sensor.retired() && campus.series[sensor.series].sensor_count != 0))
       continue;
-    const std::string_view value = tag_of(campus, sensor, name);
+    const std::string_view value = label_of(timeline, id, name);
     vote = vote == Vote::none || agreed[sensor.series] == value ? Vote::agreed : Vote::differing;
     agreed[sensor.series] = vote == Vote::agreed ? value : "";
   }
@@ -63,7 +85,7 @@ std::vector<std::string_view> TagColumn::ask_sensors(const Campus& campus, const
     if (!sensor.retired()) continue;
     if (const Series& series = campus.series[sensor.series]; series.sensor_count == 0) {
       if (votes[sensor.series] == Vote::differing) mixed.push_back(id);
-    } else if (!series.group.contains(name) && tag_of(campus, sensor, name) != agreed[sensor.series]) {
+    } else if (!series.group.contains(name) && label_of(timeline, id, name) != agreed[sensor.series]) {
       mislabelled.push_back(id);
       tagged.push_back(sensor.series);
     }
@@ -117,8 +139,8 @@ std::shared_ptr<const Value> SeriesIndex::Memo<Key, Value, Most>::get(const Key&
   return entry->value;
 }
 
-std::shared_ptr<const TagColumn> SeriesIndex::column(const Campus& campus, const std::string& name) {
-  return columns_.get(name, [&] { return std::make_shared<TagColumn>(campus, name); });
+std::shared_ptr<const TagColumn> SeriesIndex::column(const Timeline& timeline, const std::string& name) {
+  return columns_.get(name, [&] { return std::make_shared<TagColumn>(timeline, name); });
 }
 
 std::span<const Tags* const> SeriesIndex::groups(const Campus& campus) {
@@ -139,8 +161,10 @@ std::shared_ptr<const std::vector<std::uint32_t>> SeriesIndex::sensor_counts(con
   });
 }
 
-std::shared_ptr<const VisiblePart> SeriesIndex::visible_part(const Campus& campus, const TagChoice& limit) {
-  return visible_parts_.get(limit, [&] { return std::make_shared<VisiblePart>(campus, limit); });
+std::shared_ptr<const VisiblePart> SeriesIndex::visible_part(const Timeline& timeline,
+                                                             const TagChoice& limit) {
+  return visible_parts_.get(
+      limit, [&] { return std::make_shared<VisiblePart>(*timeline.campus, *timeline.tag_history, limit); });
 }
 
 std::shared_ptr<const std::vector<std::uint32_t>> SeriesIndex::all_name_checks(const Campus& campus) {

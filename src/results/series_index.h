@@ -7,10 +7,12 @@
 
 namespace grove {
 
+struct Timeline;
+
 // One tag of every series: the value in its group, or else that on which its sensors agree. So a floor knows
 // its building.
 struct TagColumn {
-  TagColumn(const Campus& campus, const std::string& name);
+  TagColumn(const Timeline& timeline, const std::string& name);
   TagColumn(const TagColumn&) = delete;
 
   // Those with one of the values, in any Unicode form. In order.
@@ -26,10 +28,13 @@ struct TagColumn {
   // Retired sensors whose series goes on with another value, and those whose series ended with several.
   std::vector<SensorId> mislabelled;
   std::vector<SensorId> mixed;
+  // Series whose sensors agree only since an edit of their tags, each with that edit's version.
+  std::map<SeriesId, std::uint32_t> unified_in;
 
  private:
   // By series. Empty where they differ.
-  std::vector<std::string_view> ask_sensors(const Campus& campus, const std::string& name);
+  std::vector<std::string_view> ask_sensors(const Timeline& timeline, const std::string& name);
+  void find_unified(const Timeline& timeline, const std::string& name);
 
   std::multimap<std::string, const std::string*> values_by_normal_form_;  // Only those that are not ASCII.
 };
@@ -42,13 +47,13 @@ std::shared_ptr<const std::vector<std::uint32_t>> name_checks(const Campus& camp
 // The first reader that needs a part makes it. For any thread. All calls must give the same campus.
 class SeriesIndex {
  public:
-  std::shared_ptr<const TagColumn> column(const Campus& campus, const std::string& name);
+  std::shared_ptr<const TagColumn> column(const Timeline& timeline, const std::string& name);
   // By series: its group. Equal ones have the same address.
   std::span<const Tags* const> groups(const Campus& campus);
   // By series: its sensors in service in a version of the campus.
   std::shared_ptr<const std::vector<std::uint32_t>> sensor_counts(const Campus& campus,
                                                                   std::uint32_t version);
-  std::shared_ptr<const VisiblePart> visible_part(const Campus& campus, const TagChoice& limit);
+  std::shared_ptr<const VisiblePart> visible_part(const Timeline& timeline, const TagChoice& limit);
   std::shared_ptr<const std::vector<std::uint32_t>> all_name_checks(const Campus& campus);
   // How many series version 1, 2 and so on had.
   std::span<const SeriesId> series_ends(const Campus& campus);

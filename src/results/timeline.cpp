@@ -105,6 +105,8 @@ std::span<const Timeline::Correction> Timeline::corrections_for(RoundRange round
   return stand_ins->corrections;
 }
 
+const RoundSet& Timeline::rounds_stood_in(SensorId sensor) const { return stood_in(*this, sensor); }
+
 Round Timeline::last_end_of(SensorId sensor) const {
   return std::max(service_of(campus->sensors[sensor], version_starts).end, stood_in(*this, sensor).end());
 }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "model/campus/campus.h"
+#include "model/campus/tag_history.h"
 #include "model/moments/round_set.h"
 #include "protocol/ledger/namesakes.h"
 
@@ -22,6 +22,7 @@ struct Timeline {
   Micros period = 1;
   std::shared_ptr<const Namesakes> namesakes;
   std::shared_ptr<SeriesIndex> index = new_series_index();  // Of this campus.
+  std::shared_ptr<const TagHistory> tag_history = std::make_shared<TagHistory>();
 
   // In these rounds a series has so many sensors more than its version of the campus gives it.
   struct Correction {
@@ -50,6 +51,8 @@ struct Timeline {
   std::span<const Correction> corrections_for(RoundRange rounds) const;
   // Whether the round expects the sensor under this id.
   bool expects(SensorId sensor, Round round) const;
+  // The rounds outside its service that do.
+  const RoundSet& rounds_stood_in(SensorId sensor) const;
   // No round from here on does. It is no_round while the id goes on.
   Round last_end_of(SensorId sensor) const;
 };

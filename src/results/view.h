@@ -18,6 +18,9 @@ namespace store {
 class Snapshot;
 }
 
+// By series: the rounds that a limited reader may not read. Most series have none.
+using HiddenRounds = std::map<SeriesId, RoundSet>;
+
 // The results as of one log entry. Reads through one view agree with each other.
 struct View {
   LogIndex applied = 0;
@@ -36,6 +39,7 @@ struct View {
   Pace* pace = nullptr;                             // Of the reader, if it is a client's.
   // If set, only the readings of these series make a round occupied.
   std::shared_ptr<const std::vector<SeriesId>> visible;
+  std::shared_ptr<const HiddenRounds> hidden;  // Reads leave them out. Null if there are none.
 
   // Reads call it between short pieces of work, under no lock. Throws Cancelled.
   void step() const {

@@ -3,14 +3,47 @@
 #include "results/series_index.h"
 
 namespace grove {
+namespace {
+
+// The rounds in which a series had sensors of the reader's, and of others.
+struct Tenure {
+  Tenure(const Timeline& timeline, std::span<const VisiblePart::Stretch> stretches) {
+    for (const auto& [id, first_version, end_version, has_tags] : stretches) {
+      const RoundRange rounds{timeline.rounds_of(first_version).first,
+                              timeline.rounds_of(end_version - 1).end};
+      (has_tags ? own : others).add(rounds);
+      if (has_tags) continue;
+      const Sensor& sensor = timeline.campus->sensors[id];
+      const RoundRange reach{first_version == sensor.added_in ? 0 : rounds.first,
+                             end_version == sensor.retired_in ? no_round : rounds.end};
+      others_stood_in.add_all(intersection(timeline.rounds_stood_in(id), RoundSet(reach)));
+    }
+  }
+
+  RoundSet own;
+  RoundSet others;
+  RoundSet others_stood_in;
+};
+
+}  // namespace
 
 VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
     : is_limited(limit != nullptr) {
   if (limit == nullptr) return;
-  const auto part = timeline.index->visible_part(*timeline.campus, *limit);
+  const auto part = timeline.index->visible_part(timeline, *limit);
   if (part->intruder) throw SplitSeries();
   series = part->series;
-  for (const SensorId id : part->former_intruders) first = std::max(first, timeline.last_end_of(id));
+  for (const auto& [id, stretches] : part->shared) {
+    const Tenure tenure(timeline, stretches);
+    RoundSet& of_others = hidden[id] = tenure.others;
+    of_others.add_all(tenure.others_stood_in);
+    mixed.add_all(intersection(tenure.own, of_others));
+    // It could never read the rounds before a series first became its own, so refusing them takes nothing
+    // away.
+    if (const Round end = of_others.first_missing(); tenure.own.first_missing() > end)
+      first = std::max(first, end);
+  }
+  mixed.drop_before(first);
 }
 
 void VisibleSeries::require(Round round) const {
@@ -27,6 +60,7 @@ void keep_to_limit(View& view, const TagChoice* limit) {
     if (visible.has(id)) ids->push_back(id);
   }
   view.visible = std::move(ids);
+  view.hidden = visible.hidden.empty() ? nullptr : std::make_shared<const HiddenRounds>(visible.hidden);
 }
 
 }  // namespace grove

@@ -19,13 +19,21 @@ struct VisibleSeries {
   // Everything if there is no limit. Throws SplitSeries.
   VisibleSeries(const Timeline& timeline, const TagChoice* limit);
 
+  // In any round, or in this one.
   bool has(SeriesId id) const { return !is_limited || series[id]; }
+  bool has_in(Round round, SeriesId id) const {
+    return has(id) && !(hidden.contains(id) && hidden.at(id).contains(round));
+  }
+  // Whether it may know the present state of the series' sensors.
+  bool has_now(SeriesId id) const { return has_in(no_round - 1, id); }
   // Throws UserError if it is before `first`.
   void require(Round round) const;
 
   bool is_limited;
   std::vector<bool> series;
   Round first = 0;  // Earlier rounds of these series have readings of other sensors too.
+  HiddenRounds hidden;
+  RoundSet mixed;  // Later rounds that are hidden in a series although the reader had sensors in it.
 };
 
 // So that not even the times of others' readings show. Throws SplitSeries.

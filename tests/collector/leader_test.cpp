@@ -133,6 +133,72 @@ TEST(Allowance, LastsASecondAtAHundredRoundsASecondOfManySeries) {
   EXPECT_GE(most_window_rounds(campus), 100);
 }
 
+TEST(Allowance, WeighsBands) {
+  Campus campus = *testing::six_sensors();
+  campus.metrics[0].band_edges.resize(63);
+  for (SensorId id = 6; id < 1000; ++id) {
+    campus.sensors.push_back({.series = static_cast<SeriesId>(campus.series.size())});
+    campus.series.push_back({});
+    campus.segments[0].sensors.push_back(id);
+  }
+  EXPECT_LT(std::size_t{most_window_rounds(campus)} * 1000 * 64 * sizeof(std::uint32_t), 200'000'000);
+}
+
+TEST_F(LeaderTest, ACheckpointKeepsTheTagsThatEditsHaveOverwritten) {
+  for (const char* tenant : {"acme", "beta"}) {
+    auto next = std::make_shared<Campus>(*ledger.campus());
+    ++next->version;
+    next->segments[0].tags["tenant"] = tenant;
+    rig.collector.propose_campus(next);
+    pass(100 * millisecond);
+  }
+  testing::CollectorRig copy(testing::six_sensors());
+  copy.collector.restore(9, rig.collector.checkpoint());
+  const auto tenant_in = [&](std::uint32_t version) {
+    return copy.collector.tag_history()->value_in(version, *ledger.campus(), 0, "tenant");
+  };
+  EXPECT_THAT((std::array{tenant_in(1), tenant_in(2), tenant_in(3)}),
+              ::testing::ElementsAre("", "acme", "beta"));
+}
+
+struct TakeoverTest : LeaderTest {
+  void ask(std::uint64_t token, RunId run, bool goodbye = false, std::uint64_t challenge = 0) {
+    const Campus& campus = *ledger.campus();
+    hear(testing::frame(Request{.ticket = {relay},
+                                .segment = campus.sensors[0].segment,
+                                .attach = {token, goodbye, goodbye, most, sensors_digest(campus, most)},
+                                .binding = is_binding,
+                                .dating = {.run = run},
+                                .challenge = challenge}));
+  }
+  void take_over(std::uint64_t token, RunId run) {
+    ask(token, run);
+    for (const Challenge& challenge : rig.transport.take<Challenge>(relay))
+      ask(token, run, false, challenge.number);
+  }
+  const Lease* holder() const { return ledger.leases().active_holder_of(0); }
+
+  bool is_binding = false;
+};
+
+TEST_F(TakeoverTest, TheGoodbyeOfADeadRunLeavesTheLiveOneItsLease) {
+  is_binding = true;
+  take_over(1, 10);
+  take_over(1, 11);
+  ask(1, 10, true);
+  ASSERT_NE(holder(), nullptr);
+  EXPECT_EQ(holder()->stints.run(), 11);
+}
+
+TEST_F(TakeoverTest, ASourceThatWasLastHeardBeforeTheHoldersGrantFencesNobody) {
+  take_over(1, 0);
+  ask(2, 0);
+  const std::uint64_t answered_too_early = rig.transport.take<Challenge>(relay).at(0).number;
+  take_over(3, 0);
+  ask(2, 0, false, answered_too_early);
+  EXPECT_EQ(holder()->token, 3);
+}
+
 TEST_F(LeaderTest, ALeaseLapsesOnlyOnceItsRelayHasLetGoOfIt) {
   answers_recalls = false;
   report(few, {0, 1});

@@ -45,5 +45,15 @@ TEST(SiteScope, IsWorthNoMoreThanItsKeys) {
   EXPECT_THAT(segments_of({"host", {{1, {}}}}), Optional(ElementsAre(1)));
 }
 
+TEST(SiteScope, StaysRevokedThroughARemovalAndARestore) {
+  const Campus restored = parse_campus(two_floors);
+  Campus campus = restored;
+  const SiteScope scope{"host", {{0, {}}}};
+  ++campus.segments[0].key_generation;
+  campus.segments[0].relays.clear();
+  EXPECT_EQ(scope.segments(Slicer(campus)), std::nullopt);
+  EXPECT_EQ(scope.segments(Slicer(restored), &campus), std::nullopt);
+}
+
 }  // namespace
 }  // namespace grove

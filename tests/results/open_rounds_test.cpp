@@ -51,6 +51,13 @@ TEST_F(OpenRounds, OneFloorIsCompleteWhileTheOtherIsAway) {
       << "the minute is not over, and its rounds to come are not missing";
 }
 
+TEST_F(OpenRounds, ACompleteWindowMissesItsRoundsAfterTheNewestReading) {
+  logged.report(0, {0, 2}, [](SensorId, Round) { return 4001; });
+  logged.report(0, {2, 10}, nothing);
+  EXPECT_THAT(text_of(logged, {0, 10}, Format::json, {.tags = {{"floor", {"1"}}}}, Listing::whole_range),
+              EndsWith("\"missing\": 24, \"complete\": true}\n"));
+}
+
 TEST_F(OpenRounds, SkipsWithoutNamesAreCountedAndASupplementTakesOneBack) {
   logged.commit({logged.supplement(1, 0, {})});
   logged.report(0, {0, 10}, [](SensorId, Round) { return 1; });

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "results/timeline.h"
+
 namespace grove {
 namespace {
 
@@ -20,22 +22,22 @@ Campus three_rooms() {
 }
 
 TEST(SeriesIndex, FindsSeriesByTheTagsOnWhichTheirSensorsAgreeInAnyUnicodeForm) {
-  const Campus campus = three_rooms();
-  const TagColumn city(campus, "city");
+  const Timeline timeline{std::make_shared<const Campus>(three_rooms())};
+  const TagColumn city(timeline, "city");
   EXPECT_THAT(city.series_with({"Ko\u0308ln"}), ElementsAre(0, 2));
   EXPECT_THAT(city.series_with({"Ko\u0308ln", "K\u00f6ln", "Bonn"}), ElementsAre(0, 1, 2));
   EXPECT_THAT(city.series_with({"Koln", ""}), IsEmpty());
-  const TagColumn side(campus, "side");
+  const TagColumn side(timeline, "side");
   EXPECT_THAT(side.split, ElementsAre(2));
   EXPECT_THAT(side.series_with({"north"}), IsEmpty());
 }
 
 TEST(SeriesIndex, KeepsAColumnButNotEveryOneThatReadersName) {
-  const Campus campus = three_rooms();
+  const Timeline timeline{std::make_shared<const Campus>(three_rooms())};
   SeriesIndex index;
-  const std::weak_ptr<const TagColumn> city = index.column(campus, "city");
-  EXPECT_EQ(city.lock(), index.column(campus, "city"));
-  for (int i = 0; i < 1000; ++i) index.column(campus, std::to_string(i));
+  const std::weak_ptr<const TagColumn> city = index.column(timeline, "city");
+  EXPECT_EQ(city.lock(), index.column(timeline, "city"));
+  for (int i = 0; i < 1000; ++i) index.column(timeline, std::to_string(i));
   EXPECT_TRUE(city.expired());
 }
 

@@ -30,6 +30,8 @@ struct HttpRoute {
   std::size_t max_body_bytes = 0;  // Both before and after it is inflated.
   bool is_query = false;     // May run long, so it takes turns with its like and holds up no other route.
   std::string own_encoding;  // A Content-Encoding that the handler unpacks.
+  // For a token that only the handler can judge. It throws to refuse a request before its body is read.
+  std::function<void(const HttpRequest&)> admit_body;
 };
 
 // Writes {"error": message}.

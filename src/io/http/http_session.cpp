@@ -149,6 +149,7 @@ void HttpSession::handle(const HttpHead& head, HttpRequest& request, Quota::Shar
   const HttpRoute& route = find_route(service, request, response);
   secrets_->access.admit(request, route.access,
                          service.find_login ? service.find_login(request) : std::nullopt);
+  if (route.admit_body && !reader_.is_message_whole()) route.admit_body(request);
 
   RequestBody body(head, request, route, shared_.body_bytes);
   if (!reader_.is_message_whole()) {

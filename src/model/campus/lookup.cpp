@@ -23,4 +23,11 @@ Tags sensor_tags(const Campus& campus, SensorId sensor) {
   return tags;
 }
 
+std::string_view tag_of(const Campus& campus, const Sensor& sensor, const std::string& name) {
+  for (const Tags* tags : {&campus.tag_sets[sensor.own_tags], &campus.segments[sensor.segment].tags}) {
+    if (const auto found = tags->find(name); found != tags->end()) return found->second;
+  }
+  return {};
+}
+
 }  // namespace grove

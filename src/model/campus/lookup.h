@@ -36,5 +36,7 @@ std::optional<SegmentId> find_segment(const Campus& campus, std::string_view nam
 
 // The segment's tags and the sensor's own, which win.
 Tags sensor_tags(const Campus& campus, SensorId sensor);
+// One of those, or empty.
+std::string_view tag_of(const Campus& campus, const Sensor& sensor, const std::string& name);
 
 }  // namespace grove

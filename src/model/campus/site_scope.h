@@ -18,8 +18,9 @@ struct SiteScope {
   std::map<SegmentId, Key> keys;
 
   // The segments of its slice, or nothing once it is revoked. They include those that an edit has given to
-  // the machine since.
-  std::optional<SegmentIds> segments(const Slicer& slicer) const;
+  // the machine since. Keys that the `installed` campus has replaced stay so, though a restore has undone
+  // that.
+  std::optional<SegmentIds> segments(const Slicer& slicer, const Campus* installed = nullptr) const;
   bool operator==(const SiteScope&) const = default;
 };
 

@@ -1,21 +1,71 @@
 #include "model/campus/tag_limit.h"
 
-#include "model/campus/lookup.h"
+#include <ranges>
+
 #include "model/campus/names.h"
 
 namespace grove {
 namespace {
 
-// Neighbours mostly have the same tags, so most sensors cost one comparison.
-std::vector<bool> sensors_within(const Campus& campus, const TagChoice& limit) {
-  std::vector<bool> within(campus.sensors.size());
-  const auto tags_of = [&](SensorId id) {
-    return std::pair(campus.sensors[id].segment, campus.sensors[id].own_tags);
-  };
-  for (SensorId id = 0; id < within.size(); ++id)
-    within[id] =
-        id > 0 && tags_of(id) == tags_of(id - 1) ? within[id - 1] : admits(limit, sensor_tags(campus, id));
-  return within;
+using Stretch = VisiblePart::Stretch;
+
+// Tells when a sensor had those tags of a limit that the group of its series does not settle.
+class SensorPast {
+ public:
+  SensorPast(const Campus& campus, const TagHistory& history, const TagChoice& limit)
+      : campus_(campus), history_(history), limit_(limit), is_at_edge_(campus.sensors.size() + 1) {
+    for (const std::string& tag : std::views::keys(limit)) {
+      for (const TagHistory::Change& change : history.changes_of(tag)) {
+        edits_.insert(change.version);
+        is_at_edge_[change.first] = is_at_edge_[change.end] = true;
+      }
+    }
+  }
+
+  bool is_like_the_one_before(SensorId id) const {
+    const auto key_of = [](const Sensor& sensor) {
+      return std::tie(sensor.series, sensor.segment, sensor.own_tags, sensor.added_in, sensor.retired_in);
+    };
+    // An id that an edit has added or retired may count in rounds of its own.
+    const Sensor& sensor = campus_.sensors[id];
+    return id > 0 && !is_at_edge_[id] && sensor.added_in == 1 && !sensor.retired() &&
+           key_of(sensor) == key_of(campus_.sensors[id - 1]);
+  }
+
+  void add_stretches(SensorId id, std::vector<Stretch>& stretches) const {
+    const Sensor& sensor = campus_.sensors[id];
+    const std::uint32_t end = sensor.retired() ? sensor.retired_in : campus_.version + 1;
+    stretches.push_back({id, sensor.added_in, end, had_tags(id, sensor.added_in)});
+    for (auto edit = edits_.upper_bound(sensor.added_in); edit != edits_.end() && *edit < end; ++edit) {
+      const bool has_tags = had_tags(id, *edit);
+      if (has_tags == stretches.back().has_tags) continue;
+      stretches.back().end_version = *edit;
+      stretches.push_back({id, *edit, end, has_tags});
+    }
+  }
+
+ private:
+  bool had_tags(SensorId id, std::uint32_t version) const {
+    const Tags& group = campus_.series[campus_.sensors[id].series].group;
+    return std::ranges::all_of(limit_, [&](const auto& wanted) {
+      const auto& [tag, values] = wanted;
+      const std::string value(history_.value_in(version, campus_, id, tag));
+      return group.contains(tag) || (!value.empty() && has_in_any_form(values, value));
+    });
+  }
+
+  const Campus& campus_;
+  const TagHistory& history_;
+  const TagChoice& limit_;
+  std::set<std::uint32_t> edits_;  // The versions that changed one of the tags anywhere.
+  std::vector<bool> is_at_edge_;   // By id: a change begins or ends there.
+};
+
+bool rules_out(const TagChoice& limit, const Tags& group) {
+  return std::ranges::any_of(limit, [&](const auto& wanted) {
+    const auto found = group.find(wanted.first);
+    return found != group.end() && !has_in_any_form(wanted.second, found->second);
+  });
 }
 
 }  // namespace
@@ -32,31 +82,33 @@ bool admits(const TagChoice& choice, const Tags& tags) {
   });
 }
 
-VisiblePart::VisiblePart(const Campus& campus, const TagChoice& limit) : series(campus.series.size()) {
+VisiblePart::VisiblePart(const Campus& campus, const TagHistory& history, const TagChoice& limit)
+    : series(campus.series.size()) {
   std::vector<bool> group_decides(series.size());
   for (SeriesId id = 0; id < series.size(); ++id) {
-    const Tags& group = campus.series[id].group;
-    series[id] = admits(limit, group);
-    group_decides[id] =
-        std::ranges::all_of(limit, [&](const auto& tag) { return group.contains(tag.first); });
+    series[id] = admits(limit, campus.series[id].group);
+    group_decides[id] = series[id] || rules_out(limit, campus.series[id].group);
   }
   if (std::ranges::count(group_decides, false) == 0) return;
 
-  const std::vector<bool> within = sensors_within(campus, limit);
-  for (SensorId id = 0; id < within.size(); ++id) {
-    const Sensor& sensor = campus.sensors[id];
-    const bool speaks_for_series = !sensor.retired() || campus.series[sensor.series].sensor_count == 0;
-    if (within[id] && speaks_for_series && !group_decides[sensor.series]) series[sensor.series] = true;
+  const SensorPast past(campus, history, limit);
+  std::vector<Stretch> stretches;
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    if (!group_decides[campus.sensors[id].series] && !past.is_like_the_one_before(id))
+      past.add_stretches(id, stretches);
   }
-  for (SensorId id = 0; id < within.size(); ++id) {
-    const Sensor& sensor = campus.sensors[id];
-    if (within[id] || !series[sensor.series] || group_decides[sensor.series]) continue;
-    if (sensor.retired() && campus.series[sensor.series].sensor_count != 0) {
-      former_intruders.push_back(id);
-      continue;
-    }
-    series[sensor.series] = false;
-    if (!sensor.retired()) intruder = id;
+  std::vector<bool> has_tags_now(series.size());
+  std::vector<bool> had_stranger(series.size());
+  for (const Stretch& stretch : stretches) {
+    const SeriesId id = campus.sensors[stretch.sensor].series;
+    (stretch.has_tags ? series : had_stranger)[id] = true;
+    if (stretch.has_tags && stretch.end_version > campus.version) has_tags_now[id] = true;
+  }
+  for (const Stretch& stretch : stretches) {
+    const SeriesId id = campus.sensors[stretch.sensor].series;
+    if (series[id] && had_stranger[id]) shared[id].push_back(stretch);
+    if (has_tags_now[id] && !stretch.has_tags && stretch.end_version > campus.version)
+      intruder = stretch.sensor;
   }
 }
 

@@ -7,6 +7,7 @@
 
 namespace grove {
 
+struct Campus;
 class Collector;
 struct ReplicaStatus;
 
@@ -21,6 +22,8 @@ class ApiHost {
   virtual void post(std::function<void(Collector&, const ReplicaStatus&)> work) = 0;
   // Lets a replica that has no log begin one, ahead of any work that is posted later.
   virtual void found_log() {}
+  // The campus of its bundle, which a restore does not take back.
+  virtual const Campus* installed_campus() const { return nullptr; }
   // Only for work that runs on the event loop.
   virtual ClockDoubt clock_doubt() { return {}; }
   virtual std::string backup_trouble() { return {}; }

@@ -67,6 +67,7 @@ class ApiServer::Routes {
   // For a route that keeps to HttpRequest::limit in all that it says, errors too.
   HttpRoute open_to_limited(HttpRoute route) {
     route.access = Access::limited;
+    route.admit_body = [this](const HttpRequest& request) { routes::check_limited_token(backend_, request); };
     route.handler = [this, handler = route.handler](const HttpRequest& request, HttpResponse& response) {
       routes::with_limit(backend_, request, response, handler);
     };

@@ -1,5 +1,7 @@
 #include "nodes/api/complete_events.h"
 
+#include <ranges>
+
 #include "protocol/consensus/replica_status.h"
 #include "results/series_index.h"
 
@@ -17,7 +19,20 @@ HistoryId history_at(const Backend& backend) {
 CompleteEvents::CompleteEvents(const Backend& backend, Query query, View view)
     : EventWriter(backend, std::move(query), std::move(view)),
       history_(history_at(backend)),
-      cursor_(first_cursor()) {}
+      cursor_(first_cursor()) {
+  watch_groups();
+}
+
+void CompleteEvents::watch_groups() {
+  const Filter& filter = query_.filter;
+  if (!filter.group_by) return;
+  const auto can_change = [&](const std::string& tag) {
+    return !view_.timeline->index->column(*view_.timeline, tag)->is_in_every_group;
+  };
+  if (filter.limit || std::ranges::any_of(*filter.group_by, can_change) ||
+      std::ranges::any_of(std::views::keys(filter.tags), can_change))
+    cursor_.require_same_groups(rows_.selection().groups());
+}
 
 CompleteCursor CompleteEvents::first_cursor() {
   if (query_.choice.top != 0)
@@ -43,7 +58,9 @@ void CompleteEvents::write_rows() {
       write_batch();
     }
     if ((ends.empty() ? view_.final_below : std::ranges::min(ends)) >= query_.rounds.end) return;
-    if (wait(look_interval)) cursor_.follow(RankedSeries::of(view_, history_));
+    if (!wait(look_interval)) continue;
+    cursor_.follow(RankedSeries::of(view_, history_));
+    watch_groups();
   }
 }
 

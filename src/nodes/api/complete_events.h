@@ -15,6 +15,7 @@ class CompleteEvents : public EventWriter {
   std::string position() override;
 
   CompleteCursor first_cursor();
+  void watch_groups();
   // By group, the end of its last complete round or window.
   std::vector<Round> complete_below() const;
   void pass_rounds_before_series();

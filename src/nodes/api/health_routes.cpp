@@ -21,7 +21,7 @@ std::vector<SensorId> search_silent(const Health& health, const SensorSearch& se
   const VisibleSeries visible(*health.view.timeline, limit);
   std::vector<SensorId> found;
   std::ranges::copy_if(health.sensors.silent, std::back_inserter(found), [&](SensorId id) {
-    return visible.has(campus.sensors[id].series) && search.finds(campus, id);
+    return visible.has_now(campus.sensors[id].series) && search.finds(campus, id);
   });
   return found;
 }

@@ -15,7 +15,7 @@ std::string limited_status_json(const Health& health, const TagChoice& limit) {
   std::set<MetricId> metric_ids;
   Freshness sensors;
   for (SeriesId id = 0; id < campus.series.size(); ++id) {
-    if (!visible.has(id) || campus.series[id].sensor_count == 0) continue;
+    if (!visible.has_now(id) || campus.series[id].sensor_count == 0) continue;
     metric_ids.insert(campus.series[id].metric);
     sensors += health.sensors.series[id];
   }

@@ -132,7 +132,7 @@ Missing missing_sensors(const View& view, Round round, const Filter& filter) {
   visible.require(round);
   filter.check_metrics(campus, visible);
   const auto admits = [&](SensorId sensor) {
-    return visible.has(campus.sensors[sensor].series) &&
+    return visible.has_in(round, campus.sensors[sensor].series) &&
            filter.admits(campus.metric_of(sensor).name, sensor_tags(campus, sensor));
   };
   Missing all = missing_in(view, round);
@@ -274,7 +274,7 @@ void zones(const Backend& backend, const Request& request, Response& response) {
   const View& view = reading.view();
   const Selection selection(view.timeline, filter_of(request, view.campus()));
   std::vector<std::string> names;
-  for (const std::string& name : zones_of(view.campus(), selection.series()))
+  for (const std::string& name : zones_of(*view.timeline, selection.series()))
     names.push_back(json_string(name));
   response.set_content(fmt::format("{{\"zones\": [{}]}}\n", fmt::join(names, ", ")), json_type);
 }

@@ -21,6 +21,8 @@ void RoundEvents::write_rows() {
 
 void RoundEvents::follow() {
   query_.prepare_to_follow(view_);
+  // Or the replica on which a reader goes on would choose a later end.
+  if (query_.window == Listing::whole_range) add_event("to", std::to_string(query_.rounds.end));
   // All that is open now, without a look through the entries that brought it.
   seen_index_ = view_.applied;
   ripening_.add(view_.open_rounds());

@@ -65,6 +65,7 @@ SensorList::SensorList(const Health& health, const SampleBoard& board, Micros no
   const Selection selection(health.view.timeline, choice.filter);
   for (const Selection::Group& group : selection.groups()) {
     for (const SeriesId series : group.series) {
+      if (!selection.is_visible_now(series)) continue;
       const std::optional<Peers> peers = Peers::of(members[series], board, campus, now);
       for (const SensorId sensor : members[series]) {
         Row row{sensor, board.of(sensor), peers};

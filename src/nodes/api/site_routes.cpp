@@ -47,16 +47,19 @@ void SiteRoutes::campus(const Backend& backend, const HttpRequest& request, Http
   Pace pace(backend.store.turns(), request.cancellation);
   pace.step();
   if (!scope) return response.set_content(encode_numbered_for_sources(*whole), routes::binary_type);
-  const std::optional<SegmentIds> segments = scope->segments(edition->slicer);
-  if (!segments) throw HttpError(403, "this machine's keys have been replaced: install its new bundle");
+  const std::optional<SegmentIds> segments =
+      scope->segments(edition->slicer, backend.host.installed_campus());
+  const bool is_known = !scope->keys.empty() && scope->keys.begin()->first < whole->segments.size();
+  if (!segments || (is_known && segments->empty()))
+    throw HttpError(403, "this machine's keys have been replaced: install its new bundle");
   response.set_content(encode_numbered(edition->slicer.slice(*segments)), routes::binary_type);
 }
 
 void SiteRoutes::hosts(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   GatewayReport report{segment_of(request)};
   if (const std::optional<SiteScope> scope = scope_of_site_token(token_of(request))) {
-    const std::optional<SegmentIds> own =
-        scope->segments(edition_of(backend.current_view().timeline->campus)->slicer);
+    const std::optional<SegmentIds> own = scope->segments(
+        edition_of(backend.current_view().timeline->campus)->slicer, backend.host.installed_campus());
     if (!own || !own->contains(report.segment)) throw HttpError(403, "this token is not for that segment");
   }
   try {

@@ -382,7 +382,9 @@ std::string ages_json(const Health& health, const Filter& filter) {
   std::vector<std::pair<const Selection::Group*, Freshness>> rows;
   for (const Selection::Group& group : selection.groups()) {
     Freshness sum;
-    for (const SeriesId series : group.series) sum += health.sensors.series[series];
+    for (const SeriesId series : group.series) {
+      if (selection.is_visible_now(series)) sum += health.sensors.series[series];
+    }
     if (sum.sensors != 0) rows.emplace_back(&group, sum);
   }
   return list_answer_text(Json::object(), "ages", rows.size(), [&](std::size_t i) -> Json {

@@ -77,6 +77,7 @@ bool Stream::wait(View& view, std::chrono::milliseconds patience) {
   }
   next.pace = view.pace;
   next.visible = view.visible;
+  next.hidden = view.hidden;
   view = std::move(next);
   return true;
 }

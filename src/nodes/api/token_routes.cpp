@@ -11,6 +11,7 @@
 #include "nodes/api/status_json.h"
 #include "protocol/collector/collector.h"
 #include "protocol/consensus/replica_status.h"
+#include "results/visible_series.h"
 
 namespace grove::routes {
 namespace {
@@ -19,6 +20,7 @@ using Json = nlohmann::ordered_json;
 using Kind = ChangeToken::Kind;
 
 constexpr std::size_t max_name_bytes = 64;
+constexpr std::chrono::seconds proof_lifetime{1};
 
 // The answer of work(const TokenList&). A new history suspends them with its first entry, which an idle
 // campus may not have yet.
@@ -39,10 +41,21 @@ std::optional<LimitedToken> token_with(const Backend& backend, const std::string
   });
 }
 
+// Nothing if the request bears no limited token.
+std::optional<LimitedToken> token_in_force(const Backend& backend, const Request& request) {
+  const std::optional<std::string> text = limited_token_of(request);
+  if (!text) return std::nullopt;
+  backend.require_current();  // Or a replica that is cut off would honour a revoked one.
+  std::optional<LimitedToken> token = token_with(backend, digest_of_token(*text));
+  if (!token) throw HttpError(401, "the token is wrong, revoked or suspended");
+  return token;
+}
+
 // Throws UserError unless the limit takes whole series, and at least one.
-std::size_t sensors_within(const Campus& campus, const TagChoice& limit) {
+std::size_t sensors_within(const Timeline& timeline, const TagChoice& limit) {
+  const Campus& campus = *timeline.campus;
   if (limit.empty()) throw UserError("a token needs at least one tag");
-  const VisiblePart part(campus, limit);
+  const VisiblePart part(campus, *timeline.tag_history, limit);
   if (part.intruder) {
     throw UserError(
         fmt::format("that would split a series: {} lacks these tags, and is added up with sensors that have "
@@ -50,9 +63,10 @@ std::size_t sensors_within(const Campus& campus, const TagChoice& limit) {
                     "tags to the campus's group_by, which is [{}]",
                     campus.sensors[*part.intruder].name, fmt::join(campus.group_by, ", ")));
   }
+  const VisibleSeries visible(timeline, &limit);
   std::size_t sensors = 0;
   for (SeriesId id = 0; id < part.series.size(); ++id)
-    sensors += part.series[id] ? campus.series[id].sensor_count : 0;
+    sensors += visible.has_now(id) ? campus.series[id].sensor_count : 0;
   if (sensors == 0) throw UserError("no sensor has these tags");
   return sensors;
 }
@@ -102,7 +116,7 @@ void change_tokens(const Backend& backend, const Request& request, Response& res
   const TagChoice limit = filter_of(request, view.campus()).tags;
   const ChangeToken change = change_in(request, limit);
   Json answer = Json::object();
-  if (change.kind == Kind::add) answer["sensors"] = sensors_within(view.campus(), limit);
+  if (change.kind == Kind::add) answer["sensors"] = sensors_within(*view.timeline, limit);
   commit(backend, request, change);
   if (change.kind == Kind::add) {
     const std::optional<LimitedToken> token = token_with(backend, change.digest);
@@ -112,20 +126,27 @@ void change_tokens(const Backend& backend, const Request& request, Response& res
   response.set_content(answer_text(answer), json_type);
 }
 
+void check_limited_token(const Backend& backend, const Request& request) { token_in_force(backend, request); }
+
 void with_limit(const Backend& backend, const Request& request, Response& response,
                 const std::function<void(const Request&, Response&)>& handler) {
-  const std::optional<std::string> text = limited_token_of(request);
-  if (!text) return handler(request, response);
-  backend.require_current();  // Or a replica that is cut off would honour a revoked one.
-  const std::optional<LimitedToken> token = token_with(backend, digest_of_token(*text));
-  if (!token) throw HttpError(401, "the token is wrong, revoked or suspended");
+  const std::optional<LimitedToken> token = token_in_force(backend, request);
+  if (!token) return handler(request, response);
   Request limited = request;
   limited.limit = std::make_shared<const TagChoice>(token->tags);
   handler(limited, response);
   if (!response.stream) return;
-  response.stream = [stream = std::move(response.stream),
+  response.stream = [&backend, stream = std::move(response.stream),
                      withdrawal = token->withdrawal.get_token()](const Response::Sink& sink) {
-    stream([&](std::string_view bytes) { return !withdrawal.stop_requested() && sink(bytes); });
+    auto proved_at = std::chrono::steady_clock::now();
+    stream([&](std::string_view bytes) {
+      // A replica that is cut off hears of no revocation.
+      if (const auto now = std::chrono::steady_clock::now(); now - proved_at >= proof_lifetime) {
+        if (!backend.host.read_barrier(Backend::barrier_timeout)) return false;
+        proved_at = now;
+      }
+      return !withdrawal.stop_requested() && sink(bytes);
+    });
   };
 }
 

@@ -73,7 +73,7 @@ void Collector::apply(LogIndex index, ByteView bytes) {
   ledger_.enter_term(entry.term, entry.unix_time);
   tokens_.enter_history(history_of(entry.term));
   for (const Command& command : entry.commands) {
-    outcomes.push_back(ledger_.apply(command, entry.unix_time));
+    outcomes.push_back(apply_to_ledger(command, entry.unix_time));
     repeats_.apply(command, outcomes.back(), ledger_);
     if (std::holds_alternative<SetPlan>(command)) detours_.on_plan(ledger_.plan());
     if (const auto* change = std::get_if<ChangeToken>(&command)) tokens_.apply(*change);
@@ -97,6 +97,18 @@ void Collector::apply(LogIndex index, ByteView bytes) {
   if (leader_ && leader_->term() == entry.term) leader_->on_applied(std::move(outcomes));
 }
 
+Ledger::Outcome Collector::apply_to_ledger(const Command& command, Micros unix_time) {
+  const std::shared_ptr<const Campus> before =
+      std::holds_alternative<SetCampus>(command) ? ledger_.campus() : nullptr;
+  Ledger::Outcome outcome = ledger_.apply(command, unix_time);
+  if (before && before != ledger_.campus()) {
+    auto history = std::make_shared<TagHistory>(*tag_history_);
+    history->add_edit(*before, *ledger_.campus());
+    tag_history_ = std::move(history);
+  }
+  return outcome;
+}
+
 void Collector::finish_repeats(AppliedEntry& applied) {
   RepeatBook::News news = repeats_.finish_entry(ledger_);
   activity_.on_repeats(news.heard, news.changed);
@@ -106,7 +118,7 @@ void Collector::finish_repeats(AppliedEntry& applied) {
 }
 
 Bytes Collector::checkpoint_of(const Ledger& ledger, const Activity& activity, const EntryReader& reader,
-                               const TokenList& tokens, const RepeatBook& repeats) {
+                               const TokenList& tokens, const RepeatBook& repeats, const TagHistory& tags) {
   Bytes bytes;
   ByteWriter out(bytes);
   out.number(checkpoint_format_version);
@@ -114,6 +126,7 @@ Bytes Collector::checkpoint_of(const Ledger& ledger, const Activity& activity, c
   reader.save(out);
   activity.save(out);
   tokens.save(out);
+  tags.save(out);
   repeats.save(out);
   return bytes;
 }
@@ -125,6 +138,9 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
   reader_.load(in);
   activity_.load(in);
   tokens_.load(in);
+  auto tags = std::make_shared<TagHistory>();
+  if (ByteReader(checkpoint).number() > 8) tags->load(in, ledger_.campus().get());
+  tag_history_ = std::move(tags);
   repeats_.load(in, ledger_);
   detours_ = {};
   detours_.on_plan(ledger_.plan());

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "model/campus/tag_history.h"
 #include "protocol/collector/activity.h"
 #include "protocol/collector/detours.h"
 #include "protocol/collector/leader.h"
@@ -26,9 +27,12 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   Micros poll(Micros now) override;
 
   void apply(LogIndex index, ByteView bytes) override;
-  Bytes checkpoint() const override { return checkpoint_of(ledger_, activity_, reader_, tokens_, repeats_); }
+  Bytes checkpoint() const override {
+    return checkpoint_of(ledger_, activity_, reader_, tokens_, repeats_, *tag_history_);
+  }
   static Bytes checkpoint_of(const Ledger& ledger, const Activity& activity, const EntryReader& reader = {},
-                             const TokenList& tokens = {}, const RepeatBook& repeats = RepeatBook());
+                             const TokenList& tokens = {}, const RepeatBook& repeats = RepeatBook(),
+                             const TagHistory& tags = {});
   void restore(LogIndex index, ByteView checkpoint) override;
   bool is_whole() const override { return host_.is_whole(); }
   bool can_apply() const override { return host_.can_apply(); }
@@ -52,6 +56,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   const Ledger& ledger() const { return ledger_; }
   const Activity& activity() const { return activity_; }
   const std::shared_ptr<const Previews>& previews() const { return repeats_.previews(); }
+  const std::shared_ptr<const TagHistory>& tag_history() const { return tag_history_; }
   const TokenList& tokens() const { return tokens_; }
   LeaderStatus leader_status() const;
   // Empty unless this replica leads.
@@ -69,11 +74,13 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   void on_surveyed(Micros /*now*/) override { ++epochs_started_; }
   void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) override;
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
+  Ledger::Outcome apply_to_ledger(const Command& command, Micros unix_time);
   void finish_repeats(AppliedEntry& applied);
   void follow_campus(Micros now);
   bool leads() const { return leader_ && leader_->term() == log_.leading_term(); }
 
   std::shared_ptr<const Campus> first_campus_;
+  std::shared_ptr<const TagHistory> tag_history_ = std::make_shared<TagHistory>();
   std::shared_ptr<const Campus> linked_campus_;
   ReplicatedLog& log_;
   CollectorHost& host_;

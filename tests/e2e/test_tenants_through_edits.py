@@ -1,0 +1,155 @@
+"""What tokens and queries by tags read of the rounds before an edit."""
+import json
+import socket
+from itertools import islice
+from typing import Optional
+from urllib.parse import urlsplit
+
+import pytest
+
+from api_calls import events, request
+from conftest import Clusters
+from harness import Cluster, Json
+from site_steps import apply, campus_of
+
+
+def rooms(group_by: list[str], metric: Optional[Json] = None, **tenants: str) -> Json:
+    """The first letter of a room names its floor. The first room has its tenant from the segment."""
+    campus = campus_of({"s": list(tenants)}, 3_600_000, metric, group_by=group_by,
+                       origin="2024-01-01T00:00:00Z")
+    campus["segments"][0]["tags"] = {"building": "b1"}
+    for sensor in campus["segments"][0]["sensors"]:
+        sensor["tags"] = {"floor": sensor["name"][0], "tenant": tenants[sensor["name"]]}
+    campus["segments"][0]["tags"]["tenant"] = campus["segments"][0]["sensors"][0]["tags"].pop("tenant")
+    return campus
+
+
+def save(site: Cluster, number: int, **values: int) -> None:
+    site.send((number, name, value) for name, value in values.items())
+    site.final_results(number)
+
+
+def bearer(site: Cluster, tenant: str, *options: str) -> dict[str, str]:
+    added = site.run("token", "add", tenant, "--tag", f"tenant={tenant}", *options)
+    return {"Authorization": f"Bearer {added.stdout.split()[-1]}"}
+
+
+def ask(site: Cluster, path: str, token: Optional[dict[str, str]] = None) -> Json:
+    with request(f"{site.api_urls()[0]}/v1/{path}", token or {}) as answer:
+        found: Json = json.load(answer)
+    return found
+
+
+def totals(site: Cluster, token: Optional[dict[str, str]], query: str = "") -> list[tuple[int, int, float]]:
+    rows = ask(site, f"results?group_by=&{query}", token)["results"]
+    return [(row["count"], row["expected"], float(row["sum"])) for row in rows]
+
+
+@pytest.mark.parametrize("first, later", [(["floor"], ["floor"]), (["floor"], ["tenant", "floor"]),
+                                          (["tenant", "floor"], ["tenant", "floor"])])
+def test_each_tenant_of_a_floor_reads_their_own_time(clusters: Clusters, first: list[str],
+                                                     later: list[str]) -> None:
+    site = clusters.up(rooms(first, a="acme", b="beta"), "--replicas", 1)
+    acme, beta = (bearer(site, tenant, "--tag", "building=b1") for tenant in ("acme", "beta"))
+    save(site, 0, a=1, b=2)
+    apply(site, {**rooms(later, a="acme", b="beta"), "grace_s": 50})
+    save(site, 1, a=4, b=8)
+    apply(site, rooms(later, a="beta", b="beta"))
+    save(site, 2, a=16, b=32)
+    assert totals(site, acme) == [(1, 1, 1), (1, 1, 4)]
+    assert totals(site, beta) == [(1, 1, 2), (1, 1, 8), (2, 2, 48)]
+    assert totals(site, acme, "window=1d") == [(2, 2, 5)]
+    assert totals(site, beta, "window=all") == [(4, 4, 58)]
+    assert [row["round"] for row in ask(site, "latest", acme)["results"]] == [1]
+    assert ask(site, "sensors", acme)["sensors"] == ask(site, "ages", acme)["ages"] == []
+    assert ask(site, "rounds/3/missing", acme)["missing"] == []
+    by_tenant = ask(site, "results?group_by=tenant&window=all", acme)
+    assert "beta" not in json.dumps(by_tenant)
+    assert "error" in by_tenant or [row["sum"] for row in by_tenant["results"]] == ["5.00"]
+
+
+def test_a_tenants_figures_stay_through_a_stranger_and_a_new_metric(clusters: Clusters) -> None:
+    site = clusters.up(rooms(["floor"], a="acme", b="acme"), "--replicas", 1)
+    acme = bearer(site, "acme")
+    save(site, 0, a=1, b=2)
+    apply(site, rooms(["floor"], a="acme", a2="beta", b="acme"))
+    save(site, 1, a=4, a2=99, b=8)
+    apply(site, rooms(["floor"], a="acme", b="acme"))
+    save(site, 2, a=16, b=32)
+    for _ in range(2):
+        assert totals(site, acme) == [(2, 2, 3), (1, 1, 8), (2, 2, 48)]
+        assert "round 1" in ask(site, "results", acme)["hint"]
+        apply(site, rooms(["floor"], {"extremes": True}, a="acme", b="acme"))
+
+
+@pytest.mark.parametrize("metric", [None, {"extremes": True}])
+def test_a_tag_stays_refused_where_it_differed_in_a_series(clusters: Clusters, metric: Json) -> None:
+    site = clusters.up(rooms(["floor"], a1="x", a2="y"), "--replicas", 1)
+    save(site, 0, a1=1, a2=2)
+    apply(site, rooms(["floor"], metric, a1="x", a2="x"))
+    save(site, 1, a1=4, a2=8)
+    for query in "tag=tenant=x", "tag=tenant=y", "group_by=tenant":
+        assert "before round 1 " in ask(site, f"results?{query}")["error"]
+    assert totals(site, None, "tag=tenant=x&from=1") == [(2, 2, 12)]
+
+
+def test_a_new_tag_holds_for_the_rounds_of_an_earlier_metric(clusters: Clusters) -> None:
+    site = clusters.up(rooms(["floor"], a="x"), "--replicas", 1)
+    save(site, 0, a=1)
+    edited = rooms(["floor"], {"bands": [50]}, a="x")
+    edited["segments"][0]["sensors"][0]["tags"].update(wing="east", time_zone="Asia/Tokyo")
+    apply(site, edited)
+    save(site, 1, a=2)
+    assert totals(site, None, "window=all&tag=wing=east") == [(2, 2, 3)]
+    assert totals(site, None, "window=all&hours=09:00-10:00") == [(1, 1, 1)]
+
+
+def test_a_stream_of_complete_rows_ends_when_its_groups_change(clusters: Clusters) -> None:
+    site = clusters.up(rooms(["floor"], a="x", b="x", c="y"), "--replicas", 1)
+    save(site, 0, a=1, b=2, c=4)
+    url = f"{site.api_urls()[0]}/v1/events?complete=true&group_by=tenant"
+    stream = (event for event in events(request(url)) if event["event"] != "progress")
+    rows = next(stream)
+    apply(site, rooms(["floor"], a="y", b="x", c="y"))
+    assert [event["event"] for event in islice(stream, 1)] == ["failure"]
+    with request(url, {"Last-Event-ID": rows["id"]}) as resumed:
+        assert resumed.status == 400 and b"another group" in resumed.read()
+
+
+def test_a_stream_of_one_window_first_says_where_that_ends(clusters: Clusters) -> None:
+    site = clusters.up(rooms(["floor"], a="x"), "--replicas", 1)
+    save(site, 0, a=1)
+    first = next(iter(events(request(f"{site.api_urls()[0]}/v1/events?window=all&last=1h"))))
+    assert (first["event"], first["data"]) == ("to", "1")
+
+
+def test_a_tenants_stream_ends_at_a_replica_without_a_leader(clusters: Clusters) -> None:
+    """It would hear of no revocation. The rows are far more than the connection holds."""
+    names = [f"a{index}" for index in range(100)]
+    campus = campus_of({"s": names}, 1000, origin="2024-01-01T00:00:00Z", group_by=["id", "tenant", "note"])
+    campus["segments"][0]["tags"] = {"tenant": "acme", "note": "x" * 250}
+    site = clusters.up(campus)
+    site.send((number, name, 1) for number in range(1000) for name in names)
+    token = bearer(site, "acme")
+    with request(f"{site.api_urls()[0]}/v1/events?follow=false", token) as stream:
+        assert stream.status == 200
+        for replica in "collector-2", "collector-3":
+            site.fault("kill", replica)
+        assert "no leader" in ask(site, "latest", token)["error"]
+        assert "end" not in {event["event"] for event in events(stream)}
+
+
+def test_a_revoked_token_is_not_asked_for_its_body(clusters: Clusters) -> None:
+    site = clusters.up(rooms(["floor"], a="acme"), "--replicas", 1)
+    token = bearer(site, "acme")["Authorization"]
+    address = urlsplit(site.api_urls()[0])
+
+    def first_answer(path: str) -> bytes:
+        with socket.create_connection((address.hostname, address.port or 0), 30) as connection:
+            connection.sendall(f"POST {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: {token}\r\n"
+                               "Expect: 100-continue\r\nContent-Length: 1000\r\n\r\n".encode())
+            return connection.recv(4096).split()[1]
+
+    assert first_answer("/v1/events") == b"100"
+    site.run("token", "revoke", "acme")
+    assert first_answer("/v1/events") == first_answer("/api/v1/read") == b"401"
