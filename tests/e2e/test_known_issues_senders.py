@@ -1,11 +1,12 @@
-"""Open faults of `grove send`."""
+"""Open faults of `grove send` and `grove import`."""
+import json
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from conftest import Clusters
-from harness import Cluster, wait_until
+from harness import Cluster, grove, wait_until
 from running_command import Running, open_stream
 from site_steps import apply, campus_of, pause, present
 from test_mqtt_sessions import values
@@ -70,3 +71,15 @@ def test_a_stream_of_old_rows_does_not_wait_for_the_repeated_hour_to_pass(cleanu
     sender.write(*(HEADER + text_of(every(15, "a")[:10])).splitlines())
     wait_until(lambda: "105,a,saved" in sender.lines(), "the rows before that hour")
     wait_until(lambda: "120,a,saved" in sender.lines(), "its first row", 8)
+
+
+@pytest.mark.xfail(reason="a kept field is kept whatever the unit", strict=False)
+def test_an_offset_does_not_change_its_unit_unseen_in_a_second_import(tmp_path: Path) -> None:
+    points, links, campus = (tmp_path / name for name in ("points.csv", "links.csv", "campus.json"))
+    links.write_text("a,b,mbps\nr,collector,10\n")
+    points.write_text("sensor,metric,relay,min,max,resolution,unit,offset\nx,t,r,0,200,0.1,degC,-2\n")
+    grove("import", points, links, "-o", campus)
+    points.write_text("sensor,metric,relay,min,max,resolution,unit\nx,t,r,0,200,0.1,degF\n")
+    notes = grove("import", points, links, "-o", campus, check=False).stderr.replace(str(tmp_path), "")
+    [sensor] = json.loads(campus.read_text())["segments"][0]["sensors"]
+    assert sensor.get("offset") == -3.6 or "offset" in notes

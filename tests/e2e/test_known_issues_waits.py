@@ -1,0 +1,132 @@
+"""Open faults after restores and half-made leases, most of which make rounds or writers wait."""
+import json
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from api_calls import DIRECT
+from conftest import Clusters
+from gateway_harness import HTTP, Broker, Gateway, final_below, free_port, now_ms
+from harness import Cluster, wait_until
+from running_command import follow
+from site_steps import apply, campus_of, inject, pause, present, put
+from test_failed_attach import end_while_cut_off
+from test_gateway_ownership import serving
+from test_known_issues_hosts import host, takes
+from test_known_issues_restores import restore
+from test_mqtt_sessions import values
+
+
+def restore_and_wait(site: Cluster, backup: Path) -> None:
+    restore(site, backup)
+    wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
+
+
+@pytest.mark.xfail(reason="an edit is checked against leases, and not against offers", strict=False)
+def test_a_segment_whose_offer_has_undelivered_readings_is_not_removed(cleanup: ExitStack, clusters: Clusters,
+                                                                       tmp_path: Path) -> None:
+    def has_adopted() -> bool:
+        """Until then, a reading from before the first round is not called late."""
+        with suppress(OSError):
+            DIRECT.open(f"{gateway.url()}/write?precision=ms", b"x value=1 %d" % before_ms, timeout=0.1)
+        return any(line["verdict"] == "refused:late" for line in gateway.verdicts())
+
+    before_ms = now_ms() - 100_000
+    campus = campus_of({"s1": ["other"], "s2": ["x"]})
+    site = clusters.up(campus, "--replicas", 1)
+    with ExitStack() as slow_disk:
+        with ExitStack() as frozen:
+            site.fault("pause", "r-s2")
+            frozen.callback(site.fault, "resume", "r-s2")
+            gateway = serving(Gateway(cleanup, site, *HTTP, "--verdicts", "all",
+                                      "--spool", tmp_path / "spool", segment="s*"))
+            pause(2)
+            records = max(tmp_path.glob("spool/journal/*.records"))
+            inject(slow_disk, gateway.process.pid, records, "fsync,fdatasync", "delay_enter=2s")
+        wait_until(has_adopted, "the offer")
+        site.fault("kill", "r-s2")
+    put(gateway, x=7)
+    campus["segments"][1]["name"] = "s3"
+    site.campus_file.write_text(json.dumps(campus))
+    site.run("apply", site.campus_file, check=False)
+    site.run("start", "r-s2", check=False)
+    wait_until(lambda: values(site, "x") == [7], "the acknowledged reading", 15)
+
+
+@pytest.mark.xfail(reason="only a member that has not restarted strikes off a spare", strict=False)
+def test_two_members_that_restart_across_a_restore_serve_or_name_their_spare(
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    hosts = [serving(host(cleanup, site, name, "s", "--copy-address", f"127.0.0.1:{free_port()}"))
+             for name in ("first", "second", "third")]
+    site.run("backup", tmp_path / "backup")
+    put(hosts[0], x=1)
+    pause(2)
+    for gateway in hosts:
+        gateway.crash()
+    restore_and_wait(site, tmp_path / "backup")
+    for gateway in hosts[:2]:
+        gateway.start()
+    wait_until(lambda: takes(hosts[0], "x") or "spare" in str(site.status()["problems"]),
+               "a reading, or word of the spare", 25)
+
+
+@pytest.mark.xfail(reason="the restore's wait outlasts the rounds that a move keeps open", strict=False)
+def test_a_sensor_that_moves_just_after_a_restore_keeps_its_timely_readings(
+        cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"a": ["x", "moved"], "b": ["y"]}, 200), "--replicas", 1)
+    for name in "ab":
+        Gateway(cleanup, site, "--mqtt", broker.url, "--topic", f"{name}/+", "--lateness", 10, name=name,
+                segment=name).ready()
+    site.run("backup", tmp_path / "backup")
+    restore_and_wait(site, tmp_path / "backup")
+    pause(3)
+    apply(site, campus_of({"a": ["x"], "b": ["y", "moved"]}, 200))
+    pause(2)
+    for value in range(30):
+        for topic in "a/x", "b/y", "b/moved":
+            broker.publish(topic, f"{value} {now_ms()}")
+        pause(1)
+    wait_until(lambda: 29 in values(site, "moved"), "the last reading")
+    assert values(site, "moved") == list(range(30))
+
+
+@pytest.mark.xfail(reason="any gateway may have got any sensor since the backup", strict=False)
+def test_a_site_that_is_away_after_a_restore_keeps_no_others_rows_incomplete(
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
+    here, away = (serving(host(cleanup, site, name, name)) for name in "ab")
+    site.run("backup", tmp_path / "backup")
+    away.crash()
+    restore_and_wait(site, tmp_path / "backup")
+    put(here, x=1)
+    wait_until(lambda: any(row["count"] and row["complete"] for row in site.results("--tag", "id=x")),
+               "a complete row", 15)
+
+
+@pytest.mark.xfail(reason="a stream goes on from its round in any history", strict=False)
+def test_a_stream_sends_again_what_a_restore_has_changed_or_ends(cleanup: ExitStack, clusters: Clusters,
+                                                                 tmp_path: Path) -> None:
+    def means() -> dict[int, float]:
+        return {row["round"]: row["mean"] for row in follower.rows()}
+
+    site = clusters.up(campus_of({"a": ["x"]}, origin="2016-01-01T00:00:00Z"), "--replicas", 1)
+    follower = follow(cleanup, site)
+    site.send([(0, "x", 1)])
+    site.run("backup", tmp_path / "backup")
+    site.send([(1, "x", 1)])
+    wait_until(lambda: any(row["round"] and row["status"] == "final" for row in follower.rows()), "its row")
+    restore_and_wait(site, tmp_path / "backup")
+    site.send([(1, "x", 2), (2, "x", 2)])
+    wait_until(lambda: 2 in means() or follower.has_ended(), "the next row")
+    assert follower.has_ended() or means() == {0: 1, 1: 2, 2: 2}
+
+
+@pytest.mark.xfail(reason="only its directory knows that it never acknowledged a reading", strict=False)
+def test_no_round_waits_for_a_binding_sender_that_ended_while_it_attached(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y", "z"]}, grace_s=1), "--replicas", 1)
+    end_while_cut_off(site)
+    last = present(site) + 10
+    assert set(site.send((last, name, 1) for name in "yz").values()) == {"saved"}
+    wait_until(lambda: final_below(site) > last, "the round to be final", 15)
