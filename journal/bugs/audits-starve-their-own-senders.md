@@ -8,6 +8,6 @@
 
 **Fix.** Each segment's writers have a process, and each device its own connection. Their messages, times and seeds are the same. The writer of `doors` sends a backlog in one request, and a refusal is an answer, which the judge still counts as a breach. A failed audit prints its story, its logs, its share of a processor and how far each segment has come.
 
-**Cost.** None. No limit was raised.
+**Cost.** No limit was raised. A crash can leave one message unanswered for each device, where it was one for each segment. A model that had not written the change found that its first form excused the whole backlog after a refused connection, which is mended.
 
-**Test.** `test_audit.py`, pinned to few cores beside builds.
+**Test.** `test_audit.py`. Three `doors` on one busy core, with 0.07 of a core for each interpreter, failed with CI's very message before. They still fail, but say which sender is behind: there even the Python client gets only 3 calls a second.

@@ -67,12 +67,12 @@ class Devices(Timetable):
         self.threads.append(self.spawn(self.note_writes, writers, segment))
 
     def note_writes(self, writers: Process, segment: int) -> None:
-        latest: dict[str, Message] = {}
+        messages: dict[tuple[str, int], Message] = {}
         for device, number, sent, status, answered in map(json.loads, whole_lines(writers)):
-            message = latest.get(device)
-            if not message or message.round != number:
+            message = messages.get((device, number))
+            if not message:
                 message = Message(segment, device, self.devices[segment][device], number, sent)
-                latest[device] = message
+                messages[device, number] = message
                 self.transcript.messages.append(message)
             message.sent = sent
             message.unanswered += status is None

@@ -56,6 +56,7 @@ class Gateway(Door):
         self.crasher: Optional[threading.Thread] = None
         self.verdicts: dict[tuple[int, str], set[str]] = {}
         self.retried: set[int] = set()
+        self.was_answered = True
         self.start()
         wait_for(lambda: gateway_flags(self.port, *self.ready_metrics()), f"the gateway of {self.name}")
         self.clock = self.lab.await_leader()["campus"]
@@ -92,6 +93,8 @@ class Gateway(Door):
         try:
             urllib.request.urlopen(f"http://127.0.0.1:{self.port}/write", body.encode(), timeout=10).close()
         except NO_ANSWER as error:
+            if isinstance(getattr(error, "reason", None), ConnectionRefusedError):
+                return False
             if getattr(error, "code", 0) != 400:
                 self.retried.update(rounds)
                 return False
@@ -100,8 +103,11 @@ class Gateway(Door):
     def step(self, first: int, due: int, last_end: Optional[int]) -> bool:
         life = self.life = self.life or self.record.begin_life(self.segment, first)
         self.record.unordered_lives.add(life.id)
-        if life.end < due and self.offer(life, range(life.end, due)):
-            life.end = due
+        if life.end < due:
+            # Every round of a request that fails may be refused as a copy, so a gateway is tried with one.
+            end = due if self.was_answered else life.end + 1
+            self.was_answered = self.offer(life, range(life.end, end))
+            life.end = end if self.was_answered else life.end
         return len(self.verdicts) >= (due - first) * len(self.sensors)
 
     def crash(self) -> None:

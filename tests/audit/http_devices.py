@@ -4,6 +4,7 @@ A device waits for each answer, so it must not also wait for the audit's interpr
 for a fault. The input is a line of settings, and later the last round. The output is a line for each attempt.
 """
 import json
+import os
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor, as_completed
@@ -35,6 +36,9 @@ def run_device(timetable: Timetable, segment: int, device: str, writer: Writer) 
 def await_end(timetable: Timetable, orders: BinaryIO) -> None:
     for line in orders:
         timetable.last_end = int(line)
+        if timetable.now() >= timetable.last_end:
+            print("the last round had passed when its order came", file=sys.stderr, flush=True)
+            os._exit(1)
     timetable.closing.set()
 
 
