@@ -81,6 +81,7 @@ class Site : Wire, Listener {
   Micros now = 0;
   std::map<std::string, History> histories;
   std::map<int, std::vector<std::string>> deaths;  // By unit, with their causes.
+  Micros died_at = 0;
   std::vector<Micros> requests;
   int overlaps = 0;  // Requests that found the bus busy.
   int connections = 0;
@@ -153,7 +154,8 @@ class Site : Wire, Listener {
     history.values.push_back(time);
   }
 
-  void on_death(std::span<const PolledSensor> sensors, const std::string& cause, Micros) override {
+  void on_death(std::span<const PolledSensor> sensors, const std::string& cause, Micros since) override {
+    died_at = since;
     deaths[sensors.front().point.unit_id].push_back(cause);
   }
 

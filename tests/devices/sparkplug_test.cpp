@@ -108,10 +108,13 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
   std::vector<Bytes> notes;
   std::vector<std::string> events;
   std::vector<std::string> unread;
+  std::set<std::string> unheard;
+  bool followed_deafness = false;
 
  private:
   bool has_sensors_under(std::string_view) override { return true; }
-  void on_value(const Host::Origin&, const Value& value) override {
+  void on_value(const Host::Origin& origin, const Value& value) override {
+    followed_deafness = origin.follows_deafness;
     events.push_back(
         fmt::format("{}={}{}", value.name, value.problem.empty() ? value.text : "?", value.unit));
   }
@@ -127,6 +130,7 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
     unread.emplace_back(publisher);
     return true;
   }
+  void on_unheard(std::string_view, std::string_view metric) override { unheard.emplace(metric); }
   void on_refused(std::string_view, std::string_view) override { events.emplace_back("given up"); }
   void on_warning(const std::string&) override {}
 };
@@ -136,6 +140,42 @@ TEST_F(SparkplugHost, TheSequenceWrapsWithoutAGap) {
   for (std::uint64_t sequence = 1; sequence < 600; ++sequence) send("NDATA", sequence, {{"", 1}});
   EXPECT_EQ(heard().size(), 600);
   EXPECT_THAT(tend_after(0), IsEmpty());
+}
+
+TEST_F(SparkplugHost, AGapOrALossEndsValuesAtTheLastMessageBeforeIt) {
+  for (const bool is_gap : {false, true}) {
+    node_clock = now.unix_time;
+    send("NBIRTH", 0, {{"t", 1, 21}});
+    node_clock = now.unix_time += 20 * second;
+    is_gap ? send("NDATA", 2, {}) : host.note_loss(*this);
+    EXPECT_EQ(died_at, now.unix_time - 20 * second + 1);
+  }
+}
+
+TEST_F(SparkplugHost, ASessionThatWasLostLeavesTheAbsenceToTheNextBirth) {
+  send("NBIRTH", 0, {{"t", 1, 21}});
+  restart();
+  host.note_loss(*this);
+  tend_after(5 * second);
+  EXPECT_TRUE(host.awaits_births());
+  send("NBIRTH", 0, {{"t", 1, 30}});
+  EXPECT_TRUE(followed_deafness);
+  EXPECT_FALSE(host.awaits_births());
+}
+
+TEST_F(SparkplugHost, WhatIsNotBornAfterAnAbsenceLosesIt) {
+  for (const bool node_answers : {true, false}) {
+    send("NBIRTH", 0, {{"own", 1}});
+    send("DBIRTH", 1, {{"t", 2}});
+    restart();
+    if (node_answers) send("NBIRTH", 0, {{"own", 1}});
+    tend_after(0);
+    EXPECT_TRUE(host.awaits_births());
+    tend_after(Host::birth_patience);
+    EXPECT_FALSE(host.awaits_births());
+    EXPECT_EQ(unheard.erase("t"), 1);
+    EXPECT_EQ(unheard.contains("own"), !node_answers);
+  }
 }
 
 TEST_F(SparkplugHost, ABirthAtQos0OutlastsOnlyACleanLeaveWithAQueue) {

@@ -47,7 +47,9 @@ Micros parse_period(std::string_view text, std::string_view default_unit,
   const std::size_t digits = text.find_last_of("0123456789") + 1;
   const std::string_view unit = digits < text.size() ? trimmed(text.substr(digits)) : default_unit;
   const std::vector<std::string> parts = split_list(text.substr(0, digits), ":");
-  const std::optional<Micros> length = parts.size() == 3 ? second : length_of(unit);
+  // A spreadsheet may show 0:15:00 as 12:15:00 AM.
+  const std::optional<Micros> length =
+      parts.size() == 3 && (digits == text.size() || length_of(unit)) ? second : length_of(unit);
   if (!length || (parts.size() != 1 && parts.size() != 3)) {
     throw NoPeriod(
         fmt::format("the period {} is no length of time such as 90, 15 min or 0:15:00. For a device that "

@@ -45,9 +45,9 @@ class Sender {
       : options_(options),
         input_(options.file),
         watch_(Deployment(options.dir)),
-        campus_(Deployment(options.dir).campus()),
+        campus_(open_client()),
         parser_(campus_, input_, options.dialect, watch_),
-        client_(options.dir),
+        client_(*opened_),
         dispatcher_(client_, campus_, report_),
         trouble_(campus_, dispatcher_) {}
 
@@ -80,6 +80,17 @@ class Sender {
   }
 
  private:
+  // The client reads the campus by itself, and steps would mean other values under an edit's ids.
+  Campus open_client() {
+    std::optional<Campus> campus = Deployment(options_.dir).campus();
+    while (true) {
+      opened_.emplace(options_.dir);
+      std::optional<Campus> edited = watch_.edited();
+      if (!edited) return std::move(*campus);
+      campus = std::move(edited);
+    }
+  }
+
   [[noreturn]] void fail(std::string_view cause) const {
     throw UserError(fmt::format("{}: {}", input_.name(), cause));
   }
@@ -347,10 +358,11 @@ class Sender {
   const Options& options_;
   InputFile input_;
   CampusWatch watch_;
+  std::optional<Client> opened_;
   Campus campus_;
   EntryParser parser_;
   Report report_;
-  Client client_;
+  Client& client_;
   Dispatcher dispatcher_;
   TroubleNotes trouble_;
   Holds holds_{campus_, dispatcher_, report_};

@@ -131,6 +131,11 @@ void Sealer::note_broker(bool is_away, Micros patience, Instant now) {
   broker_awaited_until_ = std::min(now.steady + backlog_pause, *broker_away_since_ + patience);
 }
 
+void Sealer::await_outcome(const void* input, Micros unix_time, Instant now) {
+  std::erase_if(inquiries_, [&](const auto& each) { return each.second.lasts_until <= now.steady; });
+  inquiries_[input] = {unix_time, now.steady + backlog_pause};
+}
+
 void Sealer::note_taken(Micros unix_time, Instant now) {
   // A backlog gains on the clock. A device whose clock is slow does not, and so cannot hold the others up.
   if (unix_time >= overdue_before(now) || unix_time <= backlog_reached_ + 2 * backlog_pause) return;
@@ -179,7 +184,14 @@ Micros Sealer::empty_before(Instant now) const {
   return now.steady < backlog_until_ ? 0 : stepped(now) - flush_patience;
 }
 
-Micros Sealer::sealable_before(Instant now) const { return awaits_backlog(now) ? 0 : overdue_before(now); }
+Micros Sealer::sealable_before(Instant now) const {
+  if (awaits_backlog(now)) return 0;
+  Micros time = overdue_before(now);
+  for (const auto& [input, inquiry] : inquiries_) {
+    if (now.steady < inquiry.lasts_until) time = std::min(time, inquiry.unix_time / step() * step());
+  }
+  return time;
+}
 
 Micros Sealer::step() const { return std::clamp(lateness_ / 10, 100 * millisecond, second); }
 

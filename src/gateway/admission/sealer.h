@@ -66,6 +66,9 @@ class Sealer {
   void note_broker(bool is_away, Micros patience, Instant now);
   // A standby stays off the brokers, so that time does not count.
   void await_brokers_anew() { broker_away_since_.reset(); }
+  // This input is finding out whether held values still stood at that time. It must say so again within
+  // `backlog_pause`.
+  void await_outcome(const void* input, Micros unix_time, Instant now);
   // A reading of this time was taken.
   void note_taken(Micros unix_time, Instant now);
   // An overdue reading of this sensor was taken. Its backlog is awaited however far the others have come.
@@ -102,6 +105,11 @@ class Sealer {
     Micros oldest = never;
   };
 
+  struct Inquiry {
+    Micros unix_time = never;
+    Micros lasts_until = 0;
+  };
+
   void settle(Instant now);
   void end_resumption();
   Micros settled(Instant now) const {
@@ -127,6 +135,7 @@ class Sealer {
   Micros backlog_reached_ = 0;
   std::uint64_t interruptions_ = 0;
   std::unordered_map<SensorId, Backlog> backlogs_;
+  std::unordered_map<const void*, Inquiry> inquiries_;
   bool has_resumed_ = false;  // Or the collector has told it of a leap, which is better to go by.
   bool is_resuming_ = false;
   std::optional<Micros> ran_at_;  // In Unix time, which also goes on while a machine sleeps.

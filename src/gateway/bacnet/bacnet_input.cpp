@@ -13,16 +13,20 @@ BacnetInput::BacnetInput(const BacnetSettings& settings, InputContext context)
     : settings_(settings),
       port_(loop_, settings.local),
       start_timer_(loop_, [this] { start(); }),
-      threads_(std::move(context), loop_, [this](bool is_paused) { is_paused ? stop() : start(); }) {}
+      threads_(
+          std::move(context), loop_, [this](bool is_paused) { is_paused ? stop() : start(); },
+          [this] { return poller_ ? poller_->unsure_from() : never; }) {}
 
 void BacnetInput::follow(const Campus& campus, std::span<const SensorId> sensors) {
   std::vector<bacnet::PolledSensor> wanted;
+  bool holds = false;
   for (const SensorId id : sensors) {
     const Sensor& sensor = campus.sensors[id];
     try {
       const auto point =
           bacnet::point_of(campus.tag_sets[sensor.own_tags], campus.segments[sensor.segment].tags);
       if (point) wanted.push_back({sensor.name, *point});
+      holds |= point && sensor.hold > 0;
     } catch (const UserError& error) {
       // Releases before 0.8.0 took these tags for any others, and stored them unchecked.
       spdlog::warn("{} is not polled: {}", sensor.name, error.what());
@@ -30,7 +34,7 @@ void BacnetInput::follow(const Campus& campus, std::span<const SensorId> sensors
   }
   spdlog::log(wanted.empty() ? spdlog::level::warn : spdlog::level::info,
               "reading {} sensors that have a bacnet_host and a bacnet_object", wanted.size());
-  loop_.post([this, wanted = std::move(wanted), round = campus.round_period]() mutable {
+  threads_.follow(holds, [this, wanted = std::move(wanted), round = campus.round_period]() mutable {
     sensors_ = std::move(wanted);
     round_ = round;
     if (poller_) hand_sensors_to_poller();

@@ -20,6 +20,7 @@ class ModbusHost : modbus::Wire, EventLoop::Watcher {
 
   void set_sensors(const std::vector<modbus::PolledSensor>& sensors);
   void set_paused(bool is_paused);
+  Micros unsure_from() const { return poller_.unsure_from(); }
 
  private:
   void connect() override;

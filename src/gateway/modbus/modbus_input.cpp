@@ -5,17 +5,28 @@
 namespace grove::gateway {
 
 ModbusInput::ModbusInput(InputContext context)
-    : threads_(std::move(context), loop_, [this](bool is_paused) {
-        for (auto& [address, host] : hosts_) host.set_paused(is_paused);
-      }) {}
+    : threads_(
+          std::move(context), loop_,
+          [this](bool is_paused) {
+            for (auto& [address, host] : hosts_) host.set_paused(is_paused);
+          },
+          [this] { return unsure_from(); }) {}
+
+Micros ModbusInput::unsure_from() const {
+  Micros first = never;
+  for (const auto& [address, host] : hosts_) first = std::min(first, host.unsure_from());
+  return first;
+}
 
 void ModbusInput::follow(const Campus& campus, std::span<const SensorId> sensors) {
   SensorsByHost wanted;
+  bool holds = false;
   for (const SensorId id : sensors) {
     const Sensor& sensor = campus.sensors[id];
     try {
       auto point = modbus_point_of(campus.tag_sets[sensor.own_tags], campus.segments[sensor.segment].tags);
       if (!point) continue;
+      holds |= sensor.hold > 0;
       modbus::adopt_error_codes(campus.metric_of(id).error_codes, *point);
       wanted[{point->host, point->port}].push_back({sensor.name, *point});
     } catch (const UserError& error) {
@@ -25,7 +36,8 @@ void ModbusInput::follow(const Campus& campus, std::span<const SensorId> sensors
   }
   spdlog::log(wanted.empty() ? spdlog::level::warn : spdlog::level::info,
               "polling {} Modbus hosts, for the sensors that have a modbus_register", wanted.size());
-  loop_.post([this, wanted = std::move(wanted), round = campus.round_period] { set_hosts(wanted, round); });
+  threads_.follow(
+      holds, [this, wanted = std::move(wanted), round = campus.round_period] { set_hosts(wanted, round); });
 }
 
 void ModbusInput::set_hosts(const SensorsByHost& wanted, Micros round) {

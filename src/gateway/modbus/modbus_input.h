@@ -27,6 +27,7 @@ class ModbusInput : modbus::Listener {
   void on_death(std::span<const modbus::PolledSensor> sensors, const std::string& cause,
                 Micros since) override;
   void on_return(const ModbusPoint& device) override;
+  Micros unsure_from() const;
   void set_hosts(const SensorsByHost& wanted, Micros round);
 
   std::atomic<std::size_t> dead_devices_ = 0;

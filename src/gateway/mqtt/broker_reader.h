@@ -118,6 +118,8 @@ class BrokerReader {
   // The broker has hung up after that, and all that it sent has been received.
   void note_clean_leave() { sparkplug_.host.note_clean_leave(); }
   bool needs_tending() const { return sparkplug_.host.needs_tending(); }
+  // Meanwhile nothing may be sealed, since repeats in the last absence may be taken back.
+  bool awaits_births() const { return sparkplug_.host.awaits_births(); }
 
   // The devices that it is in doubt about. Call it between two bursts.
   std::vector<Trouble> doubts(const Admission& admission, Micros now);

@@ -129,7 +129,7 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
     message_.time =
         value.is_historical ? DeviceTime{.problem = "is missing, though it is historical"} : DeviceTime{};
   }
-  if (!value.is_historical && !origin.is_birth) keep_after_birth(origin);
+  if (!value.is_historical) keep_in_order(origin);
   message_.device = device_;
   const std::string_view key = std::string_view(field_).substr(field_.rfind('.') + 1);
   message_.fields.assign(1, {field_, key, value.text});
@@ -165,15 +165,20 @@ void SparkplugReader::check_absence(const sparkplug::Host::Origin& origin, std::
       {*sensor, before.mapped().unix_time, first_offer, Batch::HoldEnd::Kind::past, batch_->arrival()});
 }
 
-// A held value of a birth has the node's time, while a change may have that of a device whose clock is
-// behind.
-void SparkplugReader::keep_after_birth(const sparkplug::Host::Origin& origin) {
-  std::optional<Micros>& time = message_.time.unix_time;
-  if (!time || !origin.born_unix_ms || origin.sent_unix_ms < origin.born_unix_ms) return;
-  const std::optional<Micros> born = time_of(origin.born_unix_ms, batch_->arrival());
-  if (!born || *time >= *born) return;
+// The sequence shows that a change is the present state. Its own time may be before the last one's, as when a
+// device's clock is behind its node's, or a tag turns good again. The node's clock may have gone back too.
+void SparkplugReader::keep_in_order(const sparkplug::Host::Origin& origin) {
   const std::optional<Slot> sensor = find_sensor();
-  if (sensor && table_->is_held(*sensor)) time = *born + 1;
+  std::optional<Micros>& time = message_.time.unix_time;
+  if (!time || !sensor || !table_->is_held(*sensor)) return;
+  Micros& last = last_stamps_[table_->sensors()[*sensor].name];
+  if (last == 0) last = time_of(origin.born_unix_ms, batch_->arrival()).value_or(0);
+  const std::optional<Micros> sent = time_of(origin.sent_unix_ms, batch_->arrival());
+  if (!origin.is_birth && sent && *time < last) {
+    if (*sent < last) batch_->restart_hold(*sensor);
+    time = *sent < last ? *time : std::max(*sent, last + 1);
+  }
+  last = *time;
 }
 
 void SparkplugReader::on_dead(std::string_view publisher, std::string_view metric,
@@ -189,6 +194,16 @@ void SparkplugReader::on_stranger_dead(std::string_view publisher, std::optional
 
 bool SparkplugReader::on_unread(std::string_view publisher, std::optional<Micros> unix_time) {
   return batch_->end_holds_of(with_dots(publisher), unix_time.value_or(batch_->arrival()));
+}
+
+void SparkplugReader::on_unheard(std::string_view publisher, std::string_view metric) {
+  name_metric(publisher, metric);
+  const std::optional<Slot> sensor = find_sensor();
+  if (!sensor || !table_->is_held(*sensor)) return;
+  if (const auto before = before_absence_.extract(table_->sensors()[*sensor].name)) {
+    batch_->hold_ends.push_back({*sensor, before.mapped().unix_time, batch_->offers.size(),
+                                 Batch::HoldEnd::Kind::past, batch_->arrival()});
+  }
 }
 
 void SparkplugReader::on_refused(std::string_view publisher, std::string_view cause) {

@@ -27,6 +27,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void note_held(const std::string& sensor, std::uint64_t steps, Micros unix_time) {
     before_absence_.try_emplace(sensor, Held{steps, unix_time});
   }
+  void forget_absence() { before_absence_.clear(); }
   // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(const Target& target);
 
@@ -43,18 +44,20 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void on_dead(std::string_view publisher, std::string_view metric, std::optional<Micros> unix_time) override;
   void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) override;
   bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) override;
+  void on_unheard(std::string_view publisher, std::string_view metric) override;
   void on_refused(std::string_view publisher, std::string_view cause) override;
   void on_warning(const std::string& warning) override;
 
   sparkplug::Host::Now aim_at(const Target& target);
   void name_metric(std::string_view publisher, std::string_view metric);
   std::optional<Slot> find_sensor();
-  void keep_after_birth(const sparkplug::Host::Origin& origin);
+  void keep_in_order(const sparkplug::Host::Origin& origin);
   void check_absence(const sparkplug::Host::Origin& origin, std::size_t first_end, std::size_t first_offer);
 
   std::shared_ptr<const SensorTable> table_;
   absl::flat_hash_set<std::string> name_stems_;  // Of the table: each name, and each part before a dot.
   absl::flat_hash_map<std::string, Held> before_absence_;  // By sensor, until its next value.
+  absl::flat_hash_map<std::string, Micros> last_stamps_;   // Of held sensors' present values.
   Batch* batch_ = nullptr;
   // Of the metric at hand.
   std::string publisher_;

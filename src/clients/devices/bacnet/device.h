@@ -24,6 +24,7 @@ class Device : Session::Listener {
 
   const std::vector<PolledSensor>& sensors() const { return sensors_; }
   bool is_dead() const { return is_dead_; }
+  Micros unsure_from() const { return session_ && !is_dead_ ? session_->unsure_from() : never; }
   bool is_sought() const { return !key().address && !session_ && alarm_.due() == never; }
 
   // A Who-Is for it has left.

@@ -37,6 +37,12 @@ void Poller::set_sensors(const std::vector<PolledSensor>& sensors, Micros round)
   search_.set(client_.now() + who_is_gap);
 }
 
+Micros Poller::unsure_from() const {
+  Micros first = never;
+  for (const auto& [key, device] : devices_) first = std::min(first, device.unsure_from());
+  return first;
+}
+
 std::size_t Poller::dead_devices() const {
   return std::ranges::count_if(devices_, [](const auto& device) { return device.second.is_dead(); });
 }

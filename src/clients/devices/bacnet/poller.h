@@ -16,6 +16,8 @@ class Poller : Client::Listener {
   // Devices whose sensors are as before go on undisturbed.
   void set_sensors(const std::vector<PolledSensor>& sensors, Micros round);
   std::size_t dead_devices() const;
+  // The earliest of its devices'.
+  Micros unsure_from() const;
 
  private:
   void on_i_am(const Address& source, std::uint32_t instance) override;

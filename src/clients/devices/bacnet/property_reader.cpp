@@ -4,8 +4,16 @@
 
 namespace grove::bacnet {
 
-PropertyReader::PropertyReader(Client& client, Address device, Micros timeout)
-    : client_(client), device_(std::move(device)), timeout_(timeout) {}
+PropertyReader::PropertyReader(Client& client, Address device, Micros timeout,
+                               std::optional<Micros> longest_doubt)
+    : client_(client),
+      device_(std::move(device)),
+      timeout_(timeout),
+      longest_doubt_(longest_doubt),
+      doubt_ends_(client.agenda(), [this] {
+        client_.cancel(this, device_);
+        std::exchange(job_, {}).done(std::nullopt);
+      }) {}
 
 void PropertyReader::read(std::vector<Property> properties, Done done) {
   GROVE_ASSERT(!job_.done && !properties.empty());
@@ -20,6 +28,7 @@ void PropertyReader::read_singly(std::vector<Property> properties, Done done) {
 }
 
 void PropertyReader::ask(Request request, Client::OnAnswer on_answer) {
+  ++request_count_;
   client_.ask(this, device_, std::move(request), timeout_, std::move(on_answer));
 }
 
@@ -76,7 +85,9 @@ void PropertyReader::give_up_next(Failure failure) {
 
 void PropertyReader::probe(std::size_t count) {
   const Property witness = witness_.value_or(job_.properties.back());
+  if (longest_doubt_) doubt_ends_.set(client_.now() + *longest_doubt_);
   ask(read_request({&witness, 1}), [this, count](const Answer& answer) {
+    doubt_ends_.set(never);
     if (answer.failure == Failure{}) return std::exchange(job_, {}).done(std::nullopt);
     on_ignored(count);
     ask_next();

@@ -14,8 +14,10 @@ class PropertyReader {
   // One for each property, in order. Nothing if the device is silent. It may destroy the reader.
   using Done = std::function<void(std::optional<std::vector<PropertyValue>>)>;
 
-  // Keeps the reference.
-  PropertyReader(Client& client, Address device, Micros timeout);
+  // Keeps the reference. A probe that has no outcome within `longest_doubt` has met silence: among many dead
+  // devices its turn can take minutes.
+  PropertyReader(Client& client, Address device, Micros timeout,
+                 std::optional<Micros> longest_doubt = std::nullopt);
   PropertyReader(const PropertyReader&) = delete;
   PropertyReader& operator=(const PropertyReader&) = delete;
   ~PropertyReader() { client_.cancel(this, device_); }
@@ -29,6 +31,7 @@ class PropertyReader {
   void ask(Request request, Client::OnAnswer on_answer);
 
   const Address& device() const { return device_; }
+  std::uint64_t request_count() const { return request_count_; }
   // How many of the first would go into one request.
   std::size_t count_in_request(std::span<const Property> properties) const;
 
@@ -58,7 +61,10 @@ class PropertyReader {
   std::size_t count_limit_ = SIZE_MAX;
   std::size_t most_answered_ = 1;  // Properties in one request.
   std::optional<Property> witness_;
+  std::uint64_t request_count_ = 0;
   Job job_;
+  const std::optional<Micros> longest_doubt_;
+  Agenda::Alarm doubt_ends_;
 };
 
 }  // namespace grove::bacnet

@@ -7,6 +7,8 @@ namespace {
 
 // So many share one check of the device's number, even if they need several requests.
 constexpr std::size_t least_polls_together = 8;
+// The check that ends one poll also begins the next, if that follows at once.
+constexpr Micros fresh_check = 10 * millisecond;
 // Each Who-Is of any workstation brings an I-Am, and each of those a renewal.
 constexpr Micros shortest_renewal = 5 * second;
 constexpr Micros longest_renewal = 300 * second;
@@ -17,6 +19,8 @@ constexpr Micros pause_after_ignored_subscription = 10 * second;
 // An object that a live device ignores holds up its other objects whenever it is tried.
 constexpr Micros mute_object_period = 600 * second;
 constexpr int max_mute_polls = 3;
+// Rounds wait while a device is in doubt.
+constexpr Micros longest_wait_of_probe = 10 * second;
 
 Micros timeout_of(std::span<const PolledSensor> sensors) {
   std::optional<Micros> longest;
@@ -41,7 +45,7 @@ Session::Session(Client& client, const Address& address, std::span<const PolledS
       round_(round),
       listener_(listener),
       instance_(sensors.front().point.device.instance),
-      reader_(client, address, timeout_of(sensors)),
+      reader_(client, address, timeout_of(sensors), timeout_of(sensors) + longest_wait_of_probe),
       states_(sensors.size()),
       polls_(sensors.size()),
       renewals_(sensors.size()),
@@ -90,21 +94,38 @@ void Session::plan() {
     alarm_.set(std::min(polls_.first_due(), std::max(renewals_.first_due(), next_subscription_)));
 }
 
+// The address may pass to another device between two requests, so several have a check on either side.
 void Session::poll() {
   std::vector<Property> properties;
-  if (instance_) properties.push_back(identity_of(*instance_));
+  const bool begins_with_check =
+      instance_ && std::exchange(checked_at_, -never) + fresh_check < client_.now();
+  if (begins_with_check) properties.push_back(identity_of(*instance_));
   std::vector<Poll> polls = take_due_polls(properties);
+  polling_since_ = polls.front().due;
   const auto read = was_mute(polls.front().place) ? &PropertyReader::read_singly : &PropertyReader::read;
-  (reader_.*read)(std::move(properties), [this, polls = std::move(polls)](const auto& values) {
-    if (!check_device(values, polls.front().due)) return;
-    std::span<const PropertyValue> rest = std::span(*values).subspan(instance_ ? 1 : 0);
-    for (const Poll& poll : polls) {
-      report(poll, value_of(rest.first(poll.property_count)));
-      rest = rest.subspan(poll.property_count);
-    }
-    is_asking_ = false;
-    plan();
+  (reader_.*read)(std::move(properties), [this, begins_with_check, polls = std::move(polls),
+                                          earlier_requests = reader_.request_count()](auto values) {
+    if ((begins_with_check || !values) && !check_device(values, polling_since_)) return;
+    if (begins_with_check) values->erase(values->begin());
+    if (!instance_ || (begins_with_check && reader_.request_count() == earlier_requests + 1))
+      return finish_polls(polls, *values);
+    reader_.read_singly({identity_of(*instance_)},
+                        [this, polls, values = std::move(*values)](const auto& identity) {
+                          if (!check_device(identity, polling_since_)) return;
+                          checked_at_ = client_.now();
+                          finish_polls(polls, values);
+                        });
   });
+}
+
+void Session::finish_polls(std::span<const Poll> polls, std::span<const PropertyValue> values) {
+  for (const Poll& poll : polls) {
+    report(poll, value_of(values.first(poll.property_count)));
+    values = values.subspan(poll.property_count);
+  }
+  polling_since_ = never;
+  is_asking_ = false;
+  plan();
 }
 
 // The longest overdue, as far as one request holds them. One that was mute goes alone.
@@ -149,13 +170,22 @@ void Session::subscribe() {
               [this, place](const Answer& answer) { on_subscription(place, answer.failure); });
 }
 
+void Session::poll_instead(std::size_t place) {
+  states_[place].is_refused = true;
+  polls_.hasten(place, std::max(client_.now(), states_[place].next_round));
+}
+
 void Session::on_subscription(std::size_t place, const std::optional<Failure>& failure) {
   State& state = states_[place];
   if (failure) {
     if (!state.is_refused) listener_.on_refused_subscription(sensors_[place], *failure);
-    polls_.hasten(place, std::max(client_.now(), state.next_round));
+    poll_instead(place);
   }
   if (failure == Failure{}) {
+    // The others' turns may now come after their subscriptions have run out, or only after hours.
+    for (std::size_t other = 0; was_ignored_ && other < sensors_.size(); ++other) {
+      if (sensors_[other].point.subscribes && !states_[other].is_refused) poll_instead(other);
+    }
     next_subscription_ = client_.now() + (was_ignored_ ? pause_after_ignored_subscription : 0);
     renewals_.hasten(place, next_subscription_);
   }

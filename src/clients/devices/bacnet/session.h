@@ -36,6 +36,8 @@ class Session {
           Listener& listener);
 
   const Address& address() const { return reader_.device(); }
+  // When the oldest poll that has no outcome yet is due. A death would date from then.
+  Micros unsure_from() const { return std::min(polling_since_, polls_.first_due()); }
   void on_notification(ObjectId object);
   // The device may have restarted.
   void on_i_am();
@@ -59,10 +61,12 @@ class Session {
   bool check_device(const std::optional<std::vector<PropertyValue>>& values, Micros since);
   void plan();
   void poll();
+  void finish_polls(std::span<const Poll> polls, std::span<const PropertyValue> values);
   std::vector<Poll> take_due_polls(std::vector<Property>& properties);
   bool was_mute(std::size_t place) const { return states_[place].mute_polls > 0; }
   void report(const Poll& poll, Value value);
   void subscribe();
+  void poll_instead(std::size_t place);
   void on_subscription(std::size_t place, const std::optional<Failure>& failure);
 
   Client& client_;
@@ -75,7 +79,9 @@ class Session {
   Schedule polls_;
   Schedule renewals_;
   bool is_asking_ = true;
-  bool was_ignored_ = false;  // The last subscription.
+  Micros polling_since_ = never;
+  Micros checked_at_ = -never;  // The device's number, after a poll.
+  bool was_ignored_ = false;    // The last subscription.
   Micros next_subscription_ = 0;
   Agenda::Alarm alarm_;
 };

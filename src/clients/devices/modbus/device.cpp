@@ -57,6 +57,11 @@ Micros Device::wanted_at(Errand errand) const {
   return place ? std::max(polls_[*place].due, rests_until_) : never;
 }
 
+Micros Device::unsure_from() const {
+  const std::optional<std::size_t> place = is_dead() ? std::nullopt : earliest_poll(Errand::poll);
+  return place ? polls_[*place].due : never;
+}
+
 Request Device::begin(Errand errand, Micros now) {
   is_asking_ = true;
   if (health_ != Health::alive) return request_for(sensors_[witness_].point);
@@ -71,8 +76,11 @@ Request Device::begin(Errand errand, Micros now) {
 void Device::on_outcome(const Outcome& outcome, Micros slowest_answer, Micros now) {
   if (outcome.kind == Kind::unreachable) return die(outcome.cause, now);
   // After an edit, it may be the outcome of another's request.
-  if (!std::exchange(is_asking_, false) || outcome.kind == Kind::interrupted) return;
-  if (health_ != Health::alive) {
+  if (!std::exchange(is_asking_, false)) return;
+  if (outcome.kind == Kind::interrupted) {
+    answers_.clear();
+    padding_check_.reset();
+  } else if (health_ != Health::alive) {
     on_probe_outcome(outcome, slowest_answer, now);
   } else if (present_ && padding_check_) {
     on_check_outcome(*present_, *padding_check_, outcome, now);
@@ -84,6 +92,7 @@ void Device::on_outcome(const Outcome& outcome, Micros slowest_answer, Micros no
 void Device::on_poll_outcome(std::size_t place, const Outcome& outcome, Micros now) {
   Poll& poll = polls_[place];
   if (outcome.kind == Kind::words) {
+    if (answers_.size() == poll.block.requests().size() / 2) answered_at_ = now;
     answers_.push_back(outcome.words);
     if (answers_.size() < poll.block.requests().size()) return;
     padding_check_ = poll.padding.request_after(poll.block, answers_[answers_.size() / 2]);
@@ -128,8 +137,9 @@ void Device::finish_poll(std::size_t place, Micros now) {
   poll.busy_since.reset();
   poll.only_busy_since.reset();
   poll.record = Record::answered;
-  report(poll, values_of(poll.block, std::exchange(answers_, {})), now);
-  if (now >= rejoin_at_) rejoin(now);
+  report(poll, values_of(poll.block, std::exchange(answers_, {})), answered_at_);
+  // Pieces are best joined once each has had its turn, which a slow bus never allows.
+  if (now - (unsure_from() <= now ? poll.block.period() : 0) >= rejoin_at_) rejoin(now);
 }
 
 void Device::on_busy(Poll& poll, const std::string& cause, Micros now) {
@@ -172,7 +182,11 @@ void Device::on_probe_outcome(const Outcome& outcome, Micros slowest_answer, Mic
   // A converter may have passed on the overdue answer for the probe's. So its value is not used, and the
   // true one is left time to come while nothing is awaited.
   rests_until_ = now + std::max(least_rest, slowest_answer);
-  if (is_dead()) listener_.on_return(sensors_.front().point);
+  if (is_dead()) {
+    listener_.on_return(sensors_.front().point);
+    // Its death has ended every hold, also of those that are seldom polled.
+    for (Poll& poll : polls_) poll.due = std::min(poll.due, std::max(now, last_time_ + round_));
+  }
   health_ = Health::alive;
   if (const std::optional<std::size_t> place = std::exchange(present_, std::nullopt))
     blame_request(*place, now);
@@ -200,16 +214,18 @@ void Device::blame_request(std::size_t place, Micros now) {
 
 void Device::die(const std::string& cause, Micros now) {
   rests_until_ = now + dead_pause;
-  const Micros since = std::min(now, std::ranges::min(polls_, {}, &Poll::due).due);
-  if (!is_dead()) listener_.on_death(sensors_, cause, present_ ? polls_[*present_].due : since);
+  const Micros since =
+      present_ ? polls_[*present_].due : std::min(now, std::ranges::min(polls_, {}, &Poll::due).due);
+  if (!is_dead()) listener_.on_death(sensors_, cause, std::max(since, last_time_ + 1));
   health_ = Health::dead;
   present_.reset();
   answers_.clear();
   padding_check_.reset();
 }
 
-void Device::report(Poll& poll, const std::vector<Value>& values, Micros now) {
-  const Micros time = poll.due + std::max<Micros>(now - max_jitter - poll.due, 0) / round_ * round_;
+void Device::report(Poll& poll, const std::vector<Value>& values, Micros read_at) {
+  const Micros time = poll.due + std::max<Micros>(read_at - max_jitter - poll.due, 0) / round_ * round_;
+  last_time_ = std::max(last_time_, time);
   poll.due = std::max(poll.due + poll.block.period(), time + round_);
   for (std::size_t place = 0; place < values.size(); ++place)
     listener_.on_value(poll.block.sensors[place], values[place], time);
@@ -254,7 +270,9 @@ void Device::rejoin(Micros now) {
       const std::span both(last.block.sensors.data(), last.block.sensors.size() + poll.block.sensors.size());
       if ((last.record == Record::answered || last.record == Record::rejoined) &&
           fit_one_block(both, max_words_)) {
-        last = {{both}, std::max(last.due, poll.due), Record::rejoined};
+        // Neither may miss a poll, or get two in a round.
+        const auto [sooner, later] = std::minmax({last.due, poll.due});
+        last = {{both}, std::clamp(last_time_ + round_, sooner, later), Record::rejoined};
         continue;
       }
     }

@@ -50,6 +50,8 @@ class Device {
 
   // From when it wants the line for this errand, or `never`.
   Micros wanted_at(Errand errand) const;
+  // When the oldest poll that has no outcome yet is due. A death would date from then.
+  Micros unsure_from() const;
   // The request's outcome must come before the next call.
   Request begin(Errand errand, Micros now);
   // `slowest_answer` is the line's.
@@ -86,7 +88,7 @@ class Device {
   void doubt(std::size_t place, const std::string& cause);
   void blame_request(std::size_t place, Micros now);
   void die(const std::string& cause, Micros now);
-  void report(Poll& poll, const std::vector<Value>& values, Micros now);
+  void report(Poll& poll, const std::vector<Value>& values, Micros read_at);
   void refuse(Poll& poll, const std::string& cause, Micros now);
   bool split(std::size_t place, Micros least_rejoin_wait, Micros now);
   void rejoin(Micros now);
@@ -100,10 +102,12 @@ class Device {
 
   Health health_ = Health::alive;
   Micros rests_until_ = 0;
+  Micros last_time_ = -never;  // Of any value.
   bool is_asking_ = false;
   // The poll that is under way, or else the one that made the device doubted.
   std::optional<std::size_t> present_;
   std::vector<Words> answers_;            // To the present poll's first requests.
+  Micros answered_at_ = 0;                // Its request for the values.
   std::optional<Request> padding_check_;  // The present poll's last request, if its answers need one.
   std::string cause_of_doubt_;
   std::size_t witness_ = 0;  // The sensor that the next probe asks for.

@@ -8,6 +8,26 @@ namespace {
 // Once each such word has been checked, they are likely to be true ones, such as those of an idle meter.
 constexpr std::size_t polls_for_each_later_check = 10;
 
+struct Number {
+  std::size_t address = 0;
+  std::size_t words = 1;
+};
+
+// Of the block's values and scale factors, other than that at its start.
+std::optional<Number> first_number_past(const Block& block, std::size_t start, std::size_t from) {
+  std::optional<Number> first;
+  const auto weigh = [&](Number number) {
+    if (number.address > start && number.address + number.words > from &&
+        (!first || number.address < first->address))
+      first = number;
+  };
+  for (const PolledSensor& sensor : block.sensors) {
+    weigh({sensor.point.start.address, sensor.point.words});
+    if (sensor.point.factor && !sensor.reads_factor_apart) weigh({sensor.point.factor->address});
+  }
+  return first;
+}
+
 }  // namespace
 
 std::optional<Request> PaddingCheck::request_after(const Block& block, const Words& words) {
@@ -28,17 +48,15 @@ std::optional<Request> PaddingCheck::request_after(const Block& block, const Wor
   const std::size_t end = std::size_t{request.start.address} + request.count;
   doubted_from_ = request.start.address + filled_;
   const std::size_t from = std::max(doubted_from_, checked_below_);
-  const auto next = std::ranges::find_if(block.sensors.subspan(1), [&](const PolledSensor& sensor) {
-    return std::size_t{sensor.point.start.address} + sensor.point.words > from;
-  });
-  if (next == block.sensors.end()) {
+  const std::optional<Number> next = first_number_past(block, request.start.address, from);
+  if (!next) {
     has_checked_all_ = true;
     checked_below_ = 0;
     return std::nullopt;
   }
-  request.start.address = next->point.start.address;
+  request.start.address = next->address;
   request.count = end - request.start.address;
-  checked_after_ = request.start.address + std::max<std::size_t>(filled_, next->point.words);
+  checked_after_ = request.start.address + std::max<std::size_t>(filled_, next->words);
   return request;
 }
 

@@ -104,6 +104,12 @@ Poller::Choice Poller::choose(Micros now) {
   return std::ranges::min(needed, retry, {}, &Choice::at);
 }
 
+Micros Poller::unsure_from() const {
+  Micros first = never;
+  for (const auto& [key, device] : devices_) first = std::min(first, device.unsure_from());
+  return first;
+}
+
 std::size_t Poller::dead_devices() const {
   return std::ranges::count_if(devices_, [](const auto& device) { return device.second.is_dead(); });
 }

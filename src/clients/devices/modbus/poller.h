@@ -25,6 +25,8 @@ class Poller {
 
   Micros deadline() const { return deadline_; }
   std::size_t dead_devices() const;
+  // The earliest of its devices'.
+  Micros unsure_from() const;
 
  private:
   struct Choice {

@@ -81,6 +81,7 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   const Micros sent_at = payload.unix_ms ? time_of(payload.unix_ms, now.unix_time) : 0;
   check_absence(entry, message.is_at_qos_0,
                 message.is_at_qos_0 && !message.is_live && was_queued(node, sent_at, now), listener);
+  const std::optional<Micros> gap_from = just_after_last_message(node);
   node.sent_at = sent_at;
   node.arrived_at = now.unix_time;
   if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
@@ -92,7 +93,7 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
     node.next_sequence = (payload.sequence.value_or(0) + 1) % sequence_count;
     node.unread_count = 0;
   } else {
-    check_sequence(entry, payload, listener);
+    check_sequence(entry, payload, gap_from, listener);
   }
   if (!node.publishers.contains(name) && !listener.has_sensors_under(name)) return pass_on_strays();
 
@@ -168,13 +169,45 @@ void Host::check_absence(NodeEntry& node, bool is_at_qos_0, bool is_from_queue, 
   const bool ends_all = !are_losses_told_ || own == nullptr || !is_kept(*own);
   for (PublisherEntry& publisher : node.second.publishers) {
     if (!ends_all && is_kept(publisher.second)) continue;
-    publisher.second.was_unheard |= publisher.second.epoch != 0;
+    note_unheard(node, publisher.second);
     bury(publisher, std::nullopt, listener);
   }
   if (ends_all) bury_all(node, std::nullopt, listener);
 }
 
-void Host::check_sequence(NodeEntry& entry, const Payload& payload, Listener& listener) {
+void Host::note_unheard(NodeEntry& node, Publisher& publisher) {
+  if (publisher.epoch == 0) return;
+  publisher.was_unheard = true;
+  node.second.unheard_since = never;  // tend() has the time.
+  unsettled_.insert(node.first);
+}
+
+void Host::give_up_absence(NodeEntry& node, bool is_silent, Listener& listener) {
+  for (const PublisherEntry& publisher : node.second.publishers) {
+    if (!publisher.second.was_unheard && (!is_silent || publisher.second.epoch == 0)) continue;
+    publisher.second.definitions.for_each_name([&](std::string_view metric) {
+      if (!peers_.has_moved(publisher.first, metric)) listener.on_unheard(publisher.first, metric);
+    });
+  }
+  node.second.unheard_since.reset();
+}
+
+bool Host::awaits_births() const {
+  return std::ranges::any_of(unsettled_, [&](const std::string& name) {
+    const Node& node = nodes_.at(name);
+    const auto lives = [](const PublisherEntry& publisher) { return publisher.second.epoch != 0; };
+    return node.unheard_since || (node.silent_since != never && std::ranges::any_of(node.publishers, lives));
+  });
+}
+
+// A change that was lost may have come at any time after it.
+std::optional<Micros> Host::just_after_last_message(const Node& node) {
+  const Micros time = node.sent_at != 0 ? node.sent_at : node.arrived_at;
+  return time != 0 ? std::optional(time + 1) : std::nullopt;
+}
+
+void Host::check_sequence(NodeEntry& entry, const Payload& payload, std::optional<Micros> gap_from,
+                          Listener& listener) {
   Node& node = entry.second;
   const std::optional<std::uint64_t> expected = node.next_sequence;
   // Some encoders leave out a 0, and some nodes number nothing but their births.
@@ -189,7 +222,7 @@ void Host::check_sequence(NodeEntry& entry, const Payload& payload, Listener& li
                     sequence, *expected));
   }
   doubt_living(entry);
-  bury_all(entry, std::nullopt, listener);
+  bury_all(entry, gap_from, listener);
   want_birth(entry);
 }
 
@@ -226,6 +259,7 @@ void Host::on_birth(NodeEntry& node, PublisherEntry& entry, const Message& messa
   log(Change::birth, name, static_cast<std::uint8_t>(publisher.qos), message.bytes);
   log(Change::epoch, name, publisher.epoch);
   peers_.note_birth(name, publisher.born_unix_ms, publisher.definitions, false);
+  publisher.was_unheard |= peers_.lives_elsewhere(name);
   if (name == node.first) {
     for (const auto& [former, metric] : peers_.left_behind(name))
       listener.on_dead(former, metric, time_of(payload.unix_ms, now.unix_time));
@@ -298,6 +332,9 @@ void Host::pass_on(NodeEntry& entry, PublisherEntry& publisher, const Payload& p
       .publisher = publisher.first, .is_birth = is_birth, .born_unix_ms = publisher.second.born_unix_ms};
   doubted_.erase(publisher.first);
   origin.follows_deafness = is_birth && std::exchange(publisher.second.was_unheard, false);
+  const auto was_unheard = [](const PublisherEntry& other) { return other.second.was_unheard; };
+  if (origin.follows_deafness && std::ranges::none_of(entry.second.publishers, was_unheard))
+    entry.second.unheard_since.reset();
   if (payload.unix_ms.value_or(0) != 0) origin.sent_unix_ms = payload.unix_ms;
   const auto visit = [&](const Value& value) {
     if (!value.problem.empty() && !is_birth) want_birth(entry);
@@ -364,7 +401,10 @@ void Host::note_clean_leave() {
 void Host::note_loss(Listener& listener) {
   for (NodeEntry& node : nodes_) {
     doubt_living(node);
-    bury_all(node, std::nullopt, listener);
+    if (node.second.was_unwatched) {
+      for (auto& [name, publisher] : node.second.publishers) note_unheard(node, publisher);
+    }
+    bury_all(node, node.second.was_unwatched ? std::nullopt : just_after_last_message(node.second), listener);
     want_birth(node);
   }
 }
@@ -389,11 +429,16 @@ std::vector<std::string> Host::tend(Now now, Listener& listener) {
       node.silent_since = never;
       // Its birth may still hold, since a long backlog can be ahead of its next message.
       end_living_holds(entry, listener);
+      give_up_absence(entry, true, listener);
+    }
+    if (node.unheard_since) {
+      node.unheard_since = std::min(*node.unheard_since, now.steady);
+      if (now.steady - birth_patience >= *node.unheard_since) give_up_absence(entry, false, listener);
     }
     if (now.steady < node.next_request) return false;
     if (!std::exchange(node.owes_birth, false)) {
       node.request_pause = 0;
-      return node.silent_since == never;
+      return node.silent_since == never && !node.unheard_since;
     }
     node.request_pause = std::clamp(2 * node.request_pause, first_request_pause, max_request_pause);
     node.next_request = now.steady + node.request_pause;

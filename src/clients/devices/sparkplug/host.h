@@ -51,6 +51,8 @@ class Host {
     virtual void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) = 0;
     // Data could not be read, so any value under the publisher may have changed. True if one is held.
     virtual bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) = 0;
+    // No birth has shown what became of the metric in the last absence.
+    virtual void on_unheard(std::string_view publisher, std::string_view metric) = 0;
     // Data that 0.3.0 stored for a later birth is given up.
     virtual void on_refused(std::string_view publisher, std::string_view cause) = 0;
     virtual void on_warning(const std::string& warning) = 0;
@@ -89,6 +91,8 @@ class Host {
   // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(Now now, Listener& listener);
   bool needs_tending() const { return !unsettled_.empty() || peers_.is_asked(); }
+  // Whether a birth may yet show that a value changed in the last absence.
+  bool awaits_births() const;
 
   // The publishers whose life or aliases have come into doubt in the last hour, and still are.
   std::vector<std::string> doubted(Micros steady_now);
@@ -125,7 +129,8 @@ class Host {
     Micros sent_at = 0;              // Of its last message, by its own clock. 0 if that had no time.
     Micros arrived_at = 0;
     bool owes_birth = false;
-    Micros silent_since = never;  // Since the connection began.
+    Micros silent_since = never;          // Since the connection began.
+    std::optional<Micros> unheard_since;  // While a publisher that was unheard has time to be born.
     Micros next_request = 0;
     Micros request_pause = 0;
   };
@@ -139,7 +144,11 @@ class Host {
   void end_births(NodeEntry& node, const Topic& topic, std::optional<Micros> unix_time, Listener& listener);
   bool was_queued(const Node& node, Micros sent_at, Now now) const;
   void check_absence(NodeEntry& node, bool is_at_qos_0, bool is_from_queue, Listener& listener);
-  void check_sequence(NodeEntry& node, const Payload& payload, Listener& listener);
+  void note_unheard(NodeEntry& node, Publisher& publisher);
+  void give_up_absence(NodeEntry& node, bool is_silent, Listener& listener);
+  static std::optional<Micros> just_after_last_message(const Node& node);
+  void check_sequence(NodeEntry& node, const Payload& payload, std::optional<Micros> gap_from,
+                      Listener& listener);
   void on_birth(NodeEntry& node, PublisherEntry& publisher, const Message& message, const Payload& payload,
                 Now now, Listener& listener);
   void on_data(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, Now now,

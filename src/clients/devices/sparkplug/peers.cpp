@@ -68,6 +68,14 @@ void Peers::note_end(const std::string& publisher) {
   shared_->brokers[own_].births.erase(publisher);
 }
 
+bool Peers::lives_elsewhere(const std::string& publisher) const {
+  if (!shared_) return false;
+  const std::scoped_lock lock(shared_->mutex);
+  return std::ranges::any_of(shared_->brokers, [&](const Shared::Broker& broker) {
+    return &broker != &shared_->brokers[own_] && broker.birth_of(publisher) != nullptr;
+  });
+}
+
 bool Peers::has_moved(const std::string& publisher, std::string_view metric) const {
   if (!shared_) return false;
   const std::scoped_lock lock(shared_->mutex);

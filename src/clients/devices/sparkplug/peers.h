@@ -26,6 +26,8 @@ class Peers {
   void note_birth(const std::string& publisher, std::optional<std::uint64_t> unix_ms,
                   const Definitions& definitions, bool is_restored);
   void note_end(const std::string& publisher);
+  // Whether a birth of it still holds at another broker.
+  bool lives_elsewhere(const std::string& publisher) const;
   // Whether a later birth at another broker has taken the metric over from the one here.
   bool has_moved(const std::string& publisher, std::string_view metric) const;
 
