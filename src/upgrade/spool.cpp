@@ -8,7 +8,6 @@
 #include "io/deploy/files.h"
 #include "io/process/upgrade.h"
 #include "upgrade/journal_state.h"
-#include "upgrade/notes.h"
 #include "upgrade/replacement.h"
 
 namespace grove::upgrade {
@@ -75,7 +74,6 @@ void convert_spool(const fs::path& folder, const fs::path& deployment_dir) {
   if (!is_old_spool(folder)) return;
   const Campus campus = campus_of(folder, Deployment(deployment_dir));
   old::Spool former = old::read_spool(folder, campus);
-  convert_notes(former.notes, campus);
   JournalState state(std::move(former), campus, last_edit_time(folder, Deployment(deployment_dir)));
   const fs::path undelivered = folder / "undelivered.csv";
   replace_files(folder, old_names, [&](const fs::path& draft) {

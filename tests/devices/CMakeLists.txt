@@ -1,1 +1,1 @@
-grove_test(devices grove_modbus grove_sparkplug grove_upgrade)
+grove_test(devices grove_modbus grove_sparkplug)

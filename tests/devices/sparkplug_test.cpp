@@ -5,7 +5,6 @@
 #include <random>
 
 #include "clients/devices/sparkplug/host.h"
-#include "upgrade/notes.h"
 
 namespace grove::sparkplug {
 namespace {
@@ -91,9 +90,7 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
     out.number(now.unix_time);
     add(0, waiting_count == 0 ? 2 : 3, as_text(position));
     host = {};
-    std::map<std::string, std::vector<Bytes>> all{{"sparkplug mqtt", {note}}};
-    grove::upgrade::convert_notes(all, {});
-    host.restore(all.begin()->second);
+    host.restore({&note, 1});
     notes = {host.take_note(true).bytes};
     restart();
   }

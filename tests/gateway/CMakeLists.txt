@@ -1,1 +1,1 @@
-grove_test(gateway grove_gateway grove_upgrade)
+grove_test(gateway grove_gateway)

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "campus/two_floors.h"
-#include "upgrade/notes.h"
 
 namespace grove::gateway {
 namespace {
@@ -20,7 +19,7 @@ TEST(WillsTest, AWillEndsTheHoldOfASensorThatHasANewIdSinceItsLastValue) {
   Wills wills;
   wills.note_source("site/a", value, 0);
   Wills restarted;
-  restarted.restore(std::vector<Bytes>{wills.take_note().bytes});
+  restarted.restore(std::vector<Bytes>{wills.take_note().bytes}, campus);
 
   campus.sensors.push_back(campus.sensors[0]);
   campus.sensors.back().added_in = campus.sensors[0].retired_in = 2;
@@ -39,16 +38,14 @@ TEST(WillsTest, NotesThatNameSensorsByIdOpenBesideNewOnes) {
   Mappings mappings;
   mappings.add(R"({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}})");
   const SensorTable table(campus, std::vector<SensorId>{0, 1}, {}, mappings);
-  std::map<std::string, std::vector<Bytes>> notes{{"wills mqtt", {{1, 6, 's', 'i', 't', 'e', '/', 'b'}}}};
-  upgrade::convert_notes(notes, campus);
-  const Bytes of_0_4_0 = notes.begin()->second.front();
+  const Bytes of_0_4_0{1, 6, 's', 'i', 't', 'e', '/', 'b'};
   Batch value(table, second);
   value.add({"t.0", "value", "1"});
   Wills upgraded;
-  upgraded.restore(std::vector<Bytes>{of_0_4_0});
+  upgraded.restore(std::vector<Bytes>{of_0_4_0}, campus);
   upgraded.note_source("site/a", value, 0);
   Wills restarted;
-  restarted.restore(std::vector{of_0_4_0, upgraded.take_note().bytes});
+  restarted.restore(std::vector{of_0_4_0, upgraded.take_note().bytes}, campus);
   for (const Slot sensor : {0U, 1U}) {
     Batch death(table, 2 * second);
     restarted.take(sensor == 0 ? "gone/a" : "gone/b", "", death);

@@ -1,9 +1,14 @@
 #include "gateway/admission/input_notes.h"
 
+#include <limits>
+
 #include "gateway/payloads/sensor_table.h"
 
 namespace grove::gateway {
 namespace {
+
+// Stands before a sensor's name, where 0.3.0 and 0.4.0 wrote its id. No id is as large.
+constexpr std::uint64_t name_follows = std::uint64_t{std::numeric_limits<SensorId>::max()} + 1;
 
 constexpr auto primary_key = "primary";
 constexpr auto clock_key_prefix = "clock of ";
@@ -40,18 +45,21 @@ std::vector<std::string> without(std::vector<std::string> names, const std::vect
 
 void write_source(Bytes& note, std::string_view sensor, std::string_view topic) {
   ByteWriter out(note);
-  out.number(source_mark);
+  out.number(name_follows);
   out.text(sensor);
   out.text(topic);
 }
 
-std::vector<std::pair<std::string, std::string>> read_sources(std::span<const Bytes> notes) {
+std::vector<std::pair<std::string, std::string>> read_sources(std::span<const Bytes> notes,
+                                                              const Campus& campus) {
   std::vector<std::pair<std::string, std::string>> sources;
   for (const Bytes& note : notes) {
     for (ByteReader in(note); !in.done();) {
-      require_format(in.number() == source_mark, "a note of wills is damaged");
-      const std::string sensor = in.text();
-      sources.emplace_back(sensor, in.text());
+      const std::uint64_t id = in.number(name_follows);
+      std::string sensor = id == name_follows ? in.text() : "";
+      const std::string topic = in.text();
+      if (id < campus.sensors.size()) sensor = campus.sensors[id].name;
+      if (!sensor.empty()) sources.emplace_back(sensor, topic);
     }
   }
   return sources;
@@ -63,7 +71,7 @@ std::string client_id_in(const std::string& session) {
 
 KeptClientId KeptClientId::read(ByteView note) {
   ByteReader in(note);
-  return {std::string(in.text()), std::string(in.text()), in.number<bool>()};
+  return {std::string(in.text()), std::string(in.text()), !in.done() && in.number<bool>()};
 }
 
 InputNote KeptClientId::note_for(const std::string& session) const {

@@ -27,11 +27,11 @@ inline constexpr auto unanswered_writes_key = "unanswered writes";
 // Of the last MQTT deliveries that a spool of format 1 knew. They hold until a session has notes of its own.
 inline constexpr auto first_receipts_key = "first receipts";
 
-// One entry of a note of wills, which begins with this number.
-inline constexpr std::uint64_t source_mark = std::uint64_t{1} << 32;
+// One entry of a note of wills.
 void write_source(Bytes& note, std::string_view sensor, std::string_view topic);
-// Each sensor with its topic. Throws MalformedInput.
-std::vector<std::pair<std::string, std::string>> read_sources(std::span<const Bytes> notes);
+// Each sensor with its topic. The campus names those of 0.3.0 and 0.4.0. Throws MalformedInput.
+std::vector<std::pair<std::string, std::string>> read_sources(std::span<const Bytes> notes,
+                                                              const Campus& campus);
 
 // The client id in a session's name, which is "mqtt HOST:PORT ID".
 std::string client_id_in(const std::string& session);

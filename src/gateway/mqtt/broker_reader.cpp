@@ -67,13 +67,13 @@ void BrokerReader::restore(const Admission& admission) {
   if (const std::vector<Bytes> stored = notes(served_key_prefix); !stored.empty()) {
     ByteReader in(stored.back());
     served_ = decoded<Served>(in);
-    decode(in, noted_newcomers_);
+    if (!in.done()) decode(in, noted_newcomers_);
     newcomers_.restore(*served_, noted_newcomers_);
   }
   subscriber_.set_round(admission.campus().round_period);
   sparkplug_.host.restore(notes(sparkplug_key_prefix));
-  wills_.restore(notes(wills_key_prefix));
-  orphans_.restore(notes(orphans_key_prefix));
+  wills_.restore(notes(wills_key_prefix), admission.campus());
+  orphans_.restore(notes(orphans_key_prefix), admission.campus());
   strays_.restore(notes(strays_key_prefix));
   admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros) {
     const std::string& name = admission.campus().sensors[sensor].name;

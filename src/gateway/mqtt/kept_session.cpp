@@ -65,11 +65,12 @@ void orphan_holds(Admission& admission, const std::string& former) {
   Spool& spool = admission.spool;
   std::set<std::string> heard;
   for (const std::string& session : admission.settings.sessions) {
-    for (const auto& source : read_sources(spool.notes(wills_key_prefix + session)))
+    for (const auto& source : read_sources(spool.notes(wills_key_prefix + session), admission.campus()))
       heard.insert(source.first);
   }
   InputNote note{orphans_key_prefix + admission.settings.sessions.front(), false, {}};
-  for (const auto& [sensor, topic] : read_sources(spool.notes(wills_key_prefix + former))) {
+  for (const auto& [sensor, topic] :
+       read_sources(spool.notes(wills_key_prefix + former), admission.campus())) {
     if (!heard.contains(sensor) || admission.ways().way_of(sensor) == former)
       write_source(note.bytes, sensor, topic);
   }

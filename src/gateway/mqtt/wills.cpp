@@ -5,8 +5,8 @@
 
 namespace grove::gateway {
 
-void Wills::restore(std::span<const Bytes> notes) {
-  for (const auto& [sensor, topic] : read_sources(notes)) set_source(sensor, topic);
+void Wills::restore(std::span<const Bytes> notes, const Campus& campus) {
+  for (const auto& [sensor, topic] : read_sources(notes, campus)) set_source(sensor, topic);
 }
 
 std::string_view Wills::source_of(const std::string& sensor) const {

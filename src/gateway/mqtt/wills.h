@@ -16,8 +16,8 @@ class Wills {
  public:
   enum class Kind : std::uint8_t { none, death, other_word };
 
-  // Throws MalformedInput.
-  void restore(std::span<const Bytes> notes);
+  // The campus names the sensors in notes of 0.3.0 and 0.4.0. Throws MalformedInput.
+  void restore(std::span<const Bytes> notes, const Campus& campus);
   // What the message is to the batch's mappings.
   Kind take(std::string_view topic, std::string_view payload, Batch& batch) const;
   // The batch's offers from `first_offer` on came under this topic.

@@ -316,7 +316,11 @@ void Receipts::load_reach(ByteReader& in, SubscriptionId next_origin) {
     if (receipt.next_origin != 0) break;
     receipt.next_origin = next_origin;
   }
-  remembered_from_ = in.number<SubscriptionId>(max_variable_integer + 1);
+  if (!in.done()) {
+    remembered_from_ = in.number<SubscriptionId>(max_variable_integer + 1);
+  } else if (!reuses_ids() && log_.size() >= short_history) {
+    remembered_from_ = next_origin;  // The log may have been trimmed.
+  }
 }
 
 }  // namespace grove::mqtt

@@ -94,7 +94,7 @@ class Receipts {
   // Writes the changes since the last call, or everything.
   void save(ByteWriter& out, bool everything);
   void load(ByteReader& in);
-  // The loaded receipts are of ids below `next_origin`.
+  // What a note of format 2 lacks. The loaded receipts are of ids below `next_origin`.
   void save_reach(ByteWriter& out) const { out.number(remembered_from_); }
   void load_reach(ByteReader& in, SubscriptionId next_origin);
 

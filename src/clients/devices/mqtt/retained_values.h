@@ -47,6 +47,7 @@ class RetainedValues {
   bool has_changed() const { return !changed_.empty() || !changed_rhythms_.empty(); }
   void save(ByteWriter& out, bool everything);
   void load(ByteReader& in);
+  // What notes of 0.5.0 and earlier lack.
   void save_rhythms(ByteWriter& out, bool everything);
   void load_rhythms(ByteReader& in);
 

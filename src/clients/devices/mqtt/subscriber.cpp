@@ -62,18 +62,19 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     subscriptions_.load(in);
     receipts_.load(in);
     retained_.load(in);
-    last_messages_.load(in);
+    if (!in.done()) last_messages_.load(in);  // A note of format 2 ends before it.
     receipts_.load_reach(in, subscriptions_.next_id());
-    const auto told = decoded<ToldOfStarts>(in);
-    is_told_of_starts_ = told == ToldOfStarts::yes;
-    is_assumed_told_ = told == ToldOfStarts::until_connected;
+    // Those releases subscribed to the broker's version too.
+    is_assumed_told_ = in.done() && !receipts_.reuses_ids();
+    is_told_of_starts_ = !in.done() && in.number<bool>();
     subscriptions_.load_awaited_copies(in);
-    decode_all(in, is_mosquitto, may_have_missed_states_);
-    retained_.load_rhythms(in);
-    decode(in, has_others_backlog_);
+    is_mosquitto = !in.done() && in.number<bool>();
+    may_have_missed_states_ = in.done() || in.number<bool>();
+    if (!in.done()) retained_.load_rhythms(in);
+    has_others_backlog_ = !in.done() && in.number<bool>();
     subscriptions_.load_lags(in);
-    listened_until_ = in.number<Micros>(never / 4);
-    progress_ = QueueProgress(in.number<Micros>(never / 4));
+    listened_until_ = in.done() ? 0 : in.number<Micros>(never / 4);
+    progress_ = QueueProgress(in.done() ? 0 : in.number<Micros>(never / 4));
     later_note_bytes_ += note.size();
   }
   if (is_mosquitto) receipts_.note_mosquitto();

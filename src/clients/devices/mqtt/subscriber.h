@@ -104,9 +104,6 @@ class Subscriber {
 
   // Throws UserError. `seed` should differ between runs.
   Subscriber(SubscriberSettings settings, std::uint64_t seed);
-  // As a note has it. Only the converter writes the last.
-  enum class ToldOfStarts : std::uint8_t { no, yes, until_connected, last = until_connected };
-
   // Takes the stored notes, and the receipts of a spool of format 1. Throws MalformedInput.
   void restore(std::span<const Bytes> notes, std::span<const std::uint64_t> format_1_receipts);
 

@@ -218,7 +218,7 @@ void Subscriptions::save_awaited_copies(ByteWriter& out, bool everything) {
 }
 
 void Subscriptions::load_awaited_copies(ByteReader& in) {
-  if (!in.number<bool>()) return;
+  if (in.done() || !in.number<bool>()) return;
   saved_copies_.resize(in.count());
   for (Digest& copy : saved_copies_) copy = in.number();
   awaited_copies_ = saved_copies_;
@@ -234,7 +234,7 @@ void Subscriptions::save_lags(ByteWriter& out) const {
 }
 
 void Subscriptions::load_lags(ByteReader& in) {
-  if (!in.number<bool>()) return;
+  if (in.done() || !in.number<bool>()) return;
   const auto lags = decoded<std::vector<Lag>>(in);
   decode(in, forgotten_);
   const auto is_valid = [&](const Lag& lag) { return lag.next_id == 0 || lag.ahead < current_.size(); };

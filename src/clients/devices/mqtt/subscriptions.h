@@ -71,10 +71,10 @@ class Subscriptions {
   bool has_changed() const { return has_changed_; }
   void save(ByteWriter& out, bool everything);
   void load(ByteReader& in);
-  // They change with deliveries, and are stored with their receipts.
+  // What notes of 0.4.0 and earlier lack. It changes with deliveries, and is stored with their receipts.
   void save_awaited_copies(ByteWriter& out, bool everything);
   void load_awaited_copies(ByteReader& in);
-  // These follow the above.
+  // What notes of 0.6.0 and earlier lack. It follows the above.
   void save_lags(ByteWriter& out) const;
   void load_lags(ByteReader& in);
 

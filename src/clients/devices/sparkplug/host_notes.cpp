@@ -65,6 +65,7 @@ Host::Note Host::take_note(bool is_whole) {
 void Host::restore(std::span<const Bytes> notes) {
   for (const Bytes& note : notes) {
     later_note_bytes_ += note.size();
+    std::set<Node*> of_0_3_0;
     for (ByteReader in(note); !in.done();) {
       const auto change = static_cast<Change>(in.number(static_cast<std::uint8_t>(Change::unit)));
       const std::string name = in.text();
@@ -76,10 +77,15 @@ void Host::restore(std::span<const Bytes> notes) {
         ByteReader position(as_bytes(bytes));
         const std::uint64_t next = position.number();
         node.next_sequence = next == 0 ? std::nullopt : std::optional(next - 1);
+        // A clean leave has two times. 0.3.0 wrote one, and a position with every birth.
+        const std::optional<Micros> time =
+            position.done() ? std::nullopt : std::optional(position.number<Micros>());
         node.was_left_cleanly = !position.done();
-        if (node.was_left_cleanly) {
-          node.sent_at = position.number<Micros>();
+        if (time && node.was_left_cleanly) {
+          node.sent_at = *time;
           node.arrived_at = position.number<Micros>();
+        } else if (time) {
+          of_0_3_0.insert(&node);
         }
         node.epoch = number;
         continue;
@@ -104,6 +110,9 @@ void Host::restore(std::span<const Bytes> notes) {
         publisher.second.epoch = number;
         publisher.second.waiting_count = 0;
       }
+    }
+    for (Node* const node : of_0_3_0) {
+      for (PublisherEntry& publisher : node->publishers) publisher.second.qos = Qos::unknown;
     }
   }
   for (const auto& [node_name, node] : nodes_) {

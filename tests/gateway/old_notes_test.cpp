@@ -1,18 +1,11 @@
-#include "upgrade/notes.h"
-
+// A journal of 0.8.0 has the notes of the spool that it was converted from, in the layouts of their releases.
 #include <gtest/gtest.h>
 
 #include "clients/devices/mqtt/subscriber.h"
 #include "gateway/admission/input_notes.h"
 
-namespace grove::upgrade {
+namespace grove::gateway {
 namespace {
-
-std::vector<Bytes> converted(const std::string& key, const Bytes& note) {
-  std::map<std::string, std::vector<Bytes>> notes{{key, {note}}};
-  convert_notes(notes, {});
-  return notes[key];
-}
 
 TEST(OldNotes, ASessionOpensWhicheverFieldItsNoteEndsWith) {
   // A filter, a receipt of a broker that counts its ids up, and a retained value.
@@ -22,27 +15,17 @@ TEST(OldNotes, ASessionOpensWhicheverFieldItsNoteEndsWith) {
   constexpr std::size_t place_of_told = 3;
   for (std::size_t place = 0; place < later_fields.size(); ++place) {
     std::ranges::copy(later_fields[place], std::back_inserter(note));
-    const std::vector<Bytes> notes = converted("mqtt host:1 id", note);
-    ASSERT_TRUE(std::ranges::equal(note, std::span(notes.front()).first(note.size())));
     mqtt::Subscriber subscriber({.login = {"id"}, .filters = {"#"}}, 1);
-    subscriber.restore(notes, {});
+    subscriber.restore({&note, 1}, {});
     EXPECT_EQ(subscriber.is_told_of_starts(), place < place_of_told);
-    EXPECT_EQ(converted("mqtt host:1 id", notes.front()), notes);
   }
-  EXPECT_EQ(converted("mqtt host:1 id", note).front(), note);
 }
 
 TEST(OldNotes, AKeptClientIdHadNoOtherSession) {
-  const auto id = gateway::KeptClientId::read(converted("client id mqtt host:1 a", {1, 'a', 1, 'b'}).front());
+  const auto id = KeptClientId::read(Bytes{1, 'a', 1, 'b'});
   EXPECT_EQ(id.used, "b");
   EXPECT_FALSE(id.had_other_session);
 }
 
-TEST(OldNotes, WhatWasServedHadNoNewcomers) {
-  const Bytes whole{3, 1, 1, 'a', 0};
-  EXPECT_EQ(converted("served mqtt host:1 a", {3, 1, 1, 'a'}).front(), whole);
-  EXPECT_EQ(converted("served mqtt host:1 a", whole).front(), whole);
-}
-
 }  // namespace
-}  // namespace grove::upgrade
+}  // namespace grove::gateway
