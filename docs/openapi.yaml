@@ -356,6 +356,7 @@ paths:
       security: [{bearer: []}]
       parameters:
         - {name: segment, in: query, required: true, description: The id of one of the gateway's segments., schema: {type: integer}}
+        - {name: protocol, in: query, required: true, description: The version of the gateway's protocol., schema: {type: integer}}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200": {description: "Its journal, the other hosts and the roster.", content: {application/octet-stream: {}}}

@@ -28,7 +28,10 @@ void upgrade(const Options& options) {
   }
   for (const fs::path& spool : contents_of(dir / "gateways")) upgrade_spool(spool, dir);
   for (const std::string& spool : options.spools) upgrade_spool(spool, dir);
-  for (const std::string& backup : options.backups) upgrade_replica(backup, false);
+  for (const fs::path backup : options.backups) {
+    // One with blocks may be in the middle of an update, and a restore converts its copy in a moment.
+    if (!exists(backup / "blocks") || exists(backup / upgrade_folder_name)) upgrade_replica(backup, false);
+  }
   fmt::print("Nothing is left to convert.\n");
 }
 

@@ -2,15 +2,6 @@
 
 namespace grove::upgrade {
 
-// Entries and checkpoints both begin with their format.
-bool OldLog::is_old() const {
-  std::optional<std::uint64_t> format;
-  if (start_) format = ByteReader(start_->state).number();
-  for (LogIndex index = base() + 1; !format && index <= last().index; ++index)
-    log_.read(index, index + 1, [&](LogIndex, ByteView entry) { format = ByteReader(entry).number(); });
-  return format && *format <= old::entry_format_version;
-}
-
 void OldLog::read(old::Replay& replay, const Visit& visit) const {
   log_.read(base() + 1, last().index + 1,
             [&](LogIndex index, ByteView entry) { visit(index, replay.read(entry)); });

@@ -15,8 +15,6 @@ class OldLog {
   // Keeps the reference.
   explicit OldLog(DiskLog& log) : log_(log), start_(log.load_checkpoint(log.base().index)) {}
 
-  // False for a log that needs no conversion.
-  bool is_old() const;
   // The entry before the first.
   LogIndex base() const { return start_ ? start_->position.index : log_origin.index; }
   LogPosition last() const { return log_.last(); }

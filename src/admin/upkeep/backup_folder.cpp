@@ -148,8 +148,8 @@ std::vector<std::string> unpack_backup(const fs::path& backup, const fs::path& d
       damaged.push_back(block.name());
   } else {
     copy_archive(backup, data_dir);
-    upgrade_replica(data_dir, false);
   }
+  upgrade_replica(data_dir, false);
   require_no_gap(backup, end_of(blocks_in(data_dir)), log);
   return damaged;
 }

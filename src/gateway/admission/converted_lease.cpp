@@ -21,6 +21,21 @@ InputNote SentBeforeUpgrade::note_for(std::uint64_t token) const {
   return note;
 }
 
+// 0.8.0 marked an heir by its token. It amended step by step, which is right only in the history that it
+// noted.
+ConvertedLease::ConvertedLease(const SpooledLease& lease, const Spool& spool, HistoryId history,
+                               std::vector<OldLease> logged)
+    : ConvertedLease(lease.token(), SentBeforeUpgrade::of(lease, spool), std::move(logged)) {
+  constexpr std::uint64_t heirs_token = std::uint64_t{0x68656972} << 32;
+  const SeatedLease& terms = lease.terms().lease;
+  knows_all_cells_ = terms.is_converted() && token_ == heirs_token + terms.order.number;
+  for (const Bytes& note : spool.notes("amended rows " + std::to_string(token_))) {
+    ByteReader in(note);
+    may_amend_ = decoded<HistoryId>(in) == history;
+    decode(in, sent_.rows_end);
+  }
+}
+
 const OldLease* ConvertedLease::logged_for(SensorId sensor) const {
   const auto found =
       std::ranges::find_if(logged_, [&](const OldLease& old) { return old.sensors.contains(sensor); });
@@ -31,7 +46,7 @@ const OldLease* ConvertedLease::logged_for(SensorId sensor) const {
 bool ConvertedLease::knows_cells_of(const OldLease& old, SensorId sensor) const {
   const bool is_earlier = old.history == sent_.history && old.incarnation <= sent_.incarnation &&
                           (!sent_.is_stranded || old.rows.end() <= sent_.rows_end);
-  return old.token == token_ ||
+  return knows_all_cells_ || old.token == token_ ||
          (sent_.known_sensors.contains(sensor) && (old.token == sent_.next_token || is_earlier));
 }
 
@@ -87,6 +102,7 @@ Round ConvertedLease::first_lost_round(SentBeforeUpgrade::Run run, SensorId sens
 
 std::optional<Addition> ConvertedLease::lacking(std::uint64_t number, Addition addition,
                                                 SensorId sensor) const {
+  if (!may_amend_ && amends(addition)) return std::nullopt;
   if (number < sent_.first_addition) return addition;
   const std::uint64_t place = number - sent_.first_addition;
   RoundRange& rounds = addition.rounds;

@@ -64,6 +64,9 @@ class ConvertedLease {
  public:
   ConvertedLease(std::uint64_t token, SentBeforeUpgrade sent, std::vector<OldLease> logged)
       : token_(token), sent_(std::move(sent)), logged_(std::move(logged)) {}
+  // `history` is the log's. This one also knows the leases that 0.8.0 has converted.
+  ConvertedLease(const SpooledLease& lease, const Spool& spool, HistoryId history,
+                 std::vector<OldLease> logged);
 
   // Before this round the log may have cells of the sensor that the lease knows nothing of.
   Round first_round(SensorId sensor) const;
@@ -83,6 +86,9 @@ class ConvertedLease {
   std::uint64_t token_;
   SentBeforeUpgrade sent_;
   std::vector<OldLease> logged_;
+  // These two differ only for a lease that 0.8.0 has converted.
+  bool knows_all_cells_ = false;
+  bool may_amend_ = true;
 };
 
 inline bool amends(const Addition& addition) {

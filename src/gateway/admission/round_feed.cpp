@@ -47,7 +47,7 @@ RoundFeed::RoundFeed(const SpooledLease& lease, Spool& spool, const Pass& pass, 
           }),
       fed_below_(lease.progress().answered.row),
       fed_supplements_(lease.progress().answered.addition),
-      converted_(lease.token(), SentBeforeUpgrade::of(lease, spool), std::move(old_leases)) {}
+      converted_(lease, spool, pass.history, std::move(old_leases)) {}
 
 void RoundFeed::note_starts(const SpooledLease& lease) {
   if (barred_below_) return;

@@ -6,6 +6,7 @@
 #include "base/assert.h"
 #include "io/deploy/node_address.h"
 #include "io/net/socket.h"
+#include "protocol/wire/messages.h"
 
 namespace grove::gateway {
 namespace {
@@ -67,8 +68,9 @@ struct HostNetwork::Greeting {
   journal::HostName from;
   journal::HostName to;
   Purpose purpose = Purpose::journal;
+  Trailing<std::uint32_t> version{gateway_protocol_version};
 
-  GROVE_FIELDS(journal, from, to, purpose)
+  GROVE_FIELDS(journal, from, to, purpose, version)
 };
 
 HostNetwork::HostNetwork(EventLoop& loop, journal::HostName self, const NetworkSettings& of_a_segment,
@@ -189,6 +191,8 @@ Machine* HostNetwork::machine_of(const Link& link) const {
 void HostNetwork::take_greeting(Link& link) {
   ByteReader in(ByteView(link.greeting).subspan(1));
   const auto greeting = decoded<Greeting>(in);
+  require_format(greeting.version.value_or(0) == gateway_protocol_version,
+                 "it runs another release: upgrade both hosts");
   require_format(greeting.to == self_, "it asks for another host");
   require_format(!link.is_dialled || greeting.from == link.host, "another host has its address");
   link.journal = greeting.journal;

@@ -87,6 +87,8 @@ SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, const journal::
   require_format(file.number() == checksum_of(content), "its file `host` has a wrong checksum");
   ByteReader in(content);
   decode_all(in, record_, address_);
+  // The earlier release would misread what is added from now on.
+  if (format < spool_format) save(record_);
 }
 
 void SpoolFolder::save_address(const std::string& address) {

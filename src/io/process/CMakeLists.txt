@@ -1,2 +1,2 @@
 find_package(spdlog REQUIRED)
-grove_module(process grove_deploy grove_net spdlog::spdlog)
+grove_module(process grove_deploy grove_net grove_storage spdlog::spdlog)

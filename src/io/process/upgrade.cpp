@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "io/process/tool.h"
+#include "io/storage/content_format.h"
 
 namespace grove {
 namespace {
@@ -21,8 +22,9 @@ void convert(const fs::path& folder, std::vector<std::string> arguments) {
 }  // namespace
 
 void upgrade_replica(const fs::path& data_dir, bool has_peers) {
-  const bool may_be_old = exists(data_dir / "log") && !exists(data_dir / "blocks");
-  if (!may_be_old && !exists(data_dir / upgrade_folder_name)) return;
+  const std::optional<std::uint64_t> format = storage::content_format(data_dir);
+  const bool is_old = format && *format <= last_converted_format;
+  if (!is_old && !exists(data_dir / upgrade_folder_name)) return;
   has_peers ? convert(data_dir, {"--has-peers"}) : convert(data_dir, {});
 }
 

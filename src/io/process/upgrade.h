@@ -1,9 +1,13 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 // Only the program grove-upgrade reads what earlier releases stored.
 namespace grove {
+
+// Of log entries and checkpoints. Servers read only the next.
+inline constexpr std::uint64_t last_converted_format = 8;
 
 // It is in a folder whose conversion has not ended.
 inline constexpr std::string_view upgrade_folder_name = "upgrading";

@@ -9,6 +9,7 @@
 #include "nodes/api/replica_caller.h"
 #include "nodes/api/sums_frame.h"
 #include "protocol/brief_absence.h"
+#include "protocol/wire/messages.h"
 
 namespace grove {
 namespace {
@@ -109,8 +110,10 @@ GatewayAnswer ApiClient::report_host(SegmentId segment, const HostReport& report
   Bytes body;
   ByteWriter out(body);
   encode(out, report);
-  const std::string answer =
-      caller_->fetch({"/v1/hosts", {{"segment", std::to_string(segment)}}, std::string(as_text(body))});
+  const std::string answer = caller_->fetch(
+      {"/v1/hosts",
+       {{"segment", std::to_string(segment)}, {"protocol", std::to_string(gateway_protocol_version)}},
+       std::string(as_text(body))});
   ByteReader in(as_bytes(answer));
   return decoded<GatewayAnswer>(in);
 }

@@ -20,7 +20,7 @@ namespace {
 constexpr std::chrono::seconds answer_patience{2};
 
 SegmentId segment_of(const HttpRequest& request) {
-  allow_only(request, {"segment"});
+  allow_only(request, {"segment", "protocol"});
   SegmentId segment = 0;
   if (!absl::SimpleAtoi(std::string(request.param("segment")), &segment))
     throw UserError("segment must be an id");
@@ -62,6 +62,8 @@ void SiteRoutes::hosts(const Backend& backend, const HttpRequest& request, HttpR
         edition_of(backend.current_view().timeline->campus)->slicer, backend.host.installed_campus());
     if (!own || !own->contains(report.segment)) throw HttpError(403, "this token is not for that segment");
   }
+  if (request.param("protocol") != std::to_string(gateway_protocol_version))
+    throw UserError("this gateway is of another release than the collector");
   try {
     ByteReader in(as_bytes(request.body));
     report.content = decoded<HostReport>(in);

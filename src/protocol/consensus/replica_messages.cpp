@@ -17,12 +17,15 @@ static void decode(ByteReader& in, StoredEntry& entry) {
 namespace grove::replica_message {
 namespace {
 
+// Replicas whose logs have different formats must refuse each other. Those up to format 8 began with 0.
+constexpr std::uint64_t first_type = 32;
+
 template <std::size_t candidate = 0>
 Body parse_body(ByteReader& in, std::uint64_t type) {
   if constexpr (candidate == std::variant_size_v<Body>) {
-    throw MalformedInput("a replica's message is of an unknown type");
+    throw MalformedInput("a replica's message is of another release, or of an unknown type");
   } else {
-    if (type == candidate) return decoded<std::variant_alternative_t<candidate, Body>>(in);
+    if (type == first_type + candidate) return decoded<std::variant_alternative_t<candidate, Body>>(in);
     return parse_body<candidate + 1>(in, type);
   }
 }
@@ -51,7 +54,7 @@ void serialize(const Message& message, Bytes& out) {
   writer.number(message.term);
   encode(writer, message.has_room);
   writer.number(message.bulk_taken_bytes);
-  writer.number(message.body.index());
+  writer.number(first_type + message.body.index());
   std::visit([&](const auto& body) { encode(writer, body); }, message.body);
 }
 

@@ -5,6 +5,8 @@
 namespace grove {
 namespace {
 
+constexpr auto old_gateway =
+    "a gateway is of an earlier release, and keeps its readings until it is upgraded";
 constexpr Micros hello_time = 10 * second;
 // Every sensor may have a connection of its own, and an old one that has not been noticed dead yet.
 constexpr std::size_t sessions_per_sensor = 2;
@@ -86,6 +88,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
       if (type == MessageType::trouble_news) return on_trouble_news(session, decoded<TroubleNews>(in), now);
       if (type == MessageType::refusing) return reporter_.on_refusing(session.segment, now);
       if (type == MessageType::gateway_request) return on_report(session, decoded<GatewayRequest>(in), now);
+      require_format(type != MessageType::gateway_request_of_version_6, old_gateway);
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
@@ -108,13 +111,12 @@ bool SourceSessions::close(ConnectionId connection) {
 }
 
 void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello hello) {
-  require_format(hello.version >= first_protocol_version && hello.version <= protocol_version,
+  require_format(hello.version >= first_protocol_version && hello.version <= gateway_protocol_version,
                  "a source speaks another version of the protocol");
   require_format(
       hello.attach.sensors.ranges().size() <= segment_of(session).sensor_count + spare_hello_ranges,
       "a source names far more sensors than its segment has");
-  require_format(!hello.pass || hello.version == protocol_version,
-                 "a gateway is of an earlier release, and keeps its readings until it is upgraded");
+  require_format(hello.pass.has_value() == (hello.version == gateway_protocol_version), old_gateway);
   // Readings that crossed a restart were dropped, and the leader would wait for them for ever.
   if (!hello.gap || !session.stream || !session.stream->has_all_before(hello.gap->first)) hello.gap.emplace();
   // The source has come back before its old connection was missed, which is now due to close.

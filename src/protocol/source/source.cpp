@@ -310,7 +310,10 @@ void Source::send_hello(Purpose purpose, RoundRange gap_ahead) {
     hello.unused.emplace();
     hello.dating = dating_;
   }
-  if (has_pass) hello.pass = *config_.binding->pass;
+  if (has_pass) {
+    hello.version = gateway_protocol_version;
+    hello.pass = *config_.binding->pass;
+  }
   connection_.channel()->send(hello);
   state_ = State::asking;
 }

@@ -12,6 +12,8 @@
 namespace grove {
 
 inline constexpr std::uint32_t protocol_version = 6;
+// A gateway's. It covers reports, their answers, and the messages between hosts.
+inline constexpr std::uint32_t gateway_protocol_version = 7;
 // Of the messages between nodes, which must all have the same.
 inline constexpr std::uint32_t mesh_version = 8;
 // Relays still serve sources that were written for this one.
@@ -74,9 +76,10 @@ enum class MessageType : std::uint8_t {
   // From a relay to its source.
   lease_rounds = 38,
   // Between a gateway and the leader, through its relay.
-  gateway_request = 39,
+  gateway_request_of_version_6 = 39,
   gateway_reply = 40,
-  last = gateway_reply,
+  gateway_request = 41,
+  last = gateway_request,
 };
 
 // Asks for a Received at once.

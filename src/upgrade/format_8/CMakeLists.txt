@@ -1,0 +1,1 @@
+grove_module(format_8 grove_collector)

@@ -1,0 +1,48 @@
+#include "upgrade/format_8/handover_notes.h"
+
+#include <cstdlib>
+
+namespace grove::format_8 {
+namespace {
+
+bool is_kept(const BrokerQueue& queue) {
+  return !queue.client_id.empty() && queue.client_id.size() <= max_report_text_bytes;
+}
+
+}  // namespace
+
+bool HandoverNotes::is_news(const SeatReport& report, SegmentId segment) const {
+  const auto known = queues_.find(segment);
+  if (known == queues_.end() || !known->second.contains(report.journal))
+    return is_kept(report.queue) && !report.wanted.empty();
+  return is_kept(report.queue) && known->second.at(report.journal) != report.queue;
+}
+
+void HandoverNotes::take(const SeatReport& report, SegmentId segment, Micros unix_time) {
+  if (is_news(report, segment)) queues_[segment][report.journal] = report.queue;
+  if (report.wanted.empty() && !report.queue.is_left && queues_.contains(segment))
+    queues_[segment].erase(report.journal);
+  for (const auto& [sensor, digests] : report.unanswered) {
+    if (digests.size() > max_unanswered_digests) continue;
+    writes_[report.journal].digests[sensor] = digests;
+    writes_[report.journal].reported_unix = unix_time;
+  }
+}
+
+void HandoverNotes::note_retired(JournalId journal, SegmentId segment) {
+  if (queues_.contains(segment) && queues_[segment].contains(journal))
+    queues_[segment][journal].is_left = true;
+}
+
+void HandoverNotes::forget_left_queues(SegmentId segment) {
+  if (queues_.contains(segment))
+    std::erase_if(queues_[segment], [](const auto& each) { return each.second.is_left; });
+}
+
+void HandoverNotes::expire(Micros unix_time) {
+  std::erase_if(writes_, [&](const auto& each) {
+    return std::abs(unix_time - each.second.reported_unix) >= write_retry_time;
+  });
+}
+
+}  // namespace grove::format_8

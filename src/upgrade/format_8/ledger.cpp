@@ -1,0 +1,400 @@
+#include "upgrade/format_8/ledger.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/assert.h"
+
+namespace grove::format_8 {
+namespace {
+
+// Readers index the campus with what a plan holds, and follow its paths.
+bool fits(const SetPlan& command, const Campus& campus) {
+  const auto are_nodes = [&](const std::vector<NodeId>& nodes, std::size_t count) {
+    const auto is_node = [&](NodeId node) { return node == no_node || node < campus.nodes.size(); };
+    return nodes.size() == count && std::ranges::all_of(nodes, is_node);
+  };
+  const auto spans = [&](const Tree& tree) {
+    const auto has_no_loop = [&](NodeId node) {
+      for (std::size_t hops = 0; node != collector_node && node != no_node; node = tree.parent[node]) {
+        if (++hops > tree.parent.size()) return false;
+      }
+      return true;
+    };
+    return are_nodes(tree.parent, campus.nodes.size()) && std::ranges::all_of(command.plan.home, has_no_loop);
+  };
+  return command.link_rates.size() == campus.links.size() &&
+         are_nodes(command.plan.home, campus.segments.size()) &&
+         std::ranges::all_of(command.plan.trees, spans);
+}
+
+}  // namespace
+
+void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
+  doubted_leap_ = 0;
+  const HistoryId history = history_of(term);
+  if (history <= roll_call_.history()) return;
+  if (!campus()) {
+    roll_call_ = RollCall(history);
+    return;
+  }
+  complete_at_restore_ = complete_below();
+  roll_call_.begin(history, unix_time);
+  may_lack_edits_ = true;
+  seats_.begin_history(seat_view());
+  if (!journals_.all().empty() || !campus()->gateways.empty() || leases_.knows_binding_lease())
+    roll_call_.hold_rounds(present());
+}
+
+bool Ledger::apply(const Command& command, Micros unix_time) {
+  if (!campus() && !std::holds_alternative<SetCampus>(command)) return false;
+  return std::visit([&](const auto& content) { return run(content, unix_time); }, command);
+}
+
+void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
+  if (!campus()) return;
+  roll_call_.advance(unix_time);
+  seats_.expire(unix_time);
+  frontiers_.finalize(
+      present_.limit(closed_below_all(unix_time), frontiers_, strays_, outlook(unix_time - doubted_leap_)));
+  if (!opened_chapter) return;
+  leases_.forget_old(context(unix_time));
+  strays_.forget_below(final_below());
+  seats_.forget_below(final_below());
+}
+
+Round Ledger::closed_below_all(Micros unix_time) const {
+  if (roll_call_.holds_rounds()) return final_below();
+  return std::min(
+      {spoken_below(), leases_.lowest_trailing_seal(), seats_.first_open_round(final_below(), unix_time)});
+}
+
+Present::Outlook Ledger::outlook(Micros unix_time) const {
+  const Round slack = static_cast<Round>(std::min(campus()->grace, max_credible_lead) / clock_.period) + 1;
+  const std::size_t in_service = campus()->sensors.size() - retired_.size();
+  return {clock_.round_at(unix_time), slack, in_service / 2 + 1, retired_};
+}
+
+bool Ledger::has_series_of(const Partial& partial) const {
+  const Campus& current = *campus();
+  return std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
+    return part.series < current.series.size() &&
+           part ==
+               CoverSeries::of(part.series, part.count, current.metrics[current.series[part.series].metric]);
+  });
+}
+
+bool Ledger::offer(const Partial& partial, Micros unix_time) {
+  GROVE_ASSERT(campus() != nullptr);
+  const auto is_too_late = [&](const Partial& wave) { return has_reading_before(wave, final_below()); };
+  if (!has_series_of(partial) || std::ranges::any_of(partial.waves, is_too_late) || !frontiers_.take(partial))
+    return false;
+  note_taken(partial, unix_time);
+  for (const Partial& wave : partial.waves) note_taken(wave, unix_time);
+  return true;
+}
+
+void Ledger::note_taken(const Partial& partial, Micros unix_time) {
+  // Looking for a reading costs time, and matters only at the front.
+  note_taken(partial.rounds, partial.rounds.end > std::min(readings_end_, present()) && has_reading(partial),
+             unix_time);
+}
+
+void Ledger::note_taken(RoundRange rounds, bool has_reading, Micros unix_time) {
+  present_.on_taken(rounds, outlook(unix_time - doubted_leap_));
+  if (!has_reading) return;
+  readings_end_ = std::max(readings_end_, rounds.end);
+  if (rounds.end > present()) strays_.note(rounds, present());
+}
+
+bool Ledger::are_alike(SensorId one, SensorId other) const {
+  const auto traits = [&](SensorId id) {
+    return std::tuple(campus()->sensors[id].segment, campus()->sensors[id].retired(),
+                      leases_.was_ever_leased(id), leases_.last_holder_of(id));
+  };
+  return frontiers_.are_alike(one, other) && traits(one) == traits(other);
+}
+
+Cohorts& Ledger::cohorts() const {
+  const auto stake_of = [this](SensorId id) {
+    return Completeness::Stake{campus()->sensors[id].series, first_round_of(id)};
+  };
+  cohorts_.update(frontiers_, {std::bind_front(&Ledger::are_alike, this), stake_of});
+  return cohorts_;
+}
+
+void Ledger::for_each_cohort(const std::function<void(SensorRange)>& visit) const {
+  cohorts().for_each([&](const Cohorts::Cohort& cohort) { visit(cohort.sensors); });
+}
+
+Round Ledger::first_round_of(SensorId sensor) const {
+  // Any earlier seats have their own waits.
+  if (leased(sensor)) return frontiers_.start_of(sensor);
+  const std::uint32_t version = campus()->sensors[sensor].added_in;
+  return version <= 1 ? 0 : effective_round(version);
+}
+
+std::vector<Round> Ledger::complete_below() const {
+  Completeness& completeness = cohorts().completeness();
+  cohorts_.for_each([&](const Cohorts::Cohort& each) {
+    const SensorId id = each.sensors.first;
+    const Lease* const binder = leases_.binder_of(id);
+    const bool reports = leased(id) || !campus()->sensors[id].retired();
+    completeness.set_seal(each.source, binder != nullptr ? closed_below(*binder)
+                                       : reports         ? frontier(id)
+                                                         : no_round);
+  });
+  std::vector<Round> rounds = completeness.complete_below();
+  const std::vector<Round>& of_seats = seats_.complete_below(*campus());
+  // After a restore, a gateway that has yet to be heard may have readings for any row that was not complete.
+  const bool awaits_gateways = roll_call_.holds_rounds() || seats_.awaits_gateways();
+  const Round editable = first_editable_round();
+  for (SeriesId series = 0; series < rounds.size(); ++series) {
+    const Round before = series < complete_at_restore_.size() ? complete_at_restore_[series] : 0;
+    const Round closed = std::min({rounds[series], of_seats[series], awaits_gateways ? before : no_round});
+    rounds[series] = std::min(std::max(closed, final_below()), editable);
+  }
+  return rounds;
+}
+
+Round Ledger::first_editable_round() const {
+  const Round latest = std::min(present(), roll_call_.held_present());
+  Round round =
+      std::max({final_below(), editable_from_, effective_rounds_.empty() ? 0 : effective_rounds_.back()});
+  if (round >= latest) return latest;
+  for_each_cohort([&](SensorRange cohort) {
+    const SensorId id = cohort.first;
+    if (round < latest && frontier(id) > round) round = std::max(round, published_below(id));
+  });
+  return std::min(round, latest);
+}
+
+Round Ledger::published_below(SensorId sensor) const {
+  const Lease* const last = leases_.last_holder_of(sensor);
+  // Where a seat starts is no seal, and may lie past an early reading.
+  const Seat* const seat = last != nullptr && last->seating ? last->seating->seats.find(sensor) : nullptr;
+  if (seat != nullptr && closed_below(*last) <= seat->rounds.first) return 0;
+  return std::min(last != nullptr && last->binds() ? closed_below(*last) : no_round, frontier(sensor));
+}
+
+void Ledger::keep_editable_round(const SensorSet& changing) {
+  if (changing.end_id() > frontiers_.size()) return keep_editable_round();
+  const Round latest = std::min(present(), roll_call_.held_present());
+  Round round = editable_from_;
+  changing.for_each([&](SensorId sensor) {
+    namesakes_->for_all(sensor, [&](SensorId id) {
+      if (round < latest && frontier(id) > round) round = std::max(round, published_below(id));
+    });
+  });
+  editable_from_ = std::min(round, latest);
+}
+
+// A gateway that leaves sends its early readings at once, which takes the present ahead of the clock.
+Round Ledger::first_round_of_new_sensors(Micros unix_time) const {
+  const Round latest = std::min(present(), roll_call_.held_present());
+  return std::clamp(clock_.round_at(unix_time) + 1, first_editable_round(), latest);
+}
+
+Leases::Context Ledger::context(Micros unix_time) {
+  // Rounds before the present may have been published as complete.
+  const Round credible_until =
+      std::max(present_.credible_until(outlook(unix_time - doubted_leap_)), present());
+  return {*campus(),      *namesakes_, frontiers_, strays_, unix_time, clock_.round_at(unix_time),
+          credible_until, present()};
+}
+
+bool Ledger::run(const Supplement& supplement, Micros unix_time) {
+  const auto is_in_range = [&](const Repeat& repeat) {
+    return repeat.sensor < frontiers_.size() &&
+           (repeat.steps == no_reading || repeat.value() <= campus()->metric_of(repeat.sensor).steps);
+  };
+  const Lease* const lease = leases().find(supplement.token);
+  if (lease == nullptr) return false;
+  const Round repeated_from = std::max(lease->repeated_below, closed_below(*lease));
+  if (!std::ranges::all_of(supplement.partials, std::bind_front(&Ledger::has_series_of, this)) ||
+      !std::ranges::all_of(supplement.repeats, is_in_range) || !leases_.take(supplement, frontiers_))
+    return false;
+  if (lease->seating) seats_.follow_seal(*lease, seat_view());
+  for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);
+  if (repeated_from < lease->repeated_below)
+    note_taken({repeated_from, lease->repeated_below}, true, unix_time);
+  return true;
+}
+
+// Only before the first lease or offer: from then on some source counts rounds by the clock as it is.
+void Ledger::make_room_for(const Dating& dating) {
+  const Micros first = dating.history_first;
+  if (campus()->origin || first <= 0 || std::max(first, dating.history_last) >= clock_.origin_unix) return;
+  if (std::ranges::any_of(seats_.accounts(), [](const auto& each) { return each.second.holds_rounds(); }))
+    return;
+  for (SensorId id = 0; id < frontiers_.size(); ++id) {
+    if (leases_.was_ever_leased(id)) return;
+  }
+  clock_.origin_unix = first - first % clock_.period;
+}
+
+bool Ledger::run(const AttachSource& request, Micros unix_time) {
+  const Attach& attach = request.attach;
+  make_room_for(request.dating);
+  const Lease* before = leases().find(attach.token);
+  if (request.binding) keep_editable_round(attach.sensors);
+  if (request.pass || (before != nullptr && before->seating)) {
+    if (may_deliver(request)) seats_.attach(attach, seat_context(unix_time));
+    return true;
+  }
+  const bool is_new = before == nullptr;
+  const bool was_active = !is_new && before->state == LeaseState::active;
+  const bool skips = is_new || attach.offered.first > frontier(before->first_starter);
+  const bool is_seated = is_new && seats_.has_any(attach.sensors, present(), seat_view());
+  if (is_new && !is_seated && !seats_.accounts().empty() && attach.sensors.end_id() <= frontiers_.size()) {
+    attach.sensors.for_each([&](SensorId id) {
+      if (!leased(id)) frontiers_.postpone(id, seats_.free_from(id, seat_view()));
+    });
+  }
+  const Grant grant = leases_.attach(request, is_seated, context(unix_time));
+  stand_ins_.follow_leases(stand_in_context());
+  if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
+    if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);
+    if (request.dating.doubts_leap && skips &&
+        attach.offered.first > present_.credible_until(outlook(unix_time - doubted_leap_)))
+      strays_.doubt_leap(attach.sensors, attach.offered.first);
+  }
+  return true;
+}
+
+bool Ledger::run(const Expire& command, Micros unix_time) {
+  if (command.sensors.end_id() > frontiers_.size()) return false;
+  if (command.by_operator) retire_gateways(command, unix_time);
+  command.sensors.for_each([&](SensorId sensor) {
+    const Lease* const binder = leases_.binder_of(sensor);
+    const bool is_bound = binder != nullptr;
+    if (is_bound && (!command.by_operator || binder->seating)) return;
+    if (leased(sensor))
+      leases_.end_holder_of(sensor, is_bound ? LeaseState::retired : LeaseState::lapsed, context(unix_time));
+    frontiers_.set_expected(sensor, false);
+  });
+  stand_ins_.follow_leases(stand_in_context());
+  return true;
+}
+
+bool Ledger::run(const SetCampus& command, Micros unix_time) {
+  const Campus& next = *command.campus;
+  if (!campus()) {
+    // By default whole periods since 1970, so that rounds of a minute or an hour start on the minute or hour.
+    clock_ = {next.origin.value_or(unix_time - unix_time % next.round_period), next.round_period};
+    founded_unix_ = unix_time;
+  } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
+    return false;
+  }
+  stop_awaiting_edit(unix_time);
+  const Round first_round = first_round_of_new_sensors(unix_time);
+  adopt(command);
+  effective_rounds_.resize(next.version, first_round);
+  // A floor is often added long before its gateway runs, and no result should wait for that.
+  const bool awaits_unclaimed = frontiers_.size() == 0;
+  frontiers_.grow(next.sensors.size(), first_round, awaits_unclaimed);
+  for (SensorId sensor = 0; sensor < next.sensors.size(); ++sensor) {
+    // Under a binding lease it counts until the holder has heard of the edit and said goodbye.
+    if (!next.sensors[sensor].retired() || leases_.binder_of(sensor) != nullptr) continue;
+    leases_.end_holder_of(sensor, LeaseState::retired, context(unix_time));
+    frontiers_.set_expected(sensor, false);
+  }
+  stand_ins_.follow_leases(stand_in_context());
+  retired_.for_each([&](SensorId id) {
+    const Lease* const last = leases_.last_holder_of(id);
+    if (next.sensors[id].retired_in == next.version && !(last != nullptr && last->seating && last->binds()))
+      stand_ins_.follow_retired(id, effective_rounds_.back(), stand_in_context());
+  });
+  seats_.follow_edit(seat_context(unix_time));
+  if (command.lost_ids_end != 0) seats_.note_lost_campus(command.lost_ids_end, seat_view());
+  plan_ = {};
+  return true;
+}
+
+void Ledger::adopt(const SetCampus& command) {
+  campus_ = command;
+  encoded_campus_.reset();
+  namesakes_ = std::make_shared<const Namesakes>(*campus());
+  retired_ = {};
+  cohorts_ = {};
+  cohorts_.completeness().set_series_count(campus()->series.size());
+  for (SensorId id = 0; id < campus()->sensors.size(); ++id) {
+    if (campus()->sensors[id].retired()) retired_.append(id);
+  }
+}
+
+bool Ledger::run(const SetPlan& command, Micros /*unix_time*/) {
+  if (!fits(command, *campus())) return false;
+  plan_ = command;
+  return true;
+}
+
+bool Ledger::run(const DoubtClock& command, Micros /*unix_time*/) {
+  doubted_leap_ = command.leap;
+  return true;
+}
+
+bool Ledger::run(const AwaitEdit& command, Micros /*unix_time*/) {
+  if (!may_lack_edits_ || !roll_call_.is_open() || command.known_version <= campus()->version) return false;
+  roll_call_.await_edit(present());
+  return true;
+}
+
+void Ledger::stop_awaiting_edit(Micros unix_time) {
+  may_lack_edits_ = false;
+  roll_call_.stop_awaiting_edit(unix_time);
+}
+
+void Ledger::save(ByteWriter& out) const {
+  encode(out, campus() != nullptr);
+  if (!campus()) return;
+  if (!encoded_campus_) {
+    Bytes bytes;
+    ByteWriter campus_out(bytes);
+    encode(campus_out, campus_);
+    encoded_campus_ = std::make_shared<const Bytes>(std::move(bytes));
+  }
+  out.raw(*encoded_campus_);
+  encode(out, effective_rounds_);
+  encode(out, clock_);
+  frontiers_.save(out);
+  leases_.save(out);
+  encode_all(out, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
+             journals_, editable_from_, complete_at_restore_);
+  stand_ins_.save(out);
+  seats_.save(out);
+}
+
+void Ledger::load_checkpoint(ByteReader& in) {
+  require_format(in.number() == checkpoint_format_version,
+                 "a checkpoint was written by another release of Grove");
+  load(in);
+}
+
+void Ledger::load(ByteReader& in) {
+  *this = {};
+  if (!decoded<bool>(in)) return;
+  adopt(decoded<SetCampus>(in));
+  decode(in, effective_rounds_);
+  decode(in, clock_);
+  frontiers_.load(in);
+  leases_.load(in, frontiers_);
+  decode_all(in, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
+             journals_, editable_from_, complete_at_restore_);
+  stand_ins_.load(in, frontiers_.size());
+  const auto& leaps = strays_.doubted_leaps();
+  require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
+                     (leaps.empty() || leaps.rbegin()->first < frontiers_.size()) &&
+                     effective_rounds_.size() == campus()->version &&
+                     (plan().home.empty() || fits(plan_, *campus())),
+                 "a checkpoint does not match its campus");
+  seats_.load(in, seat_view());
+  std::set<JournalId> with_accounts;
+  for (const auto& [key, account] : seats_.accounts()) {
+    if (account.holds_rounds() || journals_.all().contains(key.journal)) with_accounts.insert(key.journal);
+  }
+  require_format(std::ranges::equal(with_accounts, journals_.all() | std::views::keys),
+                 "a checkpoint's seats do not match its journals");
+}
+
+}  // namespace grove::format_8

@@ -1,0 +1,155 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "upgrade/format_8/cohorts.h"
+#include "upgrade/format_8/journals.h"
+#include "upgrade/format_8/leases.h"
+#include "upgrade/format_8/log_entry.h"
+#include "upgrade/format_8/present.h"
+#include "upgrade/format_8/stand_ins.h"
+
+namespace grove::format_8 {
+
+inline constexpr std::uint64_t checkpoint_format_version = 8;
+
+// The replicated state: what each round holds, who is expected, and what is final. It is a pure function
+// of the log. It holds no sums: those stay in the log's accepted partials, so open rounds cost no memory.
+class Ledger {
+ public:
+  // Call it first for each entry. A term of a later history opens a roll call.
+  void enter_term(std::uint64_t term, Micros unix_time);
+  // Whether a partial or a supplement counts.
+  bool apply(const Command& command, Micros unix_time);
+  // Call after an entry's last command. Rounds become final only here.
+  void finish_entry(bool opened_chapter, Micros unix_time);
+
+  // Takes the partial unless it conflicts.
+  bool offer(const Partial& partial, Micros unix_time = 0);
+
+  // Null until the first entry.
+  const std::shared_ptr<const Campus>& campus() const { return campus_.campus; }
+  // The Unix time of the first entry, or 0 for a log from before format 5.
+  Micros founded_unix() const { return founded_unix_; }
+  RoundClock clock() const { return clock_; }
+  Round final_below() const { return frontiers_.final_below(); }
+  // The end of the last round that is final or holds anything.
+  Round highest() const { return frontiers_.highest(); }
+  // The same, without the stray rounds of a wrong clock.
+  Round present() const { return std::max(final_below(), std::min(highest(), present_.round())); }
+  // No round from here on has a reading. Skips may lie far past it.
+  Round readings_end() const { return readings_end_; }
+  // Every expected sensor has reported or skipped the rounds before this.
+  Round spoken_below() const { return frontiers_.spoken_below(); }
+  const Frontiers& frontiers() const { return frontiers_; }
+  Round frontier(SensorId sensor) const { return frontiers_.frontier(sensor); }
+  bool expected(SensorId sensor) const { return frontiers_.expected(sensor); }
+  bool leased(SensorId sensor) const { return frontiers_.leased(sensor); }
+  // No reading under the active lease can be added before this round.
+  Round closed_below(const Lease& lease) const { return lease.closed_below(frontiers_); }
+  // The same for each series.
+  std::vector<Round> complete_below() const;
+  // Cuts all sensors into runs that share their segment, leases and rounds, and visits those in order.
+  void for_each_cohort(const std::function<void(SensorRange)>& visit) const;
+  const Leases& leases() const { return leases_; }
+  const SeatBook& seats() const { return seats_; }
+  SeatBook::View seat_view() const {
+    return {*campus(), *namesakes_, frontiers_, leases_, roll_call_, effective_rounds_};
+  }
+  const Journals& journals() const { return journals_; }
+  // For a request with a pass.
+  bool may_deliver(const AttachSource& request) const;
+  const RollCall& roll_call() const { return roll_call_; }
+  const Strays& strays() const { return strays_; }
+  const StandIns& stand_ins() const { return stand_ins_; }
+  const std::shared_ptr<const Namesakes>& namesakes() const { return namesakes_; }
+  // The first round of a campus version that the ledger has seen.
+  Round effective_round(std::uint32_t campus_version) const {
+    return effective_rounds_.at(campus_version - 1);
+  }
+  // Both are empty from a change of campus until the next plan.
+  const Plan& plan() const { return plan_.plan; }
+  const LinkRates& link_rates() const { return plan_.link_rates; }
+
+  void record_old_leases() { leases_.record_unseated(roll_call_.history(), frontiers_); }
+
+  void save(ByteWriter& out) const;
+  void load(ByteReader& in);
+  // From the start of a checkpoint, which gives its format.
+  void load_checkpoint(ByteReader& in);
+
+ private:
+  Leases::Context context(Micros unix_time);
+  SeatBook::Context seat_context(Micros unix_time) {
+    return {seat_view(), leases_, context(unix_time), stand_ins_, roll_call_};
+  }
+  Present::Outlook outlook(Micros unix_time) const;
+  bool are_alike(SensorId one, SensorId other) const;
+  Cohorts& cohorts() const;
+  // A sensor gets no reading from before its lease, or before it was added.
+  Round first_round_of(SensorId sensor) const;
+  Round closed_below_all(Micros unix_time) const;
+  // No row from here on has been complete, so an edit may add a sensor to it. It never falls.
+  Round first_editable_round() const;
+  // Call one before seats change, since a new lease may begin before the last one stood.
+  void keep_editable_round() { editable_from_ = first_editable_round(); }
+  void keep_editable_round(const SensorSet& changing);
+  // No row from here on has been complete on this sensor's account.
+  Round published_below(SensorId sensor) const;
+  Round first_round_of_new_sensors(Micros unix_time) const;
+  bool has_series_of(const Partial& partial) const;
+  // These are in ledger_gateways.cpp.
+  bool is_current(const SeatReport& report, SegmentId segment) const;
+  // For its first report. Its id is the token of one of its leases.
+  bool is_converted_journal(JournalId journal) const;
+  void retire_gateways(const Expire& command, Micros unix_time);
+  void note_taken(const Partial& partial, Micros unix_time);
+  void note_taken(RoundRange rounds, bool has_reading, Micros unix_time);
+  void make_room_for(const Dating& dating);
+  StandIns::Context stand_in_context() const {
+    return {*namesakes_, leases_, frontiers_, strays_, present()};
+  }
+  void adopt(const SetCampus& command);
+  void stop_awaiting_edit(Micros unix_time);
+  bool run(const Supplement& supplement, Micros unix_time);
+  bool run(const Partial& partial, Micros unix_time) { return offer(partial, unix_time); }
+  bool run(const AttachSource& request, Micros unix_time);
+  bool run(const Expire& command, Micros unix_time);
+  bool run(const SetCampus& command, Micros unix_time);
+  static bool run(const ChangeToken&, Micros) { return true; }  // It is for the TokenList.
+  bool run(const SetPlan& command, Micros unix_time);
+  bool run(const GatewayReport& report, Micros unix_time);
+  bool run(const KeepCopy& command, Micros unix_time);
+  bool run(const DoubtClock& command, Micros unix_time);
+  bool run(const AwaitEdit& command, Micros unix_time);
+
+  SetCampus campus_;
+  std::vector<Round> effective_rounds_;
+  RoundClock clock_;
+  Micros founded_unix_ = 0;
+  Micros doubted_leap_ = 0;  // Each entry says it anew, so no checkpoint has it.
+  Frontiers frontiers_;
+  Leases leases_;
+  SetPlan plan_;
+  Present present_;
+  Round readings_end_ = 0;
+  Round editable_from_ = 0;
+  std::vector<Round> complete_at_restore_;  // By series.
+  Strays strays_;
+  RollCall roll_call_;
+  StandIns stand_ins_;
+  SeatBook seats_;
+  Journals journals_;
+  bool may_lack_edits_ = false;  // The operator has applied no campus since the last restore.
+
+  // Not stored.
+  SensorSet retired_;
+  mutable Cohorts cohorts_;
+  mutable std::shared_ptr<const Bytes> encoded_campus_;  // Checkpoints are made on the event loop.
+  std::shared_ptr<const Namesakes> namesakes_;
+};
+
+}  // namespace grove::format_8

@@ -1,0 +1,204 @@
+#include "upgrade/format_8/seat_book.h"
+
+#include <cstdlib>
+
+namespace grove::format_8 {
+namespace {
+
+// Whether its rows go on, for exactly these sensors.
+bool serves(const Lease& lease, const SensorSet& sensors) {
+  bool all_are_open = lease.seating->rows_end == no_round && lease.sensors == sensors;
+  lease.seating->seats.for_each([&](SensorId, const Seat& seat) { all_are_open &= seat.is_open(); });
+  return all_are_open;
+}
+
+}  // namespace
+
+std::vector<SeatBook::Holding> SeatBook::holdings_of(SensorId sensor, const View& view) const {
+  std::vector<Holding> found;
+  view.namesakes.for_all(sensor, [&](SensorId id) {
+    for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment)) {
+      for (const std::uint64_t token : account.leases) {
+        const Lease* const lease = view.leases.find(token);
+        if (const Seat* const seat = lease->seating->seats.find(id))
+          found.push_back({key, account, id, *seat, lease->seating->order, lease});
+      }
+      if (const Seat* const seat = account.offer ? account.offer->seats.find(id) : nullptr)
+        found.push_back({key, account, id, *seat, account.offer->order});
+    }
+  });
+  return found;
+}
+
+Round SeatBook::free_from(SensorId sensor, const View& view) const {
+  Round round = 0;
+  const std::vector<Holding> holdings = holdings_of(sensor, view);
+  for (const Holding& holding : holdings) {
+    const bool needs_track = holding.id == sensor && holding.lease != nullptr &&
+                             (holding.lease->has_track() || holding.lease->has_rows_left(view.frontiers));
+    round = std::max({round, needs_track ? no_round : holding.seat.rounds.end, holding.seat.ahead.end()});
+  }
+  view.namesakes.for_all(sensor, [&](SensorId id) {
+    if (const auto used = used_.find(id); used != used_.end() && !holdings.empty())
+      round = std::max(round, used->second.end());
+    // A gateway may have had it since the backup, and must deliver that first.
+    const Sensor& other = view.campus.sensors[id];
+    if (awaits_gateway_in(other.segment) || unheard_.contains(other.segment) ||
+        (view.roll_call.holds_rounds() && other.segment != view.campus.sensors[sensor].segment))
+      round = no_round;
+  });
+  return round;
+}
+
+bool SeatBook::has_any(const SensorSet& sensors, Round present, const View& view) const {
+  if (accounts_.empty() || sensors.end_id() > view.campus.sensors.size()) return false;
+  bool found = false;
+  sensors.for_each([&](SensorId id) { found = found || free_from(id, view) > present; });
+  return found;
+}
+
+bool SeatBook::awaits_gateway_in(SegmentId segment) const {
+  const auto awaited = awaited_.lower_bound({segment, 0});
+  return awaited != awaited_.end() && awaited->segment == segment;
+}
+
+bool SeatBook::is_wanted_elsewhere(SensorId sensor, JournalId journal, const View& view) const {
+  bool found = false;
+  view.namesakes.for_all(sensor, [&](SensorId id) {
+    for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment))
+      found |= key.journal != journal && !is_retired(key.journal) && account.wanted.contains(id);
+  });
+  return found;
+}
+
+// After a restore, a gateway that has yet to be heard may have taken any sensor that the lost history had.
+bool SeatBook::may_be_anothers(Key key, SensorId sensor, const View& view) const {
+  if (!awaits_gateways() && !view.roll_call.holds_rounds()) return false;
+  return awaits_gateway_in(key.segment) || sensor < lost_ids_end_ || view.namesakes.has_any(sensor);
+}
+
+bool SeatBook::may_have(Key key, SensorId sensor, const View& view) const {
+  bool has_id = false;
+  bool has_sensor = false;
+  for (const Holding& holding : holdings_of(sensor, view)) {
+    if (!holding.seat.is_open()) continue;
+    if (holding.key.journal != key.journal) return false;
+    has_id |= holding.id == sensor;
+    has_sensor |= holding.account.heard_in == view.roll_call.history();
+  }
+  return has_id ||
+         ((has_sensor || !may_be_anothers(key, sensor, view)) && !view.campus.sensors[sensor].retired() &&
+          !view.leases.is_bound_by_sender(sensor, view.namesakes));
+}
+
+SensorSet SeatBook::sensors_to_offer(Key key, std::uint64_t wanted_digest, const View& view) const {
+  const Account& account = accounts_.at(key);
+  if (account.offer || account.has_waiting_lease || is_retired(key.journal) ||
+      !are_of_segment(account.wanted, wanted_digest, key.segment, view.campus))
+    return {};
+  SensorSet sensors;
+  account.wanted.for_each([&](SensorId id) {
+    if (may_have(key, id, view)) sensors.append(id);
+  });
+  return !account.leases.empty() && serves(*view.leases.find(account.leases.back()), sensors) ? SensorSet()
+                                                                                              : sensors;
+}
+
+bool SeatBook::holds_rounds(JournalId journal) const {
+  return std::ranges::any_of(segments_of_.at(journal), [&](SegmentId segment) {
+    return accounts_.at({segment, journal}).holds_rounds();
+  });
+}
+
+std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, const View& view) const {
+  std::set<Key> keys;
+  sensors.for_each([&](SensorId id) {
+    // A successor's rows wait for the gateway that had the sensor before, so only that one can be meant.
+    const std::vector<Holding> holdings = holdings_of(id, view);
+    for (const Holding& holding : holdings) {
+      const auto goes_first = [&](const Holding& other) {
+        return other.id == id && other.key != holding.key && other.order < holding.order &&
+               holding.account.heard_in == view.roll_call.history();
+      };
+      if (holding.id == id && std::ranges::none_of(holdings, goes_first)) keys.insert(holding.key);
+    }
+    for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment)) {
+      if (account.has_waiting_lease) keys.insert(key);
+    }
+  });
+  const auto is_heard = [&](Key key) { return accounts_.at(key).heard_in == view.roll_call.history(); };
+  if (!std::ranges::all_of(keys, is_heard)) std::erase_if(keys, is_heard);
+  return {keys.begin(), keys.end()};
+}
+
+// A restore may have undone its retirement, and its rows would then take the rounds of its successor.
+bool SeatBook::may_have_successor(const Lease& lease, const View& view) const {
+  if (awaited_.empty()) return false;
+  bool found = false;
+  lease.seating->seats.for_each([&](SensorId sensor, const Seat& seat) {
+    view.namesakes.for_all(sensor, [&](SensorId id) {
+      for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment))
+        found |= seat.is_open() && key.journal != lease.seating->journal && account.has_waiting_lease;
+    });
+  });
+  return found;
+}
+
+bool SeatBook::has_turn(const Lease& lease, const View& view) const {
+  if (accounts_.at({lease.segment, lease.seating->journal}).heard_in != view.roll_call.history() ||
+      may_have_successor(lease, view))
+    return false;
+  const auto goes_first = [&](std::uint64_t token) {
+    const Lease& other = *view.leases.find(token);
+    return other.seating->order < lease.seating->order && other.has_rows_left(view.frontiers) &&
+           other.sensors.overlaps(lease.sensors);
+  };
+  const auto has_one = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.leases, goes_first);
+  };
+  return !lease.has_rows_left(view.frontiers) || std::ranges::none_of(accounts_in(lease.segment), has_one);
+}
+
+Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
+  Round round = awaits_gateways() ? final_below : waits_.first_round();
+  for (const Vacancy& vacancy : vacancies_) {
+    if (std::abs(unix_time - vacancy.since_unix) < vacancy_time) round = std::min(round, vacancy.first_round);
+  }
+  return round;
+}
+
+void SeatBook::save(ByteWriter& out) const {
+  encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
+             notes_);
+}
+
+void SeatBook::load(ByteReader& in, const View& view) {
+  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
+             notes_);
+  require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),
+                 "a checkpoint has a seat outside its campus");
+  require_format(unheard_.empty() || unheard_.rbegin()->first < view.campus.segments.size(),
+                 "a checkpoint awaits a segment outside its campus");
+  std::set<std::uint64_t> tokens;
+  for (const auto& [key, account] : accounts_) {
+    segments_of_[key.journal].push_back(key.segment);
+    if (const std::optional<SeatOffer>& offer = account.offer) {
+      require_format(offer->seats.sensors().end_id() <= view.campus.sensors.size(),
+                     "a checkpoint has an offer outside its campus");
+      waits_.set(offer->order, offer->seats, 0, view.campus);
+    }
+    for (const std::uint64_t token : account.leases) {
+      const Lease* const lease = view.leases.find(token);
+      require_format(lease != nullptr && lease->binds() && lease->seating &&
+                         key == Key{lease->segment, lease->seating->journal} && tokens.insert(token).second,
+                     "a checkpoint lacks a gateway's lease");
+      follow_seal(*lease, view);
+    }
+  }
+  for (const Leases::ByToken* some : {&view.leases.active(), &view.leases.off_track()}) {
+    for (const auto& [token, lease] : *some)
+      require_format(!lease.seating || tokens.contains(token), "a checkpoint has a lease of no journal");
+  }
+}
+
+}  // namespace grove::format_8
