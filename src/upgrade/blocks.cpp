@@ -69,15 +69,16 @@ void write_minutes(const old::Archive& archive, LogIndex last_index, BlockWriter
 
 // Returns from where on rounds and minutes are whole.
 store::Horizon write_archive(const old::Archive& archive, const OldLog& log, const LogSurvey& survey,
-                             BlockWriter& blocks) {
-  write_minutes(archive, log.base(), blocks);
+                             BlockWriter& blocks, bool accepts_gaps) {
   const RoundSet held = archive.held();
   store::Horizon horizon{.rounds = std::max(held.end(), survey.first_whole_round)};
-  held.for_each_gap_in({0, horizon.rounds},
-                       [&](RoundRange gap) { horizon.minutes = horizon.hours = gap.end; });
+  held.for_each_gap_in({0, horizon.rounds}, [&](RoundRange gap) {
+    if (!accepts_gaps) throw MissingMinutes(gap);
+    horizon.minutes = horizon.hours = gap.end;
+  });
   if (horizon.minutes != 0)
-    spdlog::warn("Warning: it lacks summaries of rounds that retention had dropped, before round {}",
-                 horizon.minutes);
+    spdlog::warn("Warning: the results before round {} are given up", horizon.minutes);
+  write_minutes(archive, log.base(), blocks);
   return horizon;
 }
 
@@ -111,14 +112,18 @@ void write_entries(const OldLog& log, NetCells& cells, Round first_round, BlockW
 
 }  // namespace
 
+MissingMinutes::MissingMinutes(RoundRange rounds)
+    : UserError(fmt::format("its {} lacks the minutes of rounds {} to {}", old::Archive::file_name,
+                            rounds.first, rounds.end - 1)) {}
+
 void write_blocks(const std::filesystem::path& data_dir, const OldLog& log, LogSurvey& survey,
-                  const std::filesystem::path& folder) {
+                  const std::filesystem::path& folder, bool accepts_gaps) {
   create_directories(folder);
   BlockWriter blocks(folder, survey.end.ledger);
   // A log from its start has all that the archive has.
-  const store::Horizon horizon = log.base() == log_origin.index
-                                     ? store::Horizon{}
-                                     : write_archive(old::Archive(data_dir), log, survey, blocks);
+  const store::Horizon horizon = log.base() == log_origin.index ? store::Horizon{}
+                                                                : write_archive(old::Archive(data_dir), log,
+                                                                                survey, blocks, accepts_gaps);
   write_entries(log, survey.cells, horizon.rounds, blocks);
   blocks.finish(horizon);
   survey.end.ledger.conclude(std::bind_front(&BlockWriter::occupied, &blocks));

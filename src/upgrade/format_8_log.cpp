@@ -6,22 +6,12 @@
 #include "store/marks.h"
 #include "store/partial_cells.h"
 #include "upgrade/format_8/replay.h"
+#include "upgrade/replacement.h"
 
 namespace grove::upgrade {
 namespace {
 
 namespace fs = std::filesystem;
-
-// A store changes no file in place, so a second one can share them all.
-void share_files(const fs::path& from, const fs::path& to) {
-  create_directories(to);
-  if (!exists(from)) return;
-  for (const fs::path& file : fs::directory_iterator(from)) {
-    std::error_code has_no_links;
-    create_hard_link(file, to / file.filename(), has_no_links);
-    if (has_no_links) copy(file, to / file.filename(), fs::copy_options::recursive);
-  }
-}
 
 // The results of an old replica, which later entries are added to.
 class Blocks {
@@ -107,7 +97,8 @@ Bytes checkpoint_from(ByteView stored) {
 }  // namespace
 
 Bytes fold_format_8(const fs::path& data_dir, DiskLog& log, bool has_peers, const fs::path& folder) {
-  share_files(data_dir / store::folder_name, folder);
+  create_directory(folder);
+  share_files(data_dir / store::folder_name, folder);  // A store changes no file in place.
   Blocks blocks(folder, has_peers);
   const std::optional<Checkpoint> start = log.load_checkpoint(std::max(blocks.flushed(), log.base().index));
   format_8::Replay replay(start ? ByteView(start->state) : ByteView());

@@ -1,5 +1,7 @@
 #include "upgrade/journal_state.h"
 
+#include <ranges>
+
 #include "gateway/admission/input_notes.h"
 #include "gateway/admission/scales.h"
 #include "gateway/admission/waiting_readings.h"
@@ -50,6 +52,22 @@ HoldTimeline converted(const old::HoldTimeline& former) {
   return decoded<HoldTimeline>(in);
 }
 
+// The cells before it are not known to be repeats that an amendment can reach.
+Round first_amendable_round(const old::HoldTimeline& timeline, RoundSet filled, const RoundSet& taken) {
+  Round first = 0;
+  RoundSet repeated;
+  timeline.repeats().for_each([&](RoundRange rounds, std::uint64_t steps) {
+    repeated.add(rounds);
+    if (steps != no_reading && RepeatSteps(steps).ids_back != 0) first = rounds.end;
+  });
+  filled = difference(filled, repeated);
+  filled.add_all(taken);
+  converted(timeline).for_each_run({0, filled.end()}, [&](RoundRange rounds, std::uint64_t) {
+    first = std::max(first, intersection(filled, RoundSet(rounds)).end());
+  });
+  return first;
+}
+
 // Those of which it knows each cell that an earlier lease has filled.
 SensorSet known_sensors_of(const old::LeaseTerms& terms) {
   if (terms.binds()) return terms.sensor_set();
@@ -86,6 +104,8 @@ class Converter {
   void start_new_sensors(old::SpooledLease& heir) const;
   std::vector<old::HeldRun> in_own_scales(std::span<const old::HeldRun> runs,
                                           const old::LeaseTerms& terms) const;
+  std::vector<MetricId> metrics_of(SensorId id) const;
+  Round add_holds(old::SpooledLease& former, std::uint64_t token);
   void add_cargo(LeaseCargo cargo, std::uint64_t first_number, std::uint64_t token);
 
   JournalState& state_;
@@ -95,20 +115,26 @@ class Converter {
   Namesakes namesakes_{campus_};
 };
 
+// Of this id, and then of each earlier one.
+std::vector<MetricId> Converter::metrics_of(SensorId id) const {
+  std::map<SensorId, MetricId, std::greater<>> by_id;
+  namesakes_.for_all(id, [&](SensorId other) {
+    if (other <= id) by_id[other] = campus_.series[campus_.sensors[other].series].metric;
+  });
+  const auto metrics = std::views::values(by_id);
+  return {metrics.begin(), metrics.end()};
+}
+
 std::vector<old::HeldRun> Converter::in_own_scales(std::span<const old::HeldRun> runs,
                                                    const old::LeaseTerms& terms) const {
   std::vector<old::HeldRun> found;
   for (const old::HeldRun& run : runs) {
     const SensorId id = terms.sensors[run.position];
     const RepeatSteps steps(run.steps);
-    std::vector<SensorId> ids;
-    namesakes_.for_all(id, [&](SensorId other) {
-      if (other <= id) ids.push_back(other);
-    });
-    if (steps.ids_back >= ids.size()) continue;
-    std::ranges::sort(ids, std::greater());
+    const std::vector<MetricId> metrics = metrics_of(id);
+    if (steps.ids_back >= metrics.size()) continue;
     const ParsedValue value =
-        gateway::rescaled(steps.value, campus_.metric_of(ids[steps.ids_back]), campus_.metric_of(id));
+        gateway::rescaled(steps.value, campus_.metrics[metrics[steps.ids_back]], campus_.metric_of(id));
     if (!value.refusal) found.push_back({run.position, run.rounds, value.steps});
   }
   return found;
@@ -199,10 +225,28 @@ void Converter::add_lease(old::SpooledLease& former, std::map<SensorId, std::vec
   // Amendments wait for rows, so rows must not wait for a seal that follows amendments.
   if (!cargo.additions.empty()) progress.promised_below = lease.span().first;
   spool.advance(lease, progress);
-  for (const auto& [id, timeline] : former.holds)
-    spool.begin_with(spool.number_of(id),
-                     {converted(timeline), {campus_.series[campus_.sensors[id].series].metric}});
   add_cargo(std::move(cargo), former.progress.answered_supplements, lease.token());
+  spool.set_old_rounds_end(lease, std::max(add_holds(former, lease.token()), progress.passed_below));
+}
+
+// It follows the cargo, which fills the cells of repeats too. Returns the end of the repeats.
+Round Converter::add_holds(old::SpooledLease& former, std::uint64_t token) {
+  Round end = 0;
+  if (former.holds.empty()) return end;
+  std::map<SensorId, RoundSet> filled = former.filled.from(former.progress.sealed_below);
+  for (auto& [id, timeline] : former.holds) {
+    end = std::max(end, timeline.repeats().end());
+    timeline.close_before(first_amendable_round(timeline, filled[id], former.terms.taken_rounds(id)));
+    RoundSet open;
+    RepeatRuns repeats;
+    timeline.repeats().for_each([&](RoundRange rounds, std::uint64_t steps) {
+      open.add(rounds);
+      repeats.set(rounds, steps);
+    });
+    write_change(state_.cargo, gateway::Change::reopened, token, former.terms.position_of(id), open, repeats);
+    state_.spool.begin_with(state_.spool.number_of(id), {converted(timeline), metrics_of(id)});
+  }
+  return end;
 }
 
 void Converter::add_cargo(LeaseCargo cargo, std::uint64_t first_number, std::uint64_t token) {

@@ -11,6 +11,10 @@ Addition nothing_at(Round round, std::uint32_t position) {
   return {{round, round}, no_reading, position, Addition::Kind::repeat};
 }
 
+Addition revocable(RoundRange rounds, std::uint32_t position, std::uint64_t steps) {
+  return {rounds, steps + Repeat::revocable, position, Addition::Kind::repeat};
+}
+
 class Packer {
  public:
   Packer(const old::SpooledLease& lease, std::size_t sent_supplements);
@@ -46,6 +50,7 @@ class Packer {
   std::size_t sent_supplements_;
   LeaseCargo cargo_;
   std::map<std::pair<Round, std::uint32_t>, AmendedCell> amended_;
+  std::vector<Addition> unsent_repeats_;  // Taken out of their rows, so that no withdrawal can overtake them.
   // These are by position. The first has the cells of held sensors that are in the cargo.
   std::vector<RoundSet> packed_;
   std::vector<std::map<Round, Way>> ways_;
@@ -58,6 +63,7 @@ Packer::Packer(const old::SpooledLease& lease, std::size_t sent_supplements)
       ways_(packed_.size()) {
   Sent& sent = cargo_.sent;
   sent.rows_end = lease.progress.passed_below;
+  sent.answered_row = lease.progress.answered_below;
   sent.known_from = {lease.progress.answered_below, lease.progress.answered_supplements};
   if (!lease.deliveries) return;
   const old::Deliveries& deliveries = *lease.deliveries;
@@ -155,13 +161,20 @@ void Packer::pack_rows() {
       steps[row - start] = reading.steps;
       if (is_held) packed_[reading.position].add({reading.round, reading.round + 1});
       AmendedCell* const cell = find_amended(reading.round, reading.position);
-      if (cell == nullptr) continue;
-      cell->row.reset();
-      cell->first = reading.steps;
+      if (cell != nullptr) {
+        cell->row.reset();
+        cell->first = reading.steps;
+      }
       if (row < lease_.progress.passed_below) continue;
       // No log can have it, so it is written once.
-      steps[row - start] = cell->changes.rbegin()->second;
-      cell->is_written_once = true;
+      std::uint64_t& last = steps[row - start];
+      if (cell != nullptr) {
+        last = cell->changes.rbegin()->second;
+        cell->is_written_once = true;
+      }
+      if (last != no_reading && (cell != nullptr ? !cell->has_verdict : reading.is_repeat))
+        unsent_repeats_.push_back(
+            revocable({reading.round, reading.round + 1}, reading.position, std::exchange(last, no_reading)));
     }
     cargo_.rows.add({first.position, first_row - first.round}, first_row,
                     std::span(steps).subspan(first_row - start));
@@ -173,10 +186,11 @@ void Packer::pack_rows() {
 void Packer::pack_supplements() {
   for (const auto& [round, position, steps, is_repeat, amendment] : lease_.supplements) {
     if (lease_.holds.contains(lease_.terms.sensors[position])) packed_[position].add({round, round + 1});
-    cargo_.additions.push_back(find_amended(round, position) != nullptr
-                                   ? nothing_at(round, position)
-                                   : Addition::reading(round, position, steps));
+    cargo_.additions.push_back(find_amended(round, position) != nullptr ? nothing_at(round, position)
+                               : is_repeat ? revocable({round, round + 1}, position, steps)
+                                           : Addition::reading(round, position, steps));
   }
+  std::ranges::copy(unsent_repeats_, std::back_inserter(cargo_.additions));
 }
 
 void Packer::pack_amended() {
@@ -188,10 +202,10 @@ void Packer::pack_amended() {
     packed_[position].add(rounds);
     cargo_.sent.cells.push_back({cell.row, cell.first, cell.changes});
     cargo_.additions.push_back({rounds, Repeat::withdrawn, position, Addition::Kind::repeat});
-    cargo_.additions.push_back(
-        last == no_reading ? nothing_at(round, position)
-        : cell.has_verdict ? Addition{rounds, last, position, Addition::Kind::replacement}
-                           : Addition{rounds, last + Repeat::revocable, position, Addition::Kind::repeat});
+    cargo_.additions.push_back(last == no_reading ? nothing_at(round, position)
+                               : cell.has_verdict
+                                   ? Addition{rounds, last, position, Addition::Kind::replacement}
+                                   : revocable(rounds, position, last));
   }
 }
 
@@ -207,8 +221,7 @@ void Packer::pack_written(std::uint32_t position, RoundRange rounds, std::uint64
     }
     const Round end = std::min(way.end, rounds.end);
     cargo_.sent.runs.push_back(way.run);
-    cargo_.additions.push_back(
-        {{std::exchange(rounds.first, end), end}, steps, position, Addition::Kind::repeat});
+    cargo_.additions.push_back(revocable({std::exchange(rounds.first, end), end}, position, steps));
   }
 }
 
@@ -220,6 +233,8 @@ LeaseCargo Packer::pack(std::span<const old::HeldRun> held) {
   cargo_.sent.first_addition = lease_.progress.answered_supplements + cargo_.additions.size();
   pack_amended();
   for (const old::HeldRun& run : held) {
+    // A former id has filled the taken ones, and the spool cannot tell how many of those a log has.
+    packed_[run.position].add_all(lease_.terms.taken_rounds(lease_.terms.sensors[run.position]));
     packed_[run.position].for_each_gap_in(
         run.rounds, [&](RoundRange rounds) { pack_written(run.position, rounds, run.steps); });
   }

@@ -40,17 +40,19 @@ int main(int argc, char** argv) try {
                "grove-upgrade");
   std::string folder;
   std::string spool_of;
-  bool has_peers = false;
+  grove::upgrade::ReplicaOptions replica;
   app.add_option("FOLDER", folder, "A replica's data directory, a backup or a spool")
       ->required()
       ->check(CLI::ExistingDirectory);
-  app.add_flag("--has-peers", has_peers, "Other replicas have the log too, so a damaged end may be cut off");
+  app.add_flag("--has-peers", replica.has_peers,
+               "Other replicas have the log too, so a damaged end may be cut off");
+  app.add_flag("--accept-gaps", replica.accepts_gaps, "Give up all results before the last missing minute");
   app.add_option("--spool-of", spool_of, "It is a gateway's spool, of the deployment in this directory");
   app.set_version_flag("--version", "grove-upgrade " GROVE_VERSION);
   app.footer("Example:\n  grove-upgrade /var/backups/grove");
   CLI11_PARSE(app, argc, argv);
   prepare_process(folder);
-  spool_of.empty() ? grove::upgrade::convert_replica(folder, has_peers)
+  spool_of.empty() ? grove::upgrade::convert_replica(folder, replica)
                    : grove::upgrade::convert_spool(folder, spool_of);
   return 0;
 } catch (const std::exception& error) {

@@ -57,4 +57,15 @@ void settle_replacement(const fs::path& folder, Names old_names) {
   remove_all(work);
 }
 
+void share_files(const fs::path& from, const fs::path& to) {
+  if (is_directory(from)) {
+    create_directory(to);
+    for (const fs::path& path : fs::directory_iterator(from)) share_files(path, to / path.filename());
+  } else if (exists(from)) {
+    std::error_code has_no_links;
+    create_hard_link(from, to, has_no_links);
+    if (has_no_links) copy_file(from, to);
+  }
+}
+
 }  // namespace grove::upgrade

@@ -15,5 +15,7 @@ void replace_files(const std::filesystem::path& folder, Names old_names,
                    const std::function<void(const std::filesystem::path& draft)>& write);
 // Finishes an interrupted replacement if all was written, and otherwise undoes it.
 void settle_replacement(const std::filesystem::path& folder, Names old_names);
+// Gives a file or a folder, if there is one, a second name. It copies where there are no hard links.
+void share_files(const std::filesystem::path& from, const std::filesystem::path& to);
 
 }  // namespace grove::upgrade

@@ -18,8 +18,14 @@ namespace fs = std::filesystem;
 
 static_assert(entry_format_version == last_converted_format + 1);
 
-constexpr std::array<std::string_view, 5> old_names{"log", "checkpoints", "blocks", "results",
-                                                    old::Archive::file_name};
+constexpr std::array<std::string_view, 8> old_names{"log",
+                                                    "checkpoints",
+                                                    "blocks",
+                                                    "results",
+                                                    old::Archive::file_name,
+                                                    "archive.sqlite-journal",
+                                                    storage::StateFile::name,
+                                                    storage::SyncedFile::name};
 
 std::optional<std::uint64_t> old_format(const fs::path& data_dir) {
   const std::optional<std::uint64_t> format = storage::content_format(data_dir);
@@ -35,46 +41,70 @@ void write_log(const fs::path& folder, Term term, const Checkpoint& checkpoint) 
   replace_file(folder / converted_mark_name, std::to_string(checkpoint.position.index));
 }
 
-Bytes fold_formats_1_to_7(const fs::path& data_dir, DiskLog& disk, const fs::path& blocks) {
+Bytes fold_formats_1_to_7(const fs::path& source, DiskLog& disk, bool accepts_gaps, const fs::path& blocks) {
   const OldLog log(disk);
   LogSurvey survey(log);
   require_format(survey.end.ledger.campus() != nullptr, "its log has no campus");
-  write_blocks(data_dir, log, survey, blocks);
+  write_blocks(source, log, survey, blocks, accepts_gaps);
   return first_checkpoint(survey.end.ledger, survey.activity);
 }
 
-void convert_log(const fs::path& data_dir, DiskLog& disk, bool has_peers) {
+void convert_log(const fs::path& source, const fs::path& data_dir, const ReplicaOptions& options) {
+  DiskLog disk(source, options.has_peers ? storage::OnLoss::cut : storage::OnLoss::refuse,
+               {.note = [](std::string_view line) { spdlog::warn("{}", line); }});
   // The repair may have left nothing.
-  const std::optional<std::uint64_t> format = old_format(data_dir);
+  const std::optional<std::uint64_t> format = old_format(source);
   if (!format) return;
   spdlog::info("Converting {} entries of an earlier release in {}", disk.last().index - disk.base().index,
-               data_dir.string());
+               source.string());
   replace_files(data_dir, old_names, [&](const fs::path& draft) {
-    const fs::path blocks = draft / "blocks";
-    write_log(draft, disk.term(),
-              {disk.last(), *format <= old::entry_format_version
-                                ? fold_formats_1_to_7(data_dir, disk, blocks)
-                                : fold_format_8(data_dir, disk, has_peers, blocks)});
+    Bytes state = *format <= old::entry_format_version
+                      ? fold_formats_1_to_7(source, disk, options.accepts_gaps, draft / "blocks")
+                      : fold_format_8(source, disk, options.has_peers, draft / "blocks");
+    write_log(draft, disk.term(), {disk.last(), std::move(state)});
   });
   spdlog::info("Converted {}", data_dir.string());
 }
 
+// It is then a replica that has lost its disk, and catches up before it votes or answers.
+void set_aside(const fs::path& data_dir, const MissingMinutes& gap) {
+  const storage::File lock = DiskLog::lock_directory(data_dir);
+  replace_files(data_dir, old_names, [&](const fs::path& draft) {
+    create_directory(draft / with_gaps_folder_name);
+    for (const std::string_view name : old_names)
+      share_files(data_dir / name, draft / with_gaps_folder_name / name);
+  });
+  spdlog::warn(
+      "Warning: {}, so this replica will copy the others, and its files are now in {}. If they lack minutes "
+      "too, "
+      "stop each and run `grove upgrade --accept-gaps`",
+      gap.what(), (data_dir / with_gaps_folder_name).string());
+}
+
 }  // namespace
 
-void convert_replica(const fs::path& data_dir, bool has_peers) try {
+void convert_replica(const fs::path& data_dir, const ReplicaOptions& options) try {
   {
     const storage::File lock = DiskLog::lock_directory(data_dir);
     settle_replacement(data_dir, old_names);
+    const fs::path aside = data_dir / with_gaps_folder_name;
+    if (options.accepts_gaps && exists(aside) && !storage::content_format(data_dir))
+      return convert_log(aside, data_dir, options);
   }
   // Opening an empty log would use up a founder's mark.
-  if (!old_format(data_dir)) return;
-  DiskLog disk(data_dir, has_peers ? storage::OnLoss::cut : storage::OnLoss::refuse,
-               {.note = [](std::string_view line) { spdlog::warn("{}", line); }});
-  convert_log(data_dir, disk, has_peers);
+  if (old_format(data_dir)) convert_log(data_dir, data_dir, options);
+} catch (const MissingMinutes& gap) {
+  if (options.has_peers && !exists(data_dir / with_gaps_folder_name)) return set_aside(data_dir, gap);
+  throw UserError(
+      fmt::format("cannot convert {}, which is left as it was: {}. Put a whole copy of that file there, or "
+                  "give up the results "
+                  "before the last gap with `grove upgrade --accept-gaps`",
+                  data_dir.string(), gap.what()));
 } catch (const MalformedInput& error) {
-  throw UserError(fmt::format(
-      "cannot convert {}, which is left as it was: {}. {}", data_dir.string(), error.what(),
-      has_peers ? "Move all of it aside, and the replica will copy the others" : "Restore a sound backup"));
+  throw UserError(fmt::format("cannot convert {}, which is left as it was: {}. {}", data_dir.string(),
+                              error.what(),
+                              options.has_peers ? "Move all of it aside, and the replica will copy the others"
+                                                : "Restore a sound backup"));
 }
 
 }  // namespace grove::upgrade

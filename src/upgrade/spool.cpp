@@ -64,22 +64,37 @@ void write_journal(JournalState& state, gateway::SpoolFolder& folder) {
   copy.mark_committed(last);
 }
 
+// The earlier release has passed over it, and it may hold readings that going back has given up.
+void set_aside_earlier_conversion(const fs::path& folder) {
+  if (!exists(folder / "journal")) return;
+  fs::path aside;
+  for (int number = 1; exists(aside = folder / fmt::format("journal-before-going-back-{}", number));)
+    ++number;
+  rename(folder / "journal", aside);
+  spdlog::warn("Warning: {} is left from an earlier upgrade, and nothing in it will be delivered",
+               aside.string());
+}
+
 }  // namespace
 
 void convert_spool(const fs::path& folder, const fs::path& deployment_dir) {
   storage::File lock(folder, storage::File::Mode::read);
   if (!lock.try_lock())
     throw UserError(fmt::format("another gateway is using the spool {}", folder.string()));
+  // 0.8.0 got stuck there.
+  if (exists(folder / upgrade_folder_name / "moving/journal")) set_aside_earlier_conversion(folder);
   settle_replacement(folder, old_names);
   if (!is_old_spool(folder)) return;
   const Campus campus = campus_of(folder, Deployment(deployment_dir));
   old::Spool former = old::read_spool(folder, campus);
   JournalState state(std::move(former), campus, last_edit_time(folder, Deployment(deployment_dir)));
   const fs::path undelivered = folder / "undelivered.csv";
+  set_aside_earlier_conversion(folder);
   replace_files(folder, old_names, [&](const fs::path& draft) {
     gateway::SpoolFolder next(draft, false, fmt::format("{:016x}", state.id));
     // The folder's own must go on telling a copy from the original.
     remove(draft / "identity");
+    replace_file(draft / "spool", converted_spool_mark);
     if (state.id != 0) write_journal(state, next);
     if (state.undelivered.size() == 0) return;
     if (exists(undelivered)) copy(undelivered, draft);

@@ -26,6 +26,7 @@ InputNote SentBeforeUpgrade::note_for(std::uint64_t token) const {
 ConvertedLease::ConvertedLease(const SpooledLease& lease, const Spool& spool, HistoryId history,
                                std::vector<OldLease> logged)
     : ConvertedLease(lease.token(), SentBeforeUpgrade::of(lease, spool), std::move(logged)) {
+  old_rounds_end_ = spool.old_rounds_end(lease);
   constexpr std::uint64_t heirs_token = std::uint64_t{0x68656972} << 32;
   const SeatedLease& terms = lease.terms().lease;
   knows_all_cells_ = terms.is_converted() && token_ == heirs_token + terms.order.number;
@@ -100,6 +101,15 @@ Round ConvertedLease::first_lost_round(SentBeforeUpgrade::Run run, SensorId sens
   return std::max(round, old->closed_below);
 }
 
+// From here on the log has the repeats that the lease knows of, once it has the converted additions.
+Round ConvertedLease::first_known_repeat(SensorId sensor) const {
+  const OldLease* const old = logged_for(sensor);
+  if (old == nullptr) return 0;
+  const Round end = old->rows.end();
+  const bool has_lost_rows = old->rows.first_missing(old->closed_below) < std::min(end, sent_.answered_row);
+  return has_lost_rows || !first_lost_number(*old, sensor) ? end : 0;
+}
+
 std::optional<Addition> ConvertedLease::lacking(std::uint64_t number, Addition addition,
                                                 SensorId sensor) const {
   if (!may_amend_ && amends(addition)) return std::nullopt;
@@ -121,6 +131,9 @@ std::optional<Addition> ConvertedLease::lacking(std::uint64_t number, Addition a
   } else if (const std::uint64_t run = place - 2 * sent_.cells.size(); run < sent_.runs.size()) {
     rounds.first =
         std::clamp(first_lost_round(sent_.runs[run], sensor, rounds.first), rounds.first, rounds.end);
+  } else if (rounds.first < old_rounds_end_ && !addition.is_reading()) {
+    rounds.first = std::max(rounds.first, first_known_repeat(sensor));
+    if (rounds.empty()) return std::nullopt;
   }
   return addition;
 }

@@ -43,6 +43,7 @@ struct SentBeforeUpgrade {
   std::uint64_t next_token = 0;  // Of the lease that its gateway was about to take.
   bool is_stranded = false;      // That was in the place of a lost one.
   Round rows_end = 0;            // It had sent none from here on.
+  Round answered_row = 0;        // It no longer has the rows before this.
   // The cells and runs are all that it has sent from this row and this number on.
   CargoMark known_from;
   std::vector<Predecessor> predecessors;
@@ -51,8 +52,8 @@ struct SentBeforeUpgrade {
   std::vector<Cell> cells;
   std::vector<Run> runs;
 
-  GROVE_FIELDS(known_sensors, history, incarnation, next_token, is_stranded, rows_end, known_from,
-               predecessors, first_number, first_addition, cells, runs)
+  GROVE_FIELDS(known_sensors, history, incarnation, next_token, is_stranded, rows_end, answered_row,
+               known_from, predecessors, first_number, first_addition, cells, runs)
 
   // Empty unless the lease is converted.
   static SentBeforeUpgrade of(const SpooledLease& lease, const Spool& spool);
@@ -81,11 +82,13 @@ class ConvertedLease {
   std::optional<std::uint64_t> first_lost_number(const OldLease& old, SensorId sensor) const;
   std::optional<std::uint64_t> logged_steps(const SentBeforeUpgrade::Cell& cell, SensorId sensor,
                                             Round round) const;
+  Round first_known_repeat(SensorId sensor) const;
   Round first_lost_round(SentBeforeUpgrade::Run run, SensorId sensor, Round first) const;
 
   std::uint64_t token_;
   SentBeforeUpgrade sent_;
   std::vector<OldLease> logged_;
+  Round old_rounds_end_ = 0;
   // These two differ only for a lease that 0.8.0 has converted.
   bool knows_all_cells_ = false;
   bool may_amend_ = true;

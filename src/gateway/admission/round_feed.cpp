@@ -253,7 +253,11 @@ Addition RoundFeed::to_send(const SpooledLease& lease, std::uint64_t number, con
   if (!lacking) rounds.first = rounds.end;
   if (is_barred(addition.position, rounds.first)) rounds.first = starts_[addition.position];
   if (rounds.empty()) addition.kind = Addition::Kind::receipt;
-  if (addition.kind != Addition::Kind::replacement) return addition;
+  // Only the collector knows which of a sensor's ids an earlier release has let count in the round.
+  const SensorId id = lease.sensors()[stored.position];
+  const bool may_be_of_former_id =
+      addition.is_reading() && rounds.first < spool_.old_rounds_end(lease) && spool_.number_of(id) != id;
+  if (addition.kind != Addition::Kind::replacement && !may_be_of_former_id) return addition;
   return {rounds, addition.steps + Repeat::revocable, addition.position, Addition::Kind::repeat};
 }
 

@@ -23,7 +23,8 @@ enum class Change : std::uint8_t {
   settled,
   strips,
   additions,
-  last = additions
+  reopened,
+  last = reopened
 };
 
 template <class... Fields>

@@ -108,6 +108,12 @@ void FilledCells::fill_all(RoundRange rounds, std::uint32_t position) {
     word_in(page_of(start), start, position) |= mask_of(rounds, start);
 }
 
+void FilledCells::empty_all(RoundRange rounds, std::uint32_t position) {
+  for (Round start = rounds.first - rounds.first % rounds_per_word; start < rounds.end;
+       start += rounds_per_word)
+    word_in(page_of(start), start, position) &= ~mask_of(rounds, start);
+}
+
 Round FilledCells::first_empty(Round round, std::uint32_t position) {
   while (true) {
     const int filled = std::countr_one(word_of(round, position) >> round % rounds_per_word);

@@ -19,6 +19,7 @@ class FilledCells {
   // False if the cell was filled already.
   bool fill(Round round, std::uint32_t position);
   void fill_all(RoundRange rounds, std::uint32_t position);
+  void empty_all(RoundRange rounds, std::uint32_t position);
   bool is_filled(Round round, std::uint32_t position) {
     return (word_of(round, position) & bit_of(round)) != 0;
   }

@@ -140,7 +140,13 @@ bool Spool::add_run(SeatRef seat, Round first, std::span<const std::uint64_t> st
 }
 
 void Spool::add(SpooledLease& lease, const Addition& addition) {
-  lease.push(addition);
+  Addition rest = addition;
+  if (const Round end = old_rounds_end(lease);
+      addition.kind == Addition::Kind::repeat && rest.rounds.first < end) {
+    rest.rounds.first = std::min(end, rest.rounds.end);
+    amend({&lease, addition.position}, {addition.rounds.first, rest.rounds.first}, addition.steps);
+  }
+  if (!rest.rounds.empty()) lease.push(rest);
   note_changed(lease);
 }
 
@@ -161,7 +167,7 @@ void Spool::settle_early(SeatRef seat, Round below) {
 
 void Spool::place(SpooledLease& lease, std::optional<Round> ended) {
   if (lease.arrivals_.empty()) return;
-  for (const Addition& addition : lease.place(ended)) lease.push(addition);
+  for (const Addition& addition : lease.place(ended, old_rounds_end(lease))) lease.push(addition);
   recount(lease);
 }
 

@@ -105,6 +105,9 @@ class Spool {
     std::tie(lease.filled_, lease.additions_end_) = std::pair(std::move(cells), first_addition);
   }
   void begin_with(SensorNumber sensor, HeldSensor held) { holds_[sensor] = std::move(held); }
+  // The end of the rounds that a converted lease had reached, or 0. These are in old_rounds.cpp.
+  Round old_rounds_end(const SpooledLease& lease) const;
+  void set_old_rounds_end(const SpooledLease& lease, Round end);
 
   // The rest is in spool_log.cpp. One write at a time is under way.
   struct Write {
@@ -145,6 +148,8 @@ class Spool {
   void unlist_seats(SpooledLease& lease);
   void note_changed(SpooledLease& lease);
   void recount(SpooledLease& lease);
+  static void amend(SeatRef seat, RoundRange rounds, std::uint64_t steps);
+  static void reopen(SeatRef seat, const RoundSet& rounds, RepeatRuns repeats);
   void log_cargo(SpooledLease& lease);
   void replay(Change kind, ByteReader& in);
   void replay(Change kind, SpooledLease& lease, ByteReader& in);

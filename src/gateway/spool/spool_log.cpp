@@ -160,6 +160,10 @@ void Spool::replay(Change kind, SpooledLease& lease, ByteReader& in) {
     for_each_addition(in, sensor_count, [&](const Addition& addition) { lease.apply(addition); });
   } else {
     const SeatRef seat{&lease, in.number<std::uint32_t>(sensor_count - 1)};
+    if (kind == Change::reopened) {
+      const auto rounds = decoded<RoundSet>(in);
+      return reopen(seat, rounds, decoded<RepeatRuns>(in));
+    }
     kind == Change::filled ? fill(seat, in.number(no_round)) : settle_early(seat, in.number(no_round));
   }
 }

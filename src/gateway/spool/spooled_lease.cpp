@@ -1,6 +1,7 @@
 #include "gateway/spool/spooled_lease.h"
 
 #include "base/assert.h"
+#include "model/moments/supplement.h"
 
 namespace grove::gateway {
 
@@ -46,12 +47,13 @@ void SpooledLease::gather(std::uint32_t position, Round first, std::span<const s
   arrived_count_ += steps.size();
 }
 
-std::vector<Addition> SpooledLease::place(std::optional<Round> ended) {
+std::vector<Addition> SpooledLease::place(std::optional<Round> ended, Round old_rounds_end) {
   if (ended)
     arrivals_.for_each_start(
         [&](Round first) { habits_.note_run(first, *ended, ladder_.rounds_per_second()); });
   arrived_count_ = 0;
-  const bool has_waves = !is_ahead() && rows_end() == no_round;
+  // A wave cannot count under a former id, as a reading of an old round may have to.
+  const bool has_waves = !is_ahead() && rows_end() == no_round && progress_.sealed_below >= old_rounds_end;
   return arrivals_.place({progress_.passed_below, has_waves ? ladder_ : WaveLadder(never), is_thrifty_,
                           additions().size(), rows_end()},
                          cargo_.rows);
@@ -62,7 +64,8 @@ void SpooledLease::apply(const Addition& addition) {
   if (addition.is_reading()) filled_.fill(addition.rounds.first, addition.position);
   if (addition.kind == Addition::Kind::receipt) receipts_end_ = std::max(receipts_end_, addition.rounds.end);
   if (addition.kind != Addition::Kind::repeat) return;
-  repeats_[addition.position].set(addition.rounds, addition.steps);
+  const Repeat repeat{.steps = addition.steps};
+  repeats_[addition.position].set(addition.rounds, repeat.is_withdrawal() ? no_reading : repeat.value());
   repeats_end_ = no_round;
 }
 

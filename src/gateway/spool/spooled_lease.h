@@ -141,7 +141,7 @@ class SpooledLease {
   }
   void gather(std::uint32_t position, Round first, std::span<const std::uint64_t> steps);
   // Returns those that no row is to carry.
-  std::vector<Addition> place(std::optional<Round> ended);
+  std::vector<Addition> place(std::optional<Round> ended, Round old_rounds_end);
   // What an addition means for the open cells.
   void apply(const Addition& addition);
   void push(const Addition& addition);
@@ -164,6 +164,7 @@ class SpooledLease {
   std::vector<Seat> seats_;
   RoundRange span_;
   Round repeats_end_ = no_round;  // At most.
+  mutable std::optional<Round> old_rounds_end_;
   Cargo cargo_;
   bool lacks_cargo_ = false;
   std::size_t added_count_ = 0;         // Of the additions that get verdicts.

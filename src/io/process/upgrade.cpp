@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/errors.h"
+#include "io/deploy/files.h"
 #include "io/process/tool.h"
 #include "io/storage/content_format.h"
 
@@ -21,16 +22,22 @@ void convert(const fs::path& folder, std::vector<std::string> arguments) {
 
 }  // namespace
 
-void upgrade_replica(const fs::path& data_dir, bool has_peers) {
+void upgrade_replica(const fs::path& data_dir, bool has_peers, bool accepts_gaps) {
   const std::optional<std::uint64_t> format = storage::content_format(data_dir);
-  const bool is_old = format && *format <= last_converted_format;
+  const bool is_old =
+      format ? *format <= last_converted_format : accepts_gaps && exists(data_dir / with_gaps_folder_name);
   if (!is_old && !exists(data_dir / upgrade_folder_name)) return;
-  has_peers ? convert(data_dir, {"--has-peers"}) : convert(data_dir, {});
+  std::vector<std::string> arguments;
+  if (has_peers) arguments.emplace_back("--has-peers");
+  if (accepts_gaps) arguments.emplace_back("--accept-gaps");
+  convert(data_dir, std::move(arguments));
 }
 
 // The second file shows a spool that has lost its first.
 bool is_old_spool(const fs::path& folder) {
-  return exists(folder / "spool") || (exists(folder / "spool.synced") && !is_empty(folder / "spool.synced"));
+  const fs::path file = folder / "spool";
+  if (!exists(file)) return exists(folder / "spool.synced") && !is_empty(folder / "spool.synced");
+  return file_size(file) != converted_spool_mark.size() || read_text_file(file) != converted_spool_mark;
 }
 
 void upgrade_spool(const fs::path& folder, const fs::path& deployment_dir) {

@@ -13,9 +13,13 @@ inline constexpr std::uint64_t last_converted_format = 8;
 inline constexpr std::string_view upgrade_folder_name = "upgrading";
 // A file in a data directory, with the index of the last entry that was converted.
 inline constexpr std::string_view converted_mark_name = "converted";
+// In a data directory: an old replica's files, which lack some minutes.
+inline constexpr std::string_view with_gaps_folder_name = "with-gaps";
+// What the file `spool` then holds. Without it, an earlier release would take the folder for an empty one.
+inline constexpr std::string_view converted_spool_mark = "grove spool 9\n";
 
 // Runs that program if the data directory or the backup may need it, and waits. Throws UserError.
-void upgrade_replica(const std::filesystem::path& data_dir, bool has_peers);
+void upgrade_replica(const std::filesystem::path& data_dir, bool has_peers, bool accepts_gaps = false);
 // The same for a gateway's spool.
 void upgrade_spool(const std::filesystem::path& folder, const std::filesystem::path& deployment_dir);
 bool is_old_spool(const std::filesystem::path& folder);

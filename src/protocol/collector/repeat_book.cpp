@@ -88,7 +88,7 @@ void RepeatBook::take(const Supplement& supplement, const Ledger& ledger) {
   if (supplement.has_gap) cut(open, [&](SensorId) { return open.shown.end; });
   for (const Repeat& repeat : supplement.repeats) {
     if (repeat.is_amendment()) {
-      if (lease.seating->order <= last_converted_offer) amend(placed(repeat, ledger), *ledger.campus());
+      if (lease.seating->order <= last_converted_offer) amend_all(repeat, ledger);
       continue;
     }
     overwrite(open, repeat, *lease.seating->seats.find(repeat.sensor),
@@ -97,9 +97,17 @@ void RepeatBook::take(const Supplement& supplement, const Ledger& ledger) {
   follow(lease, ledger);
 }
 
+void RepeatBook::amend_all(const Repeat& amendment, const Ledger& ledger) {
+  const Round end = std::min(amendment.rounds.end, ledger.highest() + horizon_rounds);
+  for (Round round = amendment.rounds.first; round < end; ++round)
+    amend(placed({amendment.sensor, {round, round + 1}, amendment.steps}, ledger), *ledger.campus());
+}
+
 // Earlier releases counted a cell under the id that its sensor had in that round, if that had the same scale.
-Repeat RepeatBook::placed(Repeat amendment, const Ledger& ledger) {
+Repeat RepeatBook::placed(Repeat amendment, const Ledger& ledger) const {
   const Campus& campus = *ledger.campus();
+  const SeriesId series = campus.sensors[amendment.sensor].series;
+  if (state_.revocable_->at(series, amendment.sensor, amendment.rounds.first) != no_reading) return amendment;
   const SensorId counting = ledger.counting_id(amendment.sensor, amendment.rounds.first);
   if (amendment.is_withdrawal() || &campus.metric_of(counting) == &campus.metric_of(amendment.sensor))
     amendment.sensor = counting;

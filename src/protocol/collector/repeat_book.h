@@ -44,7 +44,8 @@ class RepeatBook {
   void publish();
 
   void take(const Supplement& supplement, const Ledger& ledger);
-  static Repeat placed(Repeat amendment, const Ledger& ledger);
+  void amend_all(const Repeat& amendment, const Ledger& ledger);
+  Repeat placed(Repeat amendment, const Ledger& ledger) const;
   void overwrite(OfLease& open, const Repeat& repeat, const Seat& seat, SeriesId series);
   void cut(OfLease& open, const std::function<Round(SensorId)>& end_of);
   void follow(const Lease& lease, const Ledger& ledger);

@@ -95,7 +95,6 @@ std::vector<HeldRun> catch_up_holds(SpooledLease& lease) {
     const std::uint32_t position = lease.terms.position_of(sensor);
     timeline.for_each_written(
         [&](RoundRange rounds, std::uint64_t steps) { runs.push_back({position, rounds, steps}); });
-    timeline.close_before(end);
   }
   return runs;
 }

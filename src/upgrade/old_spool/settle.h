@@ -18,7 +18,7 @@ struct HeldRun {
   std::uint64_t steps = 0;
 };
 
-// Counts and repeats each held value as far as its sensor has filled cells, and closes those rounds. Returns
+// Counts and repeats each held value as far as its sensor has filled cells. Returns
 // what the open ones among them now hold.
 std::vector<HeldRun> catch_up_holds(SpooledLease& lease);
 
