@@ -60,6 +60,8 @@ void BlockExchange::take(const std::stop_token& stop) {
   if (is_whole() && store_.damaged().empty()) return;
   taking_stop_ = stop;
   const PeerStanding peers = standing();
+  taker_.set_givers_in_reach(peers.connected.size());
+  taker_.set_expiry(peers.hours_expiry);
   for (const store::PeerId giver : peers.connected) {
     const bool mends = is_whole();
     if (mends && !peers.is_in_step) return;
@@ -83,6 +85,13 @@ std::string BlockExchange::trouble() const {
   if (!is_whole()) {
     if (const std::uint64_t left = taker_.bytes_left(); left > 0)
       return fmt::format("copying results from another replica: {} MB to go", left / 1'000'000 + 1);
+    if (taker_.holds_more()) {
+      return fmt::format(
+          "waiting for a replica whose results go as far back as its own. To give the older ones up, stop it "
+          "and "
+          "move its folder {} away",
+          store::folder_name);
+    }
     return fmt::format(
         "waiting for a replica that has the results up to entry {}. If none is left, restore a backup",
         needed_.load());

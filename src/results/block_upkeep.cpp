@@ -49,9 +49,9 @@ void BlockUpkeep::expire() {
   lock.unlock();
   const store::Snapshot snapshot = store_.snapshot();
   const store::Manifest& manifest = snapshot.manifest();
-  const Round rounds = manifest.present_before(expiry.rounds);
-  const Round minutes = std::min(rounds, manifest.present_before(expiry.minutes));
-  const Round hours = std::min(minutes, manifest.present_before(expiry.hours));
+  const Round rounds = manifest.present_before(expiry.rounds, expiry.now);
+  const Round minutes = std::min(rounds, manifest.present_before(expiry.minutes, expiry.now));
+  const Round hours = std::min(minutes, manifest.present_before(expiry.hours, expiry.now));
   store_.expire({rounds, minutes, first_of_its_hour(hours, manifest.clock)});
 }
 

@@ -9,6 +9,7 @@ struct Expiry {
   Micros rounds = 0;
   Micros minutes = 0;
   Micros hours = 0;
+  Micros now = never;  // By the clock that is furthest on.
 };
 
 }  // namespace grove

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/units.h"
 
 namespace grove {
 
@@ -18,6 +19,7 @@ struct PeerStanding {
   std::vector<std::uint32_t> connected;  // The one that is best asked comes first.
   bool has_leader = false;
   bool is_in_step = false;  // Its log has proved to be the leader's.
+  Micros hours_expiry = 0;  // The others may have dropped all results from before this time.
 
   bool operator==(const PeerStanding&) const = default;
 };

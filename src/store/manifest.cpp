@@ -42,7 +42,8 @@ void Manifest::add_milestone(Milestone newest) {
   std::vector<Milestone> kept;
   for (const Milestone next : milestones) {
     // The middle one of three may go, unless the clock went back, which only it may show.
-    if (kept.size() >= 2 && kept.back().unix_time <= next.unix_time &&
+    if (kept.size() >= 2 && kept[kept.size() - 2].unix_time <= kept.back().unix_time &&
+        kept.back().unix_time <= next.unix_time &&
         next.unix_time - kept[kept.size() - 2].unix_time <=
             (newest.unix_time - next.unix_time) / milestone_gaps_per_age)
       kept.pop_back();
@@ -52,10 +53,23 @@ void Manifest::add_milestone(Milestone newest) {
 }
 
 // It stops at the first later time, so a clock that was set back makes no round look old.
-Round Manifest::present_before(Micros unix_time) const {
-  const auto later =
-      std::ranges::find_if(milestones, [&](Milestone one) { return one.unix_time >= unix_time; });
-  return later == milestones.begin() ? 0 : std::prev(later)->present;
+Round Manifest::present_before(Micros unix_time, Micros now) const {
+  Milestone passed;
+  bool has_leapt = false;
+  for (const Milestone next : milestones) {
+    if (next.unix_time > std::max(now, flushed_unix)) {
+      has_leapt = true;
+    } else if (next.unix_time >= unix_time) {
+      break;
+    } else if (!has_leapt || (passed.unix_time != 0 && next.unix_time >= passed.unix_time)) {
+      passed = next;
+    }
+  }
+  return passed.present;
+}
+
+bool Manifest::has_dropped(const BlockInfo& block) const {
+  return Levels(clock).first_round(block.scope.level, block.slots.end) <= kept_from[block.scope.level];
 }
 
 bool Manifest::has_dropped(const BlockScope& scope) const {

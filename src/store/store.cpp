@@ -170,7 +170,7 @@ void Store::commit(absl::FunctionRef<void(Manifest&)> change) {
   std::vector<BlockInfo> on_disk = before->manifest.blocks;
   std::ranges::copy_if(manifest.blocks, std::back_inserter(on_disk),
                        [&](const BlockInfo& block) { return !before->find(block); });
-  std::erase_if(manifest.blocks, [&](const BlockInfo& block) { return manifest.has_dropped(block.scope); });
+  std::erase_if(manifest.blocks, [&](const BlockInfo& block) { return manifest.has_dropped(block); });
   std::ranges::sort(manifest.blocks, {}, [](const BlockInfo& block) { return block.scope.key(); });
 
   const auto after = BlockSet::open(folder_, std::move(manifest), *before);

@@ -1,5 +1,7 @@
 #include "store/taker.h"
 
+#include <ranges>
+
 namespace grove::store {
 namespace {
 
@@ -11,12 +13,29 @@ constexpr Micros max_patience = 16 * second;
 
 struct GiverGone : std::exception {};
 
+bool covers(const BlockInfo& one, const BlockInfo& other) {
+  return one.scope.level == other.scope.level && intersection(one.slots, other.slots) == other.slots;
+}
+
 }  // namespace
+
+bool Taker::may_replace_with(PeerId giver, const Manifest& manifest, LogIndex index) {
+  const Round first = manifest.horizon.earliest();
+  first_rounds_[giver] = manifest.flushed < index ? no_round : first;
+  if (manifest.flushed < index) return false;
+  const Snapshot own = store_.snapshot();
+  const bool is_excused = first <= manifest.present_before(expiry_, expiry_);
+  holds_more_ = !is_excused && own.manifest().families != 0 && own.manifest().horizon.earliest() < first;
+  if (is_excused || own.manifest().families != 0) return !holds_more_;
+  // An empty store takes the longest history that it can get.
+  return first_rounds_.size() >= givers_in_reach_ &&
+         first == std::ranges::min(std::views::values(first_rounds_));
+}
 
 bool Taker::catch_up(PeerId giver, LogIndex index, bool has_leader) {
   return with_manifest(giver, has_leader ? Kind::manifest : Kind::any_manifest,
                        [&](const Manifest& manifest) {
-                         if (manifest.flushed < index) return false;
+                         if (!may_replace_with(giver, manifest, index)) return false;
                          const std::vector<BlockInfo> lacking = store_.lacking(manifest);
                          store_.expire(manifest.horizon);  // An old disk may need the room.
                          // A block that nobody has any more must not keep this replica out for good.
@@ -28,6 +47,7 @@ bool Taker::catch_up(PeerId giver, LogIndex index, bool has_leader) {
                          }
                          if (!store_.install(manifest, lost)) return false;
                          damaged_at_.clear();
+                         first_rounds_.clear();
                          return true;
                        });
 }
@@ -37,10 +57,17 @@ bool Taker::mend(PeerId giver) {
     std::vector<BlockInfo> same = store_.damaged();
     std::erase_if(same,
                   [&](const BlockInfo& block) { return std::ranges::count(manifest.blocks, block) == 0; });
-    if (!fetch(giver, same).empty()) return false;
-    if (store_.damaged().empty()) return true;
-    // The giver has cut the same results into other files.
-    return fetch(giver, store_.lacking(manifest)).empty() && store_.install(manifest);
+    const std::size_t damaged_there = fetch(giver, same).size();
+    const std::vector<BlockInfo> damaged = store_.damaged();
+    if (damaged.size() <= damaged_there) return damaged.empty();
+    // The giver has cut the same results into other files. It may lack only what this store lacks too.
+    if (!may_replace_with(giver, manifest, 0)) return false;
+    const std::vector<BlockInfo> lost = fetch(giver, store_.lacking(manifest));
+    const auto is_lost_here = [&](const BlockInfo& block) {
+      return std::ranges::any_of(damaged, [&](const BlockInfo& own) { return covers(own, block); });
+    };
+    return lost.size() < damaged.size() && std::ranges::all_of(lost, is_lost_here) &&
+           store_.install(manifest, lost) && lost.empty();
   });
 }
 

@@ -25,6 +25,11 @@ class Taker {
   Taker(Store& store, Line& line, std::size_t peer_count, std::uint64_t first_number)
       : store_(store), line_(line), peer_count_(peer_count), next_number_(first_number) {}
 
+  // Only retention excuses a giver that lacks the oldest results. It may have dropped those of the rounds
+  // that the campus had passed before this time.
+  void set_expiry(Micros unix_time) { expiry_ = unix_time; }
+  void set_givers_in_reach(std::size_t count) { givers_in_reach_ = count; }
+
   // Makes the store hold the log at least up to `index`. False if this giver cannot do that now.
   bool catch_up(PeerId giver, LogIndex index, bool has_leader);
   // Replaces damaged blocks. False if some are left.
@@ -32,8 +37,11 @@ class Taker {
 
   // Of the copy that is under way. For any thread.
   std::uint64_t bytes_left() const { return bytes_left_; }
+  // It has lately refused a giver that lacks results which this store has. For any thread.
+  bool holds_more() const { return holds_more_; }
 
  private:
+  bool may_replace_with(PeerId giver, const Manifest& manifest, LogIndex index);
   bool with_manifest(PeerId giver, PeerMessage::Kind kind, absl::FunctionRef<bool(const Manifest&)> work);
   // Returns those that are damaged at the giver.
   std::vector<BlockInfo> fetch(PeerId giver, const std::vector<BlockInfo>& blocks);
@@ -46,7 +54,11 @@ class Taker {
   std::uint64_t next_number_;
   Micros patience_ = second;
   std::map<std::string, std::set<PeerId>> damaged_at_;  // By block's name.
+  Micros expiry_ = 0;
+  std::size_t givers_in_reach_ = peer_count_;
+  std::map<PeerId, Round> first_rounds_;  // Of the givers that have answered.
   std::atomic<std::uint64_t> bytes_left_ = 0;
+  std::atomic<bool> holds_more_ = false;
 };
 
 }  // namespace grove::store

@@ -43,5 +43,15 @@ TEST(Store, SealsWhenIdleAsTheNextEntryWould) {
   EXPECT_EQ(folders[0].list(), folders[1].list());
 }
 
+TEST(Milestones, RetentionGoesOnAfterAClockHasBeenFarAhead) {
+  Manifest manifest;
+  const auto time_of = [](Round round) { return day + static_cast<Micros>(round) * minute; };
+  for (Round round = 1; round <= 1000; ++round)
+    manifest.add_milestone({time_of(round) + (round == 100 ? 365 * day : 0), round});
+  const Round present = manifest.present_before(time_of(900), time_of(1000));
+  EXPECT_LT(present, 900);
+  EXPECT_GT(present, 890);
+}
+
 }  // namespace
 }  // namespace grove::store

@@ -123,5 +123,26 @@ TEST_F(TakerOfFlushed, MendsWithOneFileOrElseWithAllOfTheGivers) {
   }
 }
 
+TEST_F(TakerOfFlushed, KeepsItsBlocksFromAGiverThatLacksOlderResults) {
+  Replica behind(model, model.last_index() / 2, model.tuning());
+  behind.flush_all();
+  const Bytes before = encode_manifest(behind.store->snapshot().manifest());
+  peers.replicas[0].store->expire({1, 1, 1});
+  Taker careful(*behind.store, peers, 2, 1);
+  EXPECT_FALSE(careful.catch_up(0, model.last_index(), true));
+  EXPECT_TRUE(careful.holds_more());
+  EXPECT_EQ(encode_manifest(behind.store->snapshot().manifest()), before);
+  EXPECT_TRUE(careful.catch_up(1, model.last_index(), true));
+  model.check_all(behind.store->snapshot());
+}
+
+TEST_F(TakerOfFlushed, AnEmptyStoreTakesTheLongestHistory) {
+  peers.replicas[0].store->expire({2, 2, 2});
+  peers.replicas[1].store->expire({1, 1, 1});
+  EXPECT_FALSE(taker.catch_up(1, model.last_index(), true));
+  EXPECT_FALSE(taker.catch_up(0, model.last_index(), true));
+  EXPECT_TRUE(taker.catch_up(1, model.last_index(), true));
+}
+
 }  // namespace
 }  // namespace grove::store

@@ -160,6 +160,9 @@ void Replica::share_standing(const ReplicaStatus& status) {
   }
   // The leader has the most to do.
   std::ranges::partition(standing.connected, [&](ReplicaId peer) { return peer != status.leader; });
+  // Half, since their clocks and milestones differ.
+  if (const auto& campus = collector_.ledger().campus(); campus && campus->hour_retention != 0)
+    standing.hours_expiry = unix_time() - campus->hour_retention / 2;
   results_.set_standing(std::move(standing));
 }
 
@@ -310,8 +313,8 @@ void Replica::enforce_retention(Micros now) {
     const Micros time = std::min(retention_clock_->follow(asked_unix, asked_at, retention_patience),
                                  sealing_clock_.time(asked_at));
     const auto expiry = [&](Micros kept_for) { return kept_for == 0 ? 0 : time - kept_for; };
-    results_.set_expiry(
-        {expiry(campus->retention), expiry(campus->minute_retention), expiry(campus->hour_retention)});
+    results_.set_expiry({expiry(campus->retention), expiry(campus->minute_retention),
+                         expiry(campus->hour_retention), std::max(unix_time(), sealing_clock_.time(now))});
   }
   if (!retention_check_) retention_check_ = {consensus_.begin_read(), unix_time(), now};
 }
