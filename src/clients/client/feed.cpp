@@ -190,20 +190,31 @@ class Feed::State {
 
   // A feed cannot go back, so such a round would make its next ones late. A program that speaks for most of
   // the campus may be a replay, whose gaps are of any length.
-  bool is_stray(Round round) const {
+  bool is_stray(Round round) {
     const Round own = std::max({passed, skipped_to, open_round.value_or(0)});
     if (round <= own) return false;
     const Micros period = client.campus.round_period;
     const Round allowed = is_live ? max_time_ahead / period + 1 : longest_leap(period);
     if (round <= own + allowed) return false;
-    if (options.token_was_granted &&
-        !all_sources([&](const Source& source) { return round > source.settled_below() + allowed; }))
-      return false;
+    // An earlier run may have taken it by a clock that has since been corrected.
+    const auto was_near = [&](SegmentFeed& segment) {
+      return round <=
+             std::max(segment.source().settled_below(), segment.sent_rows().last_earlier_round()) + allowed;
+    };
+    if (options.token_was_granted && std::ranges::any_of(segments, was_near)) return false;
     const std::optional<Round> present = present_round();
-    if (!present || round <= *present + allowed) return false;
+    if (present && round > *present + allowed && (is_live || !feeds_most_sensors())) return true;
+    for (SegmentFeed& segment : segments) {
+      if (lease == LeaseKind::binding && present && round > segment.source().collector_present() + allowed)
+        segment.sent_rows().note_leap(round);
+    }
+    return false;
+  }
+
+  bool feeds_most_sensors() const {
     const auto& sensors = client.campus.sensors;
-    return is_live || client.fed_sensors.size() <=
-                          (sensors.size() - std::ranges::count_if(sensors, &Sensor::retired)) / 2;
+    return client.fed_sensors.size() >
+           (sensors.size() - std::ranges::count_if(sensors, &Sensor::retired)) / 2;
   }
 
   std::optional<Round> present_round() const {
@@ -384,7 +395,9 @@ void Feed::add(Round round, std::size_t sensor, const Reading& reading) {
   State& state = *state_;
   const auto refuse = [&](Verdict verdict) { state.report(round, {&sensor, 1}, verdict); };
   if (sensor >= size()) return refuse(Verdict::unknown_sensor);
-  if (reading.refusal) return refuse(*reading.refusal);
+  const auto may_have_counted = [&](const SegmentFeed& segment) { return segment.may_be_repeat(round); };
+  if (reading.refusal && !(is_coded(reading.steps) && std::ranges::any_of(state.segments, may_have_counted)))
+    return refuse(*reading.refusal);
   if (reading.steps == skip) return refuse(Verdict::out_of_range);
   if (round != state.open_round) {
     // Neither of these may close the open round on the other sensors.
@@ -442,6 +455,7 @@ void Feed::decline(Round round) { decline(std::array{this}, round); }
 
 void Feed::decline(std::span<Feed* const> feeds, Round round) {
   for (Feed* const feed : feeds) {
+    if (feed->state_->open_round <= round) feed->flush();
     const bool is_open = round >= std::max(feed->state_->passed, feed->state_->skipped_to);
     feed->pass_to(round + 1);
     if (!is_open) continue;

@@ -8,6 +8,7 @@
 #include <limits>
 #include <vector>
 
+#include "clients/client/coded_steps.h"
 #include "model/campus/value_parser.h"
 
 namespace grove {
@@ -18,6 +19,7 @@ class FloatParser {
  public:
   explicit FloatParser(const Metric& metric)
       : text_(metric),
+        without_codes_(without_codes(metric)),
         steps_per_unit_(1 / to_double(metric.resolution)),
         lowest_(to_double(metric.min) * steps_per_unit_),
         highest_(static_cast<double>(metric.steps)),
@@ -25,7 +27,14 @@ class FloatParser {
     for (const Decimal code : metric.error_codes) codes_.push_back(position_of(to_double(code)));
   }
 
-  ParsedValue parse(std::string_view decimal) const { return text_.parse(decimal); }
+  ParsedValue parse(std::string_view decimal) const {
+    ParsedValue value = text_.parse(decimal);
+    if (value.refusal != Verdict::error_code) [[likely]]
+      return value;
+    if (const ParsedValue plain = without_codes_.parse(decimal); !plain.refusal)
+      value.steps = coded + plain.steps;
+    return value;
+  }
 
   template <std::floating_point Float>
   ParsedValue parse(Float value) const {
@@ -43,13 +52,18 @@ class FloatParser {
       }
     }
     char digits[32];
-    return text_.parse(std::string_view(digits, fmt::format_to(digits, "{}", value)));
+    return parse(std::string_view(digits, fmt::format_to(digits, "{}", value)));
   }
 
  private:
+  static Metric without_codes(Metric metric) {
+    metric.error_codes.clear();
+    return metric;
+  }
   double position_of(double value) const { return value * steps_per_unit_ - lowest_; }
 
   ValueParser text_;
+  ValueParser without_codes_;
   // All but the first are in steps.
   double steps_per_unit_;
   double lowest_;  // From zero.

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "clients/client/coded_steps.h"
+
 namespace grove {
 namespace {
 
@@ -43,6 +45,7 @@ Micros SegmentFeed::poll(Micros now) {
   if (source_.attached() || source_.stopped()) turn_.reset();
   if (source_.has_former_lease()) sent_rows_.adopt_former_file();
   sent_rows_.write(source_.first_unanswered());
+  coded_rows_.erase(coded_rows_.begin(), coded_rows_.lower_bound(source_.first_unanswered()));
   if (source_.is_outdated() && outdated_from_ == no_round)
     outdated_from_ = clock_round() + static_cast<Round>(edit_notice / source_.clock()->period) + 2;
   if (now >= next_look_ && !source_.is_served()) look_for_new_route(now);
@@ -97,8 +100,14 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
   std::span<const std::uint64_t> row = own_part(feed_row);
   const bool full = is_full(row);
   if (!full) row = without_bad_values(round, row);
+  const std::optional<CodedRow> coded_row = full ? std::nullopt : take_codes();
+  const std::span<const std::uint64_t> offered = coded_row ? coded_row->whole : row;
+  const auto await_verdicts = [&] {
+    full ? awaited_.add_full(round) : awaited_.add(round, offered);
+    if (coded_row) coded_rows_.emplace(round, *coded_row);
+  };
   if (source_.knows_verdict(round)) {
-    awaited_.add(round, row);
+    await_verdicts();
     sent_rows_.offer_again(round, row);
     source_.repeat_verdict(round);
     return true;
@@ -108,7 +117,7 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
     const bool is_open = round >= source_.next_round();
     source_.skip_to(round + 1);
     if (is_open) decline(round);
-    refuse(round, row, Verdict::late);
+    refuse(round, offered, Verdict::late);
     return is_open;
   }
   const auto if_full = is_repeat(round) ? Source::IfFull::take : Source::IfFull::refuse;
@@ -116,15 +125,15 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
           leaves_for_edit_ ? Verdict::retired : source_.submit(round, row, if_full)) {
     if (refusal == Verdict::overloaded) {
       note_refusal(round);
-      overloaded_.assign(row.begin(), row.end());
+      overloaded_.assign(offered.begin(), offered.end());
       transport_.wake();
     } else {
-      refuse(round, row, *refusal);
+      refuse(round, offered, *refusal);
     }
     return false;
   }
   sent_rows_.offer(round, row);
-  full ? awaited_.add_full(round) : awaited_.add(round, row);
+  await_verdicts();
   transport_.wake();
   return true;
 }
@@ -135,6 +144,11 @@ bool SegmentFeed::is_repeat(Round round) const {
   const RoundSet* const passed = source_.passed_before();
   return passed != nullptr &&
          (sent_rows_.is_known_earlier(round) || (is_restart_ && passed->overlaps({round, round + 1})));
+}
+
+bool SegmentFeed::may_be_repeat(Round round) const {
+  return is_restart_ && (source_.passed_before() == nullptr || lacks_record() || is_repeat(round) ||
+                         source_.knows_verdict(round));
 }
 
 void SegmentFeed::tell_refusal(Round round) {
@@ -168,12 +182,27 @@ std::span<const std::uint64_t> SegmentFeed::without_bad_values(Round round,
     for (; sensor < limit.end_sensor; ++sensor) {
       // Adding 1 turns no_reading into 0.
       const bool is_bad = row[sensor] + 1 > limit.highest + 1;
-      row_[sensor] = is_bad ? no_reading : row[sensor];
-      if (is_bad) [[unlikely]]
-        report_(round, places().subspan(sensor, 1), Verdict::out_of_range);
+      row_[sensor] = row[sensor];
+      if (!is_bad || (is_coded(row[sensor]) && may_be_repeat(round))) [[likely]]
+        continue;
+      const bool is_code = is_coded(std::exchange(row_[sensor], no_reading));
+      report_(round, places().subspan(sensor, 1), is_code ? Verdict::error_code : Verdict::out_of_range);
     }
   }
   return row_;
+}
+
+// Out of the row that without_bad_values() has returned.
+std::optional<SegmentFeed::CodedRow> SegmentFeed::take_codes() {
+  if (!is_restart_ || std::ranges::none_of(row_, is_coded)) return std::nullopt;
+  CodedRow found{row_};
+  for (std::size_t sensor = 0; sensor < row_.size(); ++sensor) {
+    if (!is_coded(row_[sensor])) continue;
+    found.whole[sensor] = std::exchange(row_[sensor], no_reading) - coded;
+    found.places.push_back(places()[sensor]);
+  }
+  std::ranges::sort(found.places);
+  return found;
 }
 
 void SegmentFeed::refuse(Round round, std::span<const std::uint64_t> row, Verdict verdict) {
@@ -226,13 +255,24 @@ bool SegmentFeed::tell_troubles(const std::vector<Trouble>& troubles) {
 
 void SegmentFeed::report(const VerdictRun& run) {
   if (source_.has_former_lease()) sent_rows_.adopt_former_file();
-  awaited_.answer(run.rounds, run.first_sensor, run.end_sensor,
-                  [&](Round round, std::span<const std::size_t> answered) {
-                    const std::optional<RunId> other = source_.other_run_in(round);
-                    const bool is_unproven =
-                        run.verdict == Verdict::saved && other && !sent_rows_.was_offered_by(*other, round);
-                    report_(round, answered, is_unproven ? Verdict::expired : run.verdict);
-                  });
+  awaited_.answer(
+      run.rounds, run.first_sensor, run.end_sensor,
+      [&](Round round, std::span<const std::size_t> answered) { report(round, answered, run.verdict); });
+}
+
+void SegmentFeed::report(Round round, std::span<const std::size_t> answered, Verdict verdict) {
+  const auto coded_row = coded_rows_.find(round);
+  const bool has_codes = coded_row != coded_rows_.end();
+  if (const std::optional<RunId> other = source_.other_run_in(round); other && verdict == Verdict::saved) {
+    if (has_codes && sent_rows_.was_offered_by(*other, round, coded_row->second.whole))
+      return report_(round, answered, verdict);
+    if (!sent_rows_.was_offered_by(*other, round)) verdict = Verdict::expired;
+  }
+  if (!has_codes || verdict == Verdict::expired) return report_(round, answered, verdict);
+  for (const std::size_t& place : answered) {
+    const bool is_code = std::ranges::binary_search(coded_row->second.places, place);
+    report_(round, {&place, 1}, is_code ? Verdict::error_code : verdict);
+  }
 }
 
 }  // namespace grove

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,8 @@ class SegmentFeed final : private Machine {
   bool owes_refusal() const { return !overloaded_.empty(); }
   void tell_refusal(Round round);
   bool is_repeat(Round round) const;
+  // The same, or it cannot tell yet.
+  bool may_be_repeat(Round round) const;
   // If so, an earlier run's row may be on its way in any round.
   bool lacks_record() const { return is_restart_ && !sent_rows_.knows_earlier_runs(); }
   // Refuses all of it.
@@ -67,6 +70,12 @@ class SegmentFeed final : private Machine {
     std::uint64_t highest = 0;
   };
 
+  // A row with error codes, in a round that an earlier run may have saved.
+  struct CodedRow {
+    std::vector<std::uint64_t> whole;
+    std::vector<std::size_t> places;  // Of the codes.
+  };
+
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
     source_.on_connected(connection, peer, now);
   }
@@ -83,9 +92,11 @@ class SegmentFeed final : private Machine {
   std::span<const std::uint64_t> own_part(std::span<const std::uint64_t> feed_row);
   bool is_full(std::span<const std::uint64_t> row) const;
   std::span<const std::uint64_t> without_bad_values(Round round, std::span<const std::uint64_t> row);
+  std::optional<CodedRow> take_codes();
   void refuse(Round round, std::span<const std::uint64_t> row, Verdict verdict);
   void note_refusal(Round round);
   void report(const VerdictRun& run);
+  void report(Round round, std::span<const std::size_t> answered, Verdict verdict);
 
   // A round visits every segment, so what a full row needs is kept small.
   std::optional<std::size_t> first_place_;  // If the places are consecutive.
@@ -95,6 +106,7 @@ class SegmentFeed final : private Machine {
   AwaitedReadings awaited_;
   SentRows sent_rows_;
   std::vector<std::uint64_t> overloaded_;  // Its part of that row.
+  std::map<Round, CodedRow> coded_rows_;
   bool is_restart_;
   std::string last_problem_;
   std::string name_;

@@ -93,6 +93,17 @@ bool SentRows::was_offered_by(RunId run, Round round) const {
          std::ranges::binary_search(earlier_, signed_by(run, *own));
 }
 
+bool SentRows::was_offered_by(RunId run, Round round, std::span<const std::uint64_t> row) const {
+  return std::ranges::binary_search(earlier_, signed_by(run, {round, digest_of(round, row)}));
+}
+
+void SentRows::note_leap(Round round) {
+  if (std::exchange(last_leap_, round) == round) return;
+  unwritten_.push_back({round});
+  append();
+  if (out_) ::fsync(out_.get());
+}
+
 SentRows::Entry SentRows::refusal_of(Round round) { return {round, mixed(mixed(round) + 1)}; }
 
 void SentRows::note_refusal(Round round) {

@@ -36,12 +36,16 @@ class SentRows {
   void offer_again(Round round, std::span<const std::uint64_t> row);
   // Whether that run had the same row as this one has offered for the round.
   bool was_offered_by(RunId run, Round round) const;
+  bool was_offered_by(RunId run, Round round, std::span<const std::uint64_t> row) const;
+  // Durably: its program may acknowledge readings of this round, which is far ahead.
+  void note_leap(Round round);
   // The round is refused for lack of room, which the collector may never learn. Sync the RefusalLog next.
   void note_refusal(Round round);
   bool was_refused_earlier(Round round) const;
   // Whether an earlier run has offered or refused any row for the round.
   bool is_known_earlier(Round round) const;
   bool knows_earlier_runs() const { return !earlier_.empty(); }
+  Round last_earlier_round() const { return earlier_.empty() ? 0 : earlier_.back().round; }
   // Before any row goes out. Those before `settled_below` have their verdicts.
   void write(Round settled_below);
 
@@ -66,6 +70,7 @@ class SentRows {
   bool owns_former_file_ = false;
   bool is_restart_;
   RunId run_;
+  Round last_leap_ = 0;
   std::deque<Entry> unsettled_;  // These alone are not signed.
   std::vector<Entry> unwritten_;
   RefusalLog* refusals_ = nullptr;  // Once it is kept.

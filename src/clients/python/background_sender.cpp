@@ -349,7 +349,8 @@ std::vector<SegmentStatus> BackgroundSender::statuses(const Network& network) co
   all.reserve(segments_.size());
   for (const Feed& feed : network.feeds) {
     all.push_back({segments_[all.size()].name, feed.held(), feed.attached(), feed.stopped(),
-                   is_left_out(feed), feed.stop_reason(), feed.relay_of(0), feed.connection_problem()});
+                   is_left_out(feed), feed.stop_reason(), feed.relay_of(0), feed.connection_problem(),
+                   feed.start_of(0).has_value()});
   }
   return all;
 }

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "clients/client/coded_steps.h"
 #include "clients/python/receipt.h"
 #include "grove/client.h"
 
@@ -30,6 +31,7 @@ struct SegmentStatus {
   std::optional<Verdict> stop_reason;
   std::optional<std::string> relay;
   std::string problem;
+  bool knows_verdicts = false;  // The collector has told it how far its lease has come.
 };
 
 // A feed for each segment, polled by a thread of its own, since Python programs sleep and block freely.
@@ -172,7 +174,8 @@ std::shared_ptr<Receipt> BackgroundSender::parse(Read read) const {
     for (std::size_t sensor = 0, end = feed.size(); sensor < end; ++sensor, ++steps, ++cell, ++column) {
       const std::optional<Reading> reading = read(*column, feed, sensor);
       if (!reading) continue;
-      if (reading->refusal) [[unlikely]] {
+      // A restart's feed must first find out whether an earlier run has saved it.
+      if (reading->refusal && !(is_restart_ && is_coded(reading->steps))) [[unlikely]] {
         *cell = static_cast<std::uint8_t>(*reading->refusal);
         refusals.push_back({static_cast<std::size_t>(cell - receipt->cells.data()), *reading->refusal});
       } else {

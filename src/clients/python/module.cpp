@@ -158,6 +158,7 @@ void define_answers(py::module_& module) {
       .def_readonly("attached", &SegmentStatus::attached)
       .def_readonly("stopped", &SegmentStatus::stopped)
       .def_readonly("is_left_out", &SegmentStatus::is_left_out)
+      .def_readonly("knows_verdicts", &SegmentStatus::knows_verdicts)
       .def_property_readonly("stop_reason",
                              [](const SegmentStatus& status) {
                                return status.stop_reason ? to_string(*status.stop_reason) : "";

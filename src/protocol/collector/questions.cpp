@@ -303,8 +303,12 @@ bool Questions::try_to_answer(Request& request, Micros now) {
     const auto lease = committed_.leases().active().find(token);
     if (lease != committed_.leases().active().end())
       reply.held = committed_.frontiers().rounds_of(lease->second.first_starter);
-    if (const Lease* const own = committed_.leases().find(token); own != nullptr && run != 0)
+    if (const Lease* const own = committed_.leases().find(token); own != nullptr && run != 0) {
       reply.stints = own->stints.told_to(run, first, own->passed(committed_.frontiers()));
+    } else if (run != 0 && !reply.grant.runs.empty()) {
+      // This very entry has forgotten the lease, and with it whose rows counted.
+      reply.stints = {{0, RoundSet({0, reply.grant.frontier})}};
+    }
     send(reply);
   });
   for (const std::uint64_t each : disturbed) barrier_.on_ended(each);

@@ -24,7 +24,9 @@ Source::Source(SourceConfig config, Transport& transport, OnVerdictRun on_verdic
 }
 
 std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t> steps, IfFull if_full) {
-  if (stop_reason_) return stop_reason_ == Verdict::expired ? Verdict::fenced : stop_reason_;
+  // Of a lease that is forgotten, only an earlier run can have saved this row.
+  const bool is_restart = config_.may_restart && config_.token_was_granted;
+  if (stop_reason_) return stop_reason_ == Verdict::expired && !is_restart ? Verdict::fenced : stop_reason_;
   if (round < next_round_ || leaving_) return Verdict::late;
   if (is_beyond_horizon(round)) return Verdict::beyond_horizon;
   const Round past_credit = connection_.has_route() ? round - std::min(round, sender_.common_limit()) : 0;
@@ -35,8 +37,7 @@ std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t
     next_round_ = round + 1;
     decline(round);
     // An earlier run may have saved it.
-    return config_.may_restart && config_.token_was_granted && !grant_ ? Verdict::expired
-                                                                       : Verdict::overloaded;
+    return is_restart && !grant_ ? Verdict::expired : Verdict::overloaded;
   }
   backlog_.push(round, steps);
   next_round_ = round + 1;

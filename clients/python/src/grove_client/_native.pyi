@@ -28,6 +28,7 @@ class SegmentStatus:
     attached: bool
     stopped: bool
     is_left_out: bool
+    knows_verdicts: bool
     stop_reason: str
     relay: Optional[str]
     problem: str
