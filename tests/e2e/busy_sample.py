@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Made the sample of test_upgrade.py, a site that release 0.7.0 left in the middle of its work:
+"""Made the samples of test_upgrade.py, sites that releases 0.7.0 and 0.8.0 left in the middle of its work:
 
-    GROVE=0.7.0/grove tests/e2e/busy_sample.py tests/e2e/busy-0.7.0.tar.xz
+    GROVE=RELEASE/grove tests/e2e/busy_sample.py tests/e2e/busy-RELEASE.tar.xz
 """
 import itertools
 import json
@@ -15,7 +15,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from gateway_harness import HTTP, ROUND_MS, Gateway, final_below, now_ms
-from harness import Cluster, Json, small_campus, wait_until
+from harness import Cluster, Json, grove, small_campus, wait_until
 
 HOLD_ROUNDS = 1600
 
@@ -121,6 +121,14 @@ class Story:
         (self.folder / "answers.json").write_text(json.dumps({**answers, "acknowledged": self.acknowledged}))
 
 
+def add_converted(sample: tarfile.TarFile, folder: Path) -> None:
+    """What this release makes of the sample of 0.7.0."""
+    shutil.unpack_archive(Path(__file__).with_name("busy-0.7.0.tar.xz"), folder)
+    grove("upgrade", "--dir", folder, "--backup", folder / "replica", "--spool", folder / "spool")
+    for name in "replica", "spool":
+        sample.add(folder / name, f"{name}-of-0.7.0")
+
+
 def make_sample(archive: Path, folder: Path) -> None:
     with ExitStack() as cleanup:
         story = Story(cleanup, folder)
@@ -133,6 +141,8 @@ def make_sample(archive: Path, folder: Path) -> None:
         sample.add(folder / "run/gateways/bus2", "spool")
         for name in ("campus.json", "answers.json", "behind", "replica", "ahead"):
             sample.add(folder / name, name)
+        if (folder / "replica/blocks").exists():
+            add_converted(sample, folder / "earlier")
 
 
 if __name__ == "__main__":

@@ -19,9 +19,9 @@ from harness import GROVE, Cluster, Json, grove, wait_until
 
 
 class Sample:
-    def __init__(self, clusters: Clusters) -> None:
-        self.clusters, self.folder = clusters, clusters.folder / "sample"
-        shutil.unpack_archive(Path(__file__).with_name("busy-0.7.0.tar.xz"), self.folder)
+    def __init__(self, clusters: Clusters, release: str = "0.7.0") -> None:
+        self.clusters, self.folder = clusters, clusters.folder / release
+        shutil.unpack_archive(Path(__file__).with_name(f"busy-{release}.tar.xz"), self.folder)
         self.then = json.loads((self.folder / "answers.json").read_text())
         self.kept = range(*self.then["kept"])
 
@@ -155,15 +155,21 @@ def with_repeats(values: dict[int, int]) -> dict[int, int]:
 
 
 def test_each_reading_of_a_spool_counts_once(sample: Sample, cleanup: ExitStack) -> None:
-    site, spool = sample.stopped_lab("replica"), sample.folder / "spool"
+    deliver_and_check(sample, sample.stopped_lab("replica"), sample.folder / "spool", cleanup)
+
+
+def deliver_and_check(sample: Sample, site: Cluster, spool: Path, cleanup: ExitStack) -> None:
     site.up()
     gateway = Gateway(cleanup, site, *HTTP, *QUICK, "--spool", spool, "--moved-spool", segment="bus2")
     now = now_ms()
     assert gateway.write(f"air,sensor=prompt value=77 {now}") == 204
     wait_until(lambda: final_below(site) > round_at(site, now), "final rounds")
+    check_cells(sample, site, spool, [("prompt", round_at(site, now), 77)])
 
-    said: dict[str, dict[int, int]] = defaultdict(dict, prompt={round_at(site, now): 77})
-    for sensor, number, value in sample.then["acknowledged"]:
+
+def check_cells(sample: Sample, site: Cluster, spool: Path, later: list[tuple[str, int, int]]) -> None:
+    said: dict[str, dict[int, int]] = defaultdict(dict)
+    for sensor, number, value in sample.then["acknowledged"] + later:
         said[sensor][number] = value
     counted: dict[str, dict[int, float]] = defaultdict(dict)
     for row in site.results("--from", sample.kept.start):

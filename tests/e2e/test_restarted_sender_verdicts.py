@@ -1,0 +1,123 @@
+"""Verdicts stay true after a restart that follows an edit, a wrong clock or a long absence."""
+import json
+import subprocess
+import sys
+from collections import Counter
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from grove_client import Verdict
+from harness import GROVE, Cluster
+from site_steps import campus_of
+from test_clocks import restart_under, with_clock
+from test_restarted_sender import run
+
+ROOT = Path(__file__).parents[2]
+JOB = r"""
+#include <grove/client.h>
+#include <iostream>
+using namespace std::chrono_literals;
+int main(int, char** arguments) {
+  const std::string_view mode = arguments[2];
+  grove::Client client(arguments[1]);
+  grove::FeedOptions options{.token = 77, .token_was_granted = mode == "again"};
+  options.on_verdict = [](grove::Round, std::size_t, grove::Verdict one) { std::cout << to_string(one) << ' '; };
+  grove::Feed feed(client, {"x"}, options);
+  client.run_until([&] { return feed.attached() || feed.stopped(); }, 30s);
+  for (int round = 0; round < 5; ++round) {
+    feed.add(round, 0, mode == "again" ? 2.0 : 1.0);
+    if (mode == "declining" && round == 0) feed.decline(round);
+  }
+  feed.say_goodbye();
+  client.run_until([&] { return feed.stopped(); }, 20s);
+}
+"""
+AHEAD = """
+import os, sys
+from grove_client import Sender
+sender = Sender(sys.argv[1], ["x"], binding=True, token=77)
+print(flush=True)
+input()
+assert not sender.send(number := sender.round_at(), [7]).verdicts
+sender.relays  # Its thread answers after it has taken the row.
+print(number, flush=True)
+os._exit(0)
+"""
+
+
+@pytest.fixture(scope="module")
+def job(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    program = tmp_path_factory.mktemp("job") / "job"
+    subprocess.run(["c++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", "-o", program, f"-L{GROVE.parent}",
+                    "-lgrove", f"-Wl,-rpath,{GROVE.parent}"], input=JOB, text=True, check=True)
+    return program
+
+
+def tally(job: Path, site: Cluster, mode: str) -> dict[str, int]:
+    return Counter(subprocess.check_output([job, site.dir, mode], text=True).split())
+
+
+def edit_metric(site: Cluster, **fields: object) -> None:
+    campus = site.campus()
+    campus["metrics"][0] |= fields
+    site.campus_file.write_text(json.dumps(campus))
+    site.run("apply", site.campus_file)
+
+
+def test_nothing_is_known_of_a_forgotten_lease(clusters: Clusters, job: Path, tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
+    assert tally(job, site, "first") == {"saved": 5}
+    restart_under(site, "collector-1", with_clock(tmp_path / "clock", "+2d"))
+    site.send([(30, "y", 1)])
+    assert tally(job, site, "again") == {"unknown:expired": 5}
+
+
+def test_a_round_that_is_declined_while_open_keeps_its_readings(clusters: Clusters, job: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    assert tally(job, site, "declining") == {"saved": 5}
+    assert [row["count"] for row in site.final_results(4)] == [1] * 5
+
+
+def test_a_value_that_has_become_an_error_code(clusters: Clusters, cleanup: ExitStack) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}, metric={"error_codes": [99]}), "--replicas", 1)
+    first = run(cleanup, site, ["x", "y"], True, is_first=True)
+    for number, row in enumerate([[85, 1], [99, 1], [85, 1]]):
+        first.send(number, row).wait(30)
+    first.abandon()
+    edit_metric(site, error_codes=[85, 99])
+    again = run(cleanup, site, ["x", "y"], True)
+    receipts = [again.send(number, row) for number, row in enumerate([[85, 1], [99, 1], [85, 2], [85, 1]])]
+    assert [[receipt.wait(30).verdicts[sensor] for sensor in "xy"] for receipt in receipts] == [
+        [Verdict.SAVED] * 2, [Verdict.ERROR_CODE, Verdict.SAVED], [Verdict.EXPIRED] * 2,
+        [Verdict.ERROR_CODE, Verdict.SAVED]]
+    assert [row["round"] for row in site.results("--tag", "id=x") if row["count"]] == [0, 2]
+
+
+def test_a_lease_that_an_edit_has_ended_still_gives_verdicts(clusters: Clusters, cleanup: ExitStack) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    first = run(cleanup, site, ["x"], False, is_first=True)
+    first.send(0, [1]).wait(30)
+    first.abandon()
+    edit_metric(site, max=200)
+    again = run(cleanup, site, ["x"], False)
+    assert [again.send(number, [1]).wait(30).verdicts["x"] for number in range(2)] == [
+        Verdict.SAVED, Verdict.RETIRED]
+    assert again.stopped == {"s": "retired"}
+
+
+def test_a_round_taken_by_a_wrong_clock_is_taken_again(clusters: Clusters, cleanup: ExitStack,
+                                                       tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "others": ["y", "z"]}), "--replicas", 1)
+    command = [*with_clock(tmp_path / "clock", "+1h"), f"PYTHONPATH={ROOT}/clients/python/src",
+               sys.executable, "-c", AHEAD, str(site.dir)]
+    first = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    cleanup.callback(first.kill)
+    assert first.stdout and first.stdout.readline()
+    site.fault("kill", "r-s")
+    number = int(first.communicate("\n", timeout=30)[0])
+    site.fault("start", "r-s")
+    assert run(cleanup, site, ["x"], True).send(number, [7]).wait(30).verdicts == {"x": Verdict.SAVED}
+    assert [row["round"] for row in site.results("--from", number) if row["count"]] == [number]
