@@ -33,10 +33,10 @@ std::optional<std::uint64_t> old_format(const fs::path& data_dir) {
 }
 
 // A log that has been cut at its last entry.
-void write_log(const fs::path& folder, Term term, const Checkpoint& checkpoint) {
+void write_log(const fs::path& folder, Term term, LogPosition once_reached, const Checkpoint& checkpoint) {
   storage::CheckpointFiles(folder).save(checkpoint);
   storage::Segments(folder).restart_at(checkpoint.position.index + 1);
-  storage::StateFile(folder).save({term, checkpoint.position});
+  storage::StateFile(folder).save({term, checkpoint.position, once_reached});
   storage::SyncedFile(folder).raise(checkpoint.position);
   replace_file(folder / converted_mark_name, std::to_string(checkpoint.position.index));
 }
@@ -50,8 +50,11 @@ Bytes fold_formats_1_to_7(const fs::path& source, DiskLog& disk, bool accepts_ga
 }
 
 void convert_log(const fs::path& source, const fs::path& data_dir, const ReplicaOptions& options) {
+  std::optional<storage::LoneReplica> lone;
+  if (!options.has_peers && old_format(source) > old::entry_format_version)
+    lone = {read_manifest(*store::disk_folder(source / store::folder_name)).flushed};
   DiskLog disk(source, options.has_peers ? storage::OnLoss::cut : storage::OnLoss::refuse,
-               {.note = [](std::string_view line) { spdlog::warn("{}", line); }});
+               {.note = [](std::string_view line) { spdlog::warn("{}", line); }}, lone);
   // The repair may have left nothing.
   const std::optional<std::uint64_t> format = old_format(source);
   if (!format) return;
@@ -61,7 +64,7 @@ void convert_log(const fs::path& source, const fs::path& data_dir, const Replica
     Bytes state = *format <= old::entry_format_version
                       ? fold_formats_1_to_7(source, disk, options.accepts_gaps, draft / "blocks")
                       : fold_format_8(source, disk, options.has_peers, draft / "blocks");
-    write_log(draft, disk.term(), {disk.last(), std::move(state)});
+    write_log(draft, disk.term(), disk.once_reached(), {disk.last(), std::move(state)});
   });
   spdlog::info("Converted {}", data_dir.string());
 }
