@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/net/event_loop.h"
+#include "io/process/upgrade.h"
 #include "protocol/collector/collector_host.h"
 #include "protocol/ledger/ledger.h"
 #include "results/accepted_partials.h"
@@ -75,7 +76,9 @@ struct ResultStore::Parts {
         }),
         gauges(data_dir, views, period),
         upkeep(blocks, period, on_change),
-        exchange(blocks, std::move(peers), on_change) {}
+        exchange(blocks, std::move(peers), on_change) {
+    if (exists(data_dir / wants_minutes_name)) exchange.fetch_through(1);
+  }
 
   void start_at(View state) {
     state.changes = changes = std::make_shared<RecentChanges>(state.applied);

@@ -4,7 +4,7 @@
 
 #include "base/assert.h"
 #include "store/marks.h"
-#include "upgrade/old_archive.h"
+#include "upgrade/peer_minutes.h"
 
 namespace grove::upgrade {
 namespace {
@@ -49,7 +49,7 @@ class BlockWriter {
 };
 
 // Each minute is one cell in its first round. They stand for the entries that retention has cut.
-void write_minutes(const old::Archive& archive, LogIndex last_index, BlockWriter& blocks) {
+void write_minutes(const auto& archive, LogIndex last_index, BlockWriter& blocks) {
   const std::size_t per_entry = archive.minute_count() / last_index + 1;
   std::vector<old::Archive::Minute> minutes;
   LogIndex index = 0;
@@ -68,7 +68,7 @@ void write_minutes(const old::Archive& archive, LogIndex last_index, BlockWriter
 }
 
 // Returns from where on rounds and minutes are whole.
-store::Horizon write_archive(const old::Archive& archive, const OldLog& log, const LogSurvey& survey,
+store::Horizon write_archive(const auto& archive, const OldLog& log, const LogSurvey& survey,
                              BlockWriter& blocks, bool accepts_gaps) {
   const RoundSet held = archive.held();
   store::Horizon horizon{.rounds = std::max(held.end(), survey.first_whole_round)};
@@ -80,6 +80,17 @@ store::Horizon write_archive(const old::Archive& archive, const OldLog& log, con
     spdlog::warn("Warning: the results before round {} are given up", horizon.minutes);
   write_minutes(archive, log.base(), blocks);
   return horizon;
+}
+
+// A log is cut only after rounds that are final, so blocks that reach its start have those whole.
+store::Horizon write_history(const std::filesystem::path& data_dir, const OldLog& log,
+                             const LogSurvey& survey, BlockWriter& blocks, const ForGaps& for_gaps) {
+  const std::optional<store::Snapshot>& peers = for_gaps.peers_blocks;
+  const RoundClock clock = survey.end.ledger.clock();
+  if (peers && peers->applied() >= log.base() && peers->manifest().clock.fields() == clock.fields())
+    return write_archive(PeerMinutes(*peers, survey.first_whole_round), log, survey, blocks,
+                         for_gaps.are_accepted);
+  return write_archive(old::Archive(data_dir), log, survey, blocks, for_gaps.are_accepted);
 }
 
 Round present_of(const old::Ledger& ledger) {
@@ -117,13 +128,13 @@ MissingMinutes::MissingMinutes(RoundRange rounds)
                             rounds.first, rounds.end - 1)) {}
 
 void write_blocks(const std::filesystem::path& data_dir, const OldLog& log, LogSurvey& survey,
-                  const std::filesystem::path& folder, bool accepts_gaps) {
+                  const std::filesystem::path& folder, const ForGaps& for_gaps) {
   create_directories(folder);
   BlockWriter blocks(folder, survey.end.ledger);
   // A log from its start has all that the archive has.
-  const store::Horizon horizon = log.base() == log_origin.index ? store::Horizon{}
-                                                                : write_archive(old::Archive(data_dir), log,
-                                                                                survey, blocks, accepts_gaps);
+  const store::Horizon horizon = log.base() == log_origin.index
+                                     ? store::Horizon{}
+                                     : write_history(data_dir, log, survey, blocks, for_gaps);
   write_entries(log, survey.cells, horizon.rounds, blocks);
   blocks.finish(horizon);
   survey.end.ledger.conclude(std::bind_front(&BlockWriter::occupied, &blocks));

@@ -32,6 +32,10 @@ std::optional<std::uint64_t> old_format(const fs::path& data_dir) {
   return format <= last_converted_format ? format : std::nullopt;
 }
 
+store::Snapshot blocks_in(const fs::path& data_dir) {
+  return store::Snapshot::of_folder(*store::disk_folder(data_dir / store::folder_name));
+}
+
 // A log that has been cut at its last entry.
 void write_log(const fs::path& folder, Term term, LogPosition once_reached, const Checkpoint& checkpoint) {
   storage::CheckpointFiles(folder).save(checkpoint);
@@ -41,18 +45,19 @@ void write_log(const fs::path& folder, Term term, LogPosition once_reached, cons
   replace_file(folder / converted_mark_name, std::to_string(checkpoint.position.index));
 }
 
-Bytes fold_formats_1_to_7(const fs::path& source, DiskLog& disk, bool accepts_gaps, const fs::path& blocks) {
+Bytes fold_formats_1_to_7(const fs::path& source, DiskLog& disk, const ForGaps& for_gaps,
+                          const fs::path& blocks) {
   const OldLog log(disk);
   LogSurvey survey(log);
   require_format(survey.end.ledger.campus() != nullptr, "its log has no campus");
-  write_blocks(source, log, survey, blocks, accepts_gaps);
+  write_blocks(source, log, survey, blocks, for_gaps);
   return first_checkpoint(survey.end.ledger, survey.activity);
 }
 
 void convert_log(const fs::path& source, const fs::path& data_dir, const ReplicaOptions& options) {
   std::optional<storage::LoneReplica> lone;
   if (!options.has_peers && old_format(source) > old::entry_format_version)
-    lone = {read_manifest(*store::disk_folder(source / store::folder_name)).flushed};
+    lone = storage::LoneReplica{blocks_in(source).applied()};
   DiskLog disk(source, options.has_peers ? storage::OnLoss::cut : storage::OnLoss::refuse,
                {.note = [](std::string_view line) { spdlog::warn("{}", line); }}, lone);
   // The repair may have left nothing.
@@ -61,27 +66,44 @@ void convert_log(const fs::path& source, const fs::path& data_dir, const Replica
   spdlog::info("Converting {} entries of an earlier release in {}", disk.last().index - disk.base().index,
                source.string());
   replace_files(data_dir, old_names, [&](const fs::path& draft) {
+    ForGaps for_gaps{options.accepts_gaps};
+    if (source != data_dir) for_gaps.peers_blocks = blocks_in(data_dir);
     Bytes state = *format <= old::entry_format_version
-                      ? fold_formats_1_to_7(source, disk, options.accepts_gaps, draft / "blocks")
+                      ? fold_formats_1_to_7(source, disk, for_gaps, draft / "blocks")
                       : fold_format_8(source, disk, options.has_peers, draft / "blocks");
     write_log(draft, disk.term(), disk.once_reached(), {disk.last(), std::move(state)});
   });
   spdlog::info("Converted {}", data_dir.string());
 }
 
-// It is then a replica that has lost its disk, and catches up before it votes or answers.
+// The replica then starts empty, so it neither votes nor answers, and fetches another's blocks.
 void set_aside(const fs::path& data_dir, const MissingMinutes& gap) {
   const storage::File lock = DiskLog::lock_directory(data_dir);
   replace_files(data_dir, old_names, [&](const fs::path& draft) {
     create_directory(draft / with_gaps_folder_name);
     for (const std::string_view name : old_names)
       share_files(data_dir / name, draft / with_gaps_folder_name / name);
+    replace_file(draft / wants_minutes_name, "");
   });
   spdlog::warn(
-      "Warning: {}, so this replica will copy the others, and its files are now in {}. If they lack minutes "
-      "too, "
-      "stop each and run `grove upgrade --accept-gaps`",
+      "Warning: {}, so this replica will get them from another. Its files are now in {}. If no other has "
+      "them, stop each and run `grove upgrade --accept-gaps`",
       gap.what(), (data_dir / with_gaps_folder_name).string());
+}
+
+void convert_from_aside(const fs::path& data_dir, const ReplicaOptions& options) {
+  // Otherwise the others have gone on without it, and it has joined them.
+  if (storage::StateFile::term_in(data_dir) == 0) {
+    if (!options.accepts_gaps && blocks_in(data_dir).applied() == 0) return;
+    try {
+      convert_log(data_dir / with_gaps_folder_name, data_dir, options);
+    } catch (const MissingMinutes&) {
+      spdlog::warn(
+          "Warning: the other replicas lack minutes too. Stop each and run `grove upgrade --accept-gaps`");
+      remove_all(data_dir / store::folder_name);
+    }
+  }
+  remove(data_dir / wants_minutes_name);
 }
 
 }  // namespace
@@ -90,9 +112,7 @@ void convert_replica(const fs::path& data_dir, const ReplicaOptions& options) tr
   {
     const storage::File lock = DiskLog::lock_directory(data_dir);
     settle_replacement(data_dir, old_names);
-    const fs::path aside = data_dir / with_gaps_folder_name;
-    if (options.accepts_gaps && exists(aside) && !storage::content_format(data_dir))
-      return convert_log(aside, data_dir, options);
+    if (exists(data_dir / with_gaps_folder_name)) convert_from_aside(data_dir, options);
   }
   // Opening an empty log would use up a founder's mark.
   if (old_format(data_dir)) convert_log(data_dir, data_dir, options);

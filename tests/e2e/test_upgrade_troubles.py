@@ -24,8 +24,8 @@ def minutes_of(url: str) -> str:
     return str(wait_until(lambda: grove(*command, check=False).stdout, url).splitlines()[0])
 
 
-def test_a_replica_without_its_archive_copies_the_others(sample: Sample) -> None:
-    site = sample.stopped_lab("replica", "replica", "ahead")
+def test_the_longest_log_gets_its_lost_minutes_from_another_replica(sample: Sample) -> None:
+    site = sample.stopped_lab("behind", "behind", "replica")
     (site.dir / "data/collector-3/archive.sqlite").unlink()
     site.up()
     assert len({minutes_of(url) for url in site.api_urls()}) == 1

@@ -26,7 +26,7 @@ void upgrade_replica(const fs::path& data_dir, bool has_peers, bool accepts_gaps
   const std::optional<std::uint64_t> format = storage::content_format(data_dir);
   const bool is_old =
       format ? *format <= last_converted_format : accepts_gaps && exists(data_dir / with_gaps_folder_name);
-  if (!is_old && !exists(data_dir / upgrade_folder_name)) return;
+  if (!is_old && !exists(data_dir / upgrade_folder_name) && !exists(data_dir / wants_minutes_name)) return;
   std::vector<std::string> arguments;
   if (has_peers) arguments.emplace_back("--has-peers");
   if (accepts_gaps) arguments.emplace_back("--accept-gaps");

@@ -15,6 +15,8 @@ inline constexpr std::string_view upgrade_folder_name = "upgrading";
 inline constexpr std::string_view converted_mark_name = "converted";
 // In a data directory: an old replica's files, which lack some minutes.
 inline constexpr std::string_view with_gaps_folder_name = "with-gaps";
+// A file beside that, until the converter has had the blocks of another replica.
+inline constexpr std::string_view wants_minutes_name = "wants-minutes";
 // What the file `spool` then holds. Without it, an earlier release would take the folder for an empty one.
 inline constexpr std::string_view converted_spool_mark = "grove spool 9\n";
 

@@ -27,7 +27,8 @@ ApiSettings api_settings(const ReplicaSettings& settings) {
   return api;
 }
 
-void serve(const std::filesystem::path& settings_file) {
+// True if it has stopped for the converter.
+bool serve(const std::filesystem::path& settings_file) {
   EventLoop loop;
   std::function<void()> reload;
   loop.on_signal(SIGHUP, [&] { reload(); });
@@ -58,13 +59,18 @@ void serve(const std::filesystem::path& settings_file) {
     if (has_network && has_api) spdlog::info("took the new settings");
   };
   spdlog::info("replica {} of {} started", settings.number, settings.count);
+  const bool wants_minutes = exists(settings.data_dir / wants_minutes_name);
+  bool has_minutes = false;
   Timer log_tick(loop, [&] {
+    has_minutes = wants_minutes && replica.results().flushed() != 0;
+    if (has_minutes) loop.stop();
     catch_up_log();
     log_tick.set(EventLoop::now() + second);
   });
   log_tick.set(EventLoop::now());
   loop.run();
   replica.stop_reads();
+  return has_minutes;
 }
 
 }  // namespace
@@ -74,9 +80,10 @@ void run_replica(const std::filesystem::path& settings_file) {
   spdlog::set_pattern("%Y-%m-%dT%T.%eZ %v", spdlog::pattern_time_type::utc);
   std::signal(SIGHUP, SIG_IGN);  // The settings are read again after a conversion.
   const ReplicaSettings settings = read_replica_settings(settings_file);
-  upgrade_replica(settings.data_dir, settings.count > 1);
   try {
-    serve(settings_file);
+    do {
+      upgrade_replica(settings.data_dir, settings.count > 1);
+    } while (serve(settings_file));
   } catch (const LogsDiverge&) {
     if (!set_aside_converted_fork(settings.data_dir)) throw;
     serve(settings_file);
