@@ -52,7 +52,9 @@ void BlockUpkeep::expire() {
   const Round rounds = manifest.present_before(expiry.rounds, expiry.now);
   const Round minutes = std::min(rounds, manifest.present_before(expiry.minutes, expiry.now));
   const Round hours = std::min(minutes, manifest.present_before(expiry.hours, expiry.now));
-  store_.expire({rounds, minutes, first_of_its_hour(hours, manifest.clock)});
+  const auto age = [&](Micros time) { return time <= 0 ? never : expiry.now - time; };
+  store_.expire({rounds, minutes, first_of_its_hour(hours, manifest.clock)},
+                {age(expiry.rounds), age(expiry.minutes), age(expiry.hours)});
 }
 
 void BlockUpkeep::merge(const std::stop_token& stop) {

@@ -68,10 +68,6 @@ Round Manifest::present_before(Micros unix_time, Micros now) const {
   return passed.present;
 }
 
-bool Manifest::has_dropped(const BlockInfo& block) const {
-  return Levels(clock).first_round(block.scope.level, block.slots.end) <= kept_from[block.scope.level];
-}
-
 bool Manifest::has_dropped(const BlockScope& scope) const {
   return Levels(clock).first_round(scope.level, scope.partition.end) <= kept_from[scope.level];
 }

@@ -34,9 +34,8 @@ struct Manifest {
   void add_milestone(Milestone newest);
   // A round that the campus had reached before this time. A milestone after `now` is a wrong clock's.
   Round present_before(Micros unix_time, Micros now = never) const;
-  // Whether retention has dropped the whole partition, or block.
+  // Whether retention has dropped the whole partition.
   bool has_dropped(const BlockScope& scope) const;
-  bool has_dropped(const BlockInfo& block) const;
   GROVE_FIELDS(clock, flushed, flushed_unix, series_end, families, horizon, kept_from, blocks, milestones)
 };
 

@@ -23,6 +23,18 @@ bool is_due(const Tail& tail, const Tuning& tuning) {
          std::min(tuning.tail_bytes, std::max(min_bytes, bytes_per_series * tail.series_end()));
 }
 
+// One that was cut for a longer retention gets no more cells, and may end years after its last.
+void drop_abandoned_partitions(Manifest& manifest, const Retention& retention, const Tuning& tuning) {
+  const Levels levels(manifest.clock);
+  std::erase_if(manifest.blocks, [&](const BlockInfo& block) {
+    const std::size_t level = block.scope.level;
+    const Slot kept_slots = levels.kept_for(level, retention) / levels.length(level);
+    return block.scope.partition.size() > std::max(kept_slots, tuning.min_partition_slots) &&
+           levels.first_round(level, block.scope.partition.end) > manifest.present_before(never) &&
+           levels.first_round(level, block.slots.end) <= manifest.kept_from[level];
+  });
+}
+
 }  // namespace
 
 void Batch::add(SeriesId series, Round round, const Cell& cell) {
@@ -170,7 +182,7 @@ void Store::commit(absl::FunctionRef<void(Manifest&)> change) {
   std::vector<BlockInfo> on_disk = before->manifest.blocks;
   std::ranges::copy_if(manifest.blocks, std::back_inserter(on_disk),
                        [&](const BlockInfo& block) { return !before->find(block); });
-  std::erase_if(manifest.blocks, [&](const BlockInfo& block) { return manifest.has_dropped(block); });
+  std::erase_if(manifest.blocks, [&](const BlockInfo& block) { return manifest.has_dropped(block.scope); });
   std::ranges::sort(manifest.blocks, {}, [](const BlockInfo& block) { return block.scope.key(); });
 
   const auto after = BlockSet::open(folder_, std::move(manifest), *before);
@@ -227,7 +239,7 @@ bool Store::compact(Step step) {
   return false;
 }
 
-void Store::expire(const Horizon& horizon) {
+void Store::expire(const Horizon& horizon, const Retention& retention) {
   const std::lock_guard lock(flush_mutex_);  // So that it removes no block that install() counts on.
   const auto set = blocks();
   const Horizon& before = set->manifest.horizon;
@@ -240,6 +252,7 @@ void Store::expire(const Horizon& horizon) {
     manifest.horizon = moved;
     for (std::size_t level = 0; level < levels.count(); ++level)
       manifest.kept_from[level] = levels.kept_from(level, moved);
+    drop_abandoned_partitions(manifest, retention, tuning_);
   });
 }
 

@@ -69,7 +69,7 @@ class Store {
   bool compact(Step step = uninterrupted);
   // Drops what is before the horizon, complete or not, and writes only the manifest. A reading that comes
   // later for a dropped round still counts in the resolutions that are kept.
-  void expire(const Horizon& horizon);
+  void expire(const Horizon& horizon, const Retention& retention = {});
   // Reads every block, so that damaged() is complete.
   void scrub(Step step = uninterrupted) const;
 

@@ -123,6 +123,23 @@ TEST_F(TakerOfFlushed, MendsWithOneFileOrElseWithAllOfTheGivers) {
   }
 }
 
+TEST_F(TakerOfFlushed, MendsOtherBlocksBesideOneThatIsLostEverywhere) {
+  Tuning tuning = model.tuning();
+  tuning.chunk_cells = 1;
+  Replica damaged(model, model.last_index(), tuning);
+  damaged.flush_all();
+  const std::vector<BlockInfo> blocks = damaged.store->snapshot().manifest().blocks;
+  const std::vector<BlockInfo> givers = peers.replicas[0].store->snapshot().manifest().blocks;
+  const auto other = std::ranges::mismatch(std::span(blocks).subspan(1), std::span(givers).subspan(1)).in1;
+  for (const std::size_t block : {std::ptrdiff_t{0}, std::to_address(other) - blocks.data()})
+    flip_a_bit(damaged, block);
+  flip_a_bit(peers.replicas[0], 0);
+  damaged.store->scrub();
+  ASSERT_EQ(damaged.store->damaged().size(), 2);
+  EXPECT_FALSE(Taker(*damaged.store, peers, 2, 1).mend(0));
+  EXPECT_EQ(damaged.store->damaged(), std::vector{givers.front()});
+}
+
 TEST_F(TakerOfFlushed, KeepsItsBlocksFromAGiverThatLacksOlderResults) {
   Replica behind(model, model.last_index() / 2, model.tuning());
   behind.flush_all();

@@ -108,6 +108,9 @@ void Consensus::dispatch(Member& from, const replica_message::Message& message) 
           from.bulletin = body.content;
         } else if (core_ && message.term == core_->term()) {
           handle(from, body);
+        } else if constexpr (std::is_same_v<Body, replica_message::Aside>) {
+          // An upgraded replica may need another's results before it has a log.
+          if (!core_ && std::min(message.term, storage_.term()) == 0) handle(from, body);
         }
       },
       message.body);
