@@ -125,7 +125,7 @@ TEST_F(TakerOfFlushed, MendsWithOneFileOrElseWithAllOfTheGivers) {
 
 TEST_F(TakerOfFlushed, MendsOtherBlocksBesideOneThatIsLostEverywhere) {
   Tuning tuning = model.tuning();
-  tuning.chunk_cells = 1;
+  tuning.chunk_cells = tuning.chunk_cells == 1 ? 2 : 1;
   Replica damaged(model, model.last_index(), tuning);
   damaged.flush_all();
   const std::vector<BlockInfo> blocks = damaged.store->snapshot().manifest().blocks;
