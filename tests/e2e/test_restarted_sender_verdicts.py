@@ -24,7 +24,7 @@ int main(int, char** arguments) {
   const std::string_view mode = arguments[2];
   grove::Client client(arguments[1]);
   grove::FeedOptions options{.token = 77, .token_was_granted = mode == "again"};
-  options.on_verdict = [](grove::Round, std::size_t, grove::Verdict one) { std::cout << to_string(one) << ' '; };
+  options.on_verdict = [](auto, auto, grove::Verdict one) { std::cout << to_string(one) << ' '; };
   grove::Feed feed(client, {"x"}, options);
   client.run_until([&] { return feed.attached() || feed.stopped(); }, 30s);
   for (int round = 0; round < 5; ++round) {
@@ -51,8 +51,9 @@ os._exit(0)
 @pytest.fixture(scope="module")
 def job(tmp_path_factory: pytest.TempPathFactory) -> Path:
     program = tmp_path_factory.mktemp("job") / "job"
-    subprocess.run(["c++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", "-o", program, f"-L{GROVE.parent}",
-                    "-lgrove", f"-Wl,-rpath,{GROVE.parent}"], input=JOB, text=True, check=True)
+    subprocess.run(["c++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", "-o", program,
+                    f"-L{GROVE.parent}", "-lgrove", f"-Wl,-rpath,{GROVE.parent}"],
+                   input=JOB, text=True, check=True)
     return program
 
 
