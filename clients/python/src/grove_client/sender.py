@@ -52,6 +52,7 @@ class Sender:
         self._first_open_round: Optional[int] = None
         self._note: Optional[unclaimed.Note] = None
         deadline = time.monotonic() + (math.inf if attach_timeout_s is None else attach_timeout_s)
+        self._is_restart = token_was_granted
         attempt = _attempt_of(deployment, self.sensors)
         # Retries through a long outage would otherwise leave a thread each.
         if binding and (earlier := _LEAVING.get(attempt)):
@@ -69,7 +70,7 @@ class Sender:
                 if binding and token is None:
                     self._note = unclaimed.write(deployment.directory, self.token,
                                                  _by_segment(deployment, self.sensors))
-                self._attach(attach_timeout_s, token_was_granted)
+                self._attach(attach_timeout_s)
                 if self._note:
                     self._note.remove()
             except BaseException as error:
@@ -175,11 +176,11 @@ class Sender:
             if unknown := [name for name in unknown if _normal_form(name) not in known]:
                 raise GroveError(f"the campus in {deployment.directory} has no sensor {unknown[0]!r}")
 
-    def _attach(self, timeout_s: Optional[float], is_restart: bool) -> None:
+    def _attach(self, timeout_s: Optional[float]) -> None:
         wait_for(self._native, lambda standing: standing.answered, timeout_s)
         segments = self._native.segments()
         # A restart whose leases have all ended can still hear the verdicts of its stored rows.
-        if any(not segment.is_left_out or (is_restart and segment.knows_verdicts) for segment in segments):
+        if any(not one.is_left_out or (self._is_restart and one.knows_verdicts) for one in segments):
             segments = [segment for segment in segments if not segment.is_left_out]
         held = "a gateway or a binding sender holds its sensors"
         for segment in segments:
