@@ -132,7 +132,7 @@ RoundSet changed_since(const View& view, LogIndex index) {
 }
 
 std::optional<Round> newest_round(const View& view) {
-  return last_occupied(view, {0, std::min(view.reached, view.present_end)});
+  return last_occupied(view, {0, std::min(view.reached, view.shared_end)});
 }
 
 Round newest_end(const View& view) {

@@ -20,9 +20,11 @@ store::Retention retention_of(const Campus& campus) {
 }
 
 store::Entry store_entry(LogIndex index, Micros unix_time, const Ledger& ledger) {
+  // Retention goes by this, so no sender may take it ahead of the clock. A replay does so by finality.
+  const Round clock_round = ledger.campus() ? ledger.clock().round_at(unix_time) : 0;
   return {index, unix_time, ledger.clock(),
           ledger.campus() ? retention_of(*ledger.campus()) : store::Retention(),
-          std::max(ledger.final_below(), std::min(ledger.present(), ledger.readings_end()))};
+          std::max(ledger.final_below(), std::min({ledger.present(), ledger.readings_end(), clock_round}))};
 }
 
 }  // namespace grove

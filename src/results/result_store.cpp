@@ -119,6 +119,7 @@ struct ResultStore::Parts {
     view.written_unix = unix_time;
     view.final_below = ledger.final_below();
     view.present_end = ledger.present();
+    view.shared_end = ledger.shared_present(unix_time);
     view.reached = ledger.readings_end();
     view.timeline = timeline;
   }
@@ -175,6 +176,7 @@ void ResultStore::on_restored(LogIndex index, const Ledger& ledger,
                   .waiting_since = time_passed(stored.manifest(), ledger.final_below()),
                   .final_below = ledger.final_below(),
                   .present_end = ledger.present(),
+                  .shared_end = ledger.shared_present(stored.manifest().flushed_unix),
                   .reached = ledger.readings_end(),
                   .timeline = timeline_of(ledger, parts.tag_history),
                   .previews = std::move(previews)});

@@ -29,6 +29,7 @@ struct View {
   Round first_round = 0;     // Retention has dropped the rounds before it.
   Round final_below = 0;
   Round present_end = 0;                     // A reading from here on is from a wrong clock.
+  Round shared_end = 0;                      // One from here on is of a sender that is ahead of the campus.
   Round reached = 0;                         // No round from it on has a reading.
   std::shared_ptr<const Timeline> timeline;  // Null until the log has a campus.
   // By series, as of this entry or a recent one: no reading can be added before that round.

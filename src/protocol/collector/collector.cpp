@@ -172,6 +172,10 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
       if (lease.binding) require_segment_stays(*next_version, present.segments[lease.segment].name);
     }
   }
+  // A gateway acknowledges under an offer before the log hears that it has adopted it.
+  for (const auto& [key, account] : leader_->ahead().seats().accounts()) {
+    if (account.offer) require_segment_stays(*next_version, present.segments[key.segment].name);
+  }
   if (replaces) leader_->drop_waiting_edits();
   leader_->submit(SetCampus{std::move(next_version), lost_ids_end}, std::move(withdrawal));
   return true;

@@ -165,6 +165,7 @@ bool Leases::any_bound(const SensorSet& sensors, const Namesakes& namesakes) con
 void Leases::start_after_namesakes(SensorId sensor, const Context& context) {
   const Lease* const own = last_holder_of(sensor);
   context.namesakes.for_each(sensor, [&](SensorId other) {
+    context.strays.pass_on(other, sensor);
     const Lease* const last = last_holder_of(other);
     if (!was_ever_leased(other) || (last != nullptr && last->binds())) return;
     // Once is enough, and a second time would undo its return from a leap.
@@ -172,7 +173,6 @@ void Leases::start_after_namesakes(SensorId sensor, const Context& context) {
         (last == nullptr || (own != nullptr && own->incarnation > last->incarnation)))
       return;
     end_holder_of(sensor, LeaseState::fenced, context);
-    context.strays.pass_on(other, sensor);
     context.frontiers.postpone(sensor, spoken_end(other, context.frontiers));
   });
 }

@@ -68,6 +68,7 @@ Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
 
 void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (!campus()) return;
+  if (std::exchange(has_advanced_, false)) pace_.observe(present(), clock_, unix_time);
   roll_call_.advance(unix_time);
   seats_.expire(unix_time);
   frontiers_.finalize(
@@ -117,12 +118,28 @@ bool Ledger::offer(const Partial& partial, Micros unix_time) {
 
 void Ledger::note_taken(const Partial& partial, Micros unix_time) {
   // Looking for a reading costs time, and matters only at the front.
-  note_taken(partial.rounds, partial.rounds.end > std::min(readings_end_, present()) && has_reading(partial),
-             unix_time);
+  note_taken(partial.cover->sensors, partial.rounds,
+             partial.rounds.end > std::min(readings_end_, present()) && has_reading(partial), unix_time);
 }
 
-void Ledger::note_taken(RoundRange rounds, bool has_reading, Micros unix_time) {
-  present_.on_taken(rounds, outlook(unix_time - doubted_leap_));
+// A gateway goes by the clock, so it is in no replay, and its rounds vouch for no leap.
+bool Ledger::doubt_leap_of_gateways(const SensorSet& sensors, Round to, const Present::Outlook& settled) {
+  if (seats_.accounts().empty() || to <= settled.clock_round + max_credible_lead / clock_.period + 2)
+    return false;
+  SensorSet seated;
+  sensors.for_each([&](SensorId id) {
+    if (const Lease* const lease = leases_.last_holder_of(id); lease != nullptr && lease->seating)
+      seated.append(id);
+  });
+  strays_.doubt_leap(seated, to);
+  return !seated.empty();
+}
+
+void Ledger::note_taken(const SensorSet& sensors, RoundRange rounds, bool has_reading, Micros unix_time) {
+  const Present::Outlook settled = outlook(unix_time - doubted_leap_);
+  has_advanced_ |= rounds.end > present_.round();
+  if (rounds.end > present_.round() && !doubt_leap_of_gateways(sensors, rounds.end, settled))
+    present_.on_taken(rounds, settled);
   if (!has_reading) return;
   readings_end_ = std::max(readings_end_, rounds.end);
   if (rounds.end > present()) strays_.note(rounds, present());
@@ -217,10 +234,37 @@ void Ledger::keep_editable_round(const SensorSet& changing) {
   editable_from_ = std::min(round, latest);
 }
 
-// A gateway that leaves sends its early readings at once, which takes the present ahead of the clock.
-Round Ledger::first_round_of_new_sensors(Micros unix_time) const {
-  const Round latest = std::min(present(), roll_call_.held_present());
-  return std::clamp(clock_.round_at(unix_time) + 1, first_editable_round(), latest);
+// Readings may trail the clock by a batch or an outage, so only in a replay do they date an edit.
+Round Ledger::first_round_of(const SetCampus& edit, Micros unix_time) const {
+  const Round earliest =
+      std::max(first_editable_round(), effective_rounds_.empty() ? 0 : effective_rounds_.back());
+  // Its own time is lost. Gateways tell where their seats began, but a sender cannot.
+  const bool is_redone_for_senders =
+      edit.lost_ids_end == edit.campus->sensors.size() && (!seats_.knows_gateway() || leases_.has_sender());
+  if (is_redone_for_senders || !(seats_.knows_gateway() || pace_.follows_clock()))
+    return std::max(earliest,
+                    std::min({clock_.round_at(unix_time) + 1, present(), roll_call_.held_present()}));
+  return std::max(earliest,
+                  clock_.round_at(unix_time - (doubted_leap_ > max_credible_lead ? doubted_leap_ : 0)) + 1);
+}
+
+Round Ledger::shared_present(Micros unix_time) const {
+  if (!campus()) return 0;
+  const Round timely = clock_.round_at(unix_time + second) + 1;
+  if (present() <= timely || final_below() > timely) return present();
+  std::size_t on_time = 0;
+  bool has_gateway = false;
+  for_each_cohort([&](SensorRange cohort) {
+    const SensorId id = cohort.first;
+    const Lease* const binder = leases_.binder_of(id);
+    has_gateway |= binder != nullptr && binder->seating;
+    if (frontier(id) <= timely && frontier(id) >= final_below() && leases_.was_ever_leased(id) &&
+        !retired_.contains(id))
+      on_time += cohort.end - id;
+  });
+  if (has_gateway) return timely;
+  return on_time == 0 ? present()
+                      : std::clamp(frontiers_.reached_by(on_time + 1, retired_), timely, present());
 }
 
 Leases::Context Ledger::context(Micros unix_time) {
@@ -261,7 +305,7 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
   if (lease->seating) seats_.follow_seal(*lease, seat_view());
   for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);
   if (repeated_from < lease->repeated_below)
-    note_taken({repeated_from, lease->repeated_below}, true, unix_time);
+    note_taken(lease->sensors, {repeated_from, lease->repeated_below}, true, unix_time);
   return true;
 }
 
@@ -283,9 +327,10 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   const Lease* before = leases().find(attach.token);
   if (request.binding) keep_editable_round(attach.sensors);
   if (request.pass || (before != nullptr && before->seating)) {
-    return dated(
-        may_deliver(request) ? seats_.attach(attach, seat_context(unix_time)) : Grant{LeaseState::held},
-        request.segment, unix_time);
+    if (!may_deliver(request)) return dated({LeaseState::held}, request.segment, unix_time);
+    Grant grant = seats_.attach(attach, seat_context(unix_time));
+    doubt_leap_of_gateways(attach.sensors, grant.frontier, outlook(unix_time - doubted_leap_));
+    return dated(std::move(grant), request.segment, unix_time);
   }
   const bool is_new = before == nullptr;
   const bool was_active = !is_new && before->state == LeaseState::active;
@@ -346,7 +391,7 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
     return false;
   }
   stop_awaiting_edit(unix_time);
-  const Round first_round = first_round_of_new_sensors(unix_time);
+  const Round first_round = first_round_of(command, unix_time);
   adopt(command);
   effective_rounds_.resize(next.version, first_round);
   // A floor is often added long before its gateway runs, and no result should wait for that.
@@ -422,6 +467,7 @@ void Ledger::save(ByteWriter& out) const {
              journals_, editable_from_, complete_at_restore_);
   stand_ins_.save(out);
   seats_.save(out);
+  encode(out, pace_);
 }
 
 void Ledger::load_checkpoint(ByteReader& in) {
@@ -430,7 +476,7 @@ void Ledger::load_checkpoint(ByteReader& in) {
   load(in);
 }
 
-void Ledger::load(ByteReader& in, [[maybe_unused]] std::uint64_t format) {
+void Ledger::load(ByteReader& in, std::uint64_t format) {
   *this = {};
   if (!decoded<bool>(in)) return;
   adopt(decoded<SetCampus>(in));
@@ -448,6 +494,7 @@ void Ledger::load(ByteReader& in, [[maybe_unused]] std::uint64_t format) {
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
   seats_.load(in, seat_view());
+  if (format > 8) decode(in, pace_);
   std::set<JournalId> with_accounts;
   for (const auto& [key, account] : seats_.accounts()) {
     if (account.holds_rounds() || journals_.all().contains(key.journal)) with_accounts.insert(key.journal);

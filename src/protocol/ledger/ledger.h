@@ -10,6 +10,7 @@
 #include "protocol/ledger/leases.h"
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/present.h"
+#include "protocol/ledger/senders_pace.h"
 #include "protocol/ledger/stand_ins.h"
 
 namespace grove {
@@ -64,6 +65,8 @@ class Ledger {
   Round highest() const { return frontiers_.highest(); }
   // The same, without the stray rounds of a wrong clock.
   Round present() const { return std::max(final_below(), std::min(highest(), present_.round())); }
+  // The same, without the rounds by which some senders run ahead of a campus that goes by the clock.
+  Round shared_present(Micros unix_time) const;
   // No round from here on has a reading. Skips may lie far past it.
   Round readings_end() const { return readings_end_; }
   // Every expected sensor has reported or skipped the rounds before this.
@@ -131,7 +134,9 @@ class Ledger {
   void keep_editable_round(const SensorSet& changing);
   // No row from here on has been complete on this sensor's account.
   Round published_below(SensorId sensor) const;
-  Round first_round_of_new_sensors(Micros unix_time) const;
+  Round first_round_of(const SetCampus& edit, Micros unix_time) const;
+  // False if there is none to doubt.
+  bool doubt_leap_of_gateways(const SensorSet& sensors, Round to, const Present::Outlook& settled);
   bool has_series_of(const Partial& partial) const;
   Grant dated(Grant grant, SegmentId segment, Micros unix_time) const;
   // These are in ledger_gateways.cpp.
@@ -143,7 +148,7 @@ class Ledger {
   CollectorNews news(Micros unix_time) const;
   void retire_gateways(const Expire& command, Micros unix_time);
   void note_taken(const Partial& partial, Micros unix_time);
-  void note_taken(RoundRange rounds, bool has_reading, Micros unix_time);
+  void note_taken(const SensorSet& sensors, RoundRange rounds, bool has_reading, Micros unix_time);
   void make_room_for(const Dating& dating);
   StandIns::Context stand_in_context() const {
     return {*namesakes_, leases_, frontiers_, strays_, present()};
@@ -180,8 +185,10 @@ class Ledger {
   SeatBook seats_;
   Journals journals_;
   bool may_lack_edits_ = false;  // The operator has applied no campus since the last restore.
+  SendersPace pace_;
 
   // Not stored.
+  bool has_advanced_ = false;  // The present, in this entry.
   SensorSet retired_;
   mutable Cohorts cohorts_;
   mutable std::shared_ptr<const Bytes> encoded_campus_;  // Checkpoints are made on the event loop.

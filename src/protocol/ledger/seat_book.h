@@ -96,6 +96,7 @@ class SeatBook {
   bool has_silent_segment(const View& view) const;
   const std::vector<SegmentId>& segments_of(JournalId journal) const { return segments_of_.at(journal); }
   bool holds_rounds(JournalId journal) const;
+  bool knows_gateway() const { return !accounts_.empty(); }
   bool is_retired(JournalId journal) const { return retired_.contains(journal); }
   // The first round that a sender may have, under any id, or no_round.
   Round free_from(SensorId sensor, const View& view) const;

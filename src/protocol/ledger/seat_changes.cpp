@@ -171,11 +171,10 @@ Seat SeatBook::free_seat(SensorId sensor, const Context& context) {
   }
   // A lease may end before an earlier one of the sensor.
   view.namesakes.for_all(sensor, [&](SensorId id) {
-    const auto used = used_.find(id);
-    if (holdings.empty() || used == used_.end()) return;
     const RoundSet early = context.of_leases.strays.taken_for(id, first);
     seat.taken.add_all(early);
-    first = std::max(first, difference(used->second, early).end());
+    if (const auto used = used_.find(id); !holdings.empty() && used != used_.end())
+      first = std::max(first, difference(used->second, early).end());
   });
   seat.taken.drop_before(first);
   return seat;
