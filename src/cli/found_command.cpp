@@ -11,7 +11,7 @@ const Command found_command([](CLI::App& grove) {
   CLI::App* command = grove.add_subcommand("found", "Let the replicas of a new deployment begin its log");
   command->add_option("--dir", *dir, "The directory of `grove init`")->required();
   command->footer(
-      "`grove install --dir` and `grove status --dir` do this for you within a day of `grove init`, but not "
+      "`grove install --dir` does this for you within a day of `grove init`, but not "
       "from\n"
       "a copy of its directory. Never run it for machines that replace lost ones: they need `grove "
       "restore`.\n\n"

@@ -27,7 +27,7 @@ void run_init(const InitArguments& arguments) {
     const Campus campus = Deployment(arguments.dir).campus();
     for (const std::string& note : admin::GatewayPlan(campus).notes()) fmt::print("The {}.\n", note);
     fmt::print(
-        "Run `grove install` on each machine, with its file from {0}/bundles, and then `grove status --dir "
+        "Run `grove install` on each machine, with its file from {0}/bundles, and then `grove found --dir "
         "{0}`.\n"
         "Keep {0}/keys to yourself.\n",
         arguments.dir);

@@ -42,7 +42,7 @@ void install_everywhere(const Deployment& deployment, std::size_t machines_at_on
   const admin::RolloutProgress done = roll_out_aloud(deployment, machines_at_once);
   const std::span failed(done.failed_hosts);
   if (failed.empty()) fmt::print("Every machine has its bundle.\n");
-  if (const std::string line = admin::found_log_if_first(deployment); !line.empty())
+  if (const std::string line = admin::review_founding(deployment, admin::MayFound::if_first); !line.empty())
     fmt::print(stderr, "{}\n", line);
   if (failed.empty()) return;
   throw UserError(fmt::format(
@@ -80,6 +80,7 @@ const Command install_command([](CLI::App& grove) {
       ->check(CLI::Range(1, 256))
       ->excludes(bundle);
   command.footer(
+      "Within a day of `grove init`, --dir also founds the log if every replica is empty.\n\n"
       "Examples:\n  grove install --dir site\n  ssh 10.0.1.5 sudo grove install - < "
       "site/bundles/10.0.1.5.bundle");
   command.callback([arguments] { run_install(*arguments); });

@@ -15,14 +15,16 @@ struct Options {
   ClusterOption cluster;
   std::vector<std::string> sensors;
   std::vector<std::string> segments;
+  bool unheard = false;
   bool dry_run = false;
   bool force = false;
 };
 
 void run_retire(const Options& options) {
+  ApiClient client(options.cluster.addresses());
   const nlohmann::json answer =
-      ApiClient(options.cluster.addresses())
-          .retire(options.sensors, options.segments, options.dry_run, options.force);
+      options.unheard ? client.retire_unheard(options.dry_run)
+                      : client.retire(options.sensors, options.segments, options.dry_run, options.force);
   for (const std::string cost : answer.at("gives_up")) fmt::print("{}\n", printable(cost));
   const std::vector<std::string> spared = answer.value("spared", std::vector<std::string>());
   for (const std::string& segment : spared)
@@ -53,6 +55,10 @@ const Command retire([](CLI::App& grove) {
       ->allow_extra_args(false);
   command->add_flag("--dry-run", options->dry_run, "Only say what would be given up");
   command->add_flag("--force", options->force, "Retire a gateway even if it is running and in reach");
+  command
+      ->add_flag("--unheard", options->unheard,
+                 "After a restore or an override: no gateway is missing that the status does not name")
+      ->excludes("SENSOR", "--segment", "--force");
   options->cluster.add_to(*command);
   command->footer(
       "Rounds then become final without them, and their unsent readings of those rounds are refused as "

@@ -41,7 +41,7 @@ std::vector<std::string> tied_gateways(const Options& options) {
 
 void print_status(const Options& options) {
   if (!options.cluster.dir().empty()) {
-    const std::string line = admin::found_log_if_first(Deployment(options.cluster.dir()));
+    const std::string line = admin::review_founding(Deployment(options.cluster.dir()), admin::MayFound::no);
     if (!line.empty()) fmt::print(stderr, "{}\n", line);
   }
   if (looks_like_limited_token(options.cluster.addresses().token)) return print_limited_status(options);

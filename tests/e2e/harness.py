@@ -129,7 +129,11 @@ class Cluster:
 
     def first_status(self) -> None:
         """The last step of an install, which founds the log."""
-        wait_until(lambda: ", leader in term" in self.run("status", check=False).stdout, "the first leader")
+        def has_leader() -> bool:
+            self.run("found", check=False)
+            return ", leader in term" in self.run("status", check=False).stdout
+
+        wait_until(has_leader, "the first leader")
 
     def leader(self) -> str:
         """The name of the replica that leads, once one does."""

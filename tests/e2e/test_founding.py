@@ -128,6 +128,12 @@ def test_a_directory_that_has_met_the_log_of_its_copy_founds_no_other(clusters: 
     assert "has had a log" in site.run("found", check=False).stderr
 
 
+def test_the_status_founds_nothing(clusters: Clusters, machines: Machines) -> None:
+    site = init(clusters, 1)
+    start_new_machines(site, machines)
+    assert_founds_nothing(site)
+
+
 @pytest.mark.parametrize("others_lose", ["their log files", "their disks", "all but their terms"])
 def test_a_replica_that_has_lost_only_its_log_files_founds_nothing(clusters: Clusters, machines: Machines,
                                                                    others_lose: str) -> None:

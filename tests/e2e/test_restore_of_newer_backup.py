@@ -11,10 +11,10 @@ from site_steps import await_round, campus_of, present, put
 
 
 @pytest.mark.parametrize("gateway_is", ["new", "known"])
-def test_it_is_refused_only_if_it_closes_rounds_that_a_gateway_got(
+def test_it_closes_no_round_that_a_gateway_got(
         cleanup: ExitStack, clusters: Clusters, tmp_path: Path, gateway_is: str) -> None:
-    def restore(name: str, *options: str) -> str:
-        return site.run("restore", tmp_path / name, *options, check=False).stderr
+    def restore(name: str) -> str:
+        return site.run("restore", tmp_path / name, check=False).stderr
 
     def serve(lateness_s: int) -> Gateway:
         return Gateway(cleanup, site, *HTTP, "--lateness", lateness_s, segment="s")
@@ -36,13 +36,12 @@ def test_it_is_refused_only_if_it_closes_rounds_that_a_gateway_got(
     site.fault("start", "collector-1")
     if gateway_is == "new":
         gateway = serve(600)
-        wait_until(lambda: gateway.write(f"x value=3 {between_ms}") == 204, "the roll call", timeout_s=120)
+        wait_until(lambda: gateway.request("/ready")[0] == 200, "the roll call", timeout_s=120)
+        assert gateway.write(f"x value=3 {between_ms}") == 400
+        put(gateway, x=4)
     wait_until(lambda: readable(site) == 2, "the gateway's reading")
     site.fault("kill", "collector-1")
 
-    if gateway_is == "new":
-        assert 'the gateway of "s" got rounds' in restore("friday")
-        assert len(list(site.dir.glob("data/*/before-restore-*"))) == 1
-        assert not restore("monday")
-        assert 'the gateway of "s" got rounds' in restore("friday")
-    assert not restore("friday", *(["--force"] if gateway_is == "new" else []))
+    assert not restore("friday")
+    site.fault("start", "collector-1")
+    wait_until(lambda: readable(site) == (3 if gateway_is == "new" else 2), "every reading", timeout_s=90)

@@ -51,8 +51,8 @@ def test_a_retirement_that_is_sent_again_spares_the_successor(cleanup: ExitStack
     cleanup.callback(proxy.shutdown)
     said = grove("retire", "--segment", "bus1", "--force", "--url", f"http://127.0.0.1:{proxy.server_port}",
                  "--token-file", site.dir / "keys" / "api.token").stdout
-    assert retirements[:2] == [0 if stands_by else 2, 0]
-    assert "left alone" in said
+    assert retirements[:2] == [0 if stands_by else 2] * 2
+    assert ("Nothing is given up" in said, "gives up every reading" in said) == (stands_by, not stands_by)
     assert successor().write(*lines_from(now_ms(), 5)) == 204
     wait_until(lambda: readable(site) == 5, "the successor's readings")
     assert "retired" not in successor().log_file.read_text()

@@ -77,6 +77,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
 
   Host& host;
   testing::MemoryStorage disk = testing::MemoryStorage::bootstrapped();
+  LostLog restore_note;
 
  private:
   Micros poll(Micros now) override;
@@ -85,6 +86,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
   void start_planning(PlanJob job) override;
+  LostLog lost_log(HistoryId /*of_backup*/) override { return restore_note; }
   Micros unix_time() override { return clock(); }
   void note(std::string_view text) override { stage_.log("replica " + host.identity().name, text); }
 

@@ -15,7 +15,6 @@ struct SpoolDisk final : gateway::HostDisk {
   void save(const gateway::HostRecord& next) override {
     if (next.journal != record.journal) {
       journal = {};
-      forgotten_roster = {};
     }
     record = next;
   }
@@ -30,7 +29,6 @@ struct SpoolDisk final : gateway::HostDisk {
   MemoryDisk journal;
   std::shared_ptr<const Campus> fetched_campus;
   std::optional<Micros> served_at;  // By the machine's clock.
-  Revision forgotten_roster;  // What the machine had before it got this as an old disk. No process sees it.
 };
 
 // One host of a gateway: what outlasts the processes on it.

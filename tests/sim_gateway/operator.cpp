@@ -57,11 +57,11 @@ void Operator::tend() {
   if (command_ && !command_->advance()) command_.reset();
   ReplicaNode* const leader = scene_.leader();
   if (leader == nullptr) return;
-  give_up_unawaited(leader->collector().ledger());
   if (applies_again_at_) return apply_again(*leader);
   std::erase_if(lost_, [&](Gateway* gateway) { return finish_retiring(*gateway, *leader); });
   if (history_ != 0) {
     retire_the_lost(*leader);
+    retire_unheard(*leader);
   } else {
     for (const JournalId journal : wiped_) try_to_retire(journal, *leader);
   }
@@ -135,49 +135,45 @@ void Operator::start_rival(Micros duration) {
 void Operator::back_up() {
   const ReplicaNode* const leader = scene_.leader();
   if (leader == nullptr || leader->disk.last().index != reader_.results().index) return;
-  // A log that knows of no gateway waits for none.
-  if (leader->collector().ledger().journals().all().empty()) return;
   world_.log("the operator", fmt::format("takes backup {}", backups_.size()));
   backups_.push_back({leader->disk, reader_.results()});
-  for (const auto& [journal, entry] : leader->collector().ledger().journals().all())
-    backups_.back().rosters[journal] = entry.keeper.roster();
 }
 
-// All that such a host can see would have gone back together.
-bool Operator::would_confirm_old_disk(const Backup& backup) const {
-  const auto is_misled = [&](const GatewayMachine& machine) {
-    journal::Roster seen = machine.disk.roster();
-    const auto known = backup.rosters.find(machine.disk.record.journal);
-    if (known != backup.rosters.end() && known->second.revision > seen.revision) seen = known->second;
-    return seen.revision < machine.disk.forgotten_roster && seen.names() == std::vector{machine.name()};
-  };
-  return std::ranges::any_of(
-      gateways_, [&](const Gateway& gateway) { return std::ranges::any_of(gateway.machines, is_misled); });
+// All disks may be lost, or some, or none.
+LostLog Operator::read_replaced_log() {
+  const ReplicaNode* const leader = scene_.leader();
+  if (leader == nullptr || !leader->has_applied_its_log() || random_.one_in(2)) return {};
+  const Ledger& ledger = leader->collector().ledger();
+  LostLog lost = ledger.roll_call().history() == history_ ? ledger.as_lost() : leader->restore_note;
+  lost.is_whole &= !random_.one_in(3);
+  return lost;
 }
 
-// A restored log that has no seats of a gateway waits for it only until the roll call ends.
-void Operator::give_up_unawaited(const Ledger& ledger) {
-  if (history_ == 0) return;
-  for (const Gateway* const gateway : lost_) {
-    for (const GatewayMachine& machine : gateway->machines) {
-      const JournalId journal = machine.disk.record.journal;
-      if (!ledger.journals().all().contains(journal) || !ledger.seats().holds_rounds(journal))
-        scene_.contract.give_up(journal);
-    }
-  }
+// As the status asks, once every machine has been started.
+void Operator::retire_unheard(ReplicaNode& leader) {
+  const Ledger& ledger = leader.collector().ledger();
+  const SensorSet sensors = ledger.seats().unheard_sensors(ledger.seat_view());
+  if (sensors.empty() || !is_calm() || command_ || !lost_.empty() || !random_.one_in(10)) return;
+  world_.log("the operator", "retires the unheard");
+  leader.call([&](Collector& collector) { collector.propose_expiry({sensors, true}); });
 }
 
 void Operator::restore() {
   if (backups_.empty()) return;
   backups_.resize(1 + random_.below(backups_.size()));
-  if (would_confirm_old_disk(backups_.back())) return;
-  world_.log("the operator", fmt::format("restores backup {}", backups_.size() - 1));
+  const LostLog note = read_replaced_log();
+  world_.log("the operator",
+             fmt::format("restores backup {}, knowing {} of the lost log", backups_.size() - 1,
+                         note.is_whole           ? "all"
+                         : note.journals.empty() ? "nothing"
+                                                 : "part"));
   tally(Sight::restore);
   history_ = std::max<HistoryId>(history_ + 1, true_clock_offset / second);
   const Micros outage = random_.between(1, random_.pick({100, 8000})) * millisecond;
   for (ReplicaNode& replica : world_.replicas) {
     replica.crash(false);
     replica.disk = backups_.back().disk;
+    replica.restore_note = note;
     replica.disk.sync();
     replica.disk.save_term(first_term_of(history_));
     world_.network.after(outage, [&replica] {
@@ -277,7 +273,8 @@ bool Operator::try_to_retire(JournalId journal, ReplicaNode& leader) {
   const Ledger& ledger = leader.collector().ledger();
   std::vector<SeatBook::Key> awaited;
   for (const auto& [key, account] : ledger.seats().accounts()) {
-    if (key.journal == journal && account.holds_rounds()) awaited.push_back(key);
+    if (key.journal == journal && (account.holds_rounds() || ledger.seats().awaited().contains(key)))
+      awaited.push_back(key);
   }
   if (awaited.empty()) return true;
   const SeatBook::Key key = random_.among(awaited);

@@ -39,14 +39,13 @@ class Operator {
   struct Backup {
     testing::MemoryStorage disk;
     Reader::Results results;
-    std::map<JournalId, journal::Roster> rosters;
   };
 
   void tend();
   void supervise(GatewayMachine& machine);
   void serve_direct_segments();
-  bool would_confirm_old_disk(const Backup& backup) const;
-  void give_up_unawaited(const Ledger& ledger);
+  LostLog read_replaced_log();
+  void retire_unheard(ReplicaNode& leader);
   void apply_again(ReplicaNode& leader);
   void retire_the_lost(ReplicaNode& leader);
   bool finish_retiring(Gateway& gateway, ReplicaNode& leader);

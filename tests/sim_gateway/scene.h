@@ -53,7 +53,8 @@ struct Scene {
     const ReplicaNode* const node = leader();
     if (node == nullptr) return true;
     const RollCall& roll_call = node->collector().ledger().roll_call();
-    return roll_call.is_open() || roll_call.history() != history_of(node->disk.term());
+    return roll_call.is_open() || !node->collector().ledger().seats().unheard().empty() ||
+           roll_call.history() != history_of(node->disk.term());
   }
   void acknowledge(SensorState& sensor, const contract::Reading& reading, contract::Giver giver) {
     sensor.newest_success = std::max(sensor.newest_success, reading.time);

@@ -173,9 +173,7 @@ void SiteFaults::lose_disk(GatewayMachine& machine, Micros duration) {
   tally(gets_old ? Sight::old_disk : Sight::lost_machine);
   machine.gateway.mending = gets_old ? Gateway::Mending::old_disk : Gateway::Mending::lost_machine;
   if (!gets_old) return machine.replace();
-  const Revision roster = machine.disk.roster().revision;
   machine.disk = old->second;
-  machine.disk.forgotten_roster = roster;
   machine.cut_power();
 }
 

@@ -92,6 +92,12 @@ struct LedgerRig {
     ledger.load(in);
   }
   void reload() { load(checkpoint()); }
+  void restore_on_same_disks(const Bytes& backup) {
+    const LostLog lost = ledger.as_lost();
+    restore(backup);
+    commit(lost);
+    reload();
+  }
   void restore(const Bytes& backup) {
     const HistoryId history = std::max<HistoryId>(ledger.roll_call().history() + 1, now / second);
     load(backup);

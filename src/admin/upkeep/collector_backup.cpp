@@ -8,6 +8,7 @@
 
 #include "admin/upkeep/backup_folder.h"
 #include "admin/upkeep/closed_seats.h"
+#include "admin/upkeep/replaced_log.h"
 #include "admin/upkeep/stored_ledger.h"
 #include "io/deploy/daily_backup.h"
 #include "io/deploy/deployment.h"
@@ -82,7 +83,8 @@ std::vector<fs::path> logs_of(std::span<const ReplicaSettings> replicas) {
 
 // Returns the names of the backup's damaged blocks.
 std::vector<std::string> restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term,
-                                         std::span<const fs::path> logs_to_respect) {
+                                         std::span<const fs::path> logs_to_respect,
+                                         const ReplacedLog& replaced) {
   const fs::path& data_dir = replica.data_dir;
   const storage::File lock = DiskLog::lock_directory(data_dir);
   const fs::path restored = data_dir / "restored";
@@ -92,6 +94,7 @@ std::vector<std::string> restore_replica(const ReplicaSettings& replica, const f
     damaged = unpack_backup(backup, restored, term + 1);  // The first of a history would found a log.
     require_own_backup(replica, restored);
     for (const fs::path& run : logs_to_respect) require_no_closed_seats(restored, run);
+    replaced.leave_note_in(restored);
   } catch (const std::runtime_error&) {
     remove_all(restored);
     throw;
@@ -175,8 +178,9 @@ std::string restore_collector(std::span<const ReplicaSettings> replicas, const f
   while (std::ranges::any_of(replicas, has_used_term)) term = term_above_any_earlier(term);
   std::vector<std::string> damaged;
   std::vector<fs::path> unchecked = is_forced ? std::vector<fs::path>() : logs_of(replicas);
+  const ReplacedLog replaced(replicas);
   for (const ReplicaSettings& replica : replicas)
-    damaged = restore_replica(replica, backup, term, std::exchange(unchecked, {}));
+    damaged = restore_replica(replica, backup, term, std::exchange(unchecked, {}), replaced);
   return fmt::format(
       "Restored {} of {} replicas. What each held is in the folder {}{} of its data directory. Once every "
       "replica is restored, start them, and restart every source but the gateways.{}",

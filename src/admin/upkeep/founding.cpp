@@ -34,7 +34,7 @@ bool has_log(const ReplicaReport& report) {
 }
 
 std::string awaits_replicas(const Deployment& deployment) {
-  return fmt::format("A new collector saves nothing until `grove status --dir {}` has reached every replica.",
+  return fmt::format("A new collector saves nothing until `grove found --dir {}` has reached every replica.",
                      deployment.dir().string());
 }
 
@@ -86,7 +86,7 @@ std::string found_log(const Deployment& deployment) {
   return done;
 }
 
-std::string found_log_if_first(const Deployment& deployment) try {
+std::string review_founding(const Deployment& deployment, MayFound may_found) try {
   if (!may_lack_log(deployment)) return "";
   const Reports reports = ask_each_replica(api_addresses(deployment), false);
   if (std::ranges::any_of(reports, has_log)) {
@@ -94,7 +94,7 @@ std::string found_log_if_first(const Deployment& deployment) try {
     return "";
   }
   if (std::ranges::any_of(reports, is_silent)) return awaits_replicas(deployment);
-  if (!storage::take_founder_mark(deployment.founder_folder())) {
+  if (may_found == MayFound::no || !storage::take_founder_mark(deployment.founder_folder())) {
     return fmt::format(
         "The replicas are empty. If this deployment has ever run, bring back their disks, or else `grove "
         "restore` a backup. Only if it never "

@@ -11,9 +11,11 @@ namespace grove::admin {
 // `grove found`. Returns what was done. Throws UserError if the directory has known a log that is now gone.
 std::string found_log(const Deployment& deployment);
 
-// Does the same unasked, if every replica is empty and the founder's mark shows that they are the first.
-// Returns a line for the operator, or none. A failure is such a line too.
-std::string found_log_if_first(const Deployment& deployment);
+enum class MayFound : bool { no, if_first };
+
+// Returns a line for the operator if the replicas may lack a log. They are the first if all are empty, and
+// the directory has its founder's mark.
+std::string review_founding(const Deployment& deployment, MayFound may_found);
 
 // Records that the replicas have a log, if they do. Another copy of the directory may have founded it.
 void note_log(const Deployment& deployment);

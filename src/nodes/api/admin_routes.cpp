@@ -9,6 +9,7 @@
 #include "model/campus/lookup.h"
 #include "nodes/api/commit_wait.h"
 #include "nodes/api/query.h"
+#include "nodes/api/restore_health.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/sensor_health.h"
 #include "protocol/collector/retirement.h"
@@ -176,6 +177,38 @@ Retirement commit_retiring(const Backend& backend, const Request& request, const
   return left;
 }
 
+// The answer to the request that retired them may have been lost, and its repetition must tell the same.
+void add_retired_before(nlohmann::json& answer, Retirement& done, const std::vector<RetiredLease>& leases,
+                        const Timeline& timeline) {
+  for (const RetiredLease& lease : leases) {
+    answer["retired"] = answer["retired"].get<std::size_t>() + lease.sensors;
+    answer["gives_up"].push_back(cost_of_retiring(timeline, lease.segment, true, lease.closed_below));
+    done.spared.erase(lease.segment);
+  }
+}
+
+// It ends no gateway's lease, so it need not listen for any.
+nlohmann::json retire_unheard(const Backend& backend, const Request& request) {
+  const auto [sensors, costs] = backend.on_loop([](Collector& collector, const ReplicaStatus&) {
+    const Ledger& ledger = collector.ledger();
+    const SensorSet unheard = ledger.seats().unheard_sensors(ledger.seat_view());
+    return std::pair(unheard, costs_of_ending_restore_waits(unheard, {}, ledger));
+  });
+  if (!sensors.empty() && !flag_parameter(request, "dry_run", false)) {
+    make_change(request, [&, command = Expire{sensors, true}](const std::stop_source& withdrawal) {
+      const std::uint64_t expiries_before = backend.store.expiries_applied();
+      require_leading(backend.on_loop(
+          [command, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
+            return collector.propose_expiry(command, token);
+          }));
+      wait_for_commit(request, [&] { return backend.store.expiries_applied() > expiries_before; });
+    });
+  }
+  const auto none = nlohmann::json::array();
+  return {
+      {"retired", sensors.size()}, {"gives_up", costs}, {"leases", none}, {"spared", none}, {"kept", none}};
+}
+
 }  // namespace
 
 void found(const Backend& backend, const Request& request, Response& response) {
@@ -219,30 +252,37 @@ void apply(const Backend& backend, const Request& request, Response& response) {
 }
 
 void retire(const Backend& backend, const Request& request, Response& response) {
-  allow_only(request, {"dry_run", "force"});
+  allow_only(request, {"dry_run", "force", "listen", "unheard"});
   const View view = backend.current_view();
+  if (flag_parameter(request, "unheard", false))
+    return response.set_content(retire_unheard(backend, request).dump(), json_type);
   SensorSet sensors;
   for (const SensorId sensor : sensors_named_in(request.body, view.campus())) sensors.append(sensor);
   const auto [states, binding] = backend.on_loop([sensors](Collector& collector, const ReplicaStatus&) {
     return std::pair(sensor_states(collector.ledger()), leases_binding(sensors, collector.ledger()));
   });
   const LeaseNumbers meant = leases_named_in(request.body).value_or(binding);
-  Retirement done{sensors};
-  if (!flag_parameter(request, "dry_run", false)) {
-    const LifeCheck check{meant, flag_parameter(request, "force", false), EventLoop::now()};
+  const bool is_dry_run = flag_parameter(request, "dry_run", false);
+  const LifeCheck check{meant, flag_parameter(request, "force", false), EventLoop::now()};
+  if (!is_dry_run || flag_parameter(request, "listen", true))
     await_absence(backend, request, sensors, check, view.campus());
+  auto [done, retired_before, restore_costs] =
+      backend.on_loop([sensors, check](Collector& collector, const ReplicaStatus&) {
+        const Retirement left = narrow_down(sensors, check, collector.signs_of_life(sensors));
+        return std::tuple(left, retired_among(check.meant, collector.ledger()),
+                          costs_of_ending_restore_waits(left.sensors, left.journals, collector.ledger()));
+      });
+  if (!is_dry_run) {
     const bool ends_gateway =
         std::ranges::any_of(signs_of_life(backend, sensors), std::bind_front(&LifeCheck::means, &check));
-    make_change(request, [&](const std::stop_source& withdrawal) {
+    make_change(request, [&, &done = done](const std::stop_source& withdrawal) {
       done = commit_retiring(backend, request, sensors, check, view.campus(), withdrawal);
     });
     if (ends_gateway) std::this_thread::sleep_for(notice_time);
-  } else {
-    done = backend.on_loop([sensors, meant](Collector& collector, const ReplicaStatus&) {
-      return narrow_down(sensors, {meant, false, EventLoop::now()}, collector.signs_of_life(sensors));
-    });
   }
   nlohmann::json answer = preview_retiring(done.sensors, *view.timeline, states);
+  add_retired_before(answer, done, retired_before, *view.timeline);
+  for (const std::string& cost : restore_costs) answer["gives_up"].push_back(cost);
   answer["leases"] = meant;
   answer["spared"] = nlohmann::json::array();
   for (const SegmentId segment : done.spared)

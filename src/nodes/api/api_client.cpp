@@ -127,15 +127,21 @@ json ApiClient::retire(const std::vector<std::string>& sensors, const std::vecto
                        bool dry_run, bool force) {
   json body = {{"sensors", sensors}, {"segments", segments}};
   prefer_leader();
-  json preview =
-      json::parse(caller_->fetch({"/v1/retire", {{"dry_run", "true"}}, body.dump(), long_silence}));
-  if (dry_run) return preview;
+  json preview = json::parse(
+      caller_->fetch({"/v1/retire", {{"dry_run", "true"}, {"listen", "false"}}, body.dump(), long_silence}));
   // The request may be sent twice, and must not hit a standby that has taken over in between.
   if (preview.contains("leases")) body["leases"] = preview["leases"];
   ReplicaCaller::Request call{
       "/v1/retire", {}, body.dump(), long_silence, std::chrono::seconds(brief_absence / second)};
   if (force) call.query.emplace_back("force", "true");
+  if (dry_run) call.query.emplace_back("dry_run", "true");
   return json::parse(caller_->fetch(call));
+}
+
+json ApiClient::retire_unheard(bool dry_run) {
+  prefer_leader();
+  return json::parse(caller_->fetch(
+      {"/v1/retire", {{"unheard", "true"}, {"dry_run", dry_run ? "true" : "false"}}, "{}", long_silence}));
 }
 
 void ApiClient::follow_final_below(const std::function<bool(Round)>& on_notice) {

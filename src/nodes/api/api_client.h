@@ -58,6 +58,8 @@ class ApiClient {
   // Returns the answer of /v1/retire. A dry run changes nothing. `force` ends even a live gateway's lease.
   nlohmann::json retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
                         bool dry_run, bool force);
+  // Ends the wait for gateways that a restored log may not know of.
+  nlohmann::json retire_unheard(bool dry_run);
 
   // The streams below go on from another replica when theirs fails, with no final round lost or repeated.
   // The first two prefer the leader, which learns of results first. They end when a callback returns false.

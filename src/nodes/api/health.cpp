@@ -88,6 +88,7 @@ std::string explain_wait(const Health& health) {
     return fmt::format("Round {} waits for the gateways to report back after a restore or an override.",
                        round);
   }
+  if (!health.restore_waits.empty()) return health.restore_waits.front();
   if (health.clock_doubt.is_worth_telling() && health.sensors.absences.empty())
     return explain_doubt(health.clock_doubt);
   if (health.view.present_end <= round || awaited.empty())
@@ -158,7 +159,9 @@ void list_unsealed(Health& health) {
 
 void list_stall(Health& health) {
   if (!health.sensors.absences.empty() || !health.behind.empty()) return list_unsealed(health);
-  if (health.sensors.stalled_for == 0 || health.clock_doubt.is_worth_telling()) return;
+  if (health.sensors.stalled_for == 0 || health.clock_doubt.is_worth_telling() ||
+      !health.restore_waits.empty())
+    return;
   health.problems.push_back(fmt::format("No round has become final for {}. {}",
                                         length_text(health.now - health.view.waiting_since),
                                         health.why_not_final));
@@ -338,6 +341,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   std::ranges::move(trouble_problems(*this), std::back_inserter(problems));
   report(*this, names_of(copies.with_lost_copy, view.campus().segments), "segment",
          "whose gateway has lost its second copy");
+  if (sees_saving(replica)) std::ranges::copy(restore_waits, std::back_inserter(problems));
   list_copies_left(*this);
   list_gateways_behind(*this);
   std::ranges::move(absence_problems(*this), std::back_inserter(problems));

@@ -36,6 +36,7 @@ struct LoopState {
   std::vector<SensorState> states;
   CopyHealth copies;
   RollCall roll_call;
+  std::vector<std::string> restore_waits;
   Activity activity;
   std::vector<Outlier> outliers;
   std::shared_ptr<const std::vector<std::string>> site_names;  // By segment.

@@ -5,6 +5,7 @@
 #include "io/net/event_loop.h"
 #include "nodes/api/absences.h"
 #include "nodes/api/bulletin.h"
+#include "nodes/api/restore_health.h"
 #include "protocol/collector/collector.h"
 
 namespace grove {
@@ -29,6 +30,7 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const R
   state.states = sensor_states(ledger);
   state.copies = CopyHealth(ledger, state.view.campus().segments.size());
   state.roll_call = ledger.roll_call();
+  state.restore_waits = restore_waits(ledger);
   state.activity = collector.activity();
   state.outliers = collector.outlier_watch().outliers();
   // The results may be an entry behind an edit.

@@ -78,8 +78,9 @@ std::vector<SensorState> sensor_states(const Ledger& ledger) {
     if (account.offer)
       account.offer->seats.for_each([&](SensorId id, const Seat& seat) { bind(id, seat.rounds.first); });
   }
-  for (const SegmentId segment : ledger.seats().unheard_segments()) {
-    for (const SensorId id : ledger.campus()->segments[segment].sensors) bind(id, ledger.final_below());
+  const Campus& campus = *ledger.campus();
+  for (SensorId id = 0; id < ledger.seats().unheard().end_id(); ++id) {
+    if (ledger.seats().unheard().is_reserved(id, campus)) bind(id, ledger.final_below());
   }
   return states;
 }

@@ -13,6 +13,7 @@
 #include "nodes/replica/agreed_clock.h"
 #include "nodes/replica/clock_file.h"
 #include "nodes/replica/log_margin.h"
+#include "nodes/replica/lost_log_file.h"
 #include "nodes/replica/reach_watch.h"
 #include "nodes/replica/replica_machine.h"
 #include "nodes/replica/settled_clock.h"
@@ -50,6 +51,9 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void start_planning(PlanJob job) override;
   Micros unix_time() override { return clock_.unix_time(EventLoop::unix_time(), EventLoop::now()); }
   Micros unsettled_leap() override;
+  LostLog lost_log(HistoryId of_backup) override {
+    return read_lost_log(data_dir_, of_backup).value_or(LostLog());
+  }
   void note(std::string_view line) override;
 
   void wake_from_any_thread();

@@ -40,6 +40,9 @@ Micros Collector::poll(Micros now) {
   if (!leader_ && log_.leading_term() != 0) {
     leader_.emplace(log_.leading_term(), Leader::Surroundings{ledger_, log_, mesh_, plans_, host_}, now);
     if (!ledger_.campus()) leader_->submit(SetCampus{first_campus_});
+    if (const HistoryId last = ledger_.roll_call().history();
+        ledger_.campus() && last < history_of(leader_->term()))
+      leader_->begin_history(host_.lost_log(last));
     if (const auto& own = ledger_.campus(); own && history_of(leader_->term()) != 0 &&
                                             first_campus_->version > own->version &&
                                             has_new_ways(*own, *first_campus_))

@@ -61,7 +61,8 @@ class Leader final : private Epochs::Listener {
     questions_.answer(std::move(report), std::move(on_answer));
   }
   void drop_waiting_edits() { questions_.drop_edits(); }
-  // In the term's first entry, before any round can become final.
+  // These two go in the term's first entry, before any answer is given or any round can become final.
+  void begin_history(LostLog lost) { feed_.add(std::move(lost)); }
   void await_edit(std::uint32_t known_version) { feed_.add(AwaitEdit{known_version}); }
   void on_partial(LinkId link, const Partial& partial);
   void on_message(LinkId link, MessageType type, ByteReader& in, Micros now);

@@ -157,7 +157,7 @@ void Questions::answer_reports() {
 void Questions::answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer) {
   const Ledger& ahead = feed_.ahead();
   if (!ahead.campus()) return;
-  waiting_members_.note(report, ahead.journals(), host_.unix_time());
+  waiting_members_.note(report, ahead, host_.unix_time());
   const auto give = [this, on_answer = std::move(on_answer)](GatewayAnswer given) {
     given.news.unix_time = host_.unix_time();
     given.news.unsettled_leap = host_.unsettled_leap();

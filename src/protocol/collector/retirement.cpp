@@ -21,6 +21,15 @@ LeaseNumbers leases_binding(const SensorSet& sensors, const Ledger& ledger) {
   return leases;
 }
 
+std::vector<RetiredLease> retired_among(const LeaseNumbers& leases, const Ledger& ledger) {
+  std::vector<RetiredLease> retired;
+  for (const auto& [token, lease] : ledger.leases().ended()) {
+    if (lease.state == LeaseState::retired && leases.contains(lease.incarnation))
+      retired.push_back({lease.segment, lease.sensors.size(), ledger.closed_below(lease)});
+  }
+  return retired;
+}
+
 // A journal that asks for seats has lost nothing, and may be the successor.
 bool LifeCheck::means(const SignOfLife& sign) const {
   return sign.incarnation ? meant.contains(*sign.incarnation)

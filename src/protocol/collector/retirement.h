@@ -14,6 +14,13 @@ using LeaseNumbers = std::set<std::uint64_t>;
 
 LeaseNumbers leases_binding(const SensorSet& sensors, const Ledger& ledger);
 
+struct RetiredLease {
+  SegmentId segment = 0;
+  std::size_t sensors = 0;
+  Round closed_below = 0;
+};
+std::vector<RetiredLease> retired_among(const LeaseNumbers& leases, const Ledger& ledger);
+
 // A gateway that is in reach would lose what it has just acknowledged, which a handover delivers.
 struct LifeCheck {
   LeaseNumbers meant;

@@ -24,19 +24,30 @@ std::optional<Micros> last_heard(JournalId journal, std::span<const SegmentId> s
 
 }  // namespace
 
-void WaitingMembers::note(const GatewayReport& report, const Journals& journals, Micros unix_time) {
-  const auto* const of_seats = std::get_if<SeatReport>(&report.content);
-  if (of_seats == nullptr) return note(std::get<HostReport>(report.content), journals, unix_time);
-  if (journals.all().contains(of_seats->journal)) asked_at_[{report.segment, of_seats->journal}] = unix_time;
+WaitingMembers::Standstill WaitingMembers::standstill_of(JournalId journal, const Ledger& ledger) {
+  Round progress = 0;
+  for (const LeaseStanding& lease : ledger.seats().open_leases_of(journal, ledger.seat_view()))
+    progress += lease.rows.size() + lease.supplements + lease.closed_below;
+  return {ledger.journals().all().at(journal).keeper.roster().revision, progress};
 }
 
-void WaitingMembers::note(const HostReport& report, const Journals& journals, Micros unix_time) {
-  const auto entry = journals.all().find(report.journal);
-  if (entry == journals.all().end()) return;
+void WaitingMembers::note(const GatewayReport& report, const Ledger& ledger, Micros unix_time) {
+  const auto* const of_seats = std::get_if<SeatReport>(&report.content);
+  if (of_seats == nullptr) return note(std::get<HostReport>(report.content), ledger, unix_time);
+  if (ledger.journals().all().contains(of_seats->journal))
+    asked_at_[{report.segment, of_seats->journal}] = unix_time;
+}
+
+void WaitingMembers::note(const HostReport& report, const Ledger& ledger, Micros unix_time) {
+  const auto entry = ledger.journals().all().find(report.journal);
+  if (entry == ledger.journals().all().end()) return;
   const std::pair member(report.journal, report.host.name);
   if (entry->second.keeper.roster().has(report.host.name) ? report.waits_for_host()
                                                           : entry->second.giver == report.host.name) {
-    heard_[member] = {unix_time, report.is_primary};
+    const Standstill standstill = standstill_of(report.journal, ledger);
+    Heard& heard = heard_[member];
+    const bool goes_on = heard.standstill == standstill && heard.since_unix != 0;
+    heard = {unix_time, report.is_primary, goes_on ? heard.since_unix : unix_time, standstill};
   } else {
     heard_.erase(member);
   }
@@ -48,7 +59,13 @@ std::optional<KeepCopy> WaitingMembers::survivors_of(JournalId journal, const Le
   Micros memory = waiting_memory;
   const auto is_silent = [&](const journal::HostName& host) {
     const auto heard = heard_.find({journal, host});
-    return heard == heard_.end() || std::abs(unix_time - heard->second.unix_time) > memory;
+    if (heard == heard_.end()) return true;
+    // One that has been heard to outlast the others is kept however long it is silent. That changes the
+    // roster, so the next retirement can give it up.
+    const Heard& last = heard->second;
+    const bool is_last_copy = memory == last_copys_memory && last.unix_time - last.since_unix >= second &&
+                              last.standstill == standstill_of(journal, ledger);
+    return !is_last_copy && std::abs(unix_time - last.unix_time) > memory;
   };
   std::vector<journal::HostName> hosts = entry.keeper.roster().names();
   if (std::ranges::all_of(hosts, is_silent) && is_silent(entry.giver)) memory = last_copys_memory;

@@ -22,7 +22,7 @@ struct SignOfLife {
 // Members of journals that have lately said that they cannot go on.
 class WaitingMembers {
  public:
-  void note(const GatewayReport& report, const Journals& journals, Micros unix_time);
+  void note(const GatewayReport& report, const Ledger& ledger, Micros unix_time);
   std::optional<KeepCopy> survivors_of(JournalId journal, const Ledger& ledger, Micros unix_time) const;
   bool has_primary(const KeepCopy& survivors) const;
   bool is_asking(SeatBook::Key key, Micros unix_time) const;
@@ -30,12 +30,19 @@ class WaitingMembers {
   std::vector<SegmentId> segments_with_survivor(const Ledger& ledger, Micros unix_time) const;
 
  private:
+  // The roster of a journal, and how far its leases have come.
+  using Standstill = std::pair<Revision, Round>;
+  static Standstill standstill_of(JournalId journal, const Ledger& ledger);
+
   struct Heard {
     Micros unix_time = 0;
     bool is_primary = false;
+    // Since when it has waited with nothing changed for its journal.
+    Micros since_unix = 0;
+    Standstill standstill;
   };
 
-  void note(const HostReport& report, const Journals& journals, Micros unix_time);
+  void note(const HostReport& report, const Ledger& ledger, Micros unix_time);
 
   std::map<std::pair<JournalId, journal::HostName>, Heard> heard_;
   std::map<SeatBook::Key, Micros> asked_at_;

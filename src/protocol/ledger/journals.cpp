@@ -153,7 +153,10 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
       entry.keeper.give_up_all_but({report.host.name}, history);
     const bool was_member = roster.has(report.host.name);
     const bool had_two = roster.members.size() > 1;
-    answer.roster = entry.keeper.take(grantable(entry, report), history);
+    journal::RosterRequest request = grantable(entry, report);
+    // Its disk may have gone back as far as the log, to before another member joined.
+    request.knows_roster &= !seats.is_unsure(journal);
+    answer.roster = entry.keeper.take(request, history);
     const bool says_goodbye = std::ranges::count(report.gone, report.host.name) > 0;
     entry.has_lost_copy = (entry.has_lost_copy || had_two) && roster.members.size() == 1 && !says_goodbye;
     if (report.is_primary)
@@ -210,6 +213,11 @@ bool Journals::give_up_all_but(JournalId journal, const std::set<journal::HostNa
   found->second.keeper.give_up_all_but({hosts.begin(), hosts.end()}, history);
   found->second.has_lost_copy = hosts.size() == 1;
   return true;
+}
+
+void Journals::recall(JournalId journal, const Entry& lost) {
+  Entry& own = entries_.try_emplace(journal, lost).first->second;
+  if (own.keeper.roster().revision < lost.keeper.roster().revision) own = lost;
 }
 
 bool Journals::admits(JournalId journal, const Pass& pass) const {

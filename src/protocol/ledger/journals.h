@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "protocol/ledger/journal_entry.h"
 #include "protocol/ledger/seat_book.h"
-#include "protocol/rosters/roster_keeper.h"
 
 namespace grove {
 
@@ -14,18 +14,7 @@ class Journals {
  public:
   static constexpr std::size_t max_hosts = 8;
 
-  struct Entry {
-    std::string gateway;  // These two are as in its primary's last HostReport.
-    std::uint64_t sensors_digest = 0;
-    Micros begun_unix = 0;  // It is 0 once its last member has left.
-    std::vector<journal::HostEntry> hosts;
-    journal::RosterKeeper keeper;
-    bool has_lost_copy = false;  // A member was dropped, has not said goodbye, and has no successor.
-    // A primary that has left the journal to a member which has yet to lead. Its copy may be the last.
-    journal::HostName giver;
-
-    GROVE_FIELDS(gateway, sensors_digest, begun_unix, hosts, keeper, has_lost_copy, giver)
-  };
+  using Entry = JournalEntry;
 
   // If not, it is refused.
   static bool is_within_limits(const HostReport& report);
@@ -36,6 +25,8 @@ class Journals {
                   Micros unix_time);
   // False unless the journal has those hosts.
   bool give_up_all_but(JournalId journal, const std::set<journal::HostName>& hosts, HistoryId history);
+  // From the log that a restore has replaced.
+  void recall(JournalId journal, const Entry& lost);
 
   const std::map<JournalId, Entry>& all() const { return entries_; }
   // As in a HostAnswer. The report's journal must be known.

@@ -47,6 +47,7 @@ Ledger::Ledger(Parts parts)
 
 void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   doubted_leap_ = 0;
+  if (campus()) seats_.prolong_vacancies(unix_time, seat_view());
   const HistoryId history = history_of(term);
   if (history <= roll_call_.history()) return;
   if (!campus()) {
@@ -56,7 +57,7 @@ void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   complete_at_restore_ = complete_below();
   roll_call_.begin(history, unix_time);
   may_lack_edits_ = true;
-  seats_.begin_history(seat_view());
+  seats_.begin_history(clock_.round_at(unix_time), seat_view());
   if (!journals_.all().empty() || !campus()->gateways.empty() || leases_.knows_binding_lease())
     roll_call_.hold_rounds(present());
 }
@@ -344,6 +345,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   Grant grant = leases_.attach(request, is_seated, context(unix_time));
   stand_ins_.follow_leases(stand_in_context());
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
+    seats_.hear_sender(attach.sensors, seat_view());
     if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);
     if (request.dating.doubts_leap && skips &&
         attach.offered.first > present_.credible_until(outlook(unix_time - doubted_leap_)))
@@ -493,7 +495,7 @@ void Ledger::load(ByteReader& in, std::uint64_t format) {
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
-  seats_.load(in, seat_view());
+  seats_.load(in, format, seat_view());
   if (format > 8) decode(in, pace_);
   std::set<JournalId> with_accounts;
   for (const auto& [key, account] : seats_.accounts()) {

@@ -92,6 +92,8 @@ class Ledger {
   std::optional<GatewayAnswer> peek(const GatewayReport& report, Micros unix_time) const;
   // What a person's `grove retire` of these sensors means now.
   Expire retirement_of(const SensorSet& sensors) const;
+  // For the log that a restore puts in this one's place.
+  LostLog as_lost() const;
   // For a request with a pass.
   bool may_deliver(const AttachSource& request) const;
   // The leases whose readings must not be on their way when this request is applied.
@@ -164,6 +166,7 @@ class Ledger {
   bool run(const SetPlan& command, Micros unix_time);
   GatewayAnswer run(const GatewayReport& report, Micros unix_time);
   bool run(const KeepCopy& command, Micros unix_time);
+  bool run(const LostLog& lost, Micros unix_time);
   bool run(const DoubtClock& command, Micros unix_time);
   bool run(const AwaitEdit& command, Micros unix_time);
 

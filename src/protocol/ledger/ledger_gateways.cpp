@@ -106,7 +106,7 @@ bool Ledger::is_converted_journal(JournalId journal) const {
 std::optional<GatewayAnswer> Ledger::peek(const GatewayReport& report, Micros unix_time) const {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
     if (is_converted_journal(of_host->journal) || prolongs_roll_call(*of_host, *this, unix_time) ||
-        !undone_retirements(*of_host, *this).empty())
+        !undone_retirements(*of_host, *this).empty() || seats_.shows_absence(*of_host, seat_view()))
       return std::nullopt;
     const auto content = journals_.peek(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
     return content ? std::optional(answer(*content, *of_host, unix_time)) : std::nullopt;
@@ -125,6 +125,8 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
     if (is_converted_journal(of_host->journal) && Journals::is_within_limits(*of_host))
       seats_.open_account({report.segment, of_host->journal});
     HostAnswer content = journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
+    if (content.journal == of_host->journal && seats_.shows_absence(*of_host, seat_view()))
+      seats_.note_absence(content.journal);
     for (const SeatBook::Key key : undone_retirements(*of_host, *this)) {
       keep_editable_round();
       seats_.retire(key, seat_context(unix_time));
@@ -142,16 +144,29 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
     // A bootstrap has numbered the rounds anew.
     if (!of_seats.leases.empty() && of_seats.origin_unix != clock_.origin_unix)
       seats_.retire(key, seat_context(unix_time));
-    const bool awaited_gateways = seats_.awaits_gateways();
     seats_.take(of_seats, report.segment, seat_context(unix_time));
-    if (awaited_gateways && !seats_.awaits_gateways() && seats_.has_silent_segment(seat_view()))
-      roll_call_.extend(present(), unix_time);
   }
   return answer(of_seats, report.segment, unix_time);
 }
 
 bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
   return journals_.give_up_all_but(command.journal, command.hosts, roll_call_.history());
+}
+
+LostLog Ledger::as_lost() const {
+  LostLog lost{.final_below = final_below(), .journals = journals_.all()};
+  seats_.describe(lost);
+  return lost;
+}
+
+bool Ledger::run(const LostLog& lost, Micros unix_time) {
+  std::set<JournalId> with_accounts;
+  for (const LostLog::Account& account : lost.accounts) with_accounts.insert(account.journal);
+  if (!std::ranges::equal(with_accounts, std::views::keys(lost.journals))) return false;
+  for (const auto& [journal, entry] : lost.journals) journals_.recall(journal, entry);
+  keep_editable_round();
+  seats_.recall(lost, seat_context(unix_time));
+  return true;
 }
 
 Expire Ledger::retirement_of(const SensorSet& sensors) const {
@@ -163,7 +178,6 @@ Expire Ledger::retirement_of(const SensorSet& sensors) const {
 
 void Ledger::retire_gateways(const Expire& command, Micros unix_time) {
   keep_editable_round();
-  command.sensors.for_each([&](SensorId id) { seats_.give_up_unheard(campus()->sensors[id].segment); });
   for (const SeatBook::Key key : seats_.accounts_for(command.sensors, seat_view())) {
     if (!command.journals.contains(key.journal)) continue;
     if (const auto entry = journals_.all().find(key.journal);
@@ -171,6 +185,7 @@ void Ledger::retire_gateways(const Expire& command, Micros unix_time) {
       seats_.keep_open_for_successor(key, seat_context(unix_time));
     seats_.retire(key, seat_context(unix_time));
   }
+  seats_.give_up_unheard(command.sensors, seat_view());
 }
 
 }  // namespace grove

@@ -11,6 +11,7 @@
 #include "model/moments/supplement.h"
 #include "planner/plan.h"
 #include "protocol/ledger/change_token.h"
+#include "protocol/ledger/lost_log.h"
 #include "protocol/seats/reports.h"
 
 namespace grove {
@@ -74,7 +75,7 @@ struct DoubtClock {
 
 // The order is part of the stored format.
 using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, GatewayReport,
-                             AwaitEdit, DoubtClock, ChangeToken, KeepCopy>;
+                             AwaitEdit, DoubtClock, ChangeToken, KeepCopy, LostLog>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>

@@ -10,12 +10,11 @@
 
 namespace grove {
 
-// The first moments of a history. Rounds wait with no timer for the gateways that the log knows. This gives
-// those that it lacks time to speak, before any round becomes final or complete.
+// The first moments of a history, in which sources can start again before any round becomes final or
+// complete. Its end gives up no gateway: the SeatBook waits for those with no timer.
 class RollCall {
  public:
   static constexpr Micros duration = 30 * second;
-  static constexpr Micros extension = 10 * second;
 
   RollCall() = default;
   // The first history of a log needs none.
@@ -25,11 +24,6 @@ class RollCall {
     history_ = history;
     is_open_ = true;
     began_unix_ = unix_time;
-  }
-  // A gateway that speaks late needs a moment for its other segments.
-  void extend(Round present, Micros unix_time) {
-    if (!is_open_ || is_due(unix_time + extension)) begin(history_, unix_time + extension - duration);
-    hold_rounds(present);
   }
   // A deployment without gateways has nothing to wait for.
   void hold_rounds(Round present) { held_present_ = std::min(held_present_, present); }

@@ -68,7 +68,7 @@ Round SeatBook::free_from(SensorId sensor, const View& view) const {
       round = std::max(round, used->second.end());
     // A gateway may have had it since the backup, and must deliver that first.
     const Sensor& other = view.campus.sensors[id];
-    if (awaits_gateway_in(other.segment) || unheard_.contains(other.segment) ||
+    if (awaits_gateway_in(other.segment) || unheard_.is_reserved(id, view.campus) ||
         (view.roll_call.holds_rounds() && other.segment != view.campus.sensors[sensor].segment))
       round = no_round;
   });
@@ -76,7 +76,7 @@ Round SeatBook::free_from(SensorId sensor, const View& view) const {
 }
 
 bool SeatBook::has_any(const SensorSet& sensors, Round present, const View& view) const {
-  if (accounts_.empty() || sensors.end_id() > view.campus.sensors.size()) return false;
+  if ((accounts_.empty() && unheard_.empty()) || sensors.end_id() > view.campus.sensors.size()) return false;
   bool found = false;
   sensors.for_each([&](SensorId id) { found = found || free_from(id, view) > present; });
   return found;
@@ -85,18 +85,6 @@ bool SeatBook::has_any(const SensorSet& sensors, Round present, const View& view
 bool SeatBook::awaits_gateway_in(SegmentId segment) const {
   const auto awaited = awaited_.lower_bound({segment, 0});
   return awaited != awaited_.end() && awaited->segment == segment;
-}
-
-bool SeatBook::has_silent_segment(const View& view) const {
-  const auto has_spoken = [&](const auto& entry) {
-    return entry.second.heard_in == view.roll_call.history();
-  };
-  for (SegmentId segment = 0; segment < view.campus.segments.size(); ++segment) {
-    if (!view.campus.segments[segment].relays.empty() &&
-        std::ranges::none_of(accounts_in(segment), has_spoken))
-      return true;
-  }
-  return false;
 }
 
 bool SeatBook::is_wanted_elsewhere(SensorId sensor, JournalId journal, const View& view) const {
@@ -130,7 +118,7 @@ bool SeatBook::may_have(Key key, SensorId sensor, const View& view) const {
 
 SensorSet SeatBook::sensors_to_offer(Key key, std::uint64_t wanted_digest, const View& view) const {
   const Account& account = accounts_.at(key);
-  if (account.offer || account.has_waiting_lease || is_retired(key.journal) ||
+  if (account.offer || account.has_waiting_lease || is_retired(key.journal) || is_unsure(key.journal) ||
       !are_of_segment(account.wanted, wanted_digest, key.segment, view.campus))
     return {};
   SensorSet sensors;
@@ -147,6 +135,7 @@ bool SeatBook::is_news(const SeatReport& report, SegmentId segment, const View& 
   const auto& [key, account] = *found;
   return report.serial > account.serial || account.heard_in != view.roll_call.history() ||
          account.has_waiting_lease || notes_.is_news(report, segment) ||
+         !vouched_by(key, report.wanted_digest, view).empty() ||
          !sensors_to_offer(key, report.wanted_digest, view).empty();
 }
 
@@ -199,7 +188,7 @@ std::vector<LeaseStanding> SeatBook::open_leases_of(JournalId journal, const Vie
 
 bool SeatBook::holds_rounds(JournalId journal) const {
   return std::ranges::any_of(segments_of_.at(journal), [&](SegmentId segment) {
-    return accounts_.at({segment, journal}).holds_rounds();
+    return accounts_.at({segment, journal}).holds_rounds() || awaited_.contains({segment, journal});
   });
 }
 
@@ -219,8 +208,14 @@ std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, cons
       if (account.has_waiting_lease) keys.insert(key);
     }
   });
+  // The restored log has no seats of a journal that only the lost one knew.
+  for (const SegmentId segment : segments_named_by(sensors, view)) {
+    for (const auto& [key, account] : accounts_in(segment)) {
+      if (awaited_.contains(key)) keys.insert(key);
+    }
+  }
   const auto is_heard = [&](Key key) { return accounts_.at(key).heard_in == view.roll_call.history(); };
-  if (!std::ranges::all_of(keys, is_heard)) std::erase_if(keys, is_heard);
+  if (!std::ranges::all_of(keys, is_heard) || unheard_.has_any(sensors)) std::erase_if(keys, is_heard);
   return {keys.begin(), keys.end()};
 }
 
@@ -239,7 +234,7 @@ bool SeatBook::may_have_successor(const Lease& lease, const View& view) const {
 
 bool SeatBook::has_turn(const Lease& lease, const View& view) const {
   if (accounts_.at({lease.segment, lease.seating->journal}).heard_in != view.roll_call.history() ||
-      may_have_successor(lease, view))
+      is_unsure(lease.seating->journal) || may_have_successor(lease, view))
     return false;
   const auto goes_first = [&](std::uint64_t token) {
     const Lease& other = *view.leases.find(token);
@@ -262,16 +257,25 @@ Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
 
 void SeatBook::save(ByteWriter& out) const {
   encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
-             notes_);
+             unsure_, trusted_, once_final_below_, notes_);
 }
 
-void SeatBook::load(ByteReader& in, const View& view) {
-  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
-             notes_);
+void SeatBook::load(ByteReader& in, std::uint64_t format, const View& view) {
+  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_);
+  if (format > 8) {
+    decode_all(in, unheard_, unsure_, trusted_, once_final_below_);
+  } else {
+    for (const auto& [segment, count] : decoded<std::map<SegmentId, std::uint32_t>>(in)) {
+      require_format(segment < view.campus.segments.size(),
+                     "a checkpoint awaits a segment outside its campus");
+      unheard_.await_segment(segment, view.campus);
+    }
+  }
+  decode(in, notes_);
   require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),
                  "a checkpoint has a seat outside its campus");
-  require_format(unheard_.empty() || unheard_.rbegin()->first < view.campus.segments.size(),
-                 "a checkpoint awaits a segment outside its campus");
+  require_format(unheard_.end_id() <= view.campus.sensors.size(),
+                 "a checkpoint awaits a sensor outside its campus");
   std::set<std::uint64_t> tokens;
   for (const auto& [key, account] : accounts_) {
     segments_of_[key.journal].push_back(key.segment);
@@ -288,6 +292,8 @@ void SeatBook::load(ByteReader& in, const View& view) {
       follow_seal(*lease, view);
     }
   }
+  require_format(std::ranges::includes(std::views::keys(segments_of_), unsure_),
+                 "a checkpoint doubts an unknown journal");
   for (const Leases::ByToken* some : {&view.leases.active(), &view.leases.off_track()}) {
     for (const auto& [token, lease] : *some)
       require_format(!lease.seating || tokens.contains(token), "a checkpoint has a lease of no journal");

@@ -11,6 +11,7 @@
 #include "protocol/ledger/roll_call.h"
 #include "protocol/ledger/seat_waits.h"
 #include "protocol/ledger/stand_ins.h"
+#include "protocol/ledger/unheard.h"
 #include "protocol/seats/reports.h"
 
 namespace grove {
@@ -68,12 +69,31 @@ class SeatBook {
   Grant attach(const Attach& attach, const Context& context);
   void follow_seal(const Lease& lease, const View& view);
   void follow_edit(const Context& context);
-  void begin_history(const View& view);
-  // The lost history may have had this campus. So may gateways that the log has never heard of.
-  void note_lost_campus(SensorId ids_end, const View& view);
-  void give_up_unheard(SegmentId segment) { unheard_.erase(segment); }
   void expire(Micros unix_time);
   void forget_below(Round final_below);
+
+  // These are in seat_restores.cpp.
+  void begin_history(Round clock_round, const View& view);
+  void recall(const LostLog& lost, const Context& context);
+  // Adds what a restore would lose of this book.
+  void describe(LostLog& lost) const;
+  // The lost history may have had this campus. So may gateways that the log has never heard of.
+  void note_lost_campus(SensorId ids_end, const View& view);
+  // Whether a host was away during the restore. The lost log may then have retired its journal, or its copy.
+  bool shows_absence(const HostReport& report, const View& view) const;
+  void note_absence(JournalId journal) { unsure_.insert(journal); }
+  // A person has vouched for it.
+  void trust(JournalId journal) {
+    unsure_.erase(journal);
+    trusted_.insert(journal);
+  }
+  void hear_sender(const SensorSet& sensors, const View& view);
+  void give_up_unheard(const SensorSet& sensors, const View& view);
+  // A successor that a restore keeps from its offer loses no rounds by that.
+  void prolong_vacancies(Micros unix_time, const View& view);
+  // What rounds wait for, apart from the gateways and binding senders that are known to be missing.
+  SensorSet unheard_sensors(const View& view) const;
+  bool is_unsure(JournalId journal) const { return unsure_.contains(journal); }
 
   // Whether take() could change anything.
   bool is_news(const SeatReport& report, SegmentId segment, const View& view) const;
@@ -89,11 +109,8 @@ class SeatBook {
   std::vector<Key> accounts_for(const SensorSet& sensors, const View& view) const;
   // Those that rounds wait for since a restore.
   const std::set<Key>& awaited() const { return awaited_; }
-  // They also wait for these, since the campus names a gateway there that has yet to speak.
-  auto unheard_segments() const { return std::views::keys(unheard_); }
-  bool awaits_gateways() const { return !awaited_.empty() || !unheard_.empty(); }
-  // Whether no journal has spoken for some segment in this history.
-  bool has_silent_segment(const View& view) const;
+  const Unheard& unheard() const { return unheard_; }
+  bool awaits_gateways() const { return !awaited_.empty() || !unheard_.empty() || !unsure_.empty(); }
   const std::vector<SegmentId>& segments_of(JournalId journal) const { return segments_of_.at(journal); }
   bool holds_rounds(JournalId journal) const;
   bool knows_gateway() const { return !accounts_.empty(); }
@@ -110,7 +127,7 @@ class SeatBook {
   const std::vector<Round>& complete_below(const Campus& campus) const { return waits_.by_series(campus); }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in, const View& view);
+  void load(ByteReader& in, std::uint64_t format, const View& view);
 
  private:
   // A seat of a sensor, under any of its ids.
@@ -141,7 +158,11 @@ class SeatBook {
   bool awaits_gateway_in(SegmentId segment) const;
   bool may_have(Key key, SensorId sensor, const View& view) const;
 
-  void review_unheard(SegmentId segment, const View& view);
+  // The unheard sensors of which it shows that no other gateway has them.
+  std::vector<SensorId> vouched_by(Key key, std::uint64_t wanted_digest, const View& view) const;
+  // Those of their segments in which a gateway can have no other sensor.
+  static std::set<SegmentId> segments_named_by(const SensorSet& sensors, const View& view);
+  void stop_awaiting_removed(const View& view);
   // False if the lease must wait.
   bool learn(Key key, SeatedLease terms, const Context& context);
   void enter(Account& account, const Lease& lease, const Context& context);
@@ -164,8 +185,11 @@ class SeatBook {
   std::vector<Vacancy> vacancies_;
   std::uint64_t last_offer_ = last_converted_offer.number;
   SensorId lost_ids_end_ = 0;
-  // By segment: how many gateways the campus names for it, until as many have spoken since the restore.
-  std::map<SegmentId, std::uint32_t> unheard_;
+  Unheard unheard_;
+  std::set<JournalId> unsure_;
+  std::set<JournalId> trusted_;  // In this history.
+  // A lost history may have had the rounds before this as final, and a backup of it may yet be restored.
+  Round once_final_below_ = 0;
   HandoverNotes notes_;
 
   // Not stored.

@@ -1,6 +1,5 @@
 #include <cstdlib>
 
-#include "model/campus/patterns.h"
 #include "protocol/ledger/seat_book.h"
 
 namespace grove {
@@ -52,7 +51,8 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
   }
   awaited_.erase(key);
   if (account.has_waiting_lease && segment < view.campus.segments.size()) awaited_.insert(key);
-  review_unheard(segment, view);
+  for (const SensorId id : vouched_by(key, report.wanted_digest, view)) unheard_.hear(id, view.namesakes);
+  if (!account.wanted.empty()) unheard_.hear_gateway_in(segment);
 
   if (account.offer && (is_later || account.offer->order.history != account.heard_in))
     withdraw_offer(account);
@@ -162,6 +162,7 @@ Seat SeatBook::free_seat(SensorId sensor, const Context& context) {
   if (std::ranges::count(holdings, sensor, &Holding::id) == 0)
     seat = context.leases.make_way(sensor, context.of_leases);
   Round& first = seat.rounds.first;
+  if (holdings.empty()) first = std::max(first, std::min(once_final_below_, context.of_leases.present_round));
   for (const Holding& earlier : holdings) {
     first = std::max(first, earlier.seat.is_open() ? earlier.seat.rounds.first : earlier.seat.rounds.end);
     if (earlier.id == sensor)
@@ -231,6 +232,7 @@ void SeatBook::retire(Key key, const Context& context) {
   account.is_retired = true;
   retired_.insert(key.journal);
   awaited_.erase(key);
+  unsure_.erase(key.journal);
 }
 
 void SeatBook::keep_open_for_successor(Key key, const Context& context) {
@@ -296,7 +298,7 @@ void SeatBook::note_stand_in(SensorId id, Seat seat, const Lease& lease, const C
 
 void SeatBook::follow_edit(const Context& context) {
   const View& view = context.view;
-  std::erase_if(unheard_, [&](const auto& each) { return view.campus.segments[each.first].relays.empty(); });
+  stop_awaiting_removed(view);
   for (const auto& [id, used] : used_) {
     if (view.campus.sensors[id].retired_in != view.campus.version) continue;
     const RoundRange service = service_of(view.campus.sensors[id], view.version_starts);
@@ -311,28 +313,6 @@ void SeatBook::follow_edit(const Context& context) {
     }
   }
   for (const auto& [order, lease] : in_order) note_stand_ins(*lease, context);
-}
-
-void SeatBook::begin_history(const View& view) {
-  for (const auto& [key, account] : accounts_) {
-    if (account.holds_rounds()) awaited_.insert(key);
-  }
-  note_lost_campus(view.campus.sensors.size(), view);
-}
-
-void SeatBook::note_lost_campus(SensorId ids_end, const View& view) {
-  lost_ids_end_ = std::max(lost_ids_end_, ids_end);
-  const auto counts = unheard_ = gateway_counts(view.campus);
-  for (const auto& [segment, count] : counts) review_unheard(segment, view);
-}
-
-void SeatBook::review_unheard(SegmentId segment, const View& view) {
-  const auto has_spoken = [&](const auto& entry) {
-    return entry.second.heard_in == view.roll_call.history() && !entry.second.wanted.empty();
-  };
-  const auto named = unheard_.find(segment);
-  if (named != unheard_.end() && std::ranges::count_if(accounts_in(segment), has_spoken) >= named->second)
-    unheard_.erase(named);
 }
 
 void SeatBook::expire(Micros unix_time) {

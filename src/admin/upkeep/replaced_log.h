@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+
+#include "io/deploy/settings.h"
+#include "protocol/consensus/log_storage.h"
+#include "protocol/ledger/lost_log.h"
+
+namespace grove {
+
+// The newest of the logs that a restore is about to put aside. It knows which gateways the backup lacks.
+class ReplacedLog {
+ public:
+  // Call it before any of them is restored.
+  explicit ReplacedLog(std::span<const ReplicaSettings> replicas);
+
+  // `restored` has the backup's log.
+  void leave_note_in(const std::filesystem::path& restored) const;
+
+ private:
+  struct Findings {
+    LogPosition end;
+    Micros founded_unix = 0;
+    LostLog lost;
+  };
+
+  static std::optional<Findings> read(const std::filesystem::path& data_dir);
+
+  std::optional<Findings> newest_;
+  bool has_every_replica_ = false;
+};
+
+}  // namespace grove

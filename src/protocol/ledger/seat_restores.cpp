@@ -1,0 +1,149 @@
+// Whom rounds wait for after a restore: docs/dev/gateway.md.
+#include "protocol/ledger/seat_book.h"
+
+namespace grove {
+namespace {
+
+// A gateway can report for no other, and `grove retire` can name no other.
+std::set<SegmentId> segments_in_use(const Campus& campus) {
+  std::set<SegmentId> segments;
+  for (const Sensor& sensor : campus.sensors) {
+    if (!campus.segments[sensor.segment].relays.empty()) segments.insert(segments.end(), sensor.segment);
+  }
+  return segments;
+}
+
+}  // namespace
+
+void SeatBook::begin_history(Round clock_round, const View& view) {
+  for (const auto& [key, account] : accounts_) {
+    if (account.holds_rounds()) awaited_.insert(key);
+  }
+  lost_ids_end_ = view.campus.sensors.size();
+  unheard_.await_all(view.campus);
+  trusted_.clear();
+  once_final_below_ = clock_round;
+}
+
+void SeatBook::describe(LostLog& lost) const {
+  lost.is_whole = unheard_.empty() && unsure_.empty();
+  lost.final_below = std::max(lost.final_below, once_final_below_);
+  for (const auto& [key, account] : accounts_) {
+    if (!lost.journals.contains(key.journal)) continue;
+    lost.accounts.push_back({key.segment, key.journal, account.last_learned,
+                             account.holds_rounds() || awaited_.contains(key), account.is_retired});
+  }
+}
+
+void SeatBook::recall(const LostLog& lost, const Context& context) {
+  if (lost.is_whole) {
+    unheard_ = {};
+    unsure_.clear();
+    once_final_below_ = lost.final_below;
+  }
+  const std::set<SegmentId> in_use = segments_in_use(context.view.campus);
+  for (const LostLog::Account& was : lost.accounts) {
+    const Key key{was.segment, was.journal};
+    open_account(key);
+    if (was.is_retired) {
+      retire(key, context);
+    } else if (const Account& own = accounts_.at(key);
+               !own.is_retired && (was.holds_rounds || was.last_learned > own.last_learned)) {
+      awaited_.insert(key);
+      if (!in_use.contains(key.segment)) context.roll_call.await_edit(context.of_leases.open_from);
+    }
+  }
+}
+
+void SeatBook::stop_awaiting_removed(const View& view) {
+  if (awaited_.empty()) return;
+  const std::set<SegmentId> in_use = segments_in_use(view.campus);
+  std::erase_if(awaited_,
+                [&](Key key) { return !in_use.contains(key.segment) && !accounts_.at(key).holds_rounds(); });
+}
+
+void SeatBook::note_lost_campus(SensorId ids_end, const View& view) {
+  if (ids_end > lost_ids_end_)
+    unheard_.await_lost_ids({std::exchange(lost_ids_end_, ids_end), ids_end}, view.campus, view.namesakes);
+}
+
+bool SeatBook::shows_absence(const HostReport& report, const View& view) const {
+  const HistoryId history = view.roll_call.history();
+  const JournalId journal = report.journal;
+  if (unheard_.empty() || !report.is_doubtful || report.roster.history >= history || journal == 0 ||
+      unsure_.contains(journal) || trusted_.contains(journal) || is_retired(journal))
+    return false;
+  const auto is_heard = [&](SegmentId segment) {
+    return accounts_.at({segment, journal}).heard_in == history;
+  };
+  return !segments_of_.contains(journal) || std::ranges::none_of(segments_of_.at(journal), is_heard);
+}
+
+std::vector<SensorId> SeatBook::vouched_by(Key key, std::uint64_t wanted_digest, const View& view) const {
+  std::vector<SensorId> sensors;
+  const SensorSet& wanted = accounts_.at(key).wanted;
+  if (unheard_.empty() || is_unsure(key.journal) || is_retired(key.journal) ||
+      !are_of_segment(wanted, wanted_digest, key.segment, view.campus))
+    return sensors;
+  const auto is_anothers = [&](const Holding& holding) {
+    return holding.key.journal != key.journal && holding.seat.is_open();
+  };
+  wanted.for_each([&](SensorId sensor) {
+    bool is_unheard = false;
+    view.namesakes.for_all(sensor, [&](SensorId id) { is_unheard |= unheard_.has(id); });
+    if (is_unheard && std::ranges::none_of(holdings_of(sensor, view), is_anothers)) sensors.push_back(sensor);
+  });
+  return sensors;
+}
+
+void SeatBook::hear_sender(const SensorSet& sensors, const View& view) {
+  if (!unheard_.empty()) sensors.for_each([&](SensorId id) { unheard_.hear(id, view.namesakes); });
+}
+
+std::set<SegmentId> SeatBook::segments_named_by(const SensorSet& sensors, const View& view) {
+  std::set<SegmentId> segments;
+  sensors.for_each([&](SensorId id) { segments.insert(view.campus.sensors[id].segment); });
+  const auto is_left_out = [&](SensorId id) {
+    return !sensors.contains(id) && !view.leases.is_bound_by_sender(id, view.namesakes);
+  };
+  std::erase_if(segments, [&](SegmentId segment) {
+    return std::ranges::any_of(view.campus.segments[segment].sensors, is_left_out);
+  });
+  return segments;
+}
+
+void SeatBook::give_up_unheard(const SensorSet& sensors, const View& view) {
+  unheard_.give_up(sensors);
+  for (const SegmentId segment : segments_named_by(sensors, view)) {
+    unheard_.give_up_segment(segment);
+    for (const auto& [key, account] : accounts_in(segment)) trust(key.journal);
+  }
+}
+
+SensorSet SeatBook::unheard_sensors(const View& view) const {
+  SensorSet sensors;
+  if (unheard_.empty() && unsure_.empty()) return sensors;
+  std::set<SegmentId> with_unsure;
+  for (const JournalId journal : unsure_)
+    with_unsure.insert(segments_of(journal).begin(), segments_of(journal).end());
+  for (SensorId id = 0; id < view.campus.sensors.size(); ++id) {
+    const SegmentId segment = view.campus.sensors[id].segment;
+    if ((with_unsure.contains(segment) || (unheard_.has(id) && !awaits_gateway_in(segment))) &&
+        !view.leases.is_bound_by_sender(id, view.namesakes))
+      sensors.append(id);
+  }
+  return sensors;
+}
+
+void SeatBook::prolong_vacancies(Micros unix_time, const View& view) {
+  if (!awaits_gateways() && !view.roll_call.holds_rounds()) return;
+  for (Vacancy& vacancy : vacancies_) {
+    vacancy.sensors.for_each([&](SensorId id) {
+      if (vacancy.since_unix != unix_time && is_wanted_elsewhere(id, 0, view) &&
+          holdings_of(id, view).empty())
+        vacancy.since_unix = unix_time;
+    });
+  }
+}
+
+}  // namespace grove

@@ -1,0 +1,173 @@
+// Rounds wait for the gateways that a backup knows nothing of.
+
+#include <gtest/gtest.h>
+
+#include "support/ledger_rig.h"
+
+namespace grove {
+namespace {
+
+using testing::Holder;
+using testing::PlainJournal;
+using testing::sensor_range;
+using testing::sensor_set;
+
+// The backup has only the upper floor's gateway, with rounds up to 5.
+struct GateTest : ::testing::Test, testing::LedgerRig {
+  GateTest() {
+    report(upper.serve(1, sensor_range(0, 4)), {0, 5});
+    commit(Expire{downstairs});
+    backup = checkpoint();
+  }
+
+  bool replay(PlainJournal& journal, std::uint64_t token, RoundRange rounds) {
+    journal.tell();
+    const Holder holder = journal.attach(token);
+    return holder.grant.state == LeaseState::active && report(holder, rounds);
+  }
+  void wait_a_day() {
+    ledger.enter_term(0, now += 24 * 3600 * second);
+    pass(0);
+    reload();
+  }
+  // The first report of a host that has just started.
+  HostAnswer restart(JournalId journal, SegmentId segment, HistoryId heard_of = 0) {
+    HostReport report{journal, journal, "", journal, {"host"}};
+    report.roster = {"host", 1, heard_of, {{0, 1}, {{"host"}}}, true, {"host"}};
+    report.is_doubtful = true;
+    return std::get<HostAnswer>(std::get<GatewayAnswer>(commit(GatewayReport{segment, report})).content);
+  }
+  SensorSet unheard() const { return ledger.seats().unheard_sensors(ledger.seat_view()); }
+
+  const SensorSet downstairs = sensor_range(4, 6);
+  PlainJournal upper{*this, 1, 0};
+  Bytes backup;
+};
+
+TEST_F(GateTest, NoTimerGivesUpAGatewayThatBeganAfterTheBackup) {
+  PlainJournal later(*this, 2, 1);
+  later.serve(2, downstairs);
+  for (const bool has_disks : {true, false}) {
+    has_disks ? restore_on_same_disks(backup) : restore(backup);
+    ASSERT_TRUE(replay(upper, 1, {5, 50}));
+    wait_a_day();
+    EXPECT_EQ(ledger.final_below(), 5);
+    ASSERT_TRUE(replay(later, 2, {5, 20}));
+    EXPECT_EQ(ledger.final_below(), 20);
+  }
+}
+
+TEST_F(GateTest, OnTheSameDisksNoRoundWaitsForSensorsThatHadNoGateway) {
+  restore_on_same_disks(backup);
+  ASSERT_TRUE(replay(upper, 1, {5, 50}));
+  wait_a_day();
+  EXPECT_EQ(ledger.final_below(), 50);
+}
+
+TEST_F(GateTest, ASenderEndsTheWaitOnlyForItsOwnSensors) {
+  restore(backup);
+  upper.tell();
+  claim(9, 4, 5);
+  EXPECT_EQ(unheard(), sensor_set({5}));
+}
+
+TEST_F(GateTest, AGatewayThatCameAndLeftIsAwaitedBesideItsSuccessor) {
+  PlainJournal gone(*this, 2, 1);
+  PlainJournal successor(*this, 3, 1);
+  gone.serve(2, downstairs);
+  gone.want({}).end(2, 10).tell();
+  gone.attach(2, 10);
+  gone.mark_delivered(2).tell();
+  successor.serve(3, downstairs);
+  restore_on_same_disks(backup);
+  restore_on_same_disks(backup);
+  ASSERT_TRUE(replay(upper, 1, {5, 50}) && replay(successor, 3, {10, 40}));
+  wait_a_day();
+  EXPECT_EQ(ledger.final_below(), 5);
+  commit(ledger.retirement_of(downstairs));
+  EXPECT_EQ(ledger.final_below(), 40);
+}
+
+TEST_F(GateTest, ARetirementOutlastsARestoreOnTheSameDisks) {
+  commit(ledger.retirement_of(sensor_range(0, 4)));
+  restore_on_same_disks(backup);
+  EXPECT_FALSE(ledger.seats().awaits_gateways());
+  EXPECT_TRUE(upper.tell().is_retired);
+}
+
+TEST_F(GateTest, AGatewayThatWasAwayTakesNoRoundsOfASuccessorThatIsLate) {
+  commit(ledger.retirement_of(sensor_range(0, 4)));
+  PlainJournal successor(*this, 2, 0);
+  successor.serve(2, sensor_range(0, 4));
+  restore(backup);
+  restart(1, 0);
+  wait_a_day();
+  EXPECT_FALSE(replay(upper, 1, {5, 50}));
+  EXPECT_TRUE(replay(successor, 2, {5, 20}));
+}
+
+TEST_F(GateTest, OnlyAPersonVouchesForAGatewayThatWasAwayAndForItsRoster) {
+  restore(backup);
+  const HistoryId history = ledger.roll_call().history();
+  restart(1, 0);
+  EXPECT_NE(restart(1, 0, history).roster.value().roster.revision.history, history);
+  commit(Expire{unheard(), true});
+  EXPECT_EQ(restart(1, 0, history).roster.value().roster.revision.history, history);
+  ASSERT_TRUE(replay(upper, 1, {5, 50}));
+  wait_a_day();
+  EXPECT_EQ(ledger.final_below(), 50);
+}
+
+TEST_F(GateTest, NoEditRenewsAWaitThatAPersonHasEnded) {
+  restore(backup);
+  upper.tell();
+  commit(ledger.retirement_of(downstairs));
+  edit(
+      [](Campus& next) {
+        next.gateways = {{"planned", "host", {next.segments[1].name}}};
+        testing::renumber(next, 0, 1);
+      },
+      7);
+  EXPECT_FALSE(ledger.seats().awaits_gateways());
+}
+
+TEST_F(GateTest, AListedStandbyIsNoSecondJournalToWaitFor) {
+  edit([](Campus& next) {
+    next.gateways = {{"main", "one", {next.segments[0].name}}, {"standby", "two", {next.segments[0].name}}};
+  });
+  restore(checkpoint());
+  upper.tell();
+  claim(9, 4, 6);
+  EXPECT_FALSE(ledger.seats().awaits_gateways());
+}
+
+TEST_F(GateTest, ASensorThatMovesMeanwhileKeepsItsRoundsForItsNextGateway) {
+  PlainJournal lower(*this, 2, 1);
+  lower.serve(2, downstairs);
+  restore_on_same_disks(checkpoint());
+  ASSERT_TRUE(replay(upper, 1, {5, 50}));
+  move(4, 0);
+  lower.want({}).end(2, 5).tell();
+  lower.mark_delivered(2).tell();
+  upper.want(sensor_set({0, 1, 2, 3, 6})).tell();
+  wait_a_day();
+  upper.tell();
+  EXPECT_EQ(upper.offered_from(6), 5);
+}
+
+TEST_F(GateTest, ANewGatewayGetsNoRoundThatANewerBackupMayHaveAsFinal) {
+  wait_a_day();
+  ASSERT_TRUE(replay(upper, 1, {5, 50}));
+  for (const bool has_disks : {true, false}) {
+    has_disks ? restore_on_same_disks(backup) : restore(backup);
+    upper.tell();
+    commit(Expire{unheard(), true});
+    wait_a_day();
+    PlainJournal newcomer(*this, 2, 1);
+    newcomer.want(downstairs).tell();
+    EXPECT_GE(newcomer.answer.offer.value().seats.find(4)->rounds.first, 50);
+  }
+}
+
+}  // namespace
+}  // namespace grove
