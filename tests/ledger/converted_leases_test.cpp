@@ -68,6 +68,7 @@ TEST_F(ConvertedLeasesTest, ItsSuccessorGetsNoRoundsThatTheOldLeaseHasFilled) {
   journal.attach(2);
   commit(ledger.retirement_of(sensors));
   PlainJournal successor(*this, 3, 0);
+  retire_unheard();
   pass(2 * RollCall::duration);
   const SeatAnswer& answer = successor.want(sensors).tell();
   ASSERT_TRUE(answer.offer);

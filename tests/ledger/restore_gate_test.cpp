@@ -111,7 +111,7 @@ TEST_F(GateTest, OnlyAPersonVouchesForAGatewayThatWasAwayAndForItsRoster) {
   const HistoryId history = ledger.roll_call().history();
   restart(1, 0);
   EXPECT_NE(restart(1, 0, history).roster.value().roster.revision.history, history);
-  commit(Expire{unheard(), true});
+  retire_unheard();
   EXPECT_EQ(restart(1, 0, history).roster.value().roster.revision.history, history);
   ASSERT_TRUE(replay(upper, 1, {5, 50}));
   wait_a_day();
@@ -161,7 +161,7 @@ TEST_F(GateTest, ANewGatewayGetsNoRoundThatANewerBackupMayHaveAsFinal) {
   for (const bool has_disks : {true, false}) {
     has_disks ? restore_on_same_disks(backup) : restore(backup);
     upper.tell();
-    commit(Expire{unheard(), true});
+    retire_unheard();
     wait_a_day();
     PlainJournal newcomer(*this, 2, 1);
     newcomer.want(downstairs).tell();

@@ -65,7 +65,7 @@ TEST_F(RestoreTest, RoundsWaitWithNoTimerForEachJournalThatHadSeatsUnlessItIsRet
   EXPECT_TRUE(replay(upper, 1, {50, 51})) << "the retirement is meant for the one that is missing";
 }
 
-TEST_F(RestoreTest, AJournalThatTheBackupLacksHasTheRollCallToSpeak) {
+TEST_F(RestoreTest, AJournalThatTheBackupLacksIsAwaitedUntilAPersonGivesItUp) {
   finish(lower, 2, 5);
   lower.mark_delivered(2).tell();
   backup = checkpoint();
@@ -81,6 +81,7 @@ TEST_F(RestoreTest, AJournalThatTheBackupLacksHasTheRollCallToSpeak) {
   restore(backup);
   ASSERT_TRUE(replay(upper, 1, {5, 50}));
   pass(RollCall::duration);
+  retire_unheard();
   EXPECT_EQ(later.tell().leases.at(0).first_round, 50);
   EXPECT_FALSE(replay(later, 3, {5, 20})) << "those rounds are final";
 }
@@ -313,6 +314,7 @@ TEST_F(RestoreTest, AnEarlyReadingsRoundStaysTakenWhenOnlyALaterSeatTellsOfIt) {
   finish(lower, 3, 10);
   lower.mark_delivered(3).tell();
   upper.tell();
+  retire_unheard();
   pass(RollCall::duration);
   EXPECT_EQ(lower.want(sensor_set({4})).tell().offer.value().seats.find(4)->taken, RoundSet({12, 13}));
 }

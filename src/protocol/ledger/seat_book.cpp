@@ -16,13 +16,23 @@ LeaseStanding standing_of(const Lease& lease, const Frontiers& frontiers) {
           lease.seating->seats.find(lease.first_starter)->rounds.first};
 }
 
+// An edit has only given it another id.
+bool stays_in_segment(SensorId retired, const SeatBook::View& view) {
+  const Sensor* last = &view.campus.sensors[retired];
+  view.namesakes.for_each(retired, [&](SensorId id) {
+    const Sensor& next = view.campus.sensors[id];
+    if (next.added_in == last->retired_in && next.segment == last->segment) last = &next;
+  });
+  return !last->retired();
+}
+
 std::vector<SensorsFrom> removals_of(const SeatBook::Account& account, const SeatBook::View& view) {
   std::vector<SensorsFrom> removals;
   for (const std::uint64_t token : account.leases) {
     std::map<Round, SensorSet> by_round;
     view.leases.find(token)->seating->seats.for_each([&](SensorId id, const Seat& seat) {
       const Sensor& sensor = view.campus.sensors[id];
-      if (seat.is_open() && sensor.retired())
+      if (seat.is_open() && sensor.retired() && !stays_in_segment(id, view))
         by_round[service_of(sensor, view.version_starts).end].append(id);
     });
     for (auto& [round, sensors] : by_round) removals.push_back({std::move(sensors), round});

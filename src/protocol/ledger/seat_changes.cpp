@@ -13,7 +13,8 @@ bool follows(const SeatedLease& terms, const std::optional<SeatOffer>& offer) {
   bool fits = offer && offer->order == terms.order;
   terms.seats.for_each([&](SensorId id, const Seat& seat) {
     const Seat* const offered = fits ? offer->seats.find(id) : nullptr;
-    fits = offered != nullptr && seat.rounds.first >= offered->rounds.first && seat.taken == offered->taken;
+    fits = offered != nullptr && seat.rounds.first >= offered->rounds.first &&
+           difference(offered->taken, seat.taken).empty();
   });
   return fits;
 }
@@ -201,6 +202,11 @@ void SeatBook::end_lease(Key key, std::uint64_t token, LeaseState reason, const 
     if (const auto used = used_.find(id); used != used_.end() && !view.frontiers.leased(id))
       context.of_leases.frontiers.postpone(
           id, difference(used->second, context.of_leases.strays.taken_for(id, 0)).end());
+    // An edit that is applied again begins later than the seat did, and no row has waited for the rounds
+    // between.
+    if (!view.frontiers.leased(id) && !view.campus.sensors[id].retired())
+      context.of_leases.frontiers.postpone(id,
+                                           service_of(view.campus.sensors[id], view.version_starts).first);
     bool has_taker = is_wanted_elsewhere(id, key.journal, view);
     view.namesakes.for_each(id, [&](SensorId next) {
       has_taker |= !view.campus.sensors[next].retired() && !view.leases.was_ever_leased(next);

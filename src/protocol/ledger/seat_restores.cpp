@@ -82,7 +82,12 @@ bool SeatBook::shows_absence(const HostReport& report, const View& view) const {
 std::vector<SensorId> SeatBook::vouched_by(Key key, std::uint64_t wanted_digest, const View& view) const {
   std::vector<SensorId> sensors;
   const SensorSet& wanted = accounts_.at(key).wanted;
-  if (unheard_.empty() || is_unsure(key.journal) || is_retired(key.journal) ||
+  // A new journal may be that of an emptied host, whose partner is away with the last copy.
+  const auto has_served = [&](SegmentId segment) {
+    return accounts_.at({segment, key.journal}).last_learned != Revision();
+  };
+  if (unheard_.empty() || std::ranges::none_of(segments_of(key.journal), has_served) ||
+      is_unsure(key.journal) || is_retired(key.journal) ||
       !are_of_segment(wanted, wanted_digest, key.segment, view.campus))
     return sensors;
   const auto is_anothers = [&](const Holding& holding) {
