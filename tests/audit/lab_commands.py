@@ -81,7 +81,15 @@ class Lab:
         demand(done.returncode == 0, f"grove {' '.join(map(str, words))} failed: {done.stderr}")
         if words[0] in ("restore", "override"):
             self.restored_at = time.monotonic()
+            threading.Thread(target=self.follow_advice, daemon=True).start()
         return done.stdout
+
+    def follow_advice(self) -> None:
+        """With a log lost, Grove cannot know that no gateway is missing, and its status asks."""
+        while time.monotonic() < self.restored_at + 300:
+            time.sleep(1)
+            if "`grove retire --unheard`" in str((self.leader_status() or {}).get("problems")):
+                self.attempt("retire", "--unheard")
 
     def attempt(self, *words: object) -> bool:
         """For a command that may fail while nodes are away, and can be repeated."""

@@ -29,6 +29,16 @@ def apply(site: Cluster, campus: Json, *options: str) -> None:
     site.run("apply", site.campus_file, *options)
 
 
+def await_unheard(site: Cluster) -> None:
+    wait_until(lambda: "--unheard" in site.run("status", check=False).stdout, "the status to ask")
+
+
+def retire_unheard(site: Cluster) -> None:
+    """The last step of a restore that found no log to read, if the status asks for it."""
+    if "--unheard" in site.run("status", check=False).stdout:
+        site.run("retire", "--unheard")
+
+
 def present(site: Cluster) -> int:
     return round_at(site, now_ms())
 

@@ -1,4 +1,5 @@
 """A restore undoes a retirement, in a segment that the successor has never reached."""
+import shutil
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
 from harness import wait_until
-from site_steps import await_round, campus_of, put
+from site_steps import await_round, await_unheard, campus_of, put
 from test_gateway_ownership import serving
 from test_gateway_restores import sums
 
@@ -52,12 +53,12 @@ def test_it_takes_none_of_the_successors_rounds_if_it_reports_first(
     wait_until(lambda: sums(site) == [("x", 1)], "the reading")
     twin.crash()
     site.fault("kill", "collector-1")
+    shutil.rmtree(site.dir / "data/collector-1")  # Otherwise the restore learns of the retirement.
     site.run("restore", tmp_path / "backup")
     site.fault("start", "collector-1")
     first.start()
-    wait_until(lambda: first.request("/ready")[0] == 200, "the retired gateway to hear the collector", 60)
-    put(first, x=5)  # The retirement gave this up.
-    await_round(site, 30)
+    await_unheard(site)
+    assert first.write(f"x value=5 {now_ms()}") == 503
     if restores_again:
         site.fault("kill", "collector-1")
         site.run("restore", tmp_path / "backup")
@@ -66,5 +67,7 @@ def test_it_takes_none_of_the_successors_rounds_if_it_reports_first(
         await_round(site, 30)
 
     twin.start()
+    wait_until(lambda: "2 gateways" in " ".join(site.status()["problems"]), "both to have asked")
+    site.run("retire", "--unheard")
     first.logged("has been retired")
     wait_until(lambda: sums(site) == [("x", 1)], "the successor's reading", 90)

@@ -8,7 +8,7 @@ from api_calls import request
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway
 from harness import Cluster, wait_until
-from site_steps import campus_of, put
+from site_steps import campus_of, put, retire_unheard
 from test_gateway_ownership import pair, serving
 from test_gateway_restores import sums
 
@@ -41,7 +41,12 @@ def test_a_standby_joins_no_second_founding(cleanup: ExitStack, clusters: Cluste
     site.down()
     site.run("restore", tmp_path / "backup")
     site.up()
-    wait_until(lambda: sums(site) == [("x", 5), ("x", 7)], "the spooled readings", 60)
+
+    def has_both() -> bool:
+        retire_unheard(site)
+        return sums(site) == [("x", 5), ("x", 7)]
+
+    wait_until(has_both, "the spooled readings", 60)
     twin.logged("was restored|standing by")
 
 

@@ -118,6 +118,20 @@ TEST_F(GateTest, OnlyAPersonVouchesForAGatewayThatWasAwayAndForItsRoster) {
   EXPECT_EQ(ledger.final_below(), 50);
 }
 
+TEST_F(GateTest, ThoseThatAPersonHasVouchedForAllReportBeforeAnyDelivers) {
+  commit(ledger.retirement_of(sensor_range(0, 4)));
+  PlainJournal successor(*this, 2, 0);
+  successor.serve(2, sensor_range(0, 4));
+  restore(backup);
+  restart(1, 0);
+  restart(2, 0);
+  retire_unheard();
+  retire_unheard();
+  wait_a_day();
+  EXPECT_FALSE(replay(upper, 1, {5, 50}));
+  EXPECT_TRUE(replay(successor, 2, {5, 20}));
+}
+
 TEST_F(GateTest, NoEditRenewsAWaitThatAPersonHasEnded) {
   restore(backup);
   upper.tell();

@@ -155,7 +155,7 @@ void Operator::retire_unheard(ReplicaNode& leader) {
   const SensorSet sensors = ledger.seats().unheard_sensors(ledger.seat_view());
   if (sensors.empty() || !is_calm() || command_ || !lost_.empty() || !random_.one_in(10)) return;
   world_.log("the operator", "retires the unheard");
-  leader.call([&](Collector& collector) { collector.propose_expiry({sensors, true}); });
+  leader.call([&](Collector& collector) { collector.propose_expiry(Expire::of_unheard(sensors)); });
 }
 
 void Operator::restore() {
@@ -258,8 +258,6 @@ bool Operator::finish_retiring(Gateway& gateway, ReplicaNode& leader) {
   const GatewayMachine* found = &random_.among(gateway.machines);
   if (random_.one_in(3) || !leader.collector().ledger().seats().is_retired(found->disk.record.journal))
     found = nullptr;
-  // A restore that undid this would need a person to judge what is left of the journal.
-  if (found != nullptr) backups_.clear();
   for (GatewayMachine& machine : gateway.machines) {
     if (found == nullptr || found->disk.record.journal != machine.disk.record.journal)
       wiped_.insert(machine.disk.record.journal);

@@ -92,7 +92,7 @@ struct LedgerRig {
     ledger.load(in);
   }
   void reload() { load(checkpoint()); }
-  void retire_unheard() { commit(Expire{ledger.seats().unheard_sensors(ledger.seat_view()), true}); }
+  void retire_unheard() { commit(Expire::of_unheard(ledger.seats().unheard_sensors(ledger.seat_view()))); }
   void restore_on_same_disks(const Bytes& backup) {
     const LostLog lost = ledger.as_lost();
     restore(backup);

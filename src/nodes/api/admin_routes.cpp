@@ -195,7 +195,7 @@ nlohmann::json retire_unheard(const Backend& backend, const Request& request) {
     return std::pair(unheard, costs_of_ending_restore_waits(unheard, {}, ledger));
   });
   if (!sensors.empty() && !flag_parameter(request, "dry_run", false)) {
-    make_change(request, [&, command = Expire{sensors, true}](const std::stop_source& withdrawal) {
+    make_change(request, [&, command = Expire::of_unheard(sensors)](const std::stop_source& withdrawal) {
       const std::uint64_t expiries_before = backend.store.expiries_applied();
       require_leading(backend.on_loop(
           [command, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {

@@ -43,6 +43,9 @@ std::vector<std::string> restore_waits(const Ledger& ledger) {
                     "missing, `grove retire --unheard` "
                     "ends the wait and loses nothing.",
                     counted(unheard.size(), "sensor"), some_of(names_of(segments, campus.segments))));
+    if (const std::size_t count = ledger.seats().unsure_count(); count > 0)
+      waits.back() +=
+          fmt::format(" Waiting for that so far, after a restart: {}.", counted(count, "gateway"));
   }
   return waits;
 }

@@ -189,7 +189,8 @@ bool Collector::propose_expiry(Expire command, std::stop_token withdrawal) {
   const Campus& campus = *leader_->ahead().campus();
   const SensorSet& sensors = command.sensors;
   for (const auto& [token, lease] : leader_->ahead().leases().active()) {
-    if (lease.seating && !command.journals.contains(lease.seating->journal)) continue;
+    if (command.only_unheard || (lease.seating && !command.journals.contains(lease.seating->journal)))
+      continue;
     bool any_named = false;
     bool all_named = true;
     lease.sensors.for_each([&](SensorId id) {

@@ -178,7 +178,8 @@ bool Questions::have_passed(const std::set<std::uint64_t>& tokens, Micros now) {
 
 std::set<std::uint64_t> Questions::ended_by(const Command& command) const {
   const Leases& leases = feed_.ahead().leases();
-  if (const auto* expire = std::get_if<Expire>(&command)) return leases.holders_of(expire->sensors);
+  if (const auto* expire = std::get_if<Expire>(&command); expire != nullptr && !expire->only_unheard)
+    return leases.holders_of(expire->sensors);
   if (!std::holds_alternative<SetCampus>(command)) return {};
   const std::vector<Sensor>& sensors = std::get<SetCampus>(command).campus->sensors;
   SensorSet retired;

@@ -12,10 +12,9 @@ constexpr Micros waiting_memory = 3 * second;
 // The last copy must not be given up for a hiccup while a retirement listens.
 constexpr Micros last_copys_memory = brief_absence - second / 2;
 
-std::optional<Micros> last_heard(JournalId journal, std::span<const SegmentId> segments, const Ledger& ledger,
-                                 const TroubleBoard& board) {
+std::optional<Micros> last_heard(JournalId journal, const Ledger& ledger, const TroubleBoard& board) {
   std::optional<Micros> last;
-  for (const SegmentId segment : segments) {
+  for (const SegmentId segment : ledger.seats().segments_of(journal)) {
     for (const std::uint64_t token : ledger.seats().accounts().at({segment, journal}).leases)
       last = std::max(last, board.heard_at(token));
   }
@@ -115,12 +114,9 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
       sign.has_lost_copy = entry->second.has_lost_copy;
       sign.survivors = waiting.survivors_of(key.journal, ledger, unix_time);
     }
-    if (!sign.survivors) {
-      sign.heard_at = last_heard(key.journal, {&key.segment, 1}, ledger, board);
-    } else if (!waiting.has_primary(*sign.survivors)) {
-      // The partner that they wait for is not lost if it serves anywhere.
-      sign.heard_at = last_heard(key.journal, ledger.seats().segments_of(key.journal), ledger, board);
-    }
+    // A journal is retired as a whole, and a partner is not lost, if it serves anywhere.
+    if (!sign.survivors || !waiting.has_primary(*sign.survivors))
+      sign.heard_at = last_heard(key.journal, ledger, board);
     return sign;
   };
   std::vector<SignOfLife> signs;

@@ -28,6 +28,21 @@ bool fits(const SetPlan& command, const Campus& campus) {
          std::ranges::all_of(command.plan.trees, spans);
 }
 
+// Then it gives no reading of the present round another meaning, and its new ids need not wait for the next.
+bool only_adds_or_moves(const Campus& present, const Campus& next) {
+  const Namesakes namesakes(next);
+  for (SensorId id = 0; id < present.sensors.size(); ++id) {
+    if (present.sensors[id].retired()) continue;
+    bool goes_on = false;
+    namesakes.for_all(id, [&](SensorId each) {
+      const Sensor& sensor = next.sensors[each];
+      goes_on |= !sensor.retired() && sensor.series == present.sensors[id].series;
+    });
+    if (!goes_on) return false;
+  }
+  return next.sensors.size() > present.sensors.size();
+}
+
 }  // namespace
 
 Ledger::Ledger(Parts parts)
@@ -245,8 +260,8 @@ Round Ledger::first_round_of(const SetCampus& edit, Micros unix_time) const {
   if (is_redone_for_senders || !(seats_.knows_gateway() || pace_.follows_clock()))
     return std::max(earliest,
                     std::min({clock_.round_at(unix_time) + 1, present(), roll_call_.held_present()}));
-  return std::max(earliest,
-                  clock_.round_at(unix_time - (doubted_leap_ > max_credible_lead ? doubted_leap_ : 0)) + 1);
+  const Round round = clock_.round_at(unix_time - (doubted_leap_ > max_credible_lead ? doubted_leap_ : 0));
+  return std::max(earliest, only_adds_or_moves(*campus(), *edit.campus) ? round : round + 1);
 }
 
 Round Ledger::shared_present(Micros unix_time) const {
@@ -371,6 +386,7 @@ Grant Ledger::dated(Grant grant, SegmentId segment, Micros unix_time) const {
 bool Ledger::run(const Expire& command, Micros unix_time) {
   if (command.sensors.end_id() > frontiers_.size()) return false;
   if (command.by_operator) retire_gateways(command, unix_time);
+  if (command.only_unheard) return true;
   command.sensors.for_each([&](SensorId sensor) {
     const Lease* const binder = leases_.binder_of(sensor);
     const bool is_bound = binder != nullptr;
@@ -392,6 +408,8 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }
+  // It may begin the wait of a restore anew.
+  if (command.lost_ids_end != 0 && campus()) complete_at_restore_ = complete_below();
   stop_awaiting_edit(unix_time);
   const Round first_round = first_round_of(command, unix_time);
   adopt(command);

@@ -187,7 +187,7 @@ void Ledger::retire_gateways(const Expire& command, Micros unix_time) {
       seats_.keep_open_for_successor(key, seat_context(unix_time));
     seats_.retire(key, seat_context(unix_time));
   }
-  seats_.give_up_unheard(command.sensors, seat_view());
+  seats_.give_up_unheard(command.sensors, seat_context(unix_time));
 }
 
 }  // namespace grove

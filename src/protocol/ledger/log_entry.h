@@ -46,8 +46,12 @@ struct Expire {
   bool by_operator = false;  // Only then does it touch a binding lease.
   // Only these lose their seats, so a command that is repeated cannot hit a successor.
   std::set<JournalId> journals;
+  bool only_unheard =
+      false;  // It ends no lease, but only a restore's wait for gateways that nobody knows of.
 
-  GROVE_FIELDS(sensors, by_operator, journals)
+  static Expire of_unheard(SensorSet sensors) { return {std::move(sensors), true, {}, true}; }
+
+  GROVE_FIELDS(sensors, by_operator, journals, only_unheard)
 };
 
 // A person's decision that a journal goes on with these hosts' copies, whatever those lack.

@@ -231,6 +231,7 @@ std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, cons
 
 // A restore may have undone its retirement, and its rows would then take the rounds of its successor.
 bool SeatBook::may_have_successor(const Lease& lease, const View& view) const {
+  if (!due_.empty() && trusted_.contains(lease.seating->journal)) return true;
   if (awaited_.empty()) return false;
   bool found = false;
   lease.seating->seats.for_each([&](SensorId sensor, const Seat& seat) {
@@ -267,13 +268,13 @@ Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
 
 void SeatBook::save(ByteWriter& out) const {
   encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
-             unsure_, trusted_, once_final_below_, notes_);
+             unsure_, trusted_, due_, once_final_below_, notes_);
 }
 
 void SeatBook::load(ByteReader& in, std::uint64_t format, const View& view) {
   decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_);
   if (format > 8) {
-    decode_all(in, unheard_, unsure_, trusted_, once_final_below_);
+    decode_all(in, unheard_, unsure_, trusted_, due_, once_final_below_);
   } else {
     for (const auto& [segment, count] : decoded<std::map<SegmentId, std::uint32_t>>(in)) {
       require_format(segment < view.campus.segments.size(),
@@ -302,7 +303,8 @@ void SeatBook::load(ByteReader& in, std::uint64_t format, const View& view) {
       follow_seal(*lease, view);
     }
   }
-  require_format(std::ranges::includes(std::views::keys(segments_of_), unsure_),
+  require_format(std::ranges::includes(std::views::keys(segments_of_), unsure_) &&
+                     std::ranges::includes(std::views::keys(segments_of_), due_),
                  "a checkpoint doubts an unknown journal");
   for (const Leases::ByToken* some : {&view.leases.active(), &view.leases.off_track()}) {
     for (const auto& [token, lease] : *some)

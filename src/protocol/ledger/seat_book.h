@@ -82,17 +82,14 @@ class SeatBook {
   // Whether a host was away during the restore. The lost log may then have retired its journal, or its copy.
   bool shows_absence(const HostReport& report, const View& view) const;
   void note_absence(JournalId journal) { unsure_.insert(journal); }
-  // A person has vouched for it.
-  void trust(JournalId journal) {
-    unsure_.erase(journal);
-    trusted_.insert(journal);
-  }
   void hear_sender(const SensorSet& sensors, const View& view);
-  void give_up_unheard(const SensorSet& sensors, const View& view);
+  // By that, the person also vouches for the journals of their segments.
+  void give_up_unheard(const SensorSet& sensors, const Context& context);
   // A successor that a restore keeps from its offer loses no rounds by that.
   void prolong_vacancies(Micros unix_time, const View& view);
   // What rounds wait for, apart from the gateways and binding senders that are known to be missing.
   SensorSet unheard_sensors(const View& view) const;
+  std::size_t unsure_count() const { return unsure_.size(); }
   bool is_unsure(JournalId journal) const { return unsure_.contains(journal); }
 
   // Whether take() could change anything.
@@ -110,7 +107,9 @@ class SeatBook {
   // Those that rounds wait for since a restore.
   const std::set<Key>& awaited() const { return awaited_; }
   const Unheard& unheard() const { return unheard_; }
-  bool awaits_gateways() const { return !awaited_.empty() || !unheard_.empty() || !unsure_.empty(); }
+  bool awaits_gateways() const {
+    return !awaited_.empty() || !unheard_.empty() || !unsure_.empty() || !due_.empty();
+  }
   const std::vector<SegmentId>& segments_of(JournalId journal) const { return segments_of_.at(journal); }
   bool holds_rounds(JournalId journal) const;
   bool knows_gateway() const { return !accounts_.empty(); }
@@ -162,6 +161,7 @@ class SeatBook {
   std::vector<SensorId> vouched_by(Key key, std::uint64_t wanted_digest, const View& view) const;
   // Those of their segments in which a gateway can have no other sensor.
   static std::set<SegmentId> segments_named_by(const SensorSet& sensors, const View& view);
+  bool has_reported(JournalId journal, const View& view) const;
   void stop_awaiting_removed(const View& view);
   // False if the lease must wait.
   bool learn(Key key, SeatedLease terms, const Context& context);
@@ -188,6 +188,7 @@ class SeatBook {
   Unheard unheard_;
   std::set<JournalId> unsure_;
   std::set<JournalId> trusted_;  // In this history.
+  std::set<JournalId> due_;      // Those that could not report while they were unsure, until they do.
   // A lost history may have had the rounds before this as final, and a backup of it may yet be restored.
   Round once_final_below_ = 0;
   HandoverNotes notes_;

@@ -53,6 +53,7 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
   awaited_.erase(key);
   if (account.has_waiting_lease && segment < view.campus.segments.size()) awaited_.insert(key);
   for (const SensorId id : vouched_by(key, report.wanted_digest, view)) unheard_.hear(id, view.namesakes);
+  due_.erase(key.journal);
   if (!account.wanted.empty()) unheard_.hear_gateway_in(segment);
 
   if (account.offer && (is_later || account.offer->order.history != account.heard_in))
@@ -239,6 +240,7 @@ void SeatBook::retire(Key key, const Context& context) {
   retired_.insert(key.journal);
   awaited_.erase(key);
   unsure_.erase(key.journal);
+  due_.erase(key.journal);
 }
 
 void SeatBook::keep_open_for_successor(Key key, const Context& context) {

@@ -73,10 +73,14 @@ bool SeatBook::shows_absence(const HostReport& report, const View& view) const {
   if (unheard_.empty() || !report.is_doubtful || report.roster.history >= history || journal == 0 ||
       unsure_.contains(journal) || trusted_.contains(journal) || is_retired(journal))
     return false;
+  return !has_reported(journal, view);
+}
+
+bool SeatBook::has_reported(JournalId journal, const View& view) const {
   const auto is_heard = [&](SegmentId segment) {
-    return accounts_.at({segment, journal}).heard_in == history;
+    return accounts_.at({segment, journal}).heard_in == view.roll_call.history();
   };
-  return !segments_of_.contains(journal) || std::ranges::none_of(segments_of_.at(journal), is_heard);
+  return segments_of_.contains(journal) && std::ranges::any_of(segments_of_.at(journal), is_heard);
 }
 
 std::vector<SensorId> SeatBook::vouched_by(Key key, std::uint64_t wanted_digest, const View& view) const {
@@ -117,19 +121,32 @@ std::set<SegmentId> SeatBook::segments_named_by(const SensorSet& sensors, const 
   return segments;
 }
 
-void SeatBook::give_up_unheard(const SensorSet& sensors, const View& view) {
+void SeatBook::give_up_unheard(const SensorSet& sensors, const Context& context) {
+  const View& view = context.view;
   unheard_.give_up(sensors);
+  std::set<JournalId> journals;
   for (const SegmentId segment : segments_named_by(sensors, view)) {
     unheard_.give_up_segment(segment);
-    for (const auto& [key, account] : accounts_in(segment)) trust(key.journal);
+    for (const auto& [key, account] : accounts_in(segment)) journals.insert(key.journal);
+  }
+  for (const JournalId journal : journals) {
+    trusted_.insert(journal);
+    if (!view.roll_call.is_open()) due_.erase(journal);
+    if (unsure_.erase(journal) == 0 || has_reported(journal, view)) continue;
+    due_.insert(journal);
+    // It needs a moment for its other segments.
+    context.roll_call.begin(view.roll_call.history(), context.of_leases.unix_time);
+    context.roll_call.hold_rounds(context.of_leases.open_from);
   }
 }
 
 SensorSet SeatBook::unheard_sensors(const View& view) const {
+  std::set<JournalId> journals = unsure_;
+  if (!view.roll_call.is_open()) journals.insert(due_.begin(), due_.end());
   SensorSet sensors;
-  if (unheard_.empty() && unsure_.empty()) return sensors;
+  if (unheard_.empty() && journals.empty()) return sensors;
   std::set<SegmentId> with_unsure;
-  for (const JournalId journal : unsure_)
+  for (const JournalId journal : journals)
     with_unsure.insert(segments_of(journal).begin(), segments_of(journal).end());
   for (SensorId id = 0; id < view.campus.sensors.size(); ++id) {
     const SegmentId segment = view.campus.sensors[id].segment;
