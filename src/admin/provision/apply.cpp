@@ -41,8 +41,7 @@ void check_removed_segments(ApiClient& api, const Campus& current, const Campus&
     if (segment.relays.empty() || !next.segments[id].relays.empty() ||
         std::ranges::count(current.sensors, id, &Sensor::segment) == 0)
       continue;
-    if (!api.retire({}, {segment.name}, true, false).value("leases", nlohmann::json::array()).empty())
-      require_segment_stays(next, segment.name);
+    if (!api.leases_of({}, {segment.name}).empty()) require_segment_stays(next, segment.name);
   }
 }
 

@@ -123,14 +123,19 @@ void ApiClient::apply(const Campus& next_version, std::size_t lost_ids) {
       {"/v1/campus", {{"lost_ids", std::to_string(lost_ids)}}, encode_numbered(next_version), long_silence});
 }
 
+json ApiClient::leases_of(const std::vector<std::string>& sensors, const std::vector<std::string>& segments) {
+  const json body = {{"sensors", sensors}, {"segments", segments}};
+  prefer_leader();
+  return json::parse(
+             caller_->fetch(
+                 {"/v1/retire", {{"dry_run", "true"}, {"listen", "false"}}, body.dump(), long_silence}))
+      .at("leases");
+}
+
 json ApiClient::retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
                        bool dry_run, bool force) {
-  json body = {{"sensors", sensors}, {"segments", segments}};
-  prefer_leader();
-  json preview = json::parse(
-      caller_->fetch({"/v1/retire", {{"dry_run", "true"}, {"listen", "false"}}, body.dump(), long_silence}));
   // The request may be sent twice, and must not hit a standby that has taken over in between.
-  if (preview.contains("leases")) body["leases"] = preview["leases"];
+  const json body = {{"sensors", sensors}, {"segments", segments}, {"leases", leases_of(sensors, segments)}};
   ReplicaCaller::Request call{
       "/v1/retire", {}, body.dump(), long_silence, std::chrono::seconds(brief_absence / second)};
   if (force) call.query.emplace_back("force", "true");

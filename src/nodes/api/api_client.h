@@ -58,6 +58,8 @@ class ApiClient {
   // Returns the answer of /v1/retire. A dry run changes nothing. `force` ends even a live gateway's lease.
   nlohmann::json retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
                         bool dry_run, bool force);
+  // The numbers of the binding leases that have any of these sensors.
+  nlohmann::json leases_of(const std::vector<std::string>& sensors, const std::vector<std::string>& segments);
   // Ends the wait for gateways that a restored log may not know of.
   nlohmann::json retire_unheard(bool dry_run);
 
