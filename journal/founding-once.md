@@ -27,7 +27,7 @@ A snapshot of the whole disk keeps ctimes, so the mark also expires after a day.
 The mark is removed and synced before `POST /v1/found` is sent. Binding it to the replicas' disk ids would let a lost answer be retried unasked, for more code than that case is worth.
 
 `grove status --dir` founds too. A command that reads should not, but it is the one step that all three documented ways to install share,
-and it already wrote to the directory at that moment.
+and it already wrote to the directory at that moment. That was [wrong, and is undone](bugs/status-founds-second-log.md).
 
 The first log stays in history 0, unlike that of `grove bootstrap`. So gateways that have met one founding still ignore a second, if a person runs `grove found` by mistake.
 

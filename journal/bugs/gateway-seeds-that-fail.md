@@ -35,7 +35,7 @@ On 5091236a, 63 of these 100,000 failed, and failed again on replay.
 | 36 | No progress. | |
 
 These were traced since: see [seats](seats-heard-out-of-order.md), [wrong results](wrong-results-in-simulation.md) and [stalls](stalls-in-simulation.md).
-Four of the missing readings are [assumptions](../what-a-restore-cannot-know.md), which the simulator now leaves out, so the counts before and after do not compare exactly.
+Four of the missing readings were [assumptions](../one-gate-for-a-restore.md), which the simulator now leaves out, so the counts before and after do not compare exactly.
 At ab0915d0 all 20,000 seeds from 1,000,000 on passed.
 
 Seed 346487 lost a reading on an earlier build. A host had said that nothing depended on its copy, and a restored collector took that word and sent it to another journal.

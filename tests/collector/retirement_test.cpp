@@ -34,7 +34,7 @@ class RetirementTest : public ::testing::Test, public testing::LedgerRig {
     report.roster.roster.revision = {0, 1};
     for (const journal::HostName& member : members) report.roster.roster.members.push_back({member});
     commit(GatewayReport{0, report});
-    waiting.note({0, report}, ledger.journals(), now);
+    waiting.note({0, report}, ledger, now);
   }
 
   PlainJournal first{*this, 1, 0};
@@ -45,7 +45,7 @@ class RetirementTest : public ::testing::Test, public testing::LedgerRig {
 TEST_F(RetirementTest, AJournalWithoutALeaseIsSparedWhileItAsks) {
   PlainJournal other(*this, 2, 0);
   other.want(sensor_range(2, 4)).tell();
-  waiting.note(other.report(), ledger.journals(), now);
+  waiting.note(other.report(), ledger, now);
   EXPECT_THAT(decide().journals, ElementsAre(1));
   pass(10 * second);
   EXPECT_THAT(decide().journals, ElementsAre(1, 2));

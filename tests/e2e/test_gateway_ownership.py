@@ -90,7 +90,9 @@ def test_a_gateway_that_is_retired_while_cut_off_gives_no_more_success(
     gateway = serving(Gateway(cleanup, site, *HTTP, *ALL, segment=segments)).fully_ready()
     site.fault("kill", "f1")
     assert gateway.write("f1-t.0 value=1") == 204
-    site.run("retire", "--segment", "bus1")
+    if segments == "bus*":
+        assert "in reach" in site.run("retire", "--segment", "bus1", check=False).stderr
+    site.run("retire", "--segment", "bus1", *(["--force"] if segments == "bus*" else []))
     assert gateway.write("f1-t.0 value=2") != 204
     is_other_taken = gateway.write("f2-t.0 value=4") == 204  # By the gateway that it begins anew.
     assert segments == "bus*" or not is_other_taken

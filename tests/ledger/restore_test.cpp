@@ -132,6 +132,8 @@ TEST_F(RestoreTest, NobodyIsOfferedASensorWhileAJournalThatMayHaveItHasYetToSpea
   PlainJournal newcomer(*this, 3, 1);
   EXPECT_FALSE(newcomer.want(sensor_set({5})).tell().offer);
   upper.tell(), lower.tell();
+  EXPECT_FALSE(newcomer.tell().offer) << "one that the backup lacks may have had it";
+  retire_unheard();
   EXPECT_TRUE(newcomer.tell().offer);
 }
 
