@@ -23,7 +23,6 @@ def restore_and_wait(site: Cluster, backup: Path) -> None:
     wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
 
 
-@pytest.mark.xfail(reason="an edit is checked against leases, and not against offers", strict=False)
 def test_a_segment_whose_offer_has_undelivered_readings_is_not_removed(cleanup: ExitStack, clusters: Clusters,
                                                                        tmp_path: Path) -> None:
     def has_adopted() -> bool:

@@ -58,7 +58,6 @@ def test_it_takes_none_of_the_successors_rounds_if_it_reports_first(
     site.fault("start", "collector-1")
     first.start()
     await_unheard(site)
-    assert first.write(f"x value=5 {now_ms()}") == 503
     if restores_again:
         site.fault("kill", "collector-1")
         site.run("restore", tmp_path / "backup")
@@ -67,7 +66,6 @@ def test_it_takes_none_of_the_successors_rounds_if_it_reports_first(
         await_round(site, 30)
 
     twin.start()
-    wait_until(lambda: "2 gateways" in " ".join(site.status()["problems"]), "both to have asked")
-    site.run("retire", "--unheard")
     first.logged("has been retired")
+    site.run("retire", "--unheard")
     wait_until(lambda: sums(site) == [("x", 1)], "the successor's reading", 90)

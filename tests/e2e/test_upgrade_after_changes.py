@@ -10,6 +10,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway, final_below
 from harness import Json, wait_until
+from site_steps import retire_unheard
 
 RESTORES = ["restore_to_its_lease", "restore_to_an_earlier_lease", "restore_that_took_its_lease"]
 
@@ -46,7 +47,12 @@ class Upgraded:
 
     def final_rows(self) -> list[Json]:
         self.site.run("apply", self.site.campus_file)
-        wait_until(lambda: final_below(self.site) >= self.then["end"], "final rounds", 120)
+
+        def is_final() -> bool:
+            retire_unheard(self.site)
+            return bool(final_below(self.site) >= self.then["end"])
+
+        wait_until(is_final, "final rounds", 120)
         return self.site.results("--to", self.then["end"])
 
     def check(self) -> None:
