@@ -25,5 +25,5 @@ def test_the_last_minute_is_the_campuss(cleanup: ExitStack, clusters: Clusters) 
 def test_retention_drops_no_round_ahead_of_the_clock(cleanup: ExitStack, clusters: Clusters) -> None:
     site, _ = beside_early_sender(cleanup, clusters, retention_s=3)
     sent_in = present(site)
-    wait_until(lambda: site.status()["rounds"]["first_kept"] > sent_in + 1, "retention to pass the upload", 90)
+    wait_until(lambda: site.status()["rounds"]["first_kept"] > sent_in + 1, "retention to pass it", 90)
     assert site.status()["rounds"]["first_kept"] <= present(site)
