@@ -65,3 +65,16 @@ def test_an_early_reading_delays_no_final_stop(cleanup: ExitStack, clusters: Clu
     assert gateway.write(f"x value=1 {now_ms() + 55_000}") == 204
     gateway.process.send_signal(signal.SIGUSR1)
     assert gateway.process.wait(15) == 0
+
+
+@pytest.mark.xfail(reason="the loss of a copy passes for a takeover, with no time limit", strict=False)
+def test_force_retires_a_gateway_that_lost_its_standby_a_while_ago(cleanup: ExitStack,
+                                                                   clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    first, second = (serving(host(cleanup, site, name, "s")) for name in ("first", "second"))
+    second.logged(SECOND_COPY)
+    second.crash()
+    pause(20)
+    put(first, x=1)
+    assert "left alone" not in site.run("retire", "--segment", "s", "--force").stdout
+    first.logged("retired")

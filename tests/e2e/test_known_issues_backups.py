@@ -1,0 +1,64 @@
+"""Open faults of backups."""
+import os
+import shutil
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import pytest
+
+from conftest import Clusters
+from harness import GROVE, first_ports, wait_until
+from site_steps import campus_of, final_rows, pause, present, put
+from test_gateway_ownership import serving
+from test_known_issues_hosts import host
+from test_known_issues_streams import with_damaged_block
+from test_known_issues_waits import restore_and_wait
+from test_mqtt_sessions import values
+
+NOBODY = 65534
+
+
+@pytest.mark.xfail(reason="a backup stops at a damaged block", strict=False)
+def test_a_lost_block_prevents_no_backup_of_the_rest(clusters: Clusters, tmp_path: Path) -> None:
+    done = with_damaged_block(clusters, 1).run("backup", tmp_path / "backup", check=False)
+    assert (tmp_path / "backup").exists(), done.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+@pytest.mark.xfail(reason="a backup does not keep its folder's owner", strict=False)
+def test_a_backup_as_root_prevents_none_by_the_folders_owner(cleanup: ExitStack, clusters: Clusters) -> None:
+    def as_owner(*arguments: object) -> None:
+        subprocess.run([home / "grove", *map(str, arguments), "--dir", home / "run"], cwd=home, user=NOBODY,
+                       group=NOBODY, extra_groups=[], check=True, timeout=60)
+
+    site = clusters.prepare(campus_of({"s": ["x"]}))
+    home = Path(cleanup.enter_context(TemporaryDirectory()))  # Only root may enter pytest's folders.
+    os.chown(home, NOBODY, NOBODY)
+    for file in site.campus_file, GROVE, GROVE.with_name("grove-relay"), GROVE.with_name("grove-collector"):
+        shutil.copy(file, home)
+    cleanup.callback(as_owner, "down")
+    as_owner("up", site.campus_file.name, "--replicas", 1, "--first-port", first_ports[site.dir])
+    as_owner("backup", "daily")
+    subprocess.run([GROVE, "backup", "daily", "--dir", "run"], cwd=home, check=True, timeout=60)
+    as_owner("backup", "daily")
+
+
+@pytest.mark.xfail(reason="a retired journal is put aside, and never read again", strict=False)
+def test_a_restore_gets_back_what_a_gateway_delivered_before_its_retirement(
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    gateway = serving(host(cleanup, site, "gateway", "s"))
+    site.run("backup", tmp_path / "backup")
+    put(gateway, x=7)
+    wait_until(lambda: values(site, "x") == [7], "its delivery")
+    pause(2)
+    gateway.crash()
+    site.run("retire", "--segment", "s")
+    gateway.start()
+    gateway.logged("granted")
+    put(gateway, x=8)
+    restore_and_wait(site, tmp_path / "backup")
+    final_rows(site, 0, present(site))
+    assert values(site, "x") == [7, 8]
