@@ -34,7 +34,6 @@ def test_a_field_beside_a_value_is_understood(cleanup: ExitStack, clusters: Clus
     assert [row["sum"] for row in site.rows()] == sums, site.gateway.verdicts()
 
 
-@known("wills are not fetched under a filter that overlaps one for readings")
 def test_a_retained_will_among_the_readings_topics_ends_a_hold_after_a_restart(
         cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path) -> None:
     site = clusters.up(campus_of({"s": ["hall.t"]}, 500, {"hold_s": 3600}), "--replicas", 1)

@@ -419,7 +419,9 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
 std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content, Micros now,
                                                    Listener& listener) {
   using enum Receipts::Novelty;
-  const bool may_be_copy = subscriptions_.may_be_copy(publish_, content);
+  const bool is_fetched = publish_.retain && publish_.subscription_ids.size() == 1 &&
+                          link_.fetching_ids.contains(publish_.subscription_ids.front());
+  const bool may_be_copy = !is_fetched && subscriptions_.may_be_copy(publish_, content);
   Receipts::Novelty novelty = fresh;
   if (publish_.packet_id != 0) {
     // The subscription id tells apart equal messages that were queued in different connections.
@@ -438,6 +440,10 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
     if (novelty == resent) link_.answers.back().reply = receipts_.reply_to(delivery);
   }
   tell_mishaps(listener);
+  if (is_fetched) {
+    take_fetched_state(topic, content, now, listener);
+    return std::nullopt;
+  }
   const bool is_repeated = publish_.packet_id != 0 && !link_.answers.back().receipt;
   using Copy = Subscriptions::Copy;
   const Copy copy = subscriptions_.as_copy(publish_, content, is_repeated, subscribed());
@@ -451,9 +457,7 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
                                 std::ranges::none_of(publish_.subscription_ids, is_ours));
   if (novelty != fresh || is_of_old_queue) return doubt_of(novelty, topic, content);
   if (is_state_fetched_again(topic, content)) {
-    if (publish_.packet_id == 0)
-      listener.on_old_state(publish_.topic, publish_.payload,
-                            std::abs(now + clock_offset_ - listened_until_));
+    if (publish_.packet_id == 0) tell_old_state(now, listener);
     return std::nullopt;
   }
   if (may_be_copy) return Doubt{"it may be a copy for a former filter"};
@@ -474,6 +478,17 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
                match == Match::forgotten || may_be_old};
 }
 
+// It tells only of a death. A reading in it would count again at each connection.
+void Subscriber::take_fetched_state(Digest topic, Digest content, Micros now, Listener& listener) {
+  const bool is_known = is_known_state(topic, content);
+  if (!is_known) retained_.take(topic, as_retained(content), false, now);
+  if (!is_known || publish_.packet_id == 0) tell_old_state(now, listener);
+}
+
+void Subscriber::tell_old_state(Micros now, Listener& listener) const {
+  listener.on_old_state(publish_.topic, publish_.payload, std::abs(now + clock_offset_ - listened_until_));
+}
+
 // A state with another QoS has been published anew.
 Digest Subscriber::as_retained(Digest content) const {
   const auto covers_it = [&](const std::string& filter) { return matches(filter, publish_.topic); };
@@ -488,18 +503,21 @@ bool Subscriber::is_state_fetched_again(Digest topic, Digest content) {
   const bool is_fetched = std::ranges::any_of(state_filters_, [&](const std::string& filter) {
     // RabbitMQ fetches nothing for wildcards, and gives its backlog the new subscription id.
     if (receipts_.have_ids_restarted() && !receipts_.is_mosquitto() && filter != publish_.topic) return false;
-    return matches(filter, publish_.topic) && filter == without_share(filter) &&
-           wants_retained({Kind::subscribe, filter});
+    return matches(filter, publish_.topic) && filter == without_share(filter) && is_for_states(filter) &&
+           !shares_topics_with_readings(filter);
   });
+  return is_fetched && link_.fetched_topics.emplace(topic, publish_.subscription_ids.front()).second &&
+         publish_.retain && is_known_state(topic, content);
+}
+
+bool Subscriber::is_known_state(Digest topic, Digest content) {
   const auto covers_it = [&](const std::string& filter) {
     return matches(filter, publish_.topic) && filter == without_share(filter);
   };
-  const auto was_watched = [&] {
-    return !may_have_missed_states_ ||
-           (!link_.has_lost_messages && std::ranges::any_of(link_.unbroken_filters, covers_it));
-  };
-  return is_fetched && link_.fetched_topics.emplace(topic, publish_.subscription_ids.front()).second &&
-         publish_.retain && was_watched() && retained_.is_last(topic, as_retained(content));
+  const bool was_watched =
+      !may_have_missed_states_ ||
+      (!link_.has_lost_messages && std::ranges::any_of(link_.unbroken_filters, covers_it));
+  return was_watched && retained_.is_last(topic, as_retained(content));
 }
 
 Subscriber::Doubt Subscriber::doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const {
@@ -582,6 +600,9 @@ void Subscriber::acknowledge(Micros now, Bytes& out) {
     if (request.kind == Kind::unsubscribe) {
       write_unsubscribe(out, request_id, request.filter);
     } else {
+      if (request.kind == Kind::subscribe && wants_retained(request) &&
+          shares_topics_with_readings(request.filter))
+        link_.fetching_ids.insert(request.id);
       write_subscribe(out, request_id, request.filter, request.id, wants_retained(request),
                       request.kind != Kind::probe, request.kind == Kind::marker);
     }
@@ -594,12 +615,16 @@ bool Subscriber::is_for_states(const std::string& filter) const {
   return std::ranges::count(state_filters_, filter) > 0 && std::ranges::count(filters_, filter) == 0;
 }
 
-// A retained reading would count again at each connection.
+bool Subscriber::shares_topics_with_readings(const std::string& filter) const {
+  return std::ranges::any_of(filters_, [&](const std::string& other) { return overlap(other, filter); });
+}
+
+// A retained reading would count again at each connection, unless its subscription id tells it apart.
 bool Subscriber::wants_retained(const Subscriptions::Request& request) const {
-  const auto overlaps = [&](const std::string& filter) { return overlap(filter, request.filter); };
   if (request.kind == Kind::renew) return false;
+  const bool has_id = link_.has_subscription_ids && request.kind == Kind::subscribe;
   return request.kind == Kind::probe ||
-         (is_for_states(request.filter) && std::ranges::none_of(filters_, overlaps));
+         (is_for_states(request.filter) && (has_id || !shares_topics_with_readings(request.filter)));
 }
 
 void Subscriber::ping(Micros now, Bytes& out) {

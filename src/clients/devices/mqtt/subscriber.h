@@ -211,6 +211,8 @@ class Subscriber {
     Micros wary_until = 0;
     SubscriptionId fetching_below = 0;  // Later subscriptions bring no retained states.
     std::set<std::pair<Digest, SubscriptionId>> fetched_topics;
+    // Of states among the readings' topics. They are renewed at once, and a live reading has its own copy.
+    std::set<SubscriptionId> fetching_ids;
     bool has_lost_messages = false;
     std::vector<std::string> unbroken_filters;  // The broker has queued all that they match.
     bool owes_survey = false;
@@ -240,6 +242,10 @@ class Subscriber {
   Doubt doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const;
   bool survey_backlog(ByteView input);
   bool is_state_fetched_again(Digest topic, Digest content);
+  bool is_known_state(Digest topic, Digest content);
+  void take_fetched_state(Digest topic, Digest content, Micros now, Listener& listener);
+  void tell_old_state(Micros now, Listener& listener) const;
+  bool shares_topics_with_readings(const std::string& filter) const;
   Digest as_retained(Digest content) const;
   bool is_for_states(const std::string& filter) const;
   bool wants_retained(const Subscriptions::Request& request) const;
