@@ -58,11 +58,11 @@ def test_a_broker_without_mqtt_5_is_a_problem(cleanup: ExitStack, clusters: Clus
     await_problem(site, "MQTT 5", is_there=False)
 
 
-@pytest.mark.parametrize("dies_again", [False, True])
-def test_an_old_will_at_qos_0_spares_a_newer_hold_and_a_queued_one_does_not(
-    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, dies_again: bool
+@pytest.mark.parametrize("dies_again, queues", [(False, "true"), (True, "true"), (True, "false")])
+def test_an_old_will_at_qos_0_ends_a_newer_hold_since_it_hides_a_second_death(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, dies_again: bool, queues: str
 ) -> None:
-    broker = Broker(cleanup, tmp_path, "allow_anonymous true\nqueue_qos0_messages true")
+    broker = Broker(cleanup, tmp_path, f"allow_anonymous true\nqueue_qos0_messages {queues}")
     site = held_site(cleanup, clusters, "ahu")
     mapping = tmp_path / "site.json"
     mapping.write_text(json.dumps({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}}))
@@ -74,8 +74,8 @@ def test_an_old_will_at_qos_0_spares_a_newer_hold_and_a_queued_one_does_not(
     broker.publish("gone/ahu", *["lost"] * dies_again, options=["--retain", "-q", 0])
     site.gateway.start()
     site.gateway.ready()
-    assert is_held(site, broker, "ahu") != dies_again
-    await_problem(site.cluster, "ahu past an old retained will", is_there=not dies_again)
+    assert not is_held(site, broker, "ahu")
+    await_problem(site.cluster, "counts nothing for ahu")
 
 
 def test_a_second_death_at_qos_0_in_a_long_absence_ends_the_hold(
@@ -90,7 +90,7 @@ def test_a_second_death_at_qos_0_in_a_long_absence_ends_the_hold(
     wait_until(lambda: site.rounds("ahu"), "the value")
     stop(site.gateway)
     broker.publish("gone/ahu", "lost", options=["--retain", "-q", 0])
-    last = site.round_at(now_ms() / 1000 + 20)
+    last = site.round_at(now_ms() / 1000)
     pause(23)
     site.gateway.start()
     site.gateway.ready()

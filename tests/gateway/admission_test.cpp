@@ -219,6 +219,15 @@ TEST_F(AdmissionTest, RetriesAreStillProvenAfterARestartAndARestore) {
   EXPECT_EQ(last_refusals.count, 0);
 }
 
+TEST_F(AdmissionTest, EachHostsLocalhostIsTheBrokerInItsPlace) {
+  take_over_sessions(spool(), "one", {"mqtt localhost:1 g", "mqtt b:1 g"});
+  spool().add_note({"mqtt localhost:1 g", false, {1}});
+  spool().add_note({"mqtt b:1 g", false, {2}});
+  take_over_sessions(spool(), "other", {"mqtt a:1 g", "mqtt localhost:1 g"});
+  ASSERT_THAT(spool().notes("mqtt a:1 g"), Contains(Bytes{1}));
+  EXPECT_EQ(spool().notes("mqtt localhost:1 g").back(), Bytes{2});
+}
+
 TEST_F(AdmissionTest, NotesOfSessionsAreRenamedForASuccessorWithAnotherAddress) {
   take_over_sessions(spool(), "one", {"mqtt a:1 g", "mqtt same:1 g"});
   spool().add_note({"sparkplug mqtt a:1 g", false, {1}});

@@ -41,6 +41,24 @@ std::vector<std::string> without(std::vector<std::string> names, const std::vect
   return names;
 }
 
+bool is_on_loopback(std::string_view session) {
+  const std::string_view host = session.substr(session.find(' ') + 1);
+  return host.starts_with("localhost:") || host.starts_with("127.") || host.starts_with("::1:");
+}
+
+// Each host has a localhost of its own, so only its place tells which broker that is.
+std::vector<std::string> same_at_both(const std::vector<std::string>& theirs,
+                                      const std::vector<std::string>& ours) {
+  if (std::ranges::is_permutation(theirs, ours)) return ours;
+  std::vector<std::string> same;
+  for (std::size_t index = 0; index < ours.size(); ++index) {
+    const std::string& name = ours[index];
+    const bool goes_by_place = theirs.size() == ours.size() && is_on_loopback(name);
+    if (goes_by_place ? theirs[index] == name : std::ranges::count(theirs, name) > 0) same.push_back(name);
+  }
+  return same;
+}
+
 }  // namespace
 
 void write_source(Bytes& note, std::string_view sensor, std::string_view topic) {
@@ -117,12 +135,17 @@ void take_over_sessions(Spool& spool, const std::string& host, const std::vector
   note(spool, primary_key, Primary{host, sessions});
   if (last.host == host || last.host.empty()) return;
 
-  const std::vector<std::string> theirs = without(last.sessions, sessions);
-  const std::vector<std::string> ours = without(sessions, last.sessions);
+  const std::vector<std::string> shared = same_at_both(last.sessions, sessions);
+  const std::vector<std::string> theirs = without(last.sessions, shared);
+  const std::vector<std::string> ours = without(sessions, shared);
+  // One host's name for a broker may be the other's for another.
+  const auto aside = [](std::size_t index) { return "aside " + std::to_string(index); };
+  for (std::size_t index = 0; index < std::min(theirs.size(), ours.size()); ++index)
+    rename_notes(spool, theirs[index], aside(index));
   for (std::size_t index = 0; index < ours.size() && !last.sessions.empty(); ++index) {
     const bool is_paired = index < theirs.size();
     const std::string id = client_id_in(is_paired ? theirs[index] : ours[index]);
-    if (is_paired) rename_notes(spool, theirs[index], ours[index]);
+    if (is_paired) rename_notes(spool, aside(index), ours[index]);
     const std::vector<Bytes> kept = spool.notes(client_id_key_prefix + ours[index]);
     // A broker that the last primary did not read may have queued copies of what it has counted.
     if (!is_paired || (id != client_id_in(ours[index]) && (kept.empty() || kept.back().empty())))

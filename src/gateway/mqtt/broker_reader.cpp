@@ -13,8 +13,6 @@ namespace {
 
 constexpr auto strays_key_prefix = "strays ";
 constexpr std::string_view own_root = "grove/";
-// Enough for a restart, in which no device is taken to die unseen: see journal/what-is-not-understood.md.
-constexpr Micros max_time_unwatched = 20 * second;
 
 mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
   mqtt::SubscriberSettings settings{
@@ -88,12 +86,14 @@ void BrokerReader::restore(const Admission& admission) {
 void BrokerReader::prepare(const Admission& admission) {
   starts_with_mark_ = needs_mark(admission);
   held_at_connection_.clear();
-  // Nothing is repeated while a broker is away, so the repeats end where the absence began.
+  // Nothing is repeated while a broker is known to be away, but a connection can be dead for longer.
+  const Micros heard_until = subscriber_.accepted() ? subscriber_.listened_until() : never;
   admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros repeated_until) {
     const std::string& name = admission.campus().sensors[sensor].name;
-    held_at_connection_.insert(name);
+    held_at_connection_.emplace(name, value.unix_time);
     if (wills_.source_of(name) == sparkplug::topic_prefix)
-      sparkplug_.note_held(name, value.value.steps, repeated_until);
+      sparkplug_.note_held(name, value.value.steps,
+                           std::min(repeated_until, std::max(heard_until, value.unix_time + 1)));
   });
 }
 
@@ -115,6 +115,18 @@ void BrokerReader::follow_seats(const Admission& admission) {
   if (mark_ == EditMark::owed) mark_ = EditMark::set;
 }
 
+void BrokerReader::follow_absences(Admission& admission, Instant now) {
+  const bool awaits_births = sparkplug_.host.awaits_births();
+  admission.sealer.await_outcome(this, awaits_births ? 0 : never, now);
+  // The nodes of another broker that is away may be born here.
+  const bool is_away = awaits_births || admission.sealer.awaits_backlog(now);
+  if (admission.settings.sessions.size() < 2 || std::exchange(has_noted_absence_, is_away) == is_away) return;
+  if (!is_away) return sparkplug_.forget_absence();
+  admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros repeated_until) {
+    sparkplug_.note_held(admission.campus().sensors[sensor].name, value.value.steps, repeated_until);
+  });
+}
+
 std::vector<Trouble> BrokerReader::doubts(const Admission& admission, Micros now) {
   const std::shared_ptr<const SensorTable> table = table_.lock();
   if (!table) return {};
@@ -134,8 +146,6 @@ std::vector<Trouble> BrokerReader::doubts(const Admission& admission, Micros now
       ", and meanwhile counts no value that is in doubt; the node must answer requests for a rebirth");
   add("doubted_holds", ended_in_doubt_.review(now, is_ended), "counts nothing for",
       " until a new value comes, since it cannot tell whether the last one still holds");
-  add("old_wills", held_past_wills_.review(now, is_held), "holds the value of",
-      " past an old retained will at QoS 0, which would hide a second death; publish wills at QoS 1");
   return troubles;
 }
 
@@ -240,13 +250,10 @@ void BrokerReader::Burst::on_old_state(std::string_view topic, std::string_view 
   reader_.wills_.take(topic, trim_payload(payload), if_new);
   const std::size_t first_end = batch.hold_ends.size();
   for (const Batch::HoldEnd& end : if_new.hold_ends) {
-    const GatewaySensor& sensor = table->sensors()[end.sensor];
-    if (absence <= max_time_unwatched && reader_.held_at_connection_.contains(sensor.name)) {
-      reader_.held_past_wills_.add(sensor, steady_now_);
-      continue;
-    }
-    if (absence > max_time_unwatched && absence < batch.arrival())
-      batch.end_hold(end.sensor, batch.arrival() - absence + max_time_unwatched);
+    // The device may have died again as soon as nobody was listening.
+    const auto held = reader_.held_at_connection_.find(table->sensors()[end.sensor].name);
+    if (held != reader_.held_at_connection_.end())
+      batch.end_hold(end.sensor, std::max(batch.arrival() - absence, held->second + 1));
     // Nothing shows whether a value in the backlog came before or after the will.
     batch.end_hold(end.sensor, batch.arrival());
   }

@@ -118,8 +118,8 @@ class BrokerReader {
   // The broker has hung up after that, and all that it sent has been received.
   void note_clean_leave() { sparkplug_.host.note_clean_leave(); }
   bool needs_tending() const { return sparkplug_.host.needs_tending(); }
-  // Meanwhile nothing may be sealed, since repeats in the last absence may be taken back.
-  bool awaits_births() const { return sparkplug_.host.awaits_births(); }
+  // Keeps the repeats of an absence open while a birth may take them back. Call it between each two bursts.
+  void follow_absences(Admission& admission, Instant now);
 
   // The devices that it is in doubt about. Call it between two bursts.
   std::vector<Trouble> doubts(const Admission& admission, Micros now);
@@ -144,9 +144,8 @@ class BrokerReader {
   Wills orphans_;  // Held sensors whose queue this gateway does not read.
   Strays strays_;
   Returns returns_;
-  absl::flat_hash_set<std::string> held_at_connection_;
+  absl::flat_hash_map<std::string, Micros> held_at_connection_;  // With the times of their values.
   DoubtedHolds ended_in_doubt_;
-  DoubtedHolds held_past_wills_;
   std::weak_ptr<const SensorTable> table_;  // Of the last burst.
   AbsentSessions absent_;
   Detours detours_;
@@ -155,7 +154,8 @@ class BrokerReader {
   Newcomers newcomers_;
   std::vector<std::string> noted_newcomers_;
   Takeovers takeovers_{note_key_};
-  bool starts_with_mark_ = false;  // Of the next connection.
+  bool starts_with_mark_ = false;   // Of the next connection.
+  bool has_noted_absence_ = false;  // Of any broker.
   std::uint64_t term_ = 0;
 };
 

@@ -181,7 +181,7 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
     if (connected_ && unsent.empty()) publish_verdicts(unsent.tail());
     context_.intake.with_admission([&](Admission& admission) {
       reader_.follow_seats(admission);
-      admission.sealer.await_outcome(this, reader_.awaits_births() ? 0 : never, Intake::now());
+      reader_.follow_absences(admission, Intake::now());
     });
     reader_.acknowledge(steady_now(), unsent.tail());
     caught_up_at_ = std::min(steady_now(), reader_.subscriber().waits_since());

@@ -144,6 +144,8 @@ class Subscriber {
   bool is_told_of_starts() const { return is_told_of_starts_ || is_assumed_told_; }
   bool accepted() const { return link_.accepted; }
   bool subscribed() const;
+  // The Unix time of the last ping that was answered.
+  Micros listened_until() const { return listened_until_; }
   // Whether this connection has brought all that was queued before it.
   bool has_read_backlog() const { return link_.has_read_backlog; }
   // The same, by a weaker sign at a broker without subscription ids, where the other never comes under load.
