@@ -134,6 +134,22 @@ TEST(RepeatBook, TheOldestOfTooManyRunsAreWrittenEarlyOnceTheyCount) {
   EXPECT_EQ(with_previews(written, *rig.book.previews()).size(), end);
 }
 
+TEST(RepeatBook, NoRepeatIsAddedToOneThatWasWrittenEarly) {
+  RepeatRig rig = rig_with(RepeatBook::default_cells_per_entry);
+  std::vector<Repeat> repeats;
+  for (Round round = 0; round <= max_open_repeats; ++round)
+    repeats.push_back({0, {round, round + 1}, round % 2});
+  const Round end = repeats.size();
+  rig.supplement({repeats.front()}, 0, end);
+  rig.supplement(repeats, 0, end);
+  Cells written;
+  add_once(written, rig.news.written);
+  ASSERT_FALSE(written.empty());
+  rig.restart();
+  rig.supplement({{0, {0, end}, 5}}, 0, end);
+  EXPECT_EQ(with_previews(written, *rig.book.previews()).size(), end);
+}
+
 TEST(RepeatBook, ASensorIsHeardOnlyWhileItIsRepeated) {
   RepeatRig rig = rig_with(100);
   rig.supplement({{0, {0, 5}, 1}, {1, {0, 9}, 1}}, 0, 5);

@@ -124,8 +124,8 @@ TEST_F(ForwardingTest, AnAnswerHasArrivedOnlyByALookAtTheClientSinceTheQuestion)
   answers.note_sent(EventLoop::now());
   Descriptor client(::accept(listener.get(), nullptr, nullptr));
   EXPECT_FALSE(has_arrived(100)) << "it lies unread";
-  std::array<char, 3> answer{};
-  ASSERT_EQ(::recv(client.get(), answer.data(), answer.size(), 0), 3);
+  std::array<char, 64> answer{};
+  ASSERT_GE(::recv(client.get(), answer.data(), answer.size(), 0), 3);
   EXPECT_TRUE(has_arrived(30'000));
   client = {};
   ASSERT_TRUE(run_until([&] { return !response.watch->has_arrived(); }));

@@ -31,7 +31,7 @@ plant_bug(taker_is_offered_at_once protocol/ledger/seat_book.cpp
           "if (holding.key.journal != key.journal) return false;" "if (holding.key.journal != key.journal && holding.id == sensor) return false;"
           "${surplus}|a sensor is not expected")
 plant_bug(seat_ends_before_its_readings gateway/admission/seat_keeper.cpp
-          "first = std::max(first, holds_.taken_end(number));" "first = std::max(first, holds_.open_from(number));"
+          "std::max(earliest, holds_.taken_end(" "std::max(earliest, holds_.open_from("
           "${surplus}|${loss}")
 plant_bug(offer_is_not_awaited protocol/ledger/seat_changes.cpp
           "waits_.set(offer.order, offer.seats, 0, context.view.campus);" ""
@@ -39,8 +39,8 @@ plant_bug(offer_is_not_awaited protocol/ledger/seat_changes.cpp
 plant_bug(old_seat_is_not_expected protocol/ledger/ledger.cpp
           "seats_.follow_edit(seat_context(unix_time));" ""
           "${surplus}|${loss}")
-plant_bug(late_reading_keeps_new_scale gateway/admission/admission_batches.cpp
-          "steps = value.steps;" ""
+plant_bug(late_reading_keeps_new_scale gateway/admission/admission_edits.cpp
+          "reading.offer.value = values[former - ids.begin()];" ""
           ${surplus})
 
 # Restores.

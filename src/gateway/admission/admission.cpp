@@ -43,6 +43,7 @@ void Admission::serve(const std::shared_ptr<const Campus>& next, std::span<const
   if (next != spool.campus()) {
     const HoldKeeper::PollPeriods former = holds.poll_periods();
     spool.set_campus(next);
+    followed_at_ = sealer.present(now);
     holds.follow_edit(former, sensors);
   }
   report.set_campus(next);
@@ -117,6 +118,13 @@ bool Admission::can_admit(const Batch& batch, Instant now) {
   if (!seats.expects_seats() || std::ranges::none_of(batch.offers, waits)) return true;
   await_senders(now);
   return false;
+}
+
+bool Admission::awaits_time(const Batch& batch, Instant now) const {
+  if (!sealer.lacks_time(now)) return false;
+  const Micros horizon = sealer.latest_present(now) + settings.max_ahead;
+  return std::ranges::any_of(batch.offers,
+                             [&](const Batch::Offer& offer) { return offer.unix_time > horizon; });
 }
 
 bool Admission::leaves_with_sender(const Batch& batch) {

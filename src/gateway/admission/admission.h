@@ -59,6 +59,10 @@ class Admission {
   bool has_room(Instant now, Sender sender = Sender::hears_refusals);
   // False if a sensor of the batch is about to get its seat. A full spool still takes what was on its way.
   bool can_admit(const Batch& batch, Instant now);
+  // True if only the collector's time can tell whether the batch is too early.
+  bool awaits_time(const Batch& batch, Instant now) const;
+  // True if only the round of an edit, which the collector has yet to name, can tell a value's unit.
+  bool awaits_edit_round(const Batch& batch) const;
   // True if no sensor of the batch has a seat yet, and its sender can keep it.
   bool leaves_with_sender(const Batch& batch);
   // The batch is acknowledged once the spool's needed writes have ended. Its runs only make this faster.
@@ -96,6 +100,13 @@ class Admission {
     bool may_be_retry = false;
     bool is_kept = false;  // It gets no success, and its verdict later.
   };
+  // An offer as it is to count.
+  struct Reading {
+    const Batch::Offer& sent;
+    SensorId id = 0;  // The one that has read its value.
+    Batch::Offer offer;
+    bool is_newest = false;  // This host has dated it, so it is newer than all that arrived before it.
+  };
   // One batch on its way in.
   struct Judging {
     const Batch& batch;
@@ -107,7 +118,7 @@ class Admission {
     std::vector<Rejection> rejections;
     std::vector<std::uint64_t> possible_retries;
     std::vector<std::size_t> undecided;
-    std::set<std::pair<Slot, Micros>> times;  // Of its offers, once they are needed.
+    std::map<std::pair<Slot, Micros>, const Batch::Offer*> times;  // The last offer of each, once needed.
     Micros newest_overdue = 0;
     Micros oldest = never;
     Micros newest_stamp = 0;
@@ -122,21 +133,29 @@ class Admission {
   std::size_t store_run(Judging& judging, const SensorRuns::Run& run);
   void judge(Judging& judging, std::uint32_t place);
   void judge_held(Judging& judging, std::uint32_t place);
-  std::optional<Verdict> accept(Judging& judging, const Batch::Offer& offer);
+  std::optional<Verdict> accept(Judging& judging, const Reading& reading);
+  std::optional<Verdict> check_seat(const Judging& judging, const Batch::Offer& offer);
+  bool is_held_retry(Judging& judging, const Reading& reading);
+  static const std::map<std::pair<Slot, Micros>, const Batch::Offer*>& times_of(Judging& judging);
   std::optional<Verdict> store(SensorId sensor, Round round, std::uint64_t steps);
   void note_accepted(Judging& judging, SensorId sensor, Micros time, std::uint64_t steps,
                      bool is_sure = true);
-  void reject(Judging& judging, const Batch::Offer& offer, Verdict verdict, bool is_kept = false);
+  void reject(Judging& judging, const Reading& reading, Verdict verdict, bool is_kept = false);
   Refusals refuse(const Judging& judging);
   std::uint64_t proof_of(SensorId sensor, Micros time, std::uint64_t steps) const;
-  std::uint64_t proof_as_retry(SensorId sensor, Micros time, std::uint64_t steps);
   void note_plain(SensorNumber sensor, Micros time);
   bool outdates_plain(SensorId sensor, const Batch::Offer& offer);
-  bool lacks_own_round(const Judging& judging, const Batch::Offer& offer);
+  bool lacks_own_round(const Judging& judging, const Reading& reading);
   bool is_overtaken(Judging& judging, const Batch::Offer& offer) const;
   void end_hold(const Judging& judging, const Batch::HoldEnd& end);
   const RoundClock& clock() const { return spool.collector()->clock; }
   std::optional<Round> round_of(Micros unix_time) const;
+
+  // These are in admission_edits.cpp.
+  void date_edits(const SensorTable& table, Instant now) const;
+  bool follows_edits(const Batch& batch, const Batch::Offer& offer) const;
+  void read_by_own_round(const Batch& batch, Reading& reading) const;
+  bool has_ended_seat_for(SensorNumber sensor, Micros unix_time) const;
 
   // These are in admission_waiting.cpp.
   std::uint32_t place_of_session(const Batch& batch) const;
@@ -152,6 +171,7 @@ class Admission {
 
   std::optional<SegmentId> overfilled_by_broker_;
   IdTable<Micros> newest_plain_;  // By number: the time of this term's newest reading without a hold.
+  Micros followed_at_ = 0;        // The campus's last edit was before this time.
   RecentReadings recent_;
   HoldWays ways_;
   WaitingReadings waiting_;

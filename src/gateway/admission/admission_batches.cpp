@@ -15,6 +15,9 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   if (sender != Sender::broker)
     judging.refused_segments = stalled_segments(now).value_or(std::set<SegmentId>());
 
+  date_edits(batch.table(), now);
+  if (batch.has_former_values()) runs = {};
+
   // The offers that are judged one at a time.
   std::vector<std::uint32_t> places(runs.empty() ? batch.offers.size() : 0);
   std::iota(places.begin(), places.end(), 0);
@@ -45,6 +48,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
        {ways_.take_note(), waiting_.take_note(), recent_.end_batch(now.steady)}) {
     if (note) spool.add_note(*note);
   }
+  holds.set_lacks_room(is_at_limit());
   sealer.note_taken(judging.newest_overdue, now);
   sealer.note_oldest_taken(judging.oldest, now);
   sealer.note_newest_stamp(judging.newest_stamp, now);
@@ -81,8 +85,11 @@ std::size_t Admission::store_run(Judging& judging, const SensorRuns::Run& run) {
 
 void Admission::judge(Judging& judging, std::uint32_t place) {
   const Batch::Offer& offer = judging.batch.offers[place];
-  if (const std::optional<Verdict> refusal = accept(judging, offer)) return reject(judging, offer, *refusal);
-  note_accepted(judging, judging.batch.table().id_of(offer.sensor), offer.unix_time, offer.value.steps);
+  Reading reading{offer, judging.batch.table().id_of(offer.sensor), offer};
+  if (judging.batch.has_former_values()) read_by_own_round(judging.batch, reading);
+  if (const std::optional<Verdict> refusal = accept(judging, reading))
+    return reject(judging, reading, *refusal);
+  note_accepted(judging, reading.id, offer.unix_time, reading.offer.value.steps);
 }
 
 void Admission::judge_held(Judging& judging, std::uint32_t place) {
@@ -98,52 +105,71 @@ void Admission::judge_held(Judging& judging, std::uint32_t place) {
   const bool may_be_bridged = before && before->value.steps == offer.value.steps &&
                               batch.arrival() - before->unix_time < HoldWays::bridge_time;
 
-  const bool is_in_doubt = lacks_own_round(judging, offer);
-  const std::optional<Verdict> refusal = accept(judging, offer);
+  Reading reading{offer, sensor, offer, batch.is_polled || offer.unix_time == batch.arrival()};
+  if (reading.is_newest || batch.has_age(place))
+    reading.offer.unix_time =
+        holds.time_by_arrival(spool.number_of(sensor), batch, offer.unix_time, judging.now);
+  read_by_own_round(batch, reading);
+  const bool is_in_doubt = lacks_own_round(judging, reading);
+  const std::optional<Verdict> refusal = accept(judging, reading);
   if (has_way && !may_be_bridged && (!refusal || before)) {
     const std::optional<Batch::Offer> present = present_value(sensor);
-    if (present && present->unix_time == offer.unix_time && present->value.steps == offer.value.steps)
+    if (present && present->unix_time == reading.offer.unix_time &&
+        (present->value.steps == offer.value.steps || reading.id != sensor))
       ways_.note_present(name, batch.session);
   }
   if (!refusal) {
-    note_accepted(judging, sensor, offer.unix_time, offer.value.steps, !is_in_doubt);
-    if (is_in_doubt && batch.can_be_resent) reject(judging, offer, Verdict::duplicate, true);
+    note_accepted(judging, reading.id, offer.unix_time, reading.offer.value.steps, !is_in_doubt);
+    if (is_in_doubt && batch.can_be_resent) reject(judging, reading, Verdict::duplicate, true);
     if (is_in_doubt && judging.sender == Sender::broker) judging.undecided.push_back(place);
     return;
   }
   // The sender will drop this value, which has shown that the one before it is no longer true.
-  if (const auto kind = *refusal == Verdict::overloaded
+  const bool is_bad = reading.offer.value.refusal && *refusal != Verdict::unknown_sensor;
+  if (const auto kind = *refusal == Verdict::overloaded || is_bad
                             ? holds.end_by_refused(spool.number_of(sensor), offer.unix_time)
                             : std::nullopt)
     end_hold(judging, {offer.sensor, offer.unix_time, 0, *kind, batch.arrival()});
   if (*refusal == Verdict::beyond_horizon && batch.has_no_offer_from(offer.sensor, place + 1))
     end_hold(judging, {offer.sensor, batch.arrival(), 0, Batch::HoldEnd::Kind::unstamped, batch.arrival()});
-  reject(judging, offer, *refusal);
+  reject(judging, reading, *refusal);
 }
 
-std::optional<Verdict> Admission::accept(Judging& judging, const Batch::Offer& offer) {
-  const SensorTable& table = judging.batch.table();
-  const SensorId sensor = table.id_of(offer.sensor);
+std::optional<Verdict> Admission::check_seat(const Judging& judging, const Batch::Offer& offer) {
+  const SensorId sensor = judging.batch.table().id_of(offer.sensor);
   const SensorNumber number = spool.number_of(sensor);
+  const bool has_departed = judging.batch.table().has_departed(offer.sensor);
+  const bool has_seat =
+      (seats.has_open_seat(number) && !has_departed) || has_ended_seat_for(number, offer.unix_time);
+  if (has_seat && judging.refused_segments.empty()) return std::nullopt;
+  const SegmentId segment = campus().sensors[sensor].segment;
+  if (has_seat)
+    return judging.refused_segments.contains(segment) ? std::optional(Verdict::overloaded) : std::nullopt;
+  if (has_departed || !seats.is_wanted(number)) return Verdict::unknown_sensor;
+  return seats.heard(segment).held.contains(sensor) ? Verdict::held : Verdict::overloaded;
+}
+
+std::optional<Verdict> Admission::accept(Judging& judging, const Reading& reading) {
+  const SensorTable& table = judging.batch.table();
+  const Batch::Offer& offer = reading.offer;
+  const SensorId sensor = reading.id;
+  const SensorNumber number = spool.number_of(sensor);
+  if (offer.value.refusal) return offer.value.refusal;
   if (offer.unix_time > judging.horizon) return Verdict::beyond_horizon;
-  if (!seats.is_wanted(number)) [[unlikely]]
-    return Verdict::unknown_sensor;
-  if (!seats.has_open_seat(number) || !judging.refused_segments.empty()) [[unlikely]] {
-    const SegmentId segment = campus().sensors[sensor].segment;
-    if (!seats.has_open_seat(number))
-      return seats.heard(segment).held.contains(sensor) ? Verdict::held : Verdict::overloaded;
-    if (judging.refused_segments.contains(segment)) return Verdict::overloaded;
-  }
+  if (const std::optional<Verdict> refusal = check_seat(judging, offer)) return refusal;
   if (offer.unix_time < clock().origin_unix) return Verdict::late;
   const Round round = clock().round_at(offer.unix_time);
   const HoldTimeline* const timeline = holds.timeline_of(number);
   // An edit may have taken the hold away while its values still stand.
   if (table.is_held(offer.sensor) || (timeline != nullptr && round < timeline->values_end())) {
     if (is_overtaken(judging, offer)) return Verdict::late;
+    if (is_held_retry(judging, reading)) return Verdict::duplicate;
     if (table.is_held(offer.sensor) && outdates_plain(sensor, offer))
       spool.hold(number, HeldSensor::Begun{round});
+    const Micros hold = campus().sensors[table.id_of(offer.sensor)].hold;
     const HoldKeeper::Taken taken =
-        holds.take(sensor, campus().sensors[sensor].hold, offer, judging.now, judging.batch.serial());
+        reading.is_newest ? holds.take_as_newest(sensor, hold, offer, judging.batch, judging.now)
+                          : holds.take(sensor, hold, offer, judging.now, judging.batch.serial());
     if (judging.batch.is_polled) holds.note_polled(sensor, offer.unix_time);
     if (!taken.is_plain) return taken.refusal;
   } else if (timeline != nullptr && round >= spool.holds().at(number).held_from) {
@@ -154,6 +180,26 @@ std::optional<Verdict> Admission::accept(Judging& judging, const Batch::Offer& o
   const std::optional<Verdict> refusal = store(sensor, round, offer.value.steps);
   if (!refusal) note_plain(number, offer.unix_time);
   return refusal;
+}
+
+// Of values with one stamp the last to arrive is the sensor's state, so a retry would pass for a change. It
+// may be a change back, but then it is the last of its batch, and nothing has put the sensor in doubt.
+bool Admission::is_held_retry(Judging& judging, const Reading& reading) {
+  const Batch::Offer& offer = reading.offer;
+  const SensorNumber number = spool.number_of(reading.id);
+  if (reading.is_newest || !holds.has_present_stamp(number, offer.unix_time)) return false;
+  if (holds.precedes_end(reading.id, offer)) return true;
+  return recent_.has_reading(proof_of(reading.id, offer.unix_time, offer.value.steps)) &&
+         (!holds.timeline_of(number)->is_live() ||
+          times_of(judging).at({offer.sensor, offer.unix_time}) != &reading.sent);
+}
+
+const std::map<std::pair<Slot, Micros>, const Batch::Offer*>& Admission::times_of(Judging& judging) {
+  if (judging.times.empty()) {
+    for (const Batch::Offer& each : judging.batch.offers)
+      judging.times[{each.sensor, each.unix_time}] = &each;
+  }
+  return judging.times;
 }
 
 inline void Admission::note_plain(SensorNumber sensor, Micros time) {
@@ -189,8 +235,9 @@ std::optional<Verdict> Admission::store(SensorId sensor, Round round, std::uint6
 
 // Such a value counts only in later rounds, which a newer one may take. A timely one that follows another
 // value of its round is not meant: of those only one can stand, whenever they come.
-bool Admission::lacks_own_round(const Judging& judging, const Batch::Offer& offer) {
-  const SensorId sensor = judging.batch.table().id_of(offer.sensor);
+bool Admission::lacks_own_round(const Judging& judging, const Reading& reading) {
+  const Batch::Offer& offer = reading.offer;
+  const SensorId sensor = reading.id;
   const SensorNumber number = spool.number_of(sensor);
   if (!seats.has_open_seat(number)) return false;
   const Round round = clock().round_at(offer.unix_time);
@@ -211,12 +258,9 @@ bool Admission::lacks_own_round(const Judging& judging, const Batch::Offer& offe
 bool Admission::is_overtaken(Judging& judging, const Batch::Offer& offer) const {
   const Round open_from = holds.open_from(spool.number_of(judging.batch.table().id_of(offer.sensor)));
   if (clock().round_at(offer.unix_time) >= open_from) return false;
-  if (judging.times.empty()) {
-    for (const Batch::Offer& each : judging.batch.offers) judging.times.emplace(each.sensor, each.unix_time);
-  }
-  const auto next = judging.times.upper_bound({offer.sensor, offer.unix_time});
-  return next != judging.times.end() && next->first == offer.sensor &&
-         clock().round_at(next->second) <= open_from;
+  const auto next = times_of(judging).upper_bound({offer.sensor, offer.unix_time});
+  return next != judging.times.end() && next->second->sensor == offer.sensor &&
+         clock().round_at(next->second->unix_time) <= open_from;
 }
 
 void Admission::end_hold(const Judging& judging, const Batch::HoldEnd& end) {
@@ -241,28 +285,6 @@ std::uint64_t Admission::proof_of(SensorId sensor, Micros time, std::uint64_t st
   return RecentReadings::digest_of(number, time, steps);
 }
 
-// A coarser scale has rounded the retry, so the reading may have been any of several.
-std::uint64_t Admission::proof_as_retry(SensorId sensor, Micros time, std::uint64_t steps) {
-  constexpr std::uint64_t widest_step = 1000;
-  const SensorNumber number = spool.number_of(sensor);
-  const Spool::SeatRef* const seat =
-      number == sensor ? nullptr : spool.seat_for(number, clock().round_at(time));
-  if (seat == nullptr || seat->id() == sensor) return proof_of(sensor, time, steps);
-  const Metric& own = campus().metric_of(sensor);
-  const Metric& former = campus().metric_of(seat->id());
-  const ParsedValue nearest = rescaled(steps, own, former);
-  for (const std::int64_t direction : {-1, 1}) {
-    for (std::uint64_t count = 0, other = nearest.steps; !nearest.refusal && count < widest_step / 2;
-         ++count, other += direction) {
-      if (other > former.steps || rescaled(other, former, own).steps != steps) break;
-      if (const std::uint64_t proof = RecentReadings::digest_of(number, time, other);
-          recent_.has_reading(proof))
-        return proof;
-    }
-  }
-  return proof_of(sensor, time, steps);
-}
-
 inline void Admission::note_accepted(Judging& judging, SensorId sensor, Micros time, std::uint64_t steps,
                                      bool is_sure) {
   if (time != judging.batch.arrival()) {
@@ -275,13 +297,13 @@ inline void Admission::note_accepted(Judging& judging, SensorId sensor, Micros t
   sealer.note_overdue(spool.number_of(sensor), time, judging.now);
 }
 
-void Admission::reject(Judging& judging, const Batch::Offer& offer, Verdict verdict, bool is_kept) {
+void Admission::reject(Judging& judging, const Reading& reading, Verdict verdict, bool is_kept) {
+  const Batch::Offer& offer = reading.sent;
   const bool may_be_retry = offer.unix_time != judging.batch.arrival() &&
                             (verdict == Verdict::duplicate || verdict == Verdict::late);
   judging.rejections.push_back({&offer, verdict, may_be_retry, is_kept});
   if (may_be_retry)
-    judging.possible_retries.push_back(
-        proof_as_retry(judging.batch.table().id_of(offer.sensor), offer.unix_time, offer.value.steps));
+    judging.possible_retries.push_back(proof_of(reading.id, offer.unix_time, reading.offer.value.steps));
 }
 
 std::optional<Round> Admission::round_of(Micros unix_time) const {

@@ -30,12 +30,16 @@ bool Admission::lets_wait(Judging& judging, std::uint32_t place) {
   const Batch::Offer& offer = batch.offers[place];
   const SensorId sensor = batch.table().id_of(offer.sensor);
   const SensorNumber number = spool.number_of(sensor);
-  if (seats.has_open_seat(number) || !seats.is_wanted(number) || offer.unix_time > judging.horizon)
+  if (seats.has_open_seat(number) || !seats.is_wanted(number) || offer.unix_time > judging.horizon ||
+      has_ended_seat_for(number, offer.unix_time))
     return false;
+  Reading reading{offer, sensor, offer};
+  read_by_own_round(batch, reading);
   const SensorId wanted = wanted_id_of(sensor);
-  const WaitingReadings::Entry entry{place_of_session(batch), offer.unix_time, batch.arrival(),
-                                     offer.value.steps};
-  waiting_.add(wanted, in_scale(sensor, entry, campus().metric_of(wanted)));
+  WaitingReadings::Entry entry{place_of_session(batch), offer.unix_time, batch.arrival()};
+  if (!reading.offer.value.refusal) entry.steps = reading.offer.value.steps;
+  waiting_.add(wanted, in_scale(reading.id, entry, campus().metric_of(wanted)));
+  if (reading.offer.value.refusal) return false;
   judging.undecided.push_back(place);
   return true;
 }

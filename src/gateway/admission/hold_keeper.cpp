@@ -9,6 +9,9 @@ namespace {
 
 using End = HoldTimeline::End;
 
+// Each may add two runs of repeats, and the collector must not have to settle a run that can still change.
+constexpr std::size_t reports_per_step = max_open_repeats / 16;
+
 HoldTimeline::Moment moment_of(const RoundClock& clock, Micros unix_time) {
   return {clock.round_at(unix_time), std::max<Micros>(unix_time - clock.origin_unix, 0) % clock.period};
 }
@@ -23,6 +26,18 @@ bool has_value_in(const HoldTimeline& timeline, Round round) {
   timeline.for_each_run({round, round + 1},
                         [&](RoundRange, std::uint64_t steps) { has |= steps != no_reading; });
   return has;
+}
+
+// What must still end the values before it, though the timeline goes by this end's arrival alone: a bad value
+// that may be late, and those that a birth makes it forget.
+std::set<HoldTimeline::Moment> faults_passed_over(const HoldTimeline& timeline, const End& end) {
+  if (end.kind == End::Kind::stamped && timeline.end_by_lost(end.at) == End::Kind::past) return {end.at};
+  std::set<HoldTimeline::Moment> faults;
+  if (end.kind != End::Kind::restart) return faults;
+  for (const auto& [first, last] : timeline.faults()) {
+    if (last.round >= timeline.open_from() && last.round <= end.arrival) faults.insert({first, last});
+  }
+  return faults;
 }
 
 auto present_of(const HoldTimeline& timeline) {
@@ -139,6 +154,59 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
   return {};
 }
 
+Micros HoldKeeper::present_time(SensorNumber sensor) const {
+  const HoldTimeline::Moment at = timeline_of(sensor)->present().first;
+  return clock().start_of(at.round) + at.offset;
+}
+
+// Within one term, a poll's answer may be older than a value that has overtaken it.
+bool HoldKeeper::is_misdated(SensorNumber sensor, const Batch& batch, Micros unix_time) {
+  if (timeline_of(sensor) == nullptr) return false;
+  const std::uint64_t serial = chores_[sensor].present_serial;
+  return serial <= batch.serial() && present_time(sensor) > (serial == 0 ? unix_time : batch.arrival());
+}
+
+Micros HoldKeeper::time_by_arrival(SensorNumber sensor, const Batch& batch, Micros unix_time, Instant now) {
+  if (!is_misdated(sensor, batch, unix_time)) return unix_time;
+  const Micros time = unix_time + std::max<Micros>(sealer_.latest_arrival(now) - now.unix_time, 0);
+  const Micros present = present_time(sensor);
+  return clock().round_at(time) < clock().round_at(present) ? time : std::max(time, present + 1);
+}
+
+HoldKeeper::Taken HoldKeeper::take_as_newest(SensorId sensor, Micros hold, const Batch::Offer& offer,
+                                             const Batch& batch, Instant now) {
+  const SensorNumber number = spool_.number_of(sensor);
+  if (!is_misdated(number, batch, offer.unix_time) || offer.unix_time > present_time(number))
+    return take(sensor, hold, offer, now, batch.serial());
+  const Round round = clock().round_at(offer.unix_time);
+  spool_.hold(number, End{.kind = End::Kind::restart, .arrival = round});
+  const Taken taken = take(sensor, hold, offer, now, batch.serial());
+  // Its round has a value by the other clock. What is refused must not be repeated.
+  if (taken.refusal || taken.is_plain) stop_at(number, round);
+  return taken;
+}
+
+bool HoldKeeper::has_present_stamp(SensorNumber sensor, Micros unix_time) const {
+  const HoldTimeline* const timeline = timeline_of(sensor);
+  return timeline != nullptr && !timeline->awaits_state() && present_time(sensor) == unix_time;
+}
+
+bool HoldKeeper::precedes_end(SensorId sensor, const Batch::Offer& offer) const {
+  const HeldSensor& own = spool_.holds().at(spool_.number_of(sensor));
+  const auto [at, held] = own.timeline.present();
+  if (own.timeline.is_live() || held == no_reading) return false;
+  const Campus& campus = *spool_.campus();
+  const auto equals = [](const ParsedValue& value, std::uint64_t steps) {
+    return !value.refusal && value.steps == steps;
+  };
+  const Metric& then = campus.metrics[own.metric_of(held)];
+  const std::uint64_t steps = HeldSensor::steps_of(held);
+  // Either scale may be the coarser.
+  return own.timeline.faults().upper_bound(at) != own.timeline.faults().end() ||
+         equals(rescaled(steps, then, campus.metric_of(sensor)), offer.value.steps) ||
+         equals(rescaled(offer.value.steps, campus.metric_of(sensor), then), steps);
+}
+
 Round HoldKeeper::held_from(SensorNumber sensor) {
   prepare(sensor);
   return spool_.holds().at(sensor).held_from;
@@ -176,7 +244,9 @@ void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros hori
   if ((event.kind == End::Kind::stamped || event.kind == End::Kind::unstamped) && present &&
       event.at < present->first && serial < chores_[sensor].present_serial)
     event.kind = End::Kind::past;
+  const std::set<HoldTimeline::Moment> earlier = faults_passed_over(*timeline_of(sensor), event);
   spool_.hold(sensor, event);
+  for (const HoldTimeline::Moment at : earlier) spool_.hold(sensor, End{.kind = End::Kind::past, .at = at});
   note_change(sensor, std::min(event.at.round, event.arrival));
 }
 
@@ -238,9 +308,7 @@ std::optional<Micros> HoldKeeper::period_of(SensorNumber sensor) const {
 void HoldKeeper::end_at_next_poll(SensorNumber sensor, std::optional<Micros> period) {
   const HoldTimeline* const timeline = timeline_of(sensor);
   if (timeline == nullptr || !timeline->is_live() || !period) return;
-  const HoldTimeline::Moment polled = timeline->present().first;
-  const HoldTimeline::Moment due =
-      moment_of(clock(), clock().start_of(polled.round) + polled.offset + *period);
+  const HoldTimeline::Moment due = moment_of(clock(), present_time(sensor) + *period);
   // This kind spares newer values, even those from before that time.
   spool_.hold(sensor, End{.kind = End::Kind::past, .at = due});
   note_change(sensor, due.round);
@@ -248,7 +316,7 @@ void HoldKeeper::end_at_next_poll(SensorNumber sensor, std::optional<Micros> per
 
 Micros HoldKeeper::tend(Instant now) {
   follow_interruptions(now);
-  if (!behind_backlog_.empty() && !sealer_.awaits_backlog(now)) {
+  if (!behind_backlog_.empty() && (lacks_room_ || !sealer_.awaits_backlog(now))) {
     for (const SensorNumber sensor : std::exchange(behind_backlog_, {})) note_change(sensor, no_round);
   }
   if (due_.empty()) return never;
@@ -274,13 +342,18 @@ void HoldKeeper::review(SensorNumber sensor, Round ended, bool is_leaving, Insta
     return;
   }
   const HoldTimeline& timeline = prepare(sensor);
-  // The rest of a backlog may bring a newer value for the last report's round.
-  const Round reports_end =
-      !is_leaving && sealer_.awaits_backlog(now) ? timeline.last_report_before(ended) : ended;
-  count_reports(sensor, chore, reports_end);
+  const Round reports_end = is_leaving ? ended : countable_below(timeline, chore, ended, now);
+  while (!count_some_reports(sensor, chore, reports_end)) {
+    retell(sensor, {chore.changed.first, timeline.next_report()}, no_round);
+    chore.changed.first = timeline.next_report();
+    answer_reports(sensor, ended);
+    bound_repeats(sensor);
+  }
   const Round next_report = timeline.next_report();
   if (next_report < ended) behind_backlog_.insert(sensor);
-  Round due = next_report < ended || next_report == no_round ? no_round : next_report + 1;
+  Round due = next_report == no_round ? no_round
+              : next_report < ended   ? chore.awaited_until
+                                      : next_report + 1;
 
   // A sensor that reports in every round is not repeated until it fails to, so its values travel in rows.
   const Micros overdue_after = sealer_.present(now) - sealer_.overdue_before(now) - second;
@@ -296,13 +369,25 @@ void HoldKeeper::review(SensorNumber sensor, Round ended, bool is_leaving, Insta
          std::min(withheld_from, next_report));
   chore.untold_from = chore.changed.first = std::min(withheld_from, next_report);
   if (chore.untold_from != no_round) untold_.emplace(chore.untold_from, sensor);
-  bound_repeats(sensor);
   schedule(sensor, chore, std::min(due, answer_reports(sensor, ended)));
+  bound_repeats(sensor);
 }
 
-void HoldKeeper::count_reports(SensorNumber sensor, Chore& chore, Round end) {
+// The rest of a backlog may bring a newer value for the last report's round. But the wait for it may last
+// until a lost machine is back, so it holds up no report for long.
+Round HoldKeeper::countable_below(const HoldTimeline& timeline, Chore& chore, Round ended,
+                                  Instant now) const {
+  if (lacks_room_ || !sealer_.awaits_backlog(now)) return ended;
+  const Round last = timeline.last_report_before(ended);
+  if (std::exchange(chore.last_report, last) != last)
+    chore.awaited_until = ended + 1 + Sealer::flush_patience / clock().period;
+  return ended < chore.awaited_until ? last : ended;
+}
+
+bool HoldKeeper::count_some_reports(SensorNumber sensor, Chore& chore, Round end) {
   const HoldTimeline& timeline = *timeline_of(sensor);
-  for (Round round = 0; (round = timeline.next_report()) < end;) {
+  for (std::size_t left = reports_per_step; left > 0 && timeline.next_report() < end; --left) {
+    const Round round = timeline.next_report();
     // In the place of a planned repeat, an early report would keep the seat from ending before it.
     if (const Spool::SeatRef* const seat = end == no_round ? spool_.seat_for(sensor, round) : nullptr;
         seat != nullptr && !timeline.is_live() && !seat->lease->is_filled(round, seat->position) &&
@@ -314,6 +399,7 @@ void HoldKeeper::count_reports(SensorNumber sensor, Chore& chore, Round end) {
     chore.is_dense = has_cell && round == chore.reports_before;
     chore.reports_before = round + 1;
   }
+  return timeline.next_report() >= end;
 }
 
 // In the place of a repeat it goes as one, so that no preview shows both or neither.

@@ -36,6 +36,15 @@ class HoldKeeper {
   // The sensor must have a seat. `hold` may be 0, for one whose earlier values may still stand.
   // `serial` is its batch's, here and for an end.
   Taken take(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now, std::uint64_t serial);
+  // For a value that this host's clock has dated. It is later if that clock is behind the one that dated the
+  // present value, which arrived earlier.
+  Micros time_by_arrival(SensorNumber sensor, const Batch& batch, Micros unix_time, Instant now);
+  // As take(), for such a value. It becomes the present one, even if its time is the earlier.
+  Taken take_as_newest(SensorId sensor, Micros hold, const Batch::Offer& offer, const Batch& batch,
+                       Instant now);
+  bool has_present_stamp(SensorNumber sensor, Micros unix_time) const;
+  // For a value with that stamp: whether it is plainly from before what has ended the hold.
+  bool precedes_end(SensorId sensor, const Batch::Offer& offer) const;
   // Its readings before this round came without a hold. The sensor must have a seat.
   Round held_from(SensorNumber sensor);
   // The sensor is dead or bad. `horizon` is the latest time that a reading may have.
@@ -54,6 +63,8 @@ class HoldKeeper {
   // Call it after take(), since an answer can outlast the watch that asked for it.
   void note_polled(SensorId sensor, Micros unix_time);
 
+  // Values that wait take room, so none waits for a backlog in a full spool.
+  void set_lacks_room(bool lacks_room) { lacks_room_ = lacks_room; }
   // Does all that is due. Call it with the same time before anything is sealed. Returns when it is next due.
   Micros tend(Instant now);
   bool is_due() const { return !due_.empty() && due_.begin()->first == 0; }
@@ -72,11 +83,15 @@ class HoldKeeper {
     bool is_dense = false;            // That one followed another at once.
     Round taken_back_below = 0;  // The collector may still show repeats before this that have been ended.
     std::uint64_t present_serial = 0;  // Of the batch that brought the present value.
+    Round last_report = no_round;      // It waits for the rest of a backlog, until the next.
+    Round awaited_until = 0;
     HoldDelay delay;
   };
 
   const RoundClock& clock() const { return spool_.collector()->clock; }
   const HoldTimeline& prepare(SensorNumber sensor);
+  Micros present_time(SensorNumber sensor) const;
+  bool is_misdated(SensorNumber sensor, const Batch& batch, Micros unix_time);
   void follow_interruptions(Instant now);
   std::optional<Micros> period_of(SensorNumber sensor) const;
   void end_at_next_poll(SensorNumber sensor, std::optional<Micros> period);
@@ -85,7 +100,9 @@ class HoldKeeper {
   void note_taken_back(Spool::SeatRef seat, RoundRange rounds);
   void schedule(SensorNumber sensor, Chore& chore, Round due);
   void review(SensorNumber sensor, Round ended, bool is_leaving, Instant now);
-  void count_reports(SensorNumber sensor, Chore& chore, Round end);
+  // False if some before `end` are left.
+  bool count_some_reports(SensorNumber sensor, Chore& chore, Round end);
+  Round countable_below(const HoldTimeline& timeline, Chore& chore, Round ended, Instant now) const;
   bool count_report(SensorNumber sensor, Round round, std::uint64_t held);
   void retell(SensorNumber sensor, RoundRange rounds, Round withheld_from);
   void tell(Spool::SeatRef seat, RoundRange rounds, std::uint64_t steps);
@@ -102,6 +119,7 @@ class HoldKeeper {
   std::set<std::pair<Round, SensorNumber>> due_;
   std::set<std::pair<Round, SensorNumber>> untold_;
   std::set<SensorNumber> behind_backlog_;
+  bool lacks_room_ = false;
   std::uint64_t interruptions_ = 0;            // The sealer's, as far as they have been followed.
   std::unordered_set<SensorNumber> watched_;   // Their values have met no interruption yet.
   Micros interrupted_until_ = 0;               // In Unix time.

@@ -98,7 +98,8 @@ Micros Sealer::present(Instant now) const {
 Micros Sealer::latest_present(Instant now) const {
   if (collector_offset_) return std::max(present(now), settled(now));
   const bool is_still_unset = is_resuming_ && now.unix_time + max_unproven_lag < now.steady + settled_offset_;
-  return present(now) + (is_still_unset || former_lag_ <= max_unproven_lag ? former_lag_ : 0);
+  const Micros latest = present(now) + (is_still_unset || former_lag_ <= max_unproven_lag ? former_lag_ : 0);
+  return lacks_time(now) ? std::max(latest, now.unix_time + clock_lag(now)) : latest;
 }
 
 Micros Sealer::clock_lag(Instant now) const {

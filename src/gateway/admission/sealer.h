@@ -48,6 +48,8 @@ class Sealer {
   Micros latest_present(Instant now) const;
   // How far the gateway's clock is behind the present, if it is plainly wrong, and otherwise 0.
   Micros clock_lag(Instant now) const;
+  // Its clock is behind the journal's last service, and nothing has said by how much.
+  bool lacks_time(Instant now) const { return !collector_offset_ && clock_lag(now) > 0; }
   // Its own wait may outlast that of the replicas.
   ClockDoubt doubt(Instant now) const;
 

@@ -11,6 +11,8 @@ using State = LeaseStanding::State;
 constexpr Micros longest_silence = 30 * second;
 // Less than the roll call, so that a backlog is on its way by the time that rounds may become final.
 constexpr Micros successors_time = 20 * second;
+// Reports list them. With more, the clocks' leap is probably true.
+constexpr std::size_t max_runs_ahead = 64;
 
 // By number: the first of the ids under which the sensor has been in service without a break.
 IdTable<SensorId> firsts_since_return(const Spool& spool) {
@@ -285,9 +287,11 @@ Seat SeatKeeper::ended_early(Spool::SeatRef ref, Round removed_at, Instant now) 
   const Round repeats_end = ref.lease->repeats_of(ref.position).end();
   // A value of its own may have gone as a repeat.
   const Round taken_end = std::min(holds_.taken_end(number), std::max(next_round, repeats_end));
+  // Late readings from before an edit have no other seat.
+  const Round served_end =
+      removed_at == no_round ? repeats_end : std::min(removed_at, std::max(next_round, repeats_end));
   Seat seat = ref.seat();
-  seat.rounds.end =
-      std::max({ref.lease->open_rounds(ref.position).first, taken_end, std::min(repeats_end, removed_at)});
+  seat.rounds.end = std::max({ref.lease->open_rounds(ref.position).first, taken_end, served_end});
   seat.ahead = ref.lease->filled_from(seat.rounds.end, ref.position);
   holds_.stop_at(number, seat.rounds.end);
   return seat;
@@ -311,7 +315,32 @@ void SeatKeeper::end_unwanted(SegmentId segment, const SeatAnswer& answer, Insta
   }
 }
 
-// Each sensor's new seat begins where its last one ends, past all that it has taken.
+Round SeatKeeper::settled_round(Instant now) const {
+  return spool_.collector()->clock.round_at(sealer_.present(now) -
+                                            std::max<Micros>(sealer_.doubt(now).leap, 0));
+}
+
+Round SeatKeeper::credible_end(Instant now) const {
+  return settled_round(now) + 2 + (max_credible_lead + 2 * second) / spool_.collector()->clock.period;
+}
+
+// Past all that its sensor has taken, but for the cells that a wrong clock has filled far ahead.
+Seat SeatKeeper::ended_for_next(Spool::SeatRef ref, Round earliest, Instant now) const {
+  Seat whole = ref.seat();
+  whole.rounds.end = std::max(earliest, holds_.taken_end(spool_.number_of(ref.id())));
+  if (whole.rounds.end <= credible_end(now)) return whole;
+  Seat seat = ref.seat();
+  Round& end = seat.rounds.end;
+  end = std::max({earliest, ref.lease->open_rounds(ref.position).first, settled_round(now) + 1});
+  seat.ahead = ref.lease->filled_from(end, ref.position);
+  // A value of its own may have gone as a repeat.
+  for (const RoundRange cells : seat.ahead.ranges())
+    end = std::max(end, ref.lease->repeats_of(ref.position).differing(cells, no_reading).end);
+  seat.ahead.drop_before(end);
+  return seat.ahead.ranges().size() <= max_runs_ahead ? seat : whole;
+}
+
+// Each sensor's new seat begins where its last one ends.
 void SeatKeeper::adopt(SegmentId segment, const SeatOffer& offer, std::uint64_t token, Instant now) {
   if (!spool_.collector()) spool_.set_collector({news_->founded_unix, news_->clock});
   std::list<SpooledLease>& leases = spool_.leases_in(segment);
@@ -325,13 +354,14 @@ void SeatKeeper::adopt(SegmentId segment, const SeatOffer& offer, std::uint64_t 
   offer.seats.for_each([&](SensorId id, Seat seat) {
     const SensorNumber number = spool_.number_of(id);
     Round& first = seat.rounds.first;
-    if (!spool_.seats_of(number).empty() && spool_.seats_of(number).back().seat().is_open())
-      first = std::max(first, holds_.taken_end(number));
     for (const Spool::SeatRef& earlier : spool_.seats_of(number)) {
-      if (earlier.lease == last && earlier.id() == id) first = std::max(first, rows_end);
+      if (earlier.lease == last && earlier.id() == id && rows_end <= credible_end(now))
+        first = std::max(first, rows_end);
       Seat ended = earlier.seat();
       if (ended.is_open()) {
-        ended.rounds.end = first;
+        ended = ended_for_next(earlier, first, now);
+        first = ended.rounds.end;
+        seat.taken.add_all(ended.ahead);
         if (!goes_on(earlier.id())) ended = ended_early(earlier, 0, now);
         ends[earlier.lease->token()][earlier.position] = ended;
       }

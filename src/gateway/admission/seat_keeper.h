@@ -80,6 +80,10 @@ class SeatKeeper {
   bool goes_on(SensorId id) const {
     return id + 1 >= wanted_[spool_.number_of(id)] && is_wanted(spool_.number_of(id));
   }
+  Seat ended_for_next(Spool::SeatRef ref, Round earliest, Instant now) const;
+  // Rounds from here on are taken only if a clock was wrong.
+  Round credible_end(Instant now) const;
+  Round settled_round(Instant now) const;
   Seat ended_early(Spool::SeatRef ref, Round removed_at, Instant now);
   // `ends` has the seats that end, by position.
   void end_seats(SpooledLease& lease, const std::map<std::uint32_t, Seat>& ends, Round rows_end);

@@ -19,6 +19,13 @@ Errand::Need Errand::advance(Instant now) {
       if (phase == Phase::confirming || !admission.can_admit(batch_, now)) return Need::turn;
       if (admission.leaves_with_sender(batch_))
         throw NotServing("this gateway has no lease for these sensors yet");
+      if (admission.awaits_time(batch_, now) || admission.awaits_edit_round(batch_)) {
+        admission.await_senders(now);
+        if (batch_.can_be_resent)
+          throw NotServing(
+              "this gateway awaits the collector, since its clock is behind or a unit has been edited");
+        return Need::turn;
+      }
       const std::size_t offered = batch_.offers.size();
       if (screen_ && !screen_(admission, now)) return Need::turn;
       if (batch_.offers.size() != offered) runs = {};

@@ -12,6 +12,9 @@ constexpr Micros eager_gap = 200 * millisecond;
 constexpr Micros patient_gap = second;
 // Each step of the previews is a command in the log.
 constexpr Micros preview_step = 100 * millisecond;
+// Each edit leaves a lease open for the lateness, and a relay takes only so many connections. Beside the one
+// with the rows, the oldest go first: so many with news, and as many that only have rounds to seal.
+constexpr int sessions_of_each_kind = 6;
 
 SourceConfig line_config(const Campus& campus, SegmentId segment) {
   return {.relays = relays_of(campus, segment), .mbps = campus.segments[segment].mbps};
@@ -180,6 +183,8 @@ Micros Uplink::tend_leases(Instant now) {
   SeatKeeper& seats = host_.admission().seats;
   Micros wake = never;
   bool has_turn = true;
+  int with_news = 0;
+  int without_news = 0;
   for (SpooledLease& lease : host_.admission().spool.leases_in(segment_)) {
     const auto& standings = seats.heard(segment_).leases;
     const auto known = standings.find(lease.token());
@@ -187,7 +192,9 @@ Micros Uplink::tend_leases(Instant now) {
                          known->second.state == LeaseStanding::State::open;
     const bool has_rows_left = is_open && lease.progress().answered.row < lease.rows_end();
     if (is_open) seats.tend(lease, now);
-    if (is_open && !lease.lacks_cargo() && (has_turn || !has_rows_left) &&
+    int& of_its_kind = lease.has_cargo() || lease.terms().is_closed ? with_news : without_news;
+    if (is_open && !lease.lacks_cargo() &&
+        (has_rows_left ? has_turn : ++of_its_kind <= sessions_of_each_kind) &&
         (sessions_.contains(lease.token()) || lease.has_durable_answers())) {
       Session& session = sessions_.try_emplace(lease.token(), lease, host_, transport_).first->second;
       wake = std::min(wake, tend(lease, session, now));

@@ -69,8 +69,11 @@ void parse_json_payload(std::string_view topic, std::string_view device, std::st
     add_message(message, mapping, batch);
     // Beside a sensor's value, such a word is only about that value.
     if (batch.offers.size() == earlier_offers && batch.hold_ends.size() == earlier_ends &&
-        says_offline(message, mapping))
+        says_offline(message, mapping)) {
       batch.end_holds_by_message(subject_of(topic, message.device).value_or(message.device), mapping);
+    } else {
+      batch.end_holds_by_status(message, mapping);
+    }
   };
   const std::size_t first_offer = batch.offers.size();
   const std::size_t first_end = batch.hold_ends.size();

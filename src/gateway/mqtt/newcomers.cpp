@@ -17,7 +17,7 @@ void Newcomers::follow(const std::shared_ptr<const SensorTable>& table) {
     if (const SensorTable::Name* const found = table->find_name(name)) slots.insert(found->sensor);
   }
   for (Slot slot = 0; served_ && slot < table->sensors().size(); ++slot) {
-    if (!table->has_moved_in(slot, *served_)) continue;
+    if (table->has_departed(slot) || !table->has_moved_in(slot, *served_)) continue;
     slots.insert(slot);
     names_.insert(table->sensors()[slot].name);
   }

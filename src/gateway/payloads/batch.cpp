@@ -27,6 +27,7 @@ std::optional<Batch::Offer> offer_if_good(const ReadingContext& reading, const M
 
 void Batch::add(const Message& message, const Mapping& mapping) {
   derivations_.clear();
+  held_in_message_.clear();
   if (!annotations_.read(message, mapping, table_)) {
     return add_malformed(message.device, "one object has more than 1,000 times, units and flags");
   }
@@ -49,8 +50,15 @@ void Batch::add(const Message& message, const Mapping& mapping) {
     }
     const Mapping::Rule* const rule = mapping.rule_for(*name);
     if (rule != nullptr && !rule->as.empty()) name = rule->as;
-    if (const std::optional<SensorTable::Match> match = table_.match(device, message.device, *name, name_)) {
+    std::optional<SensorTable::Match> match = table_.match(device, message.device, *name, name_);
+    if (!match && table_.edited_until() > 0 && !annotations_.has(field)) {
+      match = table_.match_former(message.device, *name, name_);
+      if (match && !precedes_edits({message, field, annotations_, mapping, *match, units, table_}))
+        match.reset();
+    }
+    if (match) {
       names_a_sensor = true;
+      if (table_.is_held(match->sensor)) held_in_message_.push_back(match->sensor);
       if (has_many_annotations && repeats_a_sensor(field, match->sensor)) continue;
       add_reading({message, field, annotations_, mapping, *match, units, table_}, rule);
     } else if (!annotations_.has(field)) {
@@ -58,8 +66,7 @@ void Batch::add(const Message& message, const Mapping& mapping) {
       unmatched_.emplace_back(&field, *name);
     }
   }
-  if (!unmatched_.empty() || message.fields.size() != last_field_count_)
-    note_unused(message, mapping, names_a_sensor);
+  note_unused(message, mapping, names_a_sensor);
   if (offers.size() > earlier_offers || loss_count > earlier_losses) return;
   if (!has_refused_in_message_) {
     if (!has_ignored) add_malformed(message.device, "it has no value, or only a time, a unit or a state");
@@ -104,8 +111,6 @@ void Batch::note_unused(const Message& message, const Mapping& mapping, bool nam
   }
   for (const auto& [field, name] : unmatched_)
     unused.note_field(message, *field, name_for(message, name), arrival_);
-  // Lines come in long runs of one shape, and need not each pay for this.
-  if (std::exchange(last_field_count_, message.fields.size()) == message.fields.size()) return;
   const auto note = [&](const Message::Field& field) {
     const bool names_device =
         !field.text.empty() &&
@@ -179,6 +184,35 @@ void Batch::end_hold_by_objection(const ReadingContext& reading, Verdict verdict
   }
 }
 
+bool Batch::precedes_edits(const ReadingContext& reading) const {
+  Micros time = 0;
+  bool zone_is_assumed = false;
+  return !reading.find_time(arrival_, time, zone_is_assumed) && time < table_.edited_until();
+}
+
+std::uint32_t Batch::add_former_values(const ReadingContext& reading, const Mapping::Rule* rule) {
+  for (const SensorTable::Name& name : *reading.match.formers) {
+    const SensorTable::Match match{name, reading.match.is_by_field};
+    const ReadingContext former{reading.message, reading.field, annotations_,
+                                reading.mapping, match,         reading.units_of_measurement,
+                                table_};
+    ParsedValue& value = former_values_.emplace_back();
+    Measurement measurement;
+    std::optional<Objection> objection = former.check_quantity();
+    if (!objection && !annotations_.empty()) objection = former.check_quality();
+    if (!objection) objection = former.find_steps(rule, measurement, value.steps);
+    if (objection) value.refusal = objection->verdict;
+  }
+  return former_values_.size();
+}
+
+std::span<const ParsedValue> Batch::former_values(const Offer& offer) const {
+  if (offer.formers_end == 0) return {};
+  return std::span(former_values_)
+      .first(offer.formers_end)
+      .last(table_.sensors()[offer.sensor].former_ids.size());
+}
+
 void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule) {
   Offer offer{.sensor = reading.match.sensor};
   const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };
@@ -189,7 +223,17 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
                   {Verdict::unknown_sensor, fmt::format("it is no sensor of the segment {}",
                                                         provenance.segment.substr(0, max_name_bytes))});
   }
-  if (auto objection = reading.check_quantity()) return refuse(name(), std::move(*objection));
+  if (reading.match.formers != nullptr && precedes_edits(reading))
+    offer.formers_end = add_former_values(reading, rule);
+  // What a former id would take is judged once the seat of its round is known.
+  const auto is_final = [&](Verdict verdict) {
+    offer.value.refusal = offer.value.refusal.value_or(verdict);
+    return std::ranges::all_of(former_values(offer),
+                               [](const ParsedValue& each) { return each.refusal.has_value(); });
+  };
+  if (reading.match.is_outdated) offer.value.refusal = Verdict::unknown_sensor;
+  if (auto objection = reading.check_quantity(); objection && is_final(objection->verdict))
+    return refuse(name(), std::move(*objection));
   bool zone_is_assumed = false;
   if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed)) {
     end_hold_by_objection(reading, objection->verdict, offer.unix_time);
@@ -203,7 +247,8 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
     if (auto objection = reading.check_quality()) return refuse_value(std::move(*objection));
   }
   Measurement measurement;
-  if (auto objection = reading.find_steps(rule, measurement, offer.value.steps)) {
+  if (auto objection = reading.find_steps(rule, measurement, offer.value.steps);
+      objection && is_final(objection->verdict)) {
     return refuse_value(std::move(*objection));
   }
   if (!provenance.doubt.empty() && !reading.has_own_time(arrival_))
@@ -221,6 +266,8 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   if (offer.unix_time != arrival_ && !reading.has_own_time(arrival_))
     offers_with_ages_.push_back(offers.size());
   offers.emplace_back(offer).note_text(measurement.text);
+  has_refused_in_message_ |=
+      offer.value.refusal || table_.has_departed(offer.sensor);  // It is no model for others.
   derivations_.push_back({&reading.field, offer.sensor, reading.match.metric, measurement});
 }
 
@@ -357,6 +404,31 @@ void Batch::end_holds_by_message(std::string_view device, const Mapping& mapping
   end_holds_of(device, arrival_);
   for (HoldEnd& end : std::span(hold_ends).subspan(earlier_ends))
     end.stated_time = time_of_message(annotations_, mapping, arrival_);
+}
+
+void Batch::end_holds_by_status(const Message& message, const Mapping& mapping) {
+  const auto may_be_bad = [](const Annotation& each) {
+    return is_status(each.role) && each.quality != Quality::good;
+  };
+  if (std::ranges::none_of(annotations_.all(), may_be_bad)) return;
+  // The status is read as it would be beside the values.
+  std::ranges::sort(held_in_message_);
+  Message whole = message;
+  for (const auto& [sensor, field] : table_.held_fields_of(message.device)) {
+    if (!std::ranges::binary_search(held_in_message_, sensor)) whole.fields.push_back({field, field, "0"});
+  }
+  Annotations annotations;
+  if (whole.fields.size() == message.fields.size() || !annotations.read(whole, mapping, table_)) return;
+  const SensorTable::Name* const device = table_.find_name(message.device);
+  for (const Message::Field& field : std::span(whole.fields).subspan(message.fields.size())) {
+    const std::optional<SensorTable::Match> match = table_.match(device, message.device, field.path, name_);
+    if (!match) continue;
+    const ReadingContext reading{whole, field, annotations, mapping, *match, last_measurement_units_, table_};
+    if (!reading.check_quality()) continue;
+    Micros time = 0;
+    bool zone_is_assumed = false;
+    end_hold(match->sensor, reading.find_time(arrival_, time, zone_is_assumed) ? arrival_ : time);
+  }
 }
 
 std::string Batch::cause_of(const Offer& offer, Verdict refusal) const {

@@ -33,10 +33,11 @@ class Batch {
 
   struct Offer {
     Slot sensor = 0;
-    ParsedValue value;  // Never a refusal.
+    ParsedValue value;  // By the table's id. It is a refusal only if one of its former values is none.
     Micros unix_time = 0;
     // Of the number as it was sent. An edit of the scale may give its retry another value.
     std::uint64_t text_digest = 0;
+    std::uint32_t formers_end = 0;  // For former_values().
 
     void note_text(std::string_view text) {
       for (const unsigned char letter : text) text_digest = text_digest * 257 + letter;
@@ -111,6 +112,8 @@ class Batch {
   bool end_holds_of(std::string_view device, Micros unix_time);
   // The same for the message that was added last, which says that its device is offline.
   void end_holds_by_message(std::string_view device, const Mapping& mapping);
+  // For the message that was added last. A bad status ends a hold even if the sensor's value is left out.
+  void end_holds_by_status(const Message& message, const Mapping& mapping);
   // The sensor's next value is its state, even if its clock has gone back.
   void restart_hold(Slot sensor);
   // Says what one of `offers` is to its sensor's hold. The kind is one that only announces.
@@ -125,6 +128,11 @@ class Batch {
     refuse(where, {Verdict::duplicate, std::string(doubt)});
   }
 
+  // What an offer is by each of its sensor's former ids. Empty if it is from after the edits.
+  std::span<const ParsedValue> former_values(const Offer& offer) const;
+  bool has_former_values() const { return !former_values_.empty(); }
+
+  bool has_age(std::size_t offer) const { return std::ranges::binary_search(offers_with_ages_, offer); }
   // The places of the offers whose times follow from their arrival.
   std::vector<std::size_t> untimed_offers() const;
   // Refuses these offers, which are in order, as duplicates. The later ones move up.
@@ -170,6 +178,8 @@ class Batch {
   bool is_in_reach(Slot sensor) const;
   bool may_have_counted_elsewhere(Slot sensor) const;
   void end_hold_by_objection(const ReadingContext& reading, Verdict verdict, Micros unix_time);
+  bool precedes_edits(const ReadingContext& reading) const;
+  std::uint32_t add_former_values(const ReadingContext& reading, const Mapping::Rule* rule);
   void add_reading(const ReadingContext& reading, const Mapping::Rule* rule);
   void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
   void refuse_unknown(const Message& message, std::string_view field);
@@ -185,6 +195,8 @@ class Batch {
   std::uint64_t serial_ = ++last_serial;
   std::vector<std::size_t> offers_in_assumed_zones_;
   std::vector<std::size_t> offers_with_ages_;
+  std::vector<ParsedValue> former_values_;
+  std::vector<Slot> held_in_message_;
   mutable std::map<Slot, std::size_t> last_offers_;  // Of held sensors, among the first `indexed_offers_`.
   mutable std::size_t indexed_offers_ = 0;
   Annotations annotations_;
@@ -196,8 +208,7 @@ class Batch {
   std::vector<std::pair<const Message::Field*, std::string_view>>
       unmatched_;                                          // With their names as readings.
   std::set<std::pair<std::uint32_t, Slot>> read_sensors_;  // By object, in a message with many annotations.
-  std::size_t last_field_count_ = 0;
-  Refusal telling_refusal_;  // Of the present message, for first_loss.
+  Refusal telling_refusal_;                                // Of the present message, for first_loss.
   bool has_refused_in_message_ = false;
 };
 

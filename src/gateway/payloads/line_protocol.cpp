@@ -213,7 +213,8 @@ class LineParser {
       offer.note_text(number);
       return !value.refusal;
     });
-    if (at_ == nullptr || !take_ending() || !message_.time.problem.empty()) {
+    if (at_ == nullptr || !take_ending() || !message_.time.problem.empty() ||
+        message_.time.unix_time.value_or(batch_.arrival()) < batch_.table().edited_until()) {
       at_ = start;
       offers.resize(earlier_offers);
       return false;
@@ -275,6 +276,7 @@ class LineParser {
     const DevicePattern& pattern = pattern_ ? *pattern_ : mapping.device ? *mapping.device : by_sensor_tag;
     message_.device = pattern.name(message_, device_).value_or(message_.measurement);
     batch_.add(message_, mapping);
+    batch_.end_holds_by_status(message_, mapping);
   }
 
   template <bool is_key>

@@ -1,29 +1,38 @@
 #include "gateway/payloads/sensor_table.h"
 
+#include <ranges>
 #include <set>
 
 #include "model/campus/names.h"
 
 namespace grove::gateway {
 
+bool read_alike(const Campus& campus, SensorId one, SensorId other) {
+  const auto calibration_of = [&](SensorId id) {
+    return campus.sensors[id].calibration ? *campus.sensors[id].calibration : Calibration();
+  };
+  return &campus.metric_of(one) == &campus.metric_of(other) && calibration_of(one) == calibration_of(other);
+}
+
 SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors,
                          const std::map<std::string, std::string>& aliases, Mappings mappings)
-    : mappings_(std::move(mappings)) {
-  for (const SensorId id : sensors) {
-    const Metric& metric = campus.metric_of(id);
-    const std::string& name = campus.sensors[id].name;
-    // A segment from an older version may have an earlier scale of the same metric.
-    const std::string key = std::to_string(campus.series[campus.sensors[id].series].metric);
-    const MetricReader& reader = metrics_.try_emplace(key, metric).first->second;
-    add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_for(reader.unit(), units_in_name(name)),
-                    campus.sensors[id].calibration.get()});
-    if (campus.sensors[id].hold > 0) held_by_own_name_.emplace(name, sensors_.size());
-    briefs_.push_back({id, campus.sensors[id].hold > 0});
-    sensors_.push_back({name, metric.name, id, campus.sensors[id].hold, campus.sensors[id].calibration,
-                        campus.segments[campus.sensors[id].segment].name});
-  }
+    : present_count_(sensors.size()), mappings_(std::move(mappings)) {
+  std::map<std::string_view, std::vector<SensorId>> retired_ids;
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    if (sensor.retired() && !sensor.name.empty()) retired_ids[campus.lasting_name(id)].push_back(id);
+  });
   std::set<std::string_view> segments;
-  for (const GatewaySensor& sensor : sensors_) segments.insert(sensor.segment);
+  for (const SensorId id : sensors) {
+    const auto own = retired_ids.extract(campus.lasting_name(id));
+    add_sensor(campus, id, own ? own.mapped() : std::span<const SensorId>());
+    segments.insert(campus.segments[campus.sensors[id].segment].name);
+  }
+  for (const auto& [name, ids] : retired_ids) {
+    const auto last_here = std::ranges::find_if(ids | std::views::reverse, [&](SensorId id) {
+      return segments.contains(campus.segments[campus.sensors[id].segment].name);
+    });
+    if (last_here != ids.rend()) add_sensor(campus, *last_here, ids);
+  }
   served_ = {campus.version, {segments.begin(), segments.end()}};
   for (const Sensor& former : campus.sensors.stored()) {
     std::uint32_t& first =
@@ -38,24 +47,54 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
       former_homes_.emplace(name->sensor,
                             FormerHome{campus.segments[former.segment].name, former.retired_in});
   }
-  const auto own_names = by_name_;
+  const Names own_names = by_name_;
+  const Names departed_names = departed_by_name_;
   for (const auto& [alias, sensor] : aliases) {
-    const auto own = own_names.find(sensor);
-    if (own == own_names.end()) {
-      aliases_of_others_.emplace(alias, sensor);
+    if (const auto own = own_names.find(sensor); own != own_names.end()) {
+      add_name(campus, own->second->sensor, alias);
       continue;
     }
-    Name name = *own->second;
-    if (const NamedUnit named = unit_for(name.metric->unit(), units_in_name(alias));
-        named.is_sure() || as_name_of_device(named).unit != nullptr || name.unit_in_name.unit == nullptr)
-      name.unit_in_name = named;
-    else if (name.has_own_factor())
-      name.unit_in_name.certainty = std::min(name.unit_in_name.certainty, NamedUnit::Certainty::doubtful);
-    add_name(alias, name);
+    aliases_of_others_.emplace(alias, sensor);
+    if (const Name* const departed = find_in(departed_names, sensor))
+      add_name(campus, departed->sensor, alias);
   }
   for (const auto& [spelling, name] : names_) {
-    if (sensors_[name.sensor].hold > 0) held_by_name_.emplace(normalized(spelling), name.sensor);
+    if (is_held(name.sensor) && !has_departed(name.sensor))
+      held_by_name_.emplace(normalized(spelling), name.sensor);
   }
+}
+
+void SensorTable::add_sensor(const Campus& campus, SensorId id, std::span<const SensorId> retired_ids) {
+  const Sensor& sensor = campus.sensors[id];
+  const auto slot = static_cast<Slot>(sensors_.size());
+  std::vector<SensorId> former_ids;
+  for (const SensorId former : retired_ids) {
+    const auto is_alike = [&](SensorId other) { return read_alike(campus, former, other); };
+    if (is_alike(id) || std::ranges::any_of(former_ids, is_alike)) continue;
+    former_ids.push_back(former);
+    former_calibrations_.push_back(campus.sensors[former].calibration);
+  }
+  if (!former_ids.empty() || has_departed(slot)) edited_until_ = never;
+  if (sensor.hold > 0 && !has_departed(slot)) held_by_own_name_.emplace(sensor.name, slot);
+  briefs_.push_back({id, sensor.hold > 0});
+  sensors_.push_back({sensor.name, campus.metric_of(id).name, id, sensor.hold, sensor.calibration,
+                      campus.segments[sensor.segment].name, std::move(former_ids)});
+  add_name(campus, slot, sensor.name);
+}
+
+SensorTable::Name SensorTable::name_by(const Campus& campus, SensorId id, Slot sensor,
+                                       const std::string& spelling) {
+  const Sensor& own = campus.sensors[id];
+  const MetricReader& reader =
+      metrics_.try_emplace(campus.series[own.series].metric, campus.metric_of(id)).first->second;
+  Name name{sensor, &reader, unit_for(reader.unit(), units_in_name(own.name)), own.calibration.get()};
+  if (spelling == own.name) return name;
+  if (const NamedUnit named = unit_for(reader.unit(), units_in_name(spelling));
+      named.is_sure() || as_name_of_device(named).unit != nullptr || name.unit_in_name.unit == nullptr)
+    name.unit_in_name = named;
+  else if (name.has_own_factor())
+    name.unit_in_name.certainty = std::min(name.unit_in_name.certainty, NamedUnit::Certainty::doubtful);
+  return name;
 }
 
 bool SensorTable::was_others(const std::string& segment, const Served& then) const {
@@ -91,29 +130,46 @@ std::optional<Slot> SensorTable::held_sensor(const std::string& name) const {
   return found == held_by_own_name_.end() ? std::nullopt : std::optional(found->second);
 }
 
-std::vector<Slot> SensorTable::held_sensors_of(std::string_view device) const {
+std::vector<std::pair<Slot, std::string_view>> SensorTable::held_fields_of(std::string_view device) const {
   const std::string stem(normalized(device));
-  std::vector<Slot> slots;
+  std::vector<std::pair<Slot, std::string_view>> fields;
   for (auto next = held_by_name_.lower_bound(stem);
        next != held_by_name_.end() && next->first.starts_with(stem); ++next) {
-    if (next->first.size() == stem.size() || next->first[stem.size()] == '.') slots.push_back(next->second);
+    const std::string_view rest = std::string_view(next->first).substr(stem.size());
+    if (rest.empty() || rest.starts_with('.'))
+      fields.emplace_back(next->second, rest.empty() ? sole_field : rest.substr(1));
   }
+  return fields;
+}
+
+std::vector<Slot> SensorTable::held_sensors_of(std::string_view device) const {
+  std::vector<Slot> slots;
+  for (const auto& [slot, field] : held_fields_of(device)) slots.push_back(slot);
   return slots;
 }
 
-void SensorTable::add_name(const std::string& spelling, Name name) {
+void SensorTable::add_name(const Campus& campus, Slot sensor, const std::string& spelling) {
+  Name name = name_by(campus, id_of(sensor), sensor, spelling);
+  if (!sensors_[sensor].former_ids.empty()) name.formers = &former_names_.emplace_back();
+  for (const SensorId id : sensors_[sensor].former_ids)
+    former_names_.back().push_back(name_by(campus, id, sensor, spelling));
+
+  Names& index = has_departed(sensor) ? departed_by_name_ : by_name_;
   const auto& [own_form, entry] = names_.emplace_back(spelling, name);
-  by_name_[own_form] = &entry;
+  index[own_form] = &entry;
   max_name_bytes_ = std::max(max_name_bytes_, 3 * spelling.size());
   // A stored campus may have one name in two forms, so the very same bytes win.
-  if (!is_ascii(spelling))
-    by_name_.try_emplace(names_.emplace_back(normalized(spelling), name).first, &entry);
+  if (!is_ascii(spelling)) index.try_emplace(names_.emplace_back(normalized(spelling), name).first, &entry);
+}
+
+const SensorTable::Name* SensorTable::find_in(const Names& names, std::string_view name) {
+  auto found = names.find({name.data(), name.size()});
+  if (found == names.end() && !is_ascii(name)) found = names.find(normalized(name));
+  return found == names.end() ? nullptr : found->second;
 }
 
 const SensorTable::Name* SensorTable::find_name(std::string_view name) const {
-  auto found = by_name_.find({name.data(), name.size()});
-  if (found == by_name_.end() && !is_ascii(name)) found = by_name_.find(normalized(name));
-  return found == by_name_.end() ? nullptr : found->second;
+  return find_in(by_name_, name);
 }
 
 const std::string* SensorTable::find_alias_of_other(std::string_view name) const {
@@ -124,12 +180,30 @@ const std::string* SensorTable::find_alias_of_other(std::string_view name) const
 
 std::optional<SensorTable::Match> SensorTable::match(const Name* as_device, std::string_view device,
                                                      std::string_view field, std::string& storage) const {
+  return match_in(by_name_, as_device, device, field, storage);
+}
+
+std::optional<SensorTable::Match> SensorTable::match_former(std::string_view device, std::string_view field,
+                                                            std::string& storage) const {
+  const Name* const departed = find_in(departed_by_name_, device);
+  if (const auto match = match_in(departed_by_name_, departed, device, field, storage)) return match;
+  const Name* const name = departed != nullptr ? departed : find_name(device);
+  if (name == nullptr || name->formers == nullptr) return std::nullopt;
+  if (field.ends_with(".value")) field = field.substr(0, field.rfind('.'));
+  const auto is_its_metric = [&](const Name& former) { return former.metric->name() == field; };
+  return std::ranges::any_of(*name->formers, is_its_metric) ? std::optional(Match{*name, false, true})
+                                                            : std::nullopt;
+}
+
+std::optional<SensorTable::Match> SensorTable::match_in(const Names& names, const Name* as_device,
+                                                        std::string_view device, std::string_view field,
+                                                        std::string& storage) const {
   while (true) {
     if (as_device != nullptr && (field == sole_field || field == as_device->metric->name()))
       return Match{*as_device};
     // A long device must not be copied for each of its fields.
     const bool may_fit = device.size() + (field == sole_field ? 0 : field.size()) <= max_name_bytes_;
-    if (const Name* const found = may_fit ? find_name(full_name(device, field, storage)) : nullptr)
+    if (const Name* const found = may_fit ? find_in(names, full_name(device, field, storage)) : nullptr)
       return Match{*found, true};
     if (!field.ends_with(".value")) return std::nullopt;
     field = field.substr(0, field.rfind('.'));

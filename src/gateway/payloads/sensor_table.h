@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -29,7 +30,12 @@ struct GatewaySensor {
   Micros hold = 0;  // 0 if its values are not held.
   std::shared_ptr<const Calibration> calibration;
   std::string segment;
+  // One for each other way in which earlier versions of the campus have read its values.
+  std::vector<SensorId> former_ids;
 };
+
+// Whether a value gives the same steps under both ids.
+bool read_alike(const Campus& campus, SensorId one, SensorId other);
 
 // What a gateway serves.
 struct Served {
@@ -47,7 +53,14 @@ class SensorTable {
   SensorTable(const Campus& campus, std::span<const SensorId> sensors,
               const std::map<std::string, std::string>& aliases = {}, Mappings mappings = {});
 
+  // The given ones, and then those that edits have taken out of their segments.
   const std::vector<GatewaySensor>& sensors() const { return sensors_; }
+  bool has_departed(Slot sensor) const { return sensor >= present_count_; }
+
+  // A reading from before this time may be of a round in which its sensor had a former id, or had not
+  // departed. Only the seats say when that was, so the admission sets it.
+  Micros edited_until() const { return edited_until_.load(std::memory_order_relaxed); }
+  void set_edited_until(Micros unix_time) const { edited_until_ = unix_time; }
 
   // The same as in sensors(), but packed, for what is done to each reading.
   SensorId id_of(Slot sensor) const { return briefs_[sensor].id; }
@@ -74,6 +87,7 @@ class SensorTable {
     const MetricReader* metric = nullptr;
     NamedUnit unit_in_name;
     const Calibration* calibration = nullptr;
+    const std::vector<Name>* formers = nullptr;  // As the sensor's former ids read it, if it has any.
 
     // If so, that may be what converts the unit of its name.
     bool has_own_factor() const {
@@ -84,6 +98,7 @@ class SensorTable {
 
   struct Match : Name {
     bool is_by_field = false;  // The name ends in the field's, as opposed to the device's.
+    bool is_outdated = false;  // The field is named after a metric that the sensor no longer has.
   };
 
   // In any Unicode form. Null if there is none.
@@ -97,11 +112,16 @@ class SensorTable {
   // that ends in .value is also tried without that. `as_device` is find_name(device).
   std::optional<Match> match(const Name* as_device, std::string_view device, std::string_view field,
                              std::string& storage) const;
+  // Likewise, for what only an earlier version of the campus would have matched.
+  std::optional<Match> match_former(std::string_view device, std::string_view field,
+                                    std::string& storage) const;
 
   // The sensor with a hold whose own name this is.
   std::optional<Slot> held_sensor(const std::string& name) const;
   // The sensors with a hold that are named DEVICE or DEVICE.FIELD.
   std::vector<Slot> held_sensors_of(std::string_view device) const;
+  // The same, each with the field that would have its value.
+  std::vector<std::pair<Slot, std::string_view>> held_fields_of(std::string_view device) const;
 
   // May view `storage`.
   static std::string_view full_name(std::string_view device, std::string_view field, std::string& storage);
@@ -118,17 +138,29 @@ class SensorTable {
   };
 
   bool was_others(const std::string& segment, const Served& then) const;
-  void add_name(const std::string& spelling, Name name);
+  using Names = absl::flat_hash_map<absl::string_view, const Name*>;
+
+  void add_sensor(const Campus& campus, SensorId id, std::span<const SensorId> retired_ids);
+  Name name_by(const Campus& campus, SensorId id, Slot sensor, const std::string& spelling);
+  void add_name(const Campus& campus, Slot sensor, const std::string& spelling);
+  static const Name* find_in(const Names& names, std::string_view name);
+  std::optional<Match> match_in(const Names& names, const Name* as_device, std::string_view device,
+                                std::string_view field, std::string& storage) const;
 
   std::vector<GatewaySensor> sensors_;
   std::vector<Brief> briefs_;
+  std::size_t present_count_;
+  mutable std::atomic<Micros> edited_until_ = -never;
   Served served_;
   absl::flat_hash_map<std::string, std::uint32_t> filled_in_;  // The version of each segment's first sensor.
   std::multimap<Slot, FormerHome> former_homes_;
-  std::map<std::string, MetricReader> metrics_;
+  std::map<MetricId, MetricReader> metrics_;
+  std::deque<std::vector<Name>> former_names_;
+  std::vector<std::shared_ptr<const Calibration>> former_calibrations_;
   // The hash table holds little, so that it stays in the processor's cache.
   std::deque<std::pair<std::string, Name>> names_;
-  absl::flat_hash_map<absl::string_view, const Name*> by_name_;
+  Names by_name_;
+  Names departed_by_name_;
   absl::flat_hash_map<std::string, std::string> aliases_of_others_;
   std::map<std::string, Slot> held_by_name_;
   absl::flat_hash_map<std::string, Slot> held_by_own_name_;

@@ -43,7 +43,7 @@ HoldTimeline::Outcome HoldTimeline::add(const Value& value) {
 }
 
 bool HoldTimeline::is_present(const Value& value) {
-  if (state_ == State::restarted || is_resumed()) return true;
+  if (awaits_state()) return true;
   if (value.at == present_at_)
     return value.steps != present_steps_ && (state_ == State::live || value.steps != displaced_steps_);
   const auto owner = owner_of(value.at.round);

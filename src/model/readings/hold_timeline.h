@@ -87,8 +87,12 @@ class HoldTimeline {
 
   // Whether the present value has not been ended, though it may be stale.
   bool is_live() const { return state_ == State::live; }
-  // The time and the steps of that value. Requires is_live().
+  // The time and the steps of that value, even if it has been ended.
   std::pair<Moment, std::uint64_t> present() const { return {present_at_, present_steps_}; }
+  // Whether the next value is the sensor's state, whatever its stamp.
+  bool awaits_state() const { return state_ == State::restarted || is_resumed(); }
+  // The first and last stamps of each run of bad values.
+  const std::map<Moment, Moment>& faults() const { return faults_; }
   // The round of the last report before `end`, or 0.
   Round last_report_before(Round end) const;
 
@@ -151,7 +155,7 @@ class HoldTimeline {
   Reports reports_;
   std::set<Round> waiting_;  // Reports that have yet to be offered their own rounds.
   std::set<Round> unanswered_;
-  std::map<Moment, Moment> faults_;  // The first and last stamps of each run of bad values.
+  std::map<Moment, Moment> faults_;
   Round open_from_ = 0;
 
   // The sensor's present state.

@@ -74,6 +74,10 @@ RepeatBook::News RepeatBook::finish_entry(const Ledger& ledger) {
       const Lease& lease = *ledger.leases().find(token);
       if (!lease.binds() || lease.seating->seats != seats) follow(lease, ledger);
     }
+    std::erase_if(settled_early_, [&](const auto& each) {
+      const Lease* const lease = ledger.leases().find(each.first);
+      return lease == nullptr || !lease->binds();
+    });
   }
   settle_revocable(ledger);
   write_some();
@@ -91,8 +95,7 @@ void RepeatBook::take(const Supplement& supplement, const Ledger& ledger) {
       if (lease.seating->order <= last_converted_offer) amend_all(repeat, ledger);
       continue;
     }
-    overwrite(open, repeat, *lease.seating->seats.find(repeat.sensor),
-              ledger.campus()->sensors[repeat.sensor].series);
+    overwrite(open, repeat, lease, ledger.campus()->sensors[repeat.sensor].series);
   }
   follow(lease, ledger);
 }
@@ -140,8 +143,12 @@ void RepeatBook::settle_revocable(const Ledger& ledger) {
   has_changed_ = true;
 }
 
-void RepeatBook::overwrite(OfLease& open, const Repeat& repeat, const Seat& seat, SeriesId series) {
-  const RoundRange rounds = common_rounds(repeat.rounds, seat.rounds);
+void RepeatBook::overwrite(OfLease& open, const Repeat& repeat, const Lease& lease, SeriesId series) {
+  const Seat& seat = *lease.seating->seats.find(repeat.sensor);
+  RoundRange rounds = common_rounds(repeat.rounds, seat.rounds);
+  if (const auto early = settled_early_.find(lease.token);
+      early != settled_early_.end() && early->second.contains(repeat.sensor))
+    rounds.first = std::max(rounds.first, early->second.at(repeat.sensor));
   if (rounds.empty()) return;
   RepeatRuns& runs = edit(open, series, repeat.sensor);
   seat.taken.for_each_gap_in(rounds, [&](RoundRange free) { runs.set(free, repeat.steps); });
@@ -156,6 +163,8 @@ void RepeatBook::overwrite(OfLease& open, const Repeat& repeat, const Seat& seat
   append_runs(oldest, repeat.sensor, runs, {open.shown.first, end});
   settle(series, std::move(oldest));
   runs.forget_below(end);
+  Round& settled_below = settled_early_[lease.token][repeat.sensor];
+  settled_below = std::max(settled_below, end);
 }
 
 void RepeatBook::cut(OfLease& open, const std::function<Round(SensorId)>& end_of) {
@@ -268,9 +277,11 @@ void RepeatBook::save(ByteWriter& out) const {
     encode_all(out, each.rounds.ranges().front().first, each.repeats->size());
     for (const Repeat& repeat : *each.repeats) encode_all(out, repeat.sensor, repeat.rounds, repeat.steps);
   }
-  if (state_.revocable_->rounds().empty() && state_.withdrawn_->rounds().empty()) return;
+  if (state_.revocable_->rounds().empty() && state_.withdrawn_->rounds().empty() && settled_early_.empty())
+    return;
   state_.revocable_->save(out);
   state_.withdrawn_->save(out);
+  encode(out, settled_early_);
 }
 
 void RepeatBook::load(ByteReader& in, const Ledger& ledger) {
@@ -280,6 +291,7 @@ void RepeatBook::load(ByteReader& in, const Ledger& ledger) {
   if (!in.done() && ledger.campus()) {
     state_.revocable_.edit(edition_).load(in, *ledger.campus());
     state_.withdrawn_.edit(edition_).load(in, *ledger.campus());
+    if (!in.done()) decode(in, settled_early_);
   }
   has_changed_ = true;
   publish();

@@ -46,7 +46,7 @@ class RepeatBook {
   void take(const Supplement& supplement, const Ledger& ledger);
   void amend_all(const Repeat& amendment, const Ledger& ledger);
   Repeat placed(Repeat amendment, const Ledger& ledger) const;
-  void overwrite(OfLease& open, const Repeat& repeat, const Seat& seat, SeriesId series);
+  void overwrite(OfLease& open, const Repeat& repeat, const Lease& lease, SeriesId series);
   void cut(OfLease& open, const std::function<Round(SensorId)>& end_of);
   void follow(const Lease& lease, const Ledger& ledger);
   void show(OfLease& open, Round end);
@@ -60,6 +60,8 @@ class RepeatBook {
 
   std::uint64_t cells_per_entry_;
   Previews state_;
+  // By token and sensor: how far its repeats have been settled ahead of the seal, for being too many.
+  std::map<std::uint64_t, std::map<SensorId, Round>> settled_early_;
 
   // None of the rest is stored.
   std::map<std::uint64_t, Seats> seats_;  // Of each lease in state_, as its runs were last cut to them.
