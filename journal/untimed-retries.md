@@ -18,6 +18,9 @@ Both get 503, since nothing is taken and a writer that still waits should try ag
 A client that closes a socket with unread data resets it. HAProxy resets by habit, which is why an early reset used to pass for "read". But it closes in order if it has
 already seen the server's end. The gateway now corks the answer, so that it leaves in one packet with the FIN. With that, the tests behind HAProxy pass with no exception for resets.
 
+The first version also doubted every answer whose connection still stood. A model then showed that a plain loop of `answer = urlopen(...)` keeps its last connection
+during the next request, so 1 of 12 steady values counted. An answer that left within 1 s now passes for read there, since no writer that leaks its socket gives up so soon.
+
 ## What cannot be decided
 
 These two histories have the same packets at the gateway:

@@ -6,6 +6,7 @@ import ssl
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
+from urllib.request import urlopen
 
 import pytest
 from conftest import Clusters
@@ -210,6 +211,25 @@ def test_a_writer_elsewhere_that_leaves_its_answer_unread_counts_once(cleanup: E
     await_round(site, 2)
     assert gateway.write(LINE) == 400
     assert counted(site, gateway) == {"x": [21]}
+
+
+def test_a_steady_value_counts_while_a_writer_elsewhere_keeps_its_last_connection(cleanup: ExitStack,
+                                                                                  site: Cluster) -> None:
+    gateway = Gateway(cleanup, site, "--influx", "[::1]:0", segment="s").ready()
+    put(gateway, witness=1)
+    sent: list[int] = []
+
+    def is_answered_promptly() -> bool:
+        await_round(site, 2)
+        sent.append(len(sent))
+        start = now_ms()
+        cleanup.enter_context(urlopen(gateway.url() + "/write", f"x value={sent[-1]}".encode()))
+        return now_ms() - start < 900
+
+    wait_until(is_answered_promptly, "a prompt answer")
+    await_round(site, 2)
+    assert gateway.write(f"x value={sent[-1]}") == 204
+    assert counted(site, gateway) == {"x": [*sent, sent[-1]]}
 
 
 def test_a_retry_keeps_a_hold_unless_it_may_be_a_change(cleanup: ExitStack, clusters: Clusters) -> None:

@@ -18,6 +18,8 @@ namespace grove {
 namespace {
 
 constexpr int size_of_fin = 1;
+// A client that leaves its connection open is taken to wait this long for an answer.
+constexpr Micros least_patience = second;
 
 // The bytes that wait at the other end, if that is an IPv4 socket of this machine.
 std::optional<std::uint32_t> unread_at_peer(int socket) {
@@ -86,19 +88,23 @@ bool has_hung_up(int socket) { return info_of(socket).tcpi_state != TCP_ESTABLIS
 
 bool AnswerWatch::has_arrived() const {
   const std::scoped_lock lock(mutex_);
-  return socket_ >= 0 && is_seen_read(socket_);
+  if (socket_ < 0) return false;
+  if (!is_prompt_) return is_seen_read(socket_);
+  return is_acknowledged(socket_) && !is_closed(socket_) && info_of(socket_).tcpi_total_retrans < 2;
 }
 
-void AnswerWatch::set_socket(int socket) {
+void AnswerWatch::set_socket(int socket, bool is_prompt) {
   const std::scoped_lock lock(mutex_);
   socket_ = socket;
+  is_prompt_ = is_prompt;
 }
 
 void WatchedAnswers::add(std::shared_ptr<AnswerWatch> watch) { answers_.push_back({std::move(watch)}); }
 
 void WatchedAnswers::note_sent(Micros now) {
   answers_.back().sent_at = now;
-  answers_.back().watch->set_socket(socket_);
+  answers_.back().watch->set_socket(
+      socket_, !can_look_at_client() && now - last_received_at(socket_) < least_patience);
 }
 
 void WatchedAnswers::end(Outcome outcome, Micros sent_before) {
@@ -119,7 +125,8 @@ void WatchedAnswers::send_next_with_end() const {
 AnswerWatch::Outcome WatchedAnswers::await_hangup(Micros deadline) const {
   while (!is_closed(socket_)) {
     if (empty() || is_seen_read(socket_)) return Outcome::read;
-    if (EventLoop::now() >= deadline) return Outcome::unknown;
+    if (EventLoop::now() >= deadline)
+      return answers_.back().watch->has_arrived() ? Outcome::read : Outcome::unknown;
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
   int error = 0;

@@ -22,16 +22,18 @@ class AnswerWatch {
   // The connection's thread calls this once.
   std::function<void(Outcome)> on_end;
 
-  // Whether the client is on this machine, and is seen to have read the answer. False after on_end.
+  // Whether a client on this machine is seen to have read the answer, or one elsewhere has got it too soon to
+  // have given up. False after on_end.
   bool has_arrived() const;
 
  private:
   friend class WatchedAnswers;
 
-  void set_socket(int socket);
+  void set_socket(int socket, bool is_prompt = false);
 
   mutable std::mutex mutex_;
   int socket_ = -1;
+  bool is_prompt_ = false;  // Only for a client elsewhere.
 };
 
 // The watched answers of one connection, for its thread. A client that closes it with an answer unread resets
