@@ -8,4 +8,6 @@
 
 **Fix.** It is also read for each held sensor of the device that the message leaves out, as if its value were there. **Cost:** such messages are read twice.
 
+The first version also ended holds at a heartbeat's unknown status, and at a sibling's bad value. A model found both, and neither counts now.
+
 **Test.** `ABadStatusWithNoValueEndsAHold`

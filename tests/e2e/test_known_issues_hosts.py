@@ -105,7 +105,6 @@ def test_a_merger_of_a_gateway_with_a_reserve_drops_no_timed_reading(cleanup: Ex
     assert values(site, "a") == list(range(24))
 
 
-@pytest.mark.xfail(reason="it waits for a backlog that cannot come", strict=False)
 def test_a_reserve_without_inputs_delivers_the_newest_held_value(cleanup: ExitStack, clusters: Clusters,
                                                                  tmp_path: Path) -> None:
     site = clusters.up(campus_of({"s": ["x"]}, 1000, {"hold_s": 600}), "--replicas", 1)

@@ -231,6 +231,10 @@ TEST(HeldValues, ABadStatusWithNoValueEndsAHold) {
                                           {"valid", "false", ""},
                                           {"status", R"("online")", "21 degC"},
                                           {"valid", "true", "21 degC"},
+                                          {"status", R"("running")", "21 degC"},
+                                          {"status", "0", "21 degC"},
+                                          {"status", "1", "21 degC"},
+                                          {"quality", "87", "21 degC"},
                                           {"rssi", "-60", "21 degC"},
                                           {"humidity_valid", "false", "21 degC"}}) {
     Site site(held_floors);
@@ -239,6 +243,15 @@ TEST(HeldValues, ABadStatusWithNoValueEndsAHold) {
     EXPECT_EQ(site.counted_in(59), "21 degC");
     EXPECT_EQ(site.counted_in(60), left) << field << word;
   }
+}
+
+TEST(HeldValues, TheStatusOfOneValueEndsNoOtherHold) {
+  Site site(held_floors);
+  site.post(site.line("21", 50));
+  site.post(R"(t 1=0,quality="bad")");
+  EXPECT_EQ(site.counted_in(150), "21 degC");
+  site.post(R"(t quality="bad")");
+  EXPECT_EQ(site.counted_in(150), "");
 }
 
 TEST(HeldValues, AStartWithASlowClockAndNoUplinkEndsNoHold) {

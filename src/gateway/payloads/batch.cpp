@@ -23,6 +23,20 @@ std::optional<Batch::Offer> offer_if_good(const ReadingContext& reading, const M
   return offer;
 }
 
+// An unknown word or code puts a value beside it in doubt. Alone, it is as likely a heartbeat.
+bool is_plainly_bad(const ReadingContext& reading) {
+  while (reading.check_quality()) {
+    bool has_unclear = false;
+    for (const Annotation& each : reading.annotations.all()) {
+      if (each.quality != Quality::unclear) continue;
+      each.quality = Quality::good;
+      has_unclear = true;
+    }
+    if (!has_unclear) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void Batch::add(const Message& message, const Mapping& mapping) {
@@ -408,23 +422,29 @@ void Batch::end_holds_by_message(std::string_view device, const Mapping& mapping
 
 void Batch::end_holds_by_status(const Message& message, const Mapping& mapping) {
   const auto may_be_bad = [](const Annotation& each) {
-    return is_status(each.role) && each.quality != Quality::good;
+    return is_status(each.role) && each.quality != Quality::good && !each.is_used;
   };
   if (std::ranges::none_of(annotations_.all(), may_be_bad)) return;
   // The status is read as it would be beside the values.
   std::ranges::sort(held_in_message_);
   Message whole = message;
+  for (const Annotation& each : annotations_.all()) {
+    // It is about a value that the message has.
+    if (is_status(each.role) && each.is_used) whole.fields[each.field - message.fields.data()] = {};
+  }
+  std::erase_if(whole.fields, [](const Message::Field& field) { return field.path.empty(); });
+  const std::size_t sent_count = whole.fields.size();
   for (const auto& [sensor, field] : table_.held_fields_of(message.device)) {
     if (!std::ranges::binary_search(held_in_message_, sensor)) whole.fields.push_back({field, field, "0"});
   }
   Annotations annotations;
-  if (whole.fields.size() == message.fields.size() || !annotations.read(whole, mapping, table_)) return;
+  if (whole.fields.size() == sent_count || !annotations.read(whole, mapping, table_)) return;
   const SensorTable::Name* const device = table_.find_name(message.device);
-  for (const Message::Field& field : std::span(whole.fields).subspan(message.fields.size())) {
+  for (const Message::Field& field : std::span(whole.fields).subspan(sent_count)) {
     const std::optional<SensorTable::Match> match = table_.match(device, message.device, field.path, name_);
     if (!match) continue;
     const ReadingContext reading{whole, field, annotations, mapping, *match, last_measurement_units_, table_};
-    if (!reading.check_quality()) continue;
+    if (!is_plainly_bad(reading)) continue;
     Micros time = 0;
     bool zone_is_assumed = false;
     end_hold(match->sensor, reading.find_time(arrival_, time, zone_is_assumed) ? arrival_ : time);
