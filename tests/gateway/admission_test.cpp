@@ -153,6 +153,7 @@ TEST_F(AdmissionTest, ASensorThatMovesToASegmentOutOfReachCountsWhereItWasMeanwh
 
 TEST_F(AdmissionTest, ABatchFromBeforeAnEditFindsItsSensorsNewId) {
   settle(0);
+  collector.now -= second;  // An edit takes effect in the next round.
   collector.move(0, 0);
   follow_edit();
   const SpooledLease& lease = settle(0);

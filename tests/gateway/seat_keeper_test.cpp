@@ -49,6 +49,7 @@ TEST_F(SeatKeeperTest, EachNewSeatBeginsWhereTheLastEndsPastItsEarlyReadings) {
   offer("t.1", 130);
   send_rows_below(100);
   offer("t.0", 99);
+  collector.now -= second;  // An edit takes effect in the next round.
   collector.move(0, 0);
   host->follow(collector.ledger.campus(), now());
   const SpooledLease& next = settle(0);
@@ -82,6 +83,7 @@ TEST_F(SeatKeeperTest, ALeaseClosesOnlyOnceTheCollectorKnowsItsEnds) {
 }
 
 TEST_F(SeatKeeperTest, AnEndedLeaseStaysOpenForLateReadingsUntilItIsSealed) {
+  collector.now -= second;  // An edit takes effect in the next round.
   collector.move(0, 0);
   host->follow(collector.ledger.campus(), now());
   settle(0);
