@@ -17,7 +17,7 @@ SAVED, LATE, SKIPPED = 0, 1, 255
 
 def print_logs(folder: Path) -> None:
     """CI keeps only a failed test's output."""
-    for path in [folder / "story.txt", *folder.glob("*.log"), *folder.glob("gateway-*/*.log"),
+    for path in [folder / "story.txt", *folder.glob("*.log"), *folder.glob("gateway-*/[!m]*.log"),
                  *folder.glob("run/logs/collector*")]:
         lines = path.read_text(errors="replace").splitlines()[-(200 if path.suffix == ".txt" else 25):]
         print(f"--- {path.relative_to(folder)}", *(line[:2000] for line in lines), sep="\n")

@@ -30,6 +30,7 @@ class EdgeNode:
                 ["node", program, broker.url, "plant", name], stdin=subprocess.PIPE, stdout=output,
                 text=True))
         cleanup.callback(self.process.kill)
+        self.call("awaitConnection")  # Otherwise the first message would be as old as Node's start is long.
 
     def call(self, *call: object) -> None:
         self.start_call(*call)

@@ -14,6 +14,7 @@ node.publishBare = (topic, payload, qos = 1) => {
   node.addSeqNumber(payload);
   node.client.publish(topic, Buffer.from(schema.encode(payload).finish()), { qos });
 };
+node.awaitConnection = () => {};
 node.on("ncmd", (payload) => {
   console.log(JSON.stringify(Object.fromEntries(payload.metrics.map(({ name, value }) => [name, value]))));
 });
