@@ -97,6 +97,8 @@ class SiteDevices(Devices):
         earlier: list[Message] = []
 
         def flush(backlog: list[Message]) -> bool:
+            # Sending all that is too late, one by one, would take as long as the outage did.
+            del backlog[RETRY_ROUNDS:-int(self.transcript.lateness) - RETRY_ROUNDS]
             while backlog:
                 message = backlog[0]
                 if not all([self.write(writer, [message]) in (204, 400) for writer in writers]):

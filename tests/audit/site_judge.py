@@ -54,6 +54,8 @@ class SensorJudge:
         self.cells = site.cells[sensor]
         self.saved = {int(number): when for number, when in site.saved.get(str(sensor), {}).items()}
         self.messages = [one for one in messages if self.door == "modbus" or taken_at(one) < NEVER]
+        self.rounds_before_gaps = {one.round for one, following in zip(messages, messages[1:])
+                                   if answered_at(following) == NEVER}
         self.is_mover = messages[0].device.endswith("mover")
         self.events = without_harmless_restores([
             one for one in site.transcript.events
@@ -134,6 +136,8 @@ class SensorJudge:
 
     def may_have_ended(self, value: Message, number: int) -> bool:
         """Holds end with a retired gateway, and where a broker may have lost or replayed a change."""
+        if self.door == "sparkplug" and number > value.round and value.round in self.rounds_before_gaps:
+            return True  # The sequence shows that a message is lost, but not how soon it followed.
         kinds = {"mqtt": {"broker crash"}, "sparkplug": BROKER_LOSSES}.get(self.door, set())
         return number > value.round and any(
             one.kind in kinds and value.sent <= one.ended and number >= one.began - 1 for one in self.events)

@@ -167,6 +167,17 @@ TEST(BacnetPoller, DeadAndSlowDevicesDelayNoOther) {
   }
 }
 
+TEST(BacnetPoller, DatesNoValueIntoTheTimeOfMissedPolls) {
+  PolledSite site;
+  site.round = 100 * millisecond;
+  SimulatedDevice& device = site.add(1, 1);
+  device.delay = 2530 * millisecond;
+  site.list(device);
+  settle(site, 30 * second);
+  ASSERT_GE(site.readings["1.0"].size(), 2);
+  for (const auto& reading : site.readings["1.0"]) EXPECT_GE(reading.time, reading.value.asked_at);
+}
+
 TEST(BacnetPoller, SharesAnOverloadedTrunkAndKeepsItsRoutersQueueShort) {
   PolledSite site;
   for (std::uint32_t instance = 1; instance <= 30; ++instance) site.list(site.add(instance, 18, 7));

@@ -134,6 +134,7 @@ def test_the_status_names_a_series_with_uneven_rates(cleanup: ExitStack, site: C
 @pytest.mark.parametrize("title, cell, hold_s", [
     ("period", "60", 180), ("Reporting period (min)", "15", 2700), ("interval", "1.5 h", 16_200),
     ("period_ms", "500", 1.5), ("period", "0:15:00", 2700), ("period", "COV", None),
+    ("period", "12:15:00 AM", None),
 ])
 def test_import_holds_for_three_periods(
     tmp_path: Path, title: str, cell: str, hold_s: Optional[float]

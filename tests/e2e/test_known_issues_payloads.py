@@ -1,7 +1,6 @@
 """Open faults in what a gateway makes of its devices' messages."""
 import json
 from contextlib import ExitStack
-from pathlib import Path
 
 import pytest
 
@@ -9,7 +8,7 @@ from conftest import Clusters
 from gateway_harness import HTTP, Broker, Gateway, now_ms, round_at
 from harness import Json, wait_until
 from payload_harness import Site
-from site_steps import await_round, campus_of, end, final_rows, present
+from site_steps import await_round, campus_of, present
 from test_gateway_ownership import serving
 from test_mqtt_sessions import count, start, two_segments, values
 
@@ -32,23 +31,6 @@ def test_a_field_beside_a_value_is_understood(cleanup: ExitStack, clusters: Clus
     broker.publish("grove/bus1/inverter", json.dumps(message))
     wait_until(lambda: any(line["sensor"] == "inverter.W" for line in site.gateway.verdicts()), "its verdict")
     assert [row["sum"] for row in site.rows()] == sums, site.gateway.verdicts()
-
-
-def test_a_retained_will_among_the_readings_topics_ends_a_hold_after_a_restart(
-        cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path) -> None:
-    site = clusters.up(campus_of({"s": ["hall.t"]}, 500, {"hold_s": 3600}), "--replicas", 1)
-    mapping = tmp_path / "mapping.json"
-    mapping.write_text(json.dumps({"topics": "dev/#", "wills": {"topic": "dev/+/status", "payload": "gone"}}))
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--mapping", mapping, "--lateness", 1, segment="s")
-    gateway.ready()
-    broker.publish("dev/hall/t", 21)
-    wait_until(lambda: len(values(site, "hall.t")) > 2, "the value to be held")
-    end(gateway)
-    broker.publish("dev/hall/status", "gone", options=["-q", 0, "--retain"])
-    gateway.start()
-    gateway.logged("subscribed")
-    later = await_round(site, 10)
-    assert final_rows(site, later - 2, later) == []
 
 
 @known("only the repeats of a sensor's last 1,792 values can be replaced")

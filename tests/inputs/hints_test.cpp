@@ -144,7 +144,7 @@ TEST(Hints, OrdinaryExportsLoadUnedited) {
       counts("20"));
 }
 
-TEST(Hints, DISABLED_AFieldIsLoggedWhateverCameBeforeIt) {
+TEST(Hints, AFieldIsLoggedWhateverCameBeforeIt) {
   EXPECT_THAT(payload("d.supply,d.return", "degC", R"([{"ts":1700000000,"supply":60,"return":45},
                                                        {"ts":1700000001,"supply":0,"burner2_fault":true}])")
                   .said,

@@ -155,10 +155,12 @@ void Session::report(const Poll& poll, Value value) {
   state.mute_polls = value.is_mute ? state.mute_polls + 1 : 0;
   if (state.mute_polls >= max_mute_polls) period = std::max(period, mute_object_period);
   const Micros next_poll = poll.due + ((time - poll.due) / period + 1) * period;
-  state.next_round = time + round_;
+  // After a missed poll, the grid would date it into the outage.
+  const Micros read_at = time - poll.due > period ? value.asked_at : time;
+  state.next_round = read_at + round_;
   // A notification may have made it due meanwhile.
   polls_.set(poll.place, std::max(state.next_round, std::min(next_poll, polls_.due(poll.place))));
-  listener_.on_value(sensor, std::move(value), time);
+  listener_.on_value(sensor, std::move(value), read_at);
 }
 
 void Session::subscribe() {
