@@ -89,8 +89,9 @@ class ByHand:
                 ["grove-collector", f"{self.folder}/{replica}/replicas/{number}/settings.json"]]
             self.commands[relay] = [["grove-relay", f"{self.folder}/{relay}/relays/f{number}/settings.json"]]
         for gateway in site.campus()["gateways"]:
-            self.commands[gateway["host"]].append(["grove", "gateway", *gateway["segments"], "--dir",
-                                                   self.folder / gateway["host"], *gateway["options"]])
+            self.commands.setdefault(gateway["host"], []).append(
+                ["grove", "gateway", *gateway["segments"], "--dir", self.folder / gateway["host"],
+                 *gateway["options"]])
         self.running: dict[str, list["subprocess.Popen[bytes]"]] = {host: [] for host in self.commands}
         self.interrupted: set[str] = set()
         self.verdicts = cleanup.enter_context((self.folder / "verdicts").open("a"))
@@ -117,10 +118,11 @@ class ByHand:
     def interrupt_conversion(self, host: str) -> None:
         """At another step on each machine."""
         self.interrupted.add(host)
+        has_work = host in REPLICAS or list((self.folder / host).glob("gateways/*/spool"))
         step = 1 + 2 * len(self.interrupted) if host in REPLICAS else 3
         subprocess.run(["strace", "-f", "-o", os.devnull, "-e", f"inject=rename:signal=KILL:when={step}",
                         GROVE, "upgrade", "--dir", self.folder / host])
-        assert list((self.folder / host).rglob("upgrading")) or host in RELAYS[1:]
+        assert list((self.folder / host).rglob("upgrading")) or not has_work
 
     def restart(self, host: str) -> None:
         self.stop(host)
@@ -303,6 +305,33 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
     for host in REPLICAS:
         hosts.restart(host)
     wait_until(lambda: is_ready(site) and load.has_the_old_results(), "the results of the old backup")
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_pair_of_hosts_is_upgraded_one_at_a_time(clusters: Clusters, cleanup: ExitStack, broker: Broker,
+                                                   old: Path, first: int) -> None:
+    if not list(old.rglob("grove-upgrade")):
+        pytest.skip("that release has no hosts")
+    ports = [free_port() for _ in range(3)]
+    campus = mixed_campus(ports, broker)
+    site = clusters.prepare(campus)
+    subprocess.run([old / "bin/grove", "init", site.campus_file, "--dir", site.dir], check=True)
+    pair, gateway = [GATEWAY_HOST, own_loopback(7)], campus["gateways"][1]
+    options = ["--influx", ports[2], *gateway["options"][2:]]
+    campus["gateways"].append({**gateway, "host": pair[1], "options": options})
+    site.campus_file.write_text(json.dumps(campus))
+    hosts = ByHand(cleanup, site, old / "bin")
+    wait_until(lambda: is_ready(site) and site.status()["gateway_copies"]["one"]["count"] == 1, "the pair")
+    load = Load(cleanup, site, old, broker, [[f"127.0.0.1:{port}" for port in some]
+                                             for some in (ports[:1], ports[1:])])
+
+    hosts.install_programs()
+    for host in [*REPLICAS, *RELAYS, pair[first], pair[1 - first]]:
+        hosts.restart(host)
+        time.sleep(2)  # Beside those of the old release.
+    wait_until(lambda: is_ready(site) and site.status()["gateway_copies"]["one"]["count"] == 1, "the pair")
+    time.sleep(5)
+    print(f"\n{load.end_and_check()} readings count once")
 
 
 def test_a_site_that_is_cut_off_throughout_loses_nothing(own_network: None, clusters: Clusters, old: Path,
