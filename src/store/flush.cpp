@@ -11,6 +11,8 @@ namespace {
 
 // Retention frees whole partitions, so space comes back at most this share of its period late.
 constexpr Micros partitions_per_retention = 8;
+// Rounds that the campus has leapt over do not count beyond this.
+constexpr Round max_stretched_tails = 256;
 
 // An import or a replay passes rounds far faster than the clock, and retention keeps all of them for its
 // time. Partitions that were cut by the clock would make thousands of files of one tail.
@@ -18,7 +20,8 @@ Retention stretched(Retention retention, const Tail& tail, const Manifest& manif
   const Round present = manifest.present_before(never);
   const auto stretch = [&](Micros& time) {
     const Round horizon = manifest.present_before(manifest.flushed_unix - time);
-    const Round kept = intersection(tail.rounds(), {horizon, present}).size();
+    const Round of_tail = intersection(tail.rounds(), {horizon, present}).size();
+    const Round kept = std::min(present - horizon, of_tail * max_stretched_tails);
     // Halved, so that a live campus's backlog gets the partitions of its other readings.
     time = static_cast<Micros>(std::clamp<Uint128>(Uint128{kept} * manifest.clock.period / 2, time, never));
   };
@@ -41,13 +44,8 @@ void roll_up(const Levels& levels, std::size_t level, const Run& finer, Run& out
 // One level's new blocks. They are made in memory, as a backlog may touch more than can be open at once.
 class LevelWriter {
  public:
-  LevelWriter(const Manifest& manifest, BlockScope scope, Slot usual_slots, Slot past_slots,
-              const Tuning& tuning)
-      : manifest_(manifest),
-        scope_(scope),
-        usual_slots_(usual_slots),
-        past_slots_(past_slots),
-        tuning_(tuning) {}
+  LevelWriter(const Manifest& manifest, BlockScope scope, Slot partition_slots, const Tuning& tuning)
+      : manifest_(manifest), scope_(scope), partition_slots_(partition_slots), tuning_(tuning) {}
 
   void add(SeriesId series, const Run& run) {
     for (std::size_t first = 0, end = 0; first < run.size(); first = end) {
@@ -79,19 +77,14 @@ class LevelWriter {
     BlockWriter writer;
   };
 
-  // A longer one than usual must not reach past the present, or retention would wait for its end.
   SlotRange partition_of(Slot slot) const {
-    for (Slot length = past_slots_;; length /= 2) {
-      const Slot start = slot & ~(length - 1);
-      if (length <= usual_slots_ || start + length <= present_) return {start, start + length};
-    }
+    const Slot start = slot & ~(partition_slots_ - 1);
+    return {start, start + partition_slots_};
   }
 
   const Manifest& manifest_;
   BlockScope scope_;
-  Slot usual_slots_;  // Both are powers of 2.
-  Slot past_slots_;
-  Slot present_ = Levels(manifest_.clock).slot_of(scope_.level, manifest_.present_before(never));
+  Slot partition_slots_;  // A power of 2.
   const Tuning& tuning_;
   std::map<Slot, NewBlock> blocks_;
 };
@@ -116,8 +109,7 @@ std::vector<BlockInfo> write_blocks(Folder& folder, const Tail& tail, LogIndex a
   for (std::size_t level = 0; level < levels.count(); ++level) {
     const BlockScope scope{
         .level = static_cast<std::uint8_t>(level), .after = after, .through = manifest.flushed};
-    writers.emplace_back(manifest, scope, partition_slots(manifest, level, retention, tuning),
-                         partition_slots(manifest, level, kept, tuning), tuning);
+    writers.emplace_back(manifest, scope, partition_slots(manifest, level, kept, tuning), tuning);
   }
   std::array<Run, max_levels> runs;
   for (const SeriesId series : tail.series()) {

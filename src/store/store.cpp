@@ -23,7 +23,7 @@ bool is_due(const Tail& tail, const Tuning& tuning) {
          std::min(tuning.tail_bytes, std::max(min_bytes, bytes_per_series * tail.series_end()));
 }
 
-// One that was cut for a longer retention gets no more cells, and may end years after its last.
+// One that was cut for a longer retention, or for an import, may end years after its last cell.
 void drop_abandoned_partitions(Manifest& manifest, const Retention& retention, const Tuning& tuning) {
   const Levels levels(manifest.clock);
   std::erase_if(manifest.blocks, [&](const BlockInfo& block) {

@@ -94,5 +94,23 @@ TEST(Backup, NeverReplacesANewerOneOrThatOfAnotherClock) {
   EXPECT_EQ(newer.folder.list(), names);
 }
 
+TEST(Copy, GoesOnBesideABlockThatIsLost) {
+  const Model model(1, 40);
+  Replica replica(model, model.last_index() / 2, model.tuning());
+  replica.flush_all();
+  const BlockInfo block = replica.store->snapshot().manifest().blocks.front();
+  replica.folder.content(block.name()).back() ^= 1;
+  replica.store->scrub();
+  MemoryFolder backup;
+  for (const LogIndex through : {model.last_index() / 2, model.last_index()}) {
+    model.fill(*replica.store, through);
+    replica.flush_all();
+    std::vector<BlockInfo> lost;
+    copy_store(Snapshot::of_folder(replica.folder), backup, {}, &lost);
+    EXPECT_EQ(lost, std::vector{block});
+    EXPECT_EQ(backup.list(), replica.folder.list());
+  }
+}
+
 }  // namespace
 }  // namespace grove::store

@@ -83,7 +83,7 @@ TEST(Retention, AnImportFarLongerThanItTakesFewFilesAndGoesInTime) {
     floors.deliver({0, 200'040}, logger, 2);
     EXPECT_LT(floors.folder.list().size(), 100);
   }
-  floors.store.expire({.rounds = 200'040});
+  floors.store.expire({.rounds = 200'040}, floors.entry.retention);
   EXPECT_TRUE(floors.store.snapshot().blocks_in(0, {0, 200'000}).empty());
   EXPECT_EQ(floors.count({0, 200'040}), 24 * 200'040);
 }

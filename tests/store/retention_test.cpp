@@ -22,5 +22,22 @@ TEST(Store, ANewRetentionFreesTheBlocksThatWereCutForNone) {
   EXPECT_EQ(store.snapshot().blocks_in(1, {0, 60}).size(), 1);
 }
 
+TEST(Store, AnImportOfManyTailsTakesFewFilesForEach) {
+  constexpr Round tails = 200;
+  constexpr Round rounds_each = 5000;
+  MemoryFolder folder;
+  Store store(folder);
+  for (Round tail = 1; tail <= tails; ++tail) {
+    const Round end = tail * rounds_each;
+    ASSERT_TRUE(store.append({tail, hour, {0, second}, {.rounds = minute}, end}, [&](Batch& batch) {
+      for (Round round = end - rounds_each; round < end; ++round) batch.add(0, round, {.sums = {.count = 1}});
+    }));
+    store.seal();
+    store.flush();
+    while (store.compact()) continue;
+  }
+  EXPECT_LT(folder.list().size(), tails);
+}
+
 }  // namespace
 }  // namespace grove::store

@@ -121,15 +121,17 @@ BackupFolder::Update BackupFolder::update_from(const fs::path& data_dir, std::sp
 
   std::vector<std::unique_ptr<store::Folder>> spare_blocks;
   for (const fs::path& spare : spares) spare_blocks.push_back(store::disk_folder(spare / store::folder_name));
+  std::vector<store::BlockInfo> lost;
   const std::uint64_t bytes =
-      blocks ? copy_store(*blocks, *store::make_disk_folder(path_ / store::folder_name), spare_blocks) : 0;
+      blocks ? copy_store(*blocks, *store::make_disk_folder(path_ / store::folder_name), spare_blocks, &lost)
+             : 0;
   finish_update();
   if (is_new()) {
     rename(path_, name_);
     path_ = name_;
     storage::sync_folder(name_.parent_path());
   }
-  return {log.last.index, bytes};
+  return {log.last.index, bytes, lost.empty() ? "" : lost.front().name()};
 }
 
 LogPosition end_of_backup(const fs::path& backup) {

@@ -27,6 +27,7 @@ class BackupFolder {
   struct Update {
     LogIndex last = 0;
     std::uint64_t new_block_bytes = 0;
+    std::string damaged_block;  // One of which there was no sound copy, if any.
   };
   // The replica may be running. The spare data directories stand in for its damaged blocks.
   Update update_from(const std::filesystem::path& data_dir, std::span<const std::filesystem::path> spares);

@@ -133,12 +133,16 @@ std::string back_up(std::span<const ReplicaSettings> replicas, const fs::path& b
       may_miss_every_majority ? why_it_may_be_behind(source) : std::nullopt;
   BackupFolder folder(backup);
   const bool is_new = folder.is_new();
-  const auto [last, new_bytes] = folder.update_from(source.data_dir, data_dirs);
+  const auto [last, new_bytes, damaged] = folder.update_from(source.data_dir, data_dirs);
   std::string done =
       fmt::format("Copied and checked the log and results of {}, up to entry {}.", source.name, last);
   if (!is_new)
     done +=
         fmt::format(" The earlier backup lacked {} of blocks.", size_text(static_cast<double>(new_bytes)));
+  if (!damaged.empty() && !doubt) {
+    throw UserError(fmt::format("{} But its {} is damaged, and the backup has only the sound parts of that",
+                                done, damaged));
+  }
   if (!doubt) return done;
   throw UserError(
       fmt::format("{} The copy may lack saved readings, so back up another replica too. This one could not "

@@ -1,0 +1,13 @@
+# A new error code refused what had counted
+
+**Found by** a model, as a tester.
+
+**How it showed.** After an edit and a restart, 20 counted readings were `refused:error_code`, and their 40 neighbours unknown.
+
+**Cause.** Values were refused by the newest codes before anybody asked whether the round was a repeat.
+
+**Fix.** A restart keeps such a value until its round is settled, and compares the earlier run's digest with the row both with and without it.
+
+**Cost.** If neither matches, as after a code is removed, the row is `unknown:expired`. A C++ program that drops what `parse()` refuses gets no help.
+
+**Test.** `test_restarted_sender_verdicts.py`: `test_a_value_that_has_become_an_error_code`
