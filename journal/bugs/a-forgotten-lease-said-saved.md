@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_restarted_sender_verdicts.py`: `test_other_values_are_not_saved_by_a_lease_that_their_request_forgets`
+**Test.** `LeaderWithRetentionTest.ALeaseThatARequestsOwnEntryForgetsGivesNoRoundToThatRun`

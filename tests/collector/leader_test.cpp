@@ -81,6 +81,33 @@ TEST_F(LeaderTest, AnswersNothingBeforeItCommits) {
   EXPECT_THAT(rig.transport.take<Reply>(relay), SizeIs(1));
 }
 
+struct LeaderWithRetentionTest : LeaderTest {
+  LeaderWithRetentionTest() : LeaderTest(with_retention(*testing::six_sensors())) {}
+  static std::shared_ptr<const Campus> with_retention(Campus campus) {
+    campus.retention = second;
+    return std::make_shared<const Campus>(std::move(campus));
+  }
+};
+
+TEST_F(LeaderWithRetentionTest, ALeaseThatARequestsOwnEntryForgetsGivesNoRoundToThatRun) {
+  report(most, {0, 5});
+  Request asking{
+      {relay}, 0, {most.end_id(), true, true, most, sensors_digest(*ledger.campus(), most), {5, 5}}};
+  hear(testing::frame(asking));
+  pass(2 * second);
+  ASSERT_EQ(rig.transport.take<Reply>(relay).at(0).grant.state, LeaseState::released);
+
+  rig.time += second * 48 * 3600;
+  asking.attach.goodbye = false;
+  asking.attach.offered = {};
+  asking.dating.run = 7;
+  hear(testing::frame(asking));
+  const Reply reply = rig.transport.take<Reply>(relay).at(0);
+  ASSERT_EQ(ledger.leases().find(most.end_id()), nullptr);
+  ASSERT_EQ(reply.grant.frontier, 5);
+  EXPECT_EQ(run_that_passed(reply.stints, 4), RunId{0});
+}
+
 TEST_F(LeaderTest, TakesPartialsInAnyOrderAndFinalizesNoRoundOverAHole) {
   report(most, {1, 2});
   report(few, {0, 2});

@@ -20,7 +20,6 @@ from test_mqtt_sessions import values
 NOBODY = 65534
 
 
-@pytest.mark.xfail(reason="a backup stops at a damaged block", strict=False)
 def test_a_lost_block_prevents_no_backup_of_the_rest(clusters: Clusters, tmp_path: Path) -> None:
     done = with_damaged_block(clusters, 1).run("backup", tmp_path / "backup", check=False)
     assert (tmp_path / "backup").exists(), done.stderr

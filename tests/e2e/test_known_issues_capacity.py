@@ -1,39 +1,16 @@
 """Open faults in the use of links, files and time."""
-import os
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from block_checks import total_count
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, now_ms, spawn
-from harness import GROVE, wait_until
+from gateway_harness import HTTP, Gateway, now_ms
+from harness import wait_until
 from running_command import open_stream
 from site_steps import campus_of, pause, present
 from test_gateway_ownership import serving
 from test_slow_link import MIN_SHARE_OF_BOUND, bound_rounds_per_s
-
-OUT_OF_FILES = "Too many open files"
-
-
-@pytest.mark.xfail(reason="under a short retention, each imported day takes 100 open blocks", strict=False)
-def test_an_import_under_a_short_retention_leaves_a_replica_files(cleanup: ExitStack, clusters: Clusters,
-                                                                  tmp_path: Path) -> None:
-    """16 days under a limit of 256 files stand for years under that of an installed replica."""
-    rounds = range(16 * 86400)
-    names = [f"s{index}" for index in range(10)]
-    site = clusters.prepare(campus_of({"a": names}, 1000, origin="2016-01-01T00:00:00Z", retention_s=40))
-    site.prefix = ["prlimit", "--nofile=256"]
-    site.up("--replicas", 1)
-    history = tmp_path / "history.csv"
-    history.write_text(f"round,{','.join(names)}\n" + "".join(f"{number}{',1' * 10}\n" for number in rounds))
-    with open(os.devnull, "w") as verdicts:
-        sender = spawn(cleanup, [GROVE, "send", history, "--dir", site.dir], verdicts)
-    log = site.dir / "logs/collector-1.log"
-    wait_until(lambda: sender.poll() is not None or OUT_OF_FILES in log.read_text(), "the import to end")
-    assert OUT_OF_FILES not in log.read_text()
-    assert total_count(site, "collector-1") == len(rounds) * len(names)
 
 
 @pytest.mark.xfail(reason="each of a crowd gets so little credit that headers fill the segment", strict=False)

@@ -2,7 +2,6 @@
 import json
 import subprocess
 import sys
-import time
 from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
@@ -74,19 +73,6 @@ def test_nothing_is_known_of_a_forgotten_lease(clusters: Clusters, job: Path, tm
     assert tally(job, site, "first") == {"saved": 5}
     restart_under(site, "collector-1", with_clock(tmp_path / "clock", "+2d"))
     site.send([(30, "y", 1)])
-    assert tally(job, site, "again") == {"unknown:expired": 5}
-
-
-def test_other_values_are_not_saved_by_a_lease_that_their_request_forgets(clusters: Clusters, job: Path,
-                                                                          tmp_path: Path) -> None:
-    """An idle campus with a retention ends its chapter, and the next one's first entry forgets leases."""
-    site = clusters.prepare(campus_of({"s": ["x"]}, 1000, retention_s=8))
-    site.prefix = with_clock(tmp_path / "clock", "+0")
-    site.up("--replicas", 1)
-    assert tally(job, site, "first") == {"saved": 5}
-    time.sleep(3)  # The length of a chapter. Any longer does as well.
-    (tmp_path / "later").write_text("+2d")
-    (tmp_path / "later").rename(tmp_path / "clock")
     assert tally(job, site, "again") == {"unknown:expired": 5}
 
 
