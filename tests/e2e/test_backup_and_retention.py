@@ -169,7 +169,12 @@ def test_a_backup_takes_sound_blocks_from_any_replica_or_fails(clusters: Cluster
         assert (tmp_path / f"whole-{number}/blocks" / file.name).read_bytes() == file.read_bytes()
     for file in files:
         flip_bit(file)
-    assert "are damaged" in cluster.run("backup", tmp_path / "failed", check=False).stderr
+    partial = cluster.run("backup", tmp_path / "partial", check=False)
+    assert partial.returncode == 1 and f"{files[0].name} is damaged" in partial.stderr
+    assert (tmp_path / "partial/blocks/manifest").exists()
+    sound = (tmp_path / "whole-0/blocks" / files[0].name).read_bytes()
+    cluster.run("backup", tmp_path / "whole-0")
+    assert (tmp_path / "whole-0/blocks" / files[0].name).read_bytes() == sound
     for folder in folders:
         shutil.rmtree(folder / "blocks")
     assert "is not whole" in cluster.run("backup", tmp_path / "failed", check=False).stderr
