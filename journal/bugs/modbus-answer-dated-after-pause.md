@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ModbusTimes.AnAnswerFromBeforeAPauseIsNotDatedAfterIt`.
+
+**The first fix broke devices that hang up after each answer.** It began a poll again after any interruption, so one of several requests never ended. A model found that. Only a stall of the gateway begins a poll again now.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** The two tests of a change in `test_doubted_devices.py`.
+
+**The first fix was incomplete.** A message's second change was put a microsecond after its first, and the third then took that for a clock that had gone back. The message's time is now compared with the last stated one.

@@ -37,7 +37,7 @@ TEST(ModbusLine, AnAnswerThatHasWaitedForAStalledGatewayIsNotTaken) {
     line.on_connected(0);
     line.ask({.unit_id = 1, .count = 1}, 0);
     line.on_bytes(Bytes{0, 1, 0, 0, 0, 5, 1, 3, 2, 0, 7}, delay);
-    const Outcome::Kind kind = delay == second ? Outcome::Kind::words : Outcome::Kind::interrupted;
+    const Outcome::Kind kind = delay == second ? Outcome::Kind::words : Outcome::Kind::stalled;
     EXPECT_THAT(line.take_outcomes(), ElementsAre(testing::Field(&Outcome::kind, kind)));
     EXPECT_EQ(line.patience(), Line::default_timeout);
   }

@@ -18,7 +18,8 @@ TEST(ModbusTimes, AnAnswerFromBeforeAPauseIsNotDatedAfterIt) {
                                              {"modbus_register", "holding:0"},
                                              {"modbus_scale_register", "input:0"}})
                                 .value();
-  for (const bool is_interrupted : {false, true}) {
+  using enum Outcome::Kind;
+  for (const Outcome::Kind last : {words, interrupted, stalled}) {
     Device device({{"t", point}}, second, heard, 0);
     const auto exchange = [&](Micros now, Outcome::Kind kind = Outcome::Kind::words) {
       const bool is_value = device.begin(Device::Errand::poll, now).start == point.start;
@@ -27,11 +28,11 @@ TEST(ModbusTimes, AnAnswerFromBeforeAPauseIsNotDatedAfterIt) {
     };
     exchange(0);
     exchange(0);
-    if (is_interrupted) exchange(20 * second, Outcome::Kind::interrupted);
+    exchange(20 * second, last);
     while (heard.values.empty()) exchange(20 * second);
     EXPECT_THAT(
         std::exchange(heard.values, {}),
-        testing::ElementsAre(is_interrupted ? std::pair(20 * second, "8e0") : std::pair(Micros{0}, "7e0")));
+        testing::ElementsAre(last == stalled ? std::pair(20 * second, "8e0") : std::pair(Micros{0}, "7e0")));
   }
 }
 

@@ -117,6 +117,16 @@ def test_a_tag_that_is_born_stale_counts_from_when_it_turns_good(cleanup: ExitSt
     assert min(wait_until(lambda: rounds_with(site, 21), "the value")) >= good
 
 
+def test_many_lagging_changes_in_a_message_count_from_its_time(cleanup: ExitStack, site: Cluster,
+                                                               broker: Broker, tmp_path: Path) -> None:
+    node, lagging = EdgeNode(cleanup, broker, tmp_path), now_ms() - 86_400_000
+    node.call("publishNodeBirth", payload(metric("t", 21)))
+    changed = await_round(site, 10)
+    changes = [metric("t", one, timestamp=lagging + one) for one in (28, 29, 30)]
+    node.call("publishNodeData", payload(*changes))
+    assert min(wait_until(lambda: rounds_with(site, 30), "the last change")) >= changed
+
+
 def test_send_reads_its_values_by_the_campus_that_it_sends_under(clusters: Clusters, tmp_path: Path) -> None:
     site = clusters.up(campus_of({"s": ["a"]}, metric={"resolution": 0.01}), "--replicas", 1)
     rows, trace = tmp_path / "rows.csv", tmp_path / "trace"

@@ -171,14 +171,17 @@ void SparkplugReader::keep_in_order(const sparkplug::Host::Origin& origin) {
   const std::optional<Slot> sensor = find_sensor();
   std::optional<Micros>& time = message_.time.unix_time;
   if (!time || !sensor || !table_->is_held(*sensor)) return;
-  Micros& last = last_stamps_[table_->sensors()[*sensor].name];
-  if (last == 0) last = time_of(origin.born_unix_ms, batch_->arrival()).value_or(0);
+  auto& [last, last_stated] = last_stamps_[table_->sensors()[*sensor].name];
+  if (last == 0) last = last_stated = time_of(origin.born_unix_ms, batch_->arrival()).value_or(0);
   const std::optional<Micros> sent = time_of(origin.sent_unix_ms, batch_->arrival());
-  if (!origin.is_birth && sent && *time < last) {
-    if (*sent < last) batch_->restart_hold(*sensor);
-    time = *sent < last ? *time : std::max(*sent, last + 1);
+  const bool is_behind = !origin.is_birth && *time < last;
+  if (is_behind && sent && *sent >= last_stated) {
+    last_stated = *sent;
+    time = last = std::max(*sent, last + 1);
+    return;
   }
-  last = *time;
+  if (is_behind && sent) batch_->restart_hold(*sensor);
+  last = last_stated = *time;
 }
 
 void SparkplugReader::on_dead(std::string_view publisher, std::string_view metric,

@@ -34,6 +34,11 @@ class SparkplugReader final : sparkplug::Host::Listener {
   sparkplug::Host host;
 
  private:
+  struct Stamp {
+    Micros time = 0;
+    Micros stated = 0;  // Before it was moved behind an earlier change.
+  };
+
   struct Held {
     std::uint64_t steps = 0;
     Micros unix_time = 0;
@@ -57,7 +62,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
   std::shared_ptr<const SensorTable> table_;
   absl::flat_hash_set<std::string> name_stems_;  // Of the table: each name, and each part before a dot.
   absl::flat_hash_map<std::string, Held> before_absence_;  // By sensor, until its next value.
-  absl::flat_hash_map<std::string, Micros> last_stamps_;   // Of held sensors' present values.
+  absl::flat_hash_map<std::string, Stamp> last_stamps_;    // Of held sensors' present values.
   Batch* batch_ = nullptr;
   // Of the metric at hand.
   std::string publisher_;

@@ -76,8 +76,8 @@ Request Device::begin(Errand errand, Micros now) {
 void Device::on_outcome(const Outcome& outcome, Micros slowest_answer, Micros now) {
   if (outcome.kind == Kind::unreachable) return die(outcome.cause, now);
   // After an edit, it may be the outcome of another's request.
-  if (!std::exchange(is_asking_, false)) return;
-  if (outcome.kind == Kind::interrupted) {
+  if (!std::exchange(is_asking_, false) || outcome.kind == Kind::interrupted) return;
+  if (outcome.kind == Kind::stalled) {
     answers_.clear();
     padding_check_.reset();
   } else if (health_ != Health::alive) {

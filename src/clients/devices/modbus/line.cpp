@@ -107,7 +107,7 @@ void Line::on_frame(const Frame& frame, bool has_stalled, Micros now) {
   outcomes_.push_back(
       exception ? Outcome{kind_of_exception(*exception), frame.unit_id, describe_exception(*exception)}
                 : Outcome{Kind::words, frame.unit_id, "", words.value_or(Words{})});
-  if (has_stalled) outcomes_.back() = {Kind::interrupted, frame.unit_id, "its answer's time is not known"};
+  if (has_stalled) outcomes_.back() = {Kind::stalled, frame.unit_id, "its answer's time is not known"};
   awaited_.erase(asked);
   has_heard_ = true;
   silent_turns_ = 0;

@@ -29,7 +29,8 @@ struct Outcome {
     refused,      // The device cannot serve this request.
     busy,         // It may do so later.
     unanswered,   // By the device, at least. A serial gateway may have said so.
-    interrupted,  // The connection ended or the gateway stalled, through no fault of the device.
+    interrupted,  // The connection ended, through no fault of the device.
+    stalled,      // The gateway did, so the answer's time is not known.
     unreachable,  // The host takes no connection. This is about all of its units, and ends no request.
   };
 
