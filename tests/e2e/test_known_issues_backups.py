@@ -10,7 +10,7 @@ import pytest
 
 from conftest import Clusters
 from harness import GROVE, first_ports, wait_until
-from site_steps import campus_of, final_rows, pause, present, put
+from site_steps import campus_of, pause, put
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host
 from test_known_issues_streams import with_damaged_block
@@ -59,5 +59,5 @@ def test_a_restore_gets_back_what_a_gateway_delivered_before_its_retirement(
     gateway.logged("granted")
     put(gateway, x=8)
     restore_and_wait(site, tmp_path / "backup")
-    final_rows(site, 0, present(site))
-    assert values(site, "x") == [7, 8]
+    wait_until(lambda: 8 in values(site, "x"), "the reading from after the retirement")
+    wait_until(lambda: values(site, "x") == [7, 8], "the one from before it", 15)

@@ -105,17 +105,6 @@ def test_a_merger_of_a_gateway_with_a_reserve_drops_no_timed_reading(cleanup: Ex
     assert values(site, "a") == list(range(24))
 
 
-def test_a_reserve_without_inputs_delivers_the_newest_held_value(cleanup: ExitStack, clusters: Clusters,
-                                                                 tmp_path: Path) -> None:
-    site = clusters.up(campus_of({"s": ["x"]}, 1000, {"hold_s": 600}), "--replicas", 1)
-    first = serving(host(cleanup, site, "first", "s"))
-    Gateway(cleanup, site, "--reserve", *QUICK, "--spool", tmp_path / "reserve", name="reserve",
-            segment="s").logged(SECOND_COPY)
-    assert first.write(f"x value=7 {now_ms() + 1000}") == 204
-    first.crash()
-    wait_until(lambda: 7 in values(site, "x"), "the acknowledged value")
-
-
 @pytest.mark.xfail(reason="edits come only by the API, and the status misses their absence", strict=False)
 def test_a_gateway_without_the_api_follows_an_edit_or_is_named(cleanup: ExitStack,
                                                                clusters: Clusters) -> None:

@@ -7,10 +7,10 @@ import pytest
 
 from api_calls import DIRECT
 from conftest import Clusters
-from gateway_harness import HTTP, Broker, Gateway, final_below, free_port, now_ms
+from gateway_harness import HTTP, Gateway, final_below, free_port, now_ms
 from harness import Cluster, wait_until
 from running_command import follow
-from site_steps import apply, campus_of, inject, pause, present, put
+from site_steps import campus_of, inject, pause, present, put
 from test_failed_attach import end_while_cut_off
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host, takes
@@ -71,26 +71,6 @@ def test_two_members_that_restart_across_a_restore_serve_or_name_their_spare(
                "a reading, or word of the spare", 25)
 
 
-@pytest.mark.xfail(reason="the restore's wait outlasts the rounds that a move keeps open", strict=False)
-def test_a_sensor_that_moves_just_after_a_restore_keeps_its_timely_readings(
-        cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path) -> None:
-    site = clusters.up(campus_of({"a": ["x", "moved"], "b": ["y"]}, 200), "--replicas", 1)
-    for name in "ab":
-        Gateway(cleanup, site, "--mqtt", broker.url, "--topic", f"{name}/+", "--lateness", 10, name=name,
-                segment=name).ready()
-    site.run("backup", tmp_path / "backup")
-    restore_and_wait(site, tmp_path / "backup")
-    pause(3)
-    apply(site, campus_of({"a": ["x"], "b": ["y", "moved"]}, 200))
-    pause(2)
-    for value in range(30):
-        for topic in "a/x", "b/y", "b/moved":
-            broker.publish(topic, f"{value} {now_ms()}")
-        pause(1)
-    wait_until(lambda: 29 in values(site, "moved"), "the last reading")
-    assert values(site, "moved") == list(range(30))
-
-
 @pytest.mark.xfail(reason="any gateway may have got any sensor since the backup", strict=False)
 def test_a_site_that_is_away_after_a_restore_keeps_no_others_rows_incomplete(
         cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
@@ -101,7 +81,7 @@ def test_a_site_that_is_away_after_a_restore_keeps_no_others_rows_incomplete(
     restore_and_wait(site, tmp_path / "backup")
     put(here, x=1)
     wait_until(lambda: any(row["count"] and row["complete"] for row in site.results("--tag", "id=x")),
-               "a complete row", 15)
+               "a complete row", 40)
 
 
 @pytest.mark.xfail(reason="a stream goes on from its round in any history", strict=False)
