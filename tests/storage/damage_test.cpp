@@ -85,6 +85,15 @@ TEST_F(DamagedLog, RemembersHowLongItWasThoughThatWasNotNoted) {
   EXPECT_EQ(DiskLog(root / "backup", OnLoss::refuse).once_reached(), LogPosition{});
 }
 
+TEST_F(DamagedLog, IsCopiedPastDamageThatTheBlocksHaveMadeNeedless) {
+  damage(3);
+  EXPECT_THROW(copy_log({&data_dir, 1}, root / "copy", 0, [] { return 79; }), UserError);
+  EXPECT_EQ(copy_log({&data_dir, 1}, root / "copy", 0, [] { return 80; }).base.index, 80);
+  data_dir = root / "copy";
+  reopen();
+  expect_readable(log->first_index(), 101);
+}
+
 TEST_F(DamagedLog, TakesNoCheckpointOfAnotherLogForItsOwn) {
   save_checkpoint({3, 90});
   reopen();

@@ -112,7 +112,8 @@ BackupFolder::Update BackupFolder::update_from(const fs::path& data_dir, std::sp
   }
   std::optional<store::Snapshot> blocks;
   const fs::path unnamed = path_ / new_log_prefix;
-  const CopiedLog log = copy_log({&data_dir, 1}, unnamed, 0, [&] { blocks = blocks_in(data_dir); });
+  const CopiedLog log =
+      copy_log({&data_dir, 1}, unnamed, 0, [&] { return end_of(blocks = blocks_in(data_dir)); });
   if (!is_new())
     require_continuation(path_, data_dir, blocks ? blocks->manifest() : store::Manifest(), log.last);
   is_old ? copy_archive(data_dir, path_) : require_no_gap(data_dir, end_of(blocks), log);
@@ -142,7 +143,8 @@ std::vector<std::string> unpack_backup(const fs::path& backup, const fs::path& d
   if (without_last_slash(backup).extension() == unfinished_extension)
     throw UserError(fmt::format("{} is a copy that was interrupted", backup.string()));
   const std::optional<store::Snapshot> blocks = blocks_in(backup);
-  const CopiedLog log = copy_log(std::array{log_for(blocks, backup), backup}, data_dir, term);
+  const CopiedLog log =
+      copy_log(std::array{log_for(blocks, backup), backup}, data_dir, term, [&] { return end_of(blocks); });
   std::vector<std::string> damaged;
   if (blocks) {
     for (const store::BlockInfo& block :

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <condition_variable>
+#include <list>
 #include <mutex>
 
 #include "base/cancellation.h"
 
 namespace grove {
 
-// An amount that threads share.
+// An amount that threads share. Those who wait are served in turn, or small takers would starve a large one.
 class Quota {
  public:
   // Holds a part of it until destroyed.
@@ -24,12 +25,16 @@ class Quota {
 
     bool try_take(std::size_t amount) {
       const std::lock_guard lock(quota_.mutex_);
-      return take_if_free(amount);
+      return quota_.queue_.empty() && take_if_free(amount);
     }
     // Waits for it. Throws Cancelled.
     void take(std::size_t amount, const std::stop_token& cancellation) {
       std::unique_lock lock(quota_.mutex_);
-      quota_.freed_.wait(lock, cancellation, [&] { return take_if_free(amount); });
+      const auto place = quota_.queue_.insert(quota_.queue_.end(), this);
+      quota_.freed_.wait(lock, cancellation,
+                         [&] { return quota_.queue_.front() == this && take_if_free(amount); });
+      quota_.queue_.erase(place);
+      if (!quota_.queue_.empty()) quota_.freed_.notify_all();
       throw_if_cancelled(cancellation);
     }
 
@@ -50,6 +55,7 @@ class Quota {
  private:
   std::mutex mutex_;
   std::condition_variable_any freed_;
+  std::list<const Share*> queue_;
   std::size_t free_;
 };
 

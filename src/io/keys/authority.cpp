@@ -96,8 +96,9 @@ struct Authority::Keys {
 
 Authority::Authority(const fs::path& certificate, const fs::path& key) : keys_(std::make_unique<Keys>()) {
   if (!fs::exists(certificate)) {
-    if (!fs::exists(key)) write_pem(key, *make_key());
-    write_pem(certificate, *make_authority_certificate(*read_key(key)));
+    // Every other key can be issued again.
+    if (!fs::exists(key)) write_pem(key, *make_key(), /*must_last=*/true);
+    write_pem(certificate, *make_authority_certificate(*read_key(key)), /*must_last=*/true);
   }
   *keys_ = {read_certificate(certificate), read_key(key), certificate};
   if (X509_check_private_key(keys_->certificate.get(), keys_->key.get()) != 1) {

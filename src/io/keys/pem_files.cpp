@@ -1,5 +1,6 @@
 #include "io/keys/pem_files.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/pem.h>
 #include <sys/stat.h>
@@ -46,18 +47,30 @@ bool is_fit_to_replace(int draft, BIO& output, const fs::path& file) {
          BIO_flush(&output) == 1 && fsync(draft) == 0;
 }
 
+// Any of them may be new. One that cannot be opened is not of our making.
+void sync_folders_above(const fs::path& file) {
+  for (fs::path path = absolute(file); path.has_relative_path(); path = path.parent_path()) {
+    const int folder = open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC);
+    if (folder < 0) return;
+    const bool has_failed = fsync(folder) != 0 && errno == EIO;
+    close(folder);
+    if (has_failed) throw_file_error("sync the folders of", file);
+  }
+}
+
 template <class Write>
-void write_private(const fs::path& file, Write write) {
+void write_private(const fs::path& file, bool must_last, Write write) {
   make_private_folders(file.parent_path());
   std::string draft = file.string() + ".XXXXXX";
   const int descriptor = mkstemp(draft.data());
   if (descriptor < 0) throw_file_error("write", file);
   const BioHandle output(BIO_new_fd(descriptor, BIO_CLOSE));
   if (write(output.get()) != 1 || !is_fit_to_replace(descriptor, *output, file) ||
-      rename(draft.c_str(), file.c_str()) != 0) {
+      (must_last && fsync(descriptor) != 0) || rename(draft.c_str(), file.c_str()) != 0) {
     unlink(draft.c_str());
     throw_file_error("write", file);
   }
+  if (must_last) sync_folders_above(file);
 }
 
 }  // namespace
@@ -68,12 +81,12 @@ CertificateHandle read_certificate(const fs::path& file) {
 
 KeyHandle read_key(const fs::path& file) { return read_pem<KeyHandle>(file, "key", PEM_read_bio_PrivateKey); }
 
-void write_pem(const fs::path& file, const X509& certificate) {
-  write_private(file, [&](BIO* output) { return PEM_write_bio_X509(output, &certificate); });
+void write_pem(const fs::path& file, const X509& certificate, bool must_last) {
+  write_private(file, must_last, [&](BIO* output) { return PEM_write_bio_X509(output, &certificate); });
 }
 
-void write_pem(const fs::path& file, const EVP_PKEY& key) {
-  write_private(file, [&](BIO* output) {
+void write_pem(const fs::path& file, const EVP_PKEY& key, bool must_last) {
+  write_private(file, must_last, [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, &key, nullptr, nullptr, 0, nullptr, nullptr);
   });
 }

@@ -10,8 +10,9 @@ namespace grove {
 CertificateHandle read_certificate(const std::filesystem::path& file);
 KeyHandle read_key(const std::filesystem::path& file);
 
-// The file appears whole or not at all. A new one and any new folders are for the owner only.
-void write_pem(const std::filesystem::path& file, const X509& certificate);
-void write_pem(const std::filesystem::path& file, const EVP_PKEY& key);
+// The file appears whole or not at all. A new one and any new folders are for the owner only. A new one
+// may be empty after a power cut, unless it `must_last`.
+void write_pem(const std::filesystem::path& file, const X509& certificate, bool must_last = false);
+void write_pem(const std::filesystem::path& file, const EVP_PKEY& key, bool must_last = false);
 
 }  // namespace grove

@@ -45,7 +45,8 @@ void copy_content(const File& from, const fs::path& to) {
 }
 
 // Every file that vouches for entries is taken before the segments are.
-void copy_files(std::span<const fs::path> from, const fs::path& to, const std::function<void()>& meanwhile) {
+LogIndex copy_files(std::span<const fs::path> from, const fs::path& to,
+                    const std::function<LogIndex()>& meanwhile) {
   create_directories(to);
   permissions(to, fs::perms::owner_all);
   for (const std::string_view name : {storage::StateFile::name, storage::SyncedFile::name})
@@ -53,17 +54,29 @@ void copy_files(std::span<const fs::path> from, const fs::path& to, const std::f
   constexpr std::array folders{"checkpoints", "log"};
   OpenFiles files;
   for (const char* folder : folders) open_new_files(locate(from, folder), files);
-  meanwhile();
+  const LogIndex flushed = meanwhile();
   open_new_files(locate(from, "log"), files);
   for (const char* folder : folders) create_directory(to / folder);
   for (const auto& [name, file] : files) copy_content(file, to / name);
   for (const char* folder : folders) storage::sync_folder(to / folder);
+  return flushed;
 }
 
-CopiedLog check_and_raise_term(const fs::path& copy, Term term) {
-  DiskLog log(copy, storage::OnLoss::refuse);
+void check_entries(DiskLog& log, LogIndex flushed) {
+  const auto read_all = [&] { log.read(log.first_index(), log.last().index + 1, [](LogIndex, ByteView) {}); };
+  try {
+    read_all();
+  } catch (const DamagedEntry&) {
+    log.drop_before(flushed + 1);
+    read_all();
+  }
+}
+
+CopiedLog check_and_raise_term(const fs::path& copy, Term term, LogIndex flushed) {
+  DiskLog log(copy, storage::OnLoss::refuse, {},
+              flushed == 0 ? std::nullopt : std::optional(storage::LoneReplica{flushed}));
   if (is_empty(log.last())) throw UserError("it is empty, so this is not the disk of a replica that has run");
-  log.read(log.first_index(), log.last().index + 1, [](LogIndex, ByteView) {});
+  check_entries(log, flushed);
   log.forget_loss();
   log.save_term(std::max(term, log.term()));
   return {log.base(), log.last()};
@@ -72,7 +85,7 @@ CopiedLog check_and_raise_term(const fs::path& copy, Term term) {
 }  // namespace
 
 CopiedLog copy_log(std::span<const fs::path> from, const fs::path& to, Term term,
-                   const std::function<void()>& meanwhile) {
+                   const std::function<LogIndex()>& meanwhile) {
   if (!exists(locate(from, storage::StateFile::name)))
     throw UserError(fmt::format("{} holds no log", from.back().string()));
   if (exists(to)) throw UserError(fmt::format("{} already exists", to.string()));
@@ -80,8 +93,8 @@ CopiedLog copy_log(std::span<const fs::path> from, const fs::path& to, Term term
   remove_all(unfinished);
   for (int attempt = 1;; ++attempt) {
     try {
-      copy_files(from, unfinished, meanwhile);
-      const CopiedLog copied = check_and_raise_term(unfinished, term);
+      const LogIndex flushed = copy_files(from, unfinished, meanwhile);
+      const CopiedLog copied = check_and_raise_term(unfinished, term, flushed);
       storage::sync_folder(unfinished);
       rename(unfinished, to);
       storage::sync_folder(to.parent_path());

@@ -90,6 +90,21 @@ std::set<std::string> tag_names_of(const Campus& campus, bool is_limited) {
   return names;
 }
 
+// Most queries need none, and no query may cost more for naming a tag often.
+class TagNames {
+ public:
+  TagNames(const Campus& campus, bool is_limited) : campus_(campus), is_limited_(is_limited) {}
+
+  const std::set<std::string>& all() {
+    return names_ ? *names_ : names_.emplace(tag_names_of(campus_, is_limited_));
+  }
+
+ private:
+  const Campus& campus_;
+  bool is_limited_;
+  std::optional<std::set<std::string>> names_;
+};
+
 // The length of the longest of `names` with which `text` begins, and which `separator` follows.
 std::optional<std::size_t> leading_name(std::string_view text, char separator,
                                         const std::set<std::string>& names) {
@@ -102,24 +117,26 @@ std::optional<std::size_t> leading_name(std::string_view text, char separator,
 }
 
 // A name may hold an equals sign, so only the campus can tell where it ends.
-std::pair<std::string, std::string> parse_condition(const std::string& text, const Campus& campus,
-                                                    bool is_limited) {
+std::pair<std::string, std::string> parse_condition(const std::string& text, TagNames& known) {
   std::size_t equals = text.find('=');
   if (equals == std::string::npos) throw UserError(fmt::format("tag must be NAME=VALUE, not '{}'", text));
-  if (equals != text.rfind('='))
-    equals = leading_name(text, '=', tag_names_of(campus, is_limited)).value_or(equals);
+  if (equals != text.rfind('=')) equals = leading_name(text, '=', known.all()).value_or(equals);
   return {text.substr(0, equals), text.substr(equals + 1)};
 }
 
 // Likewise for commas.
-std::vector<std::string> parse_tag_names(const std::string& text, const Campus& campus, bool is_limited) {
+std::vector<std::string> parse_tag_names(const std::string& text, TagNames& known) {
   if (text.empty()) return {};
   if (text.find(',') == std::string::npos) return {text};
-  const std::set<std::string> known = tag_names_of(campus, is_limited);
   const std::string ended = text + ',';
   std::vector<std::string> names;
-  for (std::string_view rest = ended; !rest.empty(); rest.remove_prefix(names.back().size() + 1))
-    names.emplace_back(rest.substr(0, leading_name(rest, ',', known).value_or(rest.find(','))));
+  std::set<std::string_view> seen;
+  for (std::string_view rest = ended; !rest.empty();) {
+    const std::string_view name =
+        rest.substr(0, leading_name(rest, ',', known.all()).value_or(rest.find(',')));
+    if (seen.insert(name).second) names.emplace_back(name);
+    rest.remove_prefix(name.size() + 1);
+  }
   return names;
 }
 
@@ -232,15 +249,15 @@ std::optional<absl::TimeZone> zone_of(const HttpRequest& request) {
 
 Filter filter_of(const HttpRequest& request, const Campus& campus) {
   Filter filter{.limit = request.limit};
-  const bool is_limited = request.limit != nullptr;
+  TagNames known(campus, request.limit != nullptr);
   for (const auto& [name, value] : request.params) {
     if (name == "metric") filter.metrics.insert(value);
     if (name != "tag") continue;
-    const auto [tag, wanted] = parse_condition(value, campus, is_limited);
+    const auto [tag, wanted] = parse_condition(value, known);
     filter.tags[tag].insert(wanted);
   }
   if (const auto names = text_parameter(request, "group_by"))
-    filter.group_by = parse_tag_names(*names, campus, is_limited);
+    filter.group_by = parse_tag_names(*names, known);
   return filter;
 }
 

@@ -1,0 +1,28 @@
+#include "io/http/quota.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+#include <thread>
+
+namespace grove {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Quota, LetsNobodyPassOneWhoWaits) {
+  Quota quota(10);
+  std::optional<Quota::Share> small(std::in_place, quota);
+  ASSERT_TRUE(small->try_take(1));
+  std::jthread large([&] { Quota::Share(quota).take(10, {}); });
+  const auto deadline = std::chrono::steady_clock::now() + 30s;
+  while (Quota::Share(quota).try_take(1) && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(1ms);
+  EXPECT_FALSE(Quota::Share(quota).try_take(1));
+  small.reset();
+  large.join();
+  EXPECT_TRUE(Quota::Share(quota).try_take(10));
+}
+
+}  // namespace
+}  // namespace grove
