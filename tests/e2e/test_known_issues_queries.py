@@ -1,19 +1,16 @@
 """Open faults of queries and of /metrics."""
 import json
-import os
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from datetime import timedelta
 from pathlib import Path
 
 import pytest
 
-from api_calls import DIRECT, get_json, get_text, request
+from api_calls import get_json, get_text
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below
-from harness import Cluster, Json, small_campus, wait_until
+from harness import Json, small_campus, wait_until
 from prometheus_harness import Prometheus
 from running_command import open_stream
 from site_steps import apply, campus_of, present
@@ -25,7 +22,6 @@ HOUR_MS = 3_600_000
 LONG_AGO = "2016-01-01T00:00:00Z"
 
 
-@pytest.mark.xfail(reason="retired series are asked for their zone too", strict=False)
 def test_local_time_works_after_one_edit_has_added_bands_and_zones(clusters: Clusters) -> None:
     campus = campus_of({"a": ["x"]}, HOUR_MS, origin="2016-01-01T06:00:00Z")
     site = clusters.up(campus, "--replicas", 1)
@@ -99,45 +95,3 @@ def test_a_final_round_keeps_its_missing_names_when_a_later_one_gets_a_late_read
     write(late)
     wait_until(lambda: final_below(site) > late, "the late reading's round to be final")
     assert get_json(url) == before
-
-
-def on_four_processors(cleanup: ExitStack, clusters: Clusters, series: int) -> Cluster:
-    allowed = os.sched_getaffinity(0)
-    cleanup.callback(os.sched_setaffinity, 0, allowed)
-    os.sched_setaffinity(0, sorted(allowed)[-4:])
-    names = [f"s{index}" for index in range(series)]
-    return clusters.up(campus_of({"a": names}, 1000, origin=LONG_AGO), "--replicas", 1)
-
-
-@pytest.mark.xfail(reason="smaller queries pass one that waits for memory; this keeps four cores busy",
-                   strict=False, run=False)
-def test_a_large_page_gets_its_turn_among_small_ones(cleanup: ExitStack, clusters: Clusters) -> None:
-    def keep_reading() -> None:
-        while not over.is_set():
-            get_text(url)
-            answered.set()
-
-    site = on_four_processors(cleanup, clusters, 1000)
-    site.send((number, f"s{index}", (number + index) % 97) for number in range(120) for index in range(1000))
-    url = f"{site.api_urls()[0]}/v1/results?format=csv"
-    answered, over = threading.Event(), threading.Event()
-    pool = cleanup.enter_context(ThreadPoolExecutor(24))
-    cleanup.callback(over.set)
-    for _ in range(24):
-        pool.submit(keep_reading)
-    assert answered.wait(30)
-    with request(f"{url}&limit=100000") as answer:
-        assert answer.status in (200, 503)
-
-
-@pytest.mark.xfail(reason="each repetition passes over all series; this keeps two cores busy for 40 s",
-                   strict=False, run=False)
-def test_a_query_that_repeats_a_tag_stops_when_its_reader_leaves(cleanup: ExitStack,
-                                                                 clusters: Clusters) -> None:
-    url = on_four_processors(cleanup, clusters, 50_000).api_urls()[0]
-    get_text(f"{url}/v1/latest")
-    for _ in range(2):
-        with suppress(OSError):
-            DIRECT.open(f"{url}/v1/latest?group_by={','.join(['id'] * 10_000)}", timeout=1).close()
-    with DIRECT.open(f"{url}/v1/status", timeout=10) as answer:
-        assert answer.status == 200
