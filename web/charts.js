@@ -3,7 +3,8 @@
 
 import { drawChart, middleOf, timeAt, timeScale } from "./chart_drawing.js";
 import {
-  bandTexts, countText, element, extremesText, find, isOld, isOpen, lagText, meanAndDeviation, quantitiesOf, setText, statusText,
+  bandTexts, countText, element, extremesText, find, holdsPresent, isOld, isOpen, lagText, meanAndDeviation, quantitiesOf,
+  setText, statusText,
 } from "./display.js";
 import { noteShownAxis, zoomTo } from "./period.js";
 import { ageText, clock, coverText, startOf } from "./time.js";
@@ -47,7 +48,7 @@ class MetricFigure {
     this.#shown = shown;
     setText(find("h3", this.node), label);
     const absence = isPresent ? "no sensors" : "before an edit of the campus";
-    const notes = [shown.age ? ageText(shown.age.age_s) : absence, lagText(shown.total, shown.period)];
+    const notes = [shown.age ? holdsPresent(shown.period) && ageText(shown.age.age_s) : absence, lagText(shown.total, shown.period)];
     setText(find(".age", this.node), notes.filter(Boolean).join(" · "));
     this.#canvas.ariaLabel = `Chart of ${name}. The left and right arrows read its values.`;
     this.node.classList.toggle("old", isOld(shown.total, shown.age, shown.period));

@@ -52,6 +52,10 @@ export function quantitiesOf(metrics, rows) {
   return [...quantities.values()];
 }
 
+// What all figures together are of.
+export const wholeText = ({ limited_to: limit }) =>
+  (limit ? Object.entries(limit).map(([tag, values]) => `${tag} ${values.join(" or ")}`).join(", ") : "whole campus");
+
 export const deviationOf = (row) => Math.sqrt(row.variance ?? 0);
 
 export function meanAndDeviation(row) {

@@ -11,7 +11,7 @@ import { view } from "./view.js";
 const MAX_ROWS = 1000;
 
 // The totals have the groups of their time, and the ages those of today, whether or not they have readings.
-function gatherGroups({ tags, quantities, totals, ages, period }) {
+function gatherGroups({ tags, quantities, totals, ages, period, wholeLabel }) {
   const idOf = (row) => quantities.find(({ owns }) => owns(row))?.id;
   const tagsOf = (row) => tags.filter((tag) => Object.hasOwn(row.group, tag));
   const conditionsOf = (row) => tagsOf(row).map((tag) => `${tag}=${row.group[tag]}`);
@@ -20,7 +20,7 @@ function gatherGroups({ tags, quantities, totals, ages, period }) {
   for (const row of [...(listsToday ? ages : []), ...totals.filter(({ count, expected }) => count || expected)]) {
     const conditions = conditionsOf(row);
     const key = JSON.stringify(conditions);
-    const label = tags.map((tag) => (tagsOf(row).includes(tag) ? row.group[tag] : "–")).join(" / ") || "whole campus";
+    const label = tags.map((tag) => (tagsOf(row).includes(tag) ? row.group[tag] : "–")).join(" / ") || wholeLabel;
     if (!groups.has(key)) groups.set(key, { key, conditions, label, totals: new Map(), ages: new Map() });
   }
   const groupOf = (row) => groups.get(JSON.stringify(conditionsOf(row)));
@@ -43,11 +43,13 @@ function spreadPainter(rows) {
 }
 
 function noteOf(total, age, period) {
-  if (!age) return total?.count ? "before an edit of the campus" : "";
-  if (age.age_s === null) return "no reading yet";
+  if (!age && !total?.count) return "";
+  if (age?.age_s === null) return "no reading yet";
   const missing = total?.missing ? `${whole(total.missing)} missing` : "";
-  const ago = holdsPresent(period) && `${lengthText(age.age_s)} ago`;
-  return [bandTexts(total)[0], rangeText(total), lagText(total, period) || ago, statusText(total), missing].filter(Boolean).join(" · ");
+  const when = age && (lagText(total, period) || (holdsPresent(period) && `${lengthText(age.age_s)} ago`));
+  // A narrow cell cuts off the end, which must not be a warning.
+  return [when, statusText(total), missing, bandTexts(total)[0], rangeText(total), !age && "before an edit of the campus"]
+    .filter(Boolean).join(" · ");
 }
 
 function showCell(cell, total, age, { paintSpread, period }) {

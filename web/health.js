@@ -109,7 +109,8 @@ export function showOwnPart({ limited_to: limit, unix_us: now, campus, rounds, s
   showSensors(sensors);
   const until = startOf(rounds.final_below);
   showFigure("#rounds", rounds.final_below ? timeFormat(until, until)(until) : "none yet", "");
-  if (sensors.silent.count === 0) showState("Healthy", "good", []);
+  if (sensors.total === 0) showState("No sensors", "warn", ["No sensor has this token's tags any more."]);
+  else if (sensors.silent.count === 0) showState("Healthy", "good", []);
   else showState("Degraded", "warn", [`Silent sensors: ${whole(sensors.silent.count)} of ${whole(sensors.total)}.`]);
 }
 
@@ -151,6 +152,7 @@ export function showUnreachable(error) {
     const verdict = hasToken() ? "That token is wrong. " : "";
     return showState("Locked", "bad", [`${verdict}Enter this deployment's API token above.`]);
   }
+  if (error.status === 403) return showState("Refused", "bad", [`This token is refused: ${error.message}.`]);
   const age = answeredAt && ` What is shown is ${lengthText((performance.now() - answeredAt) / 1000)} old.`;
   showState("Unreachable", "bad", [`This replica does not answer${error.message ? `: ${error.message}` : ""}.${age ?? ""}`]);
 }

@@ -18,7 +18,7 @@ const awayList = (latestStatus) => ({
   names: ["away"],
   load() {
     const search = (view.get("search") ?? "").toLowerCase();
-    const found = latestStatus().rounds.away.filter(({ site }) => site.toLowerCase().includes(search)).reverse();
+    const found = (latestStatus().rounds.away ?? []).filter(({ site }) => site.toLowerCase().includes(search)).reverse();
     const rows = found.slice(0, MAX_ROWS).map(({ site, since, cut_off: isCutOff, segments, all_segments: all, sensors }) => {
       const time = Date.parse(since);
       const age = lengthText((clock.now - time) / 1000);

@@ -95,7 +95,9 @@ function labelOf({ start, end }) {
   const isDays = [start, end].every(isMidnight);
   const style = isDays ? { dateStyle: "medium" } : { dateStyle: "medium", timeStyle: "short", hourCycle: "h23" };
   const walls = [start, isDays ? end - 1 : end].map((time) => wallOf(time));
-  return new Intl.DateTimeFormat("en", { timeZone: "UTC", ...style }).formatRange(...walls);
+  const label = new Intl.DateTimeFormat("en", { timeZone: "UTC", ...style }).formatRange(...walls);
+  const [first, last] = [start, end].map((time) => stampOf(time).slice(-"+00:00".length));
+  return isDays || first === last ? label : `${label} (${first} to ${last})`;
 }
 
 function showControls() {

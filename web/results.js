@@ -2,7 +2,7 @@
 
 import { downloadWithToken, get, urlOf } from "./api.js";
 import { showCharts } from "./charts.js";
-import { find, setOptions, setText } from "./display.js";
+import { find, setOptions, setText, wholeText } from "./display.js";
 import { GroupTable } from "./groups.js";
 import { PERIOD_NAMES, settledPeriod, watchPeriod } from "./period.js";
 import { poll } from "./poll.js";
@@ -61,7 +61,14 @@ async function askForWindows(scope, { round: first, end_round: end }, { name, se
       if (error.status !== 410) throw error;
     }
   }
-  return { query: whole, windows: await askForAllPages(whole) };
+  try {
+    return { query: whole, windows: await askForAllPages(whole) };
+  } catch (error) {
+    if (error.status !== 410) throw error;
+  }
+  // Only whole hours are left, which are those of UTC.
+  const inHours = [...scope.filter(([key]) => key !== "time_zone"), ["window", `${Math.ceil(seconds / 3600)}h`], ...between(first, end)];
+  return { query: inHours, windows: await askForAllPages(inHours) };
 }
 
 // The tag and the value of NAME=VALUE. Either may have an equals sign of its own.
@@ -100,8 +107,9 @@ export function watchResults(latestStatus) {
     what: "The charts",
     ask: () => askForTrend(latestStatus()),
     show(trend) {
-      const { campus } = latestStatus();
-      setText(find("#scope"), trend.conditions.map((one) => partsOf(one, campus).join(" ")).join(", ") || "whole campus");
+      const { campus, limited_to: limit } = latestStatus();
+      const chosen = trend.conditions.map((one) => partsOf(one, campus).join(" "));
+      setText(find("#scope"), [...new Set(limit || !chosen.length ? [wholeText(latestStatus()), ...chosen] : chosen)].join(", "));
       find("#csv").href = urlOf("v1/results", [...trend.query, ["format", "csv"]]);
       showCharts(campus.metrics, trend);
     },
@@ -116,7 +124,7 @@ export function watchResults(latestStatus) {
       const [tags, period] = [chosenGrouping(campus), await settledPeriod()];
       return { tags, period, metrics: campus.metrics, ...(await askForTotals([["group_by", tags.join()]], period, rounds)) };
     },
-    show: (latest) => table.show(latest),
+    show: (latest) => table.show({ ...latest, wholeLabel: wholeText(latestStatus()) }),
   });
   view.watch([...PERIOD_NAMES, "tag"], refreshTrend);
   view.watch([...PERIOD_NAMES, "by"], refreshTable);

@@ -44,7 +44,6 @@ def text_of(browser: Browser, selector: str) -> str:
     return str(find(browser, selector).get_property("textContent"))
 
 
-@pytest.mark.xfail(reason="the heading ignores the token's limit", strict=False)
 def test_a_tenants_mean_is_not_called_the_campuss(browser: Browser, cleanup: ExitStack,
                                                   clusters: Clusters) -> None:
     site = filled(clusters, tenants("acme", "rival"))
@@ -53,7 +52,6 @@ def test_a_tenants_mean_is_not_called_the_campuss(browser: Browser, cleanup: Exi
     assert "acme" in text_of(browser, "#scope")
 
 
-@pytest.mark.xfail(reason="a tenant's status lacks the sites that are away", strict=False)
 def test_a_tenant_can_open_a_link_to_the_sites_away(browser: Browser, cleanup: ExitStack,
                                                     clusters: Clusters) -> None:
     site = filled(clusters, tenants("acme", "rival"))
@@ -62,7 +60,6 @@ def test_a_tenant_can_open_a_link_to_the_sites_away(browser: Browser, cleanup: E
     assert "could not be loaded" not in text_of(browser, "#away h2")
 
 
-@pytest.mark.xfail(reason="no silent sensor passes for health", strict=False)
 def test_a_tenant_with_no_sensors_left_is_not_healthy(browser: Browser, cleanup: ExitStack,
                                                       clusters: Clusters) -> None:
     site = filled(clusters, tenants("acme", "rival"))
@@ -99,7 +96,6 @@ def test_a_token_can_be_entered_where_none_is_needed(browser: Browser, clusters:
     assert find(browser, "#login").is_displayed()
 
 
-@pytest.mark.xfail(reason="the chart falls back only to minutes", strict=False)
 def test_a_day_of_which_only_hours_are_kept_has_a_chart(browser: Browser, clusters: Clusters) -> None:
     campus = {**tenants("acme"), "round_ms": 3000, "retention_s": 1, "minute_retention_s": 1}
     site = clusters.up(campus, "--replicas", 1)
@@ -142,7 +138,6 @@ def test_a_site_with_one_silent_sensor_is_not_away(browser: Browser, cleanup: Ex
     assert text_of(browser, "#list-away") == "0 away"
 
 
-@pytest.mark.xfail(reason="a group with no sensor of today gets no notes", strict=False)
 def test_a_former_tenant_keeps_their_share_in_range(browser: Browser, clusters: Clusters) -> None:
     campus: Json = {**with_bands(20, 24), "group_by": ["tenant"]}
     site = filled(clusters, campus)
@@ -171,14 +166,12 @@ def test_readings_of_24_are_not_said_to_be_outside_20_to_24(browser: Browser, cl
     assert not text_of(browser, "#charts .bands").startswith("0% in 20 to 24,")
 
 
-@pytest.mark.xfail(reason="the chart shows the present age for any period", strict=False)
 def test_a_past_period_has_no_present_age(browser: Browser, clusters: Clusters) -> None:
     visit(browser, filled(clusters, tenants("acme")), **FIRST_MINUTE)
     expect(browser, "#charts b", "21.00")
     assert "ago" not in text_of(browser, "#charts .age")
 
 
-@pytest.mark.xfail(reason="times are shown with no offset", strict=False)
 def test_a_period_across_a_change_of_the_clocks_shows_offsets(browser: Browser, clusters: Clusters) -> None:
     visit(browser, filled(clusters, tenants("acme")), since="2016-11-06T00:52-04:00",
           until="2016-11-06T01:37-05:00", zone="America/New_York")

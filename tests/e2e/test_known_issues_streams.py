@@ -41,7 +41,6 @@ def is_dropped(site: Cluster, query: str) -> bool:
         return answer.status == 410
 
 
-@pytest.mark.xfail(reason="--follow retries every failure in silence", strict=False)
 def test_following_tells_of_a_lost_block(cleanup: ExitStack, clusters: Clusters) -> None:
     follower = follow(cleanup, with_damaged_block(clusters, 1), "--group-by", "")
     wait_until(lambda: "damaged" in follower.errors(), "word of the damage", 15)

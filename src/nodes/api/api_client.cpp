@@ -59,6 +59,22 @@ ReplicaCaller::Request with_id_as_body(ReplicaCaller::Request request) {
   return request;
 }
 
+// A stream outwaits replicas that are away, but not a failure that those which answer keep meeting.
+class LastingFailure {
+ public:
+  // Throws UserError.
+  void note(const std::string& reason, const std::string& position) {
+    constexpr std::chrono::seconds patience{5};
+    const auto now = ReplicaCaller::Clock::now();
+    if (std::exchange(position_, position) != position) since_ = now;
+    if (now - since_ >= patience) throw UserError(reason);
+  }
+
+ private:
+  std::optional<std::string> position_;
+  ReplicaCaller::Clock::time_point since_;
+};
+
 }  // namespace
 
 ApiAddresses api_addresses(const Deployment& deployment) {
@@ -170,9 +186,12 @@ void ApiClient::stream_rows(const QueryParameters& query,
   std::string resume_from;
   std::string resume_to;
   bool done = false;
+  LastingFailure lasting;
   const auto take = [&](const EventReader::Event& event) {
     if (event.name == "failure") {
-      caller_->note_failure(event.data.substr(0, event.data.size() - 1));
+      const std::string reason = event.data.substr(0, event.data.size() - 1);
+      lasting.note(reason, resume_from);
+      caller_->note_failure(reason);
       return false;
     }
     if (event.name == "final" || event.name == "provisional" || event.name == "complete" ||
