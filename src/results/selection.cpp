@@ -22,6 +22,7 @@ void drop_relabelled(const Timeline& timeline, const TagChoice& limit, const std
                      VisibleSeries& visible, std::pair<Round, std::string>& mixed) {
   const Campus& campus = *timeline.campus;
   if (campus.version == 1) return;
+  const std::shared_ptr<const TagColumn> column = timeline.index->column(timeline, name);
   std::vector<SeriesId> dropped;
   for (SensorId id = 0; id < campus.sensors.size(); ++id) {
     const Sensor& sensor = campus.sensors[id];
@@ -32,9 +33,10 @@ void drop_relabelled(const Timeline& timeline, const TagChoice& limit, const std
     if (visible.hidden.contains(sensor.series)) own = difference(own, visible.hidden.at(sensor.series));
     if (own.empty()) continue;
     const std::uint32_t version = timeline.version_of(own.end() - 1);
-    if (timeline.tag_history->value_in(version, campus, id, name) == label_of(timeline, id, name) ||
-        admits(limit, sensor_tags(campus, last_id_in_place(timeline, id))))
-      continue;
+    const bool keeps_label =
+        timeline.tag_history->value_in(version, campus, id, name) == label_of(timeline, id, name) ||
+        admits(limit, sensor_tags(campus, last_id_in_place(timeline, id)));
+    if (keeps_label && !std::ranges::binary_search(column->split, sensor.series)) continue;
     dropped.push_back(sensor.series);
     mixed = std::max(mixed, {std::max(own.end(), timeline.rounds_stood_in(id).end()), name});
   }
@@ -65,11 +67,28 @@ TagColumns columns_for(const Timeline& timeline, const Filter& filter, VisibleSe
     for (const SensorId id : strays) {
       if (visible.has(campus.sensors[id].series)) mixed = std::max(mixed, {timeline.last_end_of(id), name});
     }
-    for (const auto& [series, version] : column->unified_in) {
-      if (visible.has(series)) mixed = std::max(mixed, {timeline.rounds_of(version).first, name});
-    }
   }
   return columns;
+}
+
+// By tag: the rounds in which a series mixed values that the filter keeps apart.
+std::map<std::string, RoundSet> split_rounds(const Timeline& timeline, const Filter& filter,
+                                             const TagColumns& columns, const VisibleSeries& visible) {
+  std::map<std::string, RoundSet> found;
+  for (const auto& [name, column] : columns) {
+    const bool groups = filter.group_by && std::ranges::count(*filter.group_by, name) > 0;
+    for (const TagColumn::PastSplit& split : column->past_splits) {
+      if (!visible.has(split.series) ||
+          (!groups && std::ranges::none_of(
+                          split.values, std::bind_front(has_in_any_form, std::cref(filter.tags.at(name))))))
+        continue;
+      const RoundSet rounds(
+          {timeline.rounds_of(split.first_version).first, timeline.rounds_of(split.end_version).first});
+      const auto hidden = visible.hidden.find(split.series);
+      found[name].add_all(hidden == visible.hidden.end() ? rounds : difference(rounds, hidden->second));
+    }
+  }
+  return found;
 }
 
 // In order.
@@ -187,8 +206,16 @@ void Filter::check_metrics(const Campus& campus, const VisibleSeries& visible) c
   }
 }
 
-void Selection::require_exact_from(Round first) const {
+void Selection::require_exact_from(Round first, Round end) const {
   visible_.require(first);
+  for (const auto& [name, split] : split_rounds_) {
+    const RoundSet met = intersection(split, RoundSet({first, end}));
+    if (met.empty() || met.end() < mixed_.first) continue;
+    throw UserError(
+        fmt::format("from round {} to before round {} a series did not keep the values of '{}' apart, so ask "
+                    "for other rounds, or leave that tag out",
+                    met.ranges().front().first, split.first_missing(met.end()), name));
+  }
   if (first >= mixed_.first) return;
   if (mixed_.first == no_round) {
     throw UserError(fmt::format("the tag '{}' differs within a series until a source has followed an edit",
@@ -210,6 +237,9 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
   std::ranges::for_each(filter.group_by.value_or(campus.group_by), add_tag_name);
 
   const TagColumns columns = columns_for(*timeline_, filter, visible_, mixed_);
+  if (filter.limit && filter.hours)
+    drop_relabelled(*timeline_, *filter.limit, LocalHours::zone_tag, visible_, mixed_);
+  split_rounds_ = split_rounds(*timeline_, filter, columns, visible_);
   hint_ = hint_for(filter, columns, visible_);
   const std::vector<SeriesId> chosen = admitted(campus, filter, columns, visible_);
   const std::vector<std::uint32_t> places = places_of(chosen, *timeline_, filter, columns);

@@ -59,11 +59,12 @@ class Selection {
   const std::string& hint() const { return hint_; }
   // Whether the limit allows the series' present sensors.
   bool is_visible_now(SeriesId series) const { return visible_.has_now(series); }
+  bool is_visible_in(Round round, SeriesId series) const { return visible_.has_in(round, series); }
   // The first round that the limit allows.
   Round first_visible() const { return visible_.first; }
-  // Throws UserError if the filter names a tag whose values a series has mixed since that round, or the limit
+  // Throws UserError if the filter names a tag whose values a series has mixed in these rounds, or the limit
   // does.
-  void require_exact_from(Round first) const;
+  void require_exact_from(Round first, Round end = no_round) const;
 
   // The definition that the group's sensors had in a round, or its first if it had no sensor.
   MetricId definition_in(const Group& group, Round round);
@@ -97,7 +98,8 @@ class Selection {
   std::vector<Group> groups_;
   std::shared_ptr<const LocalHours> hours_;
   std::string hint_;
-  std::pair<Round, std::string> mixed_;  // Before this round, a series mixed the values of this tag.
+  std::pair<Round, std::string> mixed_;           // Before this round, a series mixed the values of this tag.
+  std::map<std::string, RoundSet> split_rounds_;  // Likewise in just these.
   std::vector<std::string> tag_names_;
   std::uint32_t counted_version_ = 0;
   std::shared_ptr<const std::vector<std::uint32_t>> sensor_counts_;  // In that version.

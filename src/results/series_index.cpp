@@ -31,33 +31,42 @@ TagColumn::TagColumn(const Timeline& timeline, const std::string& name)
     values[id] = &value;
     if (series.size() == 1 && !is_ascii(value)) values_by_normal_form_.emplace(normalized(value), &value);
   }
-  if (!is_in_every_group) find_unified(timeline, name);
+  if (!is_in_every_group) find_past_splits(timeline, name);
 }
 
 // A sensor's first value also stands for the time in which it had none.
-void TagColumn::find_unified(const Timeline& timeline, const std::string& name) {
+void TagColumn::find_past_splits(const Timeline& timeline, const std::string& name) {
   const Campus& campus = *timeline.campus;
-  // By series and edit: the first value that is met in the version before.
-  std::map<SeriesId, std::map<std::uint32_t, std::optional<std::string_view>>> edited;
+  // By series, and by each edit that touched it: the values in the version before.
+  std::map<SeriesId, std::map<std::uint32_t, std::set<std::string_view>>> edited;
   const auto note_edit = [&](SeriesId series, std::uint32_t version) {
-    if (values[series] != nullptr && !campus.series[series].group.contains(name)) edited[series][version];
+    if (version > 1 && values[series] != nullptr && !campus.series[series].group.contains(name))
+      edited[series][version];
   };
   for (const TagHistory::Change& change : timeline.tag_history->changes_of(name)) {
     for (SensorId id = change.first; id < change.end; ++id)
       note_edit(campus.sensors[id].series, change.version);
   }
   for (const Sensor& sensor : campus.sensors) {
-    if (sensor.retired()) note_edit(sensor.series, sensor.retired_in);
+    for (const std::uint32_t version : {sensor.added_in, sensor.retired_in})
+      note_edit(sensor.series, version);
   }
   for (SensorId id = 0; id < campus.sensors.size() && !edited.empty(); ++id) {
     const auto edits = edited.find(campus.sensors[id].series);
     if (edits == edited.end()) continue;
-    for (auto& [version, first] : edits->second) {
+    for (auto& [version, found] : edits->second) {
       if (!in_service(campus.sensors[id], version - 1)) continue;
-      std::string_view value = timeline.tag_history->value_in(version - 1, campus, id, name);
-      if (value.empty()) value = label_of(timeline, id, name);
-      if (!first) first = value;
-      if (first != value) unified_in[edits->first] = std::max(unified_in[edits->first], version);
+      const std::string_view value = timeline.tag_history->value_in(version - 1, campus, id, name);
+      found.insert(value.empty() ? label_of(timeline, id, name) : value);
+    }
+  }
+  for (const auto& [series, edits] : edited) {
+    for (std::uint32_t since = 1; const auto& [version, found] : edits) {
+      if (found.size() > 1) {
+        past_splits.push_back({series, since, version, {found.begin(), found.end()}});
+        past_splits.back().values.insert(*values[series]);
+      }
+      since = version;
     }
   }
 }

@@ -28,13 +28,19 @@ struct TagColumn {
   // Retired sensors whose series goes on with another value, and those whose series ended with several.
   std::vector<SensorId> mislabelled;
   std::vector<SensorId> mixed;
-  // Series whose sensors agree only since an edit of their tags, each with that edit's version.
-  std::map<SeriesId, std::uint32_t> unified_in;
+  // In these versions the sensors of a series differed, though they now agree.
+  struct PastSplit {
+    SeriesId series = 0;
+    std::uint32_t first_version = 0;
+    std::uint32_t end_version = 0;
+    std::set<std::string> values;  // Those of then, and the present one.
+  };
+  std::vector<PastSplit> past_splits;
 
  private:
   // By series. Empty where they differ.
   std::vector<std::string_view> ask_sensors(const Timeline& timeline, const std::string& name);
-  void find_unified(const Timeline& timeline, const std::string& name);
+  void find_past_splits(const Timeline& timeline, const std::string& name);
 
   std::multimap<std::string, const std::string*> values_by_normal_form_;  // Only those that are not ASCII.
 };

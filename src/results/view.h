@@ -53,8 +53,9 @@ struct View {
 
   // No reading of the series can still be added before this round.
   Round complete_end(SeriesId series) const {
-    return std::max(final_below,
-                    complete_below && series < complete_below->size() ? (*complete_below)[series] : 0);
+    const Round end = std::max(
+        final_below, complete_below && series < complete_below->size() ? (*complete_below)[series] : 0);
+    return hidden && hidden->contains(series) ? hidden->at(series).first_missing(end) : end;
   }
   bool is_complete(SeriesId series, Round end) const { return end <= complete_end(series); }
 };

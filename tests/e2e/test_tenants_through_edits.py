@@ -1,6 +1,7 @@
 """What tokens and queries by tags read of the rounds before an edit."""
 import json
 import socket
+from contextlib import ExitStack
 from itertools import islice
 from typing import Optional
 from urllib.parse import urlsplit
@@ -9,7 +10,8 @@ import pytest
 
 from api_calls import events, request
 from conftest import Clusters
-from harness import Cluster, Json
+from harness import Cluster, Json, wait_until
+from running_command import open_stream
 from site_steps import apply, campus_of
 
 
@@ -91,6 +93,47 @@ def test_a_tag_stays_refused_where_it_differed_in_a_series(clusters: Clusters, m
     for query in "tag=tenant=x", "tag=tenant=y", "group_by=tenant":
         assert "before round 1 " in ask(site, f"results?{query}")["error"]
     assert totals(site, None, "tag=tenant=x&from=1") == [(2, 2, 12)]
+
+
+def test_a_mended_tag_is_refused_only_for_its_rounds_and_values(clusters: Clusters) -> None:
+    site = clusters.up(rooms(["floor"], a1="x", a2="x", b="y"), "--replicas", 1)
+    for number, tenant in enumerate(["typo", "x"]):
+        save(site, number, a1=1, a2=2, b=4)
+        apply(site, rooms(["floor"], a1="x", a2=tenant, b="y"))
+    assert totals(site, None, "tag=tenant=x&to=1") == [(2, 2, 3)]
+    assert totals(site, None, "tag=tenant=y&window=all") == [(2, 2, 8)]
+    assert "from round 1 to before round 2 " in ask(site, "results?tag=tenant=x")["error"]
+
+
+def test_a_floor_that_a_tenant_has_left_is_no_more_their_concern(clusters: Clusters) -> None:
+    def zoned(**tenants: str) -> Json:
+        campus = rooms(["floor"], None, **tenants)
+        for sensor in campus["segments"][0]["sensors"][:2]:
+            sensor["tags"].update(time_zone="UTC", wing="east")
+        return campus
+
+    site = clusters.up(zoned(a="acme", b="acme"), "--replicas", 1)
+    acme = bearer(site, "acme")
+    save(site, 0, a=1, b=2)
+    apply(site, zoned(a="beta", b="acme", a_secret="beta"))
+    save(site, 1, a=4, b=8, a_secret=16)
+    for query in "hours=00:00-12:00", "tag=wing=east":
+        assert totals(site, acme, f"from=1&window=all&{query}") == [(1, 1, 8)]
+    assert ask(site, "zones", acme) == {"zones": ["UTC"]}
+
+
+def test_a_new_tenant_sees_no_sample_of_the_former_and_holds_up_none_of_their_rows(
+        cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(rooms(["floor"], a="acme", b="acme"), "--replicas", 1)
+    acme, lagging = bearer(site, "acme"), open_stream(cleanup, site)
+    lagging.write("0,a,7")
+    site.send([(0, "b", 1)])
+    site.final_results(0)
+    wait_until(lambda: ask(site, "sensors?tag=floor=a", acme)["sensors"][0]["value"], "a sample")
+    apply(site, rooms(["floor"], a="beta", b="acme"))
+    assert [row["value"] for row in ask(site, "sensors", bearer(site, "beta"))["sensors"]] == [None]
+    site.send([(1, "b", 2)])
+    assert totals(site, acme, "from=1&complete=true") == [(1, 1, 2)]
 
 
 def test_a_new_tag_holds_for_the_rounds_of_an_earlier_metric(clusters: Clusters) -> None:

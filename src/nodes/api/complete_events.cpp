@@ -53,7 +53,8 @@ void CompleteEvents::write_rows() {
       batch_ = std::move(*batch);
       pass_rounds_before_series();
       // An id can go back further than the query.
-      if (!batch_.rounds.empty()) rows_.selection().require_exact_from(batch_.rounds.first);
+      if (!batch_.rounds.empty())
+        rows_.selection().require_exact_from(batch_.rounds.first, batch_.rounds.end);
       pass_dropped_rounds();
       write_batch();
     }

@@ -10,6 +10,7 @@
 #include "nodes/api/reading.h"
 #include "nodes/api/routes.h"
 #include "results/missing.h"
+#include "results/series_index.h"
 
 namespace grove::routes {
 namespace {
@@ -273,9 +274,14 @@ void zones(const Backend& backend, const Request& request, Response& response) {
   const Reading reading(backend, request, {.sensor_rows = max_sensor_ids});
   const View& view = reading.view();
   const Selection selection(view.timeline, filter_of(request, view.campus()));
+  // The sensors of a series that has left a tenant are no longer theirs to hear of.
+  std::vector<SeriesId> series;
+  std::ranges::copy_if(selection.series(), std::back_inserter(series), [&](SeriesId id) {
+    return selection.is_visible_now(id) ||
+           view.timeline->index->column(*view.timeline, LocalHours::zone_tag)->values[id] != nullptr;
+  });
   std::vector<std::string> names;
-  for (const std::string& name : zones_of(*view.timeline, selection.series()))
-    names.push_back(json_string(name));
+  for (const std::string& name : zones_of(*view.timeline, series)) names.push_back(json_string(name));
   response.set_content(fmt::format("{{\"zones\": [{}]}}\n", fmt::join(names, ", ")), json_type);
 }
 

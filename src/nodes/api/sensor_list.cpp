@@ -66,10 +66,16 @@ SensorList::SensorList(const Health& health, const SampleBoard& board, Micros no
   for (const Selection::Group& group : selection.groups()) {
     for (const SeriesId series : group.series) {
       if (!selection.is_visible_now(series)) continue;
-      const std::optional<Peers> peers = Peers::of(members[series], board, campus, now);
+      // A sample may be from a former tenant's time.
+      const auto is_shown = [&](SensorId sensor) {
+        return selection.is_visible_in(board.of(sensor).round, series);
+      };
+      std::vector<SensorId> shown;
+      std::ranges::copy_if(members[series], std::back_inserter(shown), is_shown);
+      const std::optional<Peers> peers = Peers::of(shown, board, campus, now);
       for (const SensorId sensor : members[series]) {
-        Row row{sensor, board.of(sensor), peers};
-        if (outlier_since.contains(sensor)) row.outlier_since = outlier_since.at(sensor);
+        Row row{sensor, is_shown(sensor) ? board.of(sensor) : SampleBoard::Entry{}, peers};
+        if (is_shown(sensor) && outlier_since.contains(sensor)) row.outlier_since = outlier_since.at(sensor);
         if ((row.outlier_since || !choice.only_outliers) && choice.search.finds(campus, sensor))
           rows_.push_back(row);
       }
