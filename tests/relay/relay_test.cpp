@@ -290,6 +290,32 @@ TEST_F(RelayTest, ASourceHasItsWholeCreditBesideConnectionsThatSendNothingOnItsS
   EXPECT_EQ(transport.take<Welcome>(alone).at(0).credit_end, 64);
 }
 
+TEST_F(RelayTest, ACrowdOnAThinSegmentIsToldToSendFewFrames) {
+  constexpr ConnectionId first = 100;
+  constexpr std::uint32_t sources = 24;
+  constexpr double mbps = 0.1;
+  RelayConfig more = config();
+  more.segments.push_back({1, "thin", mbps, 2 * sources});
+  relay.reconfigure(more, now);
+  give_orders({});
+  for (ConnectionId id = first; id < first + sources; ++id) {
+    relay.on_connected(id, {Peer::Role::source, "thin"}, now);
+    hello.attach.token = id;
+    hear(id, hello);
+    hear(parent, Reply{transport.take<Request>(parent).at(0).ticket,
+                       {},
+                       {LeaseState::active, 0, {}, {{2, 0, 100}}, id}});
+  }
+  pass(second);
+  double header_bits_per_us = 0;
+  for (ConnectionId id = first; id < first + sources; ++id) {
+    const Framing framing = transport.take<Progress>(id).at(0).framing.value();
+    header_bits_per_us +=
+        8.0 * static_cast<double>(Pacer::with_headers(1)) / static_cast<double>(framing.linger());
+  }
+  EXPECT_LT(header_bits_per_us, 0.6 * mbps);
+}
+
 TEST_F(RelayTest, ASourceHearsOfItsRoundsOnlyAfterTheAck) {
   hear_readings(attach(), {0, 3});
   EXPECT_THAT(forwarded(), SizeIs(1));

@@ -21,6 +21,9 @@ constexpr std::size_t spare_hello_ranges = 4096;
 // No credit covers a gateway's reports, so each costs its line this time, and it may be in debt for a second.
 constexpr Micros report_cost = 50 * millisecond;
 
+constexpr std::size_t frame_and_ack_bytes = 170;
+constexpr Micros longest_turn = 2 * second;
+
 // What it has no word for becomes a refusal that it knows.
 void reword_for_first_version(Grant& grant) {
   if (grant.state == LeaseState::held) grant.state = LeaseState::fenced;
@@ -374,6 +377,16 @@ bool SourceSessions::shares_segment_with_crowd(const Session& session) const {
   return is_crowd() && session.stream && stream_counts_.at(session.segment) > crowd_size;
 }
 
+// On a thin segment a crowd's headers would leave no room for readings, so each source sends only once in the
+// time that a frame of each takes. 0 if frames are that far apart anyway.
+Micros SourceSessions::turn_of(const Session& session) const {
+  if (!shares_segment_with_crowd(session)) return 0;
+  // Rough, since every source is told of a change.
+  const std::size_t sources = (stream_counts_.at(session.segment) + 7) / 8 * 8;
+  const Micros turn = session.channel.pacer().time_for(sources * frame_and_ack_bytes);
+  return turn > 2 * crowd_frame_gap ? std::min(turn, longest_turn) : 0;
+}
+
 // Each source paces itself as if it had its segment alone. A crowd would so overflow the segment's queue,
 // and take the losses for a dead relay. So together they may have only a short time's worth on the way.
 Round SourceSessions::allowance(const Session& session) const {
@@ -381,7 +394,9 @@ Round SourceSessions::allowance(const Session& session) const {
   const EdgeAdder& adder = session.stream->adder();
   const std::size_t segment_row_bytes =
       adder.layout().plain_bytes() * segment_of(session).sensor_count / adder.sensor_count();
-  return session.channel.pacer().bytes_in(crowd_burst_time) / std::max<std::size_t>(segment_row_bytes, 1) + 1;
+  return session.channel.pacer().bytes_in(std::max(crowd_burst_time, 2 * turn_of(session))) /
+             std::max<std::size_t>(segment_row_bytes, 1) +
+         1;
 }
 
 Round SourceSessions::credit_end(const Session& session) const {
@@ -455,12 +470,16 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   const Micros wake = session.told_no_route ? never : no_route_at;
 
   if (!session.stream) return wake;
+  const Micros turn = turn_of(session);
+  // The gaps differ, or the sources would keep sending all at once.
+  session.stream->set_frame_gap(turn * static_cast<Micros>(24 + session.serial % 16) / 32);
   const bool just_acked = std::exchange(session.just_acked, false);
   const bool has_credit =
       floor_has_moved(session.told.credit_end, credit_end(session),
                       std::min<Round>(forwarder_->credit().window, 8 * allowance(session)));
   if (!has_credit && !session.stream->has_news(session.told, *forwarder_)) return wake;
-  const Micros latest = session.next_progress + (is_crowd() && !has_credit ? crowd_wait_for_ack : 0);
+  const Micros latest =
+      session.next_progress + (is_crowd() && !has_credit ? crowd_wait_for_ack : 0) + turn * 3 / 2;
   if (now < (just_acked ? session.next_progress : latest)) return std::min(wake, latest);
   session.channel.send(session.told = session.stream->progress(*forwarder_, credit_end(session)));
   session.next_progress =

@@ -98,6 +98,7 @@ class SourceSessions {
   void set_attending(Session& session, bool attends);
   bool is_crowd() const;
   bool shares_segment_with_crowd(const Session& session) const;
+  Micros turn_of(const Session& session) const;
   Round allowance(const Session& session) const;
   Round credit_end(const Session& session) const;
 

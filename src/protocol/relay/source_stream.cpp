@@ -89,6 +89,12 @@ std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& fo
   return rounds.size() * adder_.sensor_count();
 }
 
+Framing SourceStream::framing(const Forwarder& forwarder) const {
+  constexpr std::uint32_t endless_stride = 1U << 30;
+  if (frame_gap_ == 0) return forwarder.credit().framing;
+  return {endless_stride, static_cast<std::uint32_t>(frame_gap_ / millisecond)};
+}
+
 bool SourceStream::has_news(const Progress& told, const Forwarder& forwarder) const {
   return saved_below() != told.saved_below || has_new_framing(forwarder) ||
          (may_leap_ &&
@@ -101,7 +107,7 @@ Progress SourceStream::progress(const Forwarder& forwarder, Round credit_end) {
   const Round front = is_lagging(forwarder) ? forwarder.credit().front() : 0;
   if (may_leap_ &&
       (live_lead() > 0 || front > 0 || forwarder.window() != told_window_ || has_new_framing(forwarder))) {
-    if (has_new_framing(forwarder)) progress.framing = told_framing_ = forwarder.credit().framing;
+    if (has_new_framing(forwarder)) progress.framing = told_framing_ = framing(forwarder);
     progress.live = LiveProgress{live_lead(), told_window_ = forwarder.window(), front};
     longest_window_ = std::max(longest_window_, told_window_);
   }

@@ -24,6 +24,8 @@ class SourceStream {
   // What to tell the source now, which also lets it send that far.
   Progress progress(const Forwarder& forwarder, Round credit_end);
   void on_welcome(Round window) { longest_window_ = told_window_ = window; }
+  // The time between its frames, or 0 for that of the campus.
+  void set_frame_gap(Micros gap) { frame_gap_ = gap; }
   bool has_news(const Progress& told, const Forwarder& forwarder) const;
 
   const EdgeAdder& adder() const { return adder_; }
@@ -42,8 +44,9 @@ class SourceStream {
   Round saved_below() const { return std::min(saved_.first_missing(), received_.first_missing()); }
   Round live_saved_below() const { return std::min(saved_.first_missing(leapt_to_), next_round_); }
   bool has_new_framing(const Forwarder& forwarder) const {
-    return knows_framing_ && forwarder.credit().framing != told_framing_;
+    return knows_framing_ && framing(forwarder) != told_framing_;
   }
+  Framing framing(const Forwarder& forwarder) const;
   Round live_lead() const { return live_saved_below() - std::min(live_saved_below(), saved_below()); }
 
   InputId input_;
@@ -60,6 +63,7 @@ class SourceStream {
   bool may_leap_;
   bool knows_framing_;
   Framing told_framing_;
+  Micros frame_gap_ = 0;
   std::vector<Round> open_leaps_;  // Where each went to, until all before that is saved.
   RoundSet saved_;
   RoundSet received_;
