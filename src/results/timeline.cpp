@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <ranges>
 #include <tuple>
 
 #include "store/cells.h"
@@ -103,6 +104,12 @@ std::span<const Timeline::Correction> Timeline::corrections_for(RoundRange round
   std::call_once(stand_ins->summed, sum_corrections, *this, *stand_ins);
   if (!stand_ins->corrected_rounds.overlaps(rounds)) return {};
   return stand_ins->corrections;
+}
+
+std::vector<SensorId> Timeline::ids_that_stood_in() const {
+  if (!stand_ins) return {};
+  const auto ids = std::views::keys(stand_ins->by_sensor);
+  return {ids.begin(), ids.end()};
 }
 
 const RoundSet& Timeline::rounds_stood_in(SensorId sensor) const { return stood_in(*this, sensor); }

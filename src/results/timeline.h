@@ -51,6 +51,7 @@ struct Timeline {
   std::span<const Correction> corrections_for(RoundRange rounds) const;
   // Whether the round expects the sensor under this id.
   bool expects(SensorId sensor, Round round) const;
+  std::vector<SensorId> ids_that_stood_in() const;
   // The rounds outside its service that do.
   const RoundSet& rounds_stood_in(SensorId sensor) const;
   // No round from here on does. It is no_round while the id goes on.

@@ -25,6 +25,27 @@ struct Tenure {
   RoundSet others_stood_in;
 };
 
+// The rounds in which an id counted in place of one that lacked the tags, as its gateway had yet to follow an
+// edit.
+RoundSet stood_in_for_others(const Timeline& timeline, SensorId id, const TagChoice& limit) {
+  const Campus& campus = *timeline.campus;
+  RoundSet found;
+  for (const RoundRange rounds : timeline.rounds_stood_in(id).ranges()) {
+    for (auto version = timeline.version_of(rounds.first); version <= timeline.version_of(rounds.end - 1);
+         ++version) {
+      timeline.namesakes->for_each(id, [&](SensorId other) {
+        const auto is_met = [&](const auto& tag) {
+          return has_in_any_form(
+              tag.second, std::string(timeline.tag_history->value_in(version, campus, other, tag.first)));
+        };
+        if (in_service(campus.sensors[other], version) && !std::ranges::all_of(limit, is_met))
+          found.add_all(intersection(RoundSet(rounds), RoundSet(timeline.rounds_of(version))));
+      });
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
@@ -42,6 +63,15 @@ VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
     // away.
     if (const Round end = of_others.first_missing(); tenure.own.first_missing() > end)
       first = std::max(first, end);
+  }
+  for (const SensorId id : timeline.ids_that_stood_in()) {
+    const SeriesId own = timeline.campus->sensors[id].series;
+    // A group's rows are its tenant's, whatever they count.
+    if (!series[own] || admits(*limit, timeline.campus->series[own].group)) continue;
+    const RoundSet rounds = stood_in_for_others(timeline, id, *limit);
+    if (rounds.empty()) continue;
+    hidden[own].add_all(rounds);
+    if (timeline.campus->series[own].sensor_count != 0) mixed.add_all(rounds);
   }
   mixed.drop_before(first);
 }

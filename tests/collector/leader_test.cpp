@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "protocol/collector/orders.h"
@@ -169,6 +170,31 @@ TEST(Allowance, WeighsBands) {
     campus.segments[0].sensors.push_back(id);
   }
   EXPECT_LT(std::size_t{most_window_rounds(campus)} * 1000 * 64 * sizeof(std::uint32_t), 200'000'000);
+}
+
+TEST(Orders, GiveALargeSiteAmongManySmallOnesALargeShare) {
+  std::string relays;
+  std::string links;
+  std::string segments;
+  for (int site = 0; site < 200; ++site) {
+    const std::string name = '"' + std::to_string(site) + "r\"";
+    const std::string comma = site == 0 ? "" : ",";
+    relays += comma + name;
+    links += fmt::format(R"({}{{"a": {}, "b": "c", "mbps": 100}})", comma, name);
+    segments += fmt::format(
+        R"({0}{{"name": "s{1}", "relays": [{2}], "mbps": 100, "sensors": [{{"name": "x{1}", "metric": "{3}"}}]}})",
+        comma, site, name, site == 0 ? "wide" : "t");
+  }
+  Campus campus =
+      parse_campus(fmt::format(R"({{"collector": "c", "relays": [{}], "links": [{}], "segments": [{}],
+    "metrics": [{{"name": "wide", "min": 0, "max": 9, "resolution": 1}},
+                {{"name": "t", "min": 0, "max": 9, "resolution": 1}}]}})",
+                               relays, links, segments));
+  const Plan plan = make_plan(campus, stated_rates(campus));
+  campus.metrics[0].band_edges.resize(1000);
+  const std::vector<Orders> orders = orders_for(campus, stated_rates(campus), plan);
+  EXPECT_LE(orders[1].parent_links, 8);
+  EXPECT_EQ(orders[2].parent_links, 200);
 }
 
 TEST_F(LeaderTest, ACheckpointKeepsTheTagsThatEditsHaveOverwritten) {

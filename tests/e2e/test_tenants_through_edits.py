@@ -10,9 +10,11 @@ import pytest
 
 from api_calls import events, request
 from conftest import Clusters
+from gateway_harness import HTTP, QUICK, Gateway
 from harness import Cluster, Json, wait_until
 from running_command import open_stream
-from site_steps import apply, campus_of
+from site_steps import apply, await_round, campus_of, put
+from test_gateway_ownership import serving
 
 
 def rooms(group_by: list[str], metric: Optional[Json] = None, **tenants: str) -> Json:
@@ -134,6 +136,31 @@ def test_a_new_tenant_sees_no_sample_of_the_former_and_holds_up_none_of_their_ro
     assert [row["value"] for row in ask(site, "sensors", bearer(site, "beta"))["sensors"]] == [None]
     site.send([(1, "b", 2)])
     assert totals(site, acme, "from=1&complete=true") == [(1, 1, 2)]
+
+
+def test_a_gateway_that_lags_an_edit_gives_the_former_tenant_nothing(cleanup: ExitStack,
+                                                                     clusters: Clusters) -> None:
+    def let_to(tenant: str, metric: Json) -> Json:
+        campus = campus_of({"a": ["x"], "b": ["y", "z"]}, 200, metric)
+        campus["segments"][0]["tags"] = {"tenant": tenant}
+        return campus
+
+    def sums(token: Optional[dict[str, str]]) -> list[float]:
+        return [total for count, _, total in totals(site, token, "tag=id=x") if count]
+
+    site = clusters.up(let_to("acme", {}), "--replicas", 1)
+    own, other = (serving(Gateway(cleanup, site, *HTTP, *QUICK, name=name, segment=name)) for name in "ab")
+    acme = bearer(site, "acme")
+    put(own, x=11)
+    wait_until(lambda: sums(acme), "the first reading")
+    site.fault("pause", "r-a")
+    put(other, y=1, z=1)
+    apply(site, let_to("beta", {"extremes": True}))
+    await_round(site, 10)
+    put(own, x=22)
+    site.fault("resume", "r-a")
+    wait_until(lambda: sums(None) == [11, 22], "the second reading")
+    assert sums(acme) == [11]
 
 
 def test_a_new_tag_holds_for_the_rounds_of_an_earlier_metric(clusters: Clusters) -> None:

@@ -76,8 +76,8 @@ Tempo tempo_for(const Campus& campus, double rounds_per_s, Micros path_time) {
   return tempo;
 }
 
-// A round of each of its segments, which do not merge if they send different rounds.
-std::size_t most_round_bytes_at_a_relay(const Campus& campus) {
+// A round of each of a relay's segments, which do not merge if they send different rounds.
+std::vector<std::size_t> round_bytes_by_relay(const Campus& campus) {
   constexpr std::size_t sums_bytes = 20;
   std::vector<std::size_t> by_relay(campus.nodes.size() + 1, 1);
   std::vector<const Segment*> counted_for(campus.series.size());
@@ -89,17 +89,32 @@ std::size_t most_round_bytes_at_a_relay(const Campus& campus) {
                                           metric.band_edges.size() * sizeof(std::uint32_t);
     }
   }
-  return std::ranges::max(by_relay);
+  return by_relay;
 }
 
+// An equal share of the parent's memory would throttle a large site among many small ones. So a link counts
+// only as many as would bring the parent's load if all were like itself.
 void count_parent_links(const Campus& campus, std::vector<Orders>& orders) {
+  constexpr std::size_t least_links =
+      8;  // That share is ample, and a failure then changes few relays' orders.
   std::vector<std::uint32_t> links(orders.size());
   for (const Link& link : campus.links) {
     for (const NodeId end : {link.a, link.b}) ++links[end];
   }
-  for (Orders& each : orders) {
-    for (const TreeRole& role : each.trees)
-      each.parent_links = std::max(each.parent_links, links[role.parent]);
+  const std::vector<std::size_t> own_bytes = round_bytes_by_relay(campus);
+  for (std::size_t tree = 0; tree < orders[collector_node].trees.size(); ++tree) {
+    std::vector<NodeId> top_down = orders[collector_node].trees[tree].children;
+    for (std::size_t next = 0; next < top_down.size(); ++next)
+      std::ranges::copy(orders[top_down[next]].trees[tree].children, std::back_inserter(top_down));
+    std::vector<std::size_t> below = own_bytes;
+    for (const NodeId node : std::views::reverse(top_down))
+      below[orders[node].trees[tree].parent] += below[node];
+    for (const NodeId node : top_down) {
+      const NodeId parent = orders[node].trees[tree].parent;
+      const std::size_t by_weight = std::max(least_links, below[parent] / below[node]);
+      std::uint32_t& count = orders[node].parent_links;
+      count = std::max(count, static_cast<std::uint32_t>(std::min<std::size_t>(links[parent], by_weight)));
+    }
   }
 }
 
@@ -111,7 +126,7 @@ std::uint32_t most_window_rounds(const Campus& campus) {
   constexpr std::size_t bytes_per_record = 54;
   const std::size_t records = most_window_records(series);
   const std::size_t rounds =
-      std::min(records / series, records * bytes_per_record / most_round_bytes_at_a_relay(campus));
+      std::min(records / series, records * bytes_per_record / std::ranges::max(round_bytes_by_relay(campus)));
   return static_cast<std::uint32_t>(std::clamp<std::size_t>(rounds, min_window_rounds, max_window_rounds));
 }
 
