@@ -64,8 +64,11 @@ TEST_F(FailingDisks, LogsThatWereCutWaitForTheOperator) {
   start_all();
   ASSERT_FALSE(elects());
   EXPECT_THAT(cluster[other].consensus->status().trouble, HasSubstr("to damage"));
-  for (const ReplicaId id : {leader, follower})
-    cluster[id].consensus->override_restart_rule(first_term_of(by_the_clock));
+  cluster[leader].consensus->override_restart_rule(first_term_of(by_the_clock));
+  ASSERT_FALSE(elects());
+  EXPECT_THAT(cluster[leader].consensus->status().trouble,
+              HasSubstr("`grove override` on replica " + std::to_string(follower)));
+  cluster[follower].consensus->override_restart_rule(first_term_of(by_the_clock));
   ASSERT_TRUE(elects());
   EXPECT_EQ(cluster.leader(), follower);
   EXPECT_GE(history(), by_the_clock);

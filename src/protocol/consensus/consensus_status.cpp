@@ -34,8 +34,12 @@ std::string Consensus::what_it_waits_for() const {
   std::map<ReplicaId, LogPosition> with_loss;
   const bool own_loss_counts = restart_rule_.shows_loss(storage_) && !restart_rule_.overridden();
   for (const Member& member : members_) {
-    const auto answer = restart_rule_.answers().find(member.link.peer());
-    if (answer == restart_rule_.answers().end()) {
+    // After an override, each survey may end as soon as it has its answers.
+    const auto& answers = restart_rule_.overridden() && member.link.connected()
+                              ? restart_rule_.latest_answers()
+                              : restart_rule_.answers();
+    const auto answer = answers.find(member.link.peer());
+    if (answer == answers.end()) {
       silent.push_back(member.link.peer());
     } else if (answer->second.unproven && restart_rule_.shows_loss(answer->second, storage_)) {
       // An override of one empty replica does nothing for another.

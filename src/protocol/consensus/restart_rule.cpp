@@ -12,6 +12,7 @@ constexpr std::size_t peers_that_must_vouch = 2;
 }  // namespace
 
 void RestartRule::on_answer(ReplicaId peer, std::uint64_t probe_number, const Answer& answer) {
+  latest_answers_[peer] = answer;
   if (probe_number >= first_probe_number_) answers_[peer] = answer;
 }
 

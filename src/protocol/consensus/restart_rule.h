@@ -45,6 +45,8 @@ class RestartRule {
 
   void on_answer(ReplicaId peer, std::uint64_t probe_number, const Answer& answer);
   const std::map<ReplicaId, Answer>& answers() const { return answers_; }
+  // Also those of surveys that have ended.
+  const std::map<ReplicaId, Answer>& latest_answers() const { return latest_answers_; }
   // Every replica has answered, and none holds an entry.
   bool all_are_empty(LogPosition own_log) const;
   // If they are, the term in which the operator has told them to begin a log. Otherwise 0.
@@ -65,6 +67,7 @@ class RestartRule {
   bool overridden_ = false;
   std::uint64_t first_probe_number_ = 1;
   std::map<ReplicaId, Answer> answers_;
+  std::map<ReplicaId, Answer> latest_answers_;
   LogPosition floor_;
 };
 
