@@ -12,8 +12,8 @@ from test_gateway_ownership import serving
 from test_tenants_through_edits import bearer, totals
 
 
-@pytest.mark.xfail(reason="an edit that is applied again is dated at the backup", strict=False)
-def test_a_restore_gives_no_rounds_to_the_next_tenant(cleanup: ExitStack, clusters: Clusters,
+@pytest.mark.xfail(reason="an edit that is applied again loses its first date", strict=False)
+def test_a_restore_gives_no_rounds_to_the_past_tenant(cleanup: ExitStack, clusters: Clusters,
                                                       tmp_path: Path) -> None:
     def let_to(tenant: str) -> Json:
         campus = campus_of({"a": ["x"]}, 200)
@@ -25,14 +25,16 @@ def test_a_restore_gives_no_rounds_to_the_next_tenant(cleanup: ExitStack, cluste
 
     site = clusters.up(let_to("acme"), "--replicas", 1)
     gateway = serving(Gateway(cleanup, site, *HTTP, *QUICK, segment="a"))
+    acme = bearer(site, "acme")
     site.run("backup", tmp_path / "backup")
-    await_round(site, 5)
+    apply(site, let_to("beta"))
+    await_round(site, 10)
     put(gateway, x=11)
     await_reading()
-    apply(site, let_to("beta"))
     site.fault("wipe", "collector-1")
     site.run("restore", tmp_path / "backup")
     site.run("start", "collector-1")
     apply(site, let_to("beta"))
     await_reading()
-    assert (1, 1, 11) not in totals(site, bearer(site, "beta"))
+    site.run("token", "resume")
+    assert (1, 1, 11) not in totals(site, acme)
