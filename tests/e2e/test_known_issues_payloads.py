@@ -1,6 +1,7 @@
 """Open faults in what a gateway makes of its devices' messages."""
 import json
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -31,6 +32,20 @@ def test_a_field_beside_a_value_is_understood(cleanup: ExitStack, clusters: Clus
     broker.publish("grove/bus1/inverter", json.dumps(message))
     wait_until(lambda: any(line["sensor"] == "inverter.W" for line in site.gateway.verdicts()), "its verdict")
     assert [row["sum"] for row in site.rows()] == sums, site.gateway.verdicts()
+
+
+@known("a state that was fetched for its will passes for a reading that has counted")
+def test_a_first_reading_counts_though_it_equals_a_retained_one_on_the_wills_topic(
+        cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["hall.t"]}, 500, {"hold_s": 3600}), "--replicas", 1)
+    mapping = tmp_path / "mapping.json"
+    mapping.write_text(json.dumps({"topics": "dev/#", "wills": {"topic": "dev/+/t", "payload": "gone"}}))
+    broker.publish("dev/hall/t", 21, options=["--retain"])
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--mapping", mapping, "--lateness", 1, segment="s")
+    gateway.logged("subscribed")
+    await_round(site, 4)
+    broker.publish("dev/hall/t", 21, options=["--retain"])
+    wait_until(lambda: values(site, "hall.t"), "the reading", 8)
 
 
 @known("only the repeats of a sensor's last 1,792 values can be replaced")

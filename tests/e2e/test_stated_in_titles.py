@@ -26,7 +26,9 @@ def site(module_clusters: Clusters) -> Cluster:
     ("Date format: MM.DD.YYYY\ndate,a\n03.11.2024,20", 70),
     ("date,a\nMM.DD.YYYY,°C\n03.12.2024,20", 71),
     # A spreadsheet has written these dates anew.
-    ("Date (MM/DD/YYYY),a\n01.04.2024,20", 91)])
+    ("Date (MM/DD/YYYY),a\n01.04.2024,20", 91),
+    ("Date (YYYY.MM.DD),a\n23.04.24,20", 113),
+    ("Calibrated (MM.DD.YYYY): 01.20.2024\ndate,a\n03.05.2024,20", 123)])
 def test_a_stated_date_format_is_used(site: Cluster, tmp_path: Path, text: str, day: int) -> None:
     (tmp_path / "rows.csv").write_text(text + "\n")
     hour = 24 * day + 10 * ("10:00" in text)
@@ -46,6 +48,13 @@ def test_another_import_takes_the_unit_in_its_titles(tmp_path: Path) -> None:
     assert campus["metrics"][0]["unit"] == "°F"
     campus = imported(tmp_path, "sensor,metric,relay,min,max,resolution\nhall,t,r1,-40,257,0.01")
     assert campus["metrics"][0]["unit"] == "°F"
+
+
+@pytest.mark.parametrize("unit, titles", [("°C", "min,max,resolution (K)"), ("%", "min (°C),max,resolution")])
+def test_a_title_gives_no_other_quantity_and_a_step_no_unit(tmp_path: Path, unit: str, titles: str) -> None:
+    imported(tmp_path, f"sensor,metric,relay,min,max,resolution,unit\nhall,t,r1,0,99,1,{unit}")
+    with pytest.raises(AssertionError, match="column unit"):
+        imported(tmp_path, f"sensor,metric,relay,{titles}\nhall,t,r1,0,99,1")
 
 
 def test_another_import_changes_a_count_only_by_its_column(tmp_path: Path) -> None:

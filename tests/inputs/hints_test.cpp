@@ -41,6 +41,8 @@ TEST(Hints, ALetterIsAUnitOnlyRightAfterItsQuantity) {
 TEST(Hints, ALetterHidesNoUnitInBrackets) {
   EXPECT_THAT(file("Mains_A", "Wh", "round,Mains_A (kWhs)\n0,1.4"), Gives("wrong_unit", "kWhs"));
   EXPECT_THAT(file("Mains_A", "Wh", "round,Mains_A (kWh)\n0,1.4"), counts("1400"));
+  EXPECT_THAT(file("meter1", "W", "round,meter1 kW (avg)\n0,1.4"), counts("1400"));
+  EXPECT_THAT(file("pump", "kW", "round,pump W (avg)\n0,1400"), counts("1.4"));
   EXPECT_THAT(column("temp_f (avg)", "degC", "68"), counts("20"));
 }
 
@@ -128,6 +130,10 @@ TEST(Hints, AWordWithOtherMeaningsScalesOnlyTheValueThatItNames) {
               Gives("wrong_unit", "M_AC_Power_SF"));
   EXPECT_THAT(payload("d.level", "cm", R"({"level":215,"level_scale":0.1})"),
               Gives("wrong_unit", "level_scale"));
+  for (const std::string key : {"ch1_raw", "ch1_value", "ch1RawValue", "ch1_counts"}) {
+    EXPECT_THAT(payload("d." + key, "degC", fmt::format(R"({{"{}":215,"ch1_scale":0.1}})", key)),
+                Gives("wrong_unit", "ch1_scale"));
+  }
 }
 
 TEST(Hints, OrdinaryExportsLoadUnedited) {

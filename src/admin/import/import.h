@@ -34,6 +34,8 @@ struct Listed {
   // By sensor: its cell in the column `unit`, even a blank one, where that is about what the sensor sends.
   std::map<std::string, std::string, std::less<>> unit_cells;
   std::vector<std::string> notes;  // For the user, on how the lists were read.
+  bool has_titled_unit = false;    // As in "min (°F)".
+  bool has_titled_level = false;   // That title is not only the resolution's.
 };
 
 // A campus from the lists, as docs/csv.md describes them. build_campus() makes the last

@@ -10,6 +10,7 @@
 #include "admin/import/respelling.h"
 #include "base/errors.h"
 #include "io/tabular/cell_text.h"
+#include "model/campus/unit.h"
 
 namespace grove {
 namespace {
@@ -120,6 +121,10 @@ class Merger {
       if (prefix == "sensors." && listed_.sensor_fields.contains({folded(identity_of(entry)), old.key}))
         continue;
       JsonValue* fresh = member(entry, old.key);
+      if (field == "metrics.unit" && listed_.has_titled_unit && fresh != nullptr) {
+        require_fitting_title(entry, old.text, fresh->text);
+        continue;
+      }
       if (field == "sensors.unit" && cell_replaces_unit(earlier, entry)) continue;
       if (old.key == listed_unit && (fresh != nullptr || fields_.contains("sensors.unit"))) continue;
       if (old.key == "tags" || field == "addresses") {
@@ -157,6 +162,15 @@ class Merger {
     const JsonValue* line;
     const JsonValue* segment;
   };
+
+  // A title stands above all metrics' rows, and a step of 1 K fits °C too.
+  void require_fitting_title(const JsonValue& metric, std::string_view unit, std::string_view titled) const {
+    if (unit.empty() || same_unit(unit, titled) ||
+        (listed_.has_titled_level && measure_the_same(find_unit(unit), find_unit(titled))))
+      return;
+    throw UserError(fmt::format("the metric {} is in {}, but a title has {}. Give the units in a column unit",
+                                shown(identity_of(metric)), shown(unit), shown(titled)));
+  }
 
   // An import moves the tags that a segment's sensors share up to it. So nothing tells whether such a tag is
   // the place's, or the sensor's own, as the address of its Modbus device is.

@@ -148,8 +148,9 @@ class PointList {
       if (column) listed.fields.insert(field);
     }
     for (const Column column : columns_in_metrics_unit()) {
-      if (find_unit(split_title(table_.cell(0, column)).unit) != nullptr)
-        listed.fields.insert("metrics.unit");
+      if (find_unit(split_title(table_.cell(0, column)).unit) == nullptr) continue;
+      listed.has_titled_unit = true;
+      listed.has_titled_level |= column != columns_.resolution;
     }
     // An earlier release may have taken any column for a tag.
     for (const std::string_view title : table_.header()) listed.tags.insert(folded(title));

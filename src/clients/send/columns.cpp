@@ -261,7 +261,7 @@ class ColumnFinder {
   void find_date_format() {
     columns_.date_format = date_format_in(row_[columns_.moment]);
     for (const Preamble::Line& line : preamble_.lines()) {
-      if (!columns_.date_format) columns_.date_format = date_format_in(line.text);
+      if (!columns_.date_format) columns_.date_format = date_format_above_header(line.text);
     }
   }
 
@@ -385,6 +385,11 @@ class ColumnFinder {
       return SensorTitle{*sensor, title.unit};
     if (const auto sensor = sensors_.find(without_unit(text)))
       return SensorTitle{*sensor, title.unit_in_brackets ? title.unit : ""};
+    // What is in the brackets is a remark, as in "pump W (avg)".
+    const Title head = split_title(without_unit(text));
+    if (const auto sensor = sensors_.find(head.name);
+        sensor && find_unit(title.unit) == nullptr && suits(head.unit, *sensor))
+      return SensorTitle{*sensor, head.unit};
     return std::nullopt;
   }
 

@@ -9,12 +9,26 @@
 #include "io/tabular/cell_text.h"
 
 namespace grove::send {
+namespace {
+
+std::string upper_start(std::string_view text) {
+  constexpr std::size_t max_text_bytes = 1024;
+  return absl::AsciiStrToUpper(std::string(text.substr(0, max_text_bytes)));
+}
+
+}  // namespace
+
+std::optional<DateFormat> date_format_above_header(std::string_view line) {
+  static const std::regex date(R"(\d[./-]\d\d?[./-]\d)");
+  const std::string upper = upper_start(line);
+  if (std::regex_search(upper, date) && upper.find("FORMAT") == std::string::npos) return std::nullopt;
+  return date_format_in(line);
+}
 
 std::optional<DateFormat> date_format_in(std::string_view text) {
-  constexpr std::size_t max_text_bytes = 1024;
   static const std::regex format(
       fmt::format("(?:^|[^A-Z]){0}([./-]){0}\\2{0}", "%?(DD?|TT|GG|MM?|YYYY|YY?|JJJJ|JJ|AAAA|AA)"));
-  const std::string upper = absl::AsciiStrToUpper(std::string(text.substr(0, max_text_bytes)));
+  const std::string upper = upper_start(text);
   std::smatch parts;
   if (!std::regex_search(upper, parts, format)) return std::nullopt;
   const char first = *parts[1].first;
@@ -26,6 +40,9 @@ std::optional<DateFormat> date_format_in(std::string_view text) {
   if (*parts[3].first != 'M') return std::nullopt;
   // A J is a French day, or a German year.
   const bool starts_with_year = first == 'Y' || first == 'A' || (first == 'J' && last != 'A');
+  // A year of four digits shows by itself, and dates that begin otherwise were written anew.
+  if (starts_with_year && parts[1].length() != 2 && text.find("%y") == std::string_view::npos)
+    return std::nullopt;
   return DateFormat{starts_with_year ? DateOrder::year_first : DateOrder::day_first, mark};
 }
 

@@ -14,6 +14,9 @@ namespace {
 bool may_scale_longer_name(std::string_view key, std::string_view subject, std::string_view name) {
   if (!before_last_words("sf", key) && !before_last_words("scale", key)) return true;
   const bool is_of_sunspec = key.ends_with("_SF") && std::ranges::none_of(name, is_key_separator);
+  const std::vector<std::string_view> words = words_of_key(name);
+  if (!words.empty() && (is_value_key(words.back()) || is_among({"raw", "counts", "adc"}, words.back())))
+    return true;
   return is_of_sunspec || names_any_quantity(subject) || recall<find_unit>(subject) != nullptr;
 }
 
