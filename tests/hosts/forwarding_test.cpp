@@ -119,10 +119,10 @@ TEST_F(ForwardingTest, AnAnswerHasArrivedOnlyByALookAtTheClientSinceTheQuestion)
   const Descriptor listener = start_listening({"127.0.0.1"});
   const Descriptor socket = start_connecting(resolve({"127.0.0.1", local_port(listener)}).get().front(), {});
   ASSERT_TRUE(run_until([&] { return ::send(socket.get(), "204", 3, MSG_NOSIGNAL) == 3; }));
+  Descriptor client(::accept(listener.get(), nullptr, nullptr));
   WatchedAnswers answers(socket.get());
   answers.add(response.watch);
   answers.note_sent(EventLoop::now());
-  Descriptor client(::accept(listener.get(), nullptr, nullptr));
   EXPECT_FALSE(has_arrived(100)) << "it lies unread";
   std::array<char, 64> answer{};
   ASSERT_GE(::recv(client.get(), answer.data(), answer.size(), 0), 3);
