@@ -130,14 +130,16 @@ TEST_F(TakerOfFlushed, MendsOtherBlocksBesideOneThatIsLostEverywhere) {
   damaged.flush_all();
   const std::vector<BlockInfo> blocks = damaged.store->snapshot().manifest().blocks;
   const std::vector<BlockInfo> givers = peers.replicas[0].store->snapshot().manifest().blocks;
-  const auto other = std::ranges::mismatch(std::span(blocks).subspan(1), std::span(givers).subspan(1)).in1;
-  for (const std::size_t block : {std::ptrdiff_t{0}, std::to_address(other) - blocks.data()})
-    flip_a_bit(damaged, block);
-  flip_a_bit(peers.replicas[0], 0);
+  const auto is_shared = [&](const BlockInfo& block) { return std::ranges::count(givers, block) > 0; };
+  ASSERT_TRUE(std::ranges::any_of(blocks, is_shared) && !std::ranges::all_of(blocks, is_shared));
+  const BlockInfo lost = *std::ranges::find_if(blocks, is_shared);
+  for (const BlockInfo& block : {lost, *std::ranges::find_if_not(blocks, is_shared)})
+    damaged.folder.content(block.name()).back() ^= 1;
+  peers.replicas[0].folder.content(lost.name()).back() ^= 1;
   damaged.store->scrub();
   ASSERT_EQ(damaged.store->damaged().size(), 2);
   EXPECT_FALSE(Taker(*damaged.store, peers, 2, 1).mend(0));
-  EXPECT_EQ(damaged.store->damaged(), std::vector{givers.front()});
+  EXPECT_EQ(damaged.store->damaged(), std::vector{lost});
 }
 
 TEST_F(TakerOfFlushed, KeepsItsBlocksFromAGiverThatLacksOlderResults) {
