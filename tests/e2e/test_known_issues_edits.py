@@ -1,0 +1,120 @@
+"""Open faults in the dating of edits, and of gateways that restart across a restore."""
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import final_below
+from grove_client import Sender
+from harness import Json, wait_until
+from site_steps import apply, await_round, campus_of, end, pause, present, put
+from test_gateway_ownership import serving
+from test_known_issues_hosts import host
+from test_known_issues_waits import restore_and_wait
+
+
+@pytest.mark.xfail(reason="uploads that trail the clock pass for a replay", strict=False)
+def test_an_upload_from_before_an_edit_does_not_count_for_the_next_tenant(clusters: Clusters) -> None:
+    def rented_to(tenant: str) -> Json:
+        campus = campus_of({"s": ["room"]}, 1000, group_by=["tenant"])
+        campus["segments"][0]["tags"] = {"tenant": tenant}
+        return campus
+
+    site = clusters.up(rented_to("former"), "--replicas", 1)
+    first = present(site)
+    await_round(site, 3)
+    for batch in range(3):
+        rounds = range(first, first := await_round(site, 4) - 3)
+        if batch == 2:
+            apply(site, rented_to("next"))
+        site.send((number, "room", 21) for number in rounds)
+    assert sum(row["count"] for row in site.results("--tag", "tenant=next")) == 0
+
+
+@pytest.mark.xfail(reason="a row is tried only with all error codes put back, or none", strict=False)
+def test_a_restarted_sender_hears_the_verdicts_of_a_row_with_an_old_and_a_new_error_code(
+        cleanup: ExitStack, clusters: Clusters) -> None:
+    def offer(is_restart: bool) -> list[str]:
+        sender = Sender(site.dir, ["a", "b", "c"], binding=True, token=5, token_was_granted=is_restart)
+        cleanup.callback(sender.abandon)
+        verdicts = sender.send(number, [50, 85, 20]).wait(15).verdicts
+        sender.abandon()
+        return [verdict.value for verdict in verdicts.values()]
+
+    campus = campus_of({"s": ["a", "b", "c"]}, 200, {"error_codes": [85]})
+    site = clusters.up(campus, "--replicas", 1)
+    number = present(site) + 10
+    before = offer(is_restart=False)
+    campus["metrics"][0]["error_codes"].append(50)
+    apply(site, campus)
+    assert offer(is_restart=True) == before
+
+
+@pytest.mark.xfail(reason="an edit that is applied again is dated anew", strict=False)
+def test_a_removed_sensor_is_not_expected_again_after_a_restore(cleanup: ExitStack, clusters: Clusters,
+                                                                tmp_path: Path) -> None:
+    def expected() -> int:
+        wait_until(lambda: final_below(site) >= last, "the rounds to be final", 50)
+        return sum(row["expected"] for row in site.results("--from", first, "--to", last))
+
+    site = clusters.up(campus_of({"s": ["gone", "x"]}, 200), "--replicas", 1)
+    gateway = serving(host(cleanup, site, "gateway", "s"))
+    put(gateway, gone=1, x=1)
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_of({"s": ["x", "added"]}, 200))
+    first = await_round(site, 5)
+    put(gateway, x=1, added=1)
+    last = await_round(site, 10)
+    put(gateway, x=1, added=1)
+    before = expected()
+    restore_and_wait(site, tmp_path / "backup")
+    pause(5)
+    site.run("apply", site.campus_file)
+    assert expected() == before
+
+
+@pytest.mark.xfail(reason="absences go by leases, which such a gateway may not yet attach", strict=False)
+def test_a_gateway_that_restarts_across_a_restore_is_not_called_absent(cleanup: ExitStack, clusters: Clusters,
+                                                                       tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    gateway = serving(host(cleanup, site, "gateway", "s"))
+    site.run("backup", tmp_path / "backup")
+    put(gateway, x=1)
+    site.fault("wipe", "collector-1")
+    end(gateway)
+    site.run("restore", tmp_path / "backup")
+    site.fault("start", "collector-1")
+    gateway.start()
+    pause(35)
+    assert "absent since" not in str(site.status()["problems"])
+
+
+@pytest.mark.xfail(reason="no command reaches a journal with no sensor in the campus; this takes a minute",
+                   strict=False, run=False)
+def test_a_person_can_end_the_wait_for_a_gateway_whose_segment_is_lost(cleanup: ExitStack, clusters: Clusters,
+                                                                       tmp_path: Path) -> None:
+    campus = campus_of({"s": ["x"]})
+    site = clusters.up(campus, "--replicas", 1)
+    old = serving(host(cleanup, site, "old", "s"))
+    site.run("backup", tmp_path / "backup")
+    numbered = (site.dir / "campus.numbered").read_bytes()
+    added = {**campus_of({"u": ["y"]})["segments"][0], "relays": ["r-s"]}
+    apply(site, {**campus, "segments": [*campus["segments"], added]})
+    new = serving(host(cleanup, site, "new", "u"))
+    put(new, y=1)
+    site.fault("wipe", "collector-1")
+    for gateway in old, new:
+        end(gateway)
+    site.run("restore", tmp_path / "backup")
+    site.fault("start", "collector-1")
+    for gateway in old, new:
+        gateway.start()
+    pause(8)
+    end(new)
+    (site.dir / "campus.numbered").write_bytes(numbered)
+    campus["links"][0]["mbps"] = 90
+    apply(site, campus)
+    site.run("retire", "--unheard")
+    last = present(site)
+    wait_until(lambda: final_below(site) > last, "rounds to become final", 45)
