@@ -51,8 +51,8 @@ class CompleteCursor {
 
   // A check of how the series of the first ranks are grouped.
   struct Grouping {
-    std::size_t series = 0;
-    std::uint32_t check = 0;
+    std::size_t series;
+    std::uint32_t check;
 
     GROVE_FIELDS(series, check)
   };
