@@ -25,7 +25,8 @@ def harm(spool: Path, how: str) -> None:
     elif how == "no journal":
         shutil.rmtree(spool / "journal")
     else:
-        {"no records": records, "no host": spool / "host"}[how].unlink()
+        for file in [records] if how == "no records" else [spool / "host", spool / "host.2"]:
+            file.unlink()
 
 
 @pytest.mark.parametrize("how", ["a flipped bit", "half of the records", "empty files", "no journal",
@@ -63,13 +64,15 @@ def test_many_damaged_records_at_the_end_do_not_pass_for_a_torn_one(clusters: Cl
     gateway.logged("is damaged")
 
 
-def test_a_long_journal_that_lacks_a_file_counts_no_resend_twice(clusters: Clusters, cleanup: ExitStack,
-                                                                 tmp_path: Path) -> None:
+def with_long_journal(clusters: Clusters, cleanup: ExitStack, spool: Path,
+                      delivers: bool) -> tuple[Cluster, Gateway, str]:
+    """Also returns its first line."""
     campus = campus_of({"s": ["x"]}, 10, {"max": 2**52, "resolution": 1})
     campus["segments"][0]["sensors"].append({"name": "n", "count": 1000, "metric": "t", "tags": {"id": "n"}})
     site = clusters.up(campus, "--replicas", 1)
-    spool, sound = tmp_path / "spool", tmp_path / "sound"
     gateway = Gateway(cleanup, site, *HTTP, "--spool", spool, "--verdicts", "none", segment="s").ready()
+    if not delivers:
+        site.fault("kill", "r-s")
     first_ms = unix_ms = now_ms() + 1000
     line = f"x value=20 {first_ms}"
     assert gateway.write(line) == 204
@@ -78,6 +81,34 @@ def test_a_long_journal_that_lacks_a_file_counts_no_resend_twice(clusters: Clust
         assert gateway.write(*(f"n.{n} value={random.getrandbits(52)} {unix_ms}" for n in range(1000))) == 204
     # The newest file may have been begun by a record that nothing depends on yet.
     assert gateway.write(f"n.0 value=1 {unix_ms + 10}") == 204
+    return site, gateway, line
+
+
+def expect_resend_to_count_once(site: Cluster, gateway: Gateway, line: str) -> None:
+    gateway.start()
+    assert gateway.ready().write(line) == 204
+    wait_until(lambda: gateway.metric("spooled_readings") == 0, "the spool to empty", 90)
+    assert [row["count"] for row in site.results("--tag", "id=x", "--window", "all")] == [1]
+
+
+def test_damage_among_delivered_readings_costs_no_other(clusters: Clusters, cleanup: ExitStack,
+                                                        tmp_path: Path) -> None:
+    site, gateway, line = with_long_journal(clusters, cleanup, tmp_path / "spool", True)
+    wait_until(lambda: gateway.metric("spooled_readings") == 0, "the spool to empty", 90)
+    delivered = readable(site)
+    site.fault("kill", "r-s")
+    assert gateway.write(f"n.1 value=1 {now_ms() + 1000}") == 204
+    gateway.crash()
+    min(tmp_path.glob("spool/journal/*.records")).write_bytes(b"")
+    site.fault("start", "r-s")
+    expect_resend_to_count_once(site, gateway, line)
+    assert readable(site) == delivered + 1
+
+
+def test_a_long_journal_that_lacks_a_file_counts_no_resend_twice(clusters: Clusters, cleanup: ExitStack,
+                                                                 tmp_path: Path) -> None:
+    spool, sound = tmp_path / "spool", tmp_path / "sound"
+    site, gateway, line = with_long_journal(clusters, cleanup, spool, False)
     gateway.crash()
     shutil.copytree(spool, sound)
     for file in list(spool.glob("journal/*.records")):
@@ -88,10 +119,8 @@ def test_a_long_journal_that_lacks_a_file_counts_no_resend_twice(clusters: Clust
             gateway.logged("is damaged")
             shutil.rmtree(spool / "journal")
             shutil.copytree(sound, spool, dirs_exist_ok=True)
-    gateway.start()
-    assert gateway.ready().write(line) == 204
-    wait_until(lambda: gateway.metric("spooled_readings") == 0, "the spool to empty", 90)
-    assert [row["count"] for row in site.results("--tag", "id=x", "--window", "all")] == [1]
+    site.fault("start", "r-s")
+    expect_resend_to_count_once(site, gateway, line)
 
 
 def stopped_with_an_old_copy(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> Gateway:

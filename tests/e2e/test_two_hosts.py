@@ -213,3 +213,24 @@ def test_a_machine_with_two_names_is_not_its_own_reserve(clusters: Clusters, pac
                                stdin=(site.dir / f"bundles/{second}.bundle").read_text())
             assert done.returncode != 0 and "gateway g has one copy" in done.stderr
             assert "--reserve" not in machine.run("cat", "/etc/grove/gateway-g.conf").stdout
+
+
+def test_a_host_goes_on_while_only_its_reserve_has_the_new_keys(cleanup: ExitStack, clusters: Clusters,
+                                                                machines: Machines, tmp_path: Path) -> None:
+    def install(host: str, gateway: Gateway) -> None:
+        unpack(site, host)
+        gateway.process.send_signal(signal.SIGHUP)
+
+    aliases = tmp_path / "aliases.csv"
+    aliases.write_text("name,sensor\nother,x\n")
+    site = start(clusters, machines, campus_with(*HTTP, "--lateness", 1, "--aliases", aliases))
+    first, reserve = run_both(cleanup, site)
+    assert "--influx" not in reserve.command
+    put(first, x=1)
+    site.run("rotate", "a")
+    install(own_loopback(3), reserve)
+    first.logged(r"(?s)with a second copy.*\] serving\n")
+    put(first, x=2)
+    install(own_loopback(9), first)
+    first.logged(r"(?s)with a second copy.*\] serving\n.*with a second copy")
+    assert final_values(site) == [1, 2]

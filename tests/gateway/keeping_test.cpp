@@ -66,6 +66,30 @@ TEST_F(KeepingTest, ADiskThatStaysFullIsNotWrittenTo) {
   EXPECT_EQ(last_written(), before + 10);
 }
 
+TEST_F(KeepingTest, NothingIsGivenUpUntilThereIsRoomToListIt) {
+  ASSERT_EQ(offer("t.0", 99), "");
+  write();
+  const LogIndex before = last_written();
+  disk.can_keep = false;
+  spool().give_up_cargo(spool().leases_in(0).back());
+  for (int count = 0; count < 100; ++count) poll_scribe();
+  EXPECT_EQ(last_written(), before);
+  disk.can_keep = true;
+  write();
+  EXPECT_EQ(disk.undelivered.size(), 1);
+}
+
+TEST_F(KeepingTest, AHostLeavesOnlyOnceItsLastReportIsAnswered) {
+  GatewayRig rig;
+  rig.write();
+  rig.host->hand_over();
+  for (int count = 0; count < 100; ++count) rig.elapsed += second, rig.write();
+  EXPECT_FALSE(rig.host->has_left(rig.now()));
+  for (const SegmentId segment : std::set(rig.host->segments())) rig.exchange(segment);
+  for (int count = 0; count < 5; ++count) rig.elapsed += second, rig.write();
+  EXPECT_TRUE(rig.host->has_left(rig.now()));
+}
+
 TEST_F(KeepingTest, AHostListsWhatItHasBeforeItLeavesARetiredJournal) {
   ASSERT_EQ(offer("t.0", 98) + offer("t.0", 99), "");
   write();

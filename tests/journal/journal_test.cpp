@@ -217,6 +217,26 @@ TEST(Journal, AReserveDoesNotOustAHostThatOnlyItCannotHear) {
   }
 }
 
+TEST(Journal, AReserveWithNoInputsLetsAHostThatIsShutOutGoOnAlone) {
+  Rig rig(2);
+  SiteHost& named = rig.site.hosts[0];
+  SiteHost& reserve = rig.site.hosts[1];
+  reserve.kill();
+  reserve.is_reserve = true;
+  reserve.start();
+  reserve.journal()->set_intent({.has_inputs = false});
+  rig.pass(10 * second);
+  named.is_uplink_cut = true;
+  for (auto& [ends, path] : rig.network.paths()) path.cut = true;
+  for (int step = 0; step < 30; ++step, rig.pass(second)) {
+    if (reserve.journal()->member_to_call() != named.name()) continue;
+    reserve.journal()->give_way_to(named.name(),
+                                   named.journal()->hear_from_reserve(reserve.journal()->copy().roster()));
+  }
+  ASSERT_EQ(rig.site.serving(), &named);
+  rig.commit();
+}
+
 TEST(Journal, NeitherAReserveNorADismissedHostIsAnHeir) {
   Rig rig(2);
   SiteHost& other = rig.site.hosts[1];

@@ -32,6 +32,9 @@ inline CargoCells readings_of(const SpooledLease& lease) {
 struct MemoryHostDisk final : HostDisk {
   void save(const HostRecord& next) override { record = next; }
   journal::JournalDisk& copy() override { return journal; }
+  bool has_room_for(const UndeliveredReadings& /*readings*/, const Campus& /*campus*/) override {
+    return can_keep;
+  }
   void keep(const UndeliveredReadings& readings, const Campus& /*campus*/) override {
     readings.for_each([&](const Undelivered& reading) { undelivered.push_back(reading); });
   }
@@ -39,6 +42,7 @@ struct MemoryHostDisk final : HostDisk {
   HostRecord record{"host"};
   sim::MemoryDisk journal;
   std::vector<Undelivered> undelivered;
+  bool can_keep = true;
 };
 
 // A journal's only host, which wants all sensors, and a real ledger. The test takes the uplinks' place.

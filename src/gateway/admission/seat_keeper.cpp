@@ -174,9 +174,7 @@ void SeatKeeper::check(const LeaseStanding& standing) const {
   const SpooledLease* const lease = spool_.find(standing.token);
   if (lease == nullptr || standing.state != State::open) return;
   const LeaseProgress& own = lease->progress();
-  if (standing.supplements > lease->additions_end() ||
-      standing.rows.end() > std::max(own.passed_below, standing.first_round) ||
-      standing.closed_below > std::max({own.sealed_below, own.passed_below, standing.first_round}))
+  if (!LeaseReach{own.passed_below, own.sealed_below, lease->additions_end()}.covers(standing))
     throw OldSpool();
 }
 

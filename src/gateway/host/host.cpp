@@ -20,6 +20,8 @@ constexpr Micros longest_pause = 4 * second;
 constexpr Micros touch_time = enquiry_gap + second;
 // For the other hosts to hear of a dismissal. Two that are dismissed together must not count on each other.
 constexpr Micros notice_time = second;
+// For a standby that is dismissed too to leave. Its takeover would leave the brokers unread for seconds.
+constexpr Micros standbys_leave = 6 * second;
 constexpr Micros edit_patience = 2 * second;
 constexpr Micros farewell_time = 2 * second;
 
@@ -56,8 +58,7 @@ Phase Host::phase(Instant now) {
   if (!admission_->seats.has_any_seat()) return Phase::standby;
   if (admission_->seats.has_other_rounds()) return Phase::confirming;
   const bool may_write = !is_stalled && (role_.can_write || now.steady - could_write_at_ < longest_pause);
-  return may_write && membership.allows_service(role_.members > 1, now.steady) ? Phase::serving
-                                                                               : Phase::confirming;
+  return may_write && membership.allows_service(now.steady) ? Phase::serving : Phase::confirming;
 }
 
 std::string Host::describe(Instant now) {
@@ -154,6 +155,14 @@ bool Host::has_taken_leave_of(SegmentId segment) const {
          (!history || in.number() == *history);
 }
 
+bool Host::has_left_no_seat(Micros now) const {
+  const auto is_heard = [&](SegmentId segment) {
+    return !admission_->spool.accounts().contains(segment) || has_taken_leave_of(segment);
+  };
+  return is_closing_ && admission_->seats.has_delivered_all(now) &&
+         (membership.is_retired() || std::ranges::all_of(segments_, is_heard));
+}
+
 void Host::note_leaves() {
   for (const auto& [segment, account] : admission_->spool.accounts()) {
     if (!account.wanted.empty() || !admission_->seats.history() ||
@@ -187,6 +196,7 @@ void Host::set_address(std::string segment, std::string address, std::string mac
 
 void Host::set_role(Role role, Micros now) {
   role_ = std::move(role);
+  if (role_.has_witness && role_.members > 1) membership.note_witness();
   if (role_.can_write) could_write_at_ = now;
   if (role_.is_following || role_.is_member) followed_at_ = now;
   std::erase_if(absent_since_,
@@ -344,6 +354,8 @@ void Host::review_question(Instant now) {
       .is_primary = leads_,
       .is_free = is_free(now),
       .is_doubtful = awaits_partner || (membership.is_retired() && !role_.is_current && !role_.is_following)};
+  own.copy_end = role_.copy_end;
+  if (!is_leaving_) own.reach = role_.reach;
   for (const auto& [host, since] : absent_since_) {
     if (role_.is_current && now.steady - since > journal::spare_memory) own.gone.push_back(host);
   }
@@ -380,7 +392,7 @@ bool Host::has_finished(Instant now) const {
   if (!is_leaving_) return false;
   // A spare may have become a member since it was alone, and would wait for this copy.
   if (leads_ && role_.members > 1 && !membership.is_retired()) return false;
-  return leads_ ? is_closing_ && admission_->seats.has_delivered_all(now.steady) : !role_.is_member;
+  return leads_ ? has_left_no_seat(now.steady) : !role_.is_member;
 }
 
 bool Host::has_left(Instant now) const {
@@ -390,8 +402,7 @@ bool Host::has_left(Instant now) const {
 }
 
 bool Host::leaves_journal(Micros now) const {
-  return is_leaving_ && (!role_.is_member || role_.another_has_inputs ||
-                         (is_closing_ && admission_->seats.has_delivered_all(now)));
+  return is_leaving_ && (!role_.is_member || role_.another_has_inputs || has_left_no_seat(now));
 }
 
 void Host::set_tenure(journal::Tenure tenure, Micros now) {
@@ -406,6 +417,7 @@ bool Host::has_successor(Micros now) {
     return settings.lacks_inputs ||
            (has_given_notice && (role_.has_willing_primary || !(role_.is_member || role_.is_following)));
   if (has_given_notice && role_.has_heir) return true;
+  if (role_.another_has_inputs && now - dismissed_at_ < standbys_leave) return false;
   if (std::exchange(polls_seats_until_, now + 2 * second) <= now)
     std::ranges::for_each(segments_, around.wake_uplink);
   return std::ranges::any_of(admission_->seats.all_heard(),

@@ -53,6 +53,9 @@ class Host {
     bool has_willing_primary = false;
     bool another_has_inputs = false;  // Of the hosts that it is connected to.
     bool one_was_overruled = false;   // That host has listed readings, and its file is still there.
+    journal::Position copy_end;       // These two are as in a HostReport.
+    CopyReach reach;
+    bool has_witness = false;  // Another host that has not been away for long.
   };
 
   // `absence` is how long ago this copy last served, or `never`.
@@ -91,7 +94,9 @@ class Host {
   // Whether another host may have the journal now. One with no inputs gets it only once all seats have ended.
   bool leaves_journal(Micros now) const;
   void set_tenure(journal::Tenure tenure, Micros now);
-  journal::Intent intent() const { return {!settings.lacks_inputs, tenure_}; }
+  journal::Intent intent() const {
+    return {!settings.lacks_inputs, tenure_, membership.was_long_away() || membership.is_retired()};
+  }
   // For a stop. An offer that came after it had gone would hold up every round. False if it has any seat.
   bool withdraw(Instant now);
   bool has_left(Instant now) const;
@@ -134,6 +139,7 @@ class Host {
   bool wants_sensors() const;
   void serve(Instant now);
   bool has_taken_leave_of(SegmentId segment) const;
+  bool has_left_no_seat(Micros now) const;
   void note_leaves();
   void review_queue();
   void list_segments();

@@ -23,9 +23,9 @@ void Membership::note_running(Instant now) {
   if (gap >= freeze_time) doubt(now.steady, gap);
 }
 
-bool Membership::allows_service(bool has_second_copy, Micros now) const {
+bool Membership::allows_service(Micros now) const {
   if (is_retired_) return false;
-  return !doubt_ || (now - doubt_->since >= asking_time && (has_second_copy || !doubt_->was_long));
+  return !doubt_ || (now - doubt_->since >= asking_time && !doubt_->was_long);
 }
 
 void Membership::ask(const journal::RosterRequest& request) {

@@ -41,8 +41,12 @@ class Membership {
   void doubt(Micros now, Micros absence = 0);
   // Call it often. A gap shows that the process or its machine was frozen.
   void note_running(Instant now);
-  // With a second copy, a person would have had to give up both.
-  bool allows_service(bool has_second_copy, Micros now) const;
+  bool was_long_away() const { return doubt_ && doubt_->was_long; }
+  // Another host has run meanwhile, and a retirement would have heard that.
+  void note_witness() {
+    if (doubt_) doubt_->was_long = false;
+  }
+  bool allows_service(Micros now) const;
   bool has_lately_heard(Micros now) const { return heard_at_ && now - *heard_at_ < asking_time; }
 
   // For the journal.

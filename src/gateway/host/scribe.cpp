@@ -7,8 +7,7 @@
 namespace grove::gateway {
 namespace {
 
-// The other hosts hear nothing of this one meanwhile.
-constexpr std::size_t read_bytes_per_poll = std::size_t{2} << 20;
+constexpr Micros listing_pause = 5 * second;
 
 std::vector<Peer> peers_of(const HostRecord& record) {
   std::vector<Peer> peers;
@@ -58,10 +57,7 @@ Micros Scribe::work(Micros now) {
   if (next_record_) {
     if (next_record_->journal != record_.journal && journal_) {
       if (leaves_retired_journal_) list_unsaved();
-      journal_->set_others({}, now);
-      journal_.reset();
-      request_.reset();
-      review_office();
+      close_journal(now);
     }
     is_first_journal_ &= next_record_->journal == record_.journal;
     disk_.save(record_ = *std::exchange(next_record_, std::nullopt));
@@ -69,26 +65,27 @@ Micros Scribe::work(Micros now) {
   }
   if (!journal_) return never;
   for (const journal::RosterAnswer& answer : std::exchange(answers_, {})) journal_->hear(answer);
-  if (undelivered_.size() > 0) disk_.keep(std::exchange(undelivered_, {}), *campus_);
+  list_undelivered(now);
   was_overruled_ = was_overruled_ && disk_.has_kept();
   journal_->set_overruled(was_overruled_);
   review_office();
-  if (office_) append(*office_);
+  if (office_ && undelivered_.size() == 0) append(*office_);
   const Micros wake = journal_->poll(now);
-  require_format(
-      !journal_->has_lost_only_copy(),
-      "its journal lacks records that were acknowledged, and no other machine has a copy. Put back "
-      "the newest files, or give them up with `grove retire` and start with an empty folder");
+  if (journal_->has_lost_only_copy()) {
+    mend_only_copy(now);
+    return now;
+  }
+  review_reach(now);
 
   review_office();
   if (!office_ && journal_->is_serving()) {
-    office_.emplace(last_snapshot_index(journal_->copy()));
+    office_.emplace(journal_->copy());
     followings_ = journal_->followings();
   }
   if (!office_) return wake;
-  if (office_->reader) read(*office_);
+  if (office_->reader) office_->read(journal_->copy());
   const bool has_more = (office_->reader && !office_->reader->is_at_end(journal_->copy())) ||
-                        (!office_->unwritten.empty() && journal_->can_append());
+                        (!office_->unwritten.empty() && journal_->can_append() && undelivered_.size() == 0);
   return has_more ? now : wake;
 }
 
@@ -96,6 +93,7 @@ Micros Scribe::work(Micros now) {
 void Scribe::review_office() {
   if (!office_ || (journal_ && journal_->followings() == followings_ && journal_->is_member())) return;
   office_.reset();
+  undelivered_ = {};
   has_lost_office_ = true;
 }
 
@@ -110,47 +108,49 @@ void Scribe::append(Office& office) {
   }
 }
 
-void Scribe::read(Office& office) {
-  const journal::Copy& copy = journal_->copy();
-  PassageReader& reader = *office.reader;
-  for (const std::size_t limit = reader.read_bytes() + read_bytes_per_poll;
-       !reader.is_at_end(copy) && reader.read_bytes() < limit;) {
-    const std::optional<Passage> passage = reader.read(copy);
-    if (!passage) continue;
-    if (office.cargo) {
-      if (!passage->is_snapshot) office.cargo->read(passage->content);
-    } else if (passage->is_snapshot) {
-      ByteReader in(passage->content);
-      decode(in, office.snapshots);
-      office.snapshots.note_place(reader.begun_at());
-      office.snapshots.note_size(passage->content.size());
-      office.folded.emplace().load(in);
-    } else {
-      office.snapshots.note_changes(passage->content.size());
-      office.folded->replay(passage->content);
-    }
-  }
-  if (reader.is_at_end(copy) && !office.cargo) begin_reading_cargo(office, *office.folded);
-}
-
-void Scribe::begin_reading_cargo(Office& office, const Spool& spool) const {
-  office.cargo = spool.cargo_reader();
-  office.reader.emplace(
-      std::max(office.snapshots.start_for(*office.cargo), journal_->copy().outline().first_index()));
-}
-
 // For a copy that is about to be put aside, and may be the last. True if it had any.
-bool Scribe::list_unsaved() try {
-  Office office(last_snapshot_index(journal_->copy()));
-  while (!office.cargo || !office.reader->is_at_end(journal_->copy())) read(office);
-  const std::shared_ptr<const Campus> campus = office.folded->campus();
-  if (!campus) return false;
-  office.folded->take_cargo(std::move(*office.cargo));
-  const UndeliveredReadings readings = unsaved_readings(std::move(*office.folded), exchanged_at_);
-  if (readings.size() > 0) disk_.keep(readings, *campus);
-  return readings.size() > 0;
-} catch (const MalformedInput&) {
-  return false;  // It had only begun to catch up, and has no snapshot yet.
+bool Scribe::list_unsaved() {
+  const Salvage found = unsaved_readings(journal_->copy(), record_.name, exchanged_at_);
+  if (found.readings.size() == 0) return false;
+  if (disk_.has_room_for(found.readings, *found.campus)) disk_.keep(found.readings, *found.campus);
+  return true;
+}
+
+// The record that gives them up waits for this, and so does all else that the host would write.
+void Scribe::list_undelivered(Micros now) {
+  if (undelivered_.size() == 0 || now < lists_again_at_) return;
+  if (disk_.has_room_for(undelivered_, *campus_))
+    return disk_.keep(std::exchange(undelivered_, {}), *campus_);
+  lists_again_at_ = now + listing_pause;
+}
+
+void Scribe::close_journal(Micros now) {
+  journal_->set_others({}, now);
+  journal_.reset();
+  request_.reset();
+  reach_.reset();
+  review_office();
+}
+
+void Scribe::mend_only_copy(Micros now) {
+  const journal::Position committed = journal_->copy().committed();
+  close_journal(now);
+  require_format(
+      disk_.skip_damage(
+          [&](const journal::Copy& rest) { return rest.last() >= committed && has_all_undelivered(rest); }),
+      "its journal lacks records that were acknowledged, and no other machine is sure to have them. Put back "
+      "the newest files, or give them up with `grove retire` and start with an empty folder. Start any other "
+      "host "
+      "first, so that its copy is used");
+  follow_record();
+}
+
+// A retirement may go on from this copy if no primary comes back.
+void Scribe::review_reach(Micros now) {
+  const bool is_orphan = !journal_->is_member() && !journal_->primary();
+  orphan_since_ = is_orphan ? std::min(orphan_since_, now) : never;
+  if (!is_orphan) reach_.reset();
+  if (!reach_ && now - orphan_since_ >= Membership::asking_time) reach_ = reach_of(journal_->copy());
 }
 
 Host::Role Scribe::role() const {
@@ -171,7 +171,11 @@ Host::Role Scribe::role() const {
           .has_willing_primary = journal_->has_willing_primary(),
           .another_has_inputs =
               journal_->any_other([](const journal::Stance& other) { return other.intent.has_inputs; }),
-          .one_was_overruled = was_overruled_ || journal_->any_other(&journal::Stance::was_overruled)};
+          .one_was_overruled = was_overruled_ || journal_->any_other(&journal::Stance::was_overruled),
+          .copy_end = journal_->copy().last(),
+          .reach = reach_.value_or(CopyReach()),
+          .has_witness =
+              journal_->any_other([](const journal::Stance& other) { return !other.intent.was_long_away; })};
 }
 
 bool Scribe::exchange(Host& host, Instant now) {
@@ -246,13 +250,14 @@ void Scribe::make_room(Office& office, Host& host, Micros now) {
 bool Scribe::begin_write(Office& office, Host& host, Instant now) {
   Spool& spool = host.admission().spool;
   if (spool.lacks_cargo() && !office.cargo) {
-    begin_reading_cargo(office, spool);
+    office.begin_reading_cargo(spool, journal_->copy());
     return true;
   }
   const bool has_cargo = office.cargo && office.reader->is_at_end(journal_->copy());
   if (spool.writes_needed() == spool.writes_ended() && !has_cargo && !office.owes_write) return false;
   office.owes_write = false;
 
+  if (spool.has_undelivered()) note_lister(spool, record_.name);
   Spool::Write write = spool.begin_write();
   if (has_cargo) {
     office.cargo->read(write.changes);

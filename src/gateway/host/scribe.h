@@ -1,9 +1,8 @@
 #pragma once
 
+#include "gateway/host/fold.h"
 #include "gateway/host/host.h"
-#include "gateway/host/passages.h"
 #include "gateway/host/shortage.h"
-#include "gateway/host/snapshots.h"
 #include "gateway/journal/journal.h"
 
 namespace grove::gateway {
@@ -16,6 +15,11 @@ class HostDisk {
   virtual void save(const HostRecord& record) = 0;
   // Valid until the journal changes.
   virtual journal::JournalDisk& copy() = 0;
+  // Lets the copy begin past its damage, if what follows suffices. Ask for the copy again afterwards.
+  virtual bool skip_damage(const std::function<bool(const journal::Copy&)>& /*suffices*/) { return false; }
+  virtual bool has_room_for(const UndeliveredReadings& /*readings*/, const Campus& /*campus*/) {
+    return true;
+  }
   virtual void keep(const UndeliveredReadings& readings, const Campus& campus) = 0;
   // Whether it still has what it was given to keep. A person deletes that.
   virtual bool has_kept() { return true; }
@@ -35,6 +39,8 @@ class Scribe {
   Scribe(HostRecord record, journal::Run run, JournalLimits limits, Transport& transport, HostDisk& disk,
          OnHosts on_hosts, bool is_reserve = false);
 
+  // Null while it has none. Valid until the next poll.
+  journal::Journal* own_journal() { return journal_ ? &*journal_ : nullptr; }
   // The host that it follows.
   std::optional<journal::HostName> primary() const { return journal_ ? journal_->primary() : std::nullopt; }
 
@@ -46,13 +52,8 @@ class Scribe {
 
  private:
   // What lasts while this host's records are the journal's last.
-  struct Office {
-    explicit Office(LogIndex first) : reader(first) {}
-
-    std::optional<Spool> folded{std::in_place};  // Until the host has it.
-    Snapshots snapshots;
-    std::optional<PassageReader> reader;  // Of the state, or of cargo.
-    std::optional<CargoReader> cargo;
+  struct Office : Fold {
+    explicit Office(const journal::Copy& copy) : Fold(copy) {}
 
     std::deque<Bytes> unwritten;
     std::size_t snapshot_records = 0;  // The last of those.
@@ -65,8 +66,9 @@ class Scribe {
   };
 
   void follow_record();
-  void read(Office& office);
-  void begin_reading_cargo(Office& office, const Spool& spool) const;
+  void close_journal(Micros now);
+  void mend_only_copy(Micros now);
+  void review_reach(Micros now);
   void append(Office& office);
   void review_office();
   Host::Role role() const;
@@ -75,6 +77,7 @@ class Scribe {
   void forget(Office& office, Host& host, const JournalLimits& limits, Micros now);
   void make_room(Office& office, Host& host, Micros now);
   bool list_unsaved();
+  void list_undelivered(Micros now);
 
   const journal::Run run_;
   const bool is_reserve_;
@@ -93,12 +96,15 @@ class Scribe {
   bool was_overruled_ = false;
   Instant exchanged_at_;
   Shortage shortage_;
+  Micros orphan_since_ = never;
+  std::optional<CopyReach> reach_;
 
   std::optional<Office> office_;
   std::uint64_t followings_ = 0;  // The journal's count when the office began.
   bool has_lost_office_ = false;
   UndeliveredReadings undelivered_;
   std::shared_ptr<const Campus> campus_;  // Theirs.
+  Micros lists_again_at_ = 0;
 };
 
 }  // namespace grove::gateway

@@ -3,10 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include "base/assert.h"
 #include "io/deploy/node_address.h"
 #include "io/net/socket.h"
-#include "protocol/wire/messages.h"
 
 namespace grove::gateway {
 namespace {
@@ -18,13 +16,6 @@ constexpr Micros greeting_patience = 5 * second;
 constexpr Micros least_gap_between_equal_notes = 600 * second;
 // Room for a few of the longest records or requests.
 constexpr std::size_t max_unsent_bytes = std::size_t{64} << 20;
-
-// Moves the start of `bytes` to `greeting`, and returns whether that is whole.
-bool gather(Bytes& greeting, ByteView& bytes) {
-  const auto is_whole = [&] { return !greeting.empty() && greeting.size() > greeting.front(); };
-  for (; !bytes.empty() && !is_whole(); bytes = bytes.subspan(1)) greeting.push_back(bytes.front());
-  return is_whole();
-}
 
 // The host is empty if there is only a port.
 Endpoint parse_copy_address(const std::string& address) {
@@ -61,17 +52,6 @@ std::string host_towards_relays(const NetworkSettings& settings) {
 }
 
 }  // namespace
-
-// It follows one byte with its length.
-struct HostNetwork::Greeting {
-  journal::JournalId journal = 0;
-  journal::HostName from;
-  journal::HostName to;
-  Purpose purpose = Purpose::journal;
-  Trailing<std::uint32_t> version{gateway_protocol_version};
-
-  GROVE_FIELDS(journal, from, to, purpose, version)
-};
 
 HostNetwork::HostNetwork(EventLoop& loop, journal::HostName self, const NetworkSettings& of_a_segment,
                          const std::string& given_address, const std::string& last_address)
@@ -166,12 +146,9 @@ void HostNetwork::end(ConnectionId connection, Micros now) {
 
 void HostNetwork::greet(ConnectionId connection) {
   const Link& link = links_.at(connection);
-  Bytes bytes{0};
-  ByteWriter out(bytes);
-  encode(out, Greeting{journal_, self_, link.host, link.purpose});
-  GROVE_ASSERT(bytes.size() - 1 <= UINT8_MAX);
-  bytes.front() = static_cast<std::uint8_t>(bytes.size() - 1);
-  tls_.send(connection, bytes);
+  Greeting greeting{journal_, self_, link.host, link.purpose};
+  if (link.leads_under) greeting.roster.emplace().revision = *link.leads_under;
+  tls_.send(connection, bytes_of(greeting));
 }
 
 bool HostNetwork::is_listed(const Link& link) const {
@@ -188,11 +165,7 @@ Machine* HostNetwork::machine_of(const Link& link) const {
   return link.purpose == Purpose::journal ? machine_ : link.is_dialled ? request_dialler_ : request_acceptor_;
 }
 
-void HostNetwork::take_greeting(Link& link) {
-  ByteReader in(ByteView(link.greeting).subspan(1));
-  const auto greeting = decoded<Greeting>(in);
-  require_format(greeting.version.value_or(0) == gateway_protocol_version,
-                 "it runs another release: upgrade both hosts");
+void HostNetwork::take_greeting(Link& link, const Greeting& greeting) {
   require_format(greeting.to == self_, "it asks for another host");
   require_format(!link.is_dialled || greeting.from == link.host, "another host has its address");
   link.journal = greeting.journal;
@@ -202,6 +175,12 @@ void HostNetwork::take_greeting(Link& link) {
   if (greeting.purpose == Purpose::knock || !is_listed(link)) {
     if (!link.is_dialled) link.purpose = Purpose::knock;
     has_knock_ |= !link.is_dialled && journal_ != 0;
+    return;
+  }
+  if (greeting.purpose == Purpose::envoy) {
+    require_format(!link.is_dialled && hear_envoy_, "this host takes no such calls");
+    link.purpose = Purpose::knock;
+    link.leads_under = hear_envoy_(greeting.roster.value_or(journal::Roster()));
     return;
   }
   if (!link.is_dialled) link.purpose = greeting.purpose;
@@ -226,8 +205,9 @@ void HostNetwork::on_connected(ConnectionId connection, const Peer& peer, Micros
 
 void HostNetwork::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   if (Link& link = links_.at(connection); !link.is_greeted) {
-    if (!gather(link.greeting, bytes)) return;
-    take_greeting(link);
+    const std::optional<Greeting> greeting = gather_greeting(link.greeting, bytes);
+    if (!greeting) return;
+    take_greeting(link, *greeting);
     if (!link.is_dialled) greet(connection);
     if (!link.is_greeted) return end(connection, now);
     machine_of(link)->on_connected(connection, {Peer::Role::source, link.host}, now);

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "gateway/hosts/greeting.h"
 #include "io/net/tls_transport.h"
-#include "protocol/rosters/host_entry.h"
 
 namespace grove {
 struct Campus;
@@ -28,6 +28,9 @@ class HostNetwork final : public Transport, private Machine {
   void set_hosts(journal::JournalId journal, std::vector<journal::HostEntry> others);
   // Whether a host of this journal has called since the last time, whose entry may be missing or old.
   bool take_knock() { return std::exchange(has_knock_, false); }
+  // For the calls of a listed host's Envoy.
+  using HearEnvoy = std::function<Revision(const journal::Roster&)>;
+  void on_envoy(HearEnvoy hear) { hear_envoy_ = std::move(hear); }
   // Takes new keys, and shuts out those that the campus has replaced. If it throws, nothing has changed.
   void reconfigure(NetworkSettings of_a_segment, const Campus& campus);
   // As for a TlsTransport.
@@ -48,10 +51,6 @@ class HostNetwork final : public Transport, private Machine {
   Transit transit(ConnectionId connection) const override { return tls_.transit(connection); }
 
  private:
-  // A knock ends with the greetings. So does any call from a host that is not listed.
-  enum class Purpose : std::uint8_t { journal, requests, knock, last = knock };
-  struct Greeting;
-
   struct ForRequests final : Transport {
     explicit ForRequests(HostNetwork& owner) : network(owner) {}
     ConnectionId dial(const Peer& peer) override { return network.call(peer.name, Purpose::requests); }
@@ -71,6 +70,7 @@ class HostNetwork final : public Transport, private Machine {
     Bytes greeting;
     Micros greeting_due = never;
     ConnectionId ends_with = 0;
+    std::optional<Revision> leads_under;  // For an envoy.
 
     bool is_known_to_machine() const { return purpose != Purpose::knock && (is_dialled || is_greeted); }
   };
@@ -85,7 +85,7 @@ class HostNetwork final : public Transport, private Machine {
   void knock(Micros now);
   void end(ConnectionId connection, Micros now);
   void greet(ConnectionId connection);
-  void take_greeting(Link& link);
+  void take_greeting(Link& link, const Greeting& greeting);
   bool is_listed(const Link& link) const;
   bool is_over(const Link& link, Micros now) const;
   Machine* machine_of(const Link& link) const;
@@ -103,6 +103,7 @@ class HostNetwork final : public Transport, private Machine {
   std::map<ConnectionId, Link> links_;
   Micros next_knock_ = 0;
   bool has_knock_ = false;
+  HearEnvoy hear_envoy_;
   std::map<std::string, Micros, std::less<>> noted_at_;
 };
 

@@ -15,9 +15,10 @@ enum class Tenure : std::uint8_t {
 struct Intent {
   bool has_inputs = true;
   Tenure tenure = Tenure::stays;
+  bool was_long_away = false;  // So it would first ask whether it has been retired.
 
   bool operator==(const Intent&) const = default;
-  GROVE_FIELDS(has_inputs, tenure)
+  GROVE_FIELDS(has_inputs, tenure, was_long_away)
 };
 
 }  // namespace grove::journal

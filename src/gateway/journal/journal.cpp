@@ -1,6 +1,7 @@
 #include "gateway/journal/journal.h"
 
 #include "base/assert.h"
+#include "gateway/journal/mending.h"
 #include "gateway/journal/timing.h"
 
 namespace grove::journal {
@@ -97,11 +98,29 @@ void Journal::hear(const RosterAnswer& answer) {
   if (answer.run == run_) standing_.on_keepers_answer(answer.roster.revision.history == answer.history);
 }
 
+std::optional<HostName> Journal::member_to_call() const {
+  if (!is_reserve_ || intent_.has_inputs) return std::nullopt;
+  for (const HostName& host : absent_hosts()) {
+    if (copy_.roster().has(host)) return host;
+  }
+  return std::nullopt;
+}
+
+void Journal::give_way_to(const HostName& member, Revision roster) {
+  if (roster == copy_.roster().revision && member == member_to_call()) gives_way_to_ = member;
+}
+
+Revision Journal::hear_from_reserve(const Roster& roster) {
+  learn(roster, roster.revision.history);
+  return primary_ ? copy_.roster().revision : Revision{};
+}
+
 void Journal::learn(const Roster& roster, HistoryId history) {
   history_ = std::max(history_, history);
   if (roster.revision > copy_.roster().revision) {
     standing_.on_roster(roster);
     copy_.set_roster(roster);
+    gives_way_to_.reset();
     follower_.reset();
     primary_.reset();
   }
@@ -152,6 +171,10 @@ void Journal::take(OtherHost& sender, const Message& message, Micros now) {
     if (follower_) follower_->hear(sender, *append);
   } else if (const auto* follow = std::get_if<Follow>(&message)) {
     if (primary_) primary_->hear(sender.peer().name, *follow, now);
+  } else if (const auto* lack = std::get_if<Lack>(&message)) {
+    sender.send(patch_for(*lack, copy_), now);
+  } else if (const auto* patch = std::get_if<Patch>(&message)) {
+    if (is_cut_short()) mend(copy_, disk_, *patch);
   } else if (primary_) {
     primary_->hear(sender.peer().name, std::get<Synced>(message));
   }
@@ -177,6 +200,7 @@ Micros Journal::poll(Micros now) {
   if (is_standing_by()) standing_.on_caught_up();
   standing_.review(now - started_at_, history_);
   watch_disk(now);
+  ask_for_patch(now);
   choose_role();
   tell_others(now);
   if (primary_) primary_->advance(now);
@@ -184,6 +208,18 @@ Micros Journal::poll(Micros now) {
   // What was sent leaves when the poll ends, so the next one syncs while the others do.
   is_sync_due_ = !copy_.is_synced();
   return is_sync_due_ ? now : now + tick;
+}
+
+void Journal::ask_for_patch(Micros now) {
+  if (!is_cut_short() || now < asks_for_patch_at_ || any_other(&Stance::is_current) || !disk_.has_set_aside())
+    return;
+  for (auto& [host, other] : others_) {
+    if (!copy_.roster().has(host) || !other.status() || other.status()->last <= copy_.last() ||
+        other.status()->last >= copy_.committed())
+      continue;
+    other.send(Lack{copy_.last()}, now);
+    asks_for_patch_at_ = now + urgent_request_interval;
+  }
 }
 
 void Journal::watch_disk(Micros now) {
@@ -297,9 +333,12 @@ void Journal::ask_keeper(Micros now) {
   const Revision revision = copy_.roster().revision;
   const bool defers = defers_to_missing_member(now);
   if (defers) wanted.clear();
+  if (misses_member_since_ == never) gives_way_to_.reset();
+  if (gives_way_to_) wanted = {*gives_way_to_};
   const bool is_urgent =
       defers || !wanted.empty() || !standing_.knows_roster() || history_ > revision.history;
   if (!keeper_.take_turn(revision, is_urgent, now)) return;
+  gives_way_to_.reset();
   std::vector<HostName> hosts{self_.name};
   for (const auto& [host, other] : others_) hosts.push_back(host);
   ask_keeper_({.host = self_.name,

@@ -73,6 +73,14 @@ class Journal final : public Machine {
   void set_others(const std::vector<Peer>& others, Micros now);
   void hear(const RosterAnswer& answer);
 
+  // A member whose key has been replaced reaches neither this host nor the keeper. A reserve with no inputs
+  // therefore calls a missing one, asks the keeper to let it go on alone, and tells it the answer.
+  std::optional<HostName> member_to_call() const;
+  // It answered that it leads under this roster.
+  void give_way_to(const HostName& member, Revision roster);
+  // The other end. Returns that answer, which is empty unless it leads.
+  Revision hear_from_reserve(const Roster& roster);
+
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
   void on_closed(ConnectionId connection, Micros now) override;
@@ -84,6 +92,10 @@ class Journal final : public Machine {
   void take_invite(OtherHost& sender, const Invite& invite, Micros now);
   void learn(const Roster& roster, HistoryId history);
   void lose(const OtherHost& other);
+  bool is_cut_short() const {
+    return is_member() && !follower_ && !primary_ && copy_.last() < copy_.committed();
+  }
+  void ask_for_patch(Micros now);
   void watch_disk(Micros now);
   void choose_role();
   bool should_lead() const;
@@ -114,6 +126,7 @@ class Journal final : public Machine {
   HostName followed_;
   bool has_room_ = false;
   Micros scrub_at_ = 0;
+  Micros asks_for_patch_at_ = 0;
 
   std::optional<Follower> follower_;
   std::optional<Primary> primary_;
@@ -122,6 +135,7 @@ class Journal final : public Machine {
 
   Micros started_at_ = never;
   Micros misses_member_since_ = never;
+  std::optional<HostName> gives_way_to_;
   KeeperContact keeper_;
 };
 

@@ -39,6 +39,10 @@ class JournalDisk {
   virtual bool has_room() = 0;
   // Reads the next part of the old records, so that damage shows while there is a second copy.
   virtual void scrub() = 0;
+  virtual bool has_set_aside() { return false; }
+  // Some of the sound records that follow this one among those last set aside. None unless it is there
+  // itself.
+  virtual std::vector<Record> set_aside_after(const Position& /*position*/) { return {}; }
 
   // These are durable when they return.
   virtual void save(const Promises& promises) = 0;

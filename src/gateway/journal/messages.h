@@ -77,7 +77,23 @@ struct Synced {
   GROVE_FIELDS(term, index)
 };
 
-using Message = std::variant<Status, Invite, Follow, Append, Synced>;
+// From a member whose copy damage has cut short here, while no member is current.
+struct Lack {
+  Position last;
+
+  GROVE_FIELDS(last)
+};
+
+// The answer.
+struct Patch {
+  Position last;
+  LogIndex first_index = 0;
+  std::vector<Record> records;
+
+  GROVE_FIELDS(last, first_index, records)
+};
+
+using Message = std::variant<Status, Invite, Follow, Append, Synced, Lack, Patch>;
 
 void write_message(const Message& message, Bytes& frame);
 // Throws MalformedInput.

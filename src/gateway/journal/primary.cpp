@@ -123,10 +123,10 @@ void Primary::commit() {
   uncommitted_.release_through(index);
 }
 
-// A member with a full disk has its reserve. A spare hears only what it may forget.
+// A current member with a full disk has its reserve. Another host hears only what it may forget.
 bool Primary::can_take_more(const OtherHost& other, const Feed& feed) const {
   return feed.next <= copy_.last().index && feed.unanswered.has_room() &&
-         (other.status()->stance.has_room || copy_.roster().has(other.peer().name));
+         (other.status()->stance.has_room || other.status()->stance.is_current);
 }
 
 void Primary::send_next(OtherHost& other, Feed& feed, Micros now) {

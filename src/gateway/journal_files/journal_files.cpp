@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/journal_files/set_aside.h"
 #include "io/storage/format.h"
 
 namespace grove::journal {
@@ -63,7 +64,7 @@ JournalDisk::Contents JournalFiles::recover() {
     if (follows) next = run.end();
     if (follows && !run.has_debris()) continue;
     const bool may_be_torn = follows && first == *first_indexes_.rbegin() && next > contents.committed.index;
-    if (!may_be_torn) set_aside_from(first);
+    if (!may_be_torn && !keep_files_from(first) && follows) contents.outline.drop_from(next = first);
     break;
   }
   drop_from(next);
@@ -93,14 +94,50 @@ void JournalFiles::save_first_index(LogIndex index) {
   save_state();
 }
 
-void JournalFiles::set_aside_from(LogIndex index) {
+bool JournalFiles::has_set_aside() { return !last_aside_folder(files_.folder).empty(); }
+
+std::vector<Record> JournalFiles::set_aside_after(const Position& position) {
+  return has_set_aside() ? records_after(position, last_aside_folder(files_.folder)) : std::vector<Record>();
+}
+
+// A crash leaves a copy that ends too early, so this is done again.
+bool JournalFiles::skip_damage(const std::function<bool(const Copy&)>& suffices) {
+  if (!has_set_aside()) return false;
+  const storage::NumberedFiles aside{last_aside_folder(files_.folder), ".records"};
+  const std::vector<LogIndex> firsts = files_past_damage(aside.folder);
+  if (firsts.empty()) return false;
+  const auto begin_there = [&](JournalFiles& files) {
+    files.drop_from(1);
+    files.save_first_index(firsts.front());
+    for (const LogIndex first : firsts) create_hard_link(aside.path(first), files.files_.path(first));
+  };
+  const std::filesystem::path trial_folder = aside.folder / "trial";
+  remove_all(trial_folder);
+  JournalFiles trial(trial_folder);
+  begin_there(trial);
+  const bool is_enough = suffices(Copy(trial));
+  remove_all(trial_folder);
+  if (!is_enough) return false;
+
+  for (const LogIndex first : first_indexes_) {
+    if (!exists(aside.path(first))) create_hard_link(files_.path(first), aside.path(first));
+  }
+  storage::sync_folder(aside.folder);
+  begin_there(*this);
+  spdlog::warn(
+      "the damage is among delivered readings, which a restore can no longer get from here: make a new "
+      "backup");
+  return true;
+}
+
+// With no room for a copy, it shares the file that has this record, and returns false.
+bool JournalFiles::keep_files_from(LogIndex index) {
   const LogIndex file = *std::prev(first_indexes_.upper_bound(index));
-  std::filesystem::path aside;
-  for (unsigned number = 1; !create_directory(aside = files_.folder / fmt::format("damaged-{}", number));)
-    ++number;
+  const bool can_copy = space(files_.folder).available > 2 * file_size(files_.path(file));
+  const std::filesystem::path aside = make_aside_folder(files_.folder);
   for (auto first = first_indexes_.find(file); first != first_indexes_.end(); ++first) {
     const std::filesystem::path path = files_.path(*first);
-    if (*first == file) {
+    if (*first == file && can_copy) {
       copy_file(path, aside / path.filename());
       storage::File(aside / path.filename(), storage::File::Mode::read).sync();
     } else {
@@ -111,6 +148,7 @@ void JournalFiles::set_aside_from(LogIndex index) {
   spdlog::warn(
       "the journal is damaged, or differs from the primary's, from {} on; those files are kept in {}",
       files_.path(file).string(), aside.string());
+  return can_copy;
 }
 
 Record JournalFiles::read(LogIndex index) {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "gateway/journal/journal_disk.h"
+#include "gateway/journal/copy.h"
 #include "gateway/journal_files/record_file.h"
 #include "io/storage/slot_file.h"
 
@@ -23,13 +23,18 @@ class JournalFiles final : public JournalDisk {
   Record read(LogIndex index) override;
   bool has_room() override;
   void scrub() override;
+  bool has_set_aside() override;
+  std::vector<Record> set_aside_after(const Position& position) override;
   void save(const Promises& promises) override;
-  void set_aside_from(LogIndex index) override;
+  void set_aside_from(LogIndex index) override { keep_files_from(index); }
   void drop_from(LogIndex index) override;
   void append(LogIndex index, const Record& record) override;
   void sync() override;
   void mark_committed(const Position& position) override;
   LogIndex forget_before(LogIndex index) override;
+
+  // Lets the copy begin with the files past its last damage, if those suffice. Open it anew afterwards.
+  bool skip_damage(const std::function<bool(const Copy&)>& suffices);
 
  private:
   struct State {
@@ -39,6 +44,7 @@ class JournalFiles final : public JournalDisk {
     GROVE_FIELDS(promises, first_index)
   };
 
+  bool keep_files_from(LogIndex index);
   void load_state();
   void save_state();
   void save_first_index(LogIndex index);

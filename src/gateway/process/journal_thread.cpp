@@ -8,17 +8,27 @@ JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& wr
                              const NetworkSettings& of_a_segment, const GatewaySettings& settings,
                              journal::Run run, JournalLimits limits)
     : intake_(intake),
+      folder_(folder),
       network_(loop_, folder.record().name, of_a_segment, settings.copy_address, folder.address()),
       address_(network_.address()),
       scribe_(
           folder.record(), run, limits, network_, folder,
           [this](const HostRecord& record) { network_.set_hosts(record.journal, record.others); },
           settings.is_reserve),
+      envoy_(loop_, of_a_segment,
+             [this](const journal::HostName& member, Revision roster) {
+               if (journal::Journal* const own = scribe_.own_journal()) own->give_way_to(member, roster);
+               network_.wake();
+             }),
       forwarder_(
           network_.for_requests(), [this] { return scribe_.primary(); }, [this] { wake(); }),
       forwarded_(network_.for_requests(), std::bind_front(&LineWriter::answer, &writer), [this] { wake(); }) {
   folder.save_address(address_);
   network_.drive(*this);
+  network_.on_envoy([this](const journal::Roster& roster) {
+    journal::Journal* const own = scribe_.own_journal();
+    return own != nullptr ? own->hear_from_reserve(roster) : Revision{};
+  });
   network_.drive_requests(forwarder_, forwarded_);
 }
 
@@ -45,6 +55,7 @@ void JournalThread::reconfigure(NetworkSettings of_a_segment, std::shared_ptr<co
   loop_.post([this, settings = std::move(of_a_segment), campus = std::move(campus)] {
     try {
       network_.reconfigure(settings, *campus);
+      envoy_.reconfigure(settings);
     } catch (const UserError& error) {
       spdlog::warn("the keys for the second copy stay as they were: {}", error.what());
     }
@@ -54,7 +65,20 @@ void JournalThread::reconfigure(NetworkSettings of_a_segment, std::shared_ptr<co
 Micros JournalThread::poll(Micros now) {
   exchange();
   const Micros wake = scribe_.work(now);
+  seek_missing_member(now);
   return exchange() ? now : wake;
+}
+
+void JournalThread::seek_missing_member(Micros now) {
+  const journal::Journal* const own = scribe_.own_journal();
+  const HostRecord& record = folder_.record();
+  const std::optional<journal::HostName> name = own != nullptr ? own->member_to_call() : std::nullopt;
+  const auto member = std::ranges::find(record.others, name.value_or(""), &journal::HostEntry::name);
+  if (!name || member == record.others.end()) return envoy_.rest();
+  Greeting greeting{record.journal, record.name};
+  if (const journal::Roster& roster = own->copy().roster(); roster.members.size() == 1)
+    greeting.roster.emplace(roster);
+  envoy_.seek(*member, std::move(greeting), now);
 }
 
 bool JournalThread::exchange() {

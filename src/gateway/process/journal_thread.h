@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "gateway/hosts/envoy.h"
 #include "gateway/hosts/forwarded_requests.h"
 #include "gateway/hosts/forwarder.h"
 #include "gateway/hosts/host_network.h"
@@ -39,12 +40,15 @@ class JournalThread final : private Machine {
   void on_closed(ConnectionId connection, Micros now) override { scribe_.on_closed(connection, now); }
   Micros poll(Micros now) override;
   bool exchange();
+  void seek_missing_member(Micros now);
 
   Intake& intake_;
+  const SpoolFolder& folder_;
   EventLoop loop_;
   HostNetwork network_;
   const std::string address_;
   Scribe scribe_;
+  Envoy envoy_;
   std::atomic<bool> is_woken_ = false;
   std::atomic<bool> is_stopped_ = false;
   std::uint64_t writes_ended_ = 0;

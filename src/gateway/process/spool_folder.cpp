@@ -55,18 +55,42 @@ std::uint32_t checksum_of(ByteView bytes) {
   return checksum.checksum();
 }
 
+// Nothing else has what a small file says, so it has a twin. That is written second, and again at each start.
+fs::path twin_of(const fs::path& file) { return file.string() + ".2"; }
+
+void replace_with_twin(const fs::path& file, std::string_view content) {
+  replace_file(file, content, Sync::yes);
+  replace_file(twin_of(file), content, Sync::yes);
+}
+
+void read_record(const fs::path& path, HostRecord& record, std::string& address) {
+  require_format(fs::exists(path), "its file `host` is missing");
+  const std::string stored = read_text_file(path);
+  ByteReader file(as_bytes(stored));
+  const std::uint64_t format = file.number();
+  require_format(format <= spool_format, "it was written by a newer release of Grove");
+  const ByteView content = file.blob();
+  require_format(format >= first_journal_format && file.number() == checksum_of(content),
+                 "its file `host` has a wrong checksum");
+  ByteReader in(content);
+  decode_all(in, record, address);
+}
+
 // Two hosts with one name could each pass for the only copy.
 void refuse_copy(const fs::path& folder, bool was_moved) {
   const fs::path file = folder / "identity";
   const std::string identity = identity_of(folder);
-  if (!was_moved && fs::exists(file) && read_text_file(file) != identity) {
+  const auto is_own = [&](const fs::path& path) {
+    return fs::exists(path) && read_text_file(path) == identity;
+  };
+  if (!was_moved && fs::exists(file) && !is_own(file) && !is_own(twin_of(file))) {
     throw UserError(
         fmt::format("the spool {} is a copy. If its gateway has stopped for good and this is its latest "
                     "state, start once "
                     "with --moved-spool. For a second gateway, start with an empty folder",
                     folder.string()));
   }
-  replace_file(file, identity, Sync::yes);
+  replace_with_twin(file, identity);
 }
 
 }  // namespace
@@ -74,21 +98,16 @@ void refuse_copy(const fs::path& folder, bool was_moved) {
 SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, const journal::HostName& new_name)
     : folder_(fs::absolute(folder)), lock_(locked(folder_)), record_{new_name} {
   refuse_copy(folder_, was_moved);
-  if (!fs::exists(folder_ / "host")) {
-    require_format(!fs::exists(folder_ / "journal"), "its file `host` is missing");
-    return;
+  const fs::path file = folder_ / "host";
+  if (!fs::exists(file) && !fs::exists(folder_ / "journal")) return;
+  try {
+    read_record(file, record_, address_);
+  } catch (const MalformedInput&) {
+    if (!fs::exists(twin_of(file))) throw;
+    read_record(twin_of(file), record_, address_);
   }
-  const std::string stored = read_text_file(folder_ / "host");
-  ByteReader file(as_bytes(stored));
-  const std::uint64_t format = file.number();
-  require_format(format >= first_journal_format && format <= spool_format,
-                 "it was written by a newer release of Grove");
-  const ByteView content = file.blob();
-  require_format(file.number() == checksum_of(content), "its file `host` has a wrong checksum");
-  ByteReader in(content);
-  decode_all(in, record_, address_);
-  // The earlier release would misread what is added from now on.
-  if (format < spool_format) save(record_);
+  // This also keeps an earlier release out, which would misread what is added from now on.
+  write_record();
 }
 
 void SpoolFolder::save_address(const std::string& address) {
@@ -123,10 +142,34 @@ void SpoolFolder::write_record() {
   Bytes stored;
   ByteWriter file(stored);
   encode_all(file, spool_format, content, checksum_of(content));
-  replace_file(folder_ / "host", as_text(stored), Sync::yes);
+  replace_with_twin(folder_ / "host", as_text(stored));
 }
 
 journal::JournalDisk& SpoolFolder::copy() { return copy_ ? *copy_ : copy_.emplace(folder_ / "journal"); }
+
+bool SpoolFolder::skip_damage(const std::function<bool(const journal::Copy&)>& suffices) {
+  const bool is_done = copy_->skip_damage(suffices);
+  copy_.reset();
+  return is_done;
+}
+
+bool SpoolFolder::has_room_for(const UndeliveredReadings& readings, const Campus& campus) {
+  constexpr std::uint64_t slack_bytes = std::uint64_t{1} << 20;
+  constexpr std::size_t numbers_bytes = 72;  // A round, a value and a time.
+  fs::remove(folder_ / "undelivered.csv.new");
+  std::uint64_t bytes = slack_bytes + (has_kept() ? fs::file_size(folder_ / "undelivered.csv") : 0);
+  readings.for_each([&](const Undelivered& reading) {
+    bytes += campus.sensors[reading.sensor].name.size() + campus.metric_of(reading.sensor).unit.size() +
+             numbers_bytes;
+  });
+  if (!std::exchange(lacked_room_, fs::space(folder_).available < bytes) && lacked_room_) {
+    spdlog::error(
+        "{} acknowledged readings can no longer be delivered, and stay in the journal: {} needs {} MiB free "
+        "to list them",
+        readings.size(), folder_.string(), (bytes >> 20) + 1);
+  }
+  return !lacked_room_;
+}
 
 // In pieces, since the file may be far larger than the memory.
 void SpoolFolder::append_undelivered(const UndeliveredReadings& readings, const Campus& campus) {

@@ -22,6 +22,8 @@ class SpoolFolder final : public HostDisk {
 
   void save(const HostRecord& record) override;
   journal::JournalDisk& copy() override;
+  bool skip_damage(const std::function<bool(const journal::Copy&)>& suffices) override;
+  bool has_room_for(const UndeliveredReadings& readings, const Campus& campus) override;
   bool has_kept() override { return exists(folder_ / "undelivered.csv"); }
   void keep(const UndeliveredReadings& readings, const Campus& campus) override;
   // The same, with no word in the log.
@@ -35,6 +37,7 @@ class SpoolFolder final : public HostDisk {
   storage::File lock_;
   HostRecord record_;
   std::string address_;
+  bool lacked_room_ = false;
   std::optional<journal::JournalFiles> copy_;
 };
 

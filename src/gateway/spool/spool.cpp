@@ -197,6 +197,10 @@ void Spool::advance(SpooledLease& lease, const LeaseProgress& progress) {
 
 void Spool::give_up_cargo(SpooledLease& lease) {
   log_cargo(lease);
+  InputNote note{given_up_key};
+  ByteWriter out(note.bytes);
+  encode_all(out, lease.token(), lease.progress().answered);
+  add_note(note);
   const RoundClock& clock = collector_->clock;
   for (const Addition& each : lease.additions() | std::views::filter(&Addition::has_verdict))
     add_undelivered(

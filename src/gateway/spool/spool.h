@@ -95,8 +95,10 @@ class Spool {
   void place(SpooledLease& lease, std::optional<Round> ended = std::nullopt);
   void place_all(std::optional<Round> ended = std::nullopt);
   void advance(SpooledLease& lease, const LeaseProgress& progress);
-  // Its cargo goes to the next write's `undelivered`.
+  // Its cargo goes to the next write's `undelivered`. A note has its token, and where that cargo began.
   void give_up_cargo(SpooledLease& lease);
+  static constexpr const char* given_up_key = "given up";
+  bool has_undelivered() const { return undelivered_.size() > 0; }
   void add_undelivered(const Undelivered& reading);
   HoldTimeline::Outcome hold(SensorNumber sensor, const HeldSensor::Event& event);
   void add_note(const InputNote& note);

@@ -50,6 +50,7 @@ void WaitingMembers::note(const HostReport& report, const Ledger& ledger, Micros
   } else {
     heard_.erase(member);
   }
+  copies_.note(report, unix_time);
 }
 
 std::optional<KeepCopy> WaitingMembers::survivors_of(JournalId journal, const Ledger& ledger,
@@ -78,7 +79,8 @@ std::optional<KeepCopy> WaitingMembers::survivors_of(JournalId journal, const Le
 
 bool WaitingMembers::has_primary(const KeepCopy& survivors) const {
   return std::ranges::any_of(survivors.hosts, [&](const journal::HostName& host) {
-    return heard_.at({survivors.journal, host}).is_primary;
+    const auto heard = heard_.find({survivors.journal, host});
+    return heard != heard_.end() && heard->second.is_primary;
   });
 }
 
@@ -112,7 +114,8 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
     if (const auto entry = ledger.journals().all().find(key.journal);
         entry != ledger.journals().all().end()) {
       sign.has_lost_copy = entry->second.has_lost_copy;
-      sign.survivors = waiting.survivors_of(key.journal, ledger, unix_time);
+      sign.survivors = waiting.copies().furthest_of(key.journal, ledger, unix_time);
+      if (!sign.survivors) sign.survivors = waiting.survivors_of(key.journal, ledger, unix_time);
     }
     // A journal is retired as a whole, and a partner is not lost, if it serves anywhere.
     if (!sign.survivors || !waiting.has_primary(*sign.survivors))

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/collector/left_copies.h"
 #include "protocol/collector/trouble_board.h"
 #include "protocol/ledger/ledger.h"
 
@@ -25,6 +26,7 @@ class WaitingMembers {
   void note(const GatewayReport& report, const Ledger& ledger, Micros unix_time);
   std::optional<KeepCopy> survivors_of(JournalId journal, const Ledger& ledger, Micros unix_time) const;
   bool has_primary(const KeepCopy& survivors) const;
+  const LeftCopies& copies() const { return copies_; }
   bool is_asking(SeatBook::Key key, Micros unix_time) const;
   // In order.
   std::vector<SegmentId> segments_with_survivor(const Ledger& ledger, Micros unix_time) const;
@@ -46,6 +48,7 @@ class WaitingMembers {
 
   std::map<std::pair<JournalId, journal::HostName>, Heard> heard_;
   std::map<SeatBook::Key, Micros> asked_at_;
+  LeftCopies copies_;
 };
 
 // One for each binding lease that a retirement of these sensors would end, and for each journal that it

@@ -27,6 +27,26 @@ struct RetiredPart {
   GROVE_FIELDS(segment, journal)
 };
 
+struct LeaseStanding;
+
+// How far a copy of a journal has one lease.
+struct LeaseReach {
+  Round passed_below = 0;
+  Round sealed_below = 0;
+  std::uint64_t additions = 0;
+
+  // If not, the log has had more from a later copy.
+  bool covers(const LeaseStanding& standing) const;
+  GROVE_FIELDS(passed_below, sealed_below, additions)
+};
+
+struct CopyReach {
+  std::map<SegmentId, std::uint64_t> serials;  // As in a SeatReport.
+  std::map<std::uint64_t, LeaseReach> leases;  // By token.
+
+  GROVE_FIELDS(serials, leases)
+};
+
 // From each host: which journal is it part of, and who else is?
 struct HostReport {
   JournalId journal = 0;   // 0 if it has none.
@@ -41,6 +61,8 @@ struct HostReport {
   bool is_doubtful = false;             // It has been away, and wants to hear how far the log has its leases.
   std::vector<journal::HostName> gone;  // Spares that are to be struck off, perhaps itself.
   std::set<RetiredPart> predecessors;   // As answers have named them.
+  journal::Position copy_end;
+  CopyReach reach;  // Empty unless it is a spare that has lost its primary.
 
   // A primary also does if it needs another roster, and a member has not confirmed this one since a restore.
   bool waits_for_host() const {
@@ -49,7 +71,7 @@ struct HostReport {
   }
 
   GROVE_FIELDS(journal, proposal, gateway, sensors_digest, host, roster, is_primary, is_free, is_doubtful,
-               gone, predecessors)
+               gone, predecessors, copy_end, reach)
 };
 
 // By sensor: the values of writes without timestamps whose answers may have been lost. 0 stands for any.
@@ -124,6 +146,12 @@ struct LeaseStanding {
 
   GROVE_FIELDS(token, state, rows, supplements, closed_below, first_round, old_leases)
 };
+
+inline bool LeaseReach::covers(const LeaseStanding& standing) const {
+  return standing.supplements <= additions &&
+         standing.rows.end() <= std::max(passed_below, standing.first_round) &&
+         standing.closed_below <= std::max({sealed_below, passed_below, standing.first_round});
+}
 
 struct HostAnswer {
   JournalId journal = 0;  // 0 if the host's journal is of another log.

@@ -1,0 +1,58 @@
+#include "protocol/collector/left_copies.h"
+
+#include <cstdlib>
+
+#include "protocol/brief_absence.h"
+
+namespace grove {
+namespace {
+
+bool is_past(Micros heard_at, Micros unix_time) {
+  return std::abs(unix_time - heard_at) > brief_absence - second / 2;
+}
+
+// Otherwise it could fill cells again that a later copy has delivered.
+bool covers_log(const CopyReach& reach, JournalId journal, const Ledger& ledger) {
+  const SeatBook& seats = ledger.seats();
+  const auto has_serial = [&](SegmentId segment) {
+    const auto own = reach.serials.find(segment);
+    return seats.accounts().at({segment, journal}).serial <= (own == reach.serials.end() ? 0 : own->second);
+  };
+  const auto has_lease = [&](const LeaseStanding& standing) {
+    const auto own = reach.leases.find(standing.token);
+    return own != reach.leases.end() && own->second.covers(standing);
+  };
+  return !reach.leases.empty() && std::ranges::all_of(seats.segments_of(journal), has_serial) &&
+         std::ranges::all_of(seats.open_leases_of(journal, ledger.seat_view()), has_lease);
+}
+
+}  // namespace
+
+void LeftCopies::note(const HostReport& report, Micros unix_time) {
+  auto& hosts = heard_[report.journal];
+  std::erase_if(hosts, [&](const auto& each) { return is_past(each.second.unix_time, unix_time); });
+  const bool waits =
+      report.is_doubtful && report.copy_end.index > 0 && report.copy_end >= report.roster.committed;
+  hosts[report.host.name] = {unix_time, report.copy_end, report.reach, waits};
+}
+
+std::optional<KeepCopy> LeftCopies::furthest_of(JournalId journal, const Ledger& ledger,
+                                                Micros unix_time) const {
+  const auto hosts = heard_.find(journal);
+  if (hosts == heard_.end() || ledger.seats().is_retired(journal)) return std::nullopt;
+  const Journals::Entry& entry = ledger.journals().all().at(journal);
+  const journal::Roster& roster = entry.keeper.roster();
+  const auto rank = [&](const auto& each) {
+    return std::tuple(!is_past(each.second.unix_time, unix_time), each.second.end, roster.has(each.first));
+  };
+  const auto& [host, heard] = *std::ranges::max_element(hosts->second, {}, rank);
+  if (is_past(heard.unix_time, unix_time) ||
+      std::ranges::count(entry.hosts, host, &journal::HostEntry::name) == 0)
+    return std::nullopt;
+  const bool can_go_on = roster.has(host) ? heard.waits && roster.members.size() == 1 &&
+                                                entry.hosts.size() > 1 && roster.allows_service()
+                                          : covers_log(heard.reach, journal, ledger);
+  return can_go_on ? std::optional(KeepCopy{journal, {host}}) : std::nullopt;
+}
+
+}  // namespace grove
