@@ -237,6 +237,18 @@ TEST(Journal, AReserveWithNoInputsLetsAHostThatIsShutOutGoOnAlone) {
   rig.commit();
 }
 
+TEST(Journal, AFullHostMakesRoomAndDoesNotYieldToOneThatLacksInputs) {
+  for (const bool has_inputs : {true, false}) {
+    Rig rig(2);
+    auto& hosts = rig.site.hosts;
+    hosts[1].journal()->set_intent({.has_inputs = has_inputs});
+    hosts[0].disk.max_records = 0;
+    rig.pass(30 * second);
+    ASSERT_EQ(rig.site.serving(), &hosts[has_inputs ? 1 : 0]);
+    EXPECT_EQ(rig.primary().none_has_room(), !has_inputs);
+  }
+}
+
 TEST(Journal, NeitherAReserveNorADismissedHostIsAnHeir) {
   Rig rig(2);
   SiteHost& other = rig.site.hosts[1];

@@ -120,9 +120,10 @@ void Host::follow(std::shared_ptr<const Campus> campus, Instant now) {
 
 bool Host::wants_sensors() const {
   if (is_closing_ || gives_way_) return false;
-  // With no inputs it only keeps the place of a host that has served, and takes that of no other gateway.
+  // If it lacks inputs, it only keeps the place of a host that has served, and takes that of no other
+  // gateway.
   const auto wants_some = [](const auto& each) { return !each.second.wanted.empty(); };
-  return !settings.lacks_inputs || std::ranges::any_of(admission_->spool.accounts(), wants_some);
+  return settings.has_all_inputs() || std::ranges::any_of(admission_->spool.accounts(), wants_some);
 }
 
 void Host::serve(Instant now) {
@@ -405,6 +406,13 @@ bool Host::leaves_journal(Micros now) const {
   return is_leaving_ && (!role_.is_member || role_.another_has_inputs || has_left_no_seat(now));
 }
 
+journal::Intent Host::intent() const {
+  return {.has_inputs = settings.has_all_inputs(),
+          .tenure = tenure_,
+          .was_long_away = membership.was_long_away() || membership.is_retired(),
+          .has_some_inputs = !settings.lacks_inputs};
+}
+
 void Host::set_tenure(journal::Tenure tenure, Micros now) {
   if (std::exchange(tenure_, tenure) == tenure) return;
   dismissed_at_ = std::min(dismissed_at_, now);
@@ -414,7 +422,7 @@ void Host::set_tenure(journal::Tenure tenure, Micros now) {
 bool Host::has_successor(Micros now) {
   const bool has_given_notice = now - dismissed_at_ >= notice_time;
   if (!leads_)
-    return settings.lacks_inputs ||
+    return !settings.has_all_inputs() ||
            (has_given_notice && (role_.has_willing_primary || !(role_.is_member || role_.is_following)));
   if (has_given_notice && role_.has_heir) return true;
   if (role_.another_has_inputs && now - dismissed_at_ < standbys_leave) return false;

@@ -19,6 +19,8 @@ struct HostSettings {
   IntakeSettings intake;
   bool lacks_inputs = false;  // Only the other hosts have them.
   bool lacks_some_inputs = false;
+
+  bool has_all_inputs() const { return !lacks_inputs && !lacks_some_inputs; }
 };
 
 // What the host needs from the process or the simulator around it. None may call back.
@@ -94,9 +96,7 @@ class Host {
   // Whether another host may have the journal now. One with no inputs gets it only once all seats have ended.
   bool leaves_journal(Micros now) const;
   void set_tenure(journal::Tenure tenure, Micros now);
-  journal::Intent intent() const {
-    return {!settings.lacks_inputs, tenure_, membership.was_long_away() || membership.is_retired()};
-  }
+  journal::Intent intent() const;
   // For a stop. An offer that came after it had gone would hold up every round. False if it has any seat.
   bool withdraw(Instant now);
   bool has_left(Instant now) const;

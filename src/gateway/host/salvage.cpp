@@ -17,21 +17,28 @@ std::optional<Fold> state_of(const journal::Copy& copy) try {
   return std::nullopt;  // It had only begun to catch up.
 }
 
-// Returns the leases, which lack that cargo.
-std::vector<SpooledLease*> take_back_given_up(Spool& spool) {
-  std::vector<SpooledLease*> leases;
+void list_given_up(Spool& spool, const Snapshots& snapshots, const journal::Copy& copy) {
+  std::vector<GivenUp> all;
+  CargoReader cargo;
   for (const Bytes& note : spool.notes(Spool::given_up_key)) {
     ByteReader in(note);
-    SpooledLease* const lease = spool.find(in.number());
-    if (lease == nullptr) continue;
-    LeaseProgress progress = lease->progress();
-    decode(in, progress.answered);
-    spool.advance(*lease, progress);
-    leases.push_back(lease);
+    const auto one = decoded<GivenUp>(in);
+    if (const SpooledLease* const lease = spool.find(one.token)) {
+      cargo.want(one.token, one.from, lease->sensors().size());
+      all.push_back(one);
+    }
   }
-  spool.begin_write();
-  spool.end_write();
-  return leases;
+  PassageReader reader(std::max(snapshots.start_for(cargo), copy.outline().first_index()));
+  while (!reader.is_at_end(copy)) {
+    if (const auto passage = reader.read(copy); passage && !passage->is_snapshot)
+      cargo.read(passage->content);
+  }
+  for (const GivenUp& one : all) {
+    Cargo found = std::exchange(cargo.wishes().at(one.token).found, {});
+    found.rows.take_from(one.rows_end, [](const RowStore::Slice& /*among_additions*/) {});
+    found.rows.drop_before(one.from.row);
+    spool.add_undelivered(*spool.find(one.token), std::move(found.rows), found.additions.items());
+  }
 }
 
 // It ends the leases as a retirement does, which also finds the held values that have yet to be sent.
@@ -57,13 +64,10 @@ Salvage unsaved_readings(const journal::Copy& copy, const journal::HostName& hos
   std::optional<Fold> fold = state_of(copy);
   if (!fold) return {};
   Spool& spool = *fold->folded;
-  // The other host's list may be lost with its machine.
-  const auto given_up =
-      spool.notes(lister_key(host)).empty() ? take_back_given_up(spool) : std::vector<SpooledLease*>();
-  fold->begin_reading_cargo(spool, copy);
   while (!fold->reader->is_at_end(copy)) fold->read(copy);
   spool.take_cargo(std::move(*fold->cargo));
-  for (SpooledLease* const lease : given_up) spool.give_up_cargo(*lease);
+  // The other host's list may be lost with its machine.
+  if (spool.notes(lister_key(host)).empty()) list_given_up(spool, fold->snapshots, copy);
   const std::shared_ptr<const Campus> campus = spool.campus();
   return {give_up_all(std::move(spool), now), campus};
 }

@@ -23,7 +23,7 @@ Steward::Steps Steward::review(Host& host, Brokers brokers, Instant now) {
   const bool serves = host.phase(now) == Phase::serving;
   if (host.leads()) {
     // What only another host can receive waits for that host, however long it is away.
-    const bool misses_inputs = host.settings.lacks_inputs || host.settings.lacks_some_inputs;
+    const bool misses_inputs = !host.settings.has_all_inputs();
     if (misses_inputs || (serves && !inputs_term_)) admission.sealer.await_brokers_anew();
     admission.sealer.note_broker(brokers.one_is_away || misses_inputs, admission.campus().outage, now);
     // Rows that passed meanwhile would hide from that host how long its senders have been waiting.

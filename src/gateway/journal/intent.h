@@ -13,12 +13,13 @@ enum class Tenure : std::uint8_t {
 
 // What a host would do as the primary.
 struct Intent {
-  bool has_inputs = true;
+  bool has_inputs = true;  // All of the gateway's.
   Tenure tenure = Tenure::stays;
   bool was_long_away = false;  // So it would first ask whether it has been retired.
+  bool has_some_inputs = true;
 
   bool operator==(const Intent&) const = default;
-  GROVE_FIELDS(has_inputs, tenure, was_long_away)
+  GROVE_FIELDS(has_inputs, tenure, was_long_away, has_some_inputs)
 };
 
 }  // namespace grove::journal

@@ -49,7 +49,13 @@ bool Journal::any_other(const std::function<bool(const Stance&)>& test) const {
   });
 }
 
-bool Journal::none_has_room() const { return !has_room_ && !any_other(&Stance::would_be_member); }
+bool Journal::none_has_room() const {
+  const bool one_has_inputs =
+      intent_.has_inputs || any_other([](const Stance& other) { return other.intent.has_inputs; });
+  return !(has_room_ && intent_.has_inputs == one_has_inputs) && !any_other([&](const Stance& other) {
+    return other.would_be_member() && other.intent.has_inputs == one_has_inputs;
+  });
+}
 
 bool Journal::has_heir() const {
   return primary_ && std::ranges::any_of(others_, [&](const auto& entry) {
@@ -242,6 +248,8 @@ bool Journal::should_lead() const {
     const auto& [host, other] = entry;
     if (!other.status() || !other.status()->stance.is_current || !copy_.roster().has(host)) return false;
     const Stance& stance = other.status()->stance;
+    if (stance.is_leaving == is_leaving_ && stance.intent.has_inputs != intent_.has_inputs)
+      return stance.intent.has_inputs;
     if (stance.would_be_member() != (has_room_ && !is_leaving_)) return stance.would_be_member();
     if (stance.is_reserve != is_reserve_) return is_reserve_;
     const bool is_cut_off = keeper_.uplink() == Uplink::out;
@@ -324,7 +332,7 @@ bool Journal::defers_to_missing_member(Micros now) {
   const bool misses_member =
       is_reserve_ && primary_ && !has_stand_in && std::ranges::any_of(absent_hosts(), is_member);
   misses_member_since_ = misses_member ? std::min(misses_member_since_, now) : never;
-  const Micros patience = intent_.has_inputs ? reserves_patience : patience_without_inputs;
+  const Micros patience = intent_.has_some_inputs ? reserves_patience : patience_without_inputs;
   return misses_member && now - std::max(misses_member_since_, keeper_.answered_since()) < patience;
 }
 

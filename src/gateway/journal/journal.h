@@ -48,7 +48,7 @@ class Journal final : public Machine {
   std::vector<HostName> absent_hosts() const;
   // On the disks of this host and of the other members.
   bool all_have_room() const;
-  // Neither its own disk has room, nor that of a host which could take its place.
+  // Of the hosts in reach that could take the readings.
   bool none_has_room() const;
   // Another host has caught up with this primary, means to stay, and is no reserve.
   bool has_heir() const;
@@ -73,8 +73,8 @@ class Journal final : public Machine {
   void set_others(const std::vector<Peer>& others, Micros now);
   void hear(const RosterAnswer& answer);
 
-  // A member whose key has been replaced reaches neither this host nor the keeper. A reserve with no inputs
-  // therefore calls a missing one, asks the keeper to let it go on alone, and tells it the answer.
+  // A member whose key has been replaced reaches neither this host nor the keeper. A reserve that lacks
+  // inputs therefore calls a missing one, asks the keeper to let it go on alone, and tells it the answer.
   std::optional<HostName> member_to_call() const;
   // It answered that it leads under this roster.
   void give_way_to(const HostName& member, Revision roster);

@@ -199,17 +199,21 @@ void Spool::give_up_cargo(SpooledLease& lease) {
   log_cargo(lease);
   InputNote note{given_up_key};
   ByteWriter out(note.bytes);
-  encode_all(out, lease.token(), lease.progress().answered);
+  encode(out, GivenUp{lease.token(), lease.progress().answered, lease.rows_end()});
   add_note(note);
-  const RoundClock& clock = collector_->clock;
-  for (const Addition& each : lease.additions() | std::views::filter(&Addition::has_verdict))
-    add_undelivered(
-        {each.rounds.first, lease.sensors()[each.position], each.steps, clock.start_of(each.rounds.first)});
-  undelivered_.add(std::exchange(lease.cargo_.rows, {}), lease.sensors(), clock);
+  add_undelivered(lease, std::exchange(lease.cargo_.rows, {}), lease.additions());
   LeaseProgress progress = lease.progress();
   progress.answered = progress.reported = {progress.passed_below, lease.additions_end()};
   advance(lease, progress);
   note_changed(lease);
+}
+
+void Spool::add_undelivered(const SpooledLease& lease, RowStore rows, std::span<const Addition> additions) {
+  const RoundClock& clock = collector_->clock;
+  for (const Addition& each : additions | std::views::filter(&Addition::has_verdict))
+    add_undelivered(
+        {each.rounds.first, lease.sensors()[each.position], each.steps, clock.start_of(each.rounds.first)});
+  undelivered_.add(std::move(rows), lease.sensors(), clock);
 }
 
 void Spool::add_undelivered(const Undelivered& reading) {

@@ -20,6 +20,15 @@ struct InputNote {
   Bytes bytes;
 };
 
+// Which of a lease's cargo has gone to `undelivered.csv`.
+struct GivenUp {
+  std::uint64_t token = 0;
+  CargoMark from;
+  Round rows_end = 0;
+
+  GROVE_FIELDS(token, from, rows_end)
+};
+
 // The first id that a sensor had. It stays through all edits.
 using SensorNumber = SensorId;
 
@@ -95,11 +104,12 @@ class Spool {
   void place(SpooledLease& lease, std::optional<Round> ended = std::nullopt);
   void place_all(std::optional<Round> ended = std::nullopt);
   void advance(SpooledLease& lease, const LeaseProgress& progress);
-  // Its cargo goes to the next write's `undelivered`. A note has its token, and where that cargo began.
+  // Its cargo goes to the next write's `undelivered`. A note has a GivenUp.
   void give_up_cargo(SpooledLease& lease);
   static constexpr const char* given_up_key = "given up";
   bool has_undelivered() const { return undelivered_.size() > 0; }
   void add_undelivered(const Undelivered& reading);
+  void add_undelivered(const SpooledLease& lease, RowStore rows, std::span<const Addition> additions);
   HoldTimeline::Outcome hold(SensorNumber sensor, const HeldSensor::Event& event);
   void add_note(const InputNote& note);
   // For the converter. These two log nothing, so the journal must begin with a snapshot.

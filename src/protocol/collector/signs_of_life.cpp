@@ -21,6 +21,17 @@ std::optional<Micros> last_heard(JournalId journal, const Ledger& ledger, const 
   return last;
 }
 
+// A reserve that only keeps the rounds open has not taken the place of the lost host.
+bool lacks_inputs(JournalId journal, const Ledger& ledger, const TroubleBoard& board) {
+  for (const SegmentId segment : ledger.seats().segments_of(journal)) {
+    for (const std::uint64_t token : ledger.seats().accounts().at({segment, journal}).leases) {
+      if (board.has_trouble(segment, token, "no_inputs") || board.has_trouble(segment, token, "some_inputs"))
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 WaitingMembers::Standstill WaitingMembers::standstill_of(JournalId journal, const Ledger& ledger) {
@@ -113,7 +124,7 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
         .segment = key.segment, .journal = key.journal, .is_asking = waiting.is_asking(key, unix_time)};
     if (const auto entry = ledger.journals().all().find(key.journal);
         entry != ledger.journals().all().end()) {
-      sign.has_lost_copy = entry->second.has_lost_copy;
+      sign.has_lost_copy = entry->second.has_lost_copy && !lacks_inputs(key.journal, ledger, board);
       sign.survivors = waiting.copies().furthest_of(key.journal, ledger, unix_time);
       if (!sign.survivors) sign.survivors = waiting.survivors_of(key.journal, ledger, unix_time);
     }

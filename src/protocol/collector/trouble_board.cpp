@@ -20,6 +20,11 @@ void add_up(std::vector<Trouble>& sums, const std::vector<Trouble>& troubles) {
 
 }  // namespace
 
+bool TroubleBoard::has_trouble(SegmentId segment, std::uint64_t token, std::string_view kind) const {
+  const auto post = posts_.find({segment, token});
+  return post != posts_.end() && std::ranges::count(post->second.news.troubles, kind, &Trouble::kind) > 0;
+}
+
 std::vector<TroubleNews> TroubleBoard::all() const {
   std::vector<TroubleNews> all;
   std::map<SegmentId, std::vector<Trouble>> of_senders;

@@ -30,6 +30,8 @@ class TroubleBoard {
     return found == heard_at_.end() ? std::nullopt : std::optional(found->second);
   }
 
+  bool has_trouble(SegmentId segment, std::uint64_t token, std::string_view kind) const;
+
   // One for each gateway's lease that is heard from, with troubles or without, and then one for each
   // segment's other sources. The other replicas get it twice a second, so only the first of a kind keep their
   // words.
