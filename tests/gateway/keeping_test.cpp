@@ -98,6 +98,11 @@ TEST_F(KeepingTest, AHostListsWhatItHasBeforeItLeavesARetiredJournal) {
   membership.review({.is_free = true}, true, elapsed);
   const HostAnswer answer{.journal = 77, .predecessors = {{0, disk.record.journal}}};
   membership.hear(membership.question().value().number, answer, elapsed);
+  disk.can_keep = false;
+  poll_scribe();
+  EXPECT_NE(disk.record.journal, 77);
+  disk.can_keep = true;
+  elapsed += 10 * second;
   poll_scribe();
   ASSERT_EQ(disk.undelivered.size(), 2);
   EXPECT_EQ(disk.undelivered[0].round + disk.undelivered[1].round, 98 + 99);

@@ -84,9 +84,10 @@ TEST(SpoolFolder, AdmitsOneGatewayAndNoCopy) {
   EXPECT_EQ(SpoolFolder(folder.path() / "copy", true, "b").record(), first.record());
 }
 
-TEST(SpoolFolder, RefusesAnyDamageToTheHostsRecord) {
+TEST(SpoolFolder, MendsAnyDamageToTheHostsRecordUnlessItsTwinHasItToo) {
   const TemporaryFolder folder;
   const std::filesystem::path file = folder.path() / "host";
+  const std::filesystem::path twin = folder.path() / "host.2";
   const auto open = [&] { return SpoolFolder(folder.path(), false, "a"); };
   open().save({"a", 7});
   open().copy().recover();
@@ -96,10 +97,15 @@ TEST(SpoolFolder, RefusesAnyDamageToTheHostsRecord) {
     flipped[at] ^= 0x10;
     for (const std::string& damaged : {flipped, whole.substr(0, at)}) {
       replace_file(file, damaged);
+      EXPECT_EQ(open().record(), (HostRecord{"a", 7})) << at;
+      EXPECT_EQ(read_text_file(file), whole);
+      for (const auto& each : {file, twin}) replace_file(each, damaged);
       EXPECT_THROW(open(), MalformedInput) << at;
+      replace_file(twin, whole);
     }
   }
   std::filesystem::remove(file);
+  std::filesystem::remove(twin);
   EXPECT_THAT([&] { open(); }, ThrowsMessage<MalformedInput>(HasSubstr("is missing")));
 }
 

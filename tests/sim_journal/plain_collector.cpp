@@ -9,7 +9,9 @@ PlainCollector::PlainCollector(contract::Contract& contract) : contract_(contrac
 void PlainCollector::restore(const Log& backup) {
   log_ = backup;
   ++history_;
-  contract_.restore(log_.final_below);
+  // It may be newer than the last one restored, which made the contract forget its rounds.
+  contract_.restore(0);
+  for (Round round = 0; round < log_.final_below; ++round) publish(round);
 }
 
 Round PlainCollector::take(JournalId journal, const Delivery& delivery) {

@@ -36,7 +36,7 @@ void Scribe::follow_record() {
   if (journal_) return journal_->set_others(peers_of(record_), 0);
   const Peer self{Peer::Role::source, record_.name};
   journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_, is_reserve_, record_.journal,
-                                          [this] { was_overruled_ |= list_unsaved(); }},
+                                          [this] { before_overruling(); }},
                    transport_, disk_.copy(),
                    [this](const journal::RosterRequest& request) { request_ = request; });
 }
@@ -56,7 +56,7 @@ void Scribe::on_closed(ConnectionId connection, Micros now) {
 Micros Scribe::work(Micros now) {
   if (next_record_) {
     if (next_record_->journal != record_.journal && journal_) {
-      if (leaves_retired_journal_) list_unsaved();
+      if (leaves_retired_journal_ && !list_unsaved()) return now + listing_pause;
       close_journal(now);
     }
     is_first_journal_ &= next_record_->journal == record_.journal;
@@ -108,12 +108,25 @@ void Scribe::append(Office& office) {
   }
 }
 
-// For a copy that is about to be put aside, and may be the last. True if it had any.
-bool Scribe::list_unsaved() {
+// For a copy that is about to be put aside, and may be the last. Returns how many, or nothing if it must wait
+// for room.
+std::optional<std::size_t> Scribe::list_unsaved() {
+  if (exchanged_at_.steady < salvages_again_at_) return std::nullopt;
   const Salvage found = unsaved_readings(journal_->copy(), record_.name, exchanged_at_);
-  if (found.readings.size() == 0) return false;
-  if (disk_.has_room_for(found.readings, *found.campus)) disk_.keep(found.readings, *found.campus);
-  return true;
+  if (found.readings.size() == 0) return 0;
+  if (!disk_.has_room_for(found.readings, *found.campus)) {
+    salvages_again_at_ = exchanged_at_.steady + listing_pause;
+    return std::nullopt;
+  }
+  disk_.keep(found.readings, *found.campus);
+  return found.readings.size();
+}
+
+void Scribe::before_overruling() {
+  const std::optional<std::size_t> listed = list_unsaved();
+  // This ends only the connection.
+  require_format(listed.has_value(), "there is no room to list the readings that the primary lacks");
+  was_overruled_ |= listed > 0U;
 }
 
 // The record that gives them up waits for this, and so does all else that the host would write.
@@ -185,7 +198,8 @@ bool Scribe::exchange(Host& host, Instant now) {
   exchanged_at_ = now;
   leaves_retired_journal_ = membership.has_left_retired();
   if (membership.record() != record_) next_record_ = membership.record();
-  if (!journal_ || membership.record().journal != record_.journal) return next_record_.has_value();
+  if (!journal_ || membership.record().journal != record_.journal)
+    return next_record_ && now.steady >= salvages_again_at_;
 
   std::ranges::move(membership.take_answers(), std::back_inserter(answers_));
   journal_->set_intent(host.intent());

@@ -76,7 +76,8 @@ class Scribe {
   bool begin_write(Office& office, Host& host, Instant now);
   void forget(Office& office, Host& host, const JournalLimits& limits, Micros now);
   void make_room(Office& office, Host& host, Micros now);
-  bool list_unsaved();
+  std::optional<std::size_t> list_unsaved();
+  void before_overruling();
   void list_undelivered(Micros now);
 
   const journal::Run run_;
@@ -95,6 +96,7 @@ class Scribe {
   bool leaves_retired_journal_ = false;
   bool was_overruled_ = false;
   Instant exchanged_at_;
+  Micros salvages_again_at_ = 0;
   Shortage shortage_;
   Micros orphan_since_ = never;
   std::optional<CopyReach> reach_;

@@ -12,6 +12,8 @@ constexpr std::string_view state_name = "promises";
 constexpr std::string_view mark_name = "committed";
 // For the records on their way, and for those that let old ones be forgotten.
 constexpr std::uint64_t reserve_bytes = 3 * max_record_bytes;
+// A primary that gives way drops its uncommitted records, which must not bring its office back.
+constexpr std::uint64_t least_regained_bytes = std::uint64_t{6} << 20;
 
 void make_durably(const std::filesystem::path& folder) {
   if (exists(folder)) return;
@@ -160,7 +162,9 @@ Record JournalFiles::read(LogIndex index) {
   return last_read_->read(index);
 }
 
-bool JournalFiles::has_room() { return space(files_.folder).available > reserve_bytes; }
+bool JournalFiles::has_room() {
+  return had_room_ = space(files_.folder).available > reserve_bytes + (had_room_ ? 0 : least_regained_bytes);
+}
 
 void JournalFiles::scrub() {
   const auto file = first_indexes_.upper_bound(last_scrubbed_);

@@ -55,6 +55,7 @@ class JournalFiles final : public JournalDisk {
   storage::File mark_;
   storage::SlotFile state_file_;
   State state_;
+  bool had_room_ = true;
   LogIndex last_scrubbed_ = 0;
   std::set<LogIndex> first_indexes_;
   std::optional<RecordFile> tail_;
