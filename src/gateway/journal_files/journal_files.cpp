@@ -13,7 +13,7 @@ constexpr std::string_view mark_name = "committed";
 // For the records on their way, and for those that let old ones be forgotten.
 constexpr std::uint64_t reserve_bytes = 3 * max_record_bytes;
 // A primary that gives way drops its uncommitted records, which must not bring its office back.
-constexpr std::uint64_t least_regained_bytes = std::uint64_t{6} << 20;
+constexpr std::chrono::seconds room_doubt{8};
 
 void make_durably(const std::filesystem::path& folder) {
   if (exists(folder)) return;
@@ -163,7 +163,10 @@ Record JournalFiles::read(LogIndex index) {
 }
 
 bool JournalFiles::has_room() {
-  return had_room_ = space(files_.folder).available > reserve_bytes + (had_room_ ? 0 : least_regained_bytes);
+  const std::uint64_t available = space(files_.folder).available;
+  const auto now = std::chrono::steady_clock::now();
+  if (available <= reserve_bytes) doubts_room_until_ = now + room_doubt;
+  return available > reserve_bytes + (now < doubts_room_until_ ? max_record_bytes : 0);
 }
 
 void JournalFiles::scrub() {

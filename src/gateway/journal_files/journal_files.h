@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <set>
 
 #include "gateway/journal/copy.h"
@@ -55,7 +56,7 @@ class JournalFiles final : public JournalDisk {
   storage::File mark_;
   storage::SlotFile state_file_;
   State state_;
-  bool had_room_ = true;
+  std::chrono::steady_clock::time_point doubts_room_until_;
   LogIndex last_scrubbed_ = 0;
   std::set<LogIndex> first_indexes_;
   std::optional<RecordFile> tail_;
