@@ -15,7 +15,6 @@ from test_known_issues_hosts import SECOND_COPY, host, takes
 from test_mqtt_sessions import values
 
 
-@pytest.mark.xfail(reason="two copies need no word from the collector to acknowledge", strict=False)
 def test_what_a_retired_pair_acknowledges_without_an_uplink_counts(cleanup: ExitStack,
                                                                    clusters: Clusters) -> None:
     site = clusters.up(campus_of({"s": ["x"], "t": ["y", "z"]}), "--replicas", 1)
