@@ -196,7 +196,9 @@ bool Scribe::exchange(Host& host, Instant now) {
   if (std::exchange(has_lost_office_, false)) host.step_down();
   Membership& membership = host.membership;
   exchanged_at_ = now;
-  leaves_retired_journal_ = membership.has_left_retired();
+  if (!next_record_) leaves_retired_journal_ = membership.has_left_retired();
+  // While its list waits for room, it must not ask for yet another journal.
+  if (next_record_ && now.steady < salvages_again_at_) host.set_role({.is_following = true}, now.steady);
   if (membership.record() != record_) next_record_ = membership.record();
   if (!journal_ || membership.record().journal != record_.journal)
     return next_record_ && now.steady >= salvages_again_at_;
