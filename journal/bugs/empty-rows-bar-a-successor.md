@@ -1,0 +1,16 @@
+# A lost gateway's empty rows bar its successor after a restore (open)
+
+- **Found by** the gateway simulator, as seed 776 of 2d1b4e78, and traced by a model.
+- **How it showed.** B handed a sensor to A at round 4. A backup from just before had B's seat as open, and its rows up to 5.
+  After a restore of it, B was gone and was retired. A's seat was put at 5, and its acknowledged reading was missing from round 4.
+- **Cause.** Only B knew where its seat ended. The ledger knows which rows it has passed, and not which cells those filled,
+  so `SeatBook::note_used` takes them all as filled.
+- **Tried.** Trust the start of A's seat if it was offered in the history in which the log last heard B, since the offer should then know of B's rows.
+  That mends the unit test, and the older ledger tests pass. But it fills a cell twice if the log has a row that the offer did not know of:
+  a leader that is cut off appends B's row, the others retire B and offer A that round, and an override then continues the old leader's log.
+  The ledger sees the same seats and rows in both stories. That was shown on the ledger alone, with no replicas. The rule was dropped.
+- **Fix.** None yet. An offer could say that the seat before it was ended by its own journal, and the successor's journal could keep and report that.
+  That changes what spools store. Repeats of a held value past the seat's end, which B had yet to withdraw, would need care too.
+- **Cost.** The successor's readings are missing from the rounds between the start of its seat and the end of B's rows in the backup.
+- **Test.** `ForgottenHandover.EmptyRowsTakeNoRoundFromTheSuccessor` expects the failure.
+  `ForgottenHandover.ARowThatTheOfferDidNotKnowOfIsNotFilledAgain` fails with the rule that was tried.

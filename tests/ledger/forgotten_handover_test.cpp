@@ -1,0 +1,63 @@
+// A restored log has a lost gateway's seat as open, with rows past the round in which its successor's begins.
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "support/ledger_rig.h"
+
+namespace grove {
+namespace {
+
+using testing::Holder;
+using testing::PlainJournal;
+
+struct ForgottenHandover : ::testing::Test, testing::LedgerRig {
+  // Returns the successor's lease.
+  Holder go_on_without_giver(const Bytes& log) {
+    restore(log);
+    taker.tell();
+    commit(ledger.retirement_of(sensors));
+    taker.tell();
+    return taker.attach(2);
+  }
+
+  const SensorSet sensors = testing::sensor_range(4, 6);
+  PlainJournal giver{*this, 1, 1};
+  PlainJournal taker{*this, 2, 1};
+  const Holder given = giver.serve(1, sensors);
+};
+
+// A known issue: the last expectation fails. A fix must keep the next test passing.
+TEST_F(ForgottenHandover, EmptyRowsTakeNoRoundFromTheSuccessor) {
+  ASSERT_TRUE(supplement(given, 0, {0, true}));
+  ASSERT_TRUE(report(given, {0, 4}));
+  giver.attach(1, 5);
+  const Bytes backup = checkpoint();
+  giver.want({}).end_seats(1, 4).end_rows(1, 5).tell();
+  taker.serve(2, sensors);
+  ASSERT_EQ(taker.lease(2).seats.find(4)->rounds.first, 4);
+
+  const Holder taken = go_on_without_giver(backup);
+  ASSERT_EQ(taken.grant.state, LeaseState::active);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report(taken, {4, 5})) << "round 4 is lost", "round 4 is lost");
+}
+
+// An override can continue the log of a leader that was cut off, with entries that the others never had.
+TEST_F(ForgottenHandover, ARowThatTheOfferDidNotKnowOfIsNotFilledAgain) {
+  ASSERT_TRUE(supplement(given, 0, {0, true}));
+  ASSERT_TRUE(report(given, {0, 4}));
+  const Bytes committed = checkpoint();
+  ASSERT_TRUE(report(given, {4, 5}));
+  const Bytes of_old_leader = checkpoint();
+  load(committed);
+  commit(ledger.retirement_of(sensors));
+  taker.serve(2, sensors);
+  ASSERT_EQ(taker.lease(2).seats.find(4)->rounds.first, 4);
+
+  const Holder taken = go_on_without_giver(of_old_leader);
+  EXPECT_FALSE(report(taken, {4, 5})) << "no cell counts twice";
+  EXPECT_TRUE(report(taken, {5, 6}));
+}
+
+}  // namespace
+}  // namespace grove
