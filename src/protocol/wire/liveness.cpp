@@ -51,7 +51,11 @@ void Liveness::on_probe(bool is_suspect, Micros possible, const Pacer& pacer, Mi
       is_suspect ? patience_.wait(least + 2 * round_trip_ + lag_allowance(), now) : answer_time(now);
   answer_possible_ = std::min(answer_possible_, possible);
   if (!is_mending_) answer_due_ = std::min(answer_due_, possible + wait + extra_patience(pacer, now));
-  repeat_probe_at_ = possible + answer_time(now) / probes_per_wait;
+  // A thin link must get all its repeats within the wait too, or two lost packets would fail it. Later ones
+  // keep to its pace.
+  const Micros gap = answer_time(now) / probes_per_wait;
+  const Micros soon = std::max(answer_possible_, now) + gap;
+  repeat_probe_at_ = soon < answer_possible_ + probes_per_wait * gap ? soon : possible + gap;
 }
 
 // Probes are work too, so a slow peer gets fewer.
