@@ -72,11 +72,11 @@ std::vector<SensorId> sensors_named_in(const std::string& body, const Campus& ca
     sensors.push_back(*sensor);
   }
   for (const std::string& name : names.value("segments", std::vector<std::string>())) {
-    const std::optional<SegmentId> segment = find_segment(campus, name);
-    if (!segment) throw UserError(fmt::format("there is no segment '{}'", name));
+    // After a restore, rounds may wait for the gateway of one that has been removed.
+    if (std::ranges::count(campus.segments, name, &Segment::name) == 0) throw UserError(fmt::format("there is no segment '{}'", name));
     // A gateway that missed an edit may hold only sensors that have since moved or been retired.
     for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-      if (campus.sensors[id].segment == *segment) sensors.push_back(id);
+      if (campus.segments[campus.sensors[id].segment].name == name) sensors.push_back(id);
     }
   }
   if (sensors.empty()) throw UserError("name at least one sensor, or a segment that has one");

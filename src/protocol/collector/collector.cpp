@@ -169,15 +169,19 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
     throw UserError(
         "round_ms cannot change once a deployment has started, since it fixes every round's time");
   }
+  // A gateway that had followed the edit before the restore delivers through another segment.
+  const auto is_restored = [&](Revision order) {
+    return lost_ids_end != 0 && order.history < leader_->ahead().roll_call().history();
+  };
   const Leases& leases = leader_->ahead().leases();
   for (const Leases::ByToken* some : {&leases.active(), &leases.off_track()}) {
     for (const auto& [token, lease] : *some) {
-      if (lease.binding) require_segment_stays(*next_version, present.segments[lease.segment].name);
+      if (lease.binding && !(lease.seating && is_restored(lease.seating->order))) require_segment_stays(*next_version, present.segments[lease.segment].name);
     }
   }
   // A gateway acknowledges under an offer before the log hears that it has adopted it.
   for (const auto& [key, account] : leader_->ahead().seats().accounts()) {
-    if (account.offer) require_segment_stays(*next_version, present.segments[key.segment].name);
+    if (account.offer && !is_restored(account.offer->order)) require_segment_stays(*next_version, present.segments[key.segment].name);
   }
   if (replaces) leader_->drop_waiting_edits();
   leader_->submit(SetCampus{std::move(next_version), lost_ids_end}, std::move(withdrawal));

@@ -64,7 +64,8 @@ void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
       require_format(type == MessageType::supplement_request, "a message that is not for the collector");
   }
   auto request = decoded<SupplementRequest>(in);
-  const Supplement& supplement = request.supplement;
+  Supplement& supplement = request.supplement;
+  supplement.segment = committed_.segment_of(supplement.token, supplement.segment);
   require_format(supplement.token != 0, "a supplement has no lease");
   const Lease* lease = committed_.leases().find(supplement.token);
   // One with no news only asks how things stand, which needs no entry.
@@ -157,6 +158,9 @@ void Questions::answer_reports() {
 void Questions::answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer) {
   const Ledger& ahead = feed_.ahead();
   if (!ahead.campus()) return;
+  const std::optional<SegmentId> segment = ahead.segment_of(report);
+  if (!segment) return;
+  report.segment = *segment;
   waiting_members_.note(report, ahead, host_.unix_time());
   const auto give = [this, on_answer = std::move(on_answer)](GatewayAnswer given) {
     given.news.unix_time = host_.unix_time();
@@ -264,6 +268,7 @@ bool Questions::try_to_answer(Request& request, Micros now) {
   const Ledger& ahead = feed_.ahead();
   const NodeId relay = request.ticket.relay;
   const std::uint64_t token = request.attach.token;
+  request.segment = ahead.segment_of(token, request.segment);
   const std::vector<Tree>& trees = ahead.plan().trees;
   // A relay without a path has no orders. If an edit has emptied the plan, a survey is about to begin.
   if (trees.empty()) return false;

@@ -94,6 +94,10 @@ class Ledger {
   Expire retirement_of(const SensorSet& sensors) const;
   // For the log that a restore puts in this one's place.
   LostLog as_lost() const;
+  // After a restore a journal may deliver again, through a segment that it has, what it had in a former one.
+  // These give the segment that a report or a lease's request is about. Nothing if the report is not allowed.
+  std::optional<SegmentId> segment_of(const GatewayReport& report) const;
+  SegmentId segment_of(std::uint64_t token, SegmentId way) const;
   // For a request with a pass.
   bool may_deliver(const AttachSource& request) const;
   // The leases whose readings must not be on their way when this request is applied.

@@ -46,6 +46,27 @@ std::set<SeatBook::Key> undone_retirements(const HostReport& report, const Ledge
 
 }  // namespace
 
+std::optional<SegmentId> Ledger::segment_of(const GatewayReport& report) const {
+  const auto* const of_seats = std::get_if<SeatReport>(&report.content);
+  if (of_seats == nullptr || !of_seats->former_segment) return report.segment;
+  const SegmentId former = *of_seats->former_segment;
+  const auto has_account = [&](SegmentId segment) { return seats_.accounts().contains({segment, of_seats->journal}); };
+  const auto is_earlier = [&](const SeatedLease& lease) { return lease.order.history < roll_call_.history(); };
+  const bool is_in_use = former < campus()->segments.size() && !campus()->segments[former].relays.empty();
+  const bool is_allowed = roll_call_.history() != 0 && of_seats->wanted.empty() && std::ranges::all_of(of_seats->leases, is_earlier) &&
+                          has_account(report.segment) && (has_account(former) || !is_in_use);
+  return is_allowed ? std::optional(former) : std::nullopt;
+}
+
+SegmentId Ledger::segment_of(std::uint64_t token, SegmentId way) const {
+  const Lease* const lease = leases_.find(token);
+  const bool is_former = lease != nullptr && lease->segment != way && lease->seating &&
+                         lease->seating->order.history < roll_call_.history() &&
+                         seats_.accounts().contains({way, lease->seating->journal}) &&
+                         seats_.accounts().at({lease->segment, lease->seating->journal}).wanted.empty();
+  return is_former ? lease->segment : way;
+}
+
 bool Ledger::may_deliver(const AttachSource& request) const {
   const Lease* const lease = leases_.find(request.attach.token);
   return request.pass && request.pass->history == roll_call_.history() && lease != nullptr &&
@@ -82,6 +103,7 @@ GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micro
   for (const SeatBook::Key key : neighbours_of(content.journal, seats_)) {
     if (seats_.accounts().at(key).is_retired) content.predecessors.insert({key.segment, key.journal});
   }
+  content.is_unsure = seats_.is_unsure(content.journal);
   // After a restore, the elder may be one that is long gone.
   content.has_elder =
       report.is_primary && content.roster && seats_.awaited().empty() && journals_.has_elder(report, seats_);

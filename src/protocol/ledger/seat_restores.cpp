@@ -7,9 +7,7 @@ namespace {
 // A gateway can report for no other, and `grove retire` can name no other.
 std::set<SegmentId> segments_in_use(const Campus& campus) {
   std::set<SegmentId> segments;
-  for (const Sensor& sensor : campus.sensors) {
-    if (!campus.segments[sensor.segment].relays.empty()) segments.insert(segments.end(), sensor.segment);
-  }
+  for (const Sensor& sensor : campus.sensors) segments.insert(segments.end(), sensor.segment);
   return segments;
 }
 

@@ -101,8 +101,10 @@ struct SeatReport {
   std::vector<SeatedLease> leases;  // In order. Those that it has delivered in this history are left out.
   UnansweredDigests unanswered;     // Of the sensors that it gives up.
   BrokerQueue queue;
+  // The segment that it is about, if it comes through another: that has been removed, or its key is gone.
+  std::optional<SegmentId> former_segment;
 
-  GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases, unanswered, queue)
+  GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases, unanswered, queue, former_segment)
 };
 
 struct GatewayReport {
@@ -162,8 +164,9 @@ struct HostAnswer {
   // Hosts of its gateway have begun an earlier journal through another segment. This one is to give way.
   bool has_elder = false;
   std::set<RetiredPart> predecessors;  // Of the other journals of its segments.
+  bool is_unsure = false;  // Since a restore, only a person can tell that it was not retired or outdated.
 
-  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder, predecessors)
+  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder, predecessors, is_unsure)
 };
 
 struct SensorsFrom {
