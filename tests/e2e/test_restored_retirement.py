@@ -58,6 +58,8 @@ def test_it_takes_none_of_the_successors_rounds_if_it_reports_first(
     site.fault("start", "collector-1")
     first.start()
     await_unheard(site)
+    await_round(site, 80)  # It waits for other hosts in any case.
+    assert first.write(f"x value=5 {now_ms()}") == 503
     if restores_again:
         site.fault("kill", "collector-1")
         site.run("restore", tmp_path / "backup")

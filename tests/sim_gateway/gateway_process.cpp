@@ -11,7 +11,7 @@ namespace grove::sim {
 using Order = gateway::Steward::Order;
 
 GatewayProcess::Link::Link(GatewayProcess& process, SegmentId segment, Host& host)
-    : process(process), cable(host), uplink(segment, *process.host_.campus(), process.host_, cable) {
+    : process(process), cable(host), uplink(segment, segment, *process.host_.campus(), process.host_, cable) {
   cable.drive(*this);
   cable.set_cut(process.machine_.is_uplink_cut());
 }

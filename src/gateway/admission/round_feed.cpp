@@ -16,9 +16,12 @@ constexpr Round most_cells_beyond_gap = 32'768;
 constexpr Micros longest_promise_gap = 8 * second;
 constexpr Round trail_per_promise_gap = 2;
 
-SourceConfig config_for(const SpooledLease& lease, const Campus& campus, const Pass& pass, Micros lateness) {
+SourceConfig config_for(const SpooledLease& lease, const Campus& campus, const Pass& pass, Micros lateness,
+                        SegmentId way) {
   const LeaseProgress& progress = lease.progress();
   SourceConfig config = source_config(campus, lease.sensors(), lease.token());
+  config.relays = relays_of(campus, way);
+  config.mbps = campus.segments[way].mbps;
   config.token_was_granted = true;
   config.binding = {progress.answered.addition, progress.promised_below, lateness, pass};
   config.first_round = progress.answered.row;
@@ -36,11 +39,12 @@ struct Grid {
 }  // namespace
 
 RoundFeed::RoundFeed(const SpooledLease& lease, Spool& spool, const Pass& pass, Micros lateness,
-                     FeedListener& listener, Transport& transport, std::vector<OldLease> old_leases)
+                     FeedListener& listener, Transport& transport, std::vector<OldLease> old_leases,
+                     std::optional<SegmentId> way)
     : spool_(spool),
       listener_(listener),
       source_(
-          config_for(lease, *spool.campus(), pass, lateness), transport,
+          config_for(lease, *spool.campus(), pass, lateness, way.value_or(lease.terms().segment)), transport,
           [this](const VerdictRun& run) { row_verdicts_.push_back(run); },
           [this](std::uint64_t, std::uint64_t end, Verdict verdict) {
             supplement_verdicts_.push_back({end, verdict});

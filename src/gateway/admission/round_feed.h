@@ -39,7 +39,8 @@ class RoundFeed {
  public:
   // Keeps the spool, the listener and the transport.
   RoundFeed(const SpooledLease& lease, Spool& spool, const Pass& pass, Micros lateness,
-            FeedListener& listener, Transport& transport, std::vector<OldLease> old_leases = {});
+            FeedListener& listener, Transport& transport, std::vector<OldLease> old_leases = {},
+            std::optional<SegmentId> way = {});
   RoundFeed(const RoundFeed&) = delete;
   RoundFeed& operator=(const RoundFeed&) = delete;
   ~RoundFeed() = default;

@@ -25,6 +25,11 @@ constexpr Micros standbys_leave = 6 * second;
 constexpr Micros edit_patience = 2 * second;
 constexpr Micros farewell_time = 2 * second;
 
+bool has_relays(const Campus& campus, SegmentId id) {
+  return id < campus.segments.size() && !campus.segments[id].is_foreign() &&
+         !campus.segments[id].relays.empty();
+}
+
 std::string leave_key(SegmentId segment) { return fmt::format("leave of segment {}", segment); }
 
 }  // namespace
@@ -183,12 +188,32 @@ void Host::list_segments() {
     if (leads_ && (!account.leases.empty() || !has_taken_leave_of(segment) || before.contains(segment)))
       segments_.insert(segment);
   }
-  std::erase_if(segments_, [&](SegmentId id) {
-    return id >= campus_->segments.size() || campus_->segments[id].is_foreign() ||
-           campus_->segments[id].relays.empty();
-  });
+  list_detours();
+  std::erase_if(segments_, [&](SegmentId id) { return !has_relays(*campus_, id) && !detours_.contains(id); });
   if (!segments_.empty() && !segments_.contains(asking_segment_)) asking_segment_ = *segments_.begin();
   std::ranges::for_each(segments_, around.wake_uplink);
+}
+
+void Host::list_detours() {
+  detours_.clear();
+  if (!leads_ || admission_->seats.history().value_or(0) == 0) return;
+  const auto is_in_reach = [&](SegmentId id) {
+    return has_relays(*campus_, id) && around.has_key(campus_->segments[id].name);
+  };
+  std::optional<SegmentId> way;
+  std::vector<SegmentId> former;
+  for (const auto& [segment, account] : admission_->spool.accounts()) {
+    if (!segments_.contains(segment)) continue;
+    if (!is_in_reach(segment)) {
+      if (account.wanted.empty()) former.push_back(segment);
+      // A relay takes larger frames from a larger segment.
+    } else if (!way || campus_->segments[segment].sensors.size() > campus_->segments[*way].sensors.size()) {
+      way = segment;
+    }
+  }
+  for (const SegmentId segment : former) {
+    if (way) detours_[segment] = *way;
+  }
 }
 
 void Host::set_address(std::string segment, std::string address, std::string machine) {

@@ -33,6 +33,7 @@ struct Surroundings {
   // The scribe, or this segment's uplink, must be polled soon.
   std::function<void()> wake_scribe;
   std::function<void(SegmentId)> wake_uplink;
+  std::function<bool(const std::string& segment)> has_key = [](const std::string&) { return true; };
 };
 
 // One `grove gateway` process: where its inputs, its uplinks and its scribe meet. It has a live admission
@@ -85,6 +86,12 @@ class Host {
   void miss_campus() { missed_version_ = told_version_; }
   // Those that need an uplink.
   const std::set<SegmentId>& segments() const { return segments_; }
+  // Those of them that it can no longer reach, each with the one through which it speaks for that after a
+  // restore.
+  const std::map<SegmentId, SegmentId>& detours() const { return detours_; }
+  SegmentId way_to(SegmentId segment) const {
+    return detours_.contains(segment) ? detours_.at(segment) : segment;
+  }
   void set_address(std::string segment, std::string address, std::string machine = "");
 
   // Call it several times a second.
@@ -143,6 +150,7 @@ class Host {
   void note_leaves();
   void review_queue();
   void list_segments();
+  void list_detours();
   void review_primary(Instant now);
   void review_question(Instant now);
   bool is_free(Instant now) const;
@@ -151,6 +159,7 @@ class Host {
 
   std::shared_ptr<const Campus> campus_;
   std::set<SegmentId> segments_;
+  std::map<SegmentId, SegmentId> detours_;
   std::uint64_t sensors_digest_ = 0;
   std::optional<std::uint64_t> reported_digest_;  // In its last question, if it asked that as the primary.
   BrokerQueue queue_;

@@ -24,7 +24,7 @@ void Membership::note_running(Instant now) {
 }
 
 bool Membership::allows_service(Micros now) const {
-  if (is_retired_) return false;
+  if (is_retired_ || (is_unsure_ && !has_partner_)) return false;
   return !doubt_ || (now - doubt_->since >= asking_time && !doubt_->was_long);
 }
 
@@ -42,7 +42,7 @@ bool Membership::review(HostReport own, bool is_urgent, Micros now) {
     goodbye_number_ = last_number_ + 1;
     is_due_ = true;
   }
-  is_urgent |= doubt_ || record_.journal == 0;
+  is_urgent |= is_unsure_ || doubt_ || record_.journal == 0;
   if (!std::exchange(is_due_, false) && !(is_urgent && now - asked_at_ >= urgent_gap)) return false;
 
   own.journal = record_.journal;
@@ -81,6 +81,7 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   heard_at_ = now;
   is_retired_ = answer.is_retired;
   has_elder_ = answer.has_elder;
+  is_unsure_ = answer.is_unsure;
   record_.others = answer.hosts;
   std::erase_if(record_.others, [&](const journal::HostEntry& host) { return host.name == record_.name; });
   if (answer.roster) answers_.push_back(*answer.roster);

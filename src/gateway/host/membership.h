@@ -85,6 +85,7 @@ class Membership {
   bool is_retired_ = false;
   bool has_left_retired_ = false;
   bool has_elder_ = false;
+  bool is_unsure_ = false;
   bool has_partner_ = false;
   std::set<RetiredPart> predecessors_;
   std::uint64_t goodbye_number_ = 0;

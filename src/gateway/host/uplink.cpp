@@ -22,11 +22,11 @@ SourceConfig line_config(const Campus& campus, SegmentId segment) {
 
 }  // namespace
 
-Uplink::Session::Session(const SpooledLease& lease, Host& host, Transport& transport)
+Uplink::Session::Session(const SpooledLease& lease, SegmentId way, Host& host, Transport& transport)
     : admission(host.admission()),
       feed(lease, admission.spool, {*admission.seats.history(), host.role().roster},
            admission.settings.lateness, *this, transport,
-           admission.seats.heard(lease.terms().segment).leases.at(lease.token()).old_leases) {}
+           admission.seats.heard(lease.terms().segment).leases.at(lease.token()).old_leases, way) {}
 
 void Uplink::Session::on_answered(const SpooledLease& lease, const RowStore::Slice& readings,
                                   Verdict verdict) {
@@ -48,8 +48,12 @@ void Uplink::Session::on_answered(const SpooledLease& lease, std::span<const Add
   }
 }
 
-Uplink::Uplink(SegmentId segment, const Campus& campus, Host& host, Transport& transport)
-    : segment_(segment), host_(host), transport_(transport), line_(line_config(campus, segment), transport) {}
+Uplink::Uplink(SegmentId segment, SegmentId way, const Campus& campus, Host& host, Transport& transport)
+    : segment_(segment),
+      way_(way),
+      host_(host),
+      transport_(transport),
+      line_(line_config(campus, way), transport) {}
 
 void Uplink::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
   line_.on_connected(connection, peer, now);
@@ -174,6 +178,7 @@ Micros Uplink::ask_for_seats(Instant now) {
   report->pass.roster = host_.role().roster;
   report->unanswered = unanswered_in(*report, host_.admission(), now.steady);
   report->queue = asked_queue_ = host_.queue();
+  if (way_ != segment_) report->former_segment = segment_;
   asked_serial_ = report->serial;
   line_.ask(++last_number_, {segment_, std::move(*report)});
   return never;
@@ -196,7 +201,7 @@ Micros Uplink::tend_leases(Instant now) {
     if (is_open && !lease.lacks_cargo() &&
         (has_rows_left ? has_turn : ++of_its_kind <= sessions_of_each_kind) &&
         (sessions_.contains(lease.token()) || lease.has_durable_answers())) {
-      Session& session = sessions_.try_emplace(lease.token(), lease, host_, transport_).first->second;
+      Session& session = sessions_.try_emplace(lease.token(), lease, way_, host_, transport_).first->second;
       wake = std::min(wake, tend(lease, session, now));
     } else {
       drop_session(lease.token(), now.steady);

@@ -13,7 +13,7 @@ namespace grove::gateway {
 class Uplink {
  public:
   // Keeps the host and the transport, and does not use them yet.
-  Uplink(SegmentId segment, const Campus& campus, Host& host, Transport& transport);
+  Uplink(SegmentId segment, SegmentId way, const Campus& campus, Host& host, Transport& transport);
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now);
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now);
@@ -28,7 +28,7 @@ class Uplink {
 
  private:
   struct Session final : FeedListener {
-    Session(const SpooledLease& lease, Host& host, Transport& transport);
+    Session(const SpooledLease& lease, SegmentId way, Host& host, Transport& transport);
 
     void on_answered(const SpooledLease& lease, const RowStore::Slice& readings, Verdict verdict) override;
     void on_answered(const SpooledLease& lease, std::span<const Addition> additions,
@@ -50,6 +50,7 @@ class Uplink {
   void drop_sessions(Micros now);
 
   const SegmentId segment_;
+  SegmentId way_;  // Whose key and relays it uses.
   Host& host_;
   Transport& transport_;
   ReportLine line_;

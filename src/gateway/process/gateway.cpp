@@ -31,6 +31,13 @@
 namespace grove::gateway {
 namespace {
 
+bool has_key_of(const std::string& segment, const Deployment& deployment) try {
+  deployment.source_network(segment);
+  return true;
+} catch (const UserError&) {
+  return false;
+}
+
 constexpr Micros tick = 100 * millisecond;
 constexpr Micros summary_period = 60 * second;
 constexpr Micros link_retry_pause = 2 * second;
@@ -107,6 +114,7 @@ class Gateway {
   std::optional<ApiAsker> api_asker_;
   SegmentLinks links_;
   std::set<SegmentId> linked_segments_;
+  std::map<SegmentId, SegmentId> linked_detours_;
   std::string link_problem_;
   std::string described_;
   std::set<std::string> logged_reasons_;  // For turning senders away, since the last summary.
@@ -231,7 +239,8 @@ Surroundings Gateway::surroundings() {
               [this](SegmentId segment) {
                 if (woken_.empty()) loop_.post([this] { wake_links(); });
                 woken_.insert(segment);
-              }};
+              },
+          .has_key = [this](const std::string& segment) { return has_key_of(segment, deployment_); }};
 }
 
 void Gateway::wake_links() {
@@ -260,8 +269,8 @@ void Gateway::follow_campus() {
   bool needs_links = false;
   const std::uint64_t term = intake_.with_host([&](const Host& host) {
     campus = host.campus();
-    needs_links = linked_segments_ != host.segments();
-    if (needs_links) linked_segments_ = host.segments();
+    needs_links = linked_segments_ != host.segments() || linked_detours_ != host.detours();
+    if (needs_links) std::tie(linked_segments_, linked_detours_) = std::tie(host.segments(), host.detours());
     return host.admission().term;
   });
   if (const Edition last = edition(); campus != last.campus || !last.table) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "io/deploy/node_address.h"
 
@@ -17,7 +16,8 @@ constexpr Micros address_patience = 5 * second;
 
 }  // namespace
 
-SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Campus& campus, Host& host)
+SegmentLinks::Link::Link(SegmentLinks& links, SegmentId segment, SegmentId id, const Campus& campus,
+                         Host& host)
     : links(links),
       intake(links.intake_),
       id(id),
@@ -25,7 +25,7 @@ SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Campus& campus
       relays(campus.segments[id].relays),
       mbps(campus.segments[id].mbps),
       transport(links.loop_, source_network_in(campus, id, links.deployment_)),
-      uplink(id, campus, host, transport) {
+      uplink(segment, id, campus, host, transport) {
   transport.on_note([this, last = std::string()](std::string_view line) mutable {
     if (std::exchange(last, line) != line) spdlog::warn("{}: {}", name, line);
   });
@@ -80,21 +80,22 @@ Micros SegmentLinks::Link::look_for_edit(Micros now) {
 }
 
 void SegmentLinks::follow_host() {
-  std::set<SegmentId> needed;
+  std::map<SegmentId, SegmentId> ways;
   Host& host = *intake_.with_host([&](Host& own) {
-    std::tie(campus_, needed) = std::tie(own.campus(), own.segments());
+    campus_ = own.campus();
+    for (const SegmentId segment : own.segments()) ways[segment] = own.way_to(segment);
     return &own;
   });
   const Campus& campus = *campus_;
   std::erase_if(links_, [&](const auto& entry) {
-    const auto& [id, link] = entry;
-    return !needed.contains(id) || campus.segments[id].relays != link.relays ||
-           campus.segments[id].mbps != link.mbps;
+    const auto& [segment, link] = entry;
+    return !ways.contains(segment) || ways.at(segment) != link.id ||
+           campus.segments[link.id].relays != link.relays || campus.segments[link.id].mbps != link.mbps;
   });
   std::exception_ptr failure;
-  for (const SegmentId id : needed) {
+  for (const auto& [segment, id] : ways) {
     try {
-      Link& link = links_.try_emplace(id, *this, id, campus, host).first->second;
+      Link& link = links_.try_emplace(segment, *this, segment, id, campus, host).first->second;
       link.set_network(source_network_in(campus, id, deployment_), campus);
       link.transport.wake();
     } catch (const UserError&) {

@@ -28,7 +28,7 @@ class SegmentLinks {
  private:
   // Drives an uplink, and keeps the inputs' threads off the admission while that uses it.
   struct Link final : Machine {
-    Link(SegmentLinks& links, SegmentId id, const Campus& campus, Host& host);
+    Link(SegmentLinks& links, SegmentId segment, SegmentId id, const Campus& campus, Host& host);
 
     void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
       uplink.on_connected(connection, peer, now);
@@ -45,7 +45,7 @@ class SegmentLinks {
 
     SegmentLinks& links;
     Intake& intake;
-    SegmentId id;
+    SegmentId id;  // Of the segment whose key it uses.
     std::string name;
     std::vector<NodeId> relays;
     double mbps;
