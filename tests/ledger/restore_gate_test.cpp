@@ -132,6 +132,16 @@ TEST_F(GateTest, ThoseThatAPersonHasVouchedForAllReportBeforeAnyDelivers) {
   EXPECT_TRUE(replay(successor, 2, {5, 20}));
 }
 
+TEST_F(GateTest, AnyEditEndsTheWaitForAGatewayWhoseSegmentIsLostForGood) {
+  restore(backup);
+  restart(2, 7);
+  upper.tell();
+  retire_unheard();
+  ASSERT_TRUE(ledger.seats().awaits_gateways());
+  edit([](Campus&) {});
+  EXPECT_FALSE(ledger.seats().awaits_gateways());
+}
+
 TEST_F(GateTest, NoEditRenewsAWaitThatAPersonHasEnded) {
   restore(backup);
   upper.tell();

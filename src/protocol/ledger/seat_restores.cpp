@@ -54,8 +54,14 @@ void SeatBook::recall(const LostLog& lost, const Context& context) {
 }
 
 void SeatBook::stop_awaiting_removed(const View& view) {
-  if (awaited_.empty()) return;
+  if (!awaits_gateways()) return;
   const std::set<SegmentId> in_use = segments_in_use(view.campus);
+  const auto has_none_in_use = [&](JournalId journal) {
+    return std::ranges::none_of(segments_of(journal),
+                                [&](SegmentId segment) { return in_use.contains(segment); });
+  };
+  std::erase_if(unsure_, has_none_in_use);
+  std::erase_if(due_, has_none_in_use);
   std::erase_if(awaited_,
                 [&](Key key) { return !in_use.contains(key.segment) && !accounts_.at(key).holds_rounds(); });
 }
