@@ -10,6 +10,6 @@ The clamp was there for replays and imports, whose rounds have nothing to do wit
 | The clock, once the campus has had a gateway or its senders have kept step with the clock for 10 s. | Chosen. |
 
 I first began every edit in the next round. An added or moved sensor was then refused for the rest of the present one, which two tests showed, so such edits begin at once.
-An edit that is applied again after a restore has lost its time. Gateways report where their seats began, so it is dated now. With senders it keeps the backup's round, or they could not send again.
+An edit that is applied again after a restore has lost its time. I dated it now, but a tester showed that a removed sensor was then missing, and that senders could not send again. It keeps the backup's round. So, too, a sender lost the round of any edit until those began at once.
 
 **Cost.** An ordinary sender's rows from before an edit, for a sensor whose id that changed, are refused as late. They used to count under the new id.

@@ -1,5 +1,7 @@
 #include "results/cell_reader.h"
 
+#include <chrono>
+
 #include "results/kept_rounds.h"
 #include "results/recent_changes.h"
 #include "results/repeat_cells.h"
@@ -132,7 +134,10 @@ RoundSet changed_since(const View& view, LogIndex index) {
 }
 
 std::optional<Round> newest_round(const View& view) {
-  return last_occupied(view, {0, std::min(view.reached, view.shared_end)});
+  // In a quiet campus, the clock may have come far since the last entry.
+  const Micros now = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  const Round timely = view.timeline ? std::min(view.present_end, view.timeline->first_round_at(now)) : 0;
+  return last_occupied(view, {0, std::min(view.reached, std::max(view.shared_end, timely))});
 }
 
 Round newest_end(const View& view) {

@@ -41,7 +41,7 @@ TEST_F(PresentTest, AnEditTakesEffectAtItsOwnTimeBetweenTheBatchesOfASender) {
     reload();
   }
   pass(hour / 2);
-  EXPECT_EQ(round_of_edit(), clock_round() + 1);
+  EXPECT_EQ(round_of_edit(), clock_round()) << "its lease ends at once, so the new id needs this round";
 }
 
 TEST_F(PresentTest, AnEditInAReplayTakesEffectWhereThatStands) {

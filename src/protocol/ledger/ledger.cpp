@@ -28,11 +28,12 @@ bool fits(const SetPlan& command, const Campus& campus) {
          std::ranges::all_of(command.plan.trees, spans);
 }
 
-// Then it gives no reading of the present round another meaning, and its new ids need not wait for the next.
-bool only_adds_or_moves(const Campus& present, const Campus& next) {
+// Then its new ids need not wait for the next round. Only a binding lease goes on under an old id until then.
+bool changes_no_bound_series(const Campus& present, const Campus& next, const Leases& leases) {
   const Namesakes namesakes(next);
   for (SensorId id = 0; id < present.sensors.size(); ++id) {
-    if (present.sensors[id].retired()) continue;
+    const Lease* const last = leases.last_holder_of(id);
+    if (present.sensors[id].retired() || last == nullptr || !last->binding) continue;
     bool goes_on = false;
     namesakes.for_all(id, [&](SensorId each) {
       const Sensor& sensor = next.sensors[each];
@@ -254,14 +255,13 @@ void Ledger::keep_editable_round(const SensorSet& changing) {
 Round Ledger::first_round_of(const SetCampus& edit, Micros unix_time) const {
   const Round earliest =
       std::max(first_editable_round(), effective_rounds_.empty() ? 0 : effective_rounds_.back());
-  // Its own time is lost. Gateways tell where their seats began, but a sender cannot.
-  const bool is_redone_for_senders =
-      edit.lost_ids_end == edit.campus->sensors.size() && (!seats_.knows_gateway() || leases_.has_sender());
-  if (is_redone_for_senders || !(seats_.knows_gateway() || pace_.follows_clock()))
+  // A restore has lost its own time, and senders must be able to send its rounds again.
+  const bool is_redone = edit.lost_ids_end == edit.campus->sensors.size();
+  if (is_redone || !(seats_.knows_gateway() || pace_.follows_clock()))
     return std::max(earliest,
                     std::min({clock_.round_at(unix_time) + 1, present(), roll_call_.held_present()}));
   const Round round = clock_.round_at(unix_time - (doubted_leap_ > max_credible_lead ? doubted_leap_ : 0));
-  return std::max(earliest, only_adds_or_moves(*campus(), *edit.campus) ? round : round + 1);
+  return std::max(earliest, changes_no_bound_series(*campus(), *edit.campus, leases_) ? round : round + 1);
 }
 
 Round Ledger::shared_present(Micros unix_time) const {

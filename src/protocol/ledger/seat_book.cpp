@@ -131,6 +131,11 @@ SensorSet SeatBook::sensors_to_offer(Key key, std::uint64_t wanted_digest, const
   if (account.offer || account.has_waiting_lease || is_retired(key.journal) || is_unsure(key.journal) ||
       !are_of_segment(account.wanted, wanted_digest, key.segment, view.campus))
     return {};
+  // A newer lease would outrank that of the successor.
+  const auto may_be_retired = [&](std::uint64_t token) {
+    return may_have_successor(*view.leases.find(token), view);
+  };
+  if (std::ranges::any_of(account.leases, may_be_retired)) return {};
   SensorSet sensors;
   account.wanted.for_each([&](SensorId id) {
     if (may_have(key, id, view)) sensors.append(id);
