@@ -7,7 +7,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, readable
 from harness import wait_until
-from site_steps import apply, campus_of, present, put
+from site_steps import apply, await_round, campus_of, present, put
 from test_early_sender import beside_early_sender
 from test_gateway_ownership import serving
 from test_restore_gate import problems, restore
@@ -34,3 +34,16 @@ def test_an_early_sender_puts_off_no_edit(cleanup: ExitStack, clusters: Clusters
     apply(site, campus_of({"live": ["a", "b"], "cellar": ["logger", "new"]}, 1000))
     number = present(site) + 30
     assert site.send([(number, "new", 1)]) == {(number, "new"): "saved"}
+
+
+@pytest.mark.xfail(reason="uploads that trail the clock pass for an import", strict=False)
+def test_an_edit_between_uploads_is_not_dated_back(clusters: Clusters) -> None:
+    campus = campus_of({"s": ["x"]})
+    site = clusters.up(campus, "--replicas", 1)
+    for later in 40, 110:
+        site.send([(await_round(site, later) - 30, "x", 1)])
+    before = present(site) - 5
+    campus["segments"][0]["sensors"][0]["tags"]["id"] = "next"
+    apply(site, campus)
+    site.send([(before, "x", 2)])
+    assert not [row for row in site.results() if row["count"] and row["group"]["id"] == "next"]

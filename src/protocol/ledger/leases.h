@@ -83,9 +83,6 @@ class Leases {
   // Whether a binding source that is no gateway has the sensor, under any of its ids.
   bool is_bound_by_sender(SensorId sensor, const Namesakes& namesakes) const;
   bool knows_binding_lease() const;
-  bool has_sender() const {
-    return std::ranges::any_of(active_, [](const auto& each) { return !each.second.seating; });
-  }
   // The tokens of the leases that have any of these sensors' tracks.
   std::set<std::uint64_t> holders_of(const SensorSet& sensors) const;
   // Those that the request of a source that is no gateway would end, or take up from where the log stands.
