@@ -54,14 +54,16 @@ class SensorJudge:
         self.cells = site.cells[sensor]
         self.saved = {int(number): when for number, when in site.saved.get(str(sensor), {}).items()}
         self.messages = [one for one in messages if self.door == "modbus" or taken_at(one) < NEVER]
-        self.rounds_before_gaps = {one.round for one, following in zip(messages, messages[1:])
-                                   if answered_at(following) == NEVER}
         self.is_mover = messages[0].device.endswith("mover")
         self.events = without_harmless_restores([
             one for one in site.transcript.events
             if self.segment in one.segments or (self.is_mover and one.kind in GIVING_UP | NEW_LEASES)])
         self.losses = [one for one in self.events if one.kind in GIVING_UP]
         self.unseated = [one for one in self.events if one.kind == "unseated"]
+        last_loss = max(
+            (one.ended for one in self.events if one.kind in BROKER_LOSSES | NEW_LEASES), default=0)
+        self.rounds_before_gaps = {one.round for one, following in zip(messages, messages[1:])
+                                   if answered_at(following) == NEVER and following.sent <= last_loss}
 
     def losses_of(self, message: Message) -> list[Event]:
         saved_at = self.saved.get(message.round, NEVER)

@@ -49,7 +49,8 @@ class Upgraded:
         self.site.run("apply", self.site.campus_file)
 
         def is_final() -> bool:
-            retire_unheard(self.site)
+            if self.sample.name in RESTORES:
+                retire_unheard(self.site)
             return bool(final_below(self.site) >= self.then["end"])
 
         wait_until(is_final, "final rounds", 120)

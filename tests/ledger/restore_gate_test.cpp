@@ -142,21 +142,6 @@ TEST_F(GateTest, AnyEditEndsTheWaitForAGatewayWhoseSegmentIsLostForGood) {
   EXPECT_FALSE(ledger.seats().awaits_gateways());
 }
 
-TEST_F(GateTest, TheEmptyRowsOfALostGatewayDoNotBarTheOneThatItHandedOverTo) {
-  PlainJournal lower(*this, 2, 1);
-  PlainJournal taker(*this, 3, 1);
-  const Round first = ledger.final_below();
-  supplement(lower.serve(2, downstairs), 0, {first, true});
-  lower.attach(2, first + 5);
-  backup = checkpoint();
-  lower.want({}).end_seats(2, first + 2).end_rows(2, first + 5).tell();
-  taker.serve(3, downstairs);
-  restore(backup);
-  taker.tell();
-  commit(ledger.retirement_of(downstairs));
-  EXPECT_EQ(taker.tell().leases.at(0).first_round, first + 2);
-}
-
 TEST_F(GateTest, NoEditRenewsAWaitThatAPersonHasEnded) {
   restore(backup);
   upper.tell();

@@ -151,6 +151,7 @@ LostLog Operator::read_replaced_log() {
 
 // As the status asks, once every machine has been started.
 void Operator::retire_unheard(ReplicaNode& leader) {
+  if (leader.restore_note.is_whole) return;
   const Ledger& ledger = leader.collector().ledger();
   const SensorSet sensors = ledger.seats().unheard_sensors(ledger.seat_view());
   if (sensors.empty() || !is_calm() || command_ || !lost_.empty() || !random_.one_in(10)) return;

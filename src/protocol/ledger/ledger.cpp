@@ -34,12 +34,12 @@ bool changes_no_bound_series(const Campus& present, const Campus& next, const Le
   for (SensorId id = 0; id < present.sensors.size(); ++id) {
     const Lease* const last = leases.last_holder_of(id);
     if (present.sensors[id].retired() || last == nullptr || !last->binding) continue;
-    bool goes_on = false;
+    bool changes = false;
     namesakes.for_all(id, [&](SensorId each) {
       const Sensor& sensor = next.sensors[each];
-      goes_on |= !sensor.retired() && sensor.series == present.sensors[id].series;
+      changes |= !sensor.retired() && sensor.series != present.sensors[id].series;
     });
-    if (!goes_on) return false;
+    if (changes) return false;
   }
   return next.sensors.size() > present.sensors.size();
 }

@@ -19,21 +19,6 @@ bool follows(const SeatedLease& terms, const std::optional<SeatOffer>& offer) {
   return fits;
 }
 
-// A restored log has only a part of what a retired lease had sent when its own history granted these terms.
-// So the rows that it has past their start are empty.
-bool follows_lost_holder(SensorId sensor, const SeatedLease& terms, const SeatBook& seats,
-                         const SeatBook::View& view) {
-  bool follows = !terms.is_converted();
-  view.namesakes.for_all(sensor, [&](SensorId id) {
-    if (!view.leases.was_ever_leased(id)) return;
-    const Lease* const last = view.leases.last_holder_of(id);
-    follows = follows && last != nullptr && last->seating && last->state == LeaseState::retired &&
-              last->seating->order < terms.order &&
-              seats.accounts().at({last->segment, last->seating->journal}).heard_in == terms.order.history;
-  });
-  return follows;
-}
-
 }  // namespace
 
 void SeatBook::open_account(Key key) {
@@ -104,9 +89,7 @@ bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
       const std::optional<Round> reopened =
           terms.is_converted() ? context.leases.reopen_old_rounds(id, context.of_leases) : std::nullopt;
       if (!reopened) take_from_senders(id, context);
-      seat.rounds.first = follows_lost_holder(id, terms, *this, view)
-                              ? std::max(seat.rounds.first, view.frontiers.final_below())
-                              : std::max(first_unused_round(id, seat, context), reopened.value_or(0));
+      seat.rounds.first = std::max(first_unused_round(id, seat, context), reopened.value_or(0));
       seat.rounds.end = std::max(seat.rounds.first, seat.rounds.end);
       terms.seats.append(id, seat);
     });
