@@ -407,7 +407,7 @@ paths:
       security: [{bearer: []}]
       parameters:
         - {name: dry_run, in: query, description: Change nothing., schema: {type: boolean, default: false}}
-        - {name: listen, in: query, description: "If false, a dry run answers at once, and takes every gateway for silent.", schema: {type: boolean, default: true}}
+        - {name: listen, in: query, description: "A dry run listens for gateways, as a real one does. Otherwise it answers at once, and takes them for silent.", schema: {type: boolean, default: false}}
         - {name: unheard, in: query, description: "Only end the wait of a restore or an override for gateways that the log may not know of. The body is ignored.", schema: {type: boolean, default: false}}
         - {name: force, in: query, description: Retire a gateway that is in reach. Otherwise that is a 409., schema: {type: boolean, default: false}}
       requestBody:

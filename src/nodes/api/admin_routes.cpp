@@ -264,7 +264,7 @@ void retire(const Backend& backend, const Request& request, Response& response) 
   const LeaseNumbers meant = leases_named_in(request.body).value_or(binding);
   const bool is_dry_run = flag_parameter(request, "dry_run", false);
   const LifeCheck check{meant, flag_parameter(request, "force", false), EventLoop::now()};
-  if (!is_dry_run || flag_parameter(request, "listen", true))
+  if (!is_dry_run || flag_parameter(request, "listen", false))
     await_absence(backend, request, sensors, check, view.campus());
   auto [done, retired_before, restore_costs] =
       backend.on_loop([sensors, check](Collector& collector, const ReplicaStatus&) {

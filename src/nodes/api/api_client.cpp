@@ -142,9 +142,7 @@ void ApiClient::apply(const Campus& next_version, std::size_t lost_ids) {
 json ApiClient::leases_of(const std::vector<std::string>& sensors, const std::vector<std::string>& segments) {
   const json body = {{"sensors", sensors}, {"segments", segments}};
   prefer_leader();
-  return json::parse(
-             caller_->fetch(
-                 {"/v1/retire", {{"dry_run", "true"}, {"listen", "false"}}, body.dump(), long_silence}))
+  return json::parse(caller_->fetch({"/v1/retire", {{"dry_run", "true"}}, body.dump(), long_silence}))
       .at("leases");
 }
 
@@ -155,7 +153,7 @@ json ApiClient::retire(const std::vector<std::string>& sensors, const std::vecto
   ReplicaCaller::Request call{
       "/v1/retire", {}, body.dump(), long_silence, std::chrono::seconds(brief_absence / second)};
   if (force) call.query.emplace_back("force", "true");
-  if (dry_run) call.query.emplace_back("dry_run", "true");
+  if (dry_run) call.query.insert(call.query.end(), {{"dry_run", "true"}, {"listen", "true"}});
   return json::parse(caller_->fetch(call));
 }
 
