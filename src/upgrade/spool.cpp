@@ -93,7 +93,7 @@ void convert_spool(const fs::path& folder, const fs::path& deployment_dir) {
   replace_files(folder, old_names, [&](const fs::path& draft) {
     gateway::SpoolFolder next(draft, false, fmt::format("{:016x}", state.id));
     // The folder's own must go on telling a copy from the original.
-    remove(draft / "identity");
+    for (const char* name : {"identity", "identity.2"}) remove(draft / name);
     replace_file(draft / "spool", converted_spool_mark);
     if (state.id != 0) write_journal(state, next);
     if (state.undelivered.size() == 0) return;

@@ -154,9 +154,8 @@ class SensorJudge:
                 if change.round < number - HOLD_ROUNDS:
                     allowed.add(0)
                     break
-                # Of a death that has waited at the broker, nothing tells how late it was published.
-                has_waited = taken_at(change) > change.sent + 1
-                if change.is_end and self.door != "http" and number < change.sent - 1 and not has_waited:
+                # An edge node is dead from its death's round on, however late this process publishes that.
+                if change.is_end and self.door == "mqtt" and number < change.sent - 1:
                     continue
                 allowed.add(0 if change.is_end else digit(self.sensor, change.round))
                 if self.may_have_ended(change, number):

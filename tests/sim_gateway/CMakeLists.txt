@@ -4,9 +4,7 @@ target_sources(grove_sim_gateway PRIVATE ${PROJECT_SOURCE_DIR}/src/results/timel
 link_libraries(grove_sim_gateway)
 
 add_executable(grove-sim-gateway main.cpp)
-# Seed 776 shows an open bug, so tests/e2e/test_known_issues_simulated.py runs it.
-add_test(NAME sim_gateway COMMAND grove-sim-gateway 1 775)
-add_test(NAME sim_gateway_rest COMMAND grove-sim-gateway 777 224)
+add_test(NAME sim_gateway COMMAND grove-sim-gateway 1 1000)
 
 set(surplus "a result is not made of|two readings of one cell")
 set(loss "an acknowledged reading is")

@@ -25,7 +25,7 @@ constexpr std::chrono::milliseconds notice_time{1200};
 // A change may wait outside the log, for room on the disks or for a lease to be recalled. If its request
 // fails meanwhile it is withdrawn, or it could strike hours after the operator has thought better of it.
 template <class Make>
-void make_change(const Request& request, Make make) {
+void make_change(const Request& request, const Make& make) {
   std::stop_source withdrawal;
   const std::stop_callback on_hang_up(request.cancellation, [&] { withdrawal.request_stop(); });
   try {
@@ -73,7 +73,8 @@ std::vector<SensorId> sensors_named_in(const std::string& body, const Campus& ca
   }
   for (const std::string& name : names.value("segments", std::vector<std::string>())) {
     // After a restore, rounds may wait for the gateway of one that has been removed.
-    if (std::ranges::count(campus.segments, name, &Segment::name) == 0) throw UserError(fmt::format("there is no segment '{}'", name));
+    if (std::ranges::count(campus.segments, name, &Segment::name) == 0)
+      throw UserError(fmt::format("there is no segment '{}'", name));
     // A gateway that missed an edit may hold only sensors that have since moved or been retired.
     for (SensorId id = 0; id < campus.sensors.size(); ++id) {
       if (campus.segments[campus.sensors[id].segment].name == name) sensors.push_back(id);

@@ -176,12 +176,14 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
   const Leases& leases = leader_->ahead().leases();
   for (const Leases::ByToken* some : {&leases.active(), &leases.off_track()}) {
     for (const auto& [token, lease] : *some) {
-      if (lease.binding && !(lease.seating && is_restored(lease.seating->order))) require_segment_stays(*next_version, present.segments[lease.segment].name);
+      if (lease.binding && !(lease.seating && is_restored(lease.seating->order)))
+        require_segment_stays(*next_version, present.segments[lease.segment].name);
     }
   }
   // A gateway acknowledges under an offer before the log hears that it has adopted it.
   for (const auto& [key, account] : leader_->ahead().seats().accounts()) {
-    if (account.offer && !is_restored(account.offer->order)) require_segment_stays(*next_version, present.segments[key.segment].name);
+    if (account.offer && !is_restored(account.offer->order))
+      require_segment_stays(*next_version, present.segments[key.segment].name);
   }
   if (replaces) leader_->drop_waiting_edits();
   leader_->submit(SetCampus{std::move(next_version), lost_ids_end}, std::move(withdrawal));

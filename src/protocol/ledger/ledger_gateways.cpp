@@ -50,11 +50,16 @@ std::optional<SegmentId> Ledger::segment_of(const GatewayReport& report) const {
   const auto* const of_seats = std::get_if<SeatReport>(&report.content);
   if (of_seats == nullptr || !of_seats->former_segment) return report.segment;
   const SegmentId former = *of_seats->former_segment;
-  const auto has_account = [&](SegmentId segment) { return seats_.accounts().contains({segment, of_seats->journal}); };
-  const auto is_earlier = [&](const SeatedLease& lease) { return lease.order.history < roll_call_.history(); };
+  const auto has_account = [&](SegmentId segment) {
+    return seats_.accounts().contains({segment, of_seats->journal});
+  };
+  const auto is_earlier = [&](const SeatedLease& lease) {
+    return lease.order.history < roll_call_.history();
+  };
   const bool is_in_use = former < campus()->segments.size() && !campus()->segments[former].relays.empty();
-  const bool is_allowed = roll_call_.history() != 0 && of_seats->wanted.empty() && std::ranges::all_of(of_seats->leases, is_earlier) &&
-                          has_account(report.segment) && (has_account(former) || !is_in_use);
+  const bool is_allowed = roll_call_.history() != 0 && of_seats->wanted.empty() &&
+                          std::ranges::all_of(of_seats->leases, is_earlier) && has_account(report.segment) &&
+                          (has_account(former) || !is_in_use);
   return is_allowed ? std::optional(former) : std::nullopt;
 }
 

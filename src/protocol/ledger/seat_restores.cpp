@@ -154,8 +154,8 @@ SensorSet SeatBook::unheard_sensors(const View& view) const {
     with_unsure.insert(segments_of(journal).begin(), segments_of(journal).end());
   for (SensorId id = 0; id < view.campus.sensors.size(); ++id) {
     const SegmentId segment = view.campus.sensors[id].segment;
-    if ((with_unsure.contains(segment) || (unheard_.has(id) && !awaits_gateway_in(segment))) &&
-        !view.leases.is_bound_by_sender(id, view.namesakes))
+    if (with_unsure.contains(segment) || (unheard_.has(id) && !awaits_gateway_in(segment) &&
+                                          !view.leases.is_bound_by_sender(id, view.namesakes)))
       sensors.append(id);
   }
   return sensors;

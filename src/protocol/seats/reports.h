@@ -104,7 +104,8 @@ struct SeatReport {
   // The segment that it is about, if it comes through another: that has been removed, or its key is gone.
   std::optional<SegmentId> former_segment;
 
-  GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases, unanswered, queue, former_segment)
+  GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases, unanswered, queue,
+               former_segment)
 };
 
 struct GatewayReport {
