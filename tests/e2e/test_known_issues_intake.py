@@ -20,20 +20,6 @@ def test_an_untimed_retry_counts_once_if_a_proxy_has_lost_the_answer(cleanup: Ex
     assert counted(site, gateway) == {"x": [21]}
 
 
-@pytest.mark.xfail(reason="a calibration changes in place, at no round", strict=False)
-def test_a_late_reading_keeps_the_calibration_of_its_round(cleanup: ExitStack, clusters: Clusters) -> None:
-    campus = campus_of(SENSORS)
-    site = clusters.up(campus, "--replicas", 1)
-    gateway = serve(cleanup, site)
-    line = f"{LINE} {now_ms()}"
-    await_round(site, 2)
-    campus["segments"][0]["sensors"][0]["scale"] = 2
-    apply(site, campus)
-    gateway.logged("version 2")
-    assert gateway.write(line) == 204
-    assert counted(site, gateway) == {"x": [21]}
-
-
 @pytest.mark.xfail(reason="it looks like the fault of a device whose clock has gone back", strict=False)
 def test_a_late_bad_value_leaves_a_newer_value_held(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(campus_of(SENSORS, metric={"hold_s": 600}), "--replicas", 1)

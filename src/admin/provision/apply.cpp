@@ -12,6 +12,8 @@
 #include "admin/provision/moved_segments.h"
 #include "admin/provision/provision.h"
 #include "admin/provision/rotation.h"
+#include "io/net/event_loop.h"
+#include "model/campus/former_settings.h"
 #include "model/campus/removal.h"
 #include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
@@ -114,6 +116,9 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   const CampusInput input = reading.get();
   Campus wanted = apply_edit_knowing(current, known, input.campus);
   keep_keys_shut_out(wanted, known);
+  // A clock that is ahead would put the new settings off.
+  if (has_undated_settings(wanted))
+    date_former_settings(wanted, std::min(api.status().at("unix_us").get<Micros>(), EventLoop::unix_time()));
   // The machine that a replica has left may still hold its key.
   const std::vector<Peer> moved = moved_replicas(deployment, current, wanted);
   for (const Peer& replica : moved) supersede_key(deployment, wanted, replica);

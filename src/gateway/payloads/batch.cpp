@@ -10,6 +10,7 @@ namespace grove::gateway {
 namespace {
 
 constexpr std::size_t few_annotations = 8;
+constexpr Micros max_clock_skew = 60 * second;
 
 std::optional<Batch::Offer> offer_if_good(const ReadingContext& reading, const Mapping::Rule* rule,
                                           Micros arrival) {
@@ -54,6 +55,7 @@ void Batch::add(const Message& message, const Mapping& mapping) {
   unmatched_.clear();
   bool names_a_sensor = false;
   bool has_ignored = false;
+  bool has_former_settings = false;
   has_refused_in_message_ = false;
   for (const Message::Field& field : message.fields) {
     if (field.is_tag) continue;
@@ -74,12 +76,19 @@ void Batch::add(const Message& message, const Mapping& mapping) {
       names_a_sensor = true;
       if (table_.is_held(match->sensor)) held_in_message_.push_back(match->sensor);
       if (has_many_annotations && repeats_a_sensor(field, match->sensor)) continue;
-      add_reading({message, field, annotations_, mapping, *match, units, table_}, rule);
+      const ReadingContext reading{message, field, annotations_, mapping, *match, units, table_};
+      if (SensorTable::Name then = as_of(reading, *match); then.earlier != match->earlier) {
+        then.formers = match->formers;
+        *match = {then, match->is_by_field, match->is_outdated};
+        has_former_settings = true;
+      }
+      add_reading(reading, rule);
     } else if (!annotations_.has(field)) {
       refuse_unknown(message, *name);
       unmatched_.emplace_back(&field, *name);
     }
   }
+  if (has_former_settings) derivations_.clear();  // It is no model for others.
   note_unused(message, mapping, names_a_sensor);
   if (offers.size() > earlier_offers || loss_count > earlier_losses) return;
   if (!has_refused_in_message_) {
@@ -198,6 +207,16 @@ void Batch::end_hold_by_objection(const ReadingContext& reading, Verdict verdict
   }
 }
 
+SensorTable::Name Batch::as_of(const ReadingContext& reading, const SensorTable::Name& name) const {
+  Micros time = 0;
+  bool zone_is_assumed = false;
+  if (name.earlier == nullptr || reading.find_time(arrival_, time, zone_is_assumed) || time >= arrival_)
+    return name;
+  const auto former = name.earlier->upper_bound(time);
+  // The edit has come, so a time far ahead is a wrong clock's.
+  return former == name.earlier->end() || former->first > arrival_ + max_clock_skew ? name : former->second;
+}
+
 bool Batch::precedes_edits(const ReadingContext& reading) const {
   Micros time = 0;
   bool zone_is_assumed = false;
@@ -206,7 +225,7 @@ bool Batch::precedes_edits(const ReadingContext& reading) const {
 
 std::uint32_t Batch::add_former_values(const ReadingContext& reading, const Mapping::Rule* rule) {
   for (const SensorTable::Name& name : *reading.match.formers) {
-    const SensorTable::Match match{name, reading.match.is_by_field};
+    const SensorTable::Match match{as_of(reading, name), reading.match.is_by_field};
     const ReadingContext former{reading.message, reading.field, annotations_,
                                 reading.mapping, match,         reading.units_of_measurement,
                                 table_};

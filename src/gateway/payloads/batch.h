@@ -178,6 +178,7 @@ class Batch {
   bool is_in_reach(Slot sensor) const;
   bool may_have_counted_elsewhere(Slot sensor) const;
   void end_hold_by_objection(const ReadingContext& reading, Verdict verdict, Micros unix_time);
+  SensorTable::Name as_of(const ReadingContext& reading, const SensorTable::Name& name) const;
   bool precedes_edits(const ReadingContext& reading) const;
   std::uint32_t add_former_values(const ReadingContext& reading, const Mapping::Rule* rule);
   void add_reading(const ReadingContext& reading, const Mapping::Rule* rule);

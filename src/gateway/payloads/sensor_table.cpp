@@ -6,6 +6,20 @@
 #include "model/campus/names.h"
 
 namespace grove::gateway {
+namespace {
+
+NamedUnit unit_in_name_of(const SensorTable::Name& name, const std::string& own,
+                          const std::string& spelling) {
+  NamedUnit unit = unit_for(name.metric->unit(), units_in_name(own));
+  if (spelling == own) return unit;
+  if (const NamedUnit named = unit_for(name.metric->unit(), units_in_name(spelling));
+      named.is_sure() || as_name_of_device(named).unit != nullptr || unit.unit == nullptr)
+    return named;
+  if (name.has_own_factor()) unit.certainty = std::min(unit.certainty, NamedUnit::Certainty::doubtful);
+  return unit;
+}
+
+}  // namespace
 
 bool read_alike(const Campus& campus, SensorId one, SensorId other) {
   const auto calibration_of = [&](SensorId id) {
@@ -87,14 +101,38 @@ SensorTable::Name SensorTable::name_by(const Campus& campus, SensorId id, Slot s
   const Sensor& own = campus.sensors[id];
   const MetricReader& reader =
       metrics_.try_emplace(campus.series[own.series].metric, campus.metric_of(id)).first->second;
-  Name name{sensor, &reader, unit_for(reader.unit(), units_in_name(own.name)), own.calibration.get()};
-  if (spelling == own.name) return name;
-  if (const NamedUnit named = unit_for(reader.unit(), units_in_name(spelling));
-      named.is_sure() || as_name_of_device(named).unit != nullptr || name.unit_in_name.unit == nullptr)
-    name.unit_in_name = named;
-  else if (name.has_own_factor())
-    name.unit_in_name.certainty = std::min(name.unit_in_name.certainty, NamedUnit::Certainty::doubtful);
+  Name name{sensor, &reader, {}, own.calibration.get()};
+  name.unit_in_name = unit_in_name_of(name, own.name, spelling);
+  Formers<Name> earlier = former_settings_of(campus, id, name);
+  if (earlier.empty()) return name;
+  for (auto& [until, each] : earlier) each.unit_in_name = unit_in_name_of(each, own.name, spelling);
+  settings_until_ = std::max(settings_until_, earlier.rbegin()->first);
+  name.earlier = &earlier_names_.emplace_back(std::move(earlier));
   return name;
+}
+
+Formers<SensorTable::Name> SensorTable::former_settings_of(const Campus& campus, SensorId id,
+                                                           const Name& present) {
+  const MetricId metric = campus.series[campus.sensors[id].series].metric;
+  Formers<Name> names;
+  if (const auto codes = campus.former_error_codes.find(metric); codes != campus.former_error_codes.end()) {
+    Metric former = campus.metrics[metric];
+    for (const auto& [until, each] : codes->second) {
+      former.error_codes = each;
+      (names[until] = present).metric = &former_metrics_[metric].try_emplace(until, former).first->second;
+    }
+  }
+  const auto calibrations = campus.former_calibrations.find(id);
+  if (calibrations == campus.former_calibrations.end()) return names;
+  for (const auto& [until, each] : calibrations->second | std::views::reverse) {
+    const auto later = names.lower_bound(until);
+    const auto end = std::next(names.emplace(until, later == names.end() ? present : later->second).first);
+    former_calibrations_.push_back(each == Calibration() ? nullptr
+                                                         : std::make_shared<const Calibration>(each));
+    for (auto name = names.begin(); name != end; ++name)
+      name->second.calibration = former_calibrations_.back().get();
+  }
+  return names;
 }
 
 bool SensorTable::was_others(const std::string& segment, const Served& then) const {

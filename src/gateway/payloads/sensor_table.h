@@ -58,8 +58,10 @@ class SensorTable {
   bool has_departed(Slot sensor) const { return sensor >= present_count_; }
 
   // A reading from before this time may be of a round in which its sensor had a former id, or had not
-  // departed. Only the seats say when that was, so the admission sets it.
-  Micros edited_until() const { return edited_until_.load(std::memory_order_relaxed); }
+  // departed. Only the seats say when that was, so the admission sets it. Former settings end by then too.
+  Micros edited_until() const {
+    return std::max(edited_until_.load(std::memory_order_relaxed), settings_until_);
+  }
   void set_edited_until(Micros unix_time) const { edited_until_ = unix_time; }
 
   // The same as in sensors(), but packed, for what is done to each reading.
@@ -88,6 +90,7 @@ class SensorTable {
     NamedUnit unit_in_name;
     const Calibration* calibration = nullptr;
     const std::vector<Name>* formers = nullptr;  // As the sensor's former ids read it, if it has any.
+    const Formers<Name>* earlier = nullptr;      // Likewise, as this id's former settings do.
 
     // If so, that may be what converts the unit of its name.
     bool has_own_factor() const {
@@ -142,6 +145,7 @@ class SensorTable {
 
   void add_sensor(const Campus& campus, SensorId id, std::span<const SensorId> retired_ids);
   Name name_by(const Campus& campus, SensorId id, Slot sensor, const std::string& spelling);
+  Formers<Name> former_settings_of(const Campus& campus, SensorId id, const Name& present);
   void add_name(const Campus& campus, Slot sensor, const std::string& spelling);
   static const Name* find_in(const Names& names, std::string_view name);
   std::optional<Match> match_in(const Names& names, const Name* as_device, std::string_view device,
@@ -151,10 +155,13 @@ class SensorTable {
   std::vector<Brief> briefs_;
   std::size_t present_count_;
   mutable std::atomic<Micros> edited_until_ = -never;
+  Micros settings_until_ = -never;
   Served served_;
   absl::flat_hash_map<std::string, std::uint32_t> filled_in_;  // The version of each segment's first sensor.
   std::multimap<Slot, FormerHome> former_homes_;
   std::map<MetricId, MetricReader> metrics_;
+  std::map<MetricId, Formers<MetricReader>> former_metrics_;
+  std::deque<Formers<Name>> earlier_names_;
   std::deque<std::vector<Name>> former_names_;
   std::vector<std::shared_ptr<const Calibration>> former_calibrations_;
   // The hash table holds little, so that it stays in the processor's cache.

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "model/campus/campus.h"
 #include "model/campus/campus_file.h"
+#include "model/campus/former_settings.h"
 #include "model/campus/limits.h"
 #include "model/campus/lookup.h"
 #include "model/campus/names.h"
@@ -268,6 +269,7 @@ Campus apply_edit(const Campus& current, const Campus& as_written) {
   require_at_most(next.segments.size(), max_ids, "segments, counting retired ones");
   require_at_most(next.metrics.size(), max_ids, "metrics, counting retired ones");
   require_sums_fit(next);
+  keep_former_settings(current, next);
   return next;
 }
 

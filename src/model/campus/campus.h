@@ -102,6 +102,10 @@ struct GatewayEntry {
   std::span<const std::string> named_hosts() const { return hosts.empty() ? std::span(&host, 1) : hosts; }
 };
 
+// The values that edits have overwritten, each under the Unix time until which it held.
+template <class Value>
+using Formers = std::map<Micros, Value>;
+
 // A source that is cut off gets no less time than one that is merely silent.
 constexpr Micros default_outage(Micros grace) { return std::max(3600 * second, grace); }
 
@@ -130,6 +134,9 @@ struct Campus {
   std::vector<GatewayEntry> gateways;
   std::vector<std::uint32_t> replica_key_generations;  // Replica 1 first. Those past the end are 0.
   std::map<SensorId, std::string> lasting_names;       // Only those that differ from the id's own name.
+  // See former_settings.h.
+  std::map<SensorId, Formers<Calibration>> former_calibrations;
+  std::map<MetricId, Formers<std::vector<Decimal>>> former_error_codes;
 
   // See slice.h.
   bool is_slice() const { return sensors.is_sparse(); }

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "model/campus/campus.h"
+#include "model/campus/former_settings.h"
 #include "model/campus/limits.h"
 #include "model/campus/numbering.h"
 #include "model/campus/packed_slice.h"
@@ -55,8 +56,8 @@ class Encoder : ByteWriter {
   void put(const Campus& campus, std::uint64_t format) {
     put_all(format, campus.name, campus.version, campus.grace, campus.round_period, campus.retention);
     if (format >= 2) put(campus.outage);
-    put_all(campus.group_by, campus.addresses, campus.metrics, campus.series, campus.tag_sets, campus.nodes,
-            campus.links, campus.segments, campus.sensors.size());
+    put_all(campus.group_by, addresses_with_former_settings(campus), campus.metrics, campus.series,
+            campus.tag_sets, campus.nodes, campus.links, campus.segments, campus.sensors.size());
     put_runs(campus.sensors.stored());
     if (format < 2) return;
     for (const Metric& metric : campus.metrics) put(metric.has_extremes);
@@ -185,6 +186,7 @@ class Decoder : ByteReader {
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
     require_format(campus_.round_period >= min_round_period, "the stored round period is too short");
+    take_former_settings_from_addresses(campus_);
     count_sensors_in_service(campus_);
     return std::move(campus_);
   }

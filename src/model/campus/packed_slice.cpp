@@ -37,6 +37,8 @@ void renumber(PackedSlice& slice, Renumbered renumbered) {
     link = {renumbered(slice.nodes, link.a), renumbered(slice.nodes, link.b), link.mbps};
   for (auto& [id, name] : std::exchange(campus.lasting_names, {}))
     campus.lasting_names[renumbered(slice.sensors, id)] = std::move(name);
+  for (auto& [id, formers] : std::exchange(campus.former_calibrations, {}))
+    campus.former_calibrations[renumbered(slice.sensors, id)] = std::move(formers);
 }
 
 }  // namespace

@@ -59,7 +59,8 @@ class Slicer::Builder {
                .retention = campus.retention,
                .origin = campus.origin,
                .group_by = campus.group_by,
-               .metrics = campus.metrics},
+               .metrics = campus.metrics,
+               .former_error_codes = campus.former_error_codes},
         nodes_{{collector_node, campus.nodes[collector_node]}} {}
 
   void add(const Slicer& from, SegmentIds segments) {
@@ -106,6 +107,8 @@ class Slicer::Builder {
     sensor.own_tags = 0;
     series_.try_emplace(sensor.series, Series{campus.series[sensor.series].metric});
     if (campus.lasting_names.contains(id)) slice_.lasting_names[id] = campus.lasting_name(id);
+    if (campus.former_calibrations.contains(id))
+      slice_.former_calibrations[id] = campus.former_calibrations.at(id);
     return sensor;
   }
 

@@ -1,0 +1,115 @@
+#include "model/campus/former_settings.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "base/bytes.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros undated = 0;
+constexpr Micros longest_lateness = 366 * (86'400 * second);
+
+Calibration calibration_of(const Sensor& sensor) {
+  return sensor.calibration ? *sensor.calibration : Calibration();
+}
+
+template <class Value>
+void date(std::map<std::uint32_t, Formers<Value>>& by_id, Micros unix_time) {
+  for (auto& [id, formers] : by_id) {
+    if (auto newest = formers.extract(undated)) {
+      // An earlier edit may have had a clock that was ahead.
+      formers.erase(formers.lower_bound(unix_time), formers.end());
+      formers[unix_time] = std::move(newest.mapped());
+    }
+    formers.erase(formers.begin(), formers.lower_bound(unix_time - longest_lateness));
+  }
+  std::erase_if(by_id, [](const auto& each) { return each.second.empty(); });
+}
+
+std::string_view take_word(std::string_view& text) {
+  const std::string_view word = text.substr(0, text.find(' '));
+  text.remove_prefix(std::min(text.size(), word.size() + 1));
+  return word;
+}
+
+std::uint64_t take_number(std::string_view& text, std::uint64_t end) {
+  const std::string_view word = take_word(text);
+  std::uint64_t number = end;
+  const bool is_whole = std::from_chars(word.begin(), word.end(), number).ptr == word.end();
+  require_format(is_whole && number < end, "a stored former setting has an impossible id or time");
+  return number;
+}
+
+Decimal take_decimal(std::string_view& text) {
+  const std::optional<Decimal> number = parse_decimal(take_word(text));
+  require_format(number.has_value(), "a stored former setting is not a number");
+  return *number;
+}
+
+}  // namespace
+
+void keep_former_settings(const Campus& current, Campus& next) {
+  current.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    if (sensor.calibration != next.sensors[id].calibration &&
+        calibration_of(sensor) != calibration_of(next.sensors[id]))
+      next.former_calibrations[id][undated] = calibration_of(sensor);
+  });
+  for (MetricId id = 0; id < current.metrics.size(); ++id) {
+    if (current.metrics[id].error_codes != next.metrics[id].error_codes)
+      next.former_error_codes[id][undated] = current.metrics[id].error_codes;
+  }
+}
+
+bool has_undated_settings(const Campus& campus) {
+  const auto is_undated = [](const auto& each) { return each.second.contains(undated); };
+  return std::ranges::any_of(campus.former_calibrations, is_undated) ||
+         std::ranges::any_of(campus.former_error_codes, is_undated);
+}
+
+void date_former_settings(Campus& campus, Micros unix_time) {
+  date(campus.former_calibrations, unix_time);
+  date(campus.former_error_codes, unix_time);
+}
+
+Tags addresses_with_former_settings(const Campus& campus) {
+  Tags all = campus.addresses;
+  for (const auto& [id, formers] : campus.former_calibrations) {
+    for (const auto& [until, former] : formers) {
+      all[fmt::format("=sensor {} {}", id, until)] =
+          fmt::format("{} {} {}", to_string(former.scale), to_string(former.offset), former.unit);
+    }
+  }
+  for (const auto& [id, formers] : campus.former_error_codes) {
+    for (const auto& [until, codes] : formers) {
+      std::string& text = all[fmt::format("=metric {} {}", id, until)];
+      for (const Decimal code : codes) text += to_string(code) + ' ';
+    }
+  }
+  return all;
+}
+
+void take_former_settings_from_addresses(Campus& campus) {
+  std::erase_if(campus.addresses, [&](const auto& entry) {
+    std::string_view name = entry.first;
+    std::string_view text = entry.second;
+    const std::string_view kind = take_word(name);
+    if (kind != "=sensor" && kind != "=metric") return false;
+    const auto id = take_number(name, kind == "=sensor" ? campus.sensors.size() : campus.metrics.size());
+    const auto until = static_cast<Micros>(take_number(name, never));
+    if (kind == "=sensor") {
+      Calibration& former = campus.former_calibrations[id][until];
+      former.scale = take_decimal(text);
+      former.offset = take_decimal(text);
+      former.unit = text;
+    } else {
+      std::vector<Decimal>& codes = campus.former_error_codes[id][until];
+      while (!text.empty()) codes.push_back(take_decimal(text));
+    }
+    return true;
+  });
+}
+
+}  // namespace grove
