@@ -7,7 +7,8 @@
 **Cause.** Values were refused by the newest codes before anybody asked whether the round was a repeat.
 
 **Fix.** A restart keeps such a value until its round is settled, and compares the earlier run's digest with the row both with and without it.
+A row with an old and a new code first matched neither way. Now each choice among its codes is tried: among up to 10 sensors, or else 10 values.
 
-**Cost.** If neither matches, as after a code is removed, the row is `unknown:expired`. A C++ program that drops what `parse()` refuses gets no help.
+**Cost.** If none matches, as after a code is removed, the row is `unknown:expired`. A C++ program that drops what `parse()` refuses gets no help.
 
-**Test.** `test_restarted_sender_verdicts.py`: `test_a_value_that_has_become_an_error_code`
+**Test.** `test_restarted_sender_verdicts.py`: `test_a_value_that_has_become_an_error_code`, `test_a_row_with_an_old_and_a_new_error_code`

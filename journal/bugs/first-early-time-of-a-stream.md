@@ -1,6 +1,6 @@
 # A stream's first early time counts in another round than a file's
 
-**Found by** a model that tested files and clients. **Open**, since no rule can place it as a file would.
+**Found by** a model that tested files and clients. No rule can place it as a file would, so it stays in the round of its own time.
 
 **How it shows.** With hourly rounds, a logger's first row at 00:59:58 counts in the round of 00:00. In a file with its later rows it counts in that of 01:00.
 
@@ -16,5 +16,6 @@ That leaves four ways out, and each is worse:
 | Never give it. | A file's daily rows would change their day with the clocks, and a logger's rows would share rounds and be refused. |
 
 So the reading counts once, in the round that holds its time, and a note says when later times are treated otherwise.
+A file that is sent afterwards [keeps that round](growing-export-counts-a-row-twice.md).
 
 **Test.** `test_a_stream_gives_its_first_early_times_the_leeway`. `../what-is-not-understood.md` has the present rule.

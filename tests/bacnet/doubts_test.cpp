@@ -34,6 +34,25 @@ TEST(BacnetDoubts, AnotherDeviceThatGetsTheAddressWithinAPollIsNotRead) {
   }
 }
 
+TEST(BacnetDoubts, ACopyOfAnErrorHidesNoUnitAndNoFault) {
+  PolledSite site;
+  site.echoes = 1;
+  site.echo_delay = 2 * second;
+  SimulatedDevice& device = site.add(1, 100);
+  device.with_multiple = Manner::rejects;
+  for (auto& [id, object] : device.objects) object.flags = id.instance % 2 * 4;
+  site.list(device);
+  site.serve();
+  site.run_for(500 * second);
+  for (const PolledSensor& sensor : site.sensors) {
+    ASSERT_GT(site.readings[sensor.name].size(), 100);
+    for (const auto& [value, time] : site.readings[sensor.name]) {
+      ASSERT_EQ(value.unit, "degC");
+      ASSERT_EQ(value.is_good, sensor.point.object.instance % 2 == 0) << value.text;
+    }
+  }
+}
+
 TEST(BacnetDoubts, AllPointsArePolledOftenWhileSubscriptionsAreIgnored) {
   PolledSite site;
   SimulatedDevice& device = site.add(1, 50);

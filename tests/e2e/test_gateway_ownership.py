@@ -142,7 +142,8 @@ def test_a_lost_gateway_can_be_retired_after_its_sensors_moved(cleanup: ExitStac
     campus["segments"][0]["sensors"] = []
     apply(site, campus)
     site.run("retire", "--segment", "bus1")
-    assert serving(Gateway(cleanup, site, *HTTP, name="new", segment="bus2")).write("f1-t.0 value=1") == 204
+    successor = serving(Gateway(cleanup, site, *HTTP, name="new", segment="bus2"))
+    assert successor.write(f"f1-t.0 value=1 {now_ms()}") == 204
 
 
 def test_after_a_long_absence_the_api_confirms_the_lease(cleanup: ExitStack, site: Cluster) -> None:

@@ -6,7 +6,6 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import final_below
-from grove_client import Sender
 from harness import Json, wait_until
 from site_steps import apply, await_round, campus_of, end, pause, present, put
 from test_gateway_ownership import serving
@@ -30,25 +29,6 @@ def test_an_upload_from_before_an_edit_does_not_count_for_the_next_tenant(cluste
             apply(site, rented_to("next"))
         site.send((number, "room", 21) for number in rounds)
     assert sum(row["count"] for row in site.results("--tag", "tenant=next")) == 0
-
-
-@pytest.mark.xfail(reason="a row is tried only with all error codes put back, or none", strict=False)
-def test_a_restarted_sender_hears_the_verdicts_of_a_row_with_an_old_and_a_new_error_code(
-        cleanup: ExitStack, clusters: Clusters) -> None:
-    def offer(is_restart: bool) -> list[str]:
-        sender = Sender(site.dir, ["a", "b", "c"], binding=True, token=5, token_was_granted=is_restart)
-        cleanup.callback(sender.abandon)
-        verdicts = sender.send(number, [50, 85, 20]).wait(15).verdicts
-        sender.abandon()
-        return [verdict.value for verdict in verdicts.values()]
-
-    campus = campus_of({"s": ["a", "b", "c"]}, 200, {"error_codes": [85]})
-    site = clusters.up(campus, "--replicas", 1)
-    number = present(site) + 10
-    before = offer(is_restart=False)
-    campus["metrics"][0]["error_codes"].append(50)
-    apply(site, campus)
-    assert offer(is_restart=True) == before
 
 
 @pytest.mark.xfail(reason="an edit that is applied again is dated anew", strict=False)

@@ -5,19 +5,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
 from site_steps import apply, await_round, campus_of, put
-from test_untimed_retries import LINE, SENSORS, ask, counted, serve
-
-
-@pytest.mark.xfail(reason="it looks just like a writer with a steady value", strict=False)
-def test_an_untimed_retry_counts_once_if_a_proxy_has_lost_the_answer(cleanup: ExitStack,
-                                                                     clusters: Clusters) -> None:
-    site = clusters.up(campus_of(SENSORS), "--replicas", 1)
-    gateway = serve(cleanup, site)
-    with ask(gateway, LINE) as proxy:
-        proxy.recv(1000)
-    await_round(site, 2)
-    gateway.write(LINE)
-    assert counted(site, gateway) == {"x": [21]}
+from test_untimed_retries import LINE, SENSORS, serve
 
 
 @pytest.mark.xfail(reason="it looks like the fault of a device whose clock has gone back", strict=False)

@@ -97,6 +97,18 @@ def test_a_value_that_has_become_an_error_code(clusters: Clusters, cleanup: Exit
     assert [row["round"] for row in site.results("--tag", "id=x") if row["count"]] == [0, 2]
 
 
+@pytest.mark.parametrize("copies", [1, 20])
+def test_a_row_with_an_old_and_a_new_error_code(clusters: Clusters, cleanup: ExitStack, copies: int) -> None:
+    names = [f"x{number}" for number in range(3 * copies)]
+    site = clusters.up(campus_of({"s": names}, metric={"error_codes": [85]}), "--replicas", 1)
+    for is_first in True, False:
+        sender = run(cleanup, site, names, True, is_first=is_first)
+        verdicts = sender.send(0, [50, 85, 20] * copies).wait(30).verdicts
+        assert [verdicts[one] for one in names] == [Verdict.SAVED, Verdict.ERROR_CODE, Verdict.SAVED] * copies
+        sender.abandon()
+        edit_metric(site, error_codes=[85, 50])
+
+
 def test_a_lease_that_an_edit_has_ended_still_gives_verdicts(clusters: Clusters, cleanup: ExitStack) -> None:
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
     first = run(cleanup, site, ["x"], False, is_first=True)

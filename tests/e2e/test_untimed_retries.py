@@ -268,3 +268,23 @@ def test_an_untimed_retry_counts_once_after_an_edit_of_the_scale(cleanup: ExitSt
     await_round(site, 2)
     gateway.write(LINE)
     assert counted(site, gateway) == {"x": [21]}
+
+
+def test_a_retry_counts_once_after_a_retirement(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
+    def successor(name: str) -> Gateway:
+        gateway = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / name, name=name, segment="s").ready()
+        put(gateway, witness=2)
+        await_round(site, 2)
+        return gateway
+
+    lost = serve(cleanup, site)
+    with await_answer(ask(lost, LINE)):
+        wait_until(lambda: values(site, "x"), "the first attempt to count")
+        lost.crash()
+    site.run("retire", "--segment", "s")
+    second = successor("second")
+    assert [second.write(LINE), second.write(LINE)] == [400, 204]
+    assert counted(site, second) == {"x": [21, 21]}
+    await_round(site, 2)
+    third = successor("third")
+    assert [third.write("x value=22"), third.write("y value=22")] == [204, 400]

@@ -76,7 +76,7 @@ TEST_F(UnansweredWritesTest, ASuccessorDoubtsTheSameValuesOrAllIfTheyAreMany) {
   for (const auto& [id, digests] : told) writes.inherit(names.at(id), digests, now);
   store(), restart();
   EXPECT_THAT(write({key("few", 1), key("few", 2), key("kept", 1), key("old", 1), key("many", 0)}, answered),
-              ElementsAre(doubtful, fresh, fresh, fresh, doubtful));
+              ElementsAre(doubtful, fresh, fresh, doubtful, doubtful));
   EXPECT_THAT(write({key("few", 1), key("many", 1)}, answered), ElementsAre(fresh, doubtful));
   now += UnansweredWrites::retry_time;
   EXPECT_THAT(write({key("many", 1)}, answered), ElementsAre(fresh));
@@ -91,12 +91,45 @@ TEST_F(UnansweredWritesTest, AnEqualReadingIsInDoubtUntilOneHasHadItsAnswer) {
   EXPECT_THAT(write({1, 2, 3, 4}, answered), ElementsAre(fresh, doubtful, doubtful, fresh));
 }
 
-TEST_F(UnansweredWritesTest, AWriterThatNeverReadsIsNotSilencedForGood) {
-  write({1}, unknown);
-  now += UnansweredWrites::retry_time - 20 * second;
-  EXPECT_THAT(write({1}, unknown), ElementsAre(doubtful));
-  now += 20 * second;
-  EXPECT_THAT(write({1}, unknown), ElementsAre(fresh));
+constexpr Micros day = 86'400 * second;
+
+Key x(std::uint64_t value) { return UnansweredWrites::key_of("x", value); }
+
+TEST_F(UnansweredWritesTest, ARetryCountsOnceHoweverLateItComes) {
+  write({x(1)}, unknown);
+  for (const auto fate : {unknown, unknown, answered}) {
+    now += day;
+    EXPECT_THAT(write({x(2)}, answered), ElementsAre(fresh));
+    EXPECT_THAT(write({x(1), x(now)}, fate), ElementsAre(doubtful, fresh));
+  }
+  EXPECT_THAT(write({x(1)}, answered), ElementsAre(fresh));
+}
+
+TEST_F(UnansweredWritesTest, AWriterThatNeverReadsHasEachChangeCounted) {
+  for (int step = 0; step < 6; ++step) {
+    now += 60 * second;
+    EXPECT_THAT(write({x(step % 2)}, unknown), ElementsAre(fresh));
+    now += UnansweredWrites::retry_time;
+    EXPECT_THAT(write({x(step % 2)}, unknown), ElementsAre(doubtful));
+  }
+}
+
+TEST_F(UnansweredWritesTest, AnOrphansNextWriteIsInDoubtUntilItHasHadItsAnswer) {
+  writes.doubt_next_write("x");
+  store(), restart();
+  now += day;
+  EXPECT_EQ(writes.digests_of({{7, "x"}, {8, "y"}}, now), (UnansweredDigests{{7, {}}}));
+  EXPECT_THAT(write({x(1), x(2)}, std::nullopt), ElementsAre(doubtful, doubtful));
+  EXPECT_THAT(write({x(1), x(2), x(3)}, answered), ElementsAre(doubtful, doubtful, fresh));
+  EXPECT_THAT(write({x(1)}, answered), ElementsAre(fresh));
+}
+
+TEST_F(UnansweredWritesTest, OldDoubtsMakeRoomAndLeaveTheNextWriteInDoubt) {
+  std::vector<Key> keys(UnansweredWrites::max_readings);
+  std::iota(keys.begin(), keys.end(), 1);
+  write(keys, unknown);
+  now += UnansweredWrites::retry_time;
+  EXPECT_THAT(write({x(1), 5}, answered), ElementsAre(fresh, doubtful));
 }
 
 TEST_F(UnansweredWritesTest, AnEqualReadingWaitsUntilTheAnswerHasArrived) {

@@ -100,6 +100,25 @@ bool cell_replaces_unit(const JsonValue& earlier, const JsonValue& sensor) {
   return cell != nullptr && (!cell->text.empty() || has_listed_unit(earlier));
 }
 
+std::string text_of(const JsonValue& entry, std::string_view key) {
+  const JsonValue* const field = entry.find(key);
+  return field == nullptr ? "" : field->text;
+}
+
+std::string unit_of(const JsonValue& sensor, const JsonValue& metric) {
+  return text_of(text_of(sensor, "unit").empty() ? metric : sensor, "unit");
+}
+
+// The old unit may have been a mistake, so the number may or may not need converting.
+void require_same_unit(std::string_view kind, const JsonValue& entry, std::string_view kept,
+                       std::string_view before, std::string_view after) {
+  if (before.empty() || after.empty() || same_unit(before, after)) return;
+  throw UserError(
+      fmt::format("the {0} {1} changes from {2} to {3}, and the campus file has its {4} in {2}. Give a "
+                  "column {4}, or take that field out of the campus file",
+                  kind, shown(identity_of(entry)), shown(before), shown(after), kept));
+}
+
 class Merger {
  public:
   Merger(const JsonValue& earlier, const JsonValue& imported, const Listed& listed)
@@ -108,6 +127,7 @@ class Merger {
     for (const JsonValue& relay : imported.find("relays")->items) relays_.insert(relay.text);
     for (const JsonValue& relay : earlier.find("relays")->items) earlier_relays_.insert(relay.text);
     for (const char* list : {"metrics", "links", "segments", "gateways"}) index(earlier.find(list));
+    for (const JsonValue& metric : imported.find("metrics")->items) metrics_[identity_of(metric)] = &metric;
     // A sensor keeps its own fields when it moves to another segment.
     for (const JsonValue& segment : earlier.find("segments")->items) {
       for (const JsonValue& line : segment.find("sensors")->items) sensors_[line.key] = {&line, &segment};
@@ -117,9 +137,7 @@ class Merger {
   void merge(const JsonValue& earlier, JsonValue& entry, const std::string& prefix = "") const {
     for (const JsonValue& old : earlier.items) {
       const std::string field = prefix + old.key;
-      if (fields_.contains(field) || old.kind == Kind::null) continue;
-      if (prefix == "sensors." && listed_.sensor_fields.contains({folded(identity_of(entry)), old.key}))
-        continue;
+      if (is_listed(prefix, old.key, entry) || old.kind == Kind::null) continue;
       JsonValue* fresh = member(entry, old.key);
       if (field == "metrics.unit" && listed_.has_titled_unit && fresh != nullptr) {
         require_fitting_title(entry, old.text, fresh->text);
@@ -143,7 +161,14 @@ class Merger {
   void merge_sensor(JsonValue& sensor, const JsonValue& segment) const {
     const auto old = sensors_.find(identity_of(sensor));
     if (old == sensors_.end()) return;
-    merge(parse_json(old->second.line->text), sensor, "sensors.");
+    const JsonValue earlier = parse_json(old->second.line->text);
+    merge(earlier, sensor, "sensors.");
+    if (sensor.find("offset") != nullptr && !is_listed("sensors.", "offset", sensor)) {
+      const auto metric = entries_.find("metrics\n" + text_of(earlier, "metric"));
+      require_same_unit("sensor", sensor, "offset",
+                        unit_of(earlier, metric == entries_.end() ? earlier : *metric->second),
+                        unit_of(sensor, *metrics_.at(text_of(sensor, "metric"))));
+    }
     require_same_tags(sensor, *old->second.segment, segment);
   }
 
@@ -151,8 +176,11 @@ class Merger {
     for (JsonValue& list : object.items) {
       if (!holds_objects(list)) continue;
       for (JsonValue& entry : list.items) {
-        if (const auto old = entries_.find(list.key + '\n' + identity_of(entry)); old != entries_.end())
-          merge(*old->second, entry, list.key + '.');
+        const auto old = entries_.find(list.key + '\n' + identity_of(entry));
+        if (old == entries_.end()) continue;
+        merge(*old->second, entry, list.key + '.');
+        if (list.key == "metrics" && entry.find("bands") != nullptr && !is_listed("metrics.", "bands", entry))
+          require_same_unit("metric", entry, "bands", text_of(*old->second, "unit"), text_of(entry, "unit"));
       }
     }
   }
@@ -162,6 +190,11 @@ class Merger {
     const JsonValue* line;
     const JsonValue* segment;
   };
+
+  bool is_listed(const std::string& prefix, const std::string& key, const JsonValue& entry) const {
+    return fields_.contains(prefix + key) ||
+           (prefix == "sensors." && listed_.sensor_fields.contains({folded(identity_of(entry)), key}));
+  }
 
   // A title stands above all metrics' rows, and a step of 1 K fits °C too.
   void require_fitting_title(const JsonValue& metric, std::string_view unit, std::string_view titled) const {
@@ -229,6 +262,7 @@ class Merger {
   const Listed& listed_;
   decltype(Listed::fields) fields_;
   std::unordered_map<std::string_view, EarlierSensor> sensors_;
+  std::unordered_map<std::string, const JsonValue*> metrics_;  // The imported ones.
   std::unordered_set<std::string> relays_;
   std::unordered_set<std::string> earlier_relays_;
   std::unordered_map<std::string, const JsonValue*> entries_;  // By list and identity.

@@ -193,15 +193,14 @@ std::span<const std::uint64_t> SegmentFeed::without_bad_values(Round round,
 }
 
 // Out of the row that without_bad_values() has returned.
-std::optional<SegmentFeed::CodedRow> SegmentFeed::take_codes() {
+std::optional<CodedRow> SegmentFeed::take_codes() {
   if (!is_restart_ || std::ranges::none_of(row_, is_coded)) return std::nullopt;
   CodedRow found{row_};
   for (std::size_t sensor = 0; sensor < row_.size(); ++sensor) {
     if (!is_coded(row_[sensor])) continue;
     found.whole[sensor] = std::exchange(row_[sensor], no_reading) - coded;
-    found.places.push_back(places()[sensor]);
+    found.codes.push_back(sensor);
   }
-  std::ranges::sort(found.places);
   return found;
 }
 
@@ -263,14 +262,17 @@ void SegmentFeed::report(const VerdictRun& run) {
 void SegmentFeed::report(Round round, std::span<const std::size_t> answered, Verdict verdict) {
   const auto coded_row = coded_rows_.find(round);
   const bool has_codes = coded_row != coded_rows_.end();
-  if (const std::optional<RunId> other = source_.other_run_in(round); other && verdict == Verdict::saved) {
-    if (has_codes && sent_rows_.was_offered_by(*other, round, coded_row->second.whole))
-      return report_(round, answered, verdict);
-    if (!sent_rows_.was_offered_by(*other, round)) verdict = Verdict::expired;
+  std::optional codes = has_codes ? coded_row->second.codes : std::vector<std::size_t>();
+  if (const std::optional<RunId> other = source_.other_run_in(round);
+      other && verdict == Verdict::saved && !sent_rows_.was_offered_by(*other, round)) {
+    const auto was_offered = [&](CodedRow::Row row) { return sent_rows_.was_offered_by(*other, round, row); };
+    codes = has_codes ? coded_row->second.earlier_codes(was_offered) : std::nullopt;
   }
-  if (!has_codes || verdict == Verdict::expired) return report_(round, answered, verdict);
+  if (!codes || codes->empty()) return report_(round, answered, codes ? verdict : Verdict::expired);
+  for (std::size_t& code : *codes) code = places()[code];
+  std::ranges::sort(*codes);
   for (const std::size_t& place : answered) {
-    const bool is_code = std::ranges::binary_search(coded_row->second.places, place);
+    const bool is_code = std::ranges::binary_search(*codes, place);
     report_(round, {&place, 1}, is_code ? Verdict::error_code : verdict);
   }
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "clients/client/awaited_readings.h"
+#include "clients/client/coded_row.h"
 #include "clients/client/lease_end.h"
 #include "clients/client/route_finder.h"
 #include "clients/client/sent_rows.h"
@@ -68,12 +69,6 @@ class SegmentFeed final : private Machine {
   struct Limit {
     std::size_t end_sensor = 0;
     std::uint64_t highest = 0;
-  };
-
-  // A row with error codes, in a round that an earlier run may have saved.
-  struct CodedRow {
-    std::vector<std::uint64_t> whole;
-    std::vector<std::size_t> places;  // Of the codes.
   };
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {

@@ -39,7 +39,8 @@ void Lane::close_row(Round round) {
   queue_.push_back(round);
   queue_.insert(queue_.end(), open_row_.begin(), open_row_.end());
   std::ranges::fill(open_row_, Feed::skip);
-  closed_below_ = round + 1;
+  // A feed that has stopped has its own reason for the rest of the round.
+  if (!feed_ || !feed_->stopped()) closed_below_ = round + 1;
 }
 
 void Lane::come_to(Round round, Round vouched) {

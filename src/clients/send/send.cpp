@@ -12,6 +12,7 @@
 #include "clients/send/early_rows.h"
 #include "clients/send/holds.h"
 #include "clients/send/leaps.h"
+#include "clients/send/past_leeways.h"
 #include "clients/send/trouble_notes.h"
 #include "io/deploy/deployment.h"
 #include "io/net/event_loop.h"
@@ -70,6 +71,7 @@ class Sender {
     }
     attach(*survey, whole);
     send_all();
+    if (past_leeways_) past_leeways_->finish();
     client_.run_until([&] { return dispatcher_.stopped(); }, goodbye_patience);
     if (leaps_) leaps_->note_doubt();
     timeline_.finish();
@@ -193,6 +195,7 @@ class Sender {
     if (!wanted.origin && !wanted.replay) wanted.origin = campus_.origin;
     timeline_ = choose_timeline(survey, whole, clock_, wanted);
     if (timeline_.leeway >= timeline_.interval) fail("--leeway must be shorter than a round");
+    if (survey.timed) past_leeways_.emplace(options_.dir / "senders" / "leeways", campus_, timeline_);
     if (timeline_.skips_unset_clock) {
       Report::note(
           fmt::format("the times before {} lie over a year from the rest, so they are taken for an unset "
@@ -214,6 +217,7 @@ class Sender {
       // A writer that pauses may be waiting for its verdicts.
       if (caught_up && batch_.then == Then::long_pause) holds_.fill(false);
       if (caught_up && batch_.then == Then::end) holds_.finish();
+      if (past_leeways_) past_leeways_->save();
       dispatcher_.pump(caught_up ? batch_.then : awaits_rows_ ? Then::long_pause : Then::more);
       trouble_.note_waits();
       report_.flush();
@@ -253,7 +257,8 @@ class Sender {
         continue;
       }
       if (is_stream_ && batch_.timed && !settle_leeway(horizon, now)) return false;
-      const std::int64_t round = timeline_.round_of(entry.moment);
+      const bool may_move = past_leeways_ && entry.known() && past_leeways_->may_move(entry.moment);
+      const std::int64_t round = may_move ? past_leeways_->round_of(entry) : timeline_.round_of(entry.moment);
       const Round open = dispatcher_.open_round();
       if (!entry.known() || std::cmp_less(round, open)) {
         const bool unset =
@@ -271,6 +276,7 @@ class Sender {
         return false;
       } else {
         dispatcher_.enlist(entry.sensor);
+        if (may_move) past_leeways_->note_sent(entry, now.unix_time);
         if (!add(entry, round)) {
           refuse(entry, round, entry.refusal.value_or(Verdict::duplicate));
         }
@@ -372,6 +378,7 @@ class Sender {
   Timeline clock_;
   Timeline timeline_;
   EarlyRows early_rows_{timeline_};
+  std::optional<PastLeeways> past_leeways_;     // If the rows have times.
   std::optional<std::string> undated_history_;  // Why the input's times have no rounds.
   std::map<SegmentId, Verdict> kept_out_;       // If all the segments of a file of times are.
   std::optional<Leaps> leaps_;

@@ -30,10 +30,15 @@ UnansweredDigests unanswered_in(const SeatReport& report, const Admission& admis
 
 void inherit(const SeatAnswer& answer, Admission& admission, std::uint64_t sensors_digest, Micros now) {
   const IdTable<Sensor>& sensors = admission.campus().sensors;
+  const auto is_new = [&](SensorId id) {
+    return id < sensors.size() && !admission.seats.has_open_seat(admission.spool.number_of(id));
+  };
   for (const auto& [id, digests] : answer.unanswered) {
-    if (id < sensors.size() && !admission.seats.has_open_seat(admission.spool.number_of(id)))
-      admission.unanswered->inherit(sensors[id].name, digests, now);
+    if (is_new(id)) admission.unanswered->inherit(sensors[id].name, digests, now);
   }
+  answer.orphans.for_each([&](SensorId id) {
+    if (is_new(id)) admission.unanswered->doubt_next_write(sensors[id].name);
+  });
   if (auto note = admission.unanswered->take_note())
     admission.spool.add_note({unanswered_writes_key, note->replaces, std::move(note->bytes)});
   for (const BrokerQueue& queue : answer.left_queues)

@@ -1,6 +1,5 @@
 #include "gateway/admission/unanswered_writes.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <isa-l/crc64.h>
 
 #include "base/codec.h"
@@ -17,6 +16,13 @@ constexpr int digest_bits = 28;
 constexpr std::uint64_t value_mask = (std::uint64_t{1} << digest_bits) - 1;
 
 std::uint64_t for_any_value(std::uint64_t key) { return key & ~value_mask; }
+std::uint64_t for_next_write(std::uint64_t key) {
+  return for_any_value(key) | std::uint64_t{1} << 2 * digest_bits;
+}
+
+bool has_run_out(std::uint64_t key, Micros since, Micros now) {
+  return key == for_any_value(key) && now - since >= UnansweredWrites::retry_time;
+}
 
 }  // namespace
 
@@ -33,11 +39,19 @@ void UnansweredWrites::restore(std::span<const Bytes> notes, Micros now) {
     ByteReader in(note);
     const auto added = decoded<std::vector<Key>>(in);
     const auto removed = decoded<std::vector<Key>>(in);
-    for (const Key key : added) lost_.emplace(key, now + retry_time);
-    for (const Key key : removed) lost_.extract(key);
+    for (const Key key : added) {
+      if (key == for_next_write(key)) {
+        unknown_.insert(key);
+      } else {
+        lost_.emplace(key, now);
+      }
+    }
+    for (const Key key : removed) {
+      if (unknown_.erase(key) == 0) lost_.extract(key);
+    }
     noted_count_ += added.size() + removed.size();
   }
-  key_count_ = lost_.size();
+  key_count_ = lost_.size() + unknown_.size();
 }
 
 bool UnansweredWrites::awaits_answer(std::span<const Key> keys, Micros came_at) const {
@@ -49,13 +63,43 @@ bool UnansweredWrites::awaits_answer(std::span<const Key> keys, Micros came_at) 
   });
 }
 
+void UnansweredWrites::doubt_next_write(Key key) {
+  if (unknown_.insert(for_next_write(key)).second) added_.push_back(for_next_write(key));
+}
+
+void UnansweredWrites::take_for_lost(std::span<const Key> keys, Micros now) {
+  if (unknown_.empty()) return;
+  for (const Key key : keys) {
+    if (!unknown_.contains(for_next_write(key)) || lost_.contains(key)) continue;
+    lost_.emplace(key, now);
+    added_.push_back(key);
+  }
+  for (const Key key : keys) {
+    if (unknown_.erase(for_next_write(key)) > 0) removed_.push_back(for_next_write(key));
+  }
+}
+
 void UnansweredWrites::forget_old(Micros now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + sweep_period;
+  // A writer that goes on to other values, and still reads no answer, does not retry.
+  const auto is_given_up = [&](Key key, Micros since) {
+    const auto last = last_unread_.find(for_any_value(key));
+    const auto own = last_unread_.find(key);
+    return last != last_unread_.end() && last->second - since >= retry_time &&
+           (own == last_unread_.end() || own->second < last->second);
+  };
+  const bool is_full = lost_.size() >= max_readings;
   std::erase_if(lost_, [&](const auto& lost) {
-    if (lost.second <= now) removed_.push_back(lost.first);
-    return lost.second <= now;
+    const auto [key, since] = lost;
+    if (!has_run_out(key, since, now) && !is_given_up(key, since)) {
+      if (!is_full || now - since < retry_time) return false;
+      doubt_next_write(key);
+    }
+    removed_.push_back(key);
+    return true;
   });
+  last_unread_.clear();
 }
 
 std::optional<UnansweredWrites::Begun> UnansweredWrites::begin(std::span<const Key> keys,
@@ -66,8 +110,9 @@ std::optional<UnansweredWrites::Begun> UnansweredWrites::begin(std::span<const K
   const auto is_lost = [&](Key key) { return lost_.contains(key); };
   if ((lost_.size() >= max_readings && !std::ranges::all_of(keys, is_lost)) || awaits_answer(keys, came_at))
     return std::nullopt;
+  take_for_lost(keys, now);
   Begun begun{next_ticket_++};
-  Write& write = open_[begun.ticket] = {std::move(has_answer_arrived), {keys.begin(), keys.end()}};
+  Write& write = open_[begun.ticket] = {std::move(has_answer_arrived), came_at, {keys.begin(), keys.end()}};
   absl::flat_hash_set<Key> retried;
   for (const Key key : keys) {
     latest_[key] = begun.ticket;
@@ -93,24 +138,28 @@ void UnansweredWrites::end(Ticket ticket, Fate fate, Micros now) {
   for (const Key key : write.keys) {
     if (const auto latest = latest_.find(key); latest != latest_.end() && latest->second == ticket)
       latest_.erase(latest);
+    if (fate == Fate::unknown) {
+      last_unread_[key] = write.came_at;
+      last_unread_[for_any_value(key)] = write.came_at;
+    }
   }
-  const auto settle = [&](Key key, Micros until) {
+  const auto settle = [&](Key key, Micros since) {
     if (fate == Fate::answered) return removed_.push_back(key);
-    lost_.emplace(key, until);
+    lost_.emplace(key, since);
   };
-  for (const Key key : write.stored) settle(key, now + retry_time);
-  // A writer that seems to lose every answer may reset its connections by habit, and have a steady value.
-  for (const auto& [key, until] : write.retried) settle(key, until);
+  for (const Key key : write.stored) settle(key, now);
+  for (const auto& [key, since] : write.retried) settle(key, since);
 }
 
 std::vector<UnansweredWrites::Key> UnansweredWrites::keys_in_doubt(Micros now) const {
-  std::vector<Key> keys;
-  for (const auto& [key, until] : lost_) {
-    if (until > now) keys.push_back(key);
+  std::vector<Key> keys(unknown_.begin(), unknown_.end());
+  std::ranges::sort(keys);
+  for (const auto& [key, since] : lost_) {
+    if (!has_run_out(key, since, now)) keys.push_back(key);
   }
   for (const auto& [ticket, write] : open_) {
     keys.insert(keys.end(), write.stored.begin(), write.stored.end());
-    for (const auto& [key, until] : write.retried) keys.push_back(key);
+    for (const auto& [key, since] : write.retried) keys.push_back(key);
   }
   return keys;
 }
@@ -119,12 +168,16 @@ UnansweredDigests UnansweredWrites::digests_of(const std::map<SensorId, std::str
                                                Micros now) const {
   if (sensors.empty()) return {};
   absl::flat_hash_map<Key, std::set<std::uint32_t>> by_sensor;
-  for (const Key key : keys_in_doubt(now)) by_sensor[for_any_value(key)].insert(key & value_mask);
+  for (const Key key : keys_in_doubt(now)) {
+    std::set<std::uint32_t>& own = by_sensor[for_next_write(key)];
+    if (key != for_next_write(key)) own.insert(key & value_mask);
+  }
   UnansweredDigests digests;
   for (const auto& [id, name] : sensors) {
-    if (const auto found = by_sensor.find(for_any_value(key_of(name, 0))); found != by_sensor.end())
-      digests[id] =
-          found->second.size() <= max_unanswered_digests ? found->second : std::set<std::uint32_t>{0};
+    const auto found = by_sensor.find(for_next_write(key_of(name, 0)));
+    if (found == by_sensor.end()) continue;
+    const std::size_t most = unknown_.contains(found->first) ? 0 : max_unanswered_digests;
+    digests[id] = found->second.size() <= most ? found->second : std::set<std::uint32_t>{0};
   }
   return digests;
 }
@@ -133,9 +186,10 @@ void UnansweredWrites::inherit(std::string_view sensor, const std::set<std::uint
   for (const std::uint32_t digest : digests) {
     const Key key = for_any_value(key_of(sensor, 0)) | (digest & value_mask);
     if (lost_.contains(key)) continue;
-    lost_.emplace(key, now + retry_time);
+    lost_.emplace(key, now);
     added_.push_back(key);
   }
+  if (digests.contains(0)) doubt_next_write(sensor);
 }
 
 std::optional<UnansweredWrites::Note> UnansweredWrites::take_note() {

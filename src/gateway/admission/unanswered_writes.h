@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 #include <optional>
@@ -15,10 +16,13 @@ namespace grove::gateway {
 
 // The readings without timestamps that are stored, and whose writers may not know it. An equal reading may be
 // a retry, which would count in another round. It does no I/O. Times are those of a steady clock.
+//
+// Time alone ends no doubt, since a writer retries for as long as an outage lasts. The answer to an equal
+// reading does, once it is read.
 class UnansweredWrites {
  public:
-  // From the loss of an answer, or from restore().
-  static constexpr Micros retry_time = write_retry_time;
+  // For so long a writer may send newer values ahead of a retry. InfluxDB's clients do for 3 minutes.
+  static constexpr Micros retry_time = 300 * second;
   static constexpr std::size_t max_readings = std::size_t{1} << 20;
 
   using Key = std::uint64_t;
@@ -63,28 +67,36 @@ class UnansweredWrites {
   // For the gateway that gets these sensors next, and at that gateway.
   UnansweredDigests digests_of(const std::map<SensorId, std::string_view>& sensors, Micros now) const;
   void inherit(std::string_view sensor, const std::set<std::uint32_t>& digests, Micros now);
+  // For a sensor whose unanswered values are not known. They are taken to be those of its next write.
+  void doubt_next_write(std::string_view sensor) { doubt_next_write(key_of(sensor, 0)); }
 
   std::optional<Note> take_note();
 
  private:
   struct Write {
     HasArrived has_answer_arrived;
+    Micros came_at = 0;
     std::vector<Key> keys;
     std::vector<Key> stored;
-    std::vector<std::pair<Key, Micros>> retried;  // Taken out of `lost_`, each with its end.
+    std::vector<std::pair<Key, Micros>> retried;  // Taken out of `lost_`, each with its time.
   };
 
   bool awaits_answer(std::span<const Key> keys, Micros came_at) const;
+  void doubt_next_write(Key key);
+  void take_for_lost(std::span<const Key> keys, Micros now);
   void forget_old(Micros now);
   std::vector<Key> keys_in_doubt(Micros now) const;
 
   absl::flat_hash_map<Ticket, Write> open_;
   absl::flat_hash_map<Key, Ticket> latest_;    // Among the open writes.
-  std::unordered_multimap<Key, Micros> lost_;  // Each until then.
+  std::unordered_multimap<Key, Micros> lost_;  // Each since then, or since restore().
+  absl::flat_hash_set<Key> unknown_;           // Stand for sensors whose next write is in doubt.
+  // Since the last sweep: when the last write came whose answer was not read, by reading and by sensor.
+  absl::flat_hash_map<Key, Micros> last_unread_;
   Ticket next_ticket_ = 0;
   Micros next_sweep_ = 0;
 
-  // The notes hold the keys that are lost, and the stored and retried ones of open writes.
+  // The notes hold the keys that are lost or unknown, and the stored and retried ones of open writes.
   std::vector<Key> added_;
   std::vector<Key> removed_;
   std::size_t key_count_ = 0;

@@ -1,7 +1,5 @@
 #include "protocol/ledger/handover_notes.h"
 
-#include <cstdlib>
-
 namespace grove {
 namespace {
 
@@ -37,15 +35,26 @@ void HandoverNotes::tell(SeatAnswer& answer, JournalId journal, SegmentId segmen
       if (other != journal && queue.is_left) answer.left_queues.push_back(queue);
     }
   }
-  for (const auto& [other, writes] : writes_) {
-    if (other == journal) continue;
-    answer.offer->seats.for_each([&, &all = writes.digests](SensorId sensor, const Seat&) {
-      namesakes.for_all(sensor, [&](SensorId id) {
-        if (const auto found = all.find(id); found != all.end())
+  answer.offer->seats.for_each([&](SensorId sensor, const Seat&) {
+    namesakes.for_all(sensor, [&](SensorId id) {
+      for (const auto& [other, writes] : writes_) {
+        const auto found = writes.digests.find(id);
+        if (other == journal || found == writes.digests.end()) continue;
+        if (!found->second.empty()) {
           answer.unanswered[sensor].insert(found->second.begin(), found->second.end());
-      });
+        } else if (answer.orphans.end_id() <= sensor) {
+          answer.orphans.append(sensor);
+        }
+      }
     });
-  }
+  });
+}
+
+// The report that ended a seat had its digests.
+void HandoverNotes::note_orphans(JournalId journal, const Seats& seats) {
+  seats.for_each([&](SensorId sensor, const Seat& seat) {
+    if (seat.is_open()) writes_[journal].digests[sensor].clear();
+  });
 }
 
 void HandoverNotes::note_retired(JournalId journal, SegmentId segment) {
@@ -58,10 +67,13 @@ void HandoverNotes::forget_left_queues(SegmentId segment) {
     std::erase_if(queues_[segment], [](const auto& each) { return each.second.is_left; });
 }
 
-void HandoverNotes::expire(Micros unix_time) {
-  std::erase_if(writes_, [&](const auto& each) {
-    return std::abs(unix_time - each.second.reported_unix) >= write_retry_time;
-  });
+void HandoverNotes::forget_writes(const Seats& adopted, const Namesakes& namesakes) {
+  for (auto& [journal, writes] : writes_) {
+    adopted.for_each([&, &digests = writes.digests](SensorId sensor, const Seat&) {
+      namesakes.for_all(sensor, [&](SensorId id) { digests.erase(id); });
+    });
+  }
+  std::erase_if(writes_, [](const auto& each) { return each.second.digests.empty(); });
 }
 
 }  // namespace grove

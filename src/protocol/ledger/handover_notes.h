@@ -16,15 +16,17 @@ class HandoverNotes {
   // Adds what concerns the answer's offer.
   void tell(SeatAnswer& answer, JournalId journal, SegmentId segment, const Namesakes& namesakes) const;
   void note_retired(JournalId journal, SegmentId segment);
+  // Of a retired journal's lease.
+  void note_orphans(JournalId journal, const Seats& seats);
   // A successor has been told of them.
   void forget_left_queues(SegmentId segment);
-  void expire(Micros unix_time);
+  void forget_writes(const Seats& adopted, const Namesakes& namesakes);
 
   GROVE_FIELDS(queues_, writes_)
 
  private:
   struct Writes {
-    UnansweredDigests digests;
+    UnansweredDigests digests;  // A sensor with none is an orphan.
     Micros reported_unix = 0;
 
     GROVE_FIELDS(digests, reported_unix)

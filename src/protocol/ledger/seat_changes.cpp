@@ -99,6 +99,8 @@ bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
 }
 
 void SeatBook::enter(Account& account, const Lease& lease, const Context& context) {
+  if (account.offer && account.offer->order == lease.seating->order)
+    notes_.forget_writes(lease.seating->seats, context.view.namesakes);
   withdraw_offer(account);
   account.leases.push_back(lease.token);
   account.last_learned = lease.seating->order;
@@ -232,8 +234,10 @@ void SeatBook::retire(Key key, const Context& context) {
   notes_.note_retired(key.journal, key.segment);
   Account& account = accounts_.at(key);
   withdraw_offer(account);
-  for (const std::uint64_t token : std::vector(account.leases))
+  for (const std::uint64_t token : std::vector(account.leases)) {
+    notes_.note_orphans(key.journal, context.view.leases.find(token)->seating->seats);
     end_lease(key, token, LeaseState::retired, context);
+  }
   if (std::exchange(account.has_waiting_lease, false))
     context.roll_call.stop_awaiting_edit(context.of_leases.unix_time);
   account.is_retired = true;
@@ -324,7 +328,6 @@ void SeatBook::follow_edit(const Context& context) {
 }
 
 void SeatBook::expire(Micros unix_time) {
-  notes_.expire(unix_time);
   std::erase_if(vacancies_,
                 [&](const Vacancy& each) { return std::abs(unix_time - each.since_unix) >= vacancy_time; });
 }

@@ -74,11 +74,10 @@ struct HostReport {
                gone, predecessors, copy_end, reach)
 };
 
-// By sensor: the values of writes without timestamps whose answers may have been lost. 0 stands for any.
+// By sensor: the values of writes without timestamps whose answers may have been lost. 0 stands for any,
+// and no digest for those of its next write.
 using UnansweredDigests = std::map<SensorId, std::set<std::uint32_t>>;
 inline constexpr std::size_t max_unanswered_digests = 4;  // For each sensor of a report.
-// InfluxDB's clients retry for 3 minutes.
-inline constexpr Micros write_retry_time = 300 * second;
 
 // A gateway's queue at its MQTT brokers.
 struct BrokerQueue {
@@ -190,11 +189,12 @@ struct SeatAnswer {
   bool awaits_others = false;         // Since a restore. It gets no further sensors meanwhile.
   // From the gateways that had the offer's sensors.
   UnansweredDigests unanswered;
+  SensorSet orphans;  // Theirs was retired, so nobody knows which of its answers were lost.
   std::vector<BrokerQueue> left_queues;
   std::optional<Micros> roll_call_age;  // In the first moments after a restore.
 
   GROVE_FIELDS(serial, is_taken, is_retired, leases, offer, removals, held, is_contested, awaits_others,
-               unanswered, left_queues, roll_call_age)
+               unanswered, orphans, left_queues, roll_call_age)
 };
 
 // Part of every answer.

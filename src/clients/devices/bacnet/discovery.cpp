@@ -39,6 +39,7 @@ void Discovery::add_silent_hosts() {
 }
 
 void Discovery::on_i_am(const Address& source, std::uint32_t instance) {
+  if (instance < range_.lowest || instance > range_.highest) return;
   // A slow trunk takes longer than a pause to pass on all its answers.
   const std::size_t before = devices_.size();
   add(source, instance);
@@ -46,7 +47,6 @@ void Discovery::on_i_am(const Address& source, std::uint32_t instance) {
 }
 
 void Discovery::add(const Address& address, std::uint32_t instance) {
-  if (instance < range_.lowest || instance > range_.highest) return;
   if (!devices_.try_emplace(address, FoundDevice{address, instance}).second) return;
   if (devices_.size() > max_devices)
     throw UserError(
@@ -58,7 +58,7 @@ void Discovery::add(const Address& address, std::uint32_t instance) {
 void Discovery::begin_inventories() {
   for (; !waiting_.empty() && inventories_.size() < devices_together; waiting_.pop_front()) {
     const Address& address = waiting_.front();
-    inventories_.try_emplace(address, client_, devices_.at(address), [this, address] {
+    inventories_.try_emplace(address, client_, devices_.at(address), range_, [this, address] {
       inventories_.erase(address);
       begin_inventories();
     });

@@ -12,10 +12,15 @@ using enum PropertyId;
 constexpr std::size_t properties_together = 100;
 constexpr int max_silences = 2;
 
+bool is_unread(const PropertyValue& value) { return value.failure && !value.failure->is_unknown_property(); }
+
 }  // namespace
 
-Inventory::Inventory(Client& client, FoundDevice& device, std::function<void()> done)
-    : device_(device), done_(std::move(done)), reader_(client, device.address, default_timeout) {
+Inventory::Inventory(Client& client, FoundDevice& device, InstanceRange range, std::function<void()> done)
+    : device_(device),
+      range_(range),
+      done_(std::move(done)),
+      reader_(client, device.address, default_timeout) {
   if (device.instance == ObjectId::any_instance) {
     read({{ObjectId::of_device(device.instance), object_identifier}}, &Inventory::take_instance);
   } else {
@@ -36,7 +41,7 @@ void Inventory::take_instance(const Values& values) {
   const auto* const id = std::get_if<ObjectId>(&values[0].datum);
   if (id == nullptr || id->instance == ObjectId::any_instance) return fail("it does not tell its number");
   device_.instance = id->instance;
-  read_heading();
+  id->instance<range_.lowest || id->instance> range_.highest ? finish() : read_heading();
 }
 
 void Inventory::read_heading() {
@@ -48,6 +53,7 @@ void Inventory::take_heading(const Values& values) {
   if (const auto* const name = std::get_if<std::string>(&values[0].datum)) device_.name = *name;
   const auto* const count = std::get_if<std::uint64_t>(&values[1].datum);
   if (count == nullptr) return fail("it does not tell how many objects it has");
+  if (is_unread(values[0])) return fail("its name cannot be read: " + describe(*values[0].failure));
   if (*count > max_objects)
     return fail(fmt::format("it has {} objects, and the limit is {}", *count, max_objects));
   entry_count_ = *count;
@@ -91,6 +97,14 @@ void Inventory::take_details(const Values& values) {
     } else if (const auto* const code = std::get_if<Enumerated>(&datum)) {
       device_.objects.back().unit = unit_of(code->number);
     }
+  }
+  // Such a point would get another sensor's name, or another metric.
+  for (const PropertyValue& value : values) {
+    if (!is_unread(value)) continue;
+    const auto same = std::ranges::equal_range(device_.objects, value.property.object, {}, &FoundObject::id);
+    device_.objects.erase(same.begin(), same.end());
+    device_.trouble = fmt::format("the names or units of some, such as {}, cannot be read: {}",
+                                  spelling_of(value.property.object), describe(*value.failure));
   }
   read_details();
 }

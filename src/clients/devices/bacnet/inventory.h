@@ -8,7 +8,7 @@ namespace grove::bacnet {
 
 struct FoundObject {
   ObjectId id;
-  std::string name;  // Names and units are empty if they cannot be read.
+  std::string name;  // Names and units are empty if the object has none.
   std::string unit;
 };
 
@@ -25,8 +25,9 @@ class Inventory {
  public:
   static constexpr std::uint64_t max_objects = 100'000;
 
-  // Keeps the references, and fills in the device. That may have any_instance. `done` may destroy this.
-  Inventory(Client& client, FoundDevice& device, std::function<void()> done);
+  // Keeps the references, and fills in the device. That may have any_instance, and is left empty if its
+  // number turns out to be outside the range. `done` may destroy this.
+  Inventory(Client& client, FoundDevice& device, InstanceRange range, std::function<void()> done);
 
  private:
   using Values = std::vector<PropertyValue>;
@@ -43,6 +44,7 @@ class Inventory {
   void finish() { std::exchange(done_, {})(); }
 
   FoundDevice& device_;
+  const InstanceRange range_;
   std::function<void()> done_;
   PropertyReader reader_;
   std::uint32_t entry_count_ = 0;

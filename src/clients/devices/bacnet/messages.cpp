@@ -137,6 +137,7 @@ bool Failure::is_about_size() const {
 
 std::string describe(Failure failure) {
   if (failure.kind == Kind::silence) return "no answer";
+  if (failure.kind == Kind::doubted_lack) return "unknown property, though the device has given it before";
   if (failure.is_unknown_object()) return "unknown object";
   if (failure.is_unknown_property()) return "unknown property";
   constexpr std::array names{"", "error code", "reject reason", "abort reason"};

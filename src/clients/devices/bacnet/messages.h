@@ -37,7 +37,7 @@ struct Property {
 
 // Why there is no value.
 struct Failure {
-  enum class Kind : std::uint8_t { silence, error, reject, abort };
+  enum class Kind : std::uint8_t { silence, error, reject, abort, doubted_lack };
 
   Kind kind = Kind::silence;
   std::uint64_t code = 0;

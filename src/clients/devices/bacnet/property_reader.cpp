@@ -3,6 +3,13 @@
 #include "base/assert.h"
 
 namespace grove::bacnet {
+namespace {
+
+constexpr int denials_in_list = 3;
+// As long as a copy may stay in the network.
+constexpr int credit_of_answer = 48;
+
+}  // namespace
 
 PropertyReader::PropertyReader(Client& client, Address device, Micros timeout,
                                std::optional<Micros> longest_doubt)
@@ -54,6 +61,8 @@ void PropertyReader::ask_next() {
 void PropertyReader::on_values(std::vector<PropertyValue> values) {
   most_answered_ = std::max(most_answered_, values.size());
   if (!witness_) witness_ = unread().front();
+  if (values.size() == 1) credit_[{unread().front().object, unread().front().id}] = credit_of_answer;
+  job_.denials = 0;
   for (PropertyValue& value : values) {
     const auto* const number = std::get_if<std::uint64_t>(&value.datum);
     if (value.property.id == PropertyId::max_apdu_length && number != nullptr) {
@@ -66,7 +75,7 @@ void PropertyReader::on_values(std::vector<PropertyValue> values) {
 }
 
 void PropertyReader::on_failure(std::size_t count, Failure failure) {
-  if (count == 1) return give_up_next(failure);
+  if (count == 1) return failure.is_unknown_property() ? on_denial(failure) : give_up_next(failure);
   if (failure.is_unknown_service()) count_limit_ = 1;
   if (failure.is_about_size() || (failure == Failure{} && count > most_answered_))
     count_limit_ = count - count / 2;
@@ -74,8 +83,19 @@ void PropertyReader::on_failure(std::size_t count, Failure failure) {
   job_.doubts_service |= !failure.is_unknown_object();
 }
 
+void PropertyReader::on_denial(Failure failure) {
+  const std::pair property{unread().front().object, unread().front().id};
+  const auto known = credit_.find(property);
+  const bool is_news = known == credit_.end() || known->second > 0;
+  if (is_news && ++job_.denials < denials_in_list) return job_.halves.push_back(1);
+  int& credit = credit_[property];
+  give_up_next(credit > 0 ? Failure{Failure::Kind::doubted_lack} : failure);
+  credit = std::max(credit - 1, 0);
+}
+
 // Silence would cost as many timeouts again for each other property of the object.
 void PropertyReader::give_up_next(Failure failure) {
+  job_.denials = 0;
   const ObjectId object = unread().front().object;
   const bool is_mute = failure == Failure{} && object.type != ObjectId::device_type;
   do {

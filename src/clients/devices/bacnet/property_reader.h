@@ -9,6 +9,9 @@ namespace grove::bacnet {
 // A request that fails is halved, down to a ReadProperty, so one bad object costs no other its value. Silence
 // may be the fault of the request or of the device. It is followed by a *probe* for a property that was
 // answered before, and only if that meets silence too is the device given up.
+//
+// The error of a ReadProperty names no property, so it may be a late copy of any other. That a property is
+// unknown is therefore believed only once the device has said so several times.
 class PropertyReader {
  public:
   // One for each property, in order. Nothing if the device is silent. It may destroy the reader.
@@ -41,6 +44,7 @@ class PropertyReader {
     Done done;
     std::vector<PropertyValue> values;  // Of the first properties.
     std::vector<std::size_t> halves;    // The sizes of the next requests, last first.
+    int denials = 0;                    // Of the next property.
     bool is_second_try = false;
     bool doubts_service = false;
   };
@@ -49,6 +53,7 @@ class PropertyReader {
   void ask_next();
   void on_values(std::vector<PropertyValue> values);
   void on_failure(std::size_t count, Failure failure);
+  void on_denial(Failure failure);
   void give_up_next(Failure failure);
   void probe(std::size_t count);
   void on_ignored(std::size_t count);
@@ -61,6 +66,8 @@ class PropertyReader {
   std::size_t count_limit_ = SIZE_MAX;
   std::size_t most_answered_ = 1;  // Properties in one request.
   std::optional<Property> witness_;
+  // Of those that were read alone: in how many more lists each must be denied before that is believed.
+  std::map<std::pair<ObjectId, PropertyId>, int> credit_;
   std::uint64_t request_count_ = 0;
   Job job_;
   const std::optional<Micros> longest_doubt_;

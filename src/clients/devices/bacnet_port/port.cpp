@@ -9,6 +9,7 @@
 #include <cstring>
 #include <memory>
 #include <random>
+#include <set>
 
 namespace grove::bacnet {
 namespace {
@@ -30,20 +31,43 @@ IpAddress from_socket_address(const sockaddr& address) {
   throw UserError(fmt::format("cannot use {} for BACnet: {}", spelling_of(local), cause));
 }
 
-std::uint32_t broadcast_host(IpAddress local) {
-  if (local.host == INADDR_ANY) return INADDR_BROADCAST;
+struct Network {
+  std::uint32_t host = 0;
+  std::uint32_t host_bits = 0;
+  unsigned flags = 0;
+};
+
+std::vector<Network> own_networks() {
   ifaddrs* first = nullptr;
-  if (::getifaddrs(&first) != 0) fail(local, std::strerror(errno));
+  if (::getifaddrs(&first) != 0) return {};
   const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(first, &::freeifaddrs);
+  std::vector<Network> networks;
   for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
     if (one->ifa_addr == nullptr || one->ifa_addr->sa_family != AF_INET) continue;
-    const std::uint32_t host = from_socket_address(*one->ifa_addr).host;
-    const std::uint32_t host_bits = ~from_socket_address(*one->ifa_netmask).host;
-    const bool has_whole_subnet = (one->ifa_flags & IFF_LOOPBACK) != 0;
+    networks.push_back({from_socket_address(*one->ifa_addr).host,
+                        ~from_socket_address(*one->ifa_netmask).host, one->ifa_flags});
+  }
+  return networks;
+}
+
+std::uint32_t broadcast_host(IpAddress local) {
+  if (local.host == INADDR_ANY) return INADDR_BROADCAST;
+  for (const auto [host, host_bits, flags] : own_networks()) {
+    const bool has_whole_subnet = (flags & IFF_LOOPBACK) != 0;
     if (host == local.host || (has_whole_subnet && (host | host_bits) == (local.host | host_bits)))
       return host_bits > 1 ? host | host_bits : INADDR_BROADCAST;
   }
   fail(local, "it is no address of this machine");
+}
+
+// Linux sends to 255.255.255.255 only by the default route.
+std::set<std::uint32_t> all_broadcast_hosts() {
+  constexpr unsigned wanted = IFF_UP | IFF_BROADCAST;
+  std::set<std::uint32_t> hosts;
+  for (const auto [host, host_bits, flags] : own_networks()) {
+    if ((flags & wanted) == wanted) hosts.insert(host_bits > 1 ? host | host_bits : INADDR_BROADCAST);
+  }
+  return hosts;
 }
 
 Descriptor bound_socket(IpAddress address, bool is_shared) {
@@ -88,9 +112,12 @@ void Port::with_client(const std::function<void(Client&)>& work) {
 
 // A datagram that cannot be sent is as one that is lost.
 void Port::send(IpAddress to, ByteView datagram) {
-  const sockaddr raw = to_socket_address(to);
-  if (!sockets_.empty())
+  if (sockets_.empty()) return;
+  const bool is_for_all = local_.host == INADDR_ANY && to.host == INADDR_BROADCAST;
+  for (const std::uint32_t host : is_for_all ? all_broadcast_hosts() : std::set{to.host}) {
+    const sockaddr raw = to_socket_address({host, to.port});
     ::sendto(sockets_.front().get(), datagram.data(), datagram.size(), 0, &raw, sizeof raw);
+  }
 }
 
 void Port::on_ready(std::uint32_t) {

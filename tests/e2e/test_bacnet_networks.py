@@ -1,4 +1,4 @@
-"""Open faults of BACnet's discovery and input."""
+"""BACnet's discovery and input among several networks, stray errors and busy devices."""
 import os
 import subprocess
 import sys
@@ -44,7 +44,6 @@ def site_in(cleanup: ExitStack, clusters: Clusters, name: str, point: Json) -> C
     return site
 
 
-@pytest.mark.xfail(reason="a silent address is dropped as outside the range", strict=False)
 def test_discovery_in_a_range_lists_or_names_each_given_address(cleanup: ExitStack, tmp_path: Path) -> None:
     building = Building(cleanup, tmp_path, thermometer("Near", 1), thermometer("Far", 2, remote=True))
     done = building.discover(building.host(1), building.host(2), "--devices", "1-9", check=False)
@@ -52,14 +51,12 @@ def test_discovery_in_a_range_lists_or_names_each_given_address(cleanup: ExitSta
     assert "Far" in building.points.read_text() or done.returncode == 1 and building.host(2) in done.stderr
 
 
-@pytest.mark.xfail(reason="a failure to read names and units is passed over", strict=False)
 def test_discovery_names_a_device_that_was_too_busy_to_give_units(cleanup: ExitStack, tmp_path: Path) -> None:
     building = Building(cleanup, tmp_path, thermometer("Room", 1, simple=True, busy=True))
     done = building.discover(building.host(1), check=False)
     assert done.returncode == 1 and building.host(1) in done.stderr, building.points.read_text()
 
 
-@pytest.mark.xfail(reason="an error for the units passes for a point that has none", strict=False)
 def test_a_stray_error_for_the_units_makes_no_fahrenheit_count_as_celsius(
         cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
     """An error names no property, so a late copy of another request's looks just like this."""
@@ -76,7 +73,6 @@ def test_a_stray_error_for_the_units_makes_no_fahrenheit_count_as_celsius(
     assert set(readings(site, "room").values()) == {Decimal(20), Decimal(30)}
 
 
-@pytest.mark.xfail(reason="255.255.255.255 goes out only by the default route", strict=False)
 def test_a_device_is_sought_on_every_network_of_the_machine(clusters: Clusters, cleanup: ExitStack) -> None:
     machine, automation = namespace(cleanup, "machine"), namespace(cleanup, "automation")
     ip(f"link add name plant up type veth peer eth0 netns {automation}",
@@ -90,7 +86,6 @@ def test_a_device_is_sought_on_every_network_of_the_machine(clusters: Clusters, 
     assert device.wait(10) == 0
 
 
-@pytest.mark.xfail(reason="an input that cannot start ends the takeover", strict=False)
 def test_a_standby_that_has_lost_its_bacnet_address_takes_over_the_rest(
         clusters: Clusters, cleanup: ExitStack, tmp_path: Path) -> None:
     def host(address: str) -> Gateway:

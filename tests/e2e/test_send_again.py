@@ -1,0 +1,75 @@
+"""Rows and times that `grove send` gets a second time, and rows that only seem to."""
+import itertools
+from contextlib import ExitStack
+from pathlib import Path
+
+from conftest import Clusters
+from harness import Cluster, wait_until
+from running_command import Running, open_stream
+from site_steps import apply, campus_of, pause, present
+from test_mqtt_sessions import values
+from test_remote_read import ORIGIN
+from test_send_repeated_hour import HEADER, every, text_of
+from test_send_streams import BRUSSELS
+
+
+def by_minutes(clusters: Clusters, origin: str = "2016-01-01T00:00:00Z") -> Cluster:
+    return clusters.up(campus_of({"s": ["a"]}, 60_000, {"max": 999}, origin=origin), "--replicas", 1)
+
+
+def test_a_growing_export_that_is_sent_again_counts_each_row_once(clusters: Clusters, tmp_path: Path) -> None:
+    """The logger's clock drifts from 8 s to 1 s before the minute."""
+    site, export = by_minutes(clusters), tmp_path / "export.csv"
+    rows = [f"{ORIGIN + 60 * minute - max(1, 8 - minute // 2)},{minute}\n" for minute in range(1, 31)]
+    for length in 10, 30:
+        export.write_text("time,a\n" + "".join(rows[:length]))
+        site.run("send", export)
+    assert values(site, "a") == list(range(1, 31))
+
+
+def test_a_stream_that_an_edit_has_stopped_calls_nothing_a_duplicate(cleanup: ExitStack,
+                                                                     clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}, 500), "--replicas", 1)
+    sender, first = open_stream(cleanup, site), present(site)
+    numbers = itertools.count(first)
+
+    def send_row() -> list[str]:
+        number, before = next(numbers), len(sender.verdicts())
+        wait_until(lambda: present(site) >= number, "its round")
+        for name in "xy":
+            sender.write(f"{number},{name},21")
+            pause(0.1)
+        wait_until(lambda: len(sender.verdicts()) >= before + 2, "its verdicts")
+        return sender.verdicts()[-2:]
+
+    send_row()
+    apply(site, campus_of({"s": ["y"]}, 500))
+    for _ in range(3):
+        wait_until(lambda: "refused:retired" in send_row(), "a row after the edit")
+    sender.finish()
+    assert "refused:duplicate" not in sender.verdicts()
+
+
+def test_a_file_counts_no_early_row_again_that_a_killed_stream_has_sent(
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["a"]}, 200, origin="2016-01-01T00:00:00Z"), "--replicas", 1)
+    export = tmp_path / "export.csv"
+    lines = ["time,a", *(f"{1000 * ORIGIN + 200 * number - 10},{number}" for number in range(1, 31))]
+    sender = Running(cleanup, site, "send", "-")
+    sender.write(*lines[:2])
+    wait_until(lambda: "0,a,saved" in sender.lines(), "the row to count in the round of its time")
+    sender.process.kill()
+    export.write_text("\n".join(lines))
+    site.run("send", export)
+    assert values(site, "a") == list(range(1, 31))
+
+
+def test_a_stream_of_old_rows_waits_until_the_repeated_hour_has_passed(cleanup: ExitStack,
+                                                                       clusters: Clusters) -> None:
+    sender = Running(cleanup, by_minutes(clusters, "2024-10-26T22:00:00Z"), "send", "-", *BRUSSELS)
+    lines = (HEADER + text_of(every(15, "a"))).splitlines()
+    sender.write(*lines[:11])
+    wait_until(lambda: "105,a,saved" in sender.lines(), "the rows before that hour")
+    assert "120,a,saved" not in sender.lines()
+    sender.write(*lines[11:])
+    wait_until(lambda: sender.verdicts() == ["saved"] * (len(lines) - 1), "all rows")
