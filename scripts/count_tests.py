@@ -1,4 +1,4 @@
-"""Adds up the JUnit reports that scripts/test leaves in a folder."""
+"""Adds up the JUnit reports that scripts/test leaves in a folder, and names the tests that failed."""
 
 import sys
 from collections import Counter
@@ -6,25 +6,29 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 
-def outcomes(report: Path) -> Counter[str]:
-    counts: Counter[str] = Counter()
-    for case in ElementTree.parse(report).iter("testcase"):
-        counts[outcome(case)] += 1
-    return counts
+def cases_in(reports: Path) -> list[ElementTree.Element]:
+    cases = [case for report in reports.glob("*/*.xml") for case in ElementTree.parse(report).iter("testcase")]
+    # A program that crashed, or is no GoogleTest program, left no report of its own and counts as one test.
+    return cases + [program for program in ElementTree.parse(reports / "ctest.xml").iter("testcase")
+                    if not (reports / "gtest" / f"{program.get('name')}_test.xml").exists()]
+
+
+def failures(case: ElementTree.Element) -> list[ElementTree.Element]:
+    return case.findall("failure") + case.findall("error")
 
 
 def outcome(case: ElementTree.Element) -> str:
-    if case.find("failure") is not None or case.find("error") is not None:
+    if failures(case):
         return "failed"
     return "skipped" if case.find("skipped") is not None or case.get("status") == "notrun" else "passed"
 
 
 def main(reports: Path) -> int:
-    total = sum((outcomes(report) for report in reports.glob("*/*.xml")), Counter[str]())
-    # A program that crashed, or is no GoogleTest program, left no report of its own and counts as one test.
-    for program in ElementTree.parse(reports / "ctest.xml").iter("testcase"):
-        if not (reports / "gtest" / f"{program.get('name')}_test.xml").exists():
-            total[outcome(program)] += 1
+    cases = cases_in(reports)
+    for case in cases:
+        for failure in failures(case)[:1]:
+            print(f"FAILED {case.get('classname')}::{case.get('name')}: {failure.get('message', '')[:1000]}")
+    total = Counter(outcome(case) for case in cases)
     if total["skipped"]:
         print(f"{total['skipped']} skipped")
     print(f"{total['passed']} passed, {total['failed']} failed")
