@@ -36,6 +36,16 @@ TEST(FilledCells, AgreeWithASetThroughCheckpointsAndRestarts) {
   for (const auto& [sensor, round] : model) ASSERT_TRUE(cells.is_filled(round, sensor));
 }
 
+TEST(FilledCells, ArePackedAndCountedWithoutASnapshot) {
+  constexpr Round pages = 20;
+  FilledCells cells(1);
+  for (Round round = 0; round < pages * FilledCells::rounds_per_page; round += 16) cells.fill(round, 0);
+  EXPECT_GE(cells.packed_bytes(), 2 * (pages - 2) * FilledCells::rounds_per_page / 16);
+  EXPECT_TRUE(cells.is_filled(16, 0));
+  cells.forget_below(pages * FilledCells::rounds_per_page);
+  EXPECT_EQ(cells.packed_bytes(), 0);
+}
+
 // The bitmap has another form for each density.
 TEST(FilledCells, SensorsOfAnyPeriodOutlastPacking) {
   constexpr std::uint32_t sensor_count = 200;

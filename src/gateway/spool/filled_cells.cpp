@@ -45,9 +45,12 @@ Bytes FilledCells::packed_form(const Page& page) const {
 }
 
 [[gnu::noinline]] FilledCells::Page& FilledCells::unpack(std::uint64_t number) {
-  Page& page = pages_[number];
   const auto packed = packed_.extract(number);
+  // Snapshots pack too, but in an outage they grow ever rarer.
+  if (!packed && pages_.upper_bound(number) == pages_.end()) pack_unused();
+  Page& page = pages_[number];
   if (!packed) return page;
+  packed_bytes_ -= packed.mapped().size();
   const std::string_view bytes = as_text(packed.mapped());
   const Bitmap cells(roaring_bitmap_portable_deserialize_safe(bytes.data(), bytes.size()),
                      roaring_bitmap_free);
@@ -137,13 +140,14 @@ RoundSet FilledCells::filled_from(Round round, std::uint32_t position) {
 
 void FilledCells::forget_below(Round round) {
   pages_.erase(pages_.begin(), pages_.lower_bound(round / rounds_per_page));
-  packed_.erase(packed_.begin(), packed_.lower_bound(round / rounds_per_page));
+  while (!packed_.empty() && packed_.begin()->first < round / rounds_per_page)
+    packed_bytes_ -= packed_.extract(packed_.begin()).mapped().size();
 }
 
 void FilledCells::pack_unused() {
   for (auto next = pages_.begin(); next != pages_.end();) {
     auto& [number, page] = *next;
-    if (!page.is_used) packed_[number] = packed_form(page);
+    if (!page.is_used) packed_bytes_ += (packed_[number] = packed_form(page)).size();
     next = std::exchange(page.is_used, false) ? std::next(next) : pages_.erase(next);
   }
 }
@@ -159,6 +163,8 @@ void FilledCells::load(ByteReader& in) {
   std::map<std::uint64_t, Bytes> others;
   decode_all(in, ends_, packed_, others);
   packed_.merge(others);
+  packed_bytes_ = 0;
+  for (const auto& [number, bytes] : packed_) packed_bytes_ += bytes.size();
   require_format(ends_.size() == sensor_count, "filled cells are of other sensors");
 }
 

@@ -34,6 +34,7 @@ class FilledCells {
   void forget_below(Round round);
   // Compresses the pages that have not been used since the last call.
   void pack_unused();
+  std::size_t packed_bytes() const { return packed_bytes_; }
 
   void save(ByteWriter& out) const;
   // Throws MalformedInput.
@@ -58,7 +59,8 @@ class FilledCells {
 
   std::map<std::uint64_t, Page> pages_;
   std::map<std::uint64_t, Bytes> packed_;  // The other pages.
-  std::vector<Round> ends_;                // By position.
+  std::size_t packed_bytes_ = 0;
+  std::vector<Round> ends_;  // By position.
 };
 
 }  // namespace grove::gateway

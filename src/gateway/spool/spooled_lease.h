@@ -110,7 +110,10 @@ class SpooledLease {
   std::size_t reading_count() const { return rows().reading_count() + arrived_count_ + added_count_; }
   // Roughly, in memory.
   std::size_t size_bytes() const {
-    return rows().size_bytes() + (arrived_count_ + additions().size()) * 2 * sizeof(Addition);
+    // A scattered cell takes two bytes, and as many in a snapshot. Those of delivered readings do not count,
+    // since waiting would not free them.
+    const std::size_t cell_bytes = 2 * std::min(filled_.packed_bytes(), 2 * reading_count());
+    return rows().size_bytes() + cell_bytes + (arrived_count_ + additions().size()) * 2 * sizeof(Addition);
   }
   // Of the readings in rows, or no_round.
   Round oldest_unanswered_round() const { return std::min(rows().next_row(0), rows().oldest_late_round()); }
