@@ -7,7 +7,7 @@ from xml.etree import ElementTree
 
 
 def cases_in(reports: Path) -> list[ElementTree.Element]:
-    cases = [case for report in reports.glob("*/*.xml") for case in ElementTree.parse(report).iter("testcase")]
+    cases = [case for path in reports.glob("*/*.xml") for case in ElementTree.parse(path).iter("testcase")]
     # A program that crashed, or is no GoogleTest program, left no report of its own and counts as one test.
     return cases + [program for program in ElementTree.parse(reports / "ctest.xml").iter("testcase")
                     if not (reports / "gtest" / f"{program.get('name')}_test.xml").exists()]

@@ -23,6 +23,12 @@ std::vector<Strip>& RowStore::Block::strips() const {
   return strips_;
 }
 
+void RowStore::Block::forget_strips() const {
+  if (has_dropped_rows) return;
+  strips_ = std::vector<Strip>();
+  read_bytes_ = 0;
+}
+
 void RowStore::add(const StripHead& head, Round first_row, std::span<const std::uint64_t> steps) {
   GROVE_ASSERT(head.shift <= first_row);
   for (auto entry = blocks_.lower_bound(start_of(first_row)); !steps.empty();) {
@@ -110,6 +116,7 @@ void RowStore::drop_before(Round row) {
     std::erase_if(block.strips(), [](const Strip& strip) { return strip.rows == 0; });
     set_oldest_late_round(block, oldest);
     block.rows &= ~gone;
+    block.has_dropped_rows = true;
     entry = block.rows == 0 ? erase(entry) : std::next(entry);
   }
 }

@@ -61,6 +61,8 @@ class RowStore {
         if ((strip.rows & wanted) != 0)
           visit(Slice{strip, entry->second.bytes, entry->first, strip.rows & wanted});
       }
+      if (entry != blocks_.begin() && std::prev(entry) != blocks_.begin())
+        std::prev(entry)->second.forget_strips();
     }
   }
   // The same for all rows. It leaves no block unpacked that was not.
@@ -91,11 +93,14 @@ class RowStore {
     // Those with readings left. They are read from the bytes only when a block's turn comes.
     std::vector<Strip>& strips() const;
     bool has_had_turn() const { return read_bytes_ > 0; }
+    // They take many times the bytes, and no limit counts them while the block awaits its verdicts.
+    void forget_strips() const;
 
     Bytes bytes;
     std::size_t stored_bytes = 0;
     std::size_t packed_bytes = 0;
     bool is_loose = false;
+    bool has_dropped_rows = false;  // Only its strips know which.
     RowMask rows = 0;
     Round oldest_late_round = no_round;
 
