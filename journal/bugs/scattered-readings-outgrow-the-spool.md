@@ -8,13 +8,14 @@
 
 **Cause.** The record of filled cells was not counted against the limit. A scattered cell takes two bytes there, and a snapshot copies them.
 Its pages were packed only at snapshots, which grow rarer as an outage goes on.
+Mending only that still gave 525 MB on an idle machine. heaptrack then showed 129 MB of parsed strips, kept for every block that awaited its verdicts.
 
-**Fix.** The packed cells of undelivered readings count, and pages are packed whenever a new one begins.
+**Fix.** The packed cells of undelivered readings count, and pages are packed whenever a new one begins. A block's strips are dropped once the next has been read.
 
 | readings' distance | peak before, MB | after | readings taken before, millions | after |
 | --- | --- | --- | --- | --- |
-| 5 rounds | 605 | 438 | 87 | 49 |
-| 15 rounds | 507 | 389 | 34 | 18 |
+| 5 rounds | 605 | 312 | 87 | 52 |
+| 15 rounds | 507 | 218 | 34 | 19 |
 
 These are single runs. The cost is in the last two columns. Sensors that report every round lose nothing.
 

@@ -57,14 +57,15 @@ def final_rows(site: Cluster, first: int, end: int, *options: object) -> list[Js
 
 
 def put(gateway: Gateway, **values: float) -> None:
-    unix_ms = now_ms()
+    unix_ms, is_retry = now_ms(), False
 
     def is_taken() -> bool:
-        nonlocal unix_ms
+        nonlocal unix_ms, is_retry
         lines = "\n".join(f"{sensor} value={value} {unix_ms}" for sensor, value in values.items())
         status, answer = gateway.request("/write?precision=ms", lines)
-        if "its own round is closed" in answer:  # A new lease may start just after the clock.
-            unix_ms = now_ms()
+        # A new lease may start just after the clock, and a quick test is still in its last write's round.
+        is_too_soon = "its own round is closed" in answer or ("duplicate" in answer and not is_retry)
+        unix_ms, is_retry = (now_ms(), False) if is_too_soon else (unix_ms, True)
         return status == 204
 
     wait_until(is_taken, "the gateway to take a write")
