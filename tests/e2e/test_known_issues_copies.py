@@ -6,27 +6,10 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters
-from gateway_harness import final_below, readable
+from gateway_harness import final_below
 from harness import wait_until
 from site_steps import campus_of, present, put, retire_unheard
-from test_last_copies import NAMES, SECOND_COPY, acknowledge_unsent, flip_bit, host, pair
-
-
-@pytest.mark.xfail(reason="mending takes whole records", strict=False)
-def test_copies_that_are_damaged_in_the_same_record_lose_no_other(cleanup: ExitStack,
-                                                                  clusters: Clusters) -> None:
-    site, first, second = pair(cleanup, clusters)
-    acknowledge_unsent(site, first)
-    first.crash()
-    second.crash()
-    files = [max(site.dir.with_name(name).glob("journal/*.records")) for name in ("first", "second")]
-    offset = files[0].stat().st_size * 6 // 10
-    for shift, file in enumerate(files):
-        flip_bit(file, (offset + shift + 0.5) / file.stat().st_size)
-    site.fault("start", "r-s")
-    first.start()
-    second.start()
-    wait_until(lambda: readable(site) >= len(NAMES) - 1, "the readings of the sound records", 20)
+from test_last_copies import SECOND_COPY, host
 
 
 @pytest.mark.xfail(reason="only the host that hears the refusal writes the list", strict=False)

@@ -7,13 +7,13 @@ import pytest
 
 from api_calls import DIRECT
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, final_below, free_port, now_ms
+from gateway_harness import HTTP, Gateway, final_below, now_ms
 from harness import Cluster, wait_until
 from running_command import follow
 from site_steps import campus_of, inject, pause, present, put
 from test_failed_attach import end_while_cut_off
 from test_gateway_ownership import serving
-from test_known_issues_hosts import host, takes
+from test_known_issues_hosts import host
 from test_known_issues_restores import restore
 from test_mqtt_sessions import values
 
@@ -51,24 +51,6 @@ def test_a_segment_whose_offer_has_undelivered_readings_is_not_removed(cleanup: 
     site.run("apply", site.campus_file, check=False)
     site.run("start", "r-s2", check=False)
     wait_until(lambda: values(site, "x") == [7], "the acknowledged reading", 15)
-
-
-@pytest.mark.xfail(reason="only a member that has not restarted strikes off a spare", strict=False)
-def test_two_members_that_restart_across_a_restore_serve_or_name_their_spare(
-        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
-    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
-    hosts = [serving(host(cleanup, site, name, "s", "--copy-address", f"127.0.0.1:{free_port()}"))
-             for name in ("first", "second", "third")]
-    site.run("backup", tmp_path / "backup")
-    put(hosts[0], x=1)
-    pause(2)
-    for gateway in hosts:
-        gateway.crash()
-    restore_and_wait(site, tmp_path / "backup")
-    for gateway in hosts[:2]:
-        gateway.start()
-    wait_until(lambda: takes(hosts[0], "x") or "spare" in str(site.status()["problems"]),
-               "a reading, or word of the spare", 25)
 
 
 @pytest.mark.xfail(reason="any gateway may have got any sensor since the backup", strict=False)

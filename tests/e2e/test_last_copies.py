@@ -158,3 +158,19 @@ def test_damage_to_a_small_file_costs_nothing(cleanup: ExitStack, clusters: Clus
         gateway.logged("serving")
     site.fault("start", "r-s")
     assert final_count(site) == len(NAMES)
+
+
+def test_copies_that_are_damaged_in_the_same_record_are_spliced(
+        cleanup: ExitStack, clusters: Clusters) -> None:
+    site, first, second = pair(cleanup, clusters)
+    acknowledge_unsent(site, first)
+    first.crash()
+    second.crash()
+    files = [max(site.dir.with_name(name).glob("journal/*.records")) for name in ("first", "second")]
+    offset = files[0].stat().st_size * 6 // 10
+    for shift, file in enumerate(files):
+        flip_bit(file, (offset + shift + 0.5) / file.stat().st_size)
+    site.fault("start", "r-s")
+    first.start()
+    second.start()
+    assert final_count(site) == len(NAMES)

@@ -178,10 +178,23 @@ TEST(Journal, AfterARestoreTheOnlyMemberWaitsForAHostThatNobodyLists) {
   EXPECT_TRUE(rig.primary().copy().is_committed(position));
 }
 
-TEST(Journal, ASpareThatComesTooLateSetsAsideWhatWasCommitted) {
+TEST(Journal, NoTimerGivesUpASpareThatMayHaveMore) {
   OldOnlyMember rig;
   rig.spare.kill();
   rig.only.start();
+  rig.pass(3600 * second);
+  EXPECT_EQ(rig.site.serving(), nullptr);
+  rig.spare.start();
+  rig.pass(10 * second);
+  EXPECT_TRUE(rig.spare.journal()->copy().is_committed(rig.lost));
+}
+
+TEST(Journal, ASpareThatAPersonHasGivenUpSetsAsideWhatWasCommitted) {
+  OldOnlyMember rig;
+  rig.spare.kill();
+  rig.only.start();
+  rig.pass(10 * second);
+  rig.collector.give_up_all_but(0, rig.only.name());
   rig.pass(70 * second);
   rig.spare.start();
   rig.pass(10 * second);

@@ -178,9 +178,10 @@ void Journal::take(OtherHost& sender, const Message& message, Micros now) {
   } else if (const auto* follow = std::get_if<Follow>(&message)) {
     if (primary_) primary_->hear(sender.peer().name, *follow, now);
   } else if (const auto* lack = std::get_if<Lack>(&message)) {
-    sender.send(patch_for(*lack, copy_), now);
+    sender.send(patch_for(*lack, copy_, disk_), now);
   } else if (const auto* patch = std::get_if<Patch>(&message)) {
     if (is_cut_short()) mend(copy_, disk_, *patch);
+    if (copy_.last() != patch->last) asks_for_patch_at_ = 0;
   } else if (primary_) {
     primary_->hear(sender.peer().name, std::get<Synced>(message));
   }
@@ -220,11 +221,11 @@ void Journal::ask_for_patch(Micros now) {
   if (!is_cut_short() || now < asks_for_patch_at_ || any_other(&Stance::is_current) || !disk_.has_set_aside())
     return;
   for (auto& [host, other] : others_) {
-    if (!copy_.roster().has(host) || !other.status() || other.status()->last <= copy_.last() ||
+    if (!copy_.roster().has(host) || !other.status() || other.status()->last < copy_.last() ||
         other.status()->last >= copy_.committed())
       continue;
     other.send(Lack{copy_.last()}, now);
-    asks_for_patch_at_ = now + urgent_request_interval;
+    asks_for_patch_at_ = now + patch_interval;
   }
 }
 

@@ -43,6 +43,10 @@ class JournalDisk {
   // Some of the sound records that follow this one among those last set aside. None unless it is there
   // itself.
   virtual std::vector<Record> set_aside_after(const Position& /*position*/) { return {}; }
+  // The bytes that followed the copy's last record, among those last set aside.
+  virtual Bytes debris() { return {}; }
+  // The next record, if its own debris and another copy's have all of that between them.
+  virtual std::optional<Record> splice(ByteView /*other_debris*/) { return std::nullopt; }
 
   // These are durable when they return.
   virtual void save(const Promises& promises) = 0;

@@ -89,8 +89,9 @@ struct Patch {
   Position last;
   LogIndex first_index = 0;
   std::vector<Record> records;
+  Bytes debris;  // As for a JournalDisk, if the sender's copy ends there too.
 
-  GROVE_FIELDS(last, first_index, records)
+  GROVE_FIELDS(last, first_index, records, debris)
 };
 
 using Message = std::variant<Status, Invite, Follow, Append, Synced, Lack, Patch>;

@@ -21,10 +21,11 @@ void Standing::review(Micros running_for, HistoryId history) {
   awaits_strangers_ = !is_current_ && !is_alone_and_sure && history > roster.revision.history &&
                       roster.names() == std::vector{self_} && running_for < max_time_to_join;
   const bool has_never_served = !roster.allows_service() && roster.given_up_before == Revision{};
-  // Only the keeper or a spare can tell an only member that its disk is old.
-  const Micros patience = roster.allows_service() && !was_current_ ? spare_memory : max_time_to_join;
+  // Only the keeper or a spare can tell an only member that its disk is old, and only a person gives up a
+  // spare that may know.
+  const bool needs_no_spare = (!roster.allows_service() || was_current_) && running_for >= max_time_to_join;
   const bool has_asked = is_alone_and_sure || roster.members.size() > 1 ||
-                         (has_heard_keeper_ && (has_heard_all() || running_for >= patience));
+                         (has_heard_keeper_ && (has_heard_all() || needs_no_spare));
   if (!is_current_ && knows_roster() && roster.has(self_))
     is_current_ = has_asked && (has_never_served || is_furthest());
   is_current_ &= copy_.last() >= copy_.committed() && copy_.promised().roster <= roster.revision;

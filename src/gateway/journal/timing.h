@@ -18,6 +18,8 @@ inline constexpr Micros reserves_patience = 3500 * millisecond;
 inline constexpr Micros patience_without_inputs = 10 * second;
 // A spare that is away for longer is struck off.
 inline constexpr Micros spare_memory = 60 * second;
+// After a patch that mended nothing. It may be large, and slow to try.
+inline constexpr Micros patch_interval = 3 * second;
 inline constexpr Micros scrub_interval = 60 * second;
 inline constexpr Micros urgent_request_interval = 500 * millisecond;
 inline constexpr Micros calm_request_interval = 10 * second;

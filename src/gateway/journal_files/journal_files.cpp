@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/journal_files/set_aside.h"
+#include "gateway/journal_files/splice.h"
 #include "io/storage/format.h"
 
 namespace grove::journal {
@@ -100,6 +101,23 @@ bool JournalFiles::has_set_aside() { return !last_aside_folder(files_.folder).em
 
 std::vector<Record> JournalFiles::set_aside_after(const Position& position) {
   return has_set_aside() ? records_after(position, last_aside_folder(files_.folder)) : std::vector<Record>();
+}
+
+// Mended records lie where they lay before.
+Bytes JournalFiles::debris() {
+  if (!has_set_aside()) return {};
+  const storage::NumberedFiles aside{last_aside_folder(files_.folder), ".records"};
+  const bool begins_file = !tail_ || exists(aside.path(next_index()));
+  const std::filesystem::path path = aside.path(begins_file ? next_index() : *first_indexes_.rbegin());
+  if (!exists(path)) return {};
+  Bytes bytes = storage::File(path, storage::File::Mode::read).read_all();
+  bytes.erase(bytes.begin(),
+              bytes.begin() + std::min<std::int64_t>(begins_file ? 0 : tail_->size_bytes(), std::ssize(bytes)));
+  return bytes;
+}
+
+std::optional<Record> JournalFiles::splice(ByteView other_debris) {
+  return spliced_record(next_index(), debris(), other_debris);
 }
 
 // A crash leaves a copy that ends too early, so this is done again.

@@ -26,6 +26,8 @@ class JournalFiles final : public JournalDisk {
   void scrub() override;
   bool has_set_aside() override;
   std::vector<Record> set_aside_after(const Position& position) override;
+  Bytes debris() override;
+  std::optional<Record> splice(ByteView other_debris) override;
   void save(const Promises& promises) override;
   void set_aside_from(LogIndex index) override { keep_files_from(index); }
   void drop_from(LogIndex index) override;
@@ -45,6 +47,7 @@ class JournalFiles final : public JournalDisk {
     GROVE_FIELDS(promises, first_index)
   };
 
+  LogIndex next_index() const { return tail_ ? tail_->end() : 1; }
   bool keep_files_from(LogIndex index);
   void load_state();
   void save_state();

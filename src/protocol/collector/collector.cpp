@@ -244,6 +244,8 @@ LeaderStatus Collector::leader_status() const {
   status.findings.is_overloaded = leader_->is_overloaded();
   status.findings.segments_with_survivor =
       leader_->waiting_members().segments_with_survivor(ledger_, host_.unix_time());
+  status.findings.awaited_spares =
+      leader_->waiting_members().copies().awaited_spares(ledger_, host_.unix_time());
   return status;
 }
 

@@ -201,6 +201,7 @@ LeaderStatus Leader::status() const {
                        release(),
                        around_.mesh.other_releases(),
                        {},
+                       {},
                        troubles_.all()}};
 }
 

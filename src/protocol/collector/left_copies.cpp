@@ -33,7 +33,37 @@ void LeftCopies::note(const HostReport& report, Micros unix_time) {
   std::erase_if(hosts, [&](const auto& each) { return is_past(each.second.unix_time, unix_time); });
   const bool waits =
       report.is_doubtful && report.copy_end.index > 0 && report.copy_end >= report.roster.committed;
-  hosts[report.host.name] = {unix_time, report.copy_end, report.reach, waits};
+  Heard& heard = hosts[report.host.name];
+  heard = {unix_time, report.copy_end, report.reach, waits, heard.waits ? heard.waits_since : unix_time};
+}
+
+std::vector<AwaitedSpare> LeftCopies::awaited_spares(const Ledger& ledger, Micros unix_time) const {
+  std::vector<AwaitedSpare> spares;
+  for (const auto& [journal, hosts] : heard_) {
+    const auto lately = [&](const journal::HostName& host) {
+      const auto heard = hosts.find(host);
+      return heard == hosts.end() || is_past(heard->second.unix_time, unix_time) ? nullptr : &heard->second;
+    };
+    // Every host is in doubt for a moment at its start.
+    const auto has_waited = [&](const journal::HostName& host) {
+      const Heard* const heard = lately(host);
+      return heard != nullptr && heard->waits && heard->unix_time - heard->waits_since >= 2 * second;
+    };
+    const auto entry = ledger.journals().all().find(journal);
+    if (entry == ledger.journals().all().end()) continue;
+    const std::vector<journal::HostName> members = entry->second.keeper.roster().names();
+    if (members.empty() || !std::ranges::all_of(members, has_waited) || ledger.seats().is_retired(journal))
+      continue;
+    const auto segments = ledger.seats().segments_of(journal);
+    const auto served = std::ranges::max_element(segments, {}, [&](SegmentId segment) {
+      return ledger.seats().accounts().at({segment, journal}).wanted.size();
+    });
+    for (const journal::HostEntry& host : entry->second.hosts) {
+      if (lately(host.name) == nullptr && served != segments.end())
+        spares.push_back({*served, host.machine.empty() ? host.address : host.machine});
+    }
+  }
+  return spares;
 }
 
 std::optional<KeepCopy> LeftCopies::furthest_of(JournalId journal, const Ledger& ledger,

@@ -4,6 +4,14 @@
 
 namespace grove {
 
+// A host that is no member, and for whose word all members wait, since their disks may be old.
+struct AwaitedSpare {
+  SegmentId segment = 0;  // One of its gateway's.
+  std::string place;      // Its machine, or else its address.
+
+  GROVE_FIELDS(segment, place)
+};
+
 // The copies that hosts have lately reported, so that a retirement gives up no more than is lost.
 class LeftCopies {
  public:
@@ -11,6 +19,7 @@ class LeftCopies {
   // The furthest one, if it is a spare's that has all that the log has, or that of an only member which waits
   // for a spare.
   std::optional<KeepCopy> furthest_of(JournalId journal, const Ledger& ledger, Micros unix_time) const;
+  std::vector<AwaitedSpare> awaited_spares(const Ledger& ledger, Micros unix_time) const;
 
  private:
   struct Heard {
@@ -18,6 +27,7 @@ class LeftCopies {
     journal::Position end;
     CopyReach reach;
     bool waits = false;
+    Micros waits_since = 0;
   };
 
   std::map<JournalId, std::map<journal::HostName, Heard>> heard_;
