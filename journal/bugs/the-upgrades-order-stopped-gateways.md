@@ -1,13 +1,8 @@
 # The upgrade's order stopped gateways
 
-**Found by** a model, as a tester of the upgrade from 0.8.0.
-
-**How it showed.** A gateway took 0 readings in 120 rounds, from its reserve's turn until its own.
-
-**Cause.** Hosts of two releases refuse each other, and the manual restarted all relays' machines, where reserves run, before any gateway's.
-
-**Fix.** Only the manual changed: the replicas go first, and then a site at a time, with a gateway's hosts together. Hosts of two releases still cannot work as a pair, since their messages differ.
-
-**Cost.** A gateway takes no readings between the restarts of its hosts.
-
-**Test.** None in CI. `upgrade_check.py` shows that a pair which is upgraded apart loses nothing acknowledged.
+- **Found by** a model, as a tester.
+- **Showed as** a gateway that took 0 readings in 120 rounds, from its reserve's turn until its own.
+- **Cause.** Hosts of two releases refused each other, since fields had been added in the middle of their messages.
+- **Fix.** The new fields follow those of 0.8.0, and their absence marks a host of that release. It is never invited, since it cannot read later records. So it leads, and the later host tells it nothing that would make it give way. Only a reserve is dropped instead.
+- **Weighed.** A first fix only changed the manual, to restart all hosts at once.
+- **Test.** `BesideEarlierHost`. With `GROVE_0_8`, `test_hosts_of_two_releases.py` runs both programs, in both orders and with a reserve.

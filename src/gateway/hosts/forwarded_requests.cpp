@@ -36,7 +36,7 @@ void ForwardedRequests::on_bytes(ConnectionId connection, ByteView bytes, Micros
   Caller& caller = callers_.at(connection);
   forwarding::receive<ToPrimary>(caller.link, bytes, now, [&](ToPrimary message) {
     caller.clock.note(message.sent_at, now);
-    if (message.kind == ToPrimary::Kind::tick) return;
+    if (message.kind == ToPrimary::Kind::tick && !message.has_hung_up) return;
     if (message.kind != ToPrimary::Kind::request) return take_news(caller, message);
     message.received_at = caller.clock.own_time(std::min(message.received_at, message.sent_at));
     start(connection, caller, std::move(message));
@@ -76,7 +76,7 @@ void ForwardedRequests::start(ConnectionId connection, Caller& caller, ToPrimary
 void ForwardedRequests::take_news(Caller& caller, const ToPrimary& news) {
   const auto open = caller.open.find(news.id);
   if (open == caller.open.end()) return;  // A question has crossed its end.
-  if (news.kind == ToPrimary::Kind::hung_up) {
+  if (news.has_hung_up) {
     open->second.is_gone.request_stop();
   } else if (news.kind == ToPrimary::Kind::has_arrived || news.kind == ToPrimary::Kind::has_not_arrived) {
     Arrival& arrival = *open->second.arrival;

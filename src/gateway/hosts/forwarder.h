@@ -55,7 +55,7 @@ class Forwarder final : public Machine {
     std::shared_ptr<Session> session;
   };
 
-  void tell(const std::weak_ptr<Session>& session, forwarding::ToPrimary::Kind news, RequestId id);
+  void tell(const std::weak_ptr<Session>& session, forwarding::ToPrimary news);
   std::shared_ptr<AnswerWatch> watch_answer(const std::weak_ptr<Session>& session, RequestId id);
   Way& way_of(ConnectionId connection);
   static void take(Session& session, forwarding::FromPrimary message);

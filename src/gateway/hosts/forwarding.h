@@ -27,16 +27,17 @@ struct Field {
   GROVE_FIELDS(name, value)
 };
 
+// The primary may run 0.8.0, which has these numbers, and reads all but the last field.
 struct ToPrimary {
   enum class Kind : std::uint8_t {
     tick,  // By these the primary can tell a request's delay.
     request,
-    hung_up,  // Its client has, before the answer.
     // What the client's socket shows, once the primary has asked.
     has_arrived,
     has_not_arrived,
     // How the watch of an answer has ended.
     read,
+    unread,  // Only 0.8.0 says so.
     unknown,
     last = unknown
   };
@@ -48,7 +49,7 @@ struct ToPrimary {
   std::string body;
   Micros received_at = 0;  // These two are by its host's steady clock.
   Micros sent_at = 0;
-  bool has_hung_up = false;
+  bool has_hung_up = false;  // Its client has, before the answer. Later news of that comes in a tick.
 
   GROVE_FIELDS(kind, id, path, params, body, received_at, sent_at, has_hung_up)
 };

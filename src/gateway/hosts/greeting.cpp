@@ -19,7 +19,8 @@ std::optional<Greeting> gather_greeting(Bytes& begun, ByteView& bytes) {
   if (!is_whole()) return std::nullopt;
   ByteReader in(ByteView(begun).subspan(1));
   auto greeting = decoded<Greeting>(in);
-  require_format(greeting.version.value_or(0) == gateway_protocol_version,
+  // 0.8.0 names no version.
+  require_format(greeting.version.value_or(gateway_protocol_version) == gateway_protocol_version,
                  "it runs another release: upgrade both hosts");
   return greeting;
 }

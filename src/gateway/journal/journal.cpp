@@ -222,7 +222,7 @@ void Journal::ask_for_patch(Micros now) {
     return;
   for (auto& [host, other] : others_) {
     if (!copy_.roster().has(host) || !other.status() || other.status()->last < copy_.last() ||
-        other.status()->last >= copy_.committed())
+        other.status()->last >= copy_.committed() || other.status()->stance.is_of_0_8)
       continue;
     other.send(Lack{copy_.last()}, now);
     asks_for_patch_at_ = now + patch_interval;
@@ -249,6 +249,7 @@ bool Journal::should_lead() const {
     const auto& [host, other] = entry;
     if (!other.status() || !other.status()->stance.is_current || !copy_.roster().has(host)) return false;
     const Stance& stance = other.status()->stance;
+    if (stance.is_of_0_8) return !replaces_earlier(stance);
     if (stance.is_leaving == is_leaving_ && stance.intent.has_inputs != intent_.has_inputs)
       return stance.intent.has_inputs;
     if (stance.would_be_member() != (has_room_ && !is_leaving_)) return stance.would_be_member();
@@ -305,7 +306,25 @@ void Journal::tell_others(Micros now) {
                    .committed = copy_.committed(),
                    .question = standing_.question(),
                    .journal = id_};
-  for (auto& [host, other] : others_) other.tell(own, now);
+  for (auto& [host, other] : others_)
+    other.tell(
+        other.status() && other.status()->stance.is_of_0_8 ? for_earlier(own, other.status()->stance) : own,
+        now);
+}
+
+// A host of 0.8.0 cannot follow this one, so that would leave one copy.
+bool Journal::replaces_earlier(const Stance& earlier) const {
+  const bool can_go_on_alone = !is_reserve_ && has_room_ && !is_leaving_ && standing_.has_heard_keeper() &&
+                               keeper_.answered_since() != never;
+  return can_go_on_alone && (earlier.is_reserve || !earlier.would_be_member());
+}
+
+// A host of 0.8.0 reaches no keeper of this release, and would give way for that alone.
+Status Journal::for_earlier(Status own, const Stance& earlier) const {
+  own.stance.is_current &= follower_ || primary_;
+  own.stance.is_reserve = !replaces_earlier(earlier);
+  own.stance.uplink = Uplink::out;
+  return own;
 }
 
 std::vector<HostName> Journal::wanted_change(Micros now) {

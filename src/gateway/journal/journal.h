@@ -103,6 +103,8 @@ class Journal final : public Machine {
   void begin_term();
   void step_down();
   void tell_others(Micros now);
+  bool replaces_earlier(const Stance& earlier) const;
+  Status for_earlier(Status own, const Stance& earlier) const;
   std::vector<HostName> wanted_change(Micros now);
   std::vector<HostName> first_members(Micros now) const;
   bool defers_to_missing_member(Micros now);

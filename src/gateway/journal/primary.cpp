@@ -103,7 +103,7 @@ void Primary::invite(Micros now) {
   for (auto& [host, other] : others_) {
     const std::optional<Status>& status = other.status();
     if (!status || !status->stance.knows_roster || status->roster.revision != term_.roster ||
-        status->stance.promised > term_) {
+        status->stance.promised > term_ || status->stance.is_of_0_8) {
       lose(host);
     } else if (!feeds_.contains(host)) {
       feeds_.emplace(host, Feed{ByteWindow(max_unanswered_bytes)});

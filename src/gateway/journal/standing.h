@@ -20,6 +20,7 @@ class Standing {
   bool is_current() const { return is_current_; }
   // It is the only member, and its copy lacks committed records. No waiting will mend that.
   bool has_lost_only_copy() const;
+  bool has_heard_keeper() const { return has_heard_keeper_; }
   std::uint64_t question() const { return question_; }
 
   // A restored keeper may list hosts that are long gone, so only these need to confirm the roster.
