@@ -7,18 +7,9 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, ROUND_MS, Gateway
-from harness import small_campus, wait_until
+from harness import wait_until
 from test_clocks import with_clock
 from test_upgrade_after_changes import Upgraded
-
-LAST_CAMPUS_FORMAT_OF_0_7_0 = 4
-
-
-@pytest.mark.xfail(reason="the setting gives campus.numbered a later format", strict=False)
-def test_a_retention_of_minutes_shuts_out_no_earlier_sender(clusters: Clusters) -> None:
-    campus = {**small_campus(floors=1), "retention_s": 10**6, "minute_retention_s": 10**7}
-    site = clusters.up(campus, "--replicas", 1)
-    assert (site.dir / "campus.numbered").read_bytes()[0] <= LAST_CAMPUS_FORMAT_OF_0_7_0
 
 
 @pytest.mark.xfail(reason="the repeats of a former id cannot be amended", strict=False)

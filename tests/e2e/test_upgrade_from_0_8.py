@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters
-from harness import GROVE
+from harness import GROVE, wait_until
 from test_upgrade import Sample, deliver_and_check, files_of, results_of
 
 
@@ -77,3 +77,19 @@ def test_a_site_that_0_8_0_had_just_converted(sample: Sample, clusters: Clusters
     site = earlier.stopped_lab(str(sample.folder / "replica-of-0.7.0"))
     spool = sample.folder / "spool-of-0.7.0" if was_gateway_upgraded else earlier.folder / "spool"
     deliver_and_check(earlier, site, spool, cleanup)
+
+
+def test_two_uncommitted_tails_need_no_override(clusters: Clusters) -> None:
+    """The sample has no log of a later term, so the first replica gets one by running."""
+    sample = Sample(clusters, "0.8.0")
+    site = sample.stopped_lab("replica", "replica", "replica")
+    site.up()
+    wait_until(lambda: len({results_of(url) for url in site.api_urls()}) == 1, "a later term")
+    site.down()
+    for name in "collector-2", "collector-3":
+        shutil.rmtree(site.dir / "data" / name)
+        shutil.copytree(sample.folder / "ahead", site.dir / "data" / name)
+    for name in site.nodes():
+        site.fault("start", name)
+    wait_until(lambda: site.run("results", check=False).returncode == 0, "results without an override")
+    sample.check_answers(site)

@@ -29,6 +29,23 @@ fs::path strongest_token_file(const Deployment& deployment) {
   return deployment.api_token_file();
 }
 
+// Senders of 0.7.0 could not read these.
+Campus without_servers_settings(Campus campus) {
+  campus.minute_retention = campus.hour_retention = 0;
+  campus.backup_folder.clear();
+  for (GatewayEntry& gateway : campus.gateways) gateway.hosts.clear();
+  return campus;
+}
+
+constexpr const char* whole_campus_name = "campus.whole";
+
+// That file begins with the senders' campus that it belongs to, since people copy the other alone.
+std::optional<std::string> whole_campus_for(std::string_view for_senders, const fs::path& dir) {
+  if (!fs::exists(dir / whole_campus_name)) return std::nullopt;
+  const std::string stored = read_text_file(dir / whole_campus_name);
+  return stored.starts_with(for_senders) ? std::optional(stored.substr(for_senders.size())) : std::nullopt;
+}
+
 }  // namespace
 
 std::string ApiAddress::url() const {
@@ -46,7 +63,8 @@ Campus Deployment::campus() const {
   // A source's machine needs only this file and its segments' folders.
   if (!fs::exists(file)) require_deployment(*this);
   try {
-    return decode_numbered(read_text_file(file));
+    const std::string for_senders = read_text_file(file);
+    return decode_numbered(whole_campus_for(for_senders, dir_).value_or(for_senders));
   } catch (const MalformedInput& error) {
     throw UserError(fmt::format("{} is damaged: {}", file.string(), error.what()));
   }
@@ -95,7 +113,14 @@ Credentials Deployment::credentials(const Peer& peer) const {
 fs::path Deployment::data_dir(std::string_view node) const { return dir_ / "data" / file_name_for(node); }
 
 void Deployment::write_campus(const Campus& campus, std::string_view text) const {
-  replace_file(numbered_campus_file(), encode_numbered_for_sources(campus), Sync::yes);
+  const std::string whole = encode_numbered_for_sources(campus);
+  const std::string for_senders = encode_numbered_for_sources(without_servers_settings(campus));
+  if (whole != for_senders) {
+    replace_file(dir_ / whole_campus_name, for_senders + whole, Sync::yes);
+  } else {
+    fs::remove(dir_ / whole_campus_name);
+  }
+  replace_file(numbered_campus_file(), for_senders, Sync::yes);
   replace_file(campus_text_file(), text, Sync::yes);
 }
 

@@ -28,6 +28,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   Replica(EventLoop& loop, const ReplicaSettings& settings);
 
   ResultStore& results() { return results_; }
+  // As for Consensus.
+  void resume_in(Term term) { consensus_.resume_in(term); }
 
   bool read_barrier(Micros timeout) override;
   void post(std::function<void(Collector&, const ReplicaStatus&)> work) override;

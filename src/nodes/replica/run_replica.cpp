@@ -28,7 +28,7 @@ ApiSettings api_settings(const ReplicaSettings& settings) {
 }
 
 // True if it has stopped for the converter.
-bool serve(const std::filesystem::path& settings_file) {
+bool serve(const std::filesystem::path& settings_file, Term resumed_term = 0) {
   EventLoop loop;
   std::function<void()> reload;
   loop.on_signal(SIGHUP, [&] { reload(); });
@@ -40,6 +40,7 @@ bool serve(const std::filesystem::path& settings_file) {
 
   const ReplicaSettings settings = read_replica_settings(settings_file);
   Replica replica(loop, settings);
+  replica.resume_in(resumed_term);
   ApiServer api(api_settings(settings), replica.results(), replica);
   const auto take = [&](std::string_view part, const auto& adopt) {
     try {
@@ -84,9 +85,12 @@ void run_replica(const std::filesystem::path& settings_file) {
     do {
       upgrade_replica(settings.data_dir, settings.count > 1);
     } while (serve(settings_file));
-  } catch (const LogsDiverge&) {
+  } catch (const LogsDiverge& error) {
+    // Only a leader's message shows that the restart rule had been met.
+    const bool has_met_leader = dynamic_cast<const ResultsAhead*>(&error) == nullptr;
+    const Term term = has_met_leader ? storage::StateFile::term_in(settings.data_dir) : 0;
     if (!set_aside_converted_fork(settings.data_dir)) throw;
-    serve(settings_file);
+    serve(settings_file, term);
   }
 }
 

@@ -69,6 +69,8 @@ class Consensus final : public Machine, public ReplicatedLog {
   bool recovering() const { return !core_; }
   // Recovering, or without a leader and behind the log that its peers told it of.
   bool waits_for_peers() const { return recovering() || (tenure_.leader == 0 && is_behind_floor()); }
+  // Before the first poll: see RestartRule::resume_in.
+  void resume_in(Term term) { restart_rule_.resume_in(term); }
   // Lets the replicas begin a log if they all prove to be empty.
   void found_log();
   // The operator's override, while it waits for peers: see RestartRule::override. It loses whatever only an

@@ -1,6 +1,7 @@
 #include "protocol/consensus/restart_rule.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/history_id.h"
 
@@ -57,11 +58,11 @@ Term RestartRule::founding_term(const LogStorage& own) const {
 
 std::optional<RestartRule::Findings> RestartRule::conclude(const LogStorage& own,
                                                            std::uint64_t next_probe_number) {
-  std::size_t vouching = one_peer_waived_ ? 1 : 0;
+  std::size_t vouching = one_peer_waived_ || resumed_term_ != 0 ? 1 : 0;
   for (const auto& [peer, answer] : answers_) vouching += vouches(answer, own) ? 1 : 0;
   if (peer_count_ == 0 ? shows_loss(own) : vouching < std::min(peers_that_must_vouch, peer_count_))
     return std::nullopt;
-  const Findings findings = sum_up(own.term());
+  const Findings findings = sum_up(std::max(own.term(), std::exchange(resumed_term_, 0)));
   floor_ = findings.best_log;
   answers_.clear();
   one_peer_waived_ = false;

@@ -42,6 +42,9 @@ class RestartRule {
   void override() { one_peer_waived_ = overridden_ = true; }
   bool overridden() const { return overridden_; }
   bool override_is_pending() const { return one_peer_waived_; }
+  // This process had met the rule, and has then emptied its disk for a leader of this term. It has promised
+  // nothing since, so that is no loss, and one peer that has met the rule can vouch for it.
+  void resume_in(Term term) { resumed_term_ = term; }
 
   void on_answer(ReplicaId peer, std::uint64_t probe_number, const Answer& answer);
   const std::map<ReplicaId, Answer>& answers() const { return answers_; }
@@ -65,6 +68,7 @@ class RestartRule {
   std::size_t peer_count_;
   bool one_peer_waived_ = false;
   bool overridden_ = false;
+  Term resumed_term_ = 0;
   std::uint64_t first_probe_number_ = 1;
   std::map<ReplicaId, Answer> answers_;
   std::map<ReplicaId, Answer> latest_answers_;
