@@ -5,17 +5,15 @@ import signal
 import socket
 from contextlib import ExitStack
 from dataclasses import replace
-from pathlib import Path
 
 import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Broker, Gateway, now_ms
 from harness import Cluster, wait_until
-from site_steps import apply, await_round, campus_of, end, pause, put
+from site_steps import apply, campus_of, end, pause, put
 from test_gateway_ownership import serving
-from test_mqtt_other_sessions import other_broker
-from test_mqtt_sessions import count, launch, start, two_segments, values
+from test_mqtt_sessions import launch, start, two_segments, values
 
 SECOND_COPY = "as the second copy"
 
@@ -47,44 +45,6 @@ def test_hosts_with_different_sensors_serve_them_all(cleanup: ExitStack, cluster
     serving(host(cleanup, site, "first", "s", "--name", "g", "--sensors", "x"))
     second = serving(host(cleanup, site, "second", "s", "--name", "g", "--sensors", "x", "y"))
     wait_until(lambda: takes(second, "y"), "the second host's sensor to be served", 10)
-
-
-@pytest.mark.xfail(reason="the notes of one session serve both brokers", strict=False)
-def test_hosts_with_bridged_brokers_at_one_address_count_a_message_once(
-        cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path) -> None:
-    """Each host has a broker at its own localhost. Here those take turns on one port."""
-    def stop(running: Broker) -> None:
-        running.process.terminate()
-        running.process.wait(30)
-
-    site, other = two_segments(clusters), other_broker(cleanup, tmp_path / "other")
-    stop(other)
-    settings = other.settings_file.read_text()
-    other.settings_file.write_text(settings.replace(f"listener {other.port}", f"listener {broker.port}"))
-    other.port = broker.port
-    first = start(cleanup, site, broker, "first", "s1")
-    second = launch(cleanup, site, broker, "second", "s1")
-    second.logged(SECOND_COPY)
-    count(site, broker, "moved", 1)
-
-    stop(broker)
-    end(first)
-    other.start()
-    second.logged("subscribed")
-    await_round(site, 4)
-    count(site, other, "a", 7)
-    first.start()
-    first.logged(SECOND_COPY)
-    stop(other)
-    end(first)
-    end(second)
-    broker.start()
-    broker.publish("site/a", 7)  # The bridge's copy.
-    first.start()
-    second.start()
-    await_round(site, 12)
-    count(site, broker, "moved", 2)
-    assert values(site, "a") == [7]
 
 
 @pytest.mark.xfail(reason="the leaver stops reading before it gives up its seats", strict=False)

@@ -153,6 +153,8 @@ void take_over_sessions(Spool& spool, const std::string& host, const std::vector
   }
 }
 
+std::string host_of_sessions(const Spool& spool) { return noted<Primary>(spool, primary_key).host; }
+
 void forget_receipts(Spool& spool) {
   for (const std::string& session : sessions_with_notes(spool)) {
     if (!has_content(spool.notes(session))) continue;

@@ -60,6 +60,7 @@ void BrokerReader::restore(const Admission& admission) {
   subscriber_.restore(notes(""), first_receipts);
   const KeptClientId id = kept_client_id(admission.spool, settings_.broker);
   subscriber_.set_client_id(id.used);
+  subscriber_.set_host(host_of_sessions(admission.spool));
   // Brokers may be bridged, and an earlier gateway may have read only the others.
   if (id.had_other_session || admission.settings.sessions.size() > 1) subscriber_.note_other_session();
   if (const std::vector<Bytes> stored = notes(served_key_prefix); !stored.empty()) {

@@ -75,6 +75,7 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     subscriptions_.load_lags(in);
     listened_until_ = in.done() ? 0 : in.number<Micros>(never / 4);
     progress_ = QueueProgress(in.done() ? 0 : in.number<Micros>(never / 4));
+    if (!in.done()) decode(in, drained_);
     later_note_bytes_ += note.size();
   }
   if (is_mosquitto) receipts_.note_mosquitto();
@@ -116,6 +117,7 @@ Subscriber::Note Subscriber::write_note(bool replaces) {
   subscriptions_.save_lags(out);
   out.number(noted_until_ = listened_until_);
   out.number(std::max<Micros>(progress_.read_until(), 0));
+  encode(out, drained_);
   if (note.replaces) whole_note_bytes_ = note.bytes.size();
   later_note_bytes_ = note.replaces ? 0 : later_note_bytes_ + note.bytes.size();
   return note;
@@ -222,6 +224,8 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
   if (!connack.session_present && std::exchange(link_.mark, std::nullopt)) listener.on_mark();
   link_.requests = subscriptions_.begin_connection(connack, has_old_options);
   link_.fetching_below = subscriptions_.next_id();
+  link_.first_id = subscriptions_.next_id() - subscriptions_.filter_count();
+  if (!connack.session_present) drained_.drain_below(link_.first_id);
   if (std::ranges::any_of(link_.requests, std::bind_front(&Subscriber::wants_retained, this)))
     link_.next_renewal = 0;
   has_others_backlog_ = connack.session_present && (has_others_backlog_ || receipts_.is_foreign());
@@ -366,6 +370,7 @@ void Subscriber::on_pingresp(Listener& listener) {
 
 void Subscriber::note_backlog_read() {
   link_.is_past_backlog = true;
+  drained_.drain_below(link_.first_id);
   if (needs_new_connection()) return;
   link_.has_read_backlog = true;
   receipts_.end_backlog();
@@ -456,6 +461,11 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
                                (has_others_backlog_ && !link_.has_surveyed && publish_.topic != probe_topic &&
                                 std::ranges::none_of(publish_.subscription_ids, is_ours));
   if (novelty != fresh || is_of_old_queue) return doubt_of(novelty, topic, content);
+  if (!link_.is_past_backlog && drained_.is_of_other_queue(publish_, subscriptions_.next_id())) {
+    Doubt doubt = doubt_of(novelty, topic, content);
+    doubt.cause = "the gateway's other host may have counted it from another broker";
+    return doubt;
+  }
   if (is_state_fetched_again(topic, content)) {
     if (publish_.packet_id == 0) tell_old_state(now, listener);
     return std::nullopt;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "clients/devices/mqtt/drained_ids.h"
 #include "clients/devices/mqtt/last_messages.h"
 #include "clients/devices/mqtt/marker.h"
 #include "clients/devices/mqtt/packets.h"
@@ -110,6 +111,8 @@ class Subscriber {
   void set_client_id(std::string id) { login_.client_id = std::move(id); }
   // Another session has brought the same messages, so none that waits in one of unknown receipts is new.
   void note_other_session() { had_other_session_ = true; }
+  // After restore(). One address may lead each host to a broker of its own, and those may be bridged.
+  void set_host(std::string host) { drained_.set_host(std::move(host)); }
   void set_round(Micros period) { retained_.set_round(period); }
   // Unix time less the steady clock's.
   void set_clock_offset(Micros offset) {
@@ -212,6 +215,7 @@ class Subscriber {
     std::uint64_t renewed_count = 0;  // The delivery count at the last renewal.
     Micros wary_until = 0;
     SubscriptionId fetching_below = 0;  // Later subscriptions bring no retained states.
+    SubscriptionId first_id = 0;
     std::set<std::pair<Digest, SubscriptionId>> fetched_topics;
     // Of states among the readings' topics. They are renewed at once, and a live reading has its own copy.
     std::set<SubscriptionId> fetching_ids;
@@ -267,6 +271,7 @@ class Subscriber {
   Subscriptions subscriptions_;
   Receipts receipts_;
   QueueProgress progress_;
+  DrainedIds drained_;
   Marker marker_;
   RetainedValues retained_;
   LastMessages last_messages_;
