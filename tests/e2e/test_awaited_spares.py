@@ -12,7 +12,7 @@ from test_last_copies import final_count, host, leave_alone, pair
 
 def await_word_of(spare: Gateway, site: Cluster) -> None:
     address = spare.command[spare.command.index("--copy-address") + 1]
-    wait_until(lambda: f"its spare at {address}" in site.run("status", check=False).stdout, "the spare's name")
+    wait_until(lambda: f"its spare at {address}" in site.run("status", check=False).stdout, "its name")
 
 
 def test_an_only_member_that_reboots_waits_for_its_spare(cleanup: ExitStack, clusters: Clusters) -> None:

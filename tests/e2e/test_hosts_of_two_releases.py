@@ -23,7 +23,7 @@ def test_a_gateway_takes_readings_between_the_upgrades_of_its_hosts(
         return Gateway(cleanup, site, *more, "--lateness", 15, "--spool", site.dir.with_name(name), name=name)
 
     def write_to_each() -> None:
-        for gateway in hosts if options == HTTP else hosts[:1]:
+        for gateway in hosts[:1] if "--reserve" in options else hosts:
             line = f"{NAMES[len(written)]} value=1 {now_ms()}"
             wait_until(lambda: gateway.write(line) == 204, line, 15)
             written.append(line.split()[0])

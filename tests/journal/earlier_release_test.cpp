@@ -22,7 +22,8 @@ class BesideEarlierHost : public testing::Test, Transport {
   void tell_status(bool is_primary) {
     link.send(now, [&](Bytes& frame) {
       ByteWriter out(frame);
-      encode_all(out, 0U, HistoryId{0}, term, true, true, is_primary, false, false, is_reserve, true, Uplink::out);
+      encode_all(out, 0U, HistoryId{0}, term, true, true, is_primary, false, false, is_reserve, true,
+                 Uplink::out);
       encode_all(out, roster, Position(), Position(), 1U, 1U, 0U);
     });
     exchange();

@@ -51,7 +51,8 @@ void Forwarder::forward(const HttpRequest& request, HttpResponse& response) {
 
   while (awaited.valid() && awaited.wait_for(stop_poll) != std::future_status::ready) {
     if (EventLoop::now() >= deadline_) awaited = {};
-    if (has_given_up() && !std::exchange(is_told, true)) tell(session, {.kind = ToPrimary::Kind::tick, .id = id, .has_hung_up = true});
+    if (has_given_up() && !std::exchange(is_told, true))
+      tell(session, {.kind = ToPrimary::Kind::tick, .id = id, .has_hung_up = true});
   }
   std::optional<FromPrimary> answer = awaited.valid() ? awaited.get() : std::nullopt;
   if (!answer) {
@@ -75,7 +76,9 @@ void Forwarder::tell(const std::weak_ptr<Session>& session, ToPrimary news) {
 
 std::shared_ptr<AnswerWatch> Forwarder::watch_answer(const std::weak_ptr<Session>& session, RequestId id) {
   auto watch = std::make_shared<AnswerWatch>();
-  watch->on_end = [this, session, id](AnswerWatch::Outcome outcome) { tell(session, {kind_of(outcome), id}); };
+  watch->on_end = [this, session, id](AnswerWatch::Outcome outcome) {
+    tell(session, {kind_of(outcome), id});
+  };
   if (const std::scoped_lock lock(mutex_); const std::shared_ptr<Session> open = session.lock())
     open->watches[id] = watch;
   return watch;

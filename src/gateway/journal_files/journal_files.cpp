@@ -111,8 +111,8 @@ Bytes JournalFiles::debris() {
   const std::filesystem::path path = aside.path(begins_file ? next_index() : *first_indexes_.rbegin());
   if (!exists(path)) return {};
   Bytes bytes = storage::File(path, storage::File::Mode::read).read_all();
-  bytes.erase(bytes.begin(),
-              bytes.begin() + std::min<std::int64_t>(begins_file ? 0 : tail_->size_bytes(), std::ssize(bytes)));
+  bytes.erase(bytes.begin(), bytes.begin() + std::min<std::int64_t>(begins_file ? 0 : tail_->size_bytes(),
+                                                                    std::ssize(bytes)));
   return bytes;
 }
 

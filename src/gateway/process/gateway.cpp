@@ -16,6 +16,7 @@
 #include "gateway/payloads/aliases.h"
 #include "gateway/process/api_asker.h"
 #include "gateway/process/campus_watcher.h"
+#include "gateway/process/input_starts.h"
 #include "gateway/process/journal_thread.h"
 #include "gateway/process/metrics.h"
 #include "gateway/process/segment_links.h"
@@ -79,6 +80,8 @@ class Gateway {
   }
   void review();
   void start_inputs();
+  void retry_inputs();
+  void check_inputs();
   void stop_inputs();
   void stop_taking();
   void rethrow_unless_stopped(const std::exception_ptr& input_error);
@@ -127,6 +130,8 @@ class Gateway {
 
   // These run for one term of the ownership. The mutex is for the thread that reads their metrics.
   std::mutex inputs_mutex_;
+  InputStarts starts_;
+  std::string input_problem_;
   std::list<MqttInput> brokers_;
   std::optional<ModbusInput> modbus_;
   std::optional<BacnetInput> bacnet_;
@@ -196,9 +201,7 @@ Gateway::Gateway(const GatewaySettings& settings)
   // A campus that it has fetched may have a segment whose key comes only with the next bundle.
   if (edition_.campus->version <= deployment_.campus().version) links_.follow_host();
   follow_campus();
-  // A standby should hear of a bad setting now, and not when it takes over.
-  start_inputs();
-  stop_inputs();
+  check_inputs();
   journal_->start(context_.fail);
   api_asker_.emplace(deployment_, intake_, context_.fail);
   watcher_.start({[this] { return intake_.with_host([](const Host& host) { return host.campus(); }); },
@@ -336,24 +339,44 @@ void Gateway::review() {
   if (steps.leave_brokers) std::ranges::for_each(brokers_, &MqttInput::leave);
   if (steps.hand_over) hand_over();
   if (steps.start_inputs) start_inputs();
+  if (steward_.order() < Order::leave_brokers) retry_inputs();
+  if (std::exchange(input_problem_, starts_.failure()) != starts_.failure() && !input_problem_.empty())
+    spdlog::error("{}. Still trying", input_problem_);
 }
 
 void Gateway::start_inputs() {
-  const std::scoped_lock lock(inputs_mutex_);
   std::vector<sparkplug::Peers> peers = sparkplug::Peers::among(settings_.brokers.size());
   for (std::size_t index = 0; index < peers.size(); ++index) {
     MqttSettings broker = settings_.brokers[index];
     broker.peers = std::move(peers[index]);
-    brokers_.emplace_back(std::move(broker), context_, outbox_);
+    starts_.add([this, broker] { brokers_.emplace_back(broker, context_, outbox_); });
   }
-  const std::shared_ptr<const Campus> campus = edition().campus;
-  if (settings_.polls_modbus) modbus_.emplace(context_).follow(*campus, settings_.choice.in(*campus));
-  if (settings_.bacnet)
-    bacnet_.emplace(*settings_.bacnet, context_).follow(*campus, settings_.choice.in(*campus));
+  const auto follow = [this](auto& poller) {
+    const std::shared_ptr<const Campus> campus = edition().campus;
+    poller.follow(*campus, settings_.choice.in(*campus));
+  };
+  if (settings_.polls_modbus) starts_.add([=, this] { follow(modbus_.emplace(context_)); });
+  if (settings_.bacnet) starts_.add([=, this] { follow(bacnet_.emplace(*settings_.bacnet, context_)); });
+  retry_inputs();
+}
+
+void Gateway::retry_inputs() {
+  const std::scoped_lock lock(inputs_mutex_);
+  starts_.try_all(EventLoop::now());
+}
+
+// A standby should hear of a bad setting now, and not when it takes over. But a host that has a copy must
+// start though a link is down, and its BACnet address gone with that.
+void Gateway::check_inputs() {
+  start_inputs();
+  const bool may_go_on = brokers_.size() == settings_.brokers.size() && folder_.record().journal != 0;
+  if (!starts_.failure().empty() && !may_go_on) throw UserError(starts_.failure());
+  stop_inputs();
 }
 
 void Gateway::stop_inputs() {
   const std::scoped_lock lock(inputs_mutex_);
+  starts_ = {};
   brokers_.clear();
   modbus_.reset();
   bacnet_.reset();
@@ -438,6 +461,8 @@ void Gateway::report_troubles() {
     return found;
   });
   for (const MqttInput& broker : brokers_) std::ranges::move(broker.troubles(), std::back_inserter(troubles));
+  if (!starts_.failure().empty())
+    troubles.push_back({"failed_input", 1, "has an input that does not start: " + starts_.failure()});
   if (!settings_.has_input())
     troubles.push_back({"no_inputs", 1,
                         "runs on a reserve that has no inputs, so it takes no readings until its own machine "

@@ -139,11 +139,13 @@ void list_copies_left(Health& health) {
   for (const AwaitedSpare& spare : health.leader.findings.awaited_spares) {
     if (spare.segment >= segments.size()) continue;
     std::erase(waiting, spare.segment);
-    health.problems.push_back(fmt::format(
-        "The gateway of {0} has restarted, and takes no readings until its spare at {1} answers, whose copy may "
-        "be newer. Bring that back with its spool. If it is lost for good, `grove retire --segment {0}` goes on "
-        "without it. That loses nothing, unless a spool was put back from an older disk.",
-        segments[spare.segment].name, spare.place));
+    health.problems.push_back(
+        fmt::format("The gateway of {0} has restarted, and takes no readings until its spare at {1} answers, "
+                    "whose copy may "
+                    "be newer. Bring that back with its spool. If it is lost for good, `grove retire "
+                    "--segment {0}` goes on "
+                    "without it. That loses nothing, unless a spool was put back from an older disk.",
+                    segments[spare.segment].name, spare.place));
   }
   if (waiting.empty()) return;
   health.problems.push_back(fmt::format(
