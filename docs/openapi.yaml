@@ -94,6 +94,8 @@ paths:
         is the round to resume from; the event `progress` moves it on, at least twice a second, when there is nothing
         to say. A round that stays open, or such a window once it has ended, is sent as `provisional`, and
         again when it gains readings. `end` closes a stream that has reached `to`, and `failure` one that cannot go on.
+        Another replica may do better, unless the failure has the field `lasting`. While a stream follows, its events also have a field
+        `position`. Resume from that in place of the id, and the stream tells of rows that a restore has changed.
         A replica that loses touch with the others
         closes its streams. With no `from`, `since` or `last`, the stream starts at the oldest round kept.
         If it follows with `complete=true` and without `status=final`, its rows come in events `complete`: each row once, as soon as it is
@@ -730,7 +732,7 @@ components:
             group_by: {type: array, items: {type: string}}
             metrics:
               type: array
-              items: {type: object, properties: {name: {type: string}, unit: {type: string}}}
+              items: {type: object, properties: {name: {type: string}, unit: {type: string}, band_edges: {type: array, items: {type: number}}}}
             series: {type: integer}
             origin_unix_us: {type: integer, description: When round 0 starts.}
             round_us: {type: integer}
@@ -831,6 +833,7 @@ components:
             expected: {type: integer}
             age_s: {type: integer, nullable: true, description: Since the last reading was saved.}
             silent: {$ref: "#/components/schemas/Names"}
+            without_reading: {type: integer, description: "Those that have never had a reading, and are not yet silent."}
             outliers:
               $ref: "#/components/schemas/Sensors"
               description: The first 100 that have been far from their peers for minutes, without round, time and age.

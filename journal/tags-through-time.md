@@ -24,5 +24,4 @@ Queries without a limit take the other side, as the manual has always said: a ne
 
 ## What is left
 
-Edits before 0.9.0 left no trace, so their rounds go by the tags at the upgrade. Where retention has left only whole minutes or hours, the one in which a floor
-changed hands is in neither tenant's count.
+Edits before 0.9.0 left no trace, so their rounds go by the tags at the upgrade.

@@ -14,5 +14,4 @@ never taken back, and that an edit adds nothing to rounds that were complete. A 
 
 **Cost.** Ids are never a plain number any more. The Python client still gives `resume_from` if all series are level, but an older one gives `None`.
 
-**What remains.** A stream does not go back for a series that it knows, just as one of final rows does not. A query that names an undone metric or tag is refused.
-An id marks only 16 sizes of the campus. If a restore goes back further, the id is trusted while the campus is smaller than all of those, and refused if it then grows differently.
+**What remains.** A query that names an undone metric or tag is refused. Changed rows and more than 16 undone edits were [fixed later](stream-keeps-rows-that-a-restore-changed.md).

@@ -16,9 +16,11 @@ Round first_of_its_hour(Round round, const RoundClock& clock) {
 
 }  // namespace
 
-BlockUpkeep::BlockUpkeep(store::Store& store, Micros period, std::function<void()> on_change)
+BlockUpkeep::BlockUpkeep(store::Store& store, Micros period, std::function<void()> on_change,
+                         std::function<std::vector<Round>()> seams)
     : store_(store),
       on_change_(std::move(on_change)),
+      seams_(std::move(seams)),
       flushing_("write results", period, std::bind_front(&BlockUpkeep::flush_and_expire, this)),
       merging_("merge results", period, std::bind_front(&BlockUpkeep::merge, this)),
       scrubbing_("check results", store::day, std::bind_front(&BlockUpkeep::scrub, this)) {
@@ -54,7 +56,8 @@ void BlockUpkeep::expire() {
   const Round hours = std::min(minutes, manifest.present_before(expiry.hours, expiry.now));
   const auto age = [&](Micros time) { return time <= 0 ? never : expiry.now - time; };
   store_.expire({rounds, minutes, first_of_its_hour(hours, manifest.clock)},
-                {age(expiry.rounds), age(expiry.minutes), age(expiry.hours)});
+                {age(expiry.rounds), age(expiry.minutes), age(expiry.hours)},
+                rounds > manifest.horizon.rounds ? seams_() : std::vector<Round>());
 }
 
 void BlockUpkeep::merge(const std::stop_token& stop) {

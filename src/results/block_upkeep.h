@@ -9,8 +9,10 @@ namespace grove {
 // Flushes, expires, merges and checks a store's blocks, on threads of its own. Any thread may call it.
 class BlockUpkeep {
  public:
-  // Keeps the reference. Calls `on_change` when it may have changed the store.
-  BlockUpkeep(store::Store& store, Micros period, std::function<void()> on_change);
+  // Keeps the reference. Calls `on_change` when it may have changed the store. `seams` gives those
+  // of Store::expire().
+  BlockUpkeep(store::Store& store, Micros period, std::function<void()> on_change,
+              std::function<std::vector<Round>()> seams);
 
   void flush_soon() { flushing_.wake(); }
   void set_expiry(const Expiry& expiry);
@@ -26,6 +28,7 @@ class BlockUpkeep {
 
   store::Store& store_;
   const std::function<void()> on_change_;
+  const std::function<std::vector<Round>()> seams_;
   std::mutex mutex_;
   Expiry expiry_;
   Chore flushing_;

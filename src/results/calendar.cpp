@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 #include <ranges>
 
 namespace grove {
@@ -59,6 +60,13 @@ RoundRange Calendar::window_of(const Timeline& timeline, Round round, Micros len
   while (unix_time_of(zone, opens + length) <= time) opens += length;
   return {std::min(round, timeline.first_round_at(unix_time_of(zone, opens))),
           timeline.first_round_at(unix_time_of(zone, opens + length))};
+}
+
+Micros grain_of_offsets(absl::TimeZone zone, const Timeline& timeline) {
+  const auto offset_after = [&](Micros time) {
+    return zone.At(absl::FromUnixMicros(timeline.origin_unix + time)).offset;
+  };
+  return std::gcd(offset_after(0), offset_after(second * 183 * 86400)) * second;
 }
 
 }  // namespace grove

@@ -18,4 +18,7 @@ struct Calendar {
   RoundRange window_of(const Timeline& timeline, Round round, Micros length) const;
 };
 
+// The zone's offsets from UTC in both seasons are multiples of it.
+Micros grain_of_offsets(absl::TimeZone zone, const Timeline& timeline);
+
 }  // namespace grove

@@ -22,12 +22,7 @@ Round end_of_first(const RoundSet& set, Round count) {
 template <class Visit>
 void for_each_shown(const View& view, SeriesId series, RoundRange rounds, Visit visit) {
   if (!view.hidden || !view.hidden->contains(series)) return visit(rounds);
-  view.hidden->at(series).for_each_gap_in(rounds, [&](RoundRange shown) {
-    // Retention may have left only whole minutes or hours.
-    if (shown.first != rounds.first) shown.first = edge_from(view, shown.first);
-    if (shown.end != rounds.end) shown.end = edge_until(view, shown.end);
-    if (!shown.empty()) visit(shown);
-  });
+  view.hidden->at(series).for_each_gap_in(rounds, visit);
 }
 
 void add_shown_rounds(const View& view, store::Columns::Member member, store::Table& out) {
@@ -41,7 +36,14 @@ void add_shown_rounds(const View& view, store::Columns::Member member, store::Ta
   }
   const store::Columns alone = store::Columns::each_of({&member.series, 1});
   store::Table part;
-  store::read_windows(*view.snapshot, alone, pieces, part, [&] { view.step(); });
+  try {
+    store::read_windows(*view.snapshot, alone, pieces, part, [&] { view.step(); });
+  } catch (const store::RoundsDropped& dropped) {
+    throw UserError(
+        "a series changed hands within a minute or hour that is kept only whole, so ask for the times "
+        "before and after it: " +
+        std::string(dropped.what()));
+  }
   add_previews(view, alone, part);
   for (std::size_t piece = 0; piece < rows.size(); ++piece)
     out.cells.add(rows[piece] * out.column_count + member.column, part.at(piece, 0));

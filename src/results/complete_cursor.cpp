@@ -1,11 +1,11 @@
 #include "results/complete_cursor.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <boost/crc.hpp>
 #include <charconv>
 
+#include "results/id_code.h"
 #include "store/column_codec.h"
 
 // The code has three lists: the distinct rounds, and for each run of series its round's index and its length.
@@ -33,14 +33,6 @@ Numbers decode_numbers(ByteReader& in, std::size_t most) {
     store::decode_column(in, size, rest.first(size));
   }
   return numbers;
-}
-
-std::string to_base64(const Bytes& code) { return absl::WebSafeBase64Escape(std::string(as_text(code))); }
-
-std::string from_base64(std::string_view text) {
-  std::string code;
-  require_format(absl::WebSafeBase64Unescape(std::string(text), &code), "it is not Base64");
-  return code;
 }
 
 // Earlier releases ended a limited reader's id with one check of all its series.
@@ -73,7 +65,7 @@ CompleteCursor::CompleteCursor(std::string_view text, RankedSeries series) try
     text.remove_prefix(1);
     const std::size_t tilde = text.find('~');
     require_format(tilde != std::string_view::npos, "it is too short");
-    const std::string code = from_base64(text.substr(tilde + 1));
+    const std::string code = from_id_code(text.substr(tilde + 1));
     ByteReader in(as_bytes(code));
     start_ = in.number(no_round);
     known_ = KnownSeries(in);
@@ -84,11 +76,11 @@ CompleteCursor::CompleteCursor(std::string_view text, RankedSeries series) try
   }
   follow(series_);
 } catch (const MalformedInput& error) {
-  throw UserError(std::string("that is not an event's id: ") + error.what());
+  throw no_id(error);
 }
 
 void CompleteCursor::read_runs(std::string_view text) {
-  const std::string code = from_base64(text);
+  const std::string code = from_id_code(text);
   ByteReader in(as_bytes(code));
   const std::size_t most = std::min(known_.size(), series_.size() + max_undone_runs);
   const Numbers rounds = decode_numbers(in, most);
@@ -183,7 +175,7 @@ std::string CompleteCursor::text(Groups groups) const {
   out.number(start_);
   known_.save(out);
   encode(out, grouping_);
-  return fmt::format("{}.~{}~{}", rounds.back(), to_base64(code), to_base64(known));
+  return fmt::format("{}.~{}~{}", rounds.back(), to_id_code(code), to_id_code(known));
 }
 
 std::optional<CompleteCursor::Batch> CompleteCursor::next(Groups groups,
@@ -200,6 +192,16 @@ std::optional<CompleteCursor::Batch> CompleteCursor::next(Groups groups,
     batch.rounds.end = std::min(batch.rounds.end, due.first == batch.rounds.first ? due.end : due.first);
   }
   return batch.places.empty() ? std::nullopt : std::optional(std::move(batch));
+}
+
+std::vector<CompleteCursor::Batch> CompleteCursor::sent(Groups groups) const {
+  std::map<Round, std::vector<std::uint32_t>> by_round;
+  for (std::uint32_t place = 0; place < groups.size(); ++place) by_round[of(groups[place])].push_back(place);
+  std::vector<Batch> batches;
+  batches.reserve(by_round.size() + 1);
+  for (auto& [round, places] : by_round) batches.push_back({std::move(places), {0, round}});
+  if (!unplaced_.empty()) batches.push_back({{}, {0, std::ranges::max(unplaced_, {}, &Run::round).round}});
+  return batches;
 }
 
 void CompleteCursor::advance(Groups groups, std::span<const std::uint32_t> places, Round round) {

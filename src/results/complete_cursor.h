@@ -41,6 +41,8 @@ class CompleteCursor {
   // The earliest rounds that are due, or nothing. `complete_below` is by group.
   std::optional<Batch> next(Groups groups, std::span<const Round> complete_below) const;
   void advance(Groups groups, std::span<const std::uint32_t> places, Round round);
+  // How far the groups have come. A batch without places is of series that a restore has undone.
+  std::vector<Batch> sent(Groups groups) const;
 
  private:
   // The round of the series from this rank up to the next run's.

@@ -7,10 +7,12 @@
 
 namespace grove {
 
-void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry& entry) {
+void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry& entry, Round final_below) {
   for_each_accepted_partial(entry, applied.rejected, [&](const Partial& partial) {
     store::add_partial(batch, partial);
+    if (partial.shift != 0) return;
     store::add_marks(batch, partial);
+    store::add_wave_marks(batch, partial, final_below);
   });
 }
 

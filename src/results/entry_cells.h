@@ -10,7 +10,8 @@ struct Campus;
 struct LogEntry;
 
 // Adds what an entry adds to the results.
-void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry& entry);
+// `final_below` is as of the entry before.
+void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry& entry, Round final_below);
 
 store::Retention retention_of(const Campus& campus);
 

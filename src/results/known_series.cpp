@@ -5,15 +5,16 @@
 
 namespace grove {
 
-RankedSeries RankedSeries::of(const View& view, HistoryId history) {
+RankedSeries RankedSeries::of(const View& view) {
   SeriesIndex& index = *view.timeline->index;
   RankedSeries series{
-      history, view.visible,
+      view.timeline->history, view.visible,
       view.visible ? name_checks(view.campus(), *view.visible) : index.all_name_checks(view.campus())};
   for (const SeriesId end : index.series_ends(view.campus())) {
     const std::size_t size = series.rank_of(end);
     if (series.sizes.empty() || series.sizes.back() != size) series.sizes.push_back(size);
   }
+  series.forks = view.timeline->forks;
   return series;
 }
 
@@ -51,8 +52,9 @@ std::size_t KnownSeries::shared_with(const RankedSeries& series) const {
     if (!series.visible && size() <= series.size()) return size();
   } else if (misfit != marks_.begin()) {
     return std::prev(misfit)->size;
-  } else if (marks_.size() == max_marks && series.size() < misfit->size) {
-    return series.size();  // The backup is older than all marks.
+  } else if (const auto fork = fork_from(history_, series.forks);
+             fork && series.rank_of(fork->series) < misfit->size) {
+    return series.rank_of(fork->series);  // The backup is older than all marks.
   }
   throw id_of_other_series();
 }

@@ -1,14 +1,12 @@
 #pragma once
 
-#include "base/codec.h"
-#include "base/history_id.h"
 #include "results/view.h"
 
 namespace grove {
 
 // The series that a reader sees. An event's id goes by their ranks, since ids would tell of other series.
 struct RankedSeries {
-  static RankedSeries of(const View& view, HistoryId history);
+  static RankedSeries of(const View& view);
 
   std::size_t size() const { return checks->size() - 1; }
   SeriesId id_at(std::size_t rank) const { return visible ? (*visible)[rank] : rank; }
@@ -18,6 +16,7 @@ struct RankedSeries {
   std::shared_ptr<const std::vector<SeriesId>> visible;      // Null if all are.
   std::shared_ptr<const std::vector<std::uint32_t>> checks;  // Of the names of the first 0, 1, 2 and so on.
   std::vector<std::size_t> sizes;                            // At first, and after each edit that added any.
+  std::vector<Fork> forks;
 };
 
 // The series that an event's id speaks of. Edits only append series, but a restore undoes the last edits, and

@@ -80,12 +80,9 @@ Micros Listing::grain(const View& view) const {
   if (window_ == whole_range && calendar_.grain_of_hours == 0) return store::hour;
   const Micros length = std::gcd(window_ == whole_range ? 0 : window_, calendar_.grain_of_hours);
   if (window_ == 0 || length % store::minute != 0) return 0;
-  const auto is_on_the_hour = [&](Micros time) {
-    return calendar_.zone.At(absl::FromUnixMicros(time)).offset * second % store::hour == 0;
-  };
-  const bool in_both_seasons = is_on_the_hour(view.timeline->origin_unix) &&
-                               is_on_the_hour(view.timeline->origin_unix + 183 * store::day);
-  return length % store::hour == 0 && in_both_seasons ? store::hour : store::minute;
+  return std::gcd(length, grain_of_offsets(calendar_.zone, *view.timeline)) % store::hour == 0
+             ? store::hour
+             : store::minute;
 }
 
 Round Listing::kept_start(const View& view, Round round) const {

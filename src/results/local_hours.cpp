@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "io/tabular/time_zone.h"
+#include "results/calendar.h"
 #include "results/sensor_labels.h"
+#include "results/series_index.h"
 
 namespace grove {
 namespace {
@@ -15,12 +17,19 @@ constexpr std::size_t stretches_at_once = 512;
 constexpr std::size_t series_at_once = 32;
 
 // By series. Retired sensors speak only for a series that has no others.
-std::vector<std::string_view> zone_names(const Timeline& timeline, std::span<const SeriesId> series) {
+std::vector<std::string> zone_names(const Timeline& timeline, std::span<const SeriesId> series) {
   const Campus& campus = *timeline.campus;
   std::vector<bool> is_wanted(campus.series.size());
   for (const SeriesId id : series) is_wanted[id] = true;
   std::vector<const Sensor*> firsts(campus.series.size());
-  std::vector<std::string_view> names(campus.series.size());
+  std::vector<std::string> names(campus.series.size());
+  // A selection refuses the rounds since an edit made them differ.
+  const auto column = timeline.index->column(timeline, LocalHours::zone_tag);
+  for (const TagColumn::PastSplit& split : column->past_splits) {
+    if (split.end_version != 0 || split.first_version == 1) continue;
+    is_wanted[split.series] = false;
+    if (const std::string* const agreed = column->values[split.series]) names[split.series] = *agreed;
+  }
   for (SensorId id = 0; id < campus.sensors.size(); ++id) {
     const Sensor& sensor = campus.sensors[id];
     if (!is_wanted[sensor.series] || (sensor.retired() && campus.series[sensor.series].sensor_count != 0))
@@ -62,7 +71,7 @@ void add_stretches(const View& view, std::span<const Member> members, const Stre
 
 std::set<std::string> zones_of(const Timeline& timeline, std::span<const SeriesId> series) {
   const Campus& campus = *timeline.campus;
-  const std::vector<std::string_view> names = zone_names(timeline, series);
+  const std::vector<std::string> names = zone_names(timeline, series);
   std::set<std::string> zones;
   for (const SeriesId id : series) {
     if (!names[id].empty()) {
@@ -79,7 +88,7 @@ std::set<std::string> zones_of(const Timeline& timeline, std::span<const SeriesI
 LocalHours::LocalHours(Hours hours, absl::TimeZone zone, const Timeline& timeline,
                        std::span<const SeriesId> series)
     : hours_(std::move(hours)), zones_{zone}, zone_of_(timeline.campus->series.size()) {
-  const std::vector<std::string_view> names = zone_names(timeline, series);
+  const std::vector<std::string> names = zone_names(timeline, series);
   std::map<std::string_view, std::uint32_t> known{{"", 0}};
   for (const SeriesId id : series) {
     const auto [place, is_new] = known.try_emplace(names[id], zones_.size());
@@ -106,6 +115,12 @@ std::vector<RoundSet> LocalHours::within(const Timeline& timeline, RoundRange ro
   found.reserve(zones_.size());
   for (const absl::TimeZone zone : zones_) found.push_back(within(timeline, rounds, zone));
   return found;
+}
+
+Micros LocalHours::grain(const Timeline& timeline) const {
+  Micros grain = hours_.grain();
+  for (const absl::TimeZone zone : zones_) grain = std::gcd(grain, grain_of_offsets(zone, timeline));
+  return grain;
 }
 
 void LocalHours::read(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,

@@ -20,6 +20,9 @@ class LocalHours {
   std::vector<RoundSet> within(const Timeline& timeline, RoundRange rounds) const;
   std::size_t zone_of(SeriesId series) const { return zone_of_[series]; }
 
+  // In UTC, the hours start and end at multiples of it.
+  Micros grain(const Timeline& timeline) const;
+
   // Like read_windows, with only the rounds that count.
   void read(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,
             store::Table& out) const;

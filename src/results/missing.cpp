@@ -8,7 +8,7 @@ namespace grove {
 namespace {
 
 // A wave does not say whose readings it has, but the row that carries it names none of them as skipping.
-void add_late_senders(const View& view, Round round, std::vector<bool>& heard) {
+void add_late_senders(const View& view, std::size_t family, Round round, std::vector<bool>& heard) {
   const Campus& campus = view.campus();
   const auto step = [&] { view.step(); };
   std::vector<RoundRange> rows_by_series(campus.series.size());
@@ -17,14 +17,14 @@ void add_late_senders(const View& view, Round round, std::vector<bool>& heard) {
     rows_by_series[series] = store::hull(rows_by_series[series], rows);
     all_rows.add(rows);
   };
-  store::for_each_late(*view.snapshot, round, note_rows, step);
+  store::for_each_late(*view.snapshot, family, round, note_rows, step);
   const auto note_heard = [&](SensorRange sensors, RoundRange rows) {
     for (SensorId id = sensors.first; id < sensors.end; ++id) {
       if (!intersection(rows, rows_by_series[campus.sensors[id].series]).empty()) heard[id] = true;
     }
   };
   for (const RoundRange rows : all_rows.ranges())
-    store::for_each_heard(*view.snapshot, rows, note_heard, step);
+    store::for_each_carried(*view.snapshot, family, round, rows, note_heard, step);
 }
 
 // By sensor: whether the round may hold a reading of it.
@@ -35,7 +35,8 @@ std::vector<bool> heard_in(const View& view, Round round) {
   };
   store::for_each_heard(*view.snapshot, {round, round + 1}, note, [&] { view.step(); });
   for (const SensorId id : previewed_sensors(view, round)) heard[id] = true;
-  add_late_senders(view, round, heard);
+  for (const std::size_t family : {store::marks_family, store::waves_family})
+    add_late_senders(view, family, round, heard);
   return heard;
 }
 

@@ -14,6 +14,7 @@
 #include "results/repeat_cells.h"
 #include "results/result_gauges.h"
 #include "results/turns.h"
+#include "results/visible_series.h"
 
 namespace grove {
 namespace {
@@ -24,6 +25,7 @@ constexpr std::size_t max_listed_rounds = 1 << 20;
 
 std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger,
                                             const std::shared_ptr<const TagHistory>& tags,
+                                            const std::vector<Fork>& forks,
                                             const Timeline* earlier = nullptr) {
   if (!ledger.campus()) return nullptr;
   Timeline timeline{ledger.campus(), {}, ledger.clock().origin_unix, ledger.clock().period};
@@ -32,6 +34,8 @@ std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger,
   }
   if (earlier != nullptr && earlier->campus == timeline.campus) timeline.index = earlier->index;
   if (tags) timeline.tag_history = tags;
+  timeline.history = ledger.roll_call().history();
+  timeline.forks = forks;
   timeline.namesakes = ledger.namesakes();
   timeline.set_stand_ins(ledger.stand_ins().rounds());
   return std::make_shared<Timeline>(std::move(timeline));
@@ -75,7 +79,7 @@ struct ResultStore::Parts {
           wake();
         }),
         gauges(data_dir, views, period),
-        upkeep(blocks, period, on_change),
+        upkeep(blocks, period, on_change, [this] { return changes_of_hands(views.view()); }),
         exchange(blocks, std::move(peers), on_change) {
     if (exists(data_dir / wants_minutes_name)) exchange.fetch_through(1);
   }
@@ -83,6 +87,7 @@ struct ResultStore::Parts {
   void start_at(View state) {
     state.changes = changes = std::make_shared<RecentChanges>(state.applied);
     applied = state.applied;
+    final_below = state.final_below;
     timeline = state.timeline;
     stand_ins_revision.reset();
     gauges.start_at(state);
@@ -92,8 +97,9 @@ struct ResultStore::Parts {
   void follow_timeline(const Ledger& ledger) {
     const std::uint64_t revision = ledger.stand_ins().revision();
     if (std::exchange(stand_ins_revision, revision) != revision || !timeline ||
-        timeline->campus != ledger.campus() || timeline->origin_unix != ledger.clock().origin_unix)
-      timeline = timeline_of(ledger, tag_history, timeline.get());
+        timeline->campus != ledger.campus() || timeline->origin_unix != ledger.clock().origin_unix ||
+        timeline->history != ledger.roll_call().history())
+      timeline = timeline_of(ledger, tag_history, forks, timeline.get());
   }
 
   void note_changes(const AppliedEntry& outcome, const LogEntry& entry) {
@@ -133,9 +139,11 @@ struct ResultStore::Parts {
 
   // The event loop's.
   LogIndex applied = 0;
+  Round final_below = 0;
   Micros log_clock_offset = 0;  // From the steady clock to the time of the last entry.
   std::shared_ptr<const Timeline> timeline;
   std::shared_ptr<const TagHistory> tag_history;
+  std::vector<Fork> forks;
   std::optional<std::uint64_t> stand_ins_revision;  // That the timeline has.
   std::shared_ptr<RecentChanges> changes;
   bool completeness_is_stale = false;
@@ -158,6 +166,8 @@ void ResultStore::set_tag_history(const std::shared_ptr<const TagHistory>& histo
   parts_->tag_history = history;
 }
 
+void ResultStore::set_forks(const std::vector<Fork>& forks) { parts_->forks = forks; }
+
 void ResultStore::on_restored(LogIndex index, const Ledger& ledger,
                               std::shared_ptr<const Previews> previews) {
   Parts& parts = *parts_;
@@ -178,7 +188,7 @@ void ResultStore::on_restored(LogIndex index, const Ledger& ledger,
                   .present_end = ledger.present(),
                   .shared_end = ledger.shared_present(stored.manifest().flushed_unix),
                   .reached = ledger.readings_end(),
-                  .timeline = timeline_of(ledger, parts.tag_history),
+                  .timeline = timeline_of(ledger, parts.tag_history, parts.forks),
                   .previews = std::move(previews)});
   parts.completeness_is_stale = true;
 }
@@ -189,10 +199,11 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
   const store::Entry stored = store_entry(applied.index, entry.unix_time, ledger);
   const LogIndex sealed_before = sealed();
   const bool is_taken = is_whole() && parts.blocks.append(stored, [&](store::Batch& batch) {
-    add_entry(batch, applied, entry);
+    add_entry(batch, applied, entry, parts.final_below);
     if (!applied.repeats.empty()) add_repeats(batch, applied.repeats, *ledger.campus());
   });
   GROVE_ASSERT(is_taken);
+  parts.final_below = ledger.final_below();
   require_same_log(parts.blocks.snapshot().manifest(), std::exchange(parts.applied, applied.index), stored);
   if (sealed() != sealed_before) parts.upkeep.flush_soon();
   parts.log_clock_offset = entry.unix_time - EventLoop::now();

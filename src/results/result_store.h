@@ -19,6 +19,7 @@ class Ledger;
 class Previews;
 class Turns;
 struct AppliedEntry;
+struct Fork;
 struct LogEntry;
 struct View;
 
@@ -43,6 +44,8 @@ class ResultStore {
 
   // Before the entry or checkpoint that brings its campus.
   void set_tag_history(const std::shared_ptr<const TagHistory>& history);
+  // Likewise, before the one that begins a history.
+  void set_forks(const std::vector<Fork>& forks);
 
   // For the event loop. None waits for the disk.
 

@@ -65,6 +65,12 @@ std::string csv_title_of(const std::string& tag, const std::vector<std::string>&
   return title;
 }
 
+// Readers keep what comes of it, so it must not change.
+std::uint64_t mixed(std::uint64_t check, std::uint64_t more) {
+  const Uint128 product = Uint128{(check ^ more) + 1} * 0x9e3779b97f4a7c15;
+  return static_cast<std::uint64_t>(product ^ product >> 64);
+}
+
 }  // namespace
 
 std::string csv_text(const std::string& text) {
@@ -282,6 +288,34 @@ void RowWriter::keep_top(const Item& item) {
     for (auto one = ranked.begin(); one != end; ++one) kept.push_back(rows_[one->second]);
   }
   rows_ = std::move(kept);
+}
+
+std::uint32_t RowWriter::digest_of(const Item& item) {
+  if (name_checks_.empty()) {
+    for (const Selection::Group& group : selection_.groups()) {
+      const Metric& metric = timeline().campus->metrics[group.metric];
+      std::uint64_t check = 0;
+      const auto add = [&](const std::string& text) {
+        check = mixed(store::extend_digest(check, as_bytes(text)), 0);
+      };
+      add(metric.name);
+      add(metric.unit);
+      for (const auto& [tag, value] : *group.tags) add(tag + '=' + value);
+      name_checks_.push_back(check);
+    }
+  }
+  std::uint32_t digest = 0;
+  auto sums = item.table->sums(item.row).begin();
+  for (const std::uint32_t place : places_) {
+    for (const auto end = sums + std::ssize(selection_.groups()[place].definitions); sums != end; ++sums) {
+      if (sums->count == 0) continue;
+      std::uint64_t check = mixed(mixed(name_checks_[place], item.rounds.first), sums->count);
+      check = mixed(mixed(check, static_cast<std::uint64_t>(sums->sum)),
+                    static_cast<std::uint64_t>(sums->sum_squares));
+      digest += static_cast<std::uint32_t>(check);
+    }
+  }
+  return digest;
 }
 
 std::size_t RowWriter::write(const View& view, const Item& item, std::string_view before,

@@ -26,13 +26,15 @@ class RowWriter {
   const std::string& header() const { return header_; }
 
   // From now on, items have only the columns of the groups at these places. Keeps the reference.
-  void narrow_to(std::span<const std::uint32_t> places) { places_ = places; }
+  void narrow_to(std::span<const std::uint32_t> places) { places_.assign(places.begin(), places.end()); }
 
   // Appends `before`, the row and `after` for each row, and returns how many there were. Packed rows go bare.
   // Among many rows it calls `send_part`, which may empty `out`.
   std::size_t write(
       const View& view, const Item& item, std::string_view before, std::string_view after, std::string& out,
       const std::function<void()>& send_part = [] {});
+  // Of the readings in the item's rows, in any format. Those of its rows add up to it.
+  std::uint32_t digest_of(const Item& item);
 
  private:
   struct Row {
@@ -60,8 +62,9 @@ class RowWriter {
   bool windows_;
   absl::TimeZone zone_;  // Of the times in text.
   RowChoice choice_;
-  std::span<const std::uint32_t> places_ = selection_.places();
-  std::vector<Row> rows_;  // Of the item at hand.
+  std::vector<std::uint32_t> places_{selection_.places().begin(), selection_.places().end()};
+  std::vector<std::uint64_t> name_checks_;  // By group, once a digest has needed them.
+  std::vector<Row> rows_;                   // Of the item at hand.
   bool has_extremes_ = selection_.has_extremes();
   BandColumns bands_{selection_, choice_.quantile};
   std::vector<UnitConverter> converters_;  // By metric.

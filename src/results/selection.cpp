@@ -33,10 +33,13 @@ void drop_relabelled(const Timeline& timeline, const TagChoice& limit, const std
     if (visible.hidden.contains(sensor.series)) own = difference(own, visible.hidden.at(sensor.series));
     if (own.empty()) continue;
     const std::uint32_t version = timeline.version_of(own.end() - 1);
-    const bool keeps_label =
-        timeline.tag_history->value_in(version, campus, id, name) == label_of(timeline, id, name) ||
-        admits(limit, sensor_tags(campus, last_id_in_place(timeline, id)));
-    if (keeps_label && !std::ranges::binary_search(column->split, sensor.series)) continue;
+    const std::string_view label = timeline.tag_history->value_in(version, campus, id, name);
+    const std::string* const agreed = column->values[sensor.series];
+    const bool keeps_label = std::ranges::binary_search(column->split, sensor.series)
+                                 ? agreed != nullptr && *agreed == label
+                                 : label == label_of(timeline, id, name) ||
+                                       admits(limit, sensor_tags(campus, last_id_in_place(timeline, id)));
+    if (keeps_label) continue;
     dropped.push_back(sensor.series);
     mixed = std::max(mixed, {std::max(own.end(), timeline.rounds_stood_in(id).end()), name});
   }
@@ -47,45 +50,81 @@ void drop_relabelled(const Timeline& timeline, const TagChoice& limit, const std
 // wrongly, and the tag.
 TagColumns columns_for(const Timeline& timeline, const Filter& filter, VisibleSeries& visible,
                        std::pair<Round, std::string>& mixed) {
-  const Campus& campus = *timeline.campus;
   const auto is_visible = std::bind_front(&VisibleSeries::has, &visible);
   TagColumns columns;
   for (const auto& [name, values] : filter.tags) columns[name];
   for (const std::string& name : filter.group_by.value_or(std::vector<std::string>())) columns[name];
   for (auto& [name, column] : columns) {
     column = timeline.index->column(timeline, name);
-    const bool is_known = column->is_in_every_group || std::ranges::any_of(column->tagged, is_visible);
+    if (!column->is_in_every_group && std::ranges::none_of(column->tagged, is_visible))
+      throw UserError(fmt::format("no sensor has a tag '{}'", name));
     if (filter.limit && !column->is_in_every_group)
       drop_relabelled(timeline, *filter.limit, name, visible, mixed);
-    if (std::ranges::any_of(column->split, is_visible)) {
-      throw UserError(fmt::format("the tag '{}' differs within a series, as the campus's group_by is [{}]",
-                                  name, fmt::join(campus.group_by, ", ")));
-    }
-    if (!is_known) throw UserError(fmt::format("no sensor has a tag '{}'", name));
-    std::vector<SensorId> strays = column->mislabelled;
-    if (filter.tags.contains(name)) strays.insert(strays.end(), column->mixed.begin(), column->mixed.end());
-    for (const SensorId id : strays) {
-      if (visible.has(campus.sensors[id].series)) mixed = std::max(mixed, {timeline.last_end_of(id), name});
-    }
   }
   return columns;
 }
 
-// By tag: the rounds in which a series mixed values that the filter keeps apart.
+// By series: whether the filter may take any of its readings, in any round.
+std::vector<bool> within_reach(const Timeline& timeline, const Filter& filter, const TagColumns& columns,
+                               const VisibleSeries& visible) {
+  const Campus& campus = *timeline.campus;
+  std::vector<bool> reached(campus.series.size());
+  for (SeriesId id = 0; id < reached.size(); ++id) {
+    reached[id] =
+        visible.has(id) && (filter.metrics.empty() ||
+                            has_in_any_form(filter.metrics, campus.metrics[campus.series[id].metric].name));
+  }
+  for (const auto& [name, values] : filter.tags) {
+    const TagColumn& column = *columns.at(name);
+    const auto is_wanted = std::bind_front(has_in_any_form, std::cref(values));
+    std::vector<bool> had_value(reached.size());
+    for (const SeriesId id : column.series_with(values)) had_value[id] = true;
+    for (const TagColumn::PastSplit& split : column.past_splits) {
+      if (std::ranges::any_of(split.values, is_wanted)) had_value[split.series] = true;
+    }
+    for (const std::vector<SensorId>* strays : {&column.mislabelled, &column.mixed}) {
+      for (const SensorId id : *strays) {
+        if (is_wanted(std::string(label_of(timeline, id, name)))) had_value[campus.sensors[id].series] = true;
+      }
+    }
+    for (SeriesId id = 0; id < reached.size(); ++id) reached[id] = reached[id] && had_value[id];
+  }
+  return reached;
+}
+
+RoundSet shown_rounds_of(const TagColumn::PastSplit& split, const Timeline& timeline,
+                         const VisibleSeries& visible) {
+  RoundSet rounds({timeline.rounds_of(split.first_version).first,
+                   split.end_version == 0 ? no_round : timeline.rounds_of(split.end_version).first});
+  for (const SensorId id : split.joined) rounds.add_all(timeline.rounds_stood_in(id));
+  const auto hidden = visible.hidden.find(split.series);
+  return hidden == visible.hidden.end() ? rounds : difference(rounds, hidden->second);
+}
+
+// By tag: the rounds in which a series mixed values that the filter keeps apart. It also raises `mixed`.
 std::map<std::string, RoundSet> split_rounds(const Timeline& timeline, const Filter& filter,
-                                             const TagColumns& columns, const VisibleSeries& visible) {
+                                             const TagColumns& columns, const VisibleSeries& visible,
+                                             std::pair<Round, std::string>& mixed) {
   std::map<std::string, RoundSet> found;
+  std::vector<bool> reached;
+  const auto is_reached = [&](SeriesId id) -> bool {
+    if (reached.empty()) reached = within_reach(timeline, filter, columns, visible);
+    return reached[id];
+  };
   for (const auto& [name, column] : columns) {
+    std::vector<SensorId> strays = column->mislabelled;
+    if (filter.tags.contains(name)) strays.insert(strays.end(), column->mixed.begin(), column->mixed.end());
+    for (const SensorId id : strays) {
+      if (is_reached(timeline.campus->sensors[id].series))
+        mixed = std::max(mixed, {timeline.last_end_of(id), name});
+    }
     const bool groups = filter.group_by && std::ranges::count(*filter.group_by, name) > 0;
     for (const TagColumn::PastSplit& split : column->past_splits) {
-      if (!visible.has(split.series) ||
+      if (!is_reached(split.series) ||
           (!groups && std::ranges::none_of(
                           split.values, std::bind_front(has_in_any_form, std::cref(filter.tags.at(name))))))
         continue;
-      const RoundSet rounds(
-          {timeline.rounds_of(split.first_version).first, timeline.rounds_of(split.end_version).first});
-      const auto hidden = visible.hidden.find(split.series);
-      found[name].add_all(hidden == visible.hidden.end() ? rounds : difference(rounds, hidden->second));
+      found[name].add_all(shown_rounds_of(split, timeline, visible));
     }
   }
   return found;
@@ -211,6 +250,13 @@ void Selection::require_exact_from(Round first, Round end) const {
   for (const auto& [name, split] : split_rounds_) {
     const RoundSet met = intersection(split, RoundSet({first, end}));
     if (met.empty() || met.end() < mixed_.first) continue;
+    if (split.first_missing(met.end() - 1) == no_round) {
+      const Round since = split.ranges().back().first;
+      throw UserError(
+          fmt::format("the tag '{}' differs within a series, as the campus's group_by is [{}]{}", name,
+                      fmt::join(timeline_->campus->group_by, ", "),
+                      since == 0 ? "" : fmt::format(": it has since round {}, so end there", since)));
+    }
     throw UserError(
         fmt::format("from round {} to before round {} a series did not keep the values of '{}' apart, so ask "
                     "for other rounds, or leave that tag out",
@@ -239,7 +285,7 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
   const TagColumns columns = columns_for(*timeline_, filter, visible_, mixed_);
   if (filter.limit && filter.hours)
     drop_relabelled(*timeline_, *filter.limit, LocalHours::zone_tag, visible_, mixed_);
-  split_rounds_ = split_rounds(*timeline_, filter, columns, visible_);
+  split_rounds_ = split_rounds(*timeline_, filter, columns, visible_, mixed_);
   hint_ = hint_for(filter, columns, visible_);
   const std::vector<SeriesId> chosen = admitted(campus, filter, columns, visible_);
   const std::vector<std::uint32_t> places = places_of(chosen, *timeline_, filter, columns);
@@ -255,7 +301,13 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
     groups_.push_back({.metric = series.metric, .tags = &kept});
   }
   fill_groups(std::move(members));
-  if (filter.hours) hours_ = std::make_shared<LocalHours>(*filter.hours, filter.zone, *timeline_, series());
+  if (!filter.hours) return;
+  hours_ = std::make_shared<LocalHours>(*filter.hours, filter.zone, *timeline_, series());
+  const auto zones = timeline_->index->column(*timeline_, LocalHours::zone_tag);
+  for (const TagColumn::PastSplit& split : zones->past_splits) {
+    if (split.end_version == 0 && std::ranges::binary_search(chosen, split.series))
+      split_rounds_[LocalHours::zone_tag].add_all(shown_rounds_of(split, *timeline_, visible_));
+  }
 }
 
 void Selection::fill_groups(std::vector<std::pair<std::size_t, SeriesId>> members) {

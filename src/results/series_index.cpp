@@ -2,12 +2,23 @@
 
 #include <boost/crc.hpp>
 #include <numeric>
+#include <ranges>
 
 #include "base/codec.h"
 #include "model/campus/names.h"
 #include "results/sensor_labels.h"
 
 namespace grove {
+namespace {
+
+// A sensor's first value also stands for the time in which it had none.
+std::string_view label_in(std::uint32_t version, const Timeline& timeline, SensorId id,
+                          const std::string& name) {
+  const std::string_view value = timeline.tag_history->value_in(version, *timeline.campus, id, name);
+  return value.empty() ? label_of(timeline, id, name) : value;
+}
+
+}  // namespace
 
 std::shared_ptr<SeriesIndex> new_series_index() { return std::make_shared<SeriesIndex>(); }
 
@@ -34,7 +45,46 @@ TagColumn::TagColumn(const Timeline& timeline, const std::string& name)
   if (!is_in_every_group) find_past_splits(timeline, name);
 }
 
-// A sensor's first value also stands for the time in which it had none.
+// Returns the version since which each has differed.
+std::map<SeriesId, std::uint32_t> TagColumn::date_splits(const Timeline& timeline, const std::string& name,
+                                                         std::vector<std::string_view>& agreed) {
+  const Campus& campus = *timeline.campus;
+  std::map<SeriesId, std::vector<SensorId>> members;
+  for (SensorId id = 0; id < campus.sensors.size() && !split.empty(); ++id) {
+    if (std::ranges::binary_search(split, campus.sensors[id].series))
+      members[campus.sensors[id].series].push_back(id);
+  }
+  std::set<std::uint32_t> retaggings{1};
+  for (const TagHistory::Change& change : timeline.tag_history->changes_of(name))
+    retaggings.insert(change.version);
+  std::map<SeriesId, std::uint32_t> since;
+  for (const auto& [series, ids] : members) {
+    std::set<std::uint32_t> edits = retaggings;
+    for (const SensorId id : ids) {
+      const Sensor& sensor = campus.sensors[id];
+      edits.insert({sensor.added_in, sensor.retired() ? sensor.retired_in : 1});
+    }
+    PastSplit& lasting = past_splits.emplace_back(PastSplit{series, *edits.rbegin()});
+    for (const std::uint32_t version : std::views::reverse(edits)) {
+      std::set<std::string_view> found;
+      for (const SensorId id : ids) {
+        if (in_service(campus.sensors[id], version)) found.insert(label_in(version, timeline, id, name));
+      }
+      for (const std::string_view value : found) lasting.values.emplace(value);
+      if (found.size() == 1) {
+        agreed[series] = *found.begin();
+        break;
+      }
+      lasting.first_version = version;
+    }
+    since[series] = lasting.first_version;
+    std::ranges::copy_if(ids, std::back_inserter(lasting.joined), [&](SensorId id) {
+      return lasting.first_version > 1 && campus.sensors[id].added_in >= lasting.first_version;
+    });
+  }
+  return since;
+}
+
 void TagColumn::find_past_splits(const Timeline& timeline, const std::string& name) {
   const Campus& campus = *timeline.campus;
   // By series, and by each edit that touched it: the values in the version before.
@@ -55,9 +105,8 @@ void TagColumn::find_past_splits(const Timeline& timeline, const std::string& na
     const auto edits = edited.find(campus.sensors[id].series);
     if (edits == edited.end()) continue;
     for (auto& [version, found] : edits->second) {
-      if (!in_service(campus.sensors[id], version - 1)) continue;
-      const std::string_view value = timeline.tag_history->value_in(version - 1, campus, id, name);
-      found.insert(value.empty() ? label_of(timeline, id, name) : value);
+      if (in_service(campus.sensors[id], version - 1))
+        found.insert(label_in(version - 1, timeline, id, name));
     }
   }
   for (const auto& [series, edits] : edited) {
@@ -89,9 +138,13 @@ std::vector<std::string_view> TagColumn::ask_sensors(const Timeline& timeline, c
     if (votes[id] == Vote::differing || !agreed[id].empty()) tagged.push_back(id);
     if (votes[id] == Vote::differing && campus.series[id].sensor_count != 0) split.push_back(id);
   }
+  const std::map<SeriesId, std::uint32_t> split_since = date_splits(timeline, name, agreed);
   for (SensorId id = 0; id < campus.sensors.size(); ++id) {
     const Sensor& sensor = campus.sensors[id];
     if (!sensor.retired()) continue;
+    if (const auto since = split_since.find(sensor.series);
+        since != split_since.end() && sensor.retired_in >= since->second)
+      continue;
     if (const Series& series = campus.series[sensor.series]; series.sensor_count == 0) {
       if (votes[sensor.series] == Vote::differing) mixed.push_back(id);
     } else if (!series.group.contains(name) && label_of(timeline, id, name) != agreed[sensor.series]) {

@@ -28,18 +28,21 @@ struct TagColumn {
   // Retired sensors whose series goes on with another value, and those whose series ended with several.
   std::vector<SensorId> mislabelled;
   std::vector<SensorId> mixed;
-  // In these versions the sensors of a series differed, though they now agree.
+  // In these versions the sensors of a series differed. The end is 0 if they still do.
   struct PastSplit {
     SeriesId series = 0;
     std::uint32_t first_version = 0;
     std::uint32_t end_version = 0;
     std::set<std::string> values;  // Those of then, and the present one.
+    std::vector<SensorId> joined;  // If they still differ: those added since, which may count earlier too.
   };
   std::vector<PastSplit> past_splits;
 
  private:
-  // By series. Empty where they differ.
+  // By series. Where those in service differ, the last on which they agreed.
   std::vector<std::string_view> ask_sensors(const Timeline& timeline, const std::string& name);
+  std::map<SeriesId, std::uint32_t> date_splits(const Timeline& timeline, const std::string& name,
+                                                std::vector<std::string_view>& agreed);
   void find_past_splits(const Timeline& timeline, const std::string& name);
 
   std::multimap<std::string, const std::string*> values_by_normal_form_;  // Only those that are not ASCII.

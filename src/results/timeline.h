@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "model/campus/tag_history.h"
 #include "model/moments/round_set.h"
+#include "protocol/collector/forks.h"
 #include "protocol/ledger/namesakes.h"
 
 namespace grove {
@@ -23,6 +24,8 @@ struct Timeline {
   std::shared_ptr<const Namesakes> namesakes;
   std::shared_ptr<SeriesIndex> index = new_series_index();  // Of this campus.
   std::shared_ptr<const TagHistory> tag_history = std::make_shared<TagHistory>();
+  HistoryId history = 0;
+  std::vector<Fork> forks;
 
   // In these rounds a series has so many sensors more than its version of the campus gives it.
   struct Correction {

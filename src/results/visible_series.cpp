@@ -82,6 +82,17 @@ void VisibleSeries::require(Round round) const {
                   " a series added up this token's sensors with others, so start there");
 }
 
+std::vector<Round> changes_of_hands(const View& view) {
+  if (!view.timeline) return {};
+  const Timeline& timeline = *view.timeline;
+  std::vector<Round> rounds(timeline.version_starts.begin() + 1, timeline.version_starts.end());
+  for (const SensorId id : timeline.ids_that_stood_in()) {
+    for (const RoundRange range : timeline.rounds_stood_in(id).ranges())
+      rounds.insert(rounds.end(), {range.first, range.end});
+  }
+  return rounds;
+}
+
 void keep_to_limit(View& view, const TagChoice* limit) {
   if (limit == nullptr) return;
   const VisibleSeries visible(*view.timeline, limit);

@@ -36,6 +36,9 @@ struct VisibleSeries {
   RoundSet mixed;  // Later rounds that are hidden in a series although the reader had sensors in it.
 };
 
+// The rounds at which a series may pass from one limited reader to another, in no order.
+std::vector<Round> changes_of_hands(const View& view);
+
 // So that not even the times of others' readings show. Throws SplitSeries.
 void keep_to_limit(View& view, const TagChoice* limit);
 

@@ -13,8 +13,7 @@ namespace grove::store {
 using Slot = Round;
 using SlotRange = RoundRange;
 
-// The top bits of an id name its family. Family 0 has the readings, and callers may keep other counts in
-// families 1 and 2.
+// The top bits of an id name its family. Family 0 has the readings, and families 1 and 2 have marks.
 inline constexpr unsigned family_shift = 30;
 inline constexpr std::size_t family_count = 4;
 constexpr SeriesId in_family(std::size_t family, SeriesId number) {

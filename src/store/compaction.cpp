@@ -117,4 +117,29 @@ BlockInfo merge_blocks(Folder& folder, std::span<const std::shared_ptr<const Blo
   return merged;
 }
 
+std::optional<BlockInfo> trim_block(Folder& folder, const Block& block, const RoundSet& slots,
+                                    const Tuning& tuning, Step step) {
+  if (slots.empty()) return std::nullopt;
+  Draft draft(folder);
+  BlockWriter writer(block.info().scope, tuning, [&](ByteView bytes) { draft.append(bytes); });
+  BlockCursor cursor(block);
+  Run run;
+  bool has_cells = false;
+  for (bool has_chunk = cursor.seek({}); has_chunk; has_chunk = cursor.next()) {
+    step();
+    if (!slots.overlaps(cursor.slots())) continue;
+    cursor.read(cursor.slots(), run);
+    for (const SlotRange kept : slots.ranges()) {
+      const std::size_t first = run.count_before(kept.first);
+      const std::size_t end = run.count_before(kept.end);
+      writer.add(cursor.series(), run, first, end);
+      has_cells |= first < end;
+    }
+  }
+  if (!has_cells) return std::nullopt;
+  const BlockInfo trimmed = writer.finish();
+  draft.publish(trimmed.name());
+  return trimmed;
+}
+
 }  // namespace grove::store

@@ -17,5 +17,8 @@ std::vector<std::span<const BlockInfo>> due_merges(const Manifest& manifest, con
 // Writes the sum of such neighbours as one block. It holds a few chunks of each at a time.
 BlockInfo merge_blocks(Folder& folder, std::span<const std::shared_ptr<const Block>> blocks,
                        const Tuning& tuning, Step step);
+// Writes the block's cells in these slots as another, if it has any.
+std::optional<BlockInfo> trim_block(Folder& folder, const Block& block, const RoundSet& slots,
+                                    const Tuning& tuning, Step step);
 
 }  // namespace grove::store

@@ -113,7 +113,7 @@ std::vector<BlockInfo> write_blocks(Folder& folder, const Tail& tail, LogIndex a
   }
   std::array<Run, max_levels> runs;
   for (const SeriesId series : tail.series()) {
-    const std::size_t level_count = family_of(series) == marks_family ? 1 : levels.count();
+    const std::size_t level_count = is_mark(series) ? 1 : levels.count();
     for (std::size_t level = 0; level < level_count; ++level) {
       level == 0 ? tail.read(series, runs[0]) : roll_up(levels, level, runs[level - 1], runs[level]);
       writers[level].add(series, runs[level]);

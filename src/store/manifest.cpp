@@ -68,8 +68,26 @@ Round Manifest::present_before(Micros unix_time, Micros now) const {
   return passed.present;
 }
 
+RoundSet Manifest::slots_of_seams(std::size_t level, SlotRange slots) const {
+  const Levels levels(clock);
+  RoundSet kept;
+  if (!seams || level + 1 >= levels.count()) return kept;
+  const auto around = [&](Round seam) {
+    const Slot coarser = levels.slot_of(level + 1, seam);
+    return levels.whole_slots(level, levels.rounds_of(level + 1, {coarser, coarser + 1}));
+  };
+  auto seam = std::ranges::partition_point(*seams, [&](Round one) { return around(one).end <= slots.first; });
+  for (; seam != seams->end() && around(*seam).first < slots.end; ++seam)
+    kept.add(intersection(around(*seam), slots));
+  return kept;
+}
+
+bool Manifest::has_passed(std::size_t level, SlotRange slots) const {
+  return Levels(clock).first_round(level, slots.end) <= kept_from[level];
+}
+
 bool Manifest::has_dropped(const BlockScope& scope) const {
-  return Levels(clock).first_round(scope.level, scope.partition.end) <= kept_from[scope.level];
+  return has_passed(scope.level, scope.partition) && slots_of_seams(scope.level, scope.partition).empty();
 }
 
 Manifest decode_manifest(ByteView bytes) {
@@ -85,6 +103,7 @@ Manifest decode_manifest(ByteView bytes) {
   require_format(manifest.kept_from.size() == max_levels && manifest.kept_from[0] <= no_round &&
                      std::ranges::is_sorted(manifest.kept_from, std::greater()),
                  "the retention is impossible");
+  require_format(!manifest.seams || std::ranges::is_sorted(*manifest.seams), "the seams are out of order");
   check_blocks(manifest);
   return manifest;
 }

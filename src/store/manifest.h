@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/moments/round_set.h"
 #include "store/block_format.h"
 #include "store/folder.h"
 #include "store/levels.h"
@@ -30,13 +31,21 @@ struct Manifest {
   std::vector<Round> kept_from = std::vector<Round>(max_levels);
   std::vector<BlockInfo> blocks;      // In order of their scopes' keys.
   std::vector<Milestone> milestones;  // Of some flushes, in order. They thin out with age.
+  // Dropped rounds near which a range can still start or end, in order. Each starts a slot of level 1, and
+  // every level keeps its slots within the next level's slot of that round.
+  Trailing<std::vector<Round>> seams;
 
   void add_milestone(Milestone newest);
   // A round that the campus had reached before this time. A milestone after `now` is a wrong clock's.
   Round present_before(Micros unix_time, Micros now = never) const;
+  // Those of these slots that a seam keeps.
+  RoundSet slots_of_seams(std::size_t level, SlotRange slots) const;
+  // Whether retention has passed all of these slots.
+  bool has_passed(std::size_t level, SlotRange slots) const;
   // Whether retention has dropped the whole partition.
   bool has_dropped(const BlockScope& scope) const;
-  GROVE_FIELDS(clock, flushed, flushed_unix, series_end, families, horizon, kept_from, blocks, milestones)
+  GROVE_FIELDS(clock, flushed, flushed_unix, series_end, families, horizon, kept_from, blocks, milestones,
+               seams)
 };
 
 // For the disk, or for a peer.

@@ -56,11 +56,18 @@ class Plan {
 
  private:
   void add_piece(std::size_t level, const Piece& piece) {
-    if (in_blocks_[level].empty()) {
-      const Round first = snapshot_.levels().first_round(level, piece.slots.first);
-      if (first < snapshot_.kept_from(level)) throw RoundsDropped(first, snapshot_.kept_from());
-    }
+    if (!has_reached_kept_[level]) require_kept(level, piece.slots);
     in_blocks_[level].push_back(piece);
+  }
+
+  void require_kept(std::size_t level, SlotRange slots) {
+    const Levels& levels = snapshot_.levels();
+    const Round first = levels.first_round(level, slots.first);
+    has_reached_kept_[level] = first >= snapshot_.kept_from(level);
+    if (has_reached_kept_[level]) return;
+    slots.end = std::min(slots.end, levels.slot_of(level, snapshot_.kept_from(level) - 1) + 1);
+    if (snapshot_.manifest().slots_of_seams(level, slots) != RoundSet(slots))
+      throw RoundsDropped(first, snapshot_.kept_from());
   }
 
   void split(std::size_t level, RoundRange rounds, std::size_t row) {
@@ -139,6 +146,7 @@ class Plan {
   Step step_;
   std::vector<Piece> in_tails_;                           // They have only rounds.
   std::array<std::vector<Piece>, max_levels> in_blocks_;  // The same rounds, each at one level.
+  std::array<bool, max_levels> has_reached_kept_{};
   Run chunk_;
 };
 

@@ -31,8 +31,26 @@ void drop_abandoned_partitions(Manifest& manifest, const Retention& retention, c
     const Slot kept_slots = levels.kept_for(level, retention) / levels.length(level);
     return block.scope.partition.size() > std::max(kept_slots, tuning.min_partition_slots) &&
            levels.first_round(level, block.scope.partition.end) > manifest.present_before(never) &&
-           levels.first_round(level, block.slots.end) <= manifest.kept_from[level];
+           manifest.has_passed(level, block.slots) && manifest.slots_of_seams(level, block.slots).empty();
   });
+}
+
+// Call it between the moves of the horizon and of kept_from.
+void renew_seams(Manifest& manifest, std::span<const Round> wanted) {
+  // Each may keep a file of every level open.
+  constexpr std::size_t max_seams = 2048;
+  const Levels levels(manifest.clock);
+  if (levels.count() == 1) return;
+  const auto start_of_slot = [&](Round round) { return levels.first_round(1, levels.slot_of(1, round)); };
+  std::set<Round> seams;
+  if (manifest.seams) seams.insert(manifest.seams->begin(), manifest.seams->end());
+  for (const Round round : wanted) {
+    if (manifest.kept_from[0] <= round && round < manifest.horizon.rounds) seams.insert(start_of_slot(round));
+  }
+  seams.erase(seams.begin(), seams.lower_bound(start_of_slot(manifest.horizon.earliest())));
+  while (seams.size() > max_seams) seams.erase(seams.begin());
+  manifest.seams.reset();
+  if (!seams.empty()) manifest.seams.emplace(seams.begin(), seams.end());
 }
 
 }  // namespace
@@ -220,8 +238,30 @@ bool Store::flush() {
   return true;
 }
 
+bool Store::trim(Step step) {
+  const auto set = blocks();
+  const Manifest& listed = set->manifest;
+  for (const auto& block : set->blocks) {
+    const BlockInfo& info = block->info();
+    const std::size_t level = info.scope.level;
+    if (listed.slots_of_seams(level, info.scope.partition).empty() || !listed.has_passed(level, info.slots))
+      continue;
+    const RoundSet kept = listed.slots_of_seams(level, info.slots);
+    if (kept.contains(info.slots.first) && kept.contains(info.slots.end - 1)) continue;
+    if (!kept.empty() && block->is_damaged()) continue;
+    const std::optional<BlockInfo> rest = trim_block(folder_, *block, kept, tuning_, step);
+    commit([&](Manifest& manifest) {
+      std::erase(manifest.blocks, info);
+      if (rest) manifest.blocks.push_back(*rest);
+    });
+    return true;
+  }
+  return false;
+}
+
 bool Store::compact(Step step) {
   const std::lock_guard lock(compaction_mutex_);
+  if (trim(step)) return true;
   const auto set = blocks();
   // The log shares the disk, and must not find it full because of a merge.
   for (const std::span<const BlockInfo> merge :
@@ -239,7 +279,7 @@ bool Store::compact(Step step) {
   return false;
 }
 
-void Store::expire(const Horizon& horizon, const Retention& retention) {
+void Store::expire(const Horizon& horizon, const Retention& retention, std::span<const Round> seams) {
   const std::lock_guard lock(flush_mutex_);  // So that it removes no block that install() counts on.
   const auto set = blocks();
   const Horizon& before = set->manifest.horizon;
@@ -250,6 +290,7 @@ void Store::expire(const Horizon& horizon, const Retention& retention) {
   commit([&](Manifest& manifest) {
     const Levels levels(manifest.clock);
     manifest.horizon = moved;
+    renew_seams(manifest, seams);
     for (std::size_t level = 0; level < levels.count(); ++level)
       manifest.kept_from[level] = levels.kept_from(level, moved);
     drop_abandoned_partitions(manifest, retention, tuning_);

@@ -68,8 +68,9 @@ class Store {
   // It leaves out blocks that are known to be damaged.
   bool compact(Step step = uninterrupted);
   // Drops what is before the horizon, complete or not, and writes only the manifest. A reading that comes
-  // later for a dropped round still counts in the resolutions that are kept.
-  void expire(const Horizon& horizon, const Retention& retention = {});
+  // later for a dropped round still counts in the resolutions that are kept. Ranges can still end at `seams`,
+  // so their blocks stay until compact() has trimmed them.
+  void expire(const Horizon& horizon, const Retention& retention = {}, std::span<const Round> seams = {});
   // Reads every block, so that damaged() is complete.
   void scrub(Step step = uninterrupted) const;
 
@@ -96,6 +97,8 @@ class Store {
   void commit(absl::FunctionRef<void(Manifest&)> change);
   void show(std::shared_ptr<const BlockSet> blocks);
   void remove_unlisted_blocks();
+  // Cuts one block that retention has passed down to its seams. False if there is none.
+  bool trim(Step step);
   // Makes sure that no tail will hold entries on both sides of `index`. False if one does.
   bool cut_after(LogIndex index);
 

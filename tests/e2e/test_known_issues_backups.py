@@ -13,7 +13,7 @@ from harness import GROVE, first_ports, wait_until
 from site_steps import campus_of, pause, put
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host
-from test_known_issues_streams import with_damaged_block
+from test_streams_that_meet_trouble import with_damaged_block
 from test_known_issues_waits import restore_and_wait
 from test_mqtt_sessions import values
 

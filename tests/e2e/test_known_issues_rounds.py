@@ -1,16 +1,12 @@
 """Open faults at the round of an edit, and at the newest round."""
-import json
 from contextlib import ExitStack
 
 import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway
-from harness import wait_until
 from site_steps import WIDER, apply, await_round, campus_of, present
 from test_known_issues_strays import attach, flush
-from test_known_issues_streams import is_dropped
-from test_limited_tokens import add_token, ask, tenants
 
 
 @pytest.mark.xfail(reason="the old id ends at once, and the new one starts a round later", strict=False)
@@ -35,19 +31,3 @@ def test_the_last_minute_has_an_early_reading_once_its_time_has_come(cleanup: Ex
     assert flush(fast, range(early, early + 1)) == {"saved"}
     await_round(site, 8)
     assert early in [row["round"] for row in site.results("--last", "1m") if row["count"]]
-
-
-@pytest.mark.xfail(reason="a minute that two tenants share is hidden from both", strict=False)
-def test_retention_changes_no_total_of_a_former_tenant(clusters: Clusters) -> None:
-    def count() -> int:
-        answer = ask(f"{site.api_urls()[0]}/v1/results?window=all&to=240", token)[1]
-        return sum(row["count"] for row in json.loads(answer)["results"])
-
-    site = clusters.up({**tenants("acme"), "retention_s": 8}, "--replicas", 1)
-    token = add_token(site)
-    site.send_and_check(range(90))
-    apply(site, {**tenants("next"), "retention_s": 8})
-    site.send_and_check(range(90, 360))
-    assert count() == 180
-    wait_until(lambda: is_dropped(site, "from=200"), "the rounds to go")
-    assert count() == 180

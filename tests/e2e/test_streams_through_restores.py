@@ -1,4 +1,4 @@
-"""A stream of complete rows goes on through a restore, and misses no row of a series that an edit adds."""
+"""A stream goes on through a restore and misses no row, or ends since the restore has changed its rows."""
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -6,8 +6,9 @@ import pytest
 from api_calls import following, request
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway
-from grove_client import Query, Reader
+from grove_client import GroveError, Query, Reader
 from harness import Cluster, Json, wait_until
+from running_command import follow
 from site_steps import apply, campus_of, put
 from test_gateway_ownership import serving
 from test_known_issues_restores import restore
@@ -102,3 +103,68 @@ def test_a_stream_goes_on_from_the_id_of_an_earlier_release(clusters: Clusters, 
     send(site, range(5), "x", "y")
     site.final_results(4)
     assert follower.read_until("x", 4) == {"x": [0, 1, 2, 3, 4], "y": [3, 4]}
+
+
+def test_complete_rows_miss_none_after_a_restore_has_undone_many_edits(clusters: Clusters,
+                                                                       tmp_path: Path) -> None:
+    site = clusters.up(campus_with("x"), "--replicas", 1)
+    follower = Follower(site, is_limited=False)
+    send(site, range(5), "x")
+    site.run("backup", tmp_path / "backup")
+    numbered = (site.dir / "campus.numbered").read_bytes()
+    names = ["x"]
+    for number in range(5, 25):
+        names.append(f"old{number}")
+        apply(site, campus_with(*names))
+        send(site, range(number, number + 1), *names)
+    site.final_results(24)
+    assert follower.read_until("x", 24)["x"] == list(range(25))
+
+    (site.dir / "campus.numbered").write_bytes(numbered)  # The directory is from a backup too.
+    restore(site, tmp_path / "backup")
+    apply(site, campus_with("x", "new"))
+    send(site, range(5, 30), "x", "new")
+    site.final_results(29)
+    assert follower.read_until("x", 29)["new"] == list(range(5, 30))
+
+
+@pytest.mark.parametrize("options", [[], ["--complete"], ["--window", "2s"]],
+                         ids=["rounds", "complete", "windows"])
+@pytest.mark.parametrize("value", [1, 2], ids=["same", "changed"])
+def test_a_stream_ends_only_if_a_restore_has_changed_its_rows(
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path, options: list[str], value: int) -> None:
+    def count() -> int:
+        return sum(row["count"] for row in follower.rows() if row["status"] == "final" or is_complete)
+
+    is_complete = "--complete" in options
+    site = clusters.up({**campus_with("x"), "round_ms": 1000}, "--replicas", 1)
+    follower = follow(cleanup, site, "--tag", "id=x", *options)
+    send(site, range(20), "x")
+    site.final_results(19)
+    site.run("backup", tmp_path / "backup")
+    send(site, range(20, 30), "x")
+    wait_until(lambda: count() == 30, "the rows")
+    restore(site, tmp_path / "backup")
+    site.send((number, name, value if number == 21 else 1)
+              for number in range(20, 40) for name in ["other", "x"])
+    if value == 1:
+        wait_until(lambda: count() >= 40, "the later rows")
+        assert count() == 40 and not follower.has_ended()
+    else:
+        wait_until(follower.has_ended, "the stream's end")
+        assert "has changed rows that this stream has sent: drop those from round 20" in follower.errors()
+
+
+def test_a_position_tells_of_rows_that_a_second_restore_has_changed(clusters: Clusters,
+                                                                    tmp_path: Path) -> None:
+    site = clusters.up(campus_with("x"), "--replicas", 1)
+    for name, rounds in ("older", range(5)), ("newer", range(5, 10)):
+        send(site, rounds, "x")
+        site.final_results(rounds[-1])
+        site.run("backup", tmp_path / name)
+    restore(site, tmp_path / "older")
+    site.send((number, name, 2) for number in range(5, 10) for name in ["other", "x"])
+    *_, last = Reader.of(site.dir).follow(Query(to_round=10))
+    restore(site, tmp_path / "newer")
+    with pytest.raises(GroveError, match="a restore has changed"), pytest.warns(match="A restore took"):
+        list(Reader.of(site.dir).follow(Query(from_round=last.position, to_round=10)))

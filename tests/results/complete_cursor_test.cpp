@@ -109,8 +109,12 @@ class CursorThroughRestores : public testing::TestWithParam<bool> {
   void resume(const Edits& edits) { resume_from(cursor_->text(groups_), edits); }
   void resume_from(const std::string& id, const Edits& edits) { cursor_.emplace(id, see(edits)); }
   void restore(const Edits& edits) {
-    ++history_;
+    fork_at(edits);
     resume(edits);
+  }
+  void fork_at(const Edits& edits) {
+    forks_.push_back({.history = history_++,
+                      .series = static_cast<SeriesId>(series_after(edits).size() * (GetParam() ? 2 : 1))});
   }
   void edit(const Edits& edits) { cursor_->follow(see(edits)); }
 
@@ -124,6 +128,7 @@ class CursorThroughRestores : public testing::TestWithParam<bool> {
  private:
   RankedSeries see(const Edits& edits) {
     RankedSeries series = series_after(edits, history_);
+    series.forks = forks_;
     ids_.clear();
     groups_.clear();
     for (SeriesId rank = 0; rank < series.size(); ++rank) ids_.push_back(GetParam() ? 2 * rank + 1 : rank);
@@ -133,6 +138,7 @@ class CursorThroughRestores : public testing::TestWithParam<bool> {
   }
 
   HistoryId history_ = 0;
+  std::vector<Fork> forks_;
   std::vector<SeriesId> ids_;
   std::vector<Selection::Group> groups_;
   std::optional<CompleteCursor> cursor_;
@@ -188,6 +194,17 @@ TEST_P(CursorThroughRestores, OutlastsTheUndoingOfMoreEditsThanItMarks) {
   restore({"a", "a"});
   resume(edits);
   EXPECT_EQ(rounds(), reached);
+}
+
+TEST_P(CursorThroughRestores, BeginsAnotherSeriesAtTheStartAfterMoreEditsThanItMarks) {
+  for (const std::size_t added : {std::size_t{1}, 4 * KnownSeries::max_marks}) {
+    begin(Edits(3 * KnownSeries::max_marks, "a"), Rounds(3 * KnownSeries::max_marks, 50));
+    fork_at({"a"});
+    resume({"a", std::string(added, 'x')});
+    Rounds due(1 + added, start);
+    due.front() = 50;
+    EXPECT_EQ(rounds(), due);
+  }
 }
 
 TEST_P(CursorThroughRestores, RefusesAnIdOfQuiteOtherSeries) {

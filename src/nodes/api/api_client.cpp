@@ -188,7 +188,8 @@ void ApiClient::stream_rows(const QueryParameters& query,
   const auto take = [&](const EventReader::Event& event) {
     if (event.name == "failure") {
       const std::string reason = event.data.substr(0, event.data.size() - 1);
-      lasting.note(reason, resume_from);
+      if (event.is_lasting) throw UserError(reason);
+      lasting.note(reason, resume_from.substr(0, resume_from.find(':')));
       caller_->note_failure(reason);
       return false;
     }

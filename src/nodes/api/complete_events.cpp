@@ -1,8 +1,9 @@
 #include "nodes/api/complete_events.h"
 
+#include <fmt/format.h>
+
 #include <ranges>
 
-#include "protocol/consensus/replica_status.h"
 #include "results/series_index.h"
 
 namespace grove {
@@ -10,16 +11,10 @@ namespace {
 
 constexpr std::chrono::milliseconds look_interval{50};
 
-HistoryId history_at(const Backend& backend) {
-  return backend.on_loop([](Collector&, const ReplicaStatus& replica) { return history_of(replica.term); });
-}
-
 }  // namespace
 
 CompleteEvents::CompleteEvents(const Backend& backend, Query query, View view)
-    : EventWriter(backend, std::move(query), std::move(view)),
-      history_(history_at(backend)),
-      cursor_(first_cursor()) {
+    : EventWriter(backend, std::move(query), std::move(view)), cursor_(first_cursor()) {
   watch_groups();
 }
 
@@ -39,7 +34,8 @@ CompleteCursor CompleteEvents::first_cursor() {
     throw UserError(
         "rows become complete one by one, so a stream cannot rank them: ask for final ones instead");
   query_.prepare_to_follow(view_);
-  RankedSeries series = RankedSeries::of(view_, history_);
+  begin_record();
+  RankedSeries series = RankedSeries::of(view_);
   if (query_.cursor.empty()) return {query_.rounds.first, std::move(series)};
   return {query_.cursor, std::move(series)};
 }
@@ -58,16 +54,18 @@ void CompleteEvents::write_rows() {
       pass_dropped_rounds();
       write_batch();
     }
-    if ((ends.empty() ? view_.final_below : std::ranges::min(ends)) >= query_.rounds.end) return;
+    if (is_in_doubt()) check_sent(cursor_.sent(rows_.selection().groups()));
+    if (!is_in_doubt() && (ends.empty() ? view_.final_below : std::ranges::min(ends)) >= query_.rounds.end)
+      return;
     if (!wait(look_interval)) continue;
-    cursor_.follow(RankedSeries::of(view_, history_));
+    cursor_.follow(RankedSeries::of(view_));
     watch_groups();
   }
 }
 
 std::string CompleteEvents::position() {
   cursor_.advance(rows_.selection().groups(), batch_.places, batch_.rounds.first);
-  return cursor_.text(rows_.selection().groups());
+  return fmt::format("id: {}:{}\n", cursor_.text(rows_.selection().groups()), record_->text());
 }
 
 std::vector<Round> CompleteEvents::complete_below() const {
@@ -127,6 +125,7 @@ void CompleteEvents::write_batch() {
   listing_.list_complete(view_, batch_.rounds, [&](const Item& item) {
     view_.step();
     batch_.rounds.first = item.closes_at;
+    record_->add(item.rounds.first, rows_.digest_of(item));
     add_rows("event: complete\n", item);
     flush_if_full();
     return true;

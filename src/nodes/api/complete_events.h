@@ -22,7 +22,6 @@ class CompleteEvents : public EventWriter {
   void pass_dropped_rounds();
   void write_batch();
 
-  HistoryId history_;  // A replica restarts for the next.
   CompleteCursor cursor_;
   CompleteCursor::Batch
       batch_;  // Its groups have had the rounds before its first, which the cursor may not know.

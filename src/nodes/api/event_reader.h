@@ -11,8 +11,9 @@ class EventReader {
  public:
   struct Event {
     std::string name;
-    std::string id;
-    std::string data;  // Each line with its ending.
+    std::string id;           // Or the position that follows it.
+    bool is_lasting = false;  // Of a failure: every replica would meet it.
+    std::string data;         // Each line with its ending.
   };
 
   // Calls `visit` for each event that is now whole. Returns false as soon as `visit` does.
@@ -40,8 +41,10 @@ class EventReader {
       event_.data += line;
     } else if (starts("event: ")) {
       event_.name = line.substr(0, line.size() - 1);
-    } else if (starts("id: ")) {
+    } else if (starts("id: ") || starts("position: ")) {
       event_.id = line.substr(0, line.size() - 1);
+    } else if (starts("lasting: true")) {
+      event_.is_lasting = true;
     } else if (line == "\n") {
       const bool wants_more = visit(event_);
       event_.data.clear();

@@ -32,15 +32,80 @@ void EventWriter::write(Stream& stream) {
   try {
     if (const std::string& hint = rows_.selection().hint(); !hint.empty()) add_event("hint", printable(hint));
     if (!rows_.header().empty()) add_event("header", rows_.header());
+    if (is_in_doubt() && first_in_doubt() < query_.rounds.first) {
+      add_event("hint",
+                fmt::format("A restore took the results back to round {}. This stream will end if its rows "
+                            "from there come out differently.",
+                            first_in_doubt()));
+    }
     write_rows();
     add_event("end", "");
   } catch (const Cancelled&) {
     return;
+  } catch (const store::DamagedBlock& error) {
+    add_failure(error, /*is_lasting=*/false);
+  } catch (const store::RoundsDropped& error) {
+    add_failure(error, /*is_lasting=*/false);
+  } catch (const UserError& error) {
+    add_failure(error, /*is_lasting=*/true);
   } catch (const std::exception& error) {
-    if (is_inside_item_) throw;
-    add_event("failure", printable(error.what()));  // Not `error`, which browsers keep for the connection.
+    add_failure(error, /*is_lasting=*/false);
   }
   flush();
+}
+
+// It is not called `error`, which browsers keep for the connection.
+void EventWriter::add_failure(const std::exception& error, bool is_lasting) {
+  if (is_inside_item_) throw std::runtime_error(error.what());
+  end_event();
+  out_ += fmt::format("event: failure\n{}data: {}\n\n", is_lasting ? "lasting: true\n" : "",
+                      printable(error.what()));
+}
+
+void EventWriter::begin_record() {
+  record_ = query_.record.empty() ? StreamRecord(view_.timeline->history, query_.rounds.first)
+                                  : StreamRecord(query_.record);
+}
+
+Round EventWriter::first_in_doubt() const {
+  return std::max(record_->check_start(0),
+                  fork_from(record_->history(), view_.timeline->forks).value_or(Fork()).final_below);
+}
+
+void EventWriter::check_sent(std::span<const CompleteCursor::Batch> sent) {
+  Round end = 0;
+  for (const CompleteCursor::Batch& batch : sent) {
+    if (batch.rounds.end <= first_in_doubt()) continue;
+    const auto is_complete = [&](SeriesId series) { return view_.is_complete(series, batch.rounds.end); };
+    if (batch.places.empty() && view_.final_below < batch.rounds.end) return;
+    for (const std::uint32_t place : batch.places) {
+      if (!std::ranges::all_of(rows_.selection().groups()[place].series, is_complete)) return;
+    }
+    end = std::max(end, batch.rounds.end);
+  }
+  if (end == 0) return record_->enter(view_.timeline->history);
+  const auto failure = [&](const char* verb) {
+    return UserError(
+        fmt::format("a restore {} rows that this stream has sent: drop those from round {} on, and start "
+                    "again there",
+                    verb, listing_.window_of(view_, first_in_doubt(), {record_->check_start(0), end}).first));
+  };
+  const Round first = record_->check_start(first_in_doubt());
+  if (listing_.kept_start(view_, first) != first) throw failure("may have changed");
+  rows_.selection().require_exact_from(first, end);
+  StreamRecord rest = *record_;
+  for (const CompleteCursor::Batch& batch : sent) {
+    if (batch.places.empty()) continue;
+    listing_.choose(rows_.selection(), batch.places);
+    rows_.narrow_to(batch.places);
+    listing_.list_complete(view_, intersection(batch.rounds, {first, end}), [&](const Item& item) {
+      view_.step();
+      rest.take_out(item.rounds.first, rows_.digest_of(item));
+      return true;
+    });
+  }
+  if (!rest.is_empty_from(first)) throw failure("has changed");
+  record_->enter(view_.timeline->history);
 }
 
 void EventWriter::add_rows(std::string_view opening, const Item& item) {
@@ -55,11 +120,10 @@ void EventWriter::add_rows(std::string_view opening, const Item& item) {
   is_inside_item_ = false;
 }
 
-void EventWriter::end_event(bool with_id) {
+void EventWriter::end_event() {
   if (!std::exchange(is_event_open_, false)) return;
   if (query_.as_array) out_.replace(out_.size() - 1, 1, "]\n");
-  if (with_id) out_.append("id: ").append(position()) += '\n';
-  out_ += '\n';
+  out_.append(position()) += '\n';
 }
 
 void EventWriter::add_event(std::string_view name, std::string_view data) {
@@ -69,8 +133,7 @@ void EventWriter::add_event(std::string_view name, std::string_view data) {
 
 void EventWriter::add_progress() {
   end_event();
-  out_ += fmt::format("event: progress\nid: {}\ndata: {{\"final_below\": {}}}\n\n", position(),
-                      view_.final_below);
+  out_ += fmt::format("event: progress\n{}data: {{\"final_below\": {}}}\n\n", position(), view_.final_below);
 }
 
 void EventWriter::flush_if_full() {

@@ -4,6 +4,8 @@
 
 #include "nodes/api/query.h"
 #include "nodes/api/streams.h"
+#include "results/complete_cursor.h"
+#include "results/stream_record.h"
 
 namespace grove {
 
@@ -24,14 +26,14 @@ class EventWriter {
 
   // Returns at the query's end.
   virtual void write_rows() = 0;
-  // The id with which a reader goes on after what was written.
+  // An event's lines with which a reader goes on after what was written.
   virtual std::string position() = 0;
 
   // Adds the item's rows to the open event, or to a new one with these first lines. position() must be past
   // them.
   void add_rows(std::string_view opening, const Item& item);
   // Does nothing if none is open.
-  void end_event(bool with_id = true);
+  void end_event();
   // Other events.
   void add_event(std::string_view name, std::string_view data);
 
@@ -40,15 +42,26 @@ class EventWriter {
   // Takes a newer view. Returns true if the selection is new.
   bool wait(std::chrono::milliseconds patience);
 
+  // For a stream that follows, once its start is settled. Throws UserError.
+  void begin_record();
+  // Whether a restore may have changed rows that it has sent.
+  bool is_in_doubt() const { return record_ && record_->history() != view_.timeline->history; }
+  // Ends the doubt once those rows are complete again. Throws UserError if they differ. It leaves the listing
+  // and the writer narrowed.
+  void check_sent(std::span<const CompleteCursor::Batch> sent);
+
   const Backend& backend_;
   Query query_;
   View view_;
   Listing listing_;
   RowWriter rows_;
+  std::optional<StreamRecord> record_;
 
  private:
   void flush();
   void add_progress();
+  void add_failure(const std::exception& error, bool is_lasting);
+  Round first_in_doubt() const;
 
   Stream* stream_ = nullptr;
   std::string out_;

@@ -41,7 +41,7 @@ std::optional<std::string> start_given(const HttpRequest& request) {
 std::optional<Round> first_round_given(const HttpRequest& request) {
   const std::optional<std::string> start = start_given(request);
   if (!start) return std::nullopt;
-  return parse_round(follows_complete_rows(request) ? start->substr(0, start->find('.')) : *start,
+  return parse_round(start->substr(0, start->find_first_of(follows_complete_rows(request) ? ".:" : ":")),
                      find_header(request.headers, "Last-Event-ID") ? "Last-Event-ID" : "from", no_round);
 }
 
@@ -296,12 +296,16 @@ Query::Query(const HttpRequest& request, const View& view, std::initializer_list
     window = Listing::whole_range;
   }
   if (const auto hours = text_parameter(request, "hours")) {
-    calendar.grain_of_hours = filter.hours.emplace(*hours).grain();
+    filter.hours.emplace(*hours);
     filter.zone = calendar.zone;
+    calendar.grain_of_hours = Selection(view.timeline, filter).hours()->grain(*view.timeline);
+  }
+  if (const auto start = start_given(request)) {
+    const std::size_t colon = start->find(':');
+    if (colon != std::string::npos) record = start->substr(colon + 1);
+    if (start->find('.') < colon) cursor = start->substr(0, colon);
   }
   choose_rounds(request, view);
-  if (const auto start = start_given(request); start && start->find('.') != std::string::npos)
-    cursor = *start;
 }
 
 void Query::move_start_to_kept(const View& view) {
@@ -323,7 +327,8 @@ void Query::choose_rounds(const HttpRequest& request, const View& view) {
   const bool is_whole = window == Listing::whole_range;
   const bool has_first = first_round_given(request).has_value();
   rounds = rounds_of(request, listing().kept_start(view, VisibleSeries(timeline, filter.limit.get()).first));
-  if (has_first) listing().require_start(view, {rounds.first, no_round});
+  // A stream of complete rows passes over what was dropped while it waited.
+  if (has_first && cursor.empty()) listing().require_start(view, {rounds.first, no_round});
   const auto start_at = [&](Round round) {
     rounds.first = std::max(rounds.first, listing().kept_start(view, round));
   };

@@ -53,6 +53,7 @@ struct Query {
 
   RoundRange rounds;
   std::string cursor;  // The id that it goes on from, if that is more than a round.
+  std::string record;  // What the stream had sent by then, if the reader gave that.
   // Unless it follows, the answer leaves out rounds from here on, though a window may close later.
   Round horizon = no_round;
   Filter filter;

@@ -2,6 +2,7 @@
 
 #include "nodes/api/metrics.h"
 #include "nodes/api/series_figures.h"
+#include "results/kept_rounds.h"
 
 namespace grove {
 namespace {
@@ -29,8 +30,8 @@ class Windows {
   const Window& covering(Micros span) {
     Micros length = shortest_window;
     while (length < span) length *= 2;
-    const Round count =
-        std::min<Round>(std::max<Micros>(1, length / view_.timeline->period), end_ - view_.first_round);
+    const Round first = end_ - std::min<Round>(end_, (length - 1) / view_.timeline->period + 1);
+    const Round count = end_ - edge_until(view_, std::max(first, first_kept(view_, store::minute)));
     const auto [found, is_new] = by_count_.try_emplace(count);
     const RoundRange rounds{end_ - count, end_};
     if (is_new) {

@@ -44,7 +44,7 @@ Round item_count(const Query& query, const View& view) {
 
 struct Question {
   Question(const Request& request, const View& view, std::initializer_list<std::string_view> more_names)
-      : query(request, view, more_names), selection(query.selection(view)) {}
+      : query(request, view, more_names), selection(view.timeline, query.filter) {}
 
   Query query;
   Selection selection;
@@ -180,6 +180,7 @@ void results(const Backend& backend, const Request& request, Response& response)
   auto [query, selection] = with_room(
       reading, [&] { return Question(request, view, {"limit"}); },
       [&](const Question& question) { return page_size(question, view, limit); });
+  selection.require_exact_from(query.rounds.first, query.rounds.end);
   Listing listing = query.listing(&backend.room.spare_bytes);
   listing.choose(selection, selection.places(),
                  1 + (limit - 1) / std::max<std::size_t>(1, selection.groups().size()));
@@ -207,6 +208,7 @@ void latest(const Backend& backend, const Request& request, Response& response) 
   const store::Columns columns = page.selection().columns();
   const auto add = [&](Round round) {
     if (round < page.selection().first_visible()) return;
+    page.selection().require_exact_from(round, round + 1);
     store::Table table;
     read_rounds(view, columns, RoundSet({round, round + 1}), table);
     page.add({&table, 0, round < view.final_below});

@@ -14,20 +14,34 @@ constexpr std::chrono::milliseconds slow_ripening_time{500};
 
 }  // namespace
 
+RoundEvents::RoundEvents(const Backend& backend, Query query, View view, bool follows)
+    : EventWriter(backend, std::move(query), std::move(view)) {
+  if (!follows) return;
+  query_.prepare_to_follow(view_);
+  begin_record();
+}
+
+// The id stays a plain round, since programs read it as one.
+std::string RoundEvents::position() {
+  std::string lines = has_id_ ? fmt::format(FMT_COMPILE("id: {}\n"), query_.rounds.first) : "";
+  if (record_) lines += fmt::format(FMT_COMPILE("position: {}:{}\n"), query_.rounds.first, record_->text());
+  return lines;
+}
+
 void RoundEvents::write_rows() {
   listing_.choose(rows_.selection(), rows_.selection().places());
-  follows_ ? follow() : write_what_exists();
+  record_ ? follow() : write_what_exists();
 }
 
 void RoundEvents::follow() {
-  query_.prepare_to_follow(view_);
   // Or the replica on which a reader goes on would choose a later end.
   if (query_.window == Listing::whole_range) add_event("to", std::to_string(query_.rounds.end));
   // All that is open now, without a look through the entries that brought it.
   seen_index_ = view_.applied;
+  ripening_ = record_->provisional();
   ripening_.add(view_.open_rounds());
   Stream::Clock::time_point last_tick = Stream::Clock::now();
-  for (write_final(); !query_.rounds.empty(); write_final()) {
+  for (write_final(); !query_.rounds.empty() || is_in_doubt(); write_final()) {
     if (!query_.only_final && has_passed(ripening_time(), last_tick)) write_overdue();
     if (wait(query_.only_final ? Stream::heartbeat : std::min(Stream::heartbeat, ripening_time())))
       listing_.choose(rows_.selection(), rows_.selection().places());
@@ -38,11 +52,26 @@ void RoundEvents::write_what_exists() {
   if (query_.horizon != no_round) add_event("to", std::to_string(query_.pinned_end(view_)));
   write_final();
   // Nothing comes twice here, so a reader can resume among the provisional results too.
-  if (!query_.only_final) listing_.list_provisional(view_, query_.rounds, item_writer(true), query_.horizon);
+  const auto write_once = [&](const Item& item) {
+    write_item(item, /*moves_on=*/true);
+    return true;
+  };
+  if (!query_.only_final) listing_.list_provisional(view_, query_.rounds, write_once, query_.horizon);
 }
 
 void RoundEvents::write_final() {
-  query_.rounds.first = listing_.list_final(view_, query_.rounds, item_writer(true));
+  if (is_in_doubt()) {
+    const std::span<const std::uint32_t> places = rows_.selection().places();
+    const CompleteCursor::Batch sent{{places.begin(), places.end()}, {0, query_.rounds.first}};
+    check_sent({&sent, 1});
+  }
+  const Round end = listing_.list_final(view_, query_.rounds, [&](const Item& item) {
+    withdraw({query_.rounds.first, item.rounds.first});
+    write_item(item, /*moves_on=*/true);
+    return true;
+  });
+  withdraw({query_.rounds.first, end});
+  query_.rounds.first = end;
 }
 
 std::chrono::milliseconds RoundEvents::ripening_time() const {
@@ -70,23 +99,45 @@ void RoundEvents::write_overdue() {
               listing_.window_of(view_, ended.end - 1, query_.rounds).end});
   }
   const RoundRange kept{listing_.kept_start(view_, query_.rounds.first), query_.rounds.end};
-  for (const RoundRange rounds : ripe.ranges())
-    listing_.list_provisional(view_, intersection(rounds, kept), item_writer(false));
+  for (const RoundRange rounds : ripe.ranges()) {
+    RoundRange rest = intersection(rounds, kept);
+    listing_.list_provisional(view_, rest, [&](const Item& item) {
+      withdraw({std::exchange(rest.first, item.closes_at), item.rounds.first});
+      record_->add_provisional({item.rounds.first, item.closes_at});
+      write_item(item, /*moves_on=*/false);
+      return true;
+    });
+    withdraw(rest);
+  }
 }
 
-Listing::Visit RoundEvents::item_writer(bool moves_on) {
-  return [this, moves_on](const Item& item) {
-    view_.step();
-    std::string opening = item.final ? "event: final\n" : "event: provisional\n";
-    if (moves_on) {
-      query_.rounds.first = item.closes_at;
-      opening += fmt::format(FMT_COMPILE("id: {}\n"), item.closes_at);
+void RoundEvents::withdraw(RoundRange rounds) {
+  if (!record_ || rounds.empty() || !record_->provisional().overlaps(rounds)) return;
+  store::Table empty{.column_count = rows_.selection().columns().count()};
+  empty.cells.resize(empty.column_count);
+  const RoundSet stale = intersection(RoundSet(rounds), record_->provisional());
+  for (RoundRange rest : stale.ranges()) {
+    while (!rest.empty()) {
+      empty.rows = {listing_.window_of(view_, rest.first, query_.rounds)};
+      rest.first = empty.rows.front().end;
+      write_item({.table = &empty, .closes_at = no_round}, /*moves_on=*/false);
+      record_->remove_provisional(empty.rows.front());
     }
-    add_rows(opening, item);
-    end_event(/*with_id=*/false);
-    flush_if_full();
-    return true;
-  };
+  }
+}
+
+void RoundEvents::write_item(const Item& item, bool moves_on) {
+  view_.step();
+  if (moves_on) query_.rounds.first = item.closes_at;
+  if (moves_on && record_) {
+    record_->add(item.rounds.first, rows_.digest_of(item));
+    record_->remove_provisional({0, item.closes_at});
+  }
+  has_id_ = moves_on;
+  add_rows(item.final ? "event: final\n" : "event: provisional\n", item);
+  end_event();
+  has_id_ = true;
+  flush_if_full();
 }
 
 }  // namespace grove

@@ -7,23 +7,24 @@ namespace grove {
 // An event for each round or window: a final one once and in order, and a provisional one as it changes.
 class RoundEvents : public EventWriter {
  public:
-  RoundEvents(const Backend& backend, Query query, View view, bool follows)
-      : EventWriter(backend, std::move(query), std::move(view)), follows_(follows) {}
+  RoundEvents(const Backend& backend, Query query, View view, bool follows);
 
  private:
   void write_rows() override;
   // The query's rounds start where the final results go on.
-  std::string position() override { return std::to_string(query_.rounds.first); }
+  std::string position() override;
 
   void follow();
   void write_what_exists();
   void write_final();
   void write_overdue();
+  // Sends empty rows in place of the provisional ones in these rounds, which are no longer listed.
+  void withdraw(RoundRange rounds);
   // With `moves_on`, the item will not come again.
-  Listing::Visit item_writer(bool moves_on);
+  void write_item(const Item& item, bool moves_on);
   std::chrono::milliseconds ripening_time() const;
 
-  bool follows_;
+  bool has_id_ = true;  // False within an event that may come again.
   LogIndex seen_index_ = 0;
   RoundSet ripening_;  // Changed before the last tick, and to be sent at the next if open.
 };

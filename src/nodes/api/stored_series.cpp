@@ -38,22 +38,53 @@ StoredSeries::StoredSeries(const remote_read::ReadQuery& query, Micros lookback,
   for (const SeriesFigures::Kind& kind : SeriesFigures::kinds) {
     if (query.admits(name_label, kind.name)) kinds_.push_back(kind);
   }
+  find_units();
   for (const std::uint32_t place : selection.places()) {
     view.step();
     if (wants(selection.groups()[place])) places_.push_back(place);
   }
 }
 
+void StoredSeries::find_units() {
+  const Campus& campus = view_.campus();
+  std::vector<bool> is_chosen(campus.series.size());
+  for (const SeriesId id : selection_.series()) is_chosen[id] = true;
+  for (const bool is_in_service : {false, true}) {
+    for (SeriesId id = 0; id < campus.series.size(); ++id) {
+      const Metric& metric = campus.metrics[campus.series[id].metric];
+      if (is_chosen[id] && (campus.series[id].sensor_count != 0) == is_in_service)
+        newest_units_[metric.name] = metric.unit;
+    }
+  }
+  if (!query_.admits(name_label, SeriesFigures::units_name)) return;
+  std::map<MetricId, RoundSet> served;
+  for (const Sensor& sensor : campus.sensors) {
+    if (is_chosen[sensor.series])
+      served[campus.series[sensor.series].metric].add(service_of(sensor, view_.timeline->version_starts));
+  }
+  for (const auto& [id, rounds] : served)
+    rounds_of_units_[{{"metric", campus.metrics[id].name}, {"unit", campus.metrics[id].unit}}].add_all(
+        rounds);
+}
+
+// Values in two units must not share a line. To Prometheus an empty label is none.
+Labels StoredSeries::labels(const Selection::Group& group) const {
+  const Metric& metric = view_.campus().metrics[group.metric];
+  Labels labels = labels_of(view_.campus(), group);
+  if (metric.unit != newest_units_.at(metric.name))
+    labels.emplace_back("former_unit", metric.unit.empty() ? "(none)" : metric.unit);
+  return labels;
+}
+
 bool StoredSeries::wants(const Selection::Group& group) const {
   const auto has_bands = [&](MetricId metric) { return !view_.campus().metrics[metric].bands.empty(); };
   return (!kinds_.empty() || (wants_bands_ && std::ranges::any_of(group.definitions, has_bands))) &&
-         query_.admits_apart_from({name_label, "from", "below"}, labels_of(view_.campus(), group));
+         query_.admits_apart_from({name_label, "from", "below"}, labels(group));
 }
 
 std::size_t StoredSeries::sample_count() const {
   const Campus& campus = view_.campus();
-  std::size_t lines = places_.size() * kinds_.size();
-  if (query_.admits(name_label, SeriesFigures::units_name)) lines += unit_labels(selection_).size();
+  std::size_t lines = places_.size() * kinds_.size() + rounds_of_units_.size();
   for (const std::uint32_t place : places_) {
     for (const MetricId metric : selection_.groups()[place].definitions)
       lines += wants_bands_ ? band_count(campus.metrics[metric].band_edges) : 0;
@@ -64,7 +95,7 @@ std::size_t StoredSeries::sample_count() const {
 std::vector<remote_read::TimeSeries> StoredSeries::read() {
   for (std::size_t first = 0; first < places_.size(); first += groups_at_once)
     read_groups(std::span(places_).subspan(first, std::min(groups_at_once, places_.size() - first)));
-  if (query_.admits(name_label, SeriesFigures::units_name)) add_units();
+  add_units();
   return std::move(found_);
 }
 
@@ -105,11 +136,11 @@ void StoredSeries::read_groups(std::span<const std::uint32_t> places) {
     }
   }
   for (std::size_t i = 0; i < places.size(); ++i) {
-    const Labels labels = labels_of(view_.campus(), selection_.groups()[places[i]]);
+    const Labels own = labels(selection_.groups()[places[i]]);
     for (std::size_t kind = 0; kind < kinds_.size(); ++kind)
-      offer(kinds_[kind].name, labels, all[i].of_kinds[kind]);
+      offer(kinds_[kind].name, own, all[i].of_kinds[kind]);
     for (const auto& [band, points] : all[i].of_bands)
-      offer(SeriesFigures::bands_name, with_band(labels, band), points);
+      offer(SeriesFigures::bands_name, with_band(own, band), points);
   }
 }
 
@@ -128,9 +159,12 @@ void StoredSeries::add_point(Micros time, const SeriesFigures& figures, Lines& l
 }
 
 void StoredSeries::add_units() {
-  for (const Labels& labels : unit_labels(selection_)) {
-    std::vector<Sample> points(steps_.count);
-    for (std::size_t step = 0; step < steps_.count; ++step) points[step] = {steps_.time_of_point(step), 1};
+  for (const auto& [labels, rounds] : rounds_of_units_) {
+    std::vector<Sample> points;
+    for (std::size_t step = 0; step < steps_.count; ++step) {
+      const Round end = view_.timeline->first_round_at(steps_.start_of(step + 1));
+      if (rounds.contains(end - std::min<Round>(end, 1))) points.push_back({steps_.time_of_point(step), 1});
+    }
     offer(SeriesFigures::units_name, labels, points);
   }
 }

@@ -33,11 +33,13 @@ class StoredSeries {
     std::vector<BandLine> of_bands;
   };
 
+  remote_read::Labels labels(const Selection::Group& group) const;
   bool wants(const Selection::Group& group) const;
   // The steps from `first` on that have rounds, for one table.
   void find_windows(std::size_t first);
   void read_groups(std::span<const std::uint32_t> places);
   void add_point(Micros time, const SeriesFigures& figures, Lines& lines) const;
+  void find_units();
   void add_units();
   // If the query wants it. It ends the series after each run of points.
   void offer(const char* name, remote_read::Labels labels, std::span<const remote_read::Sample> points);
@@ -49,6 +51,8 @@ class StoredSeries {
   RoundRange stored_;
   std::vector<UnitConverter> converters_;  // By metric.
   std::vector<SeriesFigures::Kind> kinds_;
+  std::map<std::string, std::string> newest_units_;          // By metric.
+  std::map<remote_read::Labels, RoundSet> rounds_of_units_;  // If the query wants them.
   bool wants_bands_;
   std::vector<std::uint32_t> places_;
   std::vector<RoundRange> rounds_;

@@ -73,6 +73,8 @@ void Collector::apply(LogIndex index, ByteView bytes) {
   std::vector<Ledger::Outcome> outcomes;
   activity_.begin_entry(entry.unix_time, ledger_);
   activity_.note_term(entry.term, entry.unix_time);
+  if (const HistoryId last = ledger_.roll_call().history(); ledger_.campus() && last < history_of(entry.term))
+    forks_.push_back({last, ledger_.final_below(), static_cast<SeriesId>(ledger_.campus()->series.size())});
   ledger_.enter_term(entry.term, entry.unix_time);
   tokens_.enter_history(history_of(entry.term));
   for (const Command& command : entry.commands) {
@@ -121,7 +123,8 @@ void Collector::finish_repeats(AppliedEntry& applied) {
 }
 
 Bytes Collector::checkpoint_of(const Ledger& ledger, const Activity& activity, const EntryReader& reader,
-                               const TokenList& tokens, const RepeatBook& repeats, const TagHistory& tags) {
+                               const TokenList& tokens, const RepeatBook& repeats, const TagHistory& tags,
+                               const std::vector<Fork>& forks) {
   Bytes bytes;
   ByteWriter out(bytes);
   out.number(checkpoint_format_version);
@@ -130,6 +133,7 @@ Bytes Collector::checkpoint_of(const Ledger& ledger, const Activity& activity, c
   activity.save(out);
   tokens.save(out);
   tags.save(out);
+  encode(out, forks);
   repeats.save(out);
   return bytes;
 }
@@ -142,7 +146,11 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
   activity_.load(in);
   tokens_.load(in);
   auto tags = std::make_shared<TagHistory>();
-  if (ByteReader(checkpoint).number() > 8) tags->load(in, ledger_.campus().get());
+  forks_.clear();
+  if (ByteReader(checkpoint).number() > 8) {
+    tags->load(in, ledger_.campus().get());
+    decode(in, forks_);
+  }
   tag_history_ = std::move(tags);
   repeats_.load(in, ledger_);
   detours_ = {};

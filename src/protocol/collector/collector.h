@@ -5,6 +5,7 @@
 #include "model/campus/tag_history.h"
 #include "protocol/collector/activity.h"
 #include "protocol/collector/detours.h"
+#include "protocol/collector/forks.h"
 #include "protocol/collector/leader.h"
 #include "protocol/collector/outlier_watch.h"
 #include "protocol/collector/repeat_book.h"
@@ -28,11 +29,11 @@ class Collector final : public Machine, public LogApplication, private MeshListe
 
   void apply(LogIndex index, ByteView bytes) override;
   Bytes checkpoint() const override {
-    return checkpoint_of(ledger_, activity_, reader_, tokens_, repeats_, *tag_history_);
+    return checkpoint_of(ledger_, activity_, reader_, tokens_, repeats_, *tag_history_, forks_);
   }
   static Bytes checkpoint_of(const Ledger& ledger, const Activity& activity, const EntryReader& reader = {},
                              const TokenList& tokens = {}, const RepeatBook& repeats = RepeatBook(),
-                             const TagHistory& tags = {});
+                             const TagHistory& tags = {}, const std::vector<Fork>& forks = {});
   void restore(LogIndex index, ByteView checkpoint) override;
   bool is_whole() const override { return host_.is_whole(); }
   bool can_apply() const override { return host_.can_apply(); }
@@ -57,6 +58,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   const Activity& activity() const { return activity_; }
   const std::shared_ptr<const Previews>& previews() const { return repeats_.previews(); }
   const std::shared_ptr<const TagHistory>& tag_history() const { return tag_history_; }
+  const std::vector<Fork>& forks() const { return forks_; }
   const TokenList& tokens() const { return tokens_; }
   LeaderStatus leader_status() const;
   // Empty unless this replica leads.
@@ -87,6 +89,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   Ledger ledger_;
   Activity activity_;
   TokenList tokens_;
+  std::vector<Fork> forks_;
   RepeatBook repeats_;
   Detours detours_;
   SampleBoard samples_;

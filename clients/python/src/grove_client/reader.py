@@ -14,6 +14,8 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 STREAM_SILENCE_S = 2.5
+# For so long a stream asks the other replicas for what one has failed to read.
+FAILURE_PATIENCE_S = 5
 MAX_PAGE_ROWS = 100_000
 # So few objects stay in the processor's cache, and are gone before the garbage collector looks at them.
 ROWS_PER_PARSE = 100
@@ -86,13 +88,15 @@ class Reader:
         parameters = query.parameters()
         position: Optional[str] = None
         heard_at_s = time.monotonic()
+        failing_since_s: dict[str, float] = {}
         while True:
             if position is not None:
                 parameters["from"] = position
             try:
                 with self._replicas.open("/v1/events", *_split_id(parameters), STREAM_SILENCE_S) as body:
-                    for kind, event_id, data in _events(body):
-                        position = event_id.decode() or position
+                    for event in _events(body):
+                        kind, data = event.get(b"event", b"").decode(), event.get(b"data", b"")
+                        position = event.get(b"position", event.get(b"id", b"")).decode() or position
                         if kind == "end":
                             return
                         if kind == "to":
@@ -100,7 +104,11 @@ class Reader:
                         if kind == "hint":
                             _warn(data.decode(errors="replace"))
                         if kind == "failure":
-                            raise GroveError(f"the stream cannot go on: {data.decode()}")
+                            place, now_s = (position or "").partition(":")[0], time.monotonic()
+                            failing_since_s = {place: failing_since_s.get(place, now_s)}
+                            if b"lasting" in event or now_s - failing_since_s[place] >= FAILURE_PATIENCE_S:
+                                raise GroveError(f"the stream cannot go on: {data.decode()}")
+                            raise ConnectionError(data.decode())
                         if kind in ("final", "provisional", "complete"):
                             yield _update(read_rows(json.loads(data)), position)
                         heard_at_s = time.monotonic()
@@ -147,7 +155,8 @@ def _split_id(parameters: dict[str, object]) -> tuple[dict[str, object], Optiona
 
 
 def _update(rows: list[Row], position: Optional[str]) -> Update:
-    common = (position or "").partition(".~~")[0]  # The round, if all series have reached the same one.
+    # The round, if all series have reached the same one.
+    common = (position or "").partition(":")[0].partition(".~~")[0]
     update = Update(all(row.status == "final" for row in rows), rows,
                     int(common) if common.isdigit() else None)
     update.position = position
@@ -159,12 +168,12 @@ def _warn(hint: str) -> None:
         warnings.warn(hint, stacklevel=3)
 
 
-def _events(lines: Iterable[bytes]) -> Iterator[tuple[str, bytes, bytes]]:
-    """The kind, id and data of each whole server-sent event. One that is cut short is dropped."""
+def _events(lines: Iterable[bytes]) -> Iterator[dict[bytes, bytes]]:
+    """The fields of each whole server-sent event. One that is cut short is dropped."""
     fields: dict[bytes, bytes] = {}
     for line in lines:
         if line == b"\n":
-            yield fields.get(b"event", b"").decode(), fields.get(b"id", b""), fields.get(b"data", b"")
+            yield fields
             fields = {}
         else:
             name, _, value = line.partition(b":")

@@ -1,4 +1,4 @@
-"""Open faults of queries and of /metrics."""
+"""Answers that no later edit or reading may change, and the window of /metrics."""
 import json
 import time
 from contextlib import ExitStack
@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from api_calls import get_json, get_text
+from browser_harness import send_floors
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below
 from harness import Json, small_campus, wait_until
@@ -15,7 +16,9 @@ from prometheus_harness import Prometheus
 from running_command import open_stream
 from site_steps import apply, campus_of, present
 from test_gateway_ownership import serving
+from test_limited_tokens import add_token, ask, tenants
 from test_remote_read import DAY, ORIGIN, remote_read
+from test_streams_that_meet_trouble import is_dropped
 from test_web_truth import begun
 
 HOUR_MS = 3_600_000
@@ -34,7 +37,6 @@ def test_local_time_works_after_one_edit_has_added_bands_and_zones(clusters: Clu
     assert [(row["time"], row["count"]) for row in rows] == [("2016-01-03T00:00:00.000-06:00", 24)]
 
 
-@pytest.mark.xfail(reason="a series that is split now is taken for split in all rounds", strict=False)
 def test_a_tag_still_groups_the_rounds_before_it_split_a_series(clusters: Clusters) -> None:
     campus: Json = {**small_campus(floors=2), "round_ms": HOUR_MS, "origin": LONG_AGO}
     for segment, tenant in zip(campus["segments"], "XY"):
@@ -47,7 +49,6 @@ def test_a_tag_still_groups_the_rounds_before_it_split_a_series(clusters: Cluste
     assert [(row["group"]["tenant"], row["count"]) for row in rows] == [("X", 48), ("Y", 48)]
 
 
-@pytest.mark.xfail(reason="the series of both units get the same labels", strict=False)
 def test_prometheus_reads_across_an_edit_of_the_unit(cleanup: ExitStack, clusters: Clusters,
                                                      tmp_path: Path) -> None:
     campus = campus_of({"a": ["x"]}, HOUR_MS, origin=LONG_AGO)
@@ -62,7 +63,6 @@ def test_prometheus_reads_across_an_edit_of_the_unit(cleanup: ExitStack, cluster
     assert list(points.values()) == [24, 24, 24]
 
 
-@pytest.mark.xfail(reason="the minute is rounded down to whole rounds", strict=False)
 def test_metrics_cover_at_least_a_minute(clusters: Clusters) -> None:
     site = clusters.up({**begun(timedelta(seconds=800)), "round_ms": 40_000}, "--replicas", 1)
     site.send_and_check(range(20))
@@ -70,7 +70,6 @@ def test_metrics_cover_at_least_a_minute(clusters: Clusters) -> None:
     assert min(float(line.split()[-1]) for line in lines if line.startswith("grove_window_seconds")) >= 60
 
 
-@pytest.mark.xfail(reason="16 rounds share one mark of late readings", strict=False)
 def test_a_final_round_keeps_its_missing_names_when_a_later_one_gets_a_late_reading(
         cleanup: ExitStack, clusters: Clusters) -> None:
     def write(number: int) -> None:
@@ -95,3 +94,39 @@ def test_a_final_round_keeps_its_missing_names_when_a_later_one_gets_a_late_read
     write(late)
     wait_until(lambda: final_below(site) > late, "the late reading's round to be final")
     assert get_json(url) == before
+
+
+@pytest.mark.parametrize("kept", [{}, {"minute_retention_s": 8}], ids=["minutes", "hours"])
+def test_retention_changes_no_total_of_either_tenant(clusters: Clusters, kept: Json) -> None:
+    def count(token: str) -> int:
+        answer = ask(f"{site.api_urls()[0]}/v1/results?window=all&to=7200", token)[1]
+        return sum(row["count"] for row in json.loads(answer)["results"])
+
+    site = clusters.up({**tenants("acme"), "retention_s": 8, **kept}, "--replicas", 1)
+    former = add_token(site)
+    send_floors(site, range(90), [1])
+    apply(site, {**tenants("next"), "retention_s": 8, **kept})
+    later = site.run("token", "add", "next", "--tag", "tenant=next").stdout.strip()
+    send_floors(site, range(90, 7500), [2])
+    assert (count(former), count(later)) == (180, 14_220)
+    wait_until(lambda: is_dropped(site, "from=6000&window=1m" if kept else "from=6000"), "the rounds to go")
+    assert (count(former), count(later)) == (180, 14_220)
+
+
+def test_a_split_series_refuses_only_its_own_rounds_and_groups(clusters: Clusters) -> None:
+    def counts(*options: object) -> list[tuple[str, int]]:
+        rows = site.results("--window", "all", "--group-by", "tenant", *options)
+        return [(row["group"]["tenant"], row["count"]) for row in rows]
+
+    campus = tenants("X", "Y")
+    site = clusters.up(campus, "--replicas", 1)
+    site.send_and_check(range(10))
+    campus["segments"][1]["sensors"].append({"name": "new", "metric": "temperature", "tags": {"tenant": "Z"}})
+    apply(site, campus)
+    site.send_and_check(range(10, 20))
+    assert counts("--tag", "floor=1") == counts("--tag", "tenant=X") == [("X", 40)]
+    for options in ["--group-by", "tenant"], ["--tag", "tenant=Y"], ["--tag", "tenant=Z"]:
+        assert "since round 10" in site.run("results", "--to", 11, *options, check=False).stderr
+    apply(site, tenants("X", "Y"))
+    site.send_and_check(range(20, 30))
+    assert len(get_json(f"{site.api_urls()[0]}/v1/latest?group_by=tenant")["results"]) == 2

@@ -1,9 +1,8 @@
-"""Open faults of streams of results."""
+"""Streams of results beside damage, retention and withdrawn repeats."""
 import json
 import signal
 import time
 from contextlib import ExitStack
-from pathlib import Path
 from random import Random
 from typing import Callable, Iterable
 
@@ -13,14 +12,12 @@ from api_calls import events, request
 from block_checks import flip_bit
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
-from grove_client import Query, Reader
+from grove_client import GroveError, Query, Reader
 from harness import Cluster, Json, wait_until
 from replica_checks import data_dir
 from running_command import follow, open_stream
-from site_steps import apply, campus_of, put
+from site_steps import campus_of, put
 from test_gateway_ownership import serving
-from test_known_issues_restores import restore
-from test_streams_through_restores import Follower, campus_with, send
 
 LONG_AGO = "2016-01-01T00:00:00Z"
 ROUNDS = 30_000  # Enough for a flush.
@@ -46,7 +43,11 @@ def test_following_tells_of_a_lost_block(cleanup: ExitStack, clusters: Clusters)
     wait_until(lambda: "damaged" in follower.errors(), "word of the damage", 15)
 
 
-@pytest.mark.xfail(reason="the reader takes every failure for final", strict=False)
+def test_python_tells_of_a_lost_block(clusters: Clusters) -> None:
+    with pytest.raises(GroveError, match="damaged"):
+        list(Reader.of(with_damaged_block(clusters, 1).dir).follow(Query(group_by="")))
+
+
 def test_python_follows_on_at_a_sound_replica(clusters: Clusters) -> None:
     reader = Reader.of(with_damaged_block(clusters, 3).dir)
     updates = reader.follow(Query(to_round=ROUNDS, group_by=""), patience_s=15)
@@ -54,7 +55,6 @@ def test_python_follows_on_at_a_sound_replica(clusters: Clusters) -> None:
     assert sum(counts) == ROUNDS * len(SENSORS)
 
 
-@pytest.mark.xfail(reason="the oldest kept round is chosen without the zones of tags", strict=False)
 def test_local_hours_of_a_half_hour_zone_start_at_what_is_kept(cleanup: ExitStack,
                                                                clusters: Clusters) -> None:
     hour = 1200
@@ -65,10 +65,9 @@ def test_local_hours_of_a_half_hour_zone_start_at_what_is_kept(cleanup: ExitStac
     wait_until(lambda: is_dropped(site, f"from={23 * hour}&window=1m"), "the minutes to go")
     follower = follow(cleanup, site, "--final", "--window", "1h", "--hours", "09:00-17:00")
     site.send((number, "x", 1) for number in range(24 * hour, 48 * hour))
-    wait_until(lambda: sum(row["count"] for row in follower.rows()) >= 8 * hour, "the second day's rows", 8)
+    wait_until(lambda: sum(row["count"] for row in follower.rows()) >= 8 * hour, "the second day's rows")
 
 
-@pytest.mark.xfail(reason="its own position is refused as dropped", strict=False)
 def test_complete_rows_resume_after_their_site_was_away_for_longer_than_the_retention(
         cleanup: ExitStack, clusters: Clusters) -> None:
     def rounds() -> list[int]:
@@ -89,35 +88,10 @@ def test_complete_rows_resume_after_their_site_was_away_for_longer_than_the_rete
     site.send((number, name, 1) for number in range(300, 310) for name in "xy")
     sender.write(*(f"{number},away,1" for number in range(300, 310)))
     sender.finish()
-    wait_until(lambda: 309 in rounds() or follower.has_ended(), "the last row", 10)
+    wait_until(lambda: 309 in rounds() or follower.has_ended(), "the last row")
     assert rounds()[-10:] == list(range(300, 310)), follower.errors()
 
 
-@pytest.mark.xfail(reason="a position remembers too few edits", strict=False)
-def test_complete_rows_miss_none_after_a_restore_has_undone_many_edits(clusters: Clusters,
-                                                                       tmp_path: Path) -> None:
-    site = clusters.up(campus_with("x"), "--replicas", 1)
-    follower = Follower(site, is_limited=False)
-    send(site, range(5), "x")
-    site.run("backup", tmp_path / "backup")
-    numbered = (site.dir / "campus.numbered").read_bytes()
-    names = ["x"]
-    for number in range(5, 25):
-        names.append(f"old{number}")
-        apply(site, campus_with(*names))
-        send(site, range(number, number + 1), *names)
-    site.final_results(24)
-    assert follower.read_until("x", 24)["x"] == list(range(25))
-
-    (site.dir / "campus.numbered").write_bytes(numbered)  # The directory is from a backup too.
-    restore(site, tmp_path / "backup")
-    apply(site, campus_with("x", "new"))
-    send(site, range(5, 30), "x", "new")
-    site.final_results(29)
-    assert follower.read_until("x", 29)["new"] == list(range(5, 30))
-
-
-@pytest.mark.xfail(reason="a round that has become empty gets no row", strict=False)
 def test_a_stream_withdraws_the_repeats_that_a_late_bad_value_ends(cleanup: ExitStack,
                                                                    clusters: Clusters) -> None:
     def repeats(rows: Iterable[Json]) -> set[int]:
@@ -141,3 +115,22 @@ def test_a_stream_withdraws_the_repeats_that_a_late_bad_value_ends(cleanup: Exit
     put(gateway, x=8)
     read_until(lambda: any(row["status"] == "final" and row["sum"] == "8.00" for row in newest.values()))
     assert repeats(newest.values()) == repeats(site.results("--final"))
+
+
+def test_a_resumed_stream_withdraws_what_ended_while_it_was_away(cleanup: ExitStack,
+                                                                 clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"a": ["x"]}, 25, {"hold_s": 60}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 60, segment="a"))
+    start_ms = now_ms() + 200
+    assert gateway.write(f"x value=7 {start_ms}") == 204
+    counts: dict[int, int] = {}
+    for update in Reader.of(site.dir).follow():
+        counts.update({row.round: row.count for row in update.rows})
+        if sum(counts.values()) > 20:
+            break
+    gateway.write(f"x value=-5 {start_ms + 100}")
+    wait_until(lambda: sum(row["count"] for row in site.results()) < 10, "the repeats to go")
+    for update in Reader.of(site.dir).follow(Query(from_round=update.position)):
+        counts.update({row.round: row.count for row in update.rows})
+        if sum(counts.values()) < 10:
+            break
