@@ -5,7 +5,7 @@ import { showFailure } from "./problems.js";
 const TIMEOUT_MS = 8000;
 
 export const hasToken = () => sessionStorage.getItem("token") !== null;
-export const setToken = (token) => sessionStorage.setItem("token", token);
+export const setToken = (token) => (token ? sessionStorage.setItem("token", token) : sessionStorage.removeItem("token"));
 
 // `parameters` holds [name, value] pairs.
 export const urlOf = (path, parameters = []) => `${path}?${new URLSearchParams(parameters)}`;

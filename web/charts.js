@@ -90,12 +90,12 @@ class MetricFigure {
   }
 
   #draw() {
-    const { axis, windows, total } = this.#shown;
+    const { axis, windows, total, edges } = this.#shown;
     const row = this.#pointed() ?? total;
     setText(find("b", this.node), meanAndDeviation(row));
     setText(find(".status", this.node), statusText(row));
     find(".status", this.node).classList.toggle("warn", isOpen(row));
-    setText(find(".bands", this.node), bandTexts(row).join(", "));
+    setText(find(".bands", this.node), bandTexts(row, edges).join(", "));
     const caption = row ? [extremesText(row), coverText(row), countText(row)] : ["no readings in this time"];
     setText(find("figcaption", this.node), caption.filter(Boolean).join(" · "));
     if (extremesText(row)) find("figcaption", this.node).classList.add("long"); // For good, so that nothing jumps.
@@ -142,6 +142,7 @@ export function showCharts(metrics, { conditions, totals, ages, windows, period 
       subject: JSON.stringify([quantity.label, conditions, period.range]),
       period,
       axis,
+      edges: quantity.edges,
       total: hasOneUnit ? total : cutTo(own, total),
       age: ages.find(quantity.owns),
       windows: own,

@@ -41,13 +41,13 @@ export const naturalOrder = new Intl.Collator("en", { numeric: true }).compare;
 // Values in different units never share one.
 export function quantitiesOf(metrics, rows) {
   const quantities = new Map();
-  const add = (name, unit, isPresent) => {
+  const add = (name, unit, isPresent, edges = []) => {
     const label = unit ? `${name}, ${unit}` : name;
     const key = JSON.stringify([name, unit]);
     const owns = (row) => row.metric === name && row.unit === unit;
-    if (!quantities.has(key)) quantities.set(key, { name, label, isPresent, owns, id: isPresent ? name : label });
+    if (!quantities.has(key)) quantities.set(key, { name, label, isPresent, edges, owns, id: isPresent ? name : label });
   };
-  for (const { name, unit } of metrics) add(name, unit, true);
+  for (const { name, unit, band_edges: edges } of metrics) add(name, unit, true, edges);
   for (const { metric, unit, count } of rows) if (count) add(metric, unit, false);
   return [...quantities.values()];
 }
@@ -74,12 +74,20 @@ export const extremesText = (row) => (row?.min ? `min ${row.min} (${row.min_sens
 const shareText = (part, all) => `${part === 0 || part === all ? (100 * part) / all : +Math.min(99.9, Math.max(0.1, (100 * part) / all)).toFixed(1)}%`;
 
 // For a metric with bands: the share of the readings between its outer edges, and then those below and above.
-export function bandTexts(row) {
-  if (!row?.bands || !row.count) return [];
+function shareTexts(row) {
+  if (!row.bands) return [];
   const [{ band_edges: edges, count }, below, above] = [row, row.bands[0], row.bands.at(-1)];
   if (edges.length === 1) return [`${shareText(below, count)} below ${edges[0]}`];
-  return [`${shareText(count - below - above, count)} in ${edges[0]} to ${edges.at(-1)}`,
-    `${shareText(below, count)} below`, `${shareText(above, count)} above`];
+  return [`${shareText(count - below - above, count)} in ${edges[0]} to under ${edges.at(-1)}`,
+    `${shareText(below, count)} below`, `${shareText(above, count)} from ${edges.at(-1)} up`];
+}
+
+// A row has only the edges that all of its time had, which need not be the metric's present `edges`.
+export function bandTexts(row, edges) {
+  if (!row?.count) return [];
+  const outer = (some) => `${some?.[0]} ${some?.at(-1)}`;
+  const [first = "no shares", ...others] = shareTexts(row);
+  return outer(row.band_edges) === outer(edges) ? shareTexts(row) : [`bands edited: ${first}`, ...others];
 }
 
 export const countText = ({ count, missing }) => `${whole(count)} readings, ${missing ? whole(missing) : "none"} missing`;

@@ -42,28 +42,28 @@ function spreadPainter(rows) {
   };
 }
 
-function noteOf(total, age, period) {
+function warningsOf(total, age, period) {
   if (!age && !total?.count) return "";
   if (age?.age_s === null) return "no reading yet";
   const missing = total?.missing ? `${whole(total.missing)} missing` : "";
   const when = age && (lagText(total, period) || (holdsPresent(period) && `${lengthText(age.age_s)} ago`));
-  // A narrow cell cuts off the end, which must not be a warning.
-  return [when, statusText(total), missing, bandTexts(total)[0], rangeText(total), !age && "before an edit of the campus"]
-    .filter(Boolean).join(" · ");
+  return [when, statusText(total), missing, !age && "before an edit of the campus"].filter(Boolean).join(" · ");
 }
 
-function showCell(cell, total, age, { paintSpread, period }) {
+function showCell(cell, total, age, { paintSpread, period, edges }) {
   const [value, spread, note] = cell.children;
   setText(value, meanAndDeviation(total));
   spread.style.background = paintSpread(total);
-  setText(note, noteOf(total, age, period));
-  cell.title = [...bandTexts(total), extremesText(total)].filter(Boolean).join(", ");
+  setText(note.firstChild, warningsOf(total, age, period));
+  setText(note.lastChild, [bandTexts(total, edges)[0], rangeText(total)].filter(Boolean).join(" · "));
+  cell.title = [...bandTexts(total, edges), extremesText(total)].filter(Boolean).join(", ");
   note.classList.toggle("warn", isOpen(total));
   cell.classList.toggle("old", isOld(total, age, period));
 }
 
 function newRow({ key, label, conditions }, quantities) {
-  const newCell = () => element("td", "", ...["value", "spread", "note"].map((part) => element("span", part)));
+  const spans = (...parts) => parts.map((part) => element("span", part));
+  const newCell = () => element("td", "", ...spans("value", "spread"), element("span", "note", ...spans("warnings", "shares")));
   const row = element("tr", "", element("td", "", element("button", "", label)), ...quantities.map(newCell));
   row.dataset.key = key;
   row.addEventListener("click", () => {
@@ -102,6 +102,7 @@ export class GroupTable {
 
   constructor() {
     addEventListener("pointerdown", ({ pointerType }) => (this.#isTouched = pointerType === "touch"));
+    addEventListener("resize", () => this.#body.style.removeProperty("--note-height"));
     view.bind(find("#filter"), "filter");
     view.bind(find("#sort-by"), "sort_by");
     // The choice would show nothing while the rows are by name.
@@ -168,8 +169,15 @@ export class GroupTable {
     for (const row of this.#body.rows) {
       const group = this.#groups.get(row.dataset.key);
       find("button", row).ariaPressed = group.key === chosen;
-      quantities.forEach(({ id }, column) =>
-        showCell(row.cells[column + 1], group.totals.get(id), group.ages.get(id), { paintSpread: painters[column], period }));
+      quantities.forEach(({ id, edges }, column) =>
+        showCell(row.cells[column + 1], group.totals.get(id), group.ages.get(id), { paintSpread: painters[column], period, edges }));
     }
+    this.#keepNoteHeight();
+  }
+
+  // No note is cut short. All get the room of the longest, and keep it, so that rows seldom move.
+  #keepNoteHeight() {
+    const heights = [...this.#body.querySelectorAll(".note")].map((note) => note.getBoundingClientRect().height);
+    this.#body.style.setProperty("--note-height", `${Math.max(0, ...new Set(heights))}px`);
   }
 }

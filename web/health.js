@@ -7,6 +7,8 @@ import { ageText, clock, lengthText, startOf, timeFormat } from "./time.js";
 
 const MAX_NAMED = 12;
 const MAX_NAMED_SITES = 3;
+// It then needs no token, but takes a tenant's.
+const API_IS_OPEN = location.protocol === "http:";
 
 let answeredAt = null;
 let peers = [];
@@ -94,16 +96,18 @@ function showCampus(campus, now) {
 }
 
 function showSensors(sensors) {
-  showFigure("#sensors", outOf(sensors.silent.count, sensors.total), ageText(sensors.age_s),
-    sensors.silent.count ? "warn" : "");
+  const { total, silent, without_reading: awaited } = sensors;
+  const note = awaited && sensors.age_s !== null ? `, ${whole(awaited)} with no reading yet` : "";
+  showFigure("#sensors", outOf(silent.count + awaited, total), ageText(sensors.age_s) + note, silent.count + awaited ? "warn" : "");
   setText(find("#list-silent"), `${whole(sensors.silent.count)} silent`);
 }
 
 // A token that is limited by tags is told nothing of the network.
 export function showOwnPart({ limited_to: limit, unix_us: now, campus, rounds, sensors }) {
   answeredAt = performance.now();
-  find("#login").hidden = true;
+  find("#login").hidden = !API_IS_OPEN;
   find("main").classList.add("limited");
+  setText(find("#whole-campus"), "All groups");
   setText(find("#replicas"), Object.entries(limit).map(([tag, values]) => `${tag} ${someOf(values)}`).join(" · "));
   showCampus(campus, now);
   showSensors(sensors);
@@ -117,7 +121,7 @@ export function showOwnPart({ limited_to: limit, unix_us: now, campus, rounds, s
 export function showHealth({ problems, unix_us: now, replica, campus, rounds, relays, links, sensors }) {
   answeredAt = performance.now();
   peers = replica.replicas.filter(({ url, connected }) => url && connected);
-  find("#login").hidden = true;
+  find("#login").hidden = !API_IS_OPEN;
   const leader = replica.leader === null ? "no leader" : `replica ${replica.leader} leads`;
   setText(find("#replicas"), `from replica ${replica.number} · ${leader}`);
   const isWaiting = !campus || replica.leader === null;
@@ -146,7 +150,7 @@ export function showHealth({ problems, unix_us: now, replica, campus, rounds, re
 export function showUnreachable(error) {
   find("main").classList.add("stale");
   const isLocked = error.status === 401;
-  find("#login").hidden = !isLocked;
+  find("#login").hidden = !isLocked && !API_IS_OPEN && error.status !== 403;
   showPeers(!isLocked);
   if (isLocked) {
     const verdict = hasToken() ? "That token is wrong. " : "";

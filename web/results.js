@@ -6,6 +6,7 @@ import { find, setOptions, setText, wholeText } from "./display.js";
 import { GroupTable } from "./groups.js";
 import { PERIOD_NAMES, settledPeriod, watchPeriod } from "./period.js";
 import { poll } from "./poll.js";
+import { clock } from "./time.js";
 import { view } from "./view.js";
 import { zone } from "./zone.js";
 
@@ -26,7 +27,8 @@ function chosenGrouping({ group_by: tags }) {
   return chosen;
 }
 
-async function askForTotals(scope, period, { highest, final_below: finalBelow, per_s: rate }) {
+// A tenant is not told the rate.
+async function askForTotals(scope, period, { highest, final_below: finalBelow, per_s: rate = 1000 / clock.period }) {
   // Rounds that are final in a moment would only make every figure flicker as provisional.
   const status = period.isLive && highest - finalBelow <= MOMENT_S * rate ? "final" : "any";
   const [{ results: totals }, { ages }] = await Promise.all([
@@ -111,6 +113,7 @@ export function watchResults(latestStatus) {
       const chosen = trend.conditions.map((one) => partsOf(one, campus).join(" "));
       setText(find("#scope"), [...new Set(limit || !chosen.length ? [wholeText(latestStatus()), ...chosen] : chosen)].join(", "));
       find("#csv").href = urlOf("v1/results", [...trend.query, ["format", "csv"]]);
+      if (limit) find("#csv").download = `grove-chart ${wholeText(latestStatus())}.csv`;
       showCharts(campus.metrics, trend);
     },
   });

@@ -10,4 +10,4 @@ hours had no chart, a past period had a present age, and times across a change o
 **Fix.** The heading names a token's tags, and a refused or empty token has its own state. Warnings come first in a cell. The chart falls back to
 hours. **Cost:** none.
 
-**Test.** Those without a mark in `test_known_issues_page.py`. The marked ones are still open.
+**Test.** `test_web_wording.py`. The rest were [fixed later](page-hides-and-miscounts.md).

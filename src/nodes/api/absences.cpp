@@ -36,25 +36,63 @@ std::string site_of(const Campus& campus, const Segment& segment) {
   return sites.size() == 1 && !sites.contains("") ? *sites.begin() : segment.name;
 }
 
-std::string remedy_for(const Absence& absence, const Health& health) {
+// The absences of one source.
+struct AbsentSource : Absence {
+  std::vector<std::string> segments;
+};
+
+bool are_of_one_gateway(const Absence& one, const Absence& other, const Health& health) {
+  const auto state_of = [&](SegmentId segment) {
+    return std::tuple(health.copies.journals.at(segment), health.is_cut_off(segment),
+                      health.has_copy_left(segment));
+  };
+  return one.bound && other.bound && health.copies.journals.contains(one.segment) &&
+         health.copies.journals.contains(other.segment) && state_of(one.segment) == state_of(other.segment);
+}
+
+std::vector<AbsentSource> absent_sources(const Health& health) {
+  std::vector<AbsentSource> sources;
+  for (const Absence& absence : health.sensors.absences) {
+    auto source = std::ranges::find_if(
+        sources, [&](const Absence& other) { return are_of_one_gateway(absence, other, health); });
+    if (source == sources.end()) source = sources.insert(source, {absence});
+    source->closed_below = std::min(source->closed_below, absence.closed_below);
+    source->segments.push_back(health.view.campus().segments[absence.segment].name);
+  }
+  return sources;
+}
+
+// Others of its sensors have gone on reporting. A gateway's absence counts all the same, as it may hold
+// readings.
+bool is_in_live_segment(const Absence& absence, const Health& health) {
   const Campus& campus = health.view.campus();
+  return !absence.bound && std::ranges::any_of(campus.segments[absence.segment].sensors, [&](SensorId id) {
+    return health.sensors.records[id].heard_at > absence.since &&
+           !std::ranges::binary_search(health.sensors.silent, id);
+  });
+}
+
+std::string remedy_for(const AbsentSource& absence, const Health& health) {
+  const Campus& campus = health.view.campus();
+  const std::string to_retire = fmt::to_string(fmt::join(absence.segments, " --segment "));
   const bool cut_off = health.is_cut_off(absence.segment);
   if (absence.bound && health.has_copy_left(absence.segment)) return "One of its two machines is in reach.";
   if (absence.bound && cut_off) return "Mend its relays or links: it keeps its readings until then.";
   const std::string cost =
-      cost_of_retiring(*health.view.timeline, absence.segment, absence.bound, absence.closed_below);
+      cost_of_retiring(*health.view.timeline, absence.segment, absence.bound, absence.closed_below) +
+      (absence.segments.size() > 1 ? " The same goes for its other segments." : "");
   if (absence.bound && std::ranges::binary_search(health.copies.with_two_copies, absence.segment)) {
     return fmt::format(
         "It has two copies, and neither is in reach. Start it on each of its machines that is left, with its "
         "spool. Only if both "
         "spools are gone for good, run `grove retire --segment {}` before that. {}",
-        campus.segments[absence.segment].name, cost);
+        to_retire, cost);
   }
   if (absence.bound) {
     return fmt::format(
         "Bring it back with its spool, which loses nothing. Only if the spool is gone for good, run `grove "
         "retire --segment {}`. {}",
-        campus.segments[absence.segment].name, cost);
+        to_retire, cost);
   }
   if (health.leader.findings.grace_is_paused)
     return "While most sensors are cut off the wait has no limit: mend the relays or links.";
@@ -66,12 +104,12 @@ std::string remedy_for(const Absence& absence, const Health& health) {
       length_text(campus.grace), cost);
 }
 
-std::string describe(const Absence& absence, const Health& health) {
+std::string describe(const AbsentSource& absence, const Health& health) {
   return fmt::format("Rounds wait for {} of {}, {} since {} ({}). {}",
                      absence.bound ? "the gateway" : counted(absence.sensors, "sensor"),
-                     health.view.campus().segments[absence.segment].name,
-                     health.is_cut_off(absence.segment) ? "cut off" : "absent", time_text(absence.since),
-                     length_text(health.now - absence.since), remedy_for(absence, health));
+                     some_of(absence.segments), health.is_cut_off(absence.segment) ? "cut off" : "absent",
+                     time_text(absence.since), length_text(health.now - absence.since),
+                     remedy_for(absence, health));
 }
 
 // Of sites that went at about the same time.
@@ -120,6 +158,7 @@ std::vector<AwaySite> away_sites(const Health& health) {
   std::vector<AwaySite> sites;
   std::map<std::string, std::size_t> places;
   for (const Absence& absence : health.sensors.absences) {
+    if (is_in_live_segment(absence, health)) continue;
     const auto [place, is_new] = places.try_emplace(names[absence.segment], sites.size());
     if (is_new) sites.push_back({.name = place->first, .since = absence.since});
     AwaySite& site = sites[place->second];
@@ -140,17 +179,29 @@ std::vector<AwaySite> away_sites(const Health& health) {
 std::vector<std::string> absence_problems(const Health& health) {
   std::vector<std::string> problems;
   if (health.sensors.absences.size() <= max_described) {
-    for (const Absence& absence : health.sensors.absences) problems.push_back(describe(absence, health));
+    for (const AbsentSource& source : absent_sources(health)) problems.push_back(describe(source, health));
     return problems;
   }
   const std::vector<AwaySite> sites = away_sites(health);
-  problems.push_back(summary_of(sites));
+  if (!sites.empty()) problems.push_back(summary_of(sites));
   auto first = sites.begin();
   for (const Micros age : least_ages) {
     const auto end = std::ranges::upper_bound(first, sites.end(), health.now - age, {}, &AwaySite::since);
     if (first != end) problems.push_back(describe({first, end}, health.now));
     first = end;
   }
+  std::size_t sensors = 0;
+  std::vector<std::string> live;
+  for (const Absence& absence : health.sensors.absences) {
+    if (!is_in_live_segment(absence, health)) continue;
+    sensors += absence.sensors;
+    live.push_back(health.view.campus().segments[absence.segment].name);
+  }
+  if (live.empty()) return problems;
+  problems.push_back(
+      fmt::format("Rounds wait for {} of {} whose other sensors report: {}. They get a grace_s of {}.",
+                  counted(sensors, "sensor"), counted(live.size(), "segment"), some_of(live),
+                  length_text(health.view.campus().grace)));
   return problems;
 }
 

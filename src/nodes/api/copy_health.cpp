@@ -10,6 +10,7 @@ CopyHealth::CopyHealth(const Ledger& ledger, std::size_t segment_count) {
     const auto entry = ledger.journals().all().find(key.journal);
     if (key.segment >= segment_count || account.leases.empty() || entry == ledger.journals().all().end())
       continue;
+    journals[key.segment].insert(key.journal);
     if (entry->second.keeper.roster().members.size() > 1) add(with_two_copies, key.segment);
     if (entry->second.keeper.roster().members.size() != 1) continue;
     add(with_one_copy, key.segment);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/ledger/ledger.h"
@@ -15,6 +17,7 @@ struct CopyHealth {
   std::vector<SegmentId> with_one_copy;
   std::vector<SegmentId> with_lost_copy;  // Those of them that have had two.
   std::vector<SegmentId> with_two_copies;
+  std::map<SegmentId, std::set<JournalId>> journals;  // Of each segment's gateways.
 };
 
 }  // namespace grove

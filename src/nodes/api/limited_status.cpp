@@ -20,22 +20,24 @@ std::string limited_status_json(const Health& health, const TagChoice& limit) {
     sensors += health.sensors.series[id];
   }
   Json metrics = Json::array();
-  for (const MetricId id : metric_ids)
-    metrics.push_back({{"name", campus.metrics[id].name}, {"unit", campus.metrics[id].unit}});
-  return answer_text(
-      {{"limited_to", limit},
-       {"unix_us", health.now},
-       {"campus",
-        {{"name", campus.name},
-         {"group_by", campus.group_by},
-         {"metrics", std::move(metrics)},
-         {"origin_unix_us", timeline.origin_unix},
-         {"round_us", timeline.period}}},
-       {"rounds", {{"first_kept", health.view.first_round}, {"final_below", health.view.final_below}}},
-       {"sensors",
-        {{"total", sensors.sensors},
-         {"age_s", sensors.age ? Json(*sensors.age / second) : Json()},
-         {"silent", {{"count", sensors.silent}}}}}});
+  for (const MetricId id : metric_ids) metrics.push_back(metric_json(campus.metrics[id]));
+  return answer_text({{"limited_to", limit},
+                      {"unix_us", health.now},
+                      {"campus",
+                       {{"name", campus.name},
+                        {"group_by", campus.group_by},
+                        {"metrics", std::move(metrics)},
+                        {"origin_unix_us", timeline.origin_unix},
+                        {"round_us", timeline.period}}},
+                      {"rounds",
+                       {{"first_kept", health.view.first_round},
+                        {"final_below", health.view.final_below},
+                        {"highest", std::max(health.view.final_rounds().end, health.view.present_end)}}},
+                      {"sensors",
+                       {{"total", sensors.sensors},
+                        {"age_s", sensors.age ? Json(*sensors.age / second) : Json()},
+                        {"without_reading", awaited_first_readings(health, visible)},
+                        {"silent", {{"count", sensors.silent}}}}}});
 }
 
 }  // namespace grove

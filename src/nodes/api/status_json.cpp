@@ -78,8 +78,7 @@ Json campus_json(const Timeline& timeline) {
     if (series.sensor_count == 0) continue;
     ++series_count;
     if (metrics.contains(series.metric)) continue;
-    const Metric& metric = campus.metrics[series.metric];
-    metrics[series.metric] = {{"name", metric.name}, {"unit", metric.unit}};
+    metrics[series.metric] = metric_json(campus.metrics[series.metric]);
   }
   Json listed = Json::array();
   for (auto& [id, metric] : metrics) listed.push_back(std::move(metric));
@@ -342,6 +341,23 @@ std::string list_answer_text(Json fields, const std::string& list_name, std::siz
   return text;
 }
 
+Json metric_json(const Metric& metric) {
+  Json fields = {{"name", metric.name}, {"unit", metric.unit}};
+  for (const Decimal& edge : metric.bands) fields["band_edges"].push_back(nearest_double(to_string(edge)));
+  return fields;
+}
+
+std::size_t awaited_first_readings(const Health& health, const VisibleSeries& visible) {
+  const std::vector<Sensor>& sensors = health.view.campus().sensors;
+  std::size_t count = 0;
+  for (SensorId id = 0; id < health.sensors.records.size(); ++id) {
+    if (!health.sensors.records[id].heard_at && !sensors[id].retired() &&
+        visible.has_now(sensors[id].series) && !std::ranges::binary_search(health.sensors.silent, id))
+      ++count;
+  }
+  return count;
+}
+
 std::string status_json(const Health& health, bool with_map) {
   Json status = {{"ready", health.ready()},
                  {"problems", health.problems},
@@ -362,12 +378,14 @@ std::string status_json(const Health& health, bool with_map) {
                         {"detours", detours_json(health)},
                         {"releases", releases_json(health)}};
     status["links"] = link_summary_json(health);
-    status["sensors"] = {{"total", health.sensors.campus.sensors},
-                         {"expected", health.sensors.expected_count},
-                         {"age_s", age_json(health.sensors.campus.age)},
-                         {"silent", names_json(health.sensors.silent, campus.sensors)},
-                         {"uneven", uneven_json(health)},
-                         {"outliers", outliers_json(health)}};
+    status["sensors"] = {
+        {"total", health.sensors.campus.sensors},
+        {"expected", health.sensors.expected_count},
+        {"age_s", age_json(health.sensors.campus.age)},
+        {"silent", names_json(health.sensors.silent, campus.sensors)},
+        {"without_reading", awaited_first_readings(health, {*health.view.timeline, nullptr})},
+        {"uneven", uneven_json(health)},
+        {"outliers", outliers_json(health)}};
     status["gateway_troubles"] = gateway_troubles_json(health);
     status["gateway_copies"] = {{"one", names_json(health.copies.with_one_copy, campus.segments)},
                                 {"lost", names_json(health.copies.with_lost_copy, campus.segments)}};

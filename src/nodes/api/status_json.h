@@ -17,6 +17,10 @@ std::string answer_text(const nlohmann::ordered_json& answer);
 std::string list_answer_text(nlohmann::ordered_json fields, const std::string& list_name, std::size_t count,
                              const std::function<nlohmann::ordered_json(std::size_t)>& item_at);
 
+nlohmann::ordered_json metric_json(const Metric& metric);
+// How many sensors have never had a reading, and are not yet silent.
+std::size_t awaited_first_readings(const Health& health, const VisibleSeries& visible);
+
 // The Status of docs/openapi.yaml.
 std::string status_json(const Health& health, bool with_map);
 

@@ -1,11 +1,9 @@
-"""Open faults of the web page. Its figures are right, but its words mislead."""
+"""The page says whose figures it shows, and when they are old, provisional or short."""
 import re
 import time
 from contextlib import ExitStack
 from datetime import timedelta
 from urllib.parse import urlencode
-
-import pytest
 
 from browser_harness import Browser, expect, find, send_floors, visit
 from conftest import Clusters
@@ -13,7 +11,7 @@ from gateway_harness import HTTP, QUICK, Gateway
 from harness import Cluster, Json, sensor_names, small_campus, wait_until
 from running_command import Running, open_stream
 from site_steps import apply, pause, present
-from test_known_issues_streams import is_dropped
+from test_streams_that_meet_trouble import is_dropped
 from test_limited_tokens import add_token, tenants
 from test_web_truth import begun
 
@@ -70,7 +68,6 @@ def test_a_tenant_with_no_sensors_left_is_not_healthy(browser: Browser, cleanup:
     assert text_of(browser, "#state") not in ("Healthy", "Unreachable")
 
 
-@pytest.mark.xfail(reason="a tenant's status lacks the rate and the highest round", strict=False)
 def test_rounds_that_are_final_in_a_moment_make_no_tenants_figure_provisional(
         browser: Browser, cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up({**tenants("acme", "acme"), "round_ms": 100}, "--replicas", 1)
@@ -87,7 +84,6 @@ def test_rounds_that_are_final_in_a_moment_make_no_tenants_figure_provisional(
     assert "provisional" not in looks
 
 
-@pytest.mark.xfail(reason="only a locked page has the form", strict=False)
 def test_a_token_can_be_entered_where_none_is_needed(browser: Browser, clusters: Clusters) -> None:
     site = filled(clusters, tenants("acme", "rival"))
     add_token(site)
@@ -107,7 +103,6 @@ def test_a_day_of_which_only_hours_are_kept_has_a_chart(browser: Browser, cluste
     assert "dropped" not in text_of(browser, "#problems")
 
 
-@pytest.mark.xfail(reason="the bands and extremes come first, and the rest is cut", strict=False)
 def test_bands_hide_no_word_of_missing_readings(browser: Browser, cleanup: ExitStack,
                                                 clusters: Clusters) -> None:
     campus = {**with_bands(20, 24), "origin": begun(timedelta(seconds=60))["origin"]}
@@ -123,7 +118,6 @@ def test_bands_hide_no_word_of_missing_readings(browser: Browser, cleanup: ExitS
         assert note.get_property(f"scroll{extent}") <= note.get_property(f"client{extent}") + 1
 
 
-@pytest.mark.xfail(reason="a sensor that has no source yet makes its site away", strict=False)
 def test_a_site_with_one_silent_sensor_is_not_away(browser: Browser, cleanup: ExitStack,
                                                    clusters: Clusters) -> None:
     site = clusters.up({**small_campus(sensors=4), "round_ms": 500}, "--replicas", 1)
@@ -148,7 +142,6 @@ def test_a_former_tenant_keeps_their_share_in_range(browser: Browser, clusters: 
     assert "100% in 20" in text_of(browser, "#groups .note")
 
 
-@pytest.mark.xfail(reason="a row keeps only the edges that all its rounds share, unremarked", strict=False)
 def test_a_period_across_an_edit_of_the_bands_tells_of_it(browser: Browser, clusters: Clusters) -> None:
     site = filled(clusters, with_bands(18, 20, 24), 30)
     apply(site, with_bands(18, 20, 26))
@@ -159,7 +152,6 @@ def test_a_period_across_an_edit_of_the_bands_tells_of_it(browser: Browser, clus
     assert "edit" in text_of(browser, "#groups tbody") + text_of(browser, "#charts")
 
 
-@pytest.mark.xfail(reason="the words do not say that a band excludes its upper edge", strict=False)
 def test_readings_of_24_are_not_said_to_be_outside_20_to_24(browser: Browser, clusters: Clusters) -> None:
     visit(browser, filled(clusters, with_bands(20, 24)), tag="floor=2")
     expect(browser, "#charts b", "24.00")
@@ -179,7 +171,6 @@ def test_a_period_across_a_change_of_the_clocks_shows_offsets(browser: Browser, 
     assert re.search(r"EST|[-−]0?5", text_of(browser, "#span option:checked"))
 
 
-@pytest.mark.xfail(reason="a sensor that is skipped passes for one that reports", strict=False)
 def test_sensors_that_are_only_ever_skipped_are_silent(browser: Browser, cleanup: ExitStack,
                                                        clusters: Clusters) -> None:
     site = clusters.up({**small_campus(floors=2, sensors=200), "round_ms": 500}, "--replicas", 1)
@@ -190,7 +181,6 @@ def test_sensors_that_are_only_ever_skipped_are_silent(browser: Browser, cleanup
     assert text_of(browser, "#sensors b") != "400 / 400"
 
 
-@pytest.mark.xfail(reason="the status has a paragraph for each segment", strict=False)
 def test_a_stopped_gateway_of_three_segments_is_one_problem(browser: Browser, cleanup: ExitStack,
                                                             clusters: Clusters) -> None:
     site = clusters.up(small_campus(), "--replicas", 1)
