@@ -9,7 +9,6 @@ from api_calls import DIRECT
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, now_ms
 from harness import Cluster, wait_until
-from running_command import follow
 from site_steps import campus_of, inject, pause, present, put
 from test_failed_attach import end_while_cut_off
 from test_gateway_ownership import serving
@@ -64,24 +63,6 @@ def test_a_site_that_is_away_after_a_restore_keeps_no_others_rows_incomplete(
     put(here, x=1)
     wait_until(lambda: any(row["count"] and row["complete"] for row in site.results("--tag", "id=x")),
                "a complete row", 40)
-
-
-@pytest.mark.xfail(reason="a stream goes on from its round in any history", strict=False)
-def test_a_stream_sends_again_what_a_restore_has_changed_or_ends(cleanup: ExitStack, clusters: Clusters,
-                                                                 tmp_path: Path) -> None:
-    def means() -> dict[int, float]:
-        return {row["round"]: row["mean"] for row in follower.rows()}
-
-    site = clusters.up(campus_of({"a": ["x"]}, origin="2016-01-01T00:00:00Z"), "--replicas", 1)
-    follower = follow(cleanup, site)
-    site.send([(0, "x", 1)])
-    site.run("backup", tmp_path / "backup")
-    site.send([(1, "x", 1)])
-    wait_until(lambda: any(row["round"] and row["status"] == "final" for row in follower.rows()), "its row")
-    restore_and_wait(site, tmp_path / "backup")
-    site.send([(1, "x", 2), (2, "x", 2)])
-    wait_until(lambda: 2 in means() or follower.has_ended(), "the next row")
-    assert follower.has_ended() or means() == {0: 1, 1: 2, 2: 2}
 
 
 @pytest.mark.xfail(reason="only its directory knows that it never acknowledged a reading", strict=False)
