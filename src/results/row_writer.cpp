@@ -300,7 +300,7 @@ std::uint32_t RowWriter::digest_of(const Item& item) {
       };
       add(metric.name);
       add(metric.unit);
-      for (const auto& [tag, value] : *group.tags) add(tag + '=' + value);
+      for (const auto& [tag, value] : *group.tags) add(fmt::format("{}={}", tag, value));
       name_checks_.push_back(check);
     }
   }

@@ -1,6 +1,5 @@
 """The page says whose figures it shows, and when they are old, provisional or short."""
 import re
-import time
 from contextlib import ExitStack
 from datetime import timedelta
 from urllib.parse import urlencode
@@ -9,8 +8,8 @@ from browser_harness import Browser, expect, find, send_floors, visit
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway
 from harness import Cluster, Json, sensor_names, small_campus, wait_until
-from running_command import Running, open_stream
-from site_steps import apply, pause, present
+from running_command import open_stream
+from site_steps import apply, campus_of, present, put
 from test_streams_that_meet_trouble import is_dropped
 from test_limited_tokens import add_token, tenants
 from test_web_truth import begun
@@ -72,16 +71,13 @@ def test_rounds_that_are_final_in_a_moment_make_no_tenants_figure_provisional(
         browser: Browser, cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up({**tenants("acme", "acme"), "round_ms": 100}, "--replicas", 1)
     ahead, behind = open_stream(cleanup, site), open_stream(cleanup, site)
+    ahead.write(*(f"{number},f1-t.{index},21" for number in range(14) for index in (0, 1)))
+    behind.write(*(f"{number},f2-t.{index},21" for number in range(10) for index in (0, 1)))
+    wait_until(lambda: (rounds := site.status()["rounds"])["final_below"] >= 9 and rounds["highest"] >= 13,
+               "both sources' rounds")
     sign_in(browser, cleanup, site, add_token(site))
-    looks = []
-    for number in range(80):
-        ahead.write(*(f"{number + 4},f1-t.{index},21" for index in (0, 1)))
-        behind.write(*(f"{number},f2-t.{index},21" for index in (0, 1)))
-        pause(0.1)
-        if number >= 60:
-            looks.append(text_of(browser, "#charts .status"))
     expect(browser, "#charts b", "21.00")
-    assert "provisional" not in looks
+    assert text_of(browser, "#charts .status") == "" and "none missing" in text_of(browser, "figcaption")
 
 
 def test_a_token_can_be_entered_where_none_is_needed(browser: Browser, clusters: Clusters) -> None:
@@ -120,15 +116,15 @@ def test_bands_hide_no_word_of_missing_readings(browser: Browser, cleanup: ExitS
 
 def test_a_site_with_one_silent_sensor_is_not_away(browser: Browser, cleanup: ExitStack,
                                                    clusters: Clusters) -> None:
+    def is_awaited() -> bool:
+        number = present(site)
+        sender.write(*(f"{number},{name},21" for name in sensor_names(site.campus())[1:]))
+        return "Rounds wait for 1 sensor" in text_of(browser, "#problems")
+
     site = clusters.up({**small_campus(sensors=4), "round_ms": 500}, "--replicas", 1)
     sender = open_stream(cleanup, site)
     visit(browser, site)
-    deadline = time.monotonic() + 12
-    while time.monotonic() < deadline:
-        number = present(site)
-        sender.write(*(f"{number},{name},21" for name in sensor_names(site.campus())[1:]))
-        pause(0.5)
-    expect(browser, "#charts b", "21.00")
+    wait_until(is_awaited, "word of the sensor")
     assert text_of(browser, "#list-away") == "0 away"
 
 
@@ -171,14 +167,13 @@ def test_a_period_across_a_change_of_the_clocks_shows_offsets(browser: Browser, 
     assert re.search(r"EST|[-−]0?5", text_of(browser, "#span option:checked"))
 
 
-def test_sensors_that_are_only_ever_skipped_are_silent(browser: Browser, cleanup: ExitStack,
-                                                       clusters: Clusters) -> None:
-    site = clusters.up({**small_campus(floors=2, sensors=200), "round_ms": 500}, "--replicas", 1)
-    Running(cleanup, site, "load", "--untidy", "--rate", 2, "--seconds", 40)
+def test_sensors_that_are_only_ever_skipped_do_not_report(browser: Browser, cleanup: ExitStack,
+                                                          clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"a": ["x", "y", "z"]}, 500), "--replicas", 1)
+    put(Gateway(cleanup, site, *HTTP, *QUICK, segment="a").fully_ready(), x=21)
     visit(browser, site)
-    expect(browser, "#charts b", "±")
-    pause(15)
-    assert text_of(browser, "#sensors b") != "400 / 400"
+    expect(browser, "#sensors p", "2 with no reading yet")
+    assert text_of(browser, "#sensors b") == "1 / 3"
 
 
 def test_a_stopped_gateway_of_three_segments_is_one_problem(browser: Browser, cleanup: ExitStack,
