@@ -58,6 +58,8 @@ class GatewayMachine {
   Gateway& gateway;
   const bool sees_directory = scene.random.one_in(2);  // It then hears of an edit without asking.
   const bool asks_api = !scene.random.one_in(3);
+  bool is_reserve = false;
+  bool has_inputs = true;
   Host* among_hosts = nullptr;
   SpoolDisk disk;
   Micros clock_error = 0;

@@ -5,10 +5,22 @@
 #include "gateway/host/journal_campus.h"
 #include "gateway/payloads/line_protocol.h"
 #include "model/campus/slice.h"
+#include "sim_gateway/tally.h"
 
 namespace grove::sim {
 
+namespace {
+
 using Order = gateway::Steward::Order;
+
+gateway::HostSettings settings_of(const GatewayMachine& machine) {
+  gateway::HostSettings settings = machine.gateway.settings;
+  settings.lacks_inputs = !machine.has_inputs;
+  if (!machine.has_inputs) settings.intake.sessions.clear();
+  return settings;
+}
+
+}  // namespace
 
 GatewayProcess::Link::Link(GatewayProcess& process, SegmentId segment, Host& host)
     : process(process), cable(host), uplink(segment, segment, *process.host_.campus(), process.host_, cable) {
@@ -24,7 +36,7 @@ Micros GatewayProcess::Link::poll(Micros now) {
 GatewayProcess::GatewayProcess(GatewayMachine& machine)
     : machine_(machine),
       directory_(scene_.world.campus),
-      host_(gateway_.settings, machine.disk.record,
+      host_(settings_of(machine), machine.disk.record,
             cut(machine.sees_directory ? *directory_ : *machine.disk.fetched_campus),
             machine.disk.absence(now().unix_time), surroundings(), now()),
       scribe_(machine, host_, [this] { poll_inputs(); }) {}
@@ -159,9 +171,9 @@ void GatewayProcess::show_life() {
 
 void GatewayProcess::review() {
   follow_campus();
-  const gateway::Steward::Brokers brokers{
-      .one_is_away = gateway_.broker && !(input_ && input_->is_caught_up()),
-      .all_are_left = !input_ || input_->has_left()};
+  const bool has_broker = gateway_.broker && machine_.has_inputs;
+  const gateway::Steward::Brokers brokers{.one_is_away = has_broker && !(input_ && input_->is_caught_up()),
+                                          .all_are_left = !input_ || input_->has_left()};
   const gateway::Steward::Steps steps = steward_.review(host_, brokers, now());
   const gateway::Phase phase = host_.phase(now());
   if (scene_.world.verbose) {
@@ -175,6 +187,7 @@ void GatewayProcess::review() {
   }
   if (phase == gateway::Phase::serving) machine_.disk.served_at = now().unix_time;
   if (phase == gateway::Phase::retired) machine_.disk.served_at.reset();
+  if (steps.start_inputs && machine_.is_reserve) tally(Sight::serving_reserve);
   if (steps.stop_inputs) input_.reset();
   if (steps.leave_brokers && input_) input_->leave();
   if (steps.hand_over) {
@@ -182,12 +195,17 @@ void GatewayProcess::review() {
     host_.hand_over();
   }
   // With its last host the gateway itself goes.
-  if (host_.membership.has_elder() || (host_.is_leaving() && host_.leads() && host_.role().members == 1))
+  const auto could_succeed = [&](const journal::HostName& name) {
+    const GatewayMachine* const member = gateway_.find(name);
+    return member != &machine_ && (member == nullptr || member->has_inputs);
+  };
+  if (host_.membership.has_elder() || (host_.is_leaving() && host_.leads() &&
+                                       std::ranges::none_of(machine_.disk.roster().names(), could_succeed)))
     scene_.doubt_all_holds();
   // With no word from the collector, nothing could tell it that it dates its broker's readings an hour ahead.
   if (gateway_.broker && (input_ || steps.start_inputs) && !host_.admission().seats.history())
     machine_.clock_error = std::min(machine_.clock_error, slow_clock_error);
-  if (steps.start_inputs && gateway_.broker)
+  if (steps.start_inputs && has_broker)
     input_.emplace(*this, *gateway_.broker, gateway_.mqtt, scene_.random.bits());
   poll_inputs();
   if (steward_.order() == Order::stop || (steward_.order() == Order::hand_over && host_.has_left(now())))

@@ -72,6 +72,12 @@ void Site::add_gateway(const std::string& name, bool has_broker, const gateway::
   for (int left = random_.pick({1, 2, 2, 3}); left > 0; --left)
     gateway.machines.emplace_back(scene_, gateway).away_until =
         random_.between(0, random_.pick({1, 1, 5}) * second);
+  if (gateway.machines.size() > 1 && random_.one_in(2)) {
+    GatewayMachine& reserve = gateway.machines.back();
+    reserve.is_reserve = true;
+    reserve.has_inputs = random_.one_in(2);
+    reserve.log(reserve.has_inputs ? "is a reserve" : "is a reserve with no inputs");
+  }
   if (!has_broker) return;
   // Enough to gain on a backlog over the slowest connection.
   const std::size_t least_window = 8 * second / scene_.clock.period;
@@ -163,6 +169,7 @@ bool Site::has_followed_edits() {
 void Site::recover() {
   devices_->calm_down();
   operator_->expect_calm(std::max(world_.network.now(), faults_->over_at()));
+  world_.network.run_until(std::max(world_.network.now(), faults_->over_at()));
   await("the faults are over", [&] { return faults_->are_over() && operator_->is_idle(); });
   await_successes();
   await("the edits have taken effect", [&] { return has_followed_edits(); });
@@ -184,12 +191,22 @@ void Site::ride_out_one_fault() {
   });
   if (!random_.one_in(4)) return;
   GatewayMachine& victim = random_.one_in(2) ? *gateway.primary() : random_.among(gateway.machines);
+  const auto can_stand_in = [&](const GatewayMachine& other) {
+    return &other != &victim && other.has_inputs;
+  };
+  if (std::ranges::none_of(gateway.machines, can_stand_in)) return;
   faults_->strike_down(victim, max_pause_of_intake);
   operator_->expect_calm(faults_->over_at());
   std::map<const GatewayMachine*, std::uint64_t> writes;
   const auto goes_on = [&](const GatewayMachine& machine) {
-    if (&machine == &victim || !machine.process()->has_room({})) return false;
-    const std::uint64_t ended = machine.process()->host().admission().spool.writes_ended();
+    if (&machine == &victim || !machine.has_inputs || !machine.process()->has_room({})) return false;
+    gateway::Host& host = machine.process()->host();
+    // With long rounds, devices write too seldom to show it.
+    if (scene_.clock.period > second) {
+      host.admission().spool.flush();
+      host.request_write();
+    }
+    const std::uint64_t ended = host.admission().spool.writes_ended();
     return ended > writes.emplace(&machine, ended + 1).first->second;
   };
   devices_->set_busy(true);
@@ -221,7 +238,8 @@ std::uint64_t run_gateway_scenario(std::uint64_t seed, bool verbose) {
                       .has_direct_segment = choices.one_in(3),
                       .has_broker = choices.one_in(2),
                       .has_holds = choices.one_in(2)};
-  const CampusFile file = random_site(plan, choices.pick({100, 250, 250, 1000, 1000}) * millisecond, choices);
+  const CampusFile file =
+      random_site(plan, choices.pick({100, 250, 250, 1000, 1000, 5000}) * millisecond, choices);
   World world(choices.bits(), build_campus(file), choices.one_in(5) ? 3 : 1,
               choices.pick({50, 500, 3000, 30'000}));
   Random& random = world.random;

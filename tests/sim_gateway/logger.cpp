@@ -34,7 +34,7 @@ void Logger::flush() {
   if (lines_.empty()) return;
   for (Gateway& gateway : gateways_) {
     for (const GatewayMachine& machine : gateway.machines) {
-      if (machine.runs() && machine.process()->has_room({})) post(*machine.process());
+      if (machine.has_inputs && machine.runs() && machine.process()->has_room({})) post(*machine.process());
     }
   }
 }

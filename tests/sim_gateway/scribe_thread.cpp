@@ -8,8 +8,9 @@ ScribeThread::ScribeThread(GatewayMachine& machine, gateway::Host& host, std::fu
     : machine_(machine),
       host_(host),
       on_written_(std::move(on_written)),
-      scribe_(machine.disk.record, machine.scene.random.bits() | 1, machine.gateway.limits,
-              *machine.among_hosts, machine.disk, [](const gateway::HostRecord&) {}) {}
+      scribe_(
+          machine.disk.record, machine.scene.random.bits() | 1, machine.gateway.limits, *machine.among_hosts,
+          machine.disk, [](const gateway::HostRecord&) {}, machine.is_reserve) {}
 
 void ScribeThread::knock() {
   Network& network = machine_.scene.world.network;

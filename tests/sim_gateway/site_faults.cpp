@@ -57,6 +57,10 @@ std::vector<SiteFaults::Fault> SiteFaults::faults_of_campus() {
               if (keep_away(each, duration, "loses power with its site")) each.cut_power();
             }
           },
+          std::bind_front(&SiteFaults::fill_disk, this),
+          [this](GatewayMachine& machine, Micros duration) {
+            for (GatewayMachine& each : machine.gateway.machines) fill_disk(each, duration);
+          },
           std::bind_front(&SiteFaults::cut_uplink, this),
           [this](GatewayMachine& machine, Micros duration) {
             for (GatewayMachine& each : machine.gateway.machines) cut_uplink(each, duration);
@@ -109,11 +113,15 @@ void SiteFaults::strike() {
                                 : random_.among(gateway.machines);
   if (random_.one_in(4)) operator_.back_up();
   if (random_.one_in(4)) random_.among(world_.replicas).request_checkpoint();
-  random_.among(faults_)(machine,
-                         random_.between(1, random_.pick({20, 500, 500, 3000, 6000, 15'000})) * millisecond);
+  // These outlast the timers of 30 and 60 s.
+  const bool is_long = has_long_faults_ && random_.one_in(5);
+  tally(Sight::long_fault, is_long);
+  random_.among(faults_)(
+      machine, is_long ? random_.between(30 * second, 90 * second)
+                       : random_.between(1, random_.pick({20, 500, 500, 3000, 6000, 15'000})) * millisecond);
   if (const GatewayMachine& other = random_.among(gateway.machines);
       !old_disks_.contains(other.name()) || random_.one_in(8))
-    old_disks_[other.name()] = other.disk;
+    (old_disks_[other.name()] = other.disk).journal.max_records = MemoryDisk().max_records;
 }
 
 void SiteFaults::strike_down(GatewayMachine& machine, Micros duration) {
@@ -175,6 +183,13 @@ void SiteFaults::lose_disk(GatewayMachine& machine, Micros duration) {
   if (!gets_old) return machine.replace();
   machine.disk = old->second;
   machine.cut_power();
+}
+
+void SiteFaults::fill_disk(GatewayMachine& machine, Micros duration) {
+  machine.log(fmt::format("has a full disk for {} ms", duration / millisecond));
+  tally(Sight::full_disk);
+  machine.disk.journal.max_records = 0;
+  later(duration, [&machine] { machine.disk.journal.max_records = MemoryDisk().max_records; });
 }
 
 template <class Node>

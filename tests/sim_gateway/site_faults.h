@@ -31,6 +31,7 @@ class SiteFaults {
   void cut_uplink(GatewayMachine& machine, Micros duration);
   void cut_from_hosts(GatewayMachine& machine, Micros duration, bool both_ways);
   void lose_disk(GatewayMachine& machine, Micros duration);
+  void fill_disk(GatewayMachine& machine, Micros duration);
   template <class Node>
   void crash(Node& node, Micros duration);
 
@@ -39,6 +40,7 @@ class SiteFaults {
   Random& random_ = scene_.random;
   Operator& operator_;
   std::deque<Gateway>& gateways_;
+  const bool has_long_faults_ = random_.one_in(4);
   std::vector<Fault> faults_;
   std::map<std::string, SpoolDisk> old_disks_;
   Micros over_at_ = 0;

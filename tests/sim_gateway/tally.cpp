@@ -25,7 +25,10 @@ constexpr std::array names{"connections that lost PUBACKs",
                            "demanded repeats",
                            "readings of direct senders",
                            "waves",
-                           "supplements"};
+                           "supplements",
+                           "faults of over 30 s",
+                           "full disks",
+                           "reserves that served"};
 static_assert(names.size() == static_cast<std::size_t>(Sight::last) + 1);
 
 std::array<std::atomic<std::uint64_t>, names.size()> counts;

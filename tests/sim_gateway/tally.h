@@ -23,7 +23,10 @@ enum class Sight : std::uint8_t {
   direct_reading,
   wave,
   supplement,
-  last = supplement
+  long_fault,
+  full_disk,
+  serving_reserve,
+  last = serving_reserve
 };
 
 // Thread-safe.
