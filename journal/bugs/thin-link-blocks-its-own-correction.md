@@ -20,4 +20,7 @@ The wait is now bounded by the present rate.
 **A fifth.** That edit itself waited, even if it corrected the link too: only the relay can say where the readings are. If it has had no answer
 for 10 s, `grove apply` now commits its higher rates as a version of their own, and then the rest. **Cost:** such an edit takes two versions, and the first stays if the second fails.
 
+**A sixth.** The relay paces the link by its own settings, which were written only after the rest. So its answer got through only if its pacer had credit left,
+and the test failed in 11 of 40 runs. The faster links now reach the settings and the bundles first.
+
 **Tests.** `test_thin_link_edit.py`, whose second failed without either the third or the fourth fix, and whose third failed without the fifth.

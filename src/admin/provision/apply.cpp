@@ -48,21 +48,22 @@ void check_removed_segments(ApiClient& api, const Campus& current, const Campus&
 }
 
 // An edit that retires ids waits for their leases to be recalled, perhaps over the very link that it
-// corrects. Commits its higher rates as a version of their own. False if it has none, or that fails too.
-bool apply_faster_links(ApiClient& api, const Campus& current, const Campus& next, std::size_t lost_ids) try {
+// corrects. Commits its higher rates as a version of their own. Nothing if it has none, or that fails too.
+std::optional<Campus> apply_faster_links(ApiClient& api, const Campus& current, const Campus& next,
+                                         std::size_t lost_ids) try {
   if (next.version != current.version + 1 ||
       std::ranges::count(next.sensors, next.version, &Sensor::retired_in) == 0)
-    return false;
+    return std::nullopt;
   std::map<std::pair<NodeId, NodeId>, double> rates;
   for (const Link& link : next.links) rates[std::minmax(link.a, link.b)] = link.mbps;
   Campus faster = current;
   for (Link& link : faster.links) link.mbps = std::max(link.mbps, rates[std::minmax(link.a, link.b)]);
-  if (!differs_but_for_version(current, faster)) return false;
+  if (!differs_but_for_version(current, faster)) return std::nullopt;
   faster.version = next.version;
   api.apply(faster, lost_ids);
-  return true;
+  return faster;
 } catch (const UserError&) {
-  return false;
+  return std::nullopt;
 }
 
 Campus one_version_later(Campus edit) {
@@ -82,7 +83,7 @@ Campus running_campus(ApiClient& api, std::future<CampusInput>& reading) try {
   throw;
 }
 
-// Returns the campus that the collector then has, unless that is `next`.
+// Returns the campus that the collector then has, if that has only the faster links of `next`.
 std::optional<Campus> commit(ApiClient& api, const Campus& current, const Campus& next,
                              std::size_t lost_ids) {
   try {
@@ -95,11 +96,18 @@ std::optional<Campus> commit(ApiClient& api, const Campus& current, const Campus
     if (next.version > current.version) api.apply(next, lost_ids);
     return std::nullopt;
   } catch (const ApiUnavailable&) {
-    if (!apply_faster_links(api, current, next, lost_ids)) throw;
+    if (std::optional<Campus> faster = apply_faster_links(api, current, next, lost_ids)) return faster;
+    throw;
   }
-  Campus rest = one_version_later(next);
+}
+
+void commit_rest(ApiClient& api, const Campus& rest, std::size_t lost_ids) try {
   api.apply(rest, lost_ids);
-  return rest;
+} catch (const ApiUnavailable& error) {
+  throw UserError(
+      fmt::format("only the edit's faster links are in force. Give them to the relays with `grove install`, "
+                  "and apply it again: {}",
+                  error.what()));
 }
 
 }  // namespace
@@ -148,11 +156,16 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   if (!deployment.is_lab()) note_moved_segments(deployment, current, next.campus());
 
   const std::size_t lost_ids = was_taken_back ? known.sensors.size() : 0;
-  if (std::optional<Campus> other = commit(api, current, next.campus(), lost_ids))
-    next = Topology(std::move(*other), next.replica_count());
+  NodeState state = in_step ? NodeState::as_in_directory : NodeState::unknown;
+  if (std::optional<Campus> faster = commit(api, current, next.campus(), lost_ids)) {
+    // A relay paces a link by its own settings.
+    site.adopt(deployment, Topology(std::move(*faster), next.replica_count()),
+               std::exchange(state, NodeState::unknown));
+    next = Topology(one_version_later(next.campus()), next.replica_count());
+    commit_rest(api, next.campus(), lost_ids);
+  }
   applied.version = next.campus().version;
-  applied.to_install =
-      site.adopt(deployment, next, in_step ? NodeState::as_in_directory : NodeState::unknown);
+  applied.to_install = site.adopt(deployment, next, state);
   // Last, so that a repeat can tell that this run did not finish.
   deployment.write_campus(next.campus(), input.text);
   return applied;
