@@ -78,8 +78,21 @@ void Contract::give_up(Giver giver) {
   for (auto& [sensor, record] : sensors_) record.give_up(giver);
 }
 
-void Contract::give_up_sent() {
-  for (auto& [sensor, record] : sensors_) record.give_up_sent();
+void Contract::give_up_sent(const std::optional<std::map<Round, Totals>>& saved) {
+  for (auto& [sensor, record] : sensors_) {
+    if (!saved || !record.counts_only_in_own_rounds()) record.give_up_sent();
+  }
+  if (!saved) return;
+  for (const auto& [round, totals] : *saved) {
+    std::vector<Cell> cells;
+    cells.reserve(sensors_.size());
+    for (const auto& [sensor, record] : sensors_) cells.push_back({sensor, record.cell(round).values});
+    Choice choice;
+    if (!explain(cells, totals, choice))
+      throw Breach(
+          fmt::format("{}, in round {}: {}", name_breach(cells, totals), round, describe(cells, totals)));
+    for (const auto& [value, sensor] : choice) sensors_.at(sensor).give_up_sent(value);
+  }
 }
 
 void Contract::restore(Round final_below) {

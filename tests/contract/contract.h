@@ -43,8 +43,8 @@ class Contract {
   // The successes that this giver has given so far bind nobody any more.
   void give_up(Giver giver);
   // Nor does any for a reading that has been sent so far, since the success of a retry only repeats the
-  // first.
-  void give_up_sent();
+  // first. If it is known what each round had saved over all series, the other timed readings still bind.
+  void give_up_sent(const std::optional<std::map<Round, Totals>>& saved = std::nullopt);
   // Readers see the rounds from this one on anew. Every success still binds.
   void restore(Round final_below);
 

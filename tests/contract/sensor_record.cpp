@@ -30,8 +30,9 @@ void SensorRecord::give_up(Giver giver) {
   for (auto& [reading, attempts] : sent_) attempts.givers.erase(giver);
 }
 
-void SensorRecord::give_up_sent() {
-  for (auto& [reading, attempts] : sent_) attempts.is_given_up |= attempts.unrefused > 0;
+void SensorRecord::give_up_sent(std::optional<Value> only) {
+  for (auto& [reading, attempts] : sent_)
+    attempts.is_given_up |= attempts.unrefused > 0 && reading.second == only.value_or(reading.second);
 }
 
 void SensorRecord::restore(Round final_below) {

@@ -51,7 +51,7 @@ class SensorRecord {
   void doubt_holds(Round from, bool covers_early);
   void settle(Round round);
   void give_up(Giver giver);
-  void give_up_sent();
+  void give_up_sent(std::optional<Value> only = std::nullopt);
   void restore(Round final_below);
   void send(const Reading& reading);
   // True at its first success.
@@ -62,6 +62,7 @@ class SensorRecord {
     ends_.at(time).heard_at = std::min(ends_.at(time).heard_at, now);
   }
 
+  bool counts_only_in_own_rounds() const { return bears_times_ && longest_hold_ == 0; }
   Cell cell(Round round) const;
   bool may_be_in(std::optional<Series> series, Round round) const {
     return find_place(series, round).has_value();

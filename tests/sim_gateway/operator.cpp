@@ -181,6 +181,7 @@ void Operator::restore() {
       if (!replica.host.up()) replica.start();
     });
   }
+  if (gateways_.front().limits.kept_bytes == 0) scene_.contract.give_up_sent(reader_.totals_by_round());
   reader_.restore(backups_.back().results);
   if (!applies_again_at_ || world_.campus->version > directory_->version) directory_ = world_.campus;
   reapplied_.reset();
@@ -193,7 +194,6 @@ void Operator::restore() {
     // One that has left since the backup must run once more.
     for (GatewayMachine& machine : gateway.machines) machine.has_left = false;
   }
-  if (gateways_.front().limits.kept_bytes == 0) scene_.contract.give_up_sent();
   for (const contract::Giver giver : scene_.givers) {
     if (!is_kept(giver)) scene_.contract.give_up(giver);
   }

@@ -16,6 +16,14 @@ std::string describe(const Seats& seats, const Campus& campus) {
   return text;
 }
 
+contract::Totals totals_of(const Reader::Row& row, const Metric& metric) {
+  const auto [least, step] = scale_of(metric);
+  const Int128 count = row.count;
+  const auto sum = static_cast<Int128>(row.sum) * step;
+  return {row.count, static_cast<Uint128>(count * least + sum),
+          static_cast<Uint128>(count * least * least + 2 * sum * least) + row.sum_squares * step * step};
+}
+
 }  // namespace
 
 Timeline timeline_of(const Ledger& ledger) {
@@ -31,6 +39,17 @@ Reader::Reader(Scene& scene) : scene_(scene) {
   scene.world.on_applied = std::bind_front(&Reader::follow, this);
 }
 
+std::map<Round, contract::Totals> Reader::totals_by_round() const {
+  std::map<Round, contract::Totals> rounds;
+  for (const auto& [place, row] : results_.rows) {
+    const Campus& campus = *results_.campus;
+    const contract::Totals own = totals_of(row, campus.metrics[campus.series[place.second].metric]);
+    contract::Totals& all = rounds[place.first];
+    all = {all.count + own.count, all.sum + own.sum, all.sum_squares + own.sum_squares};
+  }
+  return rounds;
+}
+
 void Reader::restore(const Results& backup) {
   results_ = backup;
   results_.complete_below.clear();
@@ -43,6 +62,7 @@ void Reader::follow(const AppliedEntry& applied, const LogEntry& entry, const Le
   if (applied.index <= results_.index || !ledger.campus()) return;
   scene_.committed_index = results_.index = applied.index;
   scene_.clock = ledger.clock();
+  results_.campus = ledger.campus();
   World& world = scene_.world;
   for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
     const Command& command = entry.commands[position];
@@ -137,11 +157,7 @@ void Reader::show(Round round, SeriesId series, const Campus& campus) {
   const Row row = found == results_.rows.end() ? Row{} : found->second;
   const Metric& metric = campus.metrics[campus.series[series].metric];
   const auto [least, step] = scale_of(metric);
-  const Int128 count = row.count;
-  const auto sum = static_cast<Int128>(row.sum) * step;
-  contract::Totals totals{
-      row.count, static_cast<Uint128>(count * least + sum),
-      static_cast<Uint128>(count * least * least + 2 * sum * least) + row.sum_squares * step * step};
+  contract::Totals totals = totals_of(row, metric);
   if (metric.has_extremes && (row.count > 0 || !row.extremes.empty()))
     totals.extremes = {least + row.extremes.min * step, least + row.extremes.max * step};
   for (std::size_t band = 0; !metric.bands.empty() && row.count > 0 && band < lower_edges.size(); ++band)

@@ -21,6 +21,7 @@ class Reader {
   // What a backup has of it.
   struct Results {
     LogIndex index = 0;
+    std::shared_ptr<const Campus> campus;
     std::map<std::pair<Round, SeriesId>, Row> rows;
     std::vector<Round> complete_below;
     Round final_below = 0;
@@ -31,6 +32,7 @@ class Reader {
   Reader(const Reader&) = delete;
 
   const Results& results() const { return results_; }
+  std::map<Round, contract::Totals> totals_by_round() const;
   void restore(const Results& backup);
 
  private:
