@@ -66,8 +66,7 @@ VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
   }
   for (const SensorId id : timeline.ids_that_stood_in()) {
     const SeriesId own = timeline.campus->sensors[id].series;
-    // A group's rows are its tenant's, whatever they count.
-    if (!series[own] || admits(*limit, timeline.campus->series[own].group)) continue;
+    if (!series[own]) continue;
     const RoundSet rounds = stood_in_for_others(timeline, id, *limit);
     if (rounds.empty()) continue;
     hidden[own].add_all(rounds);

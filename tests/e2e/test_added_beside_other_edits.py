@@ -9,8 +9,7 @@ from harness import wait_until
 from site_steps import apply, await_round, campus_of
 
 
-@pytest.mark.parametrize("other", ["removal", pytest.param("new range", marks=pytest.mark.xfail(
-    reason="an edit has one first round, and a gateway's new series must await the next", strict=False))])
+@pytest.mark.parametrize("other", ["removal", "new range"])
 def test_an_added_sensor_counts_at_once(cleanup: ExitStack, clusters: Clusters, other: str) -> None:
     site = clusters.up(campus_of({"s": ["x", "y"]}, 3000), "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, segment="s").ready()

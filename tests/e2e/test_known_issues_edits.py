@@ -6,29 +6,11 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import final_below
-from harness import Json, wait_until
+from harness import wait_until
 from site_steps import apply, await_round, campus_of, end, pause, present, put
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host
 from test_known_issues_waits import restore_and_wait
-
-
-@pytest.mark.xfail(reason="uploads that trail the clock pass for a replay", strict=False)
-def test_an_upload_from_before_an_edit_does_not_count_for_the_next_tenant(clusters: Clusters) -> None:
-    def rented_to(tenant: str) -> Json:
-        campus = campus_of({"s": ["room"]}, 1000, group_by=["tenant"])
-        campus["segments"][0]["tags"] = {"tenant": tenant}
-        return campus
-
-    site = clusters.up(rented_to("former"), "--replicas", 1)
-    first = present(site)
-    await_round(site, 3)
-    for batch in range(3):
-        rounds = range(first, first := await_round(site, 4) - 3)
-        if batch == 2:
-            apply(site, rented_to("next"))
-        site.send((number, "room", 21) for number in rounds)
-    assert sum(row["count"] for row in site.results("--tag", "tenant=next")) == 0
 
 
 @pytest.mark.xfail(reason="an edit that is applied again is dated anew", strict=False)

@@ -7,8 +7,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, readable
 from harness import wait_until
-from site_steps import apply, await_round, campus_of, present, put
-from test_early_sender import beside_early_sender
+from site_steps import campus_of, put
 from test_gateway_ownership import serving
 from test_restore_gate import problems, restore
 
@@ -26,24 +25,3 @@ def test_rounds_wait_for_a_gateway_that_came_and_left_after_the_backup(
     put(twin, x=2)
     wait_until(lambda: readable(site) == 1, "the successor's reading")
     assert final_below(site) == 0 and "Since a restore" in problems(site)
-
-
-@pytest.mark.xfail(reason="the early sender's rows are complete, so no edit may reach them", strict=False)
-def test_an_early_sender_puts_off_no_edit(cleanup: ExitStack, clusters: Clusters) -> None:
-    site, _ = beside_early_sender(cleanup, clusters)
-    apply(site, campus_of({"live": ["a", "b"], "cellar": ["logger", "new"]}, 1000))
-    number = present(site) + 30
-    assert site.send([(number, "new", 1)]) == {(number, "new"): "saved"}
-
-
-@pytest.mark.xfail(reason="uploads that trail the clock pass for an import", strict=False)
-def test_an_edit_between_uploads_is_not_dated_back(clusters: Clusters) -> None:
-    campus = campus_of({"s": ["x"]})
-    site = clusters.up(campus, "--replicas", 1)
-    for later in 40, 110:
-        site.send([(await_round(site, later) - 30, "x", 1)])
-    before = present(site) - 5
-    campus["segments"][0]["sensors"][0]["tags"]["id"] = "next"
-    apply(site, campus)
-    site.send([(before, "x", 2)])
-    assert not [row for row in site.results() if row["count"] and row["group"]["id"] == "next"]

@@ -64,7 +64,6 @@ class Uplink:
         in_transit.put((0, b""))
 
 
-@pytest.mark.xfail(reason="a sensor keeps its series until its gateway has the edit", strict=False)
 def test_a_gateway_that_lags_an_edit_counts_nothing_for_the_former_tenant(
         cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
     def let_to(tenant: str) -> Json:

@@ -39,7 +39,6 @@ def test_full_rows_ahead_of_the_clock_stay_open_to_a_moved_sensor(clusters: Clus
     wait_until(lambda: [row["mean"] for row in site.results(*options)] == [7], "the reading")
 
 
-@pytest.mark.xfail(reason="a seat at another gateway begins no earlier than its edit", strict=False)
 def test_a_neighbour_that_starts_ahead_closes_no_round_to_a_moved_sensor(clusters: Clusters,
                                                                          cleanup: ExitStack) -> None:
     campus = campus_of({"a": ["k", "x"], "c": ["early"]})

@@ -18,6 +18,12 @@ struct PresentTest : ::testing::Test, testing::LedgerRig {
     move(5, 1);
     return ledger.effective_round(ledger.campus()->version);
   }
+  Holder claim_dated(std::uint64_t token, SensorId first, SensorId end) {
+    Holder holder = holder_of(token, sensor_range(first, end), false);
+    holder.request.dating.history_last = now;
+    ask(holder);
+    return holder;
+  }
 
   static constexpr Micros hour = 3600 * second;
 };
@@ -51,6 +57,73 @@ TEST_F(PresentTest, AnEditInAReplayTakesEffectWhereThatStands) {
   pass(hour);
   report(sender, {10, 20});
   EXPECT_EQ(round_of_edit(), 20);
+}
+
+TEST_F(PresentTest, AnEditTakesEffectAtItsOwnTimeBetweenUploadsThatTrailTheClock) {
+  const Holder sender = claim(1, 4, 6);
+  for (const Micros lag : {20 * 60 * second, 25 * 60 * second}) {
+    pass(hour);
+    ASSERT_TRUE(report(sender, {ledger.frontier(4), ledger.clock().round_at(now - lag)}));
+    reload();
+  }
+  EXPECT_EQ(round_of_edit(), clock_round());
+}
+
+TEST_F(PresentTest, OneDatedUploadIsEnoughForThat) {
+  pass(hour);
+  report(claim_dated(1, 4, 6), {0, 10});
+  reload();
+  EXPECT_EQ(round_of_edit(), clock_round());
+}
+
+TEST_F(PresentTest, AnAddedSensorStartsAtOnceButTheOthersNewTagsDoNot) {
+  pass(hour);
+  report(claim_dated(1, 4, 6), {0, 10});
+  edit([](Campus& next) {
+    next.segments[0].tags["tenant"] = "next";
+    next.sensors.push_back({.name = "added", .segment = 1, .added_in = next.version});
+  });
+  EXPECT_EQ(ledger.effective_round(2), clock_round() + 1);
+  EXPECT_EQ(claim(2, 6, 7).grant.frontier, clock_round());
+}
+
+TEST_F(PresentTest, AReplayThatCatchesUpWithTheClockStaysOne) {
+  const Holder sender = claim(1, 4, 6);
+  report(sender, {0, 1});
+  pass(20 * second);
+  for (Round round = 1; round < 2 * clock_round(); ++round) report(sender, {round, round + 1});
+  EXPECT_EQ(round_of_edit(), 2 * clock_round());
+}
+
+TEST_F(PresentTest, ADatedSenderOfAllSensorsMakesNoRoundFinalAheadOfTheClock) {
+  const Round ahead = ledger.clock().round_at(now + 30 * second);
+  report(claim_dated(1, 0, 4), {0, ahead});
+  report(claim_dated(2, 4, 6), {0, ahead});
+  for (int step = 0; step < 2; ++step, pass(10 * second)) EXPECT_EQ(ledger.final_below(), clock_round() + 1);
+  EXPECT_EQ(round_of_edit(), clock_round() + 1);
+}
+
+TEST_F(PresentTest, ASendersRoundsBeforeEditsWaitForItAndKeepTheirSeries) {
+  const Holder prompt = claim_dated(1, 0, 4);
+  report(claim_dated(2, 5, 6), {0, 1});
+  commit(Expire{sensor_range(4, 5)});
+  std::vector<FormerSeries> formers;
+  for (const SensorId id : {5, 6}) {
+    pass(hour);
+    move(id, 1);
+    formers.push_back({ledger.campus()->sensors[id].series, clock_round()});
+  }
+  report(prompt, {0, clock_round()});
+  const Ledger edited = ledger;
+  const std::vector<Round> complete{1, formers[0].end, clock_round()};
+  EXPECT_EQ(ledger.complete_below(), complete);
+  Holder trailing = claim(3, 7, 8);
+  reload();
+  EXPECT_EQ(ask(trailing).frontier, 1);
+  EXPECT_EQ(trailing.grant.runs.at(0).formers, formers);
+  EXPECT_EQ(ledger.complete_below(), complete);
+  ledger = edited;
+  EXPECT_EQ(PlainJournal(*this, 1, 1).serve(4, sensor_set({7})).grant.frontier, clock_round());
 }
 
 TEST_F(PresentTest, AGatewayWithMostSensorsVouchesForNoLeap) {

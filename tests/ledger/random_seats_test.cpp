@@ -68,13 +68,13 @@ class SharedSegment final : testing::LedgerRig {
   }
 
   // Call it before the command.
-  void count(SensorId id, Round round) {
+  void count(SensorId id, Round round, SeriesId series) {
     EXPECT_TRUE(counted_.emplace(sensor(id).name, round).second) << "a cell counts twice";
-    EXPECT_GE(round, std::max(ledger.final_below(), complete_below_.at(sensor(id).series)));
+    EXPECT_GE(round, std::max(ledger.final_below(), complete_below_.at(series)));
   }
-  Partial reading_of(Cell cell, std::uint64_t incarnation) const {
+  Partial reading_of(Cell cell, SeriesId series, std::uint64_t incarnation) const {
     Partial partial = testing::reading_of(cell.first, cell.second);
-    partial.cover = make_cover(partial.cover->sensors, incarnation, {{sensor(cell.first).series, 1, 100}});
+    partial.cover = make_cover(partial.cover->sensors, incarnation, {{series, 1, 100}});
     return partial;
   }
 
@@ -91,8 +91,10 @@ class SharedSegment final : testing::LedgerRig {
     const SensorId id = any_id();
     const Holder source = claim(++last_token_, id, id + 1);
     if (source.grant.state != LeaseState::active) return;
-    count(id, source.grant.frontier);
-    EXPECT_TRUE(std::get<bool>(commit(reading_of({id, source.grant.frontier}, source.grant.incarnation))));
+    const SeriesId series = source.grant.runs.at(0).series_in(source.grant.frontier);
+    count(id, source.grant.frontier, series);
+    EXPECT_TRUE(
+        std::get<bool>(commit(reading_of({id, source.grant.frontier}, series, source.grant.incarnation))));
     if (random_() % 4 != 0) say_goodbye(source);
   }
 
@@ -151,8 +153,8 @@ class SharedSegment final : testing::LedgerRig {
     Progress& progress = progress_[terms.token];
     std::vector<Partial> partials;
     for (const Cell& cell : std::span(progress.cells).subspan(progress.delivered)) {
-      count(cell.first, cell.second);
-      partials.push_back(reading_of(cell, 1));
+      count(cell.first, cell.second, sensor(cell.first).series);
+      partials.push_back(reading_of(cell, sensor(cell.first).series, 1));
     }
     progress.passed_below = std::min(present(), terms.rows_end);
     progress.sealed_below = std::max(progress.sealed_below, random_() % (progress.passed_below + 1));

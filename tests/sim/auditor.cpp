@@ -118,12 +118,16 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
         roll_.roll_call().holds_rounds() ? final_below_ : std::min(unbroken_end_, clock_round_ + 1);
     demand(first_round >= complete_in_any_, "a new sensor joins rows that have been complete", first_round);
     note_closed_rounds();
-    const Round latest =
+    const Round by_readings =
         std::min(std::max(taken_end_, final_below_), std::max(clock_round_ + 1, closed_by_any_));
+    const Round latest =
+        std::max({by_readings,
+                  ledger.dates_edits_by_clock(ledger.clock().start_of(clock_round_)) ? clock_round_ + 1 : 0,
+                  std::exchange(last_edit_, first_round)});
     demand(first_round >= earliest && first_round <= latest, "new sensors start in the wrong round",
            first_round);
     closed_by_any_ = std::max(closed_by_any_, first_round);
-    roll_.follow(*campus_, first_round);
+    roll_.follow(*campus_, first_round, final_below_);
   }
   note_majority(proposed_at);
 }

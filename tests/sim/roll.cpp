@@ -26,9 +26,30 @@ void Roll::hear_operator() {
 
 void Roll::finish_entry() { roll_call_.advance(unix_time_); }
 
-void Roll::follow(const Campus& campus, Round first_round) {
+// A new id takes up its former one's rounds before the edit.
+void Roll::inherit(SensorId id, const Campus& campus, Round final_below) {
+  SensorSet alone;
+  alone.append(id);
+  const auto pairs = renumbered(alone, campus);
+  if (pairs.empty()) return;
+  const SensorId former = pairs.back().second;
+  const Tenure* const tenure = tenure_of(seats_[former].holder);
+  if (campus.sensors[former].retired_in != campus.version || (tenure != nullptr && tenure->binding) ||
+      &campus.metric_of(former) != &campus.metric_of(id))
+    return;
+  end(seats_[former].holder, LeaseState::retired);
+  Seat seat{
+      .spoken_until = std::max(final_below, seats_[former].spoken_until),
+      .expected = seats_[former].expected && (tenure != nullptr || campus.sensors[former].added_in > 1)};
+  seat.go_on_from(seats_[former]);
+  if (seat.spoken_until < seats_[id].spoken_until) seats_[id] = seat;
+}
+
+void Roll::follow(const Campus& campus, Round first_round, Round final_below) {
   hear_operator();
+  const std::size_t known = seats_.size();
   seats_.resize(campus.sensors.size(), {.spoken_until = first_round, .expected = seats_.empty()});
+  for (SensorId id = known; known > 0 && id < seats_.size(); ++id) inherit(id, campus, final_below);
   for (SensorId id = 0; id < seats_.size(); ++id) seats_[id].is_retired = campus.sensors[id].retired();
   for (SensorId id = 0; id < seats_.size(); ++id) {
     if (!campus.sensors[id].retired() || is_bound(id)) continue;

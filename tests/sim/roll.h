@@ -42,7 +42,7 @@ class Roll {
 
   void begin_entry(std::uint64_t term, Micros unix_time);
   void finish_entry();
-  void follow(const Campus& campus, Round first_round);
+  void follow(const Campus& campus, Round first_round, Round final_below);
   // `starts` are those that a new lease was granted. A sensor that stood further on has been brought back.
   void follow(const AttachSource& request, const Campus& campus, Round final_below,
               const std::map<SensorId, Round>& starts);
@@ -68,6 +68,7 @@ class Roll {
 
  private:
   void hear_operator();
+  void inherit(SensorId id, const Campus& campus, Round final_below);
   std::uint64_t last_incarnation_of(SensorId sensor) const;
   void close_holes(const AttachSource& request, bool may_fill);
   void end(std::uint64_t token, LeaseState reason);

@@ -169,6 +169,11 @@ class Feed::State {
     for (SegmentFeed& segment : segments) segment.vouch();
   }
 
+  void set_dated(bool dated) {
+    is_dated = dated;
+    for (SegmentFeed& segment : segments) segment.date_by_clock(dated ? EventLoop::unix_time() : 0);
+  }
+
   // To skip to the present by its own clock is no sign of a replay, however wrong that clock is.
   bool is_own_present(Round round) const {
     const auto lead = std::chrono::microseconds(max_credible_lead);
@@ -310,6 +315,7 @@ class Feed::State {
   LeapJudge leaps;
   bool doubts_earlier_runs = options.token_was_granted;
   bool is_live = false;
+  std::optional<bool> is_dated;  // From the first round_at(), until it says that it is a replay.
   bool is_leaving = false;
   std::optional<Round> open_round;
   std::vector<std::uint64_t> open_row;
@@ -439,6 +445,7 @@ void Feed::skip_to(Round round) {
   if (state_->open_round < round) flush();
   if (state_->is_own_present(round)) return pass_to(round);
   if (state_->is_beyond_own_horizon(round)) return;
+  if (state_->is_dated == true) state_->set_dated(false);
   state_->skip_to(round);
   state_->vouch_for(std::min(round, state_->skipped_to));
   state_->vouch_for_earlier_runs(std::min(round, state_->skipped_to));
@@ -508,6 +515,7 @@ bool Feed::settled() const { return !state_->open_round && state_->all_sources(&
 
 std::optional<Round> Feed::round_at(SystemTime time) const {
   state_->is_live = true;
+  if (!state_->is_dated.has_value()) state_->set_dated(true);
   return state_->round_at(time);
 }
 

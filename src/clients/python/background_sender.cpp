@@ -274,7 +274,8 @@ void BackgroundSender::set_live() {
   const Lock lock(mutex_);
   require_running();
   network_->client.post([&network = *network_] {
-    for (Feed& feed : network.feeds) feed.set_live();
+    // Unlike set_live(), this tells the collector too.
+    for (const Feed& feed : network.feeds) feed.round_at(std::chrono::system_clock::now());
   });
 }
 

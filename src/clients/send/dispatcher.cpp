@@ -42,6 +42,7 @@ Lane& Dispatcher::new_lane_of(SegmentId segment) {
 void Dispatcher::start_lanes(Round first_round) {
   for (const auto& [segment, lane] : std::exchange(new_lanes_, {})) {
     lane->start(client_, campus_, report_, std::min(first_round, vouched_), history_);
+    if (is_dated_) lane->feed().round_at(std::chrono::system_clock::now());  // That is how a feed says so.
     attaching_.push_back(lane);
     last_attachment_ = Clock::now();
   }

@@ -29,6 +29,8 @@ class Dispatcher {
   void start_lanes(Round first_round);
   // Before any lane starts: the times that an unused deployment is to make room for.
   void ask_for(Span history) { history_ = history; }
+  // Before any lane starts. The rounds are those of the rows' own times.
+  void date_by_clock() { is_dated_ = true; }
   // The deployment's clock, once any lane has heard it.
   std::optional<Timeline> clock() const;
 
@@ -88,6 +90,7 @@ class Dispatcher {
   std::vector<Lane*> attaching_;
   Clock::time_point last_attachment_;
   std::optional<Span> history_;
+  bool is_dated_ = false;
   Round open_round_ = 0;
   Round vouched_ = 0;
   std::int64_t room_ = max_moving_backlog;

@@ -150,6 +150,7 @@ class Sender {
     if (whole && follows_clock && !campus_.origin && Deployment(options_.dir).is_lab()) {
       if (const std::optional<Span> sample = span_of_sample(survey)) dispatcher_.ask_for(*sample);
     }
+    if (survey.timed && follows_clock && !wanted.interval) dispatcher_.date_by_clock();
     if (survey.timed ? !follows_clock || wanted.interval : wanted.replay) dispatcher_.vouch_for(no_round);
     dispatcher_.start_lanes(0);
     const Clock::time_point deadline = Clock::now() + seconds(options_.connect_timeout_s);

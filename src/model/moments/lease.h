@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/round_clock.h"
@@ -34,13 +35,15 @@ struct Dating {
   // The gap before offered.first may be a mistake, so no round is to become final on its account.
   bool doubts_leap = false;
   // The Unix times of its first and last reading, or 0. An unused deployment that began after both, and has
-  // no origin of its own, begins earlier.
+  // no origin of its own, begins earlier. A source that only says that it is dated gives any last time.
   Micros history_first = 0;
   Micros history_last = 0;
   // It has refused readings in the rounds that it now skips, which a later run with its token must hear too.
   bool has_declined = false;
   RunId run = 0;
 
+  // Whether the clock numbers its rounds, so that it is no replay.
+  bool is_dated() const { return history_last != 0; }
   bool operator==(const Dating&) const = default;
 };
 
@@ -97,6 +100,15 @@ struct BindingState {
   GROVE_FIELDS(seal, supplements, unix_time, campus_version)
 };
 
+// Where a sensor counted until an edit gave it another id.
+struct FormerSeries {
+  SeriesId series = 0;
+  Round end = 0;
+
+  bool operator==(const FormerSeries&) const = default;
+  GROVE_FIELDS(series, end)
+};
+
 // Sensors that follow one another in a lease, and are alike.
 struct LeaseRun {
   std::uint32_t count = 0;
@@ -108,10 +120,20 @@ struct LeaseRun {
   // out what this one has for them.
   RoundSet taken;
   std::vector<std::uint64_t> band_edges;
+  std::vector<FormerSeries> formers;  // In order, and of the same metric. No source hears of them.
+
+  SeriesId series_in(Round round) const {
+    const auto former = std::ranges::upper_bound(formers, round, {}, &FormerSeries::end);
+    return former == formers.end() ? series : former->series;
+  }
 };
 
-// No run is empty, so a count of 0 can announce taken rounds, which few runs have.
+// No run is empty, so a count of 0 can announce what few runs have: taken rounds, or after none its formers.
 inline void encode(ByteWriter& out, const LeaseRun& run) {
+  if (!run.formers.empty()) {
+    out.number(0);
+    encode_all(out, RoundSet(), run.formers);
+  }
   if (!run.taken.empty()) {
     out.number(0);
     encode(out, run.taken);
@@ -124,11 +146,12 @@ inline void encode(ByteWriter& out, const LeaseRun& run) {
 }
 
 inline void decode(ByteReader& in, LeaseRun& run) {
-  decode(in, run.count);
-  if (run.count == 0) {
+  for (decode(in, run.count); run.count == 0; decode(in, run.count)) {
     decode(in, run.taken);
-    decode(in, run.count);
+    if (run.taken.empty()) decode(in, run.formers);
   }
+  require_format(std::ranges::is_sorted(run.formers, {}, &FormerSeries::end),
+                 "a lease's former series are out of order");
   decode(in, run.series);
   CoverSeries part;
   part.unpack_metric(in.number());

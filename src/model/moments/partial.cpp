@@ -19,6 +19,18 @@ bool has_reading_before(const Partial& partial, Round end) {
          has_reading(slice(partial, {partial.rounds.first, std::min(partial.rounds.end, end)}));
 }
 
+RoundSet rounds_with_readings(const Partial& partial) {
+  std::vector<bool> is_filled(partial.round_count());
+  for_each_record(partial, [&](std::size_t, std::uint32_t offset, const Record& record) {
+    if (record.count != 0) is_filled[offset] = true;
+  });
+  RoundSet rounds;
+  for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
+    if (is_filled[round - partial.rounds.first]) rounds.add({round, round + 1});
+  }
+  return rounds;
+}
+
 std::uint64_t reading_count(const Partial& partial) {
   std::uint64_t count = 0;
   for_each_record(partial, [&](std::size_t, std::uint32_t, const Record& record) { count += record.count; });

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "model/moments/cover.h"
+#include "model/moments/round_set.h"
 #include "model/moments/skips.h"
 
 namespace grove {
@@ -181,6 +182,7 @@ void for_each_skip(const Partial& partial, Visit visit) {
 // These leave the waves out.
 bool has_reading_before(const Partial& partial, Round end);
 bool has_reading(const Partial& partial);
+RoundSet rounds_with_readings(const Partial& partial);
 std::uint64_t reading_count(const Partial& partial);
 
 // What the partial says of some of its rounds, with the waves that those rows carry.

@@ -92,7 +92,10 @@ SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSe
   const Round slowest = ledger.spoken_below();
   const bool waits_for_nobody = std::exchange(spoken_below_seen_, slowest) < slowest &&
                                 ledger.frontiers().foremost() <= slowest + tempo.window_rounds / 32;
-  const Round most = waits_for_nobody ? slowest : reached_by_most(ledger);
+  // Nobody is overdue for the rounds that a wrong clock has leapt over.
+  const Round credible =
+      ledger.goes_by_clock() || !ledger.strays().doubted_leaps().empty() ? ledger.present() : no_round;
+  const Round most = std::min(waits_for_nobody ? slowest : reached_by_most(ledger), credible);
   if (milestones_.empty() || milestones_.back().reached != most) milestones_.push_back({now, most});
   while (milestones_.size() > 1 && now - milestones_[1].time >= outage) milestones_.pop_front();
   // Whoever was a round behind when it began would lose its whole backlog to those that return first.

@@ -78,7 +78,7 @@ struct Lease {
   void append(SensorId sensor, const LeaseRun& run, Round& first_start) {
     if (run.start < first_start) std::tie(first_starter, first_start) = std::pair(sensor, run.start);
     if (!runs.empty() && runs.back().series == run.series && runs.back().start == run.start &&
-        runs.back().taken == run.taken) {
+        runs.back().taken == run.taken && runs.back().formers == run.formers) {
       ++runs.back().count;
     } else {
       runs.push_back(run);

@@ -34,12 +34,16 @@ Round horizon_of(const Attach& attach, const Leases::Context& context) {
 }
 
 // For a sensor that is about to be leased anew.
-LeaseRun first_run_of(SensorId sensor, const AttachSource& request, const Leases::Context& context) {
+LeaseRun first_run_of(SensorId sensor, const AttachSource& request, const Leases& leases,
+                      const Leases::Context& context) {
   Frontiers& frontiers = context.frontiers;
   const auto start = [&] { return std::max(frontiers.frontier(sensor), frontiers.final_below()); };
   RoundSet taken = context.strays.taken_for(sensor, start());
   if (!request.knows_taken_rounds) frontiers.postpone(sensor, std::exchange(taken, {}).end());
-  return run_of(sensor, {{start(), no_round}, std::move(taken)}, context.campus);
+  LeaseRun run = run_of(sensor, {{start(), no_round}, std::move(taken)}, context.campus);
+  run.formers =
+      leases.former_series_of(sensor, run.start, context.campus, context.namesakes, context.version_starts);
+  return run;
 }
 
 // A retired sensor's next id may have started already.
@@ -83,8 +87,11 @@ LeaseRun run_of(SensorId sensor, const Seat& seat, const Campus& campus) {
 
 void bring_back_if_astray(SensorId sensor, const Leases::Context& context) {
   if (!is_astray(sensor, context)) return;
-  context.strays.reopen(sensor, {context.open_from, context.frontiers.frontier(sensor)});
-  context.frontiers.bring_back(sensor, context.open_from);
+  const Round end = context.frontiers.frontier(sensor);
+  const Round added = service_of(context.campus.sensors[sensor], context.version_starts).first;
+  const Round first = std::max(context.open_from, std::min(added, end));
+  context.strays.reopen(sensor, {first, end});
+  context.frontiers.bring_back(sensor, first);
 }
 
 Grant Leases::attach(const AttachSource& request, bool is_seated, const Context& context) {
@@ -178,7 +185,7 @@ void Leases::start_after_namesakes(SensorId sensor, const Context& context) {
 }
 
 Round Leases::spoken_end(SensorId sensor, const Frontiers& frontiers) const {
-  const Lease* const lease = find(holder_[sensor]);
+  const Lease* const lease = last_holder_of(sensor);
   return std::max(frontiers.frontier(sensor), lease != nullptr ? lease->end_frontier : 0);
 }
 
@@ -290,7 +297,7 @@ Lease& Leases::claim(const AttachSource& request, const Context& context) {
   Round first_start = ~Round{0};
   attach.sensors.for_each([&](SensorId id) {
     bring_back_if_astray(id, context);
-    lease.append(id, first_run_of(id, request, context), first_start);
+    lease.append(id, first_run_of(id, request, *this, context), first_start);
   });
   // A new lease is one that lapsed before round 0.
   Lease& stored = ended_[attach.token] = std::move(lease);

@@ -30,6 +30,7 @@ class Leases {
     // A sensor that stands past `credible_until` begins its next lease at `open_from`.
     Round credible_until = no_round;
     Round open_from = 0;
+    std::span<const Round> version_starts;
   };
 
   // For a source that is no gateway. `is_seated` says that a gateway has one of its sensors.
@@ -40,6 +41,15 @@ class Leases {
   void end_holder_of(SensorId sensor, LeaseState reason, const Context& context);
   // Drops the records that no source can need any more.
   void forget_old(const Context& context);
+
+  // These are in former_ids.cpp. The id that this one has replaced, if it may take that one's open rounds:
+  // they have one metric, and no binding lease has gone on under it.
+  std::optional<SensorId> predecessor_of(SensorId sensor, const Campus& campus,
+                                         const Namesakes& namesakes) const;
+  // Those of its predecessors, for the rounds from `first` on.
+  std::vector<FormerSeries> former_series_of(SensorId sensor, Round first, const Campus& campus,
+                                             const Namesakes& namesakes,
+                                             std::span<const Round> version_starts) const;
 
   // These are for the SeatBook, and are in seated_leases.cpp.
   // Takes this id from any ordinary source. Returns the first round that it has left free.

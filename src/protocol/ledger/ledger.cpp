@@ -28,22 +28,6 @@ bool fits(const SetPlan& command, const Campus& campus) {
          std::ranges::all_of(command.plan.trees, spans);
 }
 
-// Then its new ids need not wait for the next round. Only a binding lease goes on under an old id until then.
-bool changes_no_bound_series(const Campus& present, const Campus& next, const Leases& leases) {
-  const Namesakes namesakes(next);
-  for (SensorId id = 0; id < present.sensors.size(); ++id) {
-    const Lease* const last = leases.last_holder_of(id);
-    if (present.sensors[id].retired() || last == nullptr || !last->binding) continue;
-    bool changes = false;
-    namesakes.for_all(id, [&](SensorId each) {
-      const Sensor& sensor = next.sensors[each];
-      changes |= !sensor.retired() && sensor.series != present.sensors[id].series;
-    });
-    if (changes) return false;
-  }
-  return next.sensors.size() > present.sensors.size();
-}
-
 }  // namespace
 
 Ledger::Ledger(Parts parts)
@@ -97,9 +81,11 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
 }
 
 bool Ledger::has_overdue_finality(Micros unix_time, Micros doubted_leap) const {
-  return roll_call_.is_due(unix_time) ||
-         Present(present_).limit(closed_below_all(unix_time), frontiers_, strays_,
-                                 outlook(unix_time - doubted_leap)) > final_below();
+  Present next = present_;
+  const Round limit =
+      next.limit(closed_below_all(unix_time), frontiers_, strays_, outlook(unix_time - doubted_leap));
+  return roll_call_.is_due(unix_time) || limit > final_below() ||
+         std::min(next.round(), highest()) > present();
 }
 
 Round Ledger::closed_below_all(Micros unix_time) const {
@@ -111,7 +97,8 @@ Round Ledger::closed_below_all(Micros unix_time) const {
 Present::Outlook Ledger::outlook(Micros unix_time) const {
   const Round slack = static_cast<Round>(std::min(campus()->grace, max_credible_lead) / clock_.period) + 1;
   const std::size_t in_service = campus()->sensors.size() - retired_.size();
-  return {clock_.round_at(unix_time), slack, in_service / 2 + 1, retired_};
+  const auto timely_end = goes_by_clock() ? std::optional(timely_below(unix_time)) : std::nullopt;
+  return {clock_.round_at(unix_time), slack, timely_end, in_service / 2 + 1, retired_, pace_.dated()};
 }
 
 bool Ledger::has_series_of(const Partial& partial) const {
@@ -134,9 +121,14 @@ bool Ledger::offer(const Partial& partial, Micros unix_time) {
 }
 
 void Ledger::note_taken(const Partial& partial, Micros unix_time) {
+  note_taken(partial.cover->sensors, partial.rounds, unix_time);
   // Looking for a reading costs time, and matters only at the front.
-  note_taken(partial.cover->sensors, partial.rounds,
-             partial.rounds.end > std::min(readings_end_, present()) && has_reading(partial), unix_time);
+  if (partial.rounds.end > present()) {
+    const RoundSet filled = rounds_with_readings(partial);
+    for (const RoundRange rounds : filled.ranges()) note_readings(rounds);
+  } else if (partial.rounds.end > readings_end_ && has_reading(partial)) {
+    note_readings(partial.rounds);
+  }
 }
 
 // A gateway goes by the clock, so it is in no replay, and its rounds vouch for no leap.
@@ -152,12 +144,15 @@ bool Ledger::doubt_leap_of_gateways(const SensorSet& sensors, Round to, const Pr
   return !seated.empty();
 }
 
-void Ledger::note_taken(const SensorSet& sensors, RoundRange rounds, bool has_reading, Micros unix_time) {
+void Ledger::note_taken(const SensorSet& sensors, RoundRange rounds, Micros unix_time) {
+  if (rounds.end > clock_.round_at(founded_unix_)) pace_.note_round_since_founding();
   const Present::Outlook settled = outlook(unix_time - doubted_leap_);
   has_advanced_ |= rounds.end > present_.round();
   if (rounds.end > present_.round() && !doubt_leap_of_gateways(sensors, rounds.end, settled))
     present_.on_taken(rounds, settled);
-  if (!has_reading) return;
+}
+
+void Ledger::note_readings(RoundRange rounds) {
   readings_end_ = std::max(readings_end_, rounds.end);
   if (rounds.end > present()) strays_.note(rounds, present());
 }
@@ -191,9 +186,10 @@ void Ledger::for_each_cohort(const std::function<void(SensorRange)>& visit) cons
 
 Round Ledger::first_round_of(SensorId sensor) const {
   // Any earlier seats have their own waits.
-  if (leased(sensor)) return frontiers_.start_of(sensor);
-  const std::uint32_t version = campus()->sensors[sensor].added_in;
-  return version <= 1 ? 0 : effective_round(version);
+  const Round start = frontiers_.start_of(sensor);
+  const Round added = service_of(campus()->sensors[sensor], effective_rounds_).first;
+  if (start < added && leases_.predecessor_of(sensor, *campus(), *namesakes_)) return added;
+  return leased(sensor) ? start : start + 1 == added && stand_ins_.stands_in(sensor, start) ? start : added;
 }
 
 std::vector<Round> Ledger::complete_below() const {
@@ -207,6 +203,7 @@ std::vector<Round> Ledger::complete_below() const {
                                                          : no_round);
   });
   std::vector<Round> rounds = completeness.complete_below();
+  await_former_rounds(rounds);
   const std::vector<Round>& of_seats = seats_.complete_below(*campus());
   // After a restore, a gateway that has yet to be heard may have readings for any row that was not complete.
   const bool awaits_gateways = roll_call_.holds_rounds() || seats_.awaits_gateways();
@@ -251,22 +248,9 @@ void Ledger::keep_editable_round(const SensorSet& changing) {
   editable_from_ = std::min(round, latest);
 }
 
-// Readings may trail the clock by a batch or an outage, so only in a replay do they date an edit.
-Round Ledger::first_round_of(const SetCampus& edit, Micros unix_time) const {
-  const Round earliest =
-      std::max(first_editable_round(), effective_rounds_.empty() ? 0 : effective_rounds_.back());
-  // A restore has lost its own time, and senders must be able to send its rounds again.
-  const bool is_redone = edit.lost_ids_end == edit.campus->sensors.size();
-  if (is_redone || !(seats_.knows_gateway() || pace_.follows_clock()))
-    return std::max(earliest,
-                    std::min({clock_.round_at(unix_time) + 1, present(), roll_call_.held_present()}));
-  const Round round = clock_.round_at(unix_time - (doubted_leap_ > max_credible_lead ? doubted_leap_ : 0));
-  return std::max(earliest, changes_no_bound_series(*campus(), *edit.campus, leases_) ? round : round + 1);
-}
-
 Round Ledger::shared_present(Micros unix_time) const {
   if (!campus()) return 0;
-  const Round timely = clock_.round_at(unix_time + second) + 1;
+  const Round timely = timely_below(unix_time);
   if (present() <= timely || final_below() > timely) return present();
   std::size_t on_time = 0;
   bool has_gateway = false;
@@ -287,8 +271,8 @@ Leases::Context Ledger::context(Micros unix_time) {
   // Rounds before the present may have been published as complete.
   const Round credible_until =
       std::max(present_.credible_until(outlook(unix_time - doubted_leap_)), present());
-  return {*campus(),      *namesakes_, frontiers_, strays_, unix_time, clock_.round_at(unix_time),
-          credible_until, present()};
+  return {*campus(),      *namesakes_, frontiers_,       strays_, unix_time, clock_.round_at(unix_time),
+          credible_until, present(),   effective_rounds_};
 }
 
 SensorId Ledger::counting_id(SensorId sensor, Round round) const {
@@ -320,8 +304,10 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
     return false;
   if (lease->seating) seats_.follow_seal(*lease, seat_view());
   for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);
-  if (repeated_from < lease->repeated_below)
-    note_taken(lease->sensors, {repeated_from, lease->repeated_below}, true, unix_time);
+  if (repeated_from < lease->repeated_below) {
+    note_taken(lease->sensors, {repeated_from, lease->repeated_below}, unix_time);
+    note_readings({repeated_from, lease->repeated_below});
+  }
   return true;
 }
 
@@ -361,6 +347,8 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   stand_ins_.follow_leases(stand_in_context());
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
     seats_.hear_sender(attach.sensors, seat_view());
+    pace_.hear(attach.sensors, request.dating.is_dated());
+    if (!is_new && highest() > clock_.round_at(founded_unix_)) pace_.note_round_since_founding();
     if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);
     if (request.dating.doubts_leap && skips &&
         attach.offered.first > present_.credible_until(outlook(unix_time - doubted_leap_)))
@@ -411,18 +399,21 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   // It may begin the wait of a restore anew.
   if (command.lost_ids_end != 0 && campus()) complete_at_restore_ = complete_below();
   stop_awaiting_edit(unix_time);
-  const Round first_round = first_round_of(command, unix_time);
+  const EditRounds rounds = rounds_of(command, unix_time);
   adopt(command);
-  effective_rounds_.resize(next.version, first_round);
+  effective_rounds_.resize(next.version, rounds.effective);
   // A floor is often added long before its gateway runs, and no result should wait for that.
-  const bool awaits_unclaimed = frontiers_.size() == 0;
-  frontiers_.grow(next.sensors.size(), first_round, awaits_unclaimed);
-  for (SensorId sensor = 0; sensor < next.sensors.size(); ++sensor) {
+  const auto first_new_id = static_cast<SensorId>(frontiers_.size());
+  frontiers_.grow(next.sensors.size(), rounds.effective, /*expected=*/first_new_id == 0);
+  SensorSet ended;
+  retired_.for_each([&](SensorId id) {
     // Under a binding lease it counts until the holder has heard of the edit and said goodbye.
-    if (!next.sensors[sensor].retired() || leases_.binder_of(sensor) != nullptr) continue;
-    leases_.end_holder_of(sensor, LeaseState::retired, context(unix_time));
-    frontiers_.set_expected(sensor, false);
-  }
+    if (leases_.binder_of(id) == nullptr) ended.append(id);
+  });
+  ended.for_each([&](SensorId id) { leases_.end_holder_of(id, LeaseState::retired, context(unix_time)); });
+  for (SensorId id = first_new_id; first_new_id > 0 && id < next.sensors.size(); ++id)
+    start_new_id(id, rounds);
+  ended.for_each([&](SensorId id) { frontiers_.set_expected(id, false); });
   stand_ins_.follow_leases(stand_in_context());
   retired_.for_each([&](SensorId id) {
     const Lease* const last = leases_.last_holder_of(id);

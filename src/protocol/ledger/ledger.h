@@ -67,6 +67,11 @@ class Ledger {
   Round present() const { return std::max(final_below(), std::min(highest(), present_.round())); }
   // The same, without the rounds by which some senders run ahead of a campus that goes by the clock.
   Round shared_present(Micros unix_time) const;
+  // It has had a gateway, or senders whose rounds are the clock's.
+  bool goes_by_clock() const { return seats_.knows_gateway() || pace_.follows_clock(); }
+  bool dates_edits_by_clock(Micros unix_time) const {
+    return seats_.knows_gateway() || pace_.keeps_pace(clock_, unix_time);
+  }
   // No round from here on has a reading. Skips may lie far past it.
   Round readings_end() const { return readings_end_; }
   // Every expected sensor has reported or skipped the rounds before this.
@@ -123,6 +128,12 @@ class Ledger {
   void load_checkpoint(ByteReader& in);
 
  private:
+  struct EditRounds {
+    Round effective = 0;
+    Round first_open = 0;  // For the new ids that no binding lease holds up.
+  };
+
+  Round timely_below(Micros unix_time) const { return clock_.round_at(unix_time + second) + 1; }
   Leases::Context context(Micros unix_time);
   SeatBook::Context seat_context(Micros unix_time) {
     return {seat_view(), leases_, context(unix_time), stand_ins_, roll_call_};
@@ -140,7 +151,10 @@ class Ledger {
   void keep_editable_round(const SensorSet& changing);
   // No row from here on has been complete on this sensor's account.
   Round published_below(SensorId sensor) const;
-  Round first_round_of(const SetCampus& edit, Micros unix_time) const;
+  // These three are in ledger_edits.cpp.
+  EditRounds rounds_of(const SetCampus& edit, Micros unix_time) const;
+  void start_new_id(SensorId id, EditRounds rounds);
+  void await_former_rounds(std::vector<Round>& complete_below) const;
   // False if there is none to doubt.
   bool doubt_leap_of_gateways(const SensorSet& sensors, Round to, const Present::Outlook& settled);
   bool has_series_of(const Partial& partial) const;
@@ -154,7 +168,8 @@ class Ledger {
   CollectorNews news(Micros unix_time) const;
   void retire_gateways(const Expire& command, Micros unix_time);
   void note_taken(const Partial& partial, Micros unix_time);
-  void note_taken(const SensorSet& sensors, RoundRange rounds, bool has_reading, Micros unix_time);
+  void note_taken(const SensorSet& sensors, RoundRange rounds, Micros unix_time);
+  void note_readings(RoundRange rounds);
   void make_room_for(const Dating& dating);
   StandIns::Context stand_in_context() const {
     return {*namesakes_, leases_, frontiers_, strays_, present()};

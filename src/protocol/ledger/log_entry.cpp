@@ -4,12 +4,12 @@ namespace grove {
 
 void encode(ByteWriter& out, const SetCampus& command) {
   out.text(encode_numbered(*command.campus));
-  encode(out, command.lost_ids_end);
+  encode_all(out, command.lost_ids_end, command.lost_round);
 }
 
 void decode(ByteReader& in, SetCampus& command) {
   command.campus = std::make_shared<const Campus>(decode_numbered(as_text(in.blob())));
-  decode(in, command.lost_ids_end);
+  decode_all(in, command.lost_ids_end, command.lost_round);
 }
 
 void encode(ByteWriter& out, const SetPlan& command) {

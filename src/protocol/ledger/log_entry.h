@@ -22,6 +22,7 @@ struct SetCampus {
   std::shared_ptr<const Campus> campus;
   // If it brings back edits that a restore has undone: the end of the ids that those had.
   SensorId lost_ids_end = 0;
+  std::optional<Round> lost_round;  // Where this very version began before the restore, if that is known.
 };
 
 struct SetPlan {

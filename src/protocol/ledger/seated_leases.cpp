@@ -15,7 +15,11 @@ Round Leases::take_from_sender(SensorId sensor, const Context& context) {
 
 Seat Leases::make_way(SensorId sensor, const Context& context) {
   start_after_namesakes(sensor, context);
-  const Round first = take_from_sender(sensor, context);
+  Round first = take_from_sender(sensor, context);
+  // A seat has one series, so it gets no round of a former id.
+  const auto formers =
+      former_series_of(sensor, first, context.campus, context.namesakes, context.version_starts);
+  if (!formers.empty()) context.frontiers.postpone(sensor, first = formers.back().end);
   return {{first, no_round}, context.strays.taken_for(sensor, first)};
 }
 

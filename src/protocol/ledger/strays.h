@@ -14,6 +14,8 @@ class Strays {
  public:
   // For rounds that have a reading and reach past the present.
   void note(RoundRange rounds, Round present);
+  // The end of the last of those before this round, or 0.
+  Round end_before(Round round) const { return intersection(rounds_, RoundSet({0, round})).end(); }
 
   // The sensor is to speak again for these rounds, which must not begin before the present.
   void reopen(SensorId sensor, RoundRange rounds);

@@ -27,6 +27,7 @@ EdgeAdder::EdgeAdder(const SensorSet& sensors, const Grant& grant) : incarnation
     runs_.push_back({lease, position, layout_.columns(), RowLayout::columns_for(lease.steps)});
     layout_.add_sensors(lease.count, lease.steps);
     position += lease.count;
+    has_formers_ |= !lease.formers.empty();
   }
   const auto has_started = [&](const LeaseRun& lease) { return lease.start <= grant.frontier; };
   require_format(position == ids_.size() && std::ranges::any_of(grant.runs, has_started),
@@ -41,15 +42,17 @@ void EdgeAdder::choose_cover(Round round) {
   SensorSet sensors;
   std::vector<CoverSeries> series;
   cover_rounds_ = {0, no_round};
+  const auto cut_at = [&](Round change) {
+    if (change > round) cover_rounds_.end = std::min(cover_rounds_.end, change);
+    if (change <= round) cover_rounds_.first = std::max(cover_rounds_.first, change);
+  };
   for (const Run& run : runs_) {
-    if (run.lease.start > round) {
-      cover_rounds_.end = std::min(cover_rounds_.end, run.lease.start);
-      continue;
-    }
-    cover_rounds_.first = std::max(cover_rounds_.first, run.lease.start);
+    cut_at(run.lease.start);
+    if (run.lease.start > round) continue;
+    for (const FormerSeries& former : run.lease.formers) cut_at(former.end);
     for (std::uint32_t index = 0; index < run.lease.count; ++index)
       sensors.append(ids_[run.first_position + index]);
-    series.push_back(CoverSeries::of(run.lease.series, run.lease.count, run.lease));
+    series.push_back(CoverSeries::of(run.lease.series_in(round), run.lease.count, run.lease));
   }
   const std::uint64_t incarnation_sum = incarnation_ * sensors.size();
   cover_ = make_cover(std::move(sensors), incarnation_sum, std::move(series));
@@ -57,8 +60,8 @@ void EdgeAdder::choose_cover(Round round) {
   runs_by_series_.assign(cover_->series.size(), {});
   for (std::uint32_t index = 0; index < runs_.size(); ++index) {
     if (runs_[index].lease.start > round) continue;
-    const auto part =
-        std::ranges::lower_bound(cover_->series, runs_[index].lease.series, {}, &CoverSeries::series);
+    const auto part = std::ranges::lower_bound(cover_->series, runs_[index].lease.series_in(round), {},
+                                               &CoverSeries::series);
     runs_by_series_[static_cast<std::size_t>(part - cover_->series.begin())].push_back(index);
   }
 }
@@ -219,14 +222,18 @@ std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) co
     return rest.first(std::ranges::upper_bound(rest, rest.front().round, {}, &LateReading::round) -
                       rest.begin());
   };
-  const auto id = &LateReading::position;
   std::vector<Partial> partials;
   while (!readings.empty()) {
     const std::span<const LateReading> first = first_round_of(readings);
     std::size_t end = first.size();
     for (Round count = 1; end < readings.size() && count < max_partial_rounds; ++count, end += first.size()) {
       const std::span<const LateReading> next = first_round_of(readings.subspan(end));
-      if (next.front().round != first.front().round + count || !std::ranges::equal(first, next, {}, id, id))
+      const auto is_alike = [&](const LateReading& one, const LateReading& other) {
+        if (one.position != other.position || !has_formers_) return one.position == other.position;
+        const LeaseRun& run = run_of(one.position).lease;
+        return run.series_in(one.round) == run.series_in(other.round);
+      };
+      if (next.front().round != first.front().round + count || !std::ranges::equal(first, next, is_alike))
         break;
     }
     partials.push_back(add_up_run(readings.first(end), first.size()));
@@ -242,7 +249,7 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
     require_format(reading.position < ids_.size(), "a late reading is outside its lease");
     const LeaseRun& run = run_of(reading.position).lease;
     sensors.append(ids_[reading.position]);
-    series.push_back(CoverSeries::of(run.series, 1, run));
+    series.push_back(CoverSeries::of(run.series_in(reading.round), 1, run));
   }
   Partial partial{{readings.front().round, readings.back().round + 1},
                   make_cover(std::move(sensors), 0, series)};

@@ -51,6 +51,7 @@ class EdgeAdder {
   std::vector<Run> runs_;
   RowLayout layout_;
   std::uint64_t incarnation_;
+  bool has_formers_ = false;  // Any of its runs.
 
   // Sensors that earlier sources spoke for join the cover at their start.
   CoverRef cover_;

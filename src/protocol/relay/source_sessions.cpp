@@ -331,6 +331,7 @@ void SourceSessions::on_reply(Reply reply) {
   } else if (reply.held.end() > grant.frontier && session->hello->version >= lease_rounds_protocol_version) {
     session->channel.send(LeaseRounds{std::move(reply.held)});
   }
+  for (LeaseRun& run : grant.runs) run.formers.clear();
   session->channel.send(Welcome{session->hello->serial, session->serial, forwarder_->window(),
                                 credit_end(*session), std::move(grant)});
   if (session->stream && session->stream->is_lagging(*forwarder_))

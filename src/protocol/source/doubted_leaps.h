@@ -15,6 +15,8 @@ class DoubtedLeaps {
     stops_.push_back(round);
     in_doubt_ = true;
   }
+  // A Hello has other news for the collector before this round.
+  void stop_at(Round round) { stops_.push_back(round); }
   void doubt() { in_doubt_ = true; }
   // For all leaps so far. The source is about to go on with `round`.
   void vouch(Round round) {

@@ -39,13 +39,23 @@ std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t
     // An earlier run may have saved it.
     return is_restart && !grant_ ? Verdict::expired : Verdict::overloaded;
   }
+  tell_dating_before(round);
   backlog_.push(round, steps);
   next_round_ = round + 1;
   return std::nullopt;
 }
 
 void Source::skip_to(Round round) {
-  if (!leaving_ && !is_beyond_horizon(round)) next_round_ = std::max(next_round_, round);
+  if (leaving_ || is_beyond_horizon(round)) return;
+  tell_dating_before(round);
+  next_round_ = std::max(next_round_, round);
+}
+
+// It can wait for the next Hello, unless a round would take the collector ahead of its clock.
+void Source::tell_dating_before(Round round) {
+  if (dating_.is_dated() == tells_dated_ || !grant_ || round <= collector_present() + 1) return;
+  tells_dated_ = dating_.is_dated();
+  leaps_.stop_at(next_round_);
 }
 
 void Source::decline(Round round) {
@@ -304,6 +314,7 @@ void Source::send_hello(Purpose purpose, RoundRange gap_ahead) {
   // Skipping a round is sending it.
   attach.offered = {std::min(backlog_.next_row(0), skip_end()), next_round_};
   dating_.run = config_.run;
+  tells_dated_ = dating_.is_dated();
   dating_.has_declined = first_declined() < attach.offered.first;
   Hello hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead, config_.binding.has_value()};
   const bool has_pass = config_.binding && config_.binding->pass;

@@ -46,6 +46,10 @@ class Source final : public Machine {
   void keep_doubts() { leaps_.doubt(); }
   // Before its first poll. See Dating.
   void ask_for_history(Micros first, Micros last) { dating_ = {false, first, last}; }
+  // The clock numbers its rounds, and has shown this time. With 0 it no longer does.
+  void date_by_clock(Micros unix_time) {
+    if (dating_.history_first == 0) dating_.history_last = unix_time;
+  }
   // Once all is settled, tells the collector not to wait for these sensors, and stops.
   void say_goodbye() { leaving_ = true; }
 
@@ -157,6 +161,7 @@ class Source final : public Machine {
   void on_welcome(Welcome welcome, Micros now);
   Micros speak(Channel& channel, Micros now);
   enum class Purpose : std::uint8_t { greeting, request, goodbye };
+  void tell_dating_before(Round round);
   void send_hello(Purpose purpose, RoundRange gap_ahead = {});
   void tell_of_refusals(Channel& channel, Micros now);
   Micros send_supplements(Channel& channel, Micros now);
@@ -191,6 +196,7 @@ class Source final : public Machine {
   std::optional<Micros> refused_at_;  // If the relay has yet to hear of it.
   Micros next_refusing_ = 0;
   Dating dating_;
+  bool tells_dated_ = false;  // Its last Hello has, or one that is due will.
   RelayConnection connection_;
 
   State state_ = State::asking;

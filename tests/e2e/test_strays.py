@@ -1,7 +1,5 @@
-"""One reading that is dated ahead of the clock gets timely ones refused."""
+"""One reading that is dated ahead of the clock gets no timely one refused."""
 from contextlib import ExitStack
-
-import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
@@ -30,7 +28,6 @@ def attach(cleanup: ExitStack, site: Cluster, sensors: str) -> Sender:
     return sender
 
 
-@pytest.mark.xfail(reason="with nobody awaited, finality follows the newest reading", strict=False)
 def test_a_stray_closes_no_round_after_everybodys_goodbye(clusters: Clusters) -> None:
     site = clusters.up(campus_of(SEGMENTS, 1000), "--replicas", 1)
     await_round(site, 1)
@@ -39,7 +36,6 @@ def test_a_stray_closes_no_round_after_everybodys_goodbye(clusters: Clusters) ->
     assert send_dated(site, "wxy") == {"saved"}
 
 
-@pytest.mark.xfail(reason="a sensor is brought back only from over a minute ahead", strict=False)
 def test_a_source_that_starts_shortly_before_a_stray_takes_the_present(cleanup: ExitStack,
                                                                        clusters: Clusters) -> None:
     site = clusters.up(campus_of(SEGMENTS, 1000), "--replicas", 1)
@@ -52,11 +48,10 @@ def test_a_source_that_starts_shortly_before_a_stray_takes_the_present(cleanup: 
     assert gateway.write(f"z value=7 {now_ms()}") == 204
 
 
-@pytest.mark.xfail(reason="the grace runs by frontiers that include doubted leaps", strict=False)
 def test_a_stray_of_most_sensors_uses_up_no_others_grace(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(campus_of({**SEGMENTS, "c": ["v"]}, 1000, grace_s=6), "--replicas", 1)
     largest, second, third = senders = [attach(cleanup, site, names) for names in ("wxy", "z", "v")]
-    first = present(site)
+    first = largest.round_at()  # Bare round numbers with such a gap are a replay.
     for sender in senders:
         assert flush(sender, range(first, first + 1)) == {"saved"}
     assert flush(largest, range(first + 300, first + 301)) == {"saved"}
@@ -64,3 +59,15 @@ def test_a_stray_of_most_sensors_uses_up_no_others_grace(cleanup: ExitStack, clu
     heard = flush(second, rounds)
     await_round(site, 2)
     assert heard | flush(third, rounds) == {"saved"}
+
+
+def test_the_last_minute_has_an_early_reading_once_its_time_has_come(cleanup: ExitStack,
+                                                                     clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}, 1000), "--replicas", 1)
+    fast, punctual = attach(cleanup, site, "x"), attach(cleanup, site, "y")
+    first = present(site)
+    assert flush(fast, range(first, first + 1)) == flush(punctual, range(first, first + 1)) == {"saved"}
+    early = await_round(site, 2) + 3
+    assert flush(fast, range(early, early + 1)) == {"saved"}
+    await_round(site, 8)
+    assert early in [row["round"] for row in site.results("--last", "1m") if row["count"]]

@@ -1,0 +1,88 @@
+// When an edit takes effect, and where its new ids start.
+#include "protocol/ledger/edit_kinds.h"
+#include "protocol/ledger/ledger.h"
+
+namespace grove {
+namespace {
+
+// Then its new ids need not wait for the next round. Only a binding lease goes on under an old id until then.
+bool changes_no_bound_series(const Campus& present, const Campus& next, const Leases& leases) {
+  const Namesakes namesakes(next);
+  for (SensorId id = 0; id < present.sensors.size(); ++id) {
+    const Lease* const last = leases.last_holder_of(id);
+    if (present.sensors[id].retired() || last == nullptr || !last->binding) continue;
+    bool changes = false;
+    namesakes.for_all(id, [&](SensorId each) {
+      const Sensor& sensor = next.sensors[each];
+      changes |= !sensor.retired() && sensor.series != present.sensors[id].series;
+    });
+    if (changes) return false;
+  }
+  return next.sensors.size() > present.sensors.size();
+}
+
+}  // namespace
+
+// Readings may trail the clock by a batch or an outage, so only in a replay do they date an edit.
+Ledger::EditRounds Ledger::rounds_of(const SetCampus& edit, Micros unix_time) const {
+  if (!campus()) return {};
+  const Round earliest = std::max(first_editable_round(), effective_rounds_.back());
+  if (edit.lost_round) {
+    // Tags alone change no row.
+    const Round round =
+        std::max(*edit.lost_round, changes_ids(*edit.campus) ? earliest : effective_rounds_.back());
+    return {round, round};
+  }
+  // A restore has lost its own time, and senders must be able to send its rounds again.
+  const bool is_redone = edit.lost_ids_end == edit.campus->sensors.size();
+  if (is_redone || !dates_edits_by_clock(unix_time)) {
+    const Round round =
+        std::max(earliest, std::min({clock_.round_at(unix_time) + 1, present(), roll_call_.held_present()}));
+    return {round, round};
+  }
+  const Round round = clock_.round_at(unix_time - (doubted_leap_ > max_credible_lead ? doubted_leap_ : 0));
+  // The present round may have readings of a former tenant.
+  const bool begins_at_once =
+      changes_no_bound_series(*campus(), *edit.campus, leases_) && !changes_tags(*campus(), *edit.campus);
+  return {std::max(earliest, begins_at_once ? round : round + 1), std::max(earliest, round)};
+}
+
+// Call it once the leases of retired ids have ended, while those are still expected.
+void Ledger::start_new_id(SensorId id, EditRounds rounds) {
+  // A gateway that may have the sensor takes its earlier rounds itself.
+  if (seats_.free_from(id, seat_view()) != 0) return;
+  if (const std::optional<SensorId> former = leases_.predecessor_of(id, *campus(), *namesakes_)) {
+    const Round first = std::max(leases_.spoken_end(*former, frontiers_), final_below());
+    if (first >= rounds.effective) return;
+    frontiers_.bring_back(id, first);
+    const bool has_source = leases_.was_ever_leased(*former) || campus()->sensors[*former].added_in > 1;
+    frontiers_.set_expected(id, expected(*former) && has_source);
+    return;
+  }
+  bool is_free = rounds.first_open < rounds.effective;
+  namesakes_->for_each(id, [&](SensorId other) {
+    is_free = is_free && !leased(other) && leases_.spoken_end(other, frontiers_) <= rounds.first_open;
+  });
+  if (!is_free) return;
+  frontiers_.bring_back(id, rounds.first_open);
+  stand_ins_.follow_seat(id, {{rounds.first_open, rounds.effective}}, {rounds.effective, no_round},
+                         final_below(), *namesakes_);
+}
+
+void Ledger::await_former_rounds(std::vector<Round>& complete_below) const {
+  if (final_below() >= effective_rounds_.back()) return;
+  for_each_cohort([&](SensorRange cohort) {
+    const Lease* const last = leases_.last_holder_of(cohort.first);
+    const Round closed = closed_below(cohort.first);
+    if (closed >= effective_rounds_.back() || (last != nullptr && last->seating)) return;
+    for (SensorId id = cohort.first; id < cohort.end; ++id) {
+      Round first = closed;
+      for (const FormerSeries& former :
+           leases_.former_series_of(id, closed, *campus(), *namesakes_, effective_rounds_))
+        complete_below[former.series] =
+            std::min(complete_below[former.series], std::exchange(first, former.end));
+    }
+  });
+}
+
+}  // namespace grove
