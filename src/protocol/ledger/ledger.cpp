@@ -28,6 +28,10 @@ bool fits(const SetPlan& command, const Campus& campus) {
          std::ranges::all_of(command.plan.trees, spans);
 }
 
+SetCampus campus_of_format_8(ByteReader& in) {
+  return {std::make_shared<const Campus>(decode_numbered(as_text(in.blob()))), decoded<SensorId>(in)};
+}
+
 }  // namespace
 
 Ledger::Ledger(Parts parts)
@@ -490,7 +494,7 @@ void Ledger::load_checkpoint(ByteReader& in) {
 void Ledger::load(ByteReader& in, std::uint64_t format) {
   *this = {};
   if (!decoded<bool>(in)) return;
-  adopt(decoded<SetCampus>(in));
+  adopt(format > 8 ? decoded<SetCampus>(in) : campus_of_format_8(in));
   decode(in, effective_rounds_);
   decode(in, clock_);
   frontiers_.load(in);
