@@ -130,6 +130,14 @@ std::map<std::string, RoundSet> split_rounds(const Timeline& timeline, const Fil
   return found;
 }
 
+UserError lasting_split(const Campus& campus, const std::string& name, const RoundSet& split) {
+  const Round since = split.ranges().back().first;
+  return UserError(
+      fmt::format("the tag '{}' differs within a series, as the campus's group_by is [{}]{}", name,
+                  fmt::join(campus.group_by, ", "),
+                  since == 0 ? "" : fmt::format(": it has since round {}, so end there", since)));
+}
+
 // In order.
 std::vector<SeriesId> admitted(const Campus& campus, const Filter& filter, const TagColumns& columns,
                                const VisibleSeries& visible) {
@@ -250,13 +258,7 @@ void Selection::require_exact_from(Round first, Round end) const {
   for (const auto& [name, split] : split_rounds_) {
     const RoundSet met = intersection(split, RoundSet({first, end}));
     if (met.empty() || met.end() < mixed_.first) continue;
-    if (split.first_missing(met.end() - 1) == no_round) {
-      const Round since = split.ranges().back().first;
-      throw UserError(
-          fmt::format("the tag '{}' differs within a series, as the campus's group_by is [{}]{}", name,
-                      fmt::join(timeline_->campus->group_by, ", "),
-                      since == 0 ? "" : fmt::format(": it has since round {}, so end there", since)));
-    }
+    if (split.first_missing(met.end() - 1) == no_round) throw lasting_split(*timeline_->campus, name, split);
     throw UserError(
         fmt::format("from round {} to before round {} a series did not keep the values of '{}' apart, so ask "
                     "for other rounds, or leave that tag out",
@@ -271,6 +273,12 @@ void Selection::require_exact_from(Round first, Round end) const {
       fmt::format("before round {} the series did not keep the values of '{}' apart, so start there, or "
                   "leave that tag out",
                   mixed_.first, mixed_.second));
+}
+
+void Selection::require_exact_now() const {
+  for (const auto& [name, split] : split_rounds_) {
+    if (split.end() == no_round) throw lasting_split(*timeline_->campus, name, split);
+  }
 }
 
 Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& filter)

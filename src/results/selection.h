@@ -65,6 +65,8 @@ class Selection {
   // Throws UserError if the filter names a tag whose values a series has mixed in these rounds, or the limit
   // does.
   void require_exact_from(Round first, Round end = no_round) const;
+  // Likewise for the sensors in service.
+  void require_exact_now() const;
 
   // The definition that the group's sensors had in a round, or its first if it had no sensor.
   MetricId definition_in(const Group& group, Round round);

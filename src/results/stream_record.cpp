@@ -29,6 +29,7 @@ StreamRecord::StreamRecord(std::string_view text) try {
   const std::string code = from_id_code(text);
   ByteReader in(as_bytes(code));
   history_ = in.number();
+  corrected_through_ = in.number();
   stretches_.resize(in.number(max_stretches));
   for (Round first = 0; Stretch & stretch : stretches_) {
     stretch.first = first += in.number(no_round - first);
@@ -45,7 +46,7 @@ StreamRecord::StreamRecord(std::string_view text) try {
 std::string StreamRecord::text() const {
   Bytes code;
   ByteWriter out(code);
-  encode_all(out, history_, stretches_.size());
+  encode_all(out, history_, rough_provisional_.empty() ? 0 : corrected_through_, stretches_.size());
   for (Round before = 0; const auto& [first, digest] : stretches_)
     encode_all(out, first - std::exchange(before, first), digest);
   encode(out, rough_provisional_);

@@ -33,6 +33,9 @@ class StreamRecord {
   const RoundSet& provisional() const { return provisional_; }
   void add_provisional(RoundRange rounds);
   void remove_provisional(RoundRange rounds);
+  // It has corrected all that the entries up to this one have emptied. 0 if that is not known.
+  LogIndex corrected_through() const { return corrected_through_; }
+  void set_corrected_through(LogIndex index) { corrected_through_ = index; }
 
  private:
   // The sum of the digests from this round up to the next stretch. They grow longer with age.
@@ -46,6 +49,7 @@ class StreamRecord {
 
   HistoryId history_ = 0;
   std::vector<Stretch> stretches_;
+  LogIndex corrected_through_ = 0;
   RoundSet provisional_;
   RoundSet rough_provisional_;  // It covers the other in a few ranges.
 };

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from api_calls import get_json, get_text
+from api_calls import get_json, get_text, request
 from browser_harness import send_floors
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below
@@ -127,6 +127,38 @@ def test_a_split_series_refuses_only_its_own_rounds_and_groups(clusters: Cluster
     assert counts("--tag", "floor=1") == counts("--tag", "tenant=X") == [("X", 40)]
     for options in ["--group-by", "tenant"], ["--tag", "tenant=Y"], ["--tag", "tenant=Z"]:
         assert "since round 10" in site.run("results", "--to", 11, *options, check=False).stderr
+    for path in "sensors?tag=tenant=Y", "ages?group_by=tenant":
+        with request(f"{site.api_urls()[0]}/v1/{path}") as answer:
+            assert answer.status == 400
     apply(site, tenants("X", "Y"))
     site.send_and_check(range(20, 30))
     assert len(get_json(f"{site.api_urls()[0]}/v1/latest?group_by=tenant")["results"]) == 2
+
+
+def test_prometheus_adds_up_a_range_from_before_1970(cleanup: ExitStack, clusters: Clusters,
+                                                     tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"a": ["x"]}, HOUR_MS, origin=LONG_AGO), "--replicas", 1)
+    site.send_and_check(range(36))
+    series, = Prometheus(cleanup, tmp_path, remote_read(site)).ask("sum_over_time(grove_readings[60y])",
+                                                                   time=ORIGIN + 3 * DAY)
+    assert series["value"][1] == "36"
+
+
+def test_a_series_that_trails_by_minutes_has_a_mean_in_the_metrics(clusters: Clusters,
+                                                                   cleanup: ExitStack) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["slow"]}, 1000, origin=LONG_AGO), "--replicas", 1)
+    open_stream(cleanup, site).write(*(f"{number},slow,7" for number in range(100)))
+    site.send((number, "x", 1) for number in range(300))
+    wait_until(lambda: any(line.startswith("grove_mean") and "slow" in line
+                           for line in get_text(f"{site.api_urls()[0]}/metrics").splitlines()), "its mean")
+
+
+def test_a_former_tenants_missing_sensors_go_by_the_tags_of_their_time(clusters: Clusters) -> None:
+    site = clusters.up(tenants("acme"), "--replicas", 1)
+    token = add_token(site)
+    site.send([(0, "f1-t.0", 1), (1, "f1-t.0", 1), (1, "f1-t.1", 1)])
+    site.final_results(1)
+    urls = [f"{site.api_urls()[0]}/v1/rounds/0/missing?tag=tenant={name}" for name in ("acme", "next")]
+    before = [ask(url, token) for url in urls]
+    apply(site, tenants("next"))
+    assert before[0] != before[1] and [ask(url, token) for url in urls] == before

@@ -131,3 +131,19 @@ def test_a_resumed_stream_withdraws_what_ended_while_it_was_away(cleanup: ExitSt
         counts.update({row.round: row.count for row in update.rows})
         if sum(counts.values()) < 10:
             break
+
+
+def test_a_resumed_stream_has_no_rows_for_the_gaps_between_its_open_rounds(clusters: Clusters) -> None:
+    def read(position: str) -> tuple[set[int], str]:
+        rounds: set[int] = set()
+        for update in Reader.of(site.dir).follow(Query(from_round=position)):
+            rounds |= {row.round for row in update.rows}
+            if sent[-1] in rounds:
+                break
+        return rounds, str(update.position)
+
+    sent = range(0, 2000, 100)
+    campus = campus_of({"a": ["x"], "b": ["away"]}, 1000, origin=LONG_AGO, grace_s=3600)
+    site = clusters.up(campus, "--replicas", 1)
+    site.send((number, "x", 1) for number in sent)
+    assert read(read("0")[1])[0] == set(sent)

@@ -72,6 +72,14 @@ TEST(Cohorts, OnlyAChangeOfLeasesLooksAtSensorsAndOnlyAtThoseNearIt) {
   EXPECT_EQ(ranges.back().end, 100'000);
 }
 
+TEST(Frontiers, DoNotDependOnWhenTheyWereLastAsked) {
+  Frontiers frontiers;
+  frontiers.grow(1, 0);
+  EXPECT_EQ(frontiers.spoken_below(), 0);
+  frontiers.postpone(0, 7);
+  EXPECT_EQ(frontiers.spoken_below(), 7);
+}
+
 TEST(Frontiers, KeepNoCoverAlive) {
   Frontiers frontiers;
   frontiers.grow(2, 0);

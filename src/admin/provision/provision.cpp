@@ -29,7 +29,8 @@ namespace fs = std::filesystem;
 bool write_tokens(const fs::path& file, const fs::path& token_file) {
   const fs::path earlier = Deployment::earlier_token_file(token_file);
   return replace_file(
-      file, read_text_file(token_file) + (fs::exists(earlier) ? '\n' + read_text_file(earlier) : ""));
+      file, read_text_file(token_file) + (fs::exists(earlier) ? '\n' + read_text_file(earlier) : ""),
+      Sync::yes);
 }
 
 bool write_replica(const Deployment& deployment, const Topology& topology, const Addressing& addressing,

@@ -45,8 +45,17 @@ std::string read_first_line(const std::filesystem::path& file) {
 }
 
 bool replace_file(const std::filesystem::path& file, std::string_view text, Sync sync) {
-  if (std::filesystem::exists(file) && file_size(file) == text.size() && read_text_file(file) == text)
+  const auto sync_if_asked = [&](const std::filesystem::path& path) {
+    if (sync == Sync::no) return;
+    const Descriptor opened(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    require(::fsync(opened.get()) == 0, "sync", path);
+  };
+  if (std::filesystem::exists(file) && file_size(file) == text.size() && read_text_file(file) == text) {
+    // The call that wrote it may have failed or ended before that.
+    sync_if_asked(file);
+    sync_if_asked(file.parent_path());
     return false;
+  }
   std::filesystem::create_directories(file.parent_path());
   const std::string draft = file.string() + ".new";
   const Descriptor out(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
@@ -58,10 +67,7 @@ bool replace_file(const std::filesystem::path& file, std::string_view text, Sync
   }
   require(sync == Sync::no || ::fsync(out.get()) == 0, "sync", file);
   std::filesystem::rename(draft, file);
-  if (sync == Sync::yes) {
-    const Descriptor folder(::open(file.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-    require(::fsync(folder.get()) == 0, "sync the folder of", file);
-  }
+  sync_if_asked(file.parent_path());
   return true;
 }
 

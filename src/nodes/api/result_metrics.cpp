@@ -9,6 +9,7 @@ namespace {
 
 // No shorter than the usual time between scrapes, so that every reading is in one.
 constexpr Micros shortest_window = 60 * second;
+constexpr Micros longest_trail = 2 * store::day;
 
 struct SeriesResult {
   PrometheusText::Labels labels;
@@ -41,6 +42,17 @@ class Windows {
     return found->second;
   }
 
+  // Longer ones until these columns have a reading, since a source may trail the others.
+  const Window& with_reading(Micros span, std::size_t column, std::size_t column_count) {
+    for (Micros length = std::max(span, shortest_window); length <= longest_trail; length *= 2) {
+      const Window& window = covering(length);
+      if (std::ranges::any_of(window.table.sums(0).subspan(column, column_count),
+                              [](const store::Sums& sums) { return sums.count != 0; }))
+        return window;
+    }
+    return covering(span);
+  }
+
  private:
   const View& view_;
   Selection& selection_;
@@ -59,7 +71,10 @@ std::vector<SeriesResult> gather(const Health& health, const View& view, Selecti
     Freshness freshness;
     for (const SeriesId series : group.series) freshness += health.sensors.series[series];
     if (freshness.sensors == 0) continue;
-    const Windows::Window& window = windows.covering(freshness.span);
+    const Windows::Window& window =
+        freshness.silent < freshness.sensors && freshness.age
+            ? windows.with_reading(freshness.span, column, group.definitions.size())
+            : windows.covering(freshness.span);
     // Windows follow the newest round, which stands still on a silent campus: its old means are no news.
     const bool is_stale = freshness.silent == freshness.sensors && freshness.age > shortest_window;
     const Item item{&window.table};

@@ -132,9 +132,21 @@ Missing missing_sensors(const View& view, Round round, const Filter& filter) {
   const VisibleSeries visible(*view.timeline, filter.limit.get());
   visible.require(round);
   filter.check_metrics(campus, visible);
+  const auto tags_of = [&](SensorId sensor) {
+    if (visible.has_now(campus.sensors[sensor].series) && !(filter.limit && campus.sensors[sensor].retired()))
+      return sensor_tags(campus, sensor);
+    // Its present tags may be the next tenant's.
+    Tags former;
+    for (const auto& [name, values] : filter.tags) {
+      const std::string_view value =
+          view.timeline->tag_history->value_in(view.timeline->version_of(round), campus, sensor, name);
+      if (!value.empty()) former.emplace(name, value);
+    }
+    return former;
+  };
   const auto admits = [&](SensorId sensor) {
     return visible.has_in(round, campus.sensors[sensor].series) &&
-           filter.admits(campus.metric_of(sensor).name, sensor_tags(campus, sensor));
+           filter.admits(campus.metric_of(sensor).name, tags_of(sensor));
   };
   Missing all = missing_in(view, round);
   Missing admitted{.unnamed = std::vector<std::uint64_t>(all.unnamed.size())};

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "results/recent_changes.h"
+
 namespace grove {
 namespace {
 
@@ -19,6 +21,8 @@ RoundEvents::RoundEvents(const Backend& backend, Query query, View view, bool fo
   if (!follows) return;
   query_.prepare_to_follow(view_);
   begin_record();
+  if (query_.record.empty()) record_->set_corrected_through(view_.applied);
+  if (is_in_doubt()) record_->set_corrected_through(0);
 }
 
 // The id stays a plain round, since programs read it as one.
@@ -109,21 +113,31 @@ void RoundEvents::write_overdue() {
     });
     withdraw(rest);
   }
+  if (record_->provisional().end() <= ended_below) record_->set_corrected_through(seen_before);
+}
+
+const RoundSet& RoundEvents::uncorrected() {
+  if (!uncorrected_ || uncorrected_->first != view_.applied) {
+    const LogIndex since = record_->corrected_through();
+    uncorrected_.emplace(view_.applied,
+                         since == 0 ? RoundSet({0, no_round}) : view_.changes->between(since, view_.applied));
+  }
+  return uncorrected_->second;
 }
 
 void RoundEvents::withdraw(RoundRange rounds) {
   if (!record_ || rounds.empty() || !record_->provisional().overlaps(rounds)) return;
-  store::Table empty{.column_count = rows_.selection().columns().count()};
+  // A record from an id also has rounds between those that were sent.
+  const RoundSet stale = intersection(intersection(RoundSet(rounds), record_->provisional()), uncorrected());
+  store::Table empty{.column_count = stale.empty() ? 0 : rows_.selection().columns().count()};
   empty.cells.resize(empty.column_count);
-  const RoundSet stale = intersection(RoundSet(rounds), record_->provisional());
-  for (RoundRange rest : stale.ranges()) {
-    while (!rest.empty()) {
-      empty.rows = {listing_.window_of(view_, rest.first, query_.rounds)};
-      rest.first = empty.rows.front().end;
+  for (Round next = 0; const RoundRange run : stale.ranges()) {
+    for (next = std::max(next, run.first); next < run.end; next = empty.rows.front().end) {
+      empty.rows = {listing_.window_of(view_, next, query_.rounds)};
       write_item({.table = &empty, .closes_at = no_round}, /*moves_on=*/false);
-      record_->remove_provisional(empty.rows.front());
     }
   }
+  record_->remove_provisional(rounds);
 }
 
 void RoundEvents::write_item(const Item& item, bool moves_on) {

@@ -20,12 +20,15 @@ class RoundEvents : public EventWriter {
   void write_overdue();
   // Sends empty rows in place of the provisional ones in these rounds, which are no longer listed.
   void withdraw(RoundRange rounds);
+  const RoundSet& uncorrected();
   // With `moves_on`, the item will not come again.
   void write_item(const Item& item, bool moves_on);
   std::chrono::milliseconds ripening_time() const;
 
   bool has_id_ = true;  // False within an event that may come again.
   LogIndex seen_index_ = 0;
+  // The rounds that have changed since the record's last correction, as of an entry.
+  std::optional<std::pair<LogIndex, RoundSet>> uncorrected_;
   RoundSet ripening_;  // Changed before the last tick, and to be sent at the next if open.
 };
 

@@ -63,6 +63,7 @@ SensorList::SensorList(const Health& health, const SampleBoard& board, Micros no
   std::map<SensorId, Round> outlier_since;
   for (const Outlier& outlier : health.outliers) outlier_since[outlier.latest.sensor] = outlier.since;
   const Selection selection(health.view.timeline, choice.filter);
+  selection.require_exact_now();
   for (const Selection::Group& group : selection.groups()) {
     for (const SeriesId series : group.series) {
       if (!selection.is_visible_now(series)) continue;

@@ -397,6 +397,7 @@ std::string status_json(const Health& health, bool with_map) {
 
 std::string ages_json(const Health& health, const Filter& filter) {
   const Selection selection(health.view.timeline, filter);
+  selection.require_exact_now();
   std::vector<std::pair<const Selection::Group*, Freshness>> rows;
   for (const Selection::Group& group : selection.groups()) {
     Freshness sum;

@@ -28,8 +28,10 @@ constexpr std::uint32_t bytes(std::uint32_t field) {
 }
 
 Micros time_in(pbf_reader& in) {
-  return std::clamp<std::int64_t>(in.get_int64(), 0, most_milliseconds) * millisecond;
+  return std::clamp<std::int64_t>(in.get_int64(), -most_milliseconds, most_milliseconds) * millisecond;
 }
+
+Micros length_in(pbf_reader& in) { return std::max<Micros>(0, time_in(in)); }
 
 Matcher matcher_of(int type, std::string label, const std::string& wanted) {
   enum : std::uint8_t { equal, unequal, matching, not_matching };
@@ -72,7 +74,7 @@ void read_hints(pbf_reader in, ReadQuery& query) {
   while (in.next()) {
     switch (in.tag_and_type()) {
       case number(1):
-        query.step = time_in(in);
+        query.step = length_in(in);
         break;
       case number(3):
         query.start = time_in(in);
@@ -81,7 +83,7 @@ void read_hints(pbf_reader in, ReadQuery& query) {
         query.end = std::min(query.end, time_in(in));
         break;
       case number(7):
-        query.range = time_in(in);
+        query.range = length_in(in);
         break;
       default:
         in.skip();

@@ -115,14 +115,12 @@ RoundSet Frontiers::pass_on_holes(const SensorSet& sensors, bool wanted) {
     const auto own = past_holes_.extract(id);
     if (own && !wanted) edit(id).start = std::max(places_[id].start, own.mapped().end());
   });
-  idle_.reset();
   return wanted ? common : RoundSet();
 }
 
 void Frontiers::bring_back(SensorId sensor, Round round) {
   GROVE_ASSERT(!leased(sensor) && !past_holes_.contains(sensor) && round >= final_below_);
   edit(sensor).start = round;
-  idle_.reset();
 }
 
 void Frontiers::open(const SensorSet& sensors, std::uint64_t incarnation, const RoundSet& reported) {
@@ -185,7 +183,6 @@ void Frontiers::skip_to(SensorId sensor, Round round) {
 void Frontiers::set_expected(SensorId sensor, bool expected) {
   GROVE_ASSERT(expected || !leased(sensor));
   edit(sensor).expected = expected;
-  idle_.reset();
 }
 
 void Frontiers::forget_caches() {

@@ -114,6 +114,7 @@ class Frontiers {
 
   Place& edit(SensorId sensor) {
     ++page_versions_[sensor / page_sensors];
+    idle_.reset();
     return places_[sensor];
   }
   void touch_all_pages();
