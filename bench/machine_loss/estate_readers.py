@@ -14,6 +14,7 @@ from estate_users import NO_ANSWER, TIMEOUT_S, exchange
 from harness import GROVE, Json, wait_until
 from tellings import TOP, Access, Page, Ranking, Record, Row
 
+UNDONE = r"drop those from round (\d+) on"
 QUESTIONS = ["latest", "sensors", "silent", "ages", "status", "zones", "results?last=20s&top=3",
              "results?last=2s&format=csv", "results?last=2s&group_by=shade", "rounds/{}/missing"]
 
@@ -91,23 +92,40 @@ class Reader:
 
 
 class Follower:
-    """One `grove results --follow`, which must last through every fault."""
+    """One `grove results --follow`, which only a restore that changes its rows may end."""
 
     def __init__(self, estate: Estate, kind: str) -> None:
         self.kind, self.file = kind, estate.folder / f"{kind}.jsonl"
-        with self.file.open("w") as rows, self.file.with_suffix(".log").open("w") as log:
-            self.process = subprocess.Popen(
-                [GROVE, "results", "--follow", f"--{kind}", "--from", "0", "--format", "jsonl",
-                 "--dir", estate.cluster.dir], stdout=rows, stderr=log)
-        estate.cleanup.callback(self.process.kill)
+        self.estate, self.log = estate, self.file.with_suffix(".log")
+        self.earlier: list[Row] = []
+        self.restarts = 0
+        self.process = self.start(0)
+        threading.Thread(target=self.obey_restores, daemon=True).start()
 
-    def finish(self, record: Record, end: int) -> None:
-        if self.process.poll() is not None:
-            record.troubles.append(f"stream-ended: {self.file.with_suffix('.log').read_text()}")
-        self.process.kill()
+    def start(self, first: int) -> "subprocess.Popen[bytes]":
+        with self.file.open("w") as rows, self.log.open("w") as log:
+            process = subprocess.Popen(
+                [GROVE, "results", "--follow", f"--{self.kind}", "--from", str(first), "--format", "jsonl",
+                 "--dir", self.estate.cluster.dir], stdout=rows, stderr=log)
+        self.estate.cleanup.callback(process.kill)
+        return process
+
+    def obey_restores(self) -> None:
+        while self.process.wait() > 0 and (told := re.search(UNDONE, self.log.read_text())):
+            self.earlier = self.rows_before(int(told[1]))
+            self.restarts += 1
+            self.process = self.start(int(told[1]))
+
+    def rows_before(self, end: int) -> list[Row]:
         with self.file.open() as lines:
             rows = rows_of({"results": (json.loads(line) for line in lines if line.endswith("\n"))})
-        record.streams[self.kind] = [row for row in rows if row.round < end]
+        return [row for row in [*self.earlier, *rows] if row.round < end]
+
+    def finish(self, record: Record, end: int) -> None:
+        if self.process.poll() is not None or self.restarts > len(record.restores):
+            record.troubles.append(f"stream-ended: after {self.restarts} restarts, {self.log.read_text()}")
+        self.process.kill()
+        record.streams[self.kind] = self.rows_before(end)
         self.file.unlink()
 
 
