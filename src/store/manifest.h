@@ -34,6 +34,8 @@ struct Manifest {
   // Dropped rounds near which a range can still start or end, in order. Each starts a slot of level 1, and
   // every level keeps its slots within the next level's slot of that round.
   Trailing<std::vector<Round>> seams;
+  // The retention by which hours last went. A replica that was away may never have known it.
+  Trailing<Micros> hours_kept_for;
 
   void add_milestone(Milestone newest);
   // A round that the campus had reached before this time. A milestone after `now` is a wrong clock's.
@@ -45,7 +47,7 @@ struct Manifest {
   // Whether retention has dropped the whole partition.
   bool has_dropped(const BlockScope& scope) const;
   GROVE_FIELDS(clock, flushed, flushed_unix, series_end, families, horizon, kept_from, blocks, milestones,
-               seams)
+               seams, hours_kept_for)
 };
 
 // For the disk, or for a peer.

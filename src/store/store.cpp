@@ -291,6 +291,8 @@ void Store::expire(const Horizon& horizon, const Retention& retention, std::span
     const Levels levels(manifest.clock);
     manifest.horizon = moved;
     renew_seams(manifest, seams);
+    if (moved.hours > before.hours && retention.hours != never) manifest.hours_kept_for = retention.hours;
+    if (manifest.hours_kept_for && !manifest.seams) manifest.seams.emplace();  // Only the last can be absent.
     for (std::size_t level = 0; level < levels.count(); ++level)
       manifest.kept_from[level] = levels.kept_from(level, moved);
     drop_abandoned_partitions(manifest, retention, tuning_);

@@ -24,7 +24,10 @@ bool Taker::may_replace_with(PeerId giver, const Manifest& manifest, LogIndex in
   first_rounds_[giver] = manifest.flushed < index ? no_round : first;
   if (manifest.flushed < index) return false;
   const Snapshot own = store_.snapshot();
-  const bool is_excused = first <= manifest.present_before(expiry_, expiry_);
+  // Half, since the replicas' clocks and milestones differ.
+  const Micros expiry =
+      std::max(expiry_, manifest.hours_kept_for ? unix_now_ - *manifest.hours_kept_for / 2 : 0);
+  const bool is_excused = first <= manifest.present_before(expiry, expiry);
   holds_more_ = !is_excused && own.manifest().families != 0 && own.manifest().horizon.earliest() < first;
   if (is_excused || own.manifest().families != 0) return !holds_more_;
   // An empty store takes the longest history that it can get.

@@ -26,8 +26,11 @@ class Taker {
       : store_(store), line_(line), peer_count_(peer_count), next_number_(first_number) {}
 
   // Only retention excuses a giver that lacks the oldest results. It may have dropped those of the rounds
-  // that the campus had passed before this time.
-  void set_expiry(Micros unix_time) { expiry_ = unix_time; }
+  // that the campus had passed before this time, or by the retention that its manifest names.
+  void set_expiry(Micros unix_time, Micros unix_now) {
+    expiry_ = unix_time;
+    unix_now_ = unix_now;
+  }
   void set_givers_in_reach(std::size_t count) { givers_in_reach_ = count; }
 
   // Makes the store hold the log at least up to `index`. False if this giver cannot do that now.
@@ -55,6 +58,7 @@ class Taker {
   Micros patience_ = second;
   std::map<std::string, std::set<PeerId>> damaged_at_;  // By block's name.
   Micros expiry_ = 0;
+  Micros unix_now_ = 0;
   std::size_t givers_in_reach_ = peer_count_;
   std::map<PeerId, Round> first_rounds_;  // Of the givers that have answered.
   std::atomic<std::uint64_t> bytes_left_ = 0;

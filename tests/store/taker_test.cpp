@@ -155,6 +155,23 @@ TEST_F(TakerOfFlushed, KeepsItsBlocksFromAGiverThatLacksOlderResults) {
   model.check_all(behind.store->snapshot());
 }
 
+TEST_F(TakerOfFlushed, ExcusesARetentionThatItNeverKnewOnlyIfItsOwnClockAgrees) {
+  Replica behind(model, model.last_index() / 2, model.tuning());
+  behind.flush_all();
+  Store& giver = *peers.replicas[0].store;
+  const Manifest flushed = giver.snapshot().manifest();
+  ASSERT_TRUE(giver.append(
+      {.index = flushed.flushed + 1, .unix_time = flushed.flushed_unix, .clock = flushed.clock, .present = 1},
+      [](Batch&) {}));
+  peers.replicas[0].flush_all();
+  giver.expire({1, 1, 1}, {hour, hour, hour});
+  Taker returned(*behind.store, peers, 2, 1);
+  returned.set_expiry(0, flushed.flushed_unix);
+  EXPECT_FALSE(returned.catch_up(0, model.last_index(), true));
+  returned.set_expiry(0, flushed.flushed_unix + hour);
+  EXPECT_TRUE(returned.catch_up(0, model.last_index(), true));
+}
+
 TEST_F(TakerOfFlushed, AnEmptyStoreTakesTheLongestHistory) {
   peers.replicas[0].store->expire({2, 2, 2});
   peers.replicas[1].store->expire({1, 1, 1});

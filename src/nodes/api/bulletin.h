@@ -17,13 +17,14 @@ struct Bulletin {
   Micros doubt_left = 0;              // Until it believes those.
   std::vector<NodeId> linked_relays;  // None unless it could lead.
   std::string backup_trouble;
+  std::string results_trouble;
   // Only a leader has these.
   std::vector<UseNews> link_use;
   LeaderFindings findings;
   Trailing<SampleNews> samples;  // A part of them.
 
   GROVE_FIELDS(api_url, release, unix_time, own_clock, clock_is_confirmed, settled_time, doubt_left,
-               linked_relays, backup_trouble, link_use, findings, samples)
+               linked_relays, backup_trouble, results_trouble, link_use, findings, samples)
 };
 
 }  // namespace grove

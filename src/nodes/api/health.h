@@ -28,6 +28,7 @@ struct LoopState {
   std::map<ReplicaId, std::string> peer_urls;
   std::map<ReplicaId, std::string> peer_releases;
   std::map<ReplicaId, std::string> backup_troubles;
+  std::map<ReplicaId, std::string> peer_troubles;  // With their results.
 
   View view;  // The rest is empty until it has a timeline.
   Plan plan;  // No trees while a new campus waits for its first plan.

@@ -49,6 +49,8 @@ void read_bulletins(LoopState& state) {
       state.peer_urls[peer.id] = bulletin.api_url;
       state.peer_releases[peer.id] = bulletin.release;
       if (!bulletin.backup_trouble.empty()) state.backup_troubles[peer.id] = bulletin.backup_trouble;
+      if (peer.connected && !bulletin.results_trouble.empty())
+        state.peer_troubles[peer.id] = bulletin.results_trouble;
       if (peer.id != state.replica.leader || !peer.connected) continue;
       state.now = bulletin.unix_time;
       state.link_use = std::move(bulletin.link_use);

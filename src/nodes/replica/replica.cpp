@@ -285,7 +285,7 @@ void Replica::post_bulletin() {
       Bulletin{api_url_, release(), unix_time(), own_clock, clock_.is_confirmed(own_clock, EventLoop::now()),
                sealing_clock_.own_time(EventLoop::now()), sealing_clock_.own_doubt_left(),
                consensus_.could_lead() ? collector_.linked_relays(EventLoop::now()) : std::vector<NodeId>(),
-               backup_trouble(), collector_.link_use(), leader.findings,
+               backup_trouble(), results_.trouble(), collector_.link_use(), leader.findings,
                leader.leading ? Trailing<SampleNews>(collector_.samples().next_part()) : std::nullopt});
   consensus_.post_bulletin(std::move(bytes));
   transport_.wake();
