@@ -28,7 +28,21 @@ One readable log of three proves nothing, since that replica may have been down 
 **Cost.** After an override or a restore on new machines, an idle sensor or a restarted gateway needs `grove retire --unheard`. A restarted lone host refuses readings until then.
 A new gateway cannot fill the rounds that a restore has reopened.
 
-**What is left,** only with no log to read. A gateway that began after the backup, and whose sensors all have a running source again, leaves no trace.
-One that was retired while it ran on, cut off, is not unsure, and its successor has only 20 s.
-
 The simulator's operator no longer avoids backups without gateways, old disks under a restore, or restores past a retirement. It no longer excuses gateways that the backup lacks.
+
+## A person ends it
+
+Two cases were left where there is no log to read. A gateway that began after the backup, and whose sensors have a running source again, leaves no trace.
+One that was retired while it ran on, cut off, cannot tell that from the loss of the collector. So neither a present source nor a timer proves anything.
+
+| option | verdict |
+| --- | --- |
+| Successors name their predecessors. | A sender keeps nothing, and a retired gateway knows of no successor. |
+| Hold only finality until a person speaks. | The retired gateway's rows still take its successor's rounds, and a new sender's lease takes those of a gateway that comes later. |
+| Let a gateway deliver if it heard the lost log in its last 10 s. | Sound, but only a lab restores that fast, and its tests would then depend on the machine's load. |
+| Until `grove retire --unheard`, no gateway delivers and no sensor gets a new source. | Chosen. The timer of 20 s and the vouching by gateways are gone. |
+
+The first table rejected this as a step that tells Grove nothing. That was wrong: it tells Grove that nobody is missing.
+
+**Cost.** Every restore on real machines, and every override where there are gateways, needs that command. Until then gateways only spool, and new senders get `refused:held`.
+After an override of a collector that has never known a gateway, senders still end the wait: its log lacks something only if a second disk has gone back.

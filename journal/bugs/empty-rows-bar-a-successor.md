@@ -1,4 +1,4 @@
-# A lost gateway's empty rows bar its successor after a restore (open)
+# A lost gateway's empty rows bar its successor after a restore
 
 - **Found by** the gateway simulator, as seed 776 of 2d1b4e78, and traced by a model.
 - **How it showed.** B handed a sensor to A at round 4. A backup from just before had B's seat as open, and its rows up to 5.
@@ -9,8 +9,9 @@
   That mends the unit test, and the older ledger tests pass. But it fills a cell twice if the log has a row that the offer did not know of:
   a leader that is cut off appends B's row, the others retire B and offer A that round, and an override then continues the old leader's log.
   The ledger sees the same seats and rows in both stories. That was shown on the ledger alone, with no replicas. The rule was dropped.
-- **Fix.** None yet. An offer could say that the seat before it was ended by its own journal, and the successor's journal could keep and report that.
-  That changes what spools store. Repeats of a held value past the seat's end, which B had yet to withdraw, would need care too.
-- **Cost.** The successor's readings are missing from the rounds between the start of its seat and the end of B's rows in the backup.
-- **Test.** `ForgottenHandover.EmptyRowsTakeNoRoundFromTheSuccessor` expects the failure.
-  `ForgottenHandover.ARowThatTheOfferDidNotKnowOfIsNotFilledAgain` fails with the rule that was tried.
+- **Fix.** With an offer, the collector names the leases whose own journals had ended the seats before it. The successor keeps those *handovers* in a note of its spool,
+  and reports them after a restore. The ledger then ends the giver's seat where the successor's begins, before or after the giver's retirement.
+  A seat that a retirement ended is never named, which tells the two stories apart. A giver that reports a later end has an old disk, and is retired.
+- **Left.** If the giver is retired before its successor has reported, the repeats that it had shown of a held value are settled, and keep their rounds.
+  The successor lists its readings of those rounds in `undelivered.csv`. A handover under 0.8.0 has no note.
+- **Test.** `tests/ledger/forgotten_handover_test.cpp`. `ARowThatTheOfferDidNotKnowOfIsNotFilledAgain` fails with the rule that was tried first.

@@ -81,7 +81,10 @@ const Command upkeep_commands([](CLI::App& grove) {
   add_command(grove,
               {"backup", "Copy all that the collector has saved. It may be running.", "BACKUP",
                "A folder to make, or an earlier backup to bring up to date", "grove backup monday --dir run"},
-              [](const Options& options) { return back_up_collector(options.replicas(), options.operand); });
+              [](const Options& options) {
+                const OwnerKeeper owner(options.operand);
+                return back_up_collector(options.replicas(), options.operand);
+              });
   add_command(grove,
               {"restore", "Put a backup into the collector's replicas, which must be stopped.", "BACKUP",
                "A folder that `grove backup` made", "grove restore monday --dir run",

@@ -39,6 +39,12 @@ def retire_unheard(site: Cluster) -> None:
         site.run("retire", "--unheard")
 
 
+def open_gate(site: Cluster) -> None:
+    """For a restore that found no log to read. The status asks once the backup's gateways have reported."""
+    await_unheard(site)
+    site.run("retire", "--unheard")
+
+
 def present(site: Cluster) -> int:
     return round_at(site, now_ms())
 

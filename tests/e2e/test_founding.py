@@ -223,3 +223,33 @@ def test_a_repair_leaves_its_files_to_the_replicas_user(clusters: Clusters, tmp_
         assert owners() == {(nobody, nobody)}
     site.run("restore", tmp_path / "backup")
     assert owners() == {(nobody, nobody)}
+
+
+def fake_ssh(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (tmp_path / "ssh").write_text("#!/bin/sh\ncat > /dev/null; echo started\n")
+    (tmp_path / "ssh").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+
+
+def test_an_install_on_replaced_machines_founds_no_second_log(
+        clusters: Clusters, machines: Machines, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    fake_ssh(tmp_path, monkeypatch)
+    if os.statvfs(tmp_path).f_flag & (os.ST_NOATIME | os.ST_NODIRATIME):
+        pytest.skip("this file system keeps no trace of a copy")
+    site = init(clusters, 1)
+    copy = copy_of(site)
+    start_new_machines(site, machines)
+    wait_until(lambda: copy.run("found", check=False).returncode == 0, "the founding")
+    start_new_machines(site, machines)
+    wait_until(lambda: "no replica holds a log" in site.run("status", check=False).stdout, "an empty replica")
+    site.run("install", check=False)
+    assert site.status()["replica"]["term"] == 0
+
+
+def test_an_install_founds_the_log_of_a_directory_without_copies(
+        clusters: Clusters, machines: Machines, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    fake_ssh(tmp_path, monkeypatch)
+    site = init(clusters, 1)
+    start_new_machines(site, machines)
+    assert_founds_nothing(site)
+    assert "Founded" in site.run("install").stderr

@@ -36,22 +36,6 @@ def test_a_removed_sensor_is_not_expected_again_after_a_restore(cleanup: ExitSta
     assert expected() == before
 
 
-@pytest.mark.xfail(reason="absences go by leases, which such a gateway may not yet attach", strict=False)
-def test_a_gateway_that_restarts_across_a_restore_is_not_called_absent(cleanup: ExitStack, clusters: Clusters,
-                                                                       tmp_path: Path) -> None:
-    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
-    gateway = serving(host(cleanup, site, "gateway", "s"))
-    site.run("backup", tmp_path / "backup")
-    put(gateway, x=1)
-    site.fault("wipe", "collector-1")
-    end(gateway)
-    site.run("restore", tmp_path / "backup")
-    site.fault("start", "collector-1")
-    gateway.start()
-    pause(35)
-    assert "absent since" not in str(site.status()["problems"])
-
-
 @pytest.mark.xfail(reason="no command reaches a journal with no sensor in the campus; this takes a minute",
                    strict=False, run=False)
 def test_a_person_can_end_the_wait_for_a_gateway_whose_segment_is_lost(cleanup: ExitStack, clusters: Clusters,

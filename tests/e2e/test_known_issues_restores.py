@@ -1,7 +1,5 @@
-"""Open faults of restores."""
+"""A restore and a binding sender."""
 from pathlib import Path
-
-import pytest
 
 from conftest import Clusters
 from grove_client import Sender
@@ -15,7 +13,6 @@ def restore(site: Cluster, backup: Path) -> None:
     site.fault("start", "collector-1")
 
 
-@pytest.mark.xfail(reason="nothing shows that a sender's restored lease had been closed", strict=False)
 def test_a_binding_sender_that_closed_after_the_backup_can_start_again(
     clusters: Clusters, tmp_path: Path
 ) -> None:

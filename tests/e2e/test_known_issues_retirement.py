@@ -1,7 +1,6 @@
 """Open faults of gateways that stop for good, or return after `grove retire`."""
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -9,7 +8,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import free_port, now_ms
 from harness import wait_until
-from site_steps import campus_of, end, final_rows, pause, present, put
+from site_steps import campus_of, final_rows, pause, present, put
 from test_gateway_ownership import serving
 from test_known_issues_hosts import SECOND_COPY, host, takes
 from test_mqtt_sessions import values
@@ -42,21 +41,6 @@ def test_what_a_retired_pair_acknowledges_without_an_uplink_counts(cleanup: Exit
     assert len(values(site, "x")) == acknowledged
 
 
-@pytest.mark.xfail(reason="it first asks for the verdicts of every segment", strict=False)
-def test_a_retired_gateway_serves_again_while_one_segment_is_out_of_reach(cleanup: ExitStack,
-                                                                          clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"s1": ["x"], "s2": ["y"]}), "--replicas", 1)
-    gateway = host(cleanup, site, "gateway", "s*").fully_ready()
-    site.fault("kill", "r-s2")
-    put(gateway, x=1, y=1)
-    end(gateway)
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(lambda segment: site.run("retire", "--segment", segment), ["s1", "s2"]))
-    gateway.start()
-    pause(5)
-    wait_until(lambda: takes(gateway, "x"), "the segment in reach to be served", 15)
-
-
 @pytest.mark.xfail(reason="it waits for the clock to reach its early readings", strict=False)
 def test_an_early_reading_delays_no_final_stop(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
@@ -64,16 +48,3 @@ def test_an_early_reading_delays_no_final_stop(cleanup: ExitStack, clusters: Clu
     assert gateway.write(f"x value=1 {now_ms() + 55_000}") == 204
     gateway.process.send_signal(signal.SIGUSR1)
     assert gateway.process.wait(15) == 0
-
-
-@pytest.mark.xfail(reason="the loss of a copy passes for a takeover, with no time limit", strict=False)
-def test_force_retires_a_gateway_that_lost_its_standby_a_while_ago(cleanup: ExitStack,
-                                                                   clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
-    first, second = (serving(host(cleanup, site, name, "s")) for name in ("first", "second"))
-    second.logged(SECOND_COPY)
-    second.crash()
-    pause(20)
-    put(first, x=1)
-    assert "left alone" not in site.run("retire", "--segment", "s", "--force").stdout
-    first.logged("retired")

@@ -12,7 +12,6 @@ from harness import Cluster, wait_until
 from site_steps import campus_of, inject, pause, present, put
 from test_failed_attach import end_while_cut_off
 from test_gateway_ownership import serving
-from test_known_issues_hosts import host
 from test_known_issues_restores import restore
 from test_mqtt_sessions import values
 
@@ -50,19 +49,6 @@ def test_a_segment_whose_offer_has_undelivered_readings_is_not_removed(cleanup: 
     site.run("apply", site.campus_file, check=False)
     site.run("start", "r-s2", check=False)
     wait_until(lambda: values(site, "x") == [7], "the acknowledged reading", 15)
-
-
-@pytest.mark.xfail(reason="any gateway may have got any sensor since the backup", strict=False)
-def test_a_site_that_is_away_after_a_restore_keeps_no_others_rows_incomplete(
-        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
-    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
-    here, away = (serving(host(cleanup, site, name, name)) for name in "ab")
-    site.run("backup", tmp_path / "backup")
-    away.crash()
-    restore_and_wait(site, tmp_path / "backup")
-    put(here, x=1)
-    wait_until(lambda: any(row["count"] and row["complete"] for row in site.results("--tag", "id=x")),
-               "a complete row", 40)
 
 
 @pytest.mark.xfail(reason="only its directory knows that it never acknowledged a reading", strict=False)

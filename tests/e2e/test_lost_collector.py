@@ -5,6 +5,7 @@ from pathlib import Path
 
 from conftest import Clusters, Machines
 from harness import grove, own_loopback, small_campus, wait_until
+from site_steps import open_gate
 
 
 def test_a_backup_is_restored_at_a_new_address(clusters: Clusters, machines: Machines,
@@ -39,5 +40,6 @@ def test_a_backup_is_restored_at_a_new_address(clusters: Clusters, machines: Mac
     machines.start(site.dir / "relays/f1")
     wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica")
     site.run("apply", site.campus_file)
+    open_gate(site)
     assert set(site.send([(3, "f1-t.0", 1)]).values()) == {"saved"}
     assert sum(row["count"] for row in site.results()) == 7

@@ -45,3 +45,30 @@ def test_it_closes_no_round_that_a_gateway_got(
     assert not restore("friday")
     site.fault("start", "collector-1")
     wait_until(lambda: readable(site) == (3 if gateway_is == "new" else 2), "every reading", timeout_s=90)
+
+
+def test_only_force_restores_one_whose_replay_has_closed_such_rounds(cleanup: ExitStack, clusters: Clusters,
+                                                                     tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    site.run("backup", tmp_path / "monday")
+    ahead = present(site) + 5000
+    site.send([(ahead, "x", 1)], "--replay")
+    wait_until(lambda: final_below(site) > ahead, "the replay to be final")
+    site.run("backup", tmp_path / "friday")
+    site.fault("kill", "collector-1")
+    site.run("restore", tmp_path / "monday")
+    site.fault("start", "collector-1")
+    gateway = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "spool", segment="s")
+    wait_until(lambda: gateway.request("/ready")[0] == 200, "the roll call", timeout_s=120)
+    put(gateway, x=4)
+    wait_until(lambda: readable(site) == 1, "the gateway's reading")
+    site.fault("kill", "collector-1")
+
+    before = sorted(site.dir.glob("data/collector-1/*"))
+    refusal = site.run("restore", tmp_path / "friday", check=False)
+    assert refusal.returncode == 1 and 'the gateway of "s" got rounds' in refusal.stderr
+    assert sorted(site.dir.glob("data/collector-1/*")) == before
+    site.run("restore", tmp_path / "friday", "--force")
+    site.fault("start", "collector-1")
+    wait_until((listed := tmp_path / "spool/undelivered.csv").exists, "the list", 60)
+    assert ",x,4" in listed.read_text()

@@ -1,6 +1,8 @@
-"""A gateway delivers again what it had in a segment that was removed before the restore."""
+"""A gateway delivers again what it had in a segment that was removed or moved before the restore."""
 import json
+import shutil
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -8,9 +10,10 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway
 from harness import Json, wait_until
-from site_steps import apply, campus_of, put
+from site_steps import apply, campus_of, end, put
 from test_gateway_ownership import serving
 from test_gateway_restores import sums
+from test_mqtt_sessions import values
 from test_restore_gate import restore
 
 
@@ -38,3 +41,45 @@ def test_its_readings_count_again(cleanup: ExitStack, clusters: Clusters, tmp_pa
     apply(site, without)
     wait_until(lambda: sums(site) == [("y", 7)], "the reading to count again", 60)
     gateway.hand_over()
+
+
+def test_so_do_those_of_a_segment_that_has_moved_and_has_a_new_key(cleanup: ExitStack, clusters: Clusters,
+                                                                   tmp_path: Path) -> None:
+    def start(name: str, segments: str) -> Gateway:
+        return serving(Gateway(cleanup, machine if name == "one" else site, *HTTP, "--spool", tmp_path / name,
+                               name=name, segment=segments)).fully_ready()
+
+    site = clusters.up(with_b(["y"]), "--replicas", 1)
+    machine = replace(site, dir=shutil.copytree(site.dir, tmp_path / "machine",
+                                                ignore=shutil.ignore_patterns("data", "logs")))
+    one = start("one", "*")
+    site.run("backup", tmp_path / "backup")
+    put(one, y=7)
+    end(one)
+    start("one", "a")
+    two = start("two", "b")
+    put(two, y=8)
+    wait_until(lambda: values(site, "y") == [7, 8], "the readings")
+    two.hand_over()
+    site.run("rotate", "b")
+    start("two", "b")
+
+    restore(site, tmp_path / "backup", loses_disk=False)
+    site.run("apply", site.campus_file)
+    wait_until(lambda: values(site, "y") == [7, 8], "both to count again", 60)
+
+
+def test_a_gateways_only_segment_stays_until_it_has_delivered_again(cleanup: ExitStack, clusters: Clusters,
+                                                                    tmp_path: Path) -> None:
+    site = clusters.up(with_b(["y"]), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="b"))
+    site.run("backup", tmp_path / "backup")
+    put(gateway, y=7)
+    gateway.hand_over()
+    apply(site, campus_of({"a": ["x"]}))
+
+    restore(site, tmp_path / "backup", loses_disk=False)
+    assert "keep the segment" in site.run("apply", site.campus_file, check=False).stderr
+    apply(site, with_b(["y"]))
+    gateway.start()
+    wait_until(lambda: values(site, "y") == [7], "the reading to count again", 60)

@@ -8,9 +8,11 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
 from harness import wait_until
-from site_steps import await_round, await_unheard, campus_of, put
+from site_steps import await_round, await_unheard, campus_of, put, retire_unheard
 from test_gateway_ownership import serving
 from test_gateway_restores import sums
+from test_mqtt_sessions import values
+from test_restore_gate import restore
 
 
 def test_the_retired_gateway_yields_to_its_successor(
@@ -71,3 +73,33 @@ def test_it_takes_none_of_the_successors_rounds_if_it_reports_first(
     first.logged("has been retired")
     site.run("retire", "--unheard")
     wait_until(lambda: sums(site) == [("x", 1)], "the successor's reading", 90)
+
+
+@pytest.mark.parametrize("loses_disk", [False, True])
+@pytest.mark.parametrize("returns", ["before", "after"])
+def test_what_it_delivered_between_the_backup_and_its_retirement_counts_again(
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path, loses_disk: bool, returns: str) -> None:
+    def has_both() -> bool:
+        retire_unheard(site)
+        return values(site, "x") == [7, 8]
+
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    first = serving(Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "first", segment="s"))
+    site.run("backup", tmp_path / "backup")
+    await_round(site, 2)
+    put(first, x=7)
+    wait_until(lambda: values(site, "x") == [7], "its delivery")
+    first.crash()
+    site.run("retire", "--segment", "s")
+    if returns == "before":
+        first.start()
+        first.logged("granted")
+        put(first, x=8)
+    else:
+        put(serving(Gateway(cleanup, site, *HTTP, name="twin", segment="s")), x=8)
+    restore(site, tmp_path / "backup", loses_disk)
+    if returns == "after":
+        first.start()
+    if loses_disk:
+        first.logged("former-journal: s:" if returns == "before" else "listening on")
+    wait_until(has_both, "both readings", 60)

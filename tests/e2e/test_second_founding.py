@@ -8,7 +8,7 @@ from api_calls import request
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway
 from harness import Cluster, wait_until
-from site_steps import campus_of, put, retire_unheard
+from site_steps import campus_of, open_gate, put, retire_unheard
 from test_gateway_ownership import pair, serving
 from test_gateway_restores import sums
 
@@ -79,4 +79,5 @@ def test_a_spool_waits_for_the_restore_on_replaced_machines(
     site.down()
     site.run("restore", tmp_path / "backup")
     site.up()
+    open_gate(site)
     wait_until(lambda: sums(site) == [("x", 5)], "the spooled reading", 60)

@@ -25,6 +25,7 @@ from conftest import Clusters
 from fleet import Fleet
 from gateway_harness import ROUND_MS, Broker, final_below, free_port, now_ms, round_at, spawn
 from harness import GROVE, Cluster, Json, own_loopback, small_campus, wait_until
+from site_steps import retire_unheard
 
 OLD_PACKAGE = Path(os.environ["OLD_PACKAGE"]).resolve()
 REPLICAS = [own_loopback(index) for index in range(3)]
@@ -469,7 +470,12 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
 
     end = max(number for _, number in said) + 1
     assert end > round_at(site, now_ms() - 4000)
-    wait_until(lambda: final_below(site) >= end, "the last readings to be final", timeout_s=90)
+
+    def is_final() -> bool:
+        retire_unheard(site)
+        return final_below(site) >= end
+
+    wait_until(is_final, "the last readings to be final", timeout_s=90)
     counted = [((row["group"]["floor"].split("-")[0], row["round"]), float(row["sum"]))
                for row in site.results("--final", "--to", end) for _ in range(row["count"])]
     kept = [((row["sensor"], int(row["round"])), float(row["value"]))

@@ -126,7 +126,7 @@ TEST_F(SeatKeeperTest, ALeaseThatWasOverIsDeliveredAgainToALogThatLacksIt) {
 TEST_F(SeatKeeperTest, AnAnswerOfTheLostLogIsIgnored) {
   collector.restore(backup);
   exchange(0);
-  EXPECT_FALSE(seats().hear(CollectorNews{0, collector.ledger.founded_unix()}, 0));
+  EXPECT_FALSE(seats().hear(CollectorNews{0, collector.ledger.founded_unix()}));
 }
 
 TEST_F(SeatKeeperTest, ARetirementGivesUpOnceJustWhatTheLogLacks) {

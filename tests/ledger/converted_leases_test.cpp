@@ -65,10 +65,10 @@ TEST_F(ConvertedLeasesTest, ItGetsNoRoundsThatASenderHasHadSince) {
 TEST_F(ConvertedLeasesTest, ItsSuccessorGetsNoRoundsThatTheOldLeaseHasFilled) {
   PlainJournal journal(*this, 2, 0);
   show(journal, 2);
+  retire_unheard();
   journal.attach(2);
   commit(ledger.retirement_of(sensors));
   PlainJournal successor(*this, 3, 0);
-  retire_unheard();
   pass(2 * RollCall::duration);
   const SeatAnswer& answer = successor.want(sensors).tell();
   ASSERT_TRUE(answer.offer);

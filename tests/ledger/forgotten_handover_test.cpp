@@ -1,6 +1,5 @@
 // A restored log has a lost gateway's seat as open, with rows past the round in which its successor's begins.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/ledger_rig.h"
@@ -12,6 +11,16 @@ using testing::Holder;
 using testing::PlainJournal;
 
 struct ForgottenHandover : ::testing::Test, testing::LedgerRig {
+  // The giver's seats end at round 4, and its rows at 5.
+  Bytes hand_over_after_backup() {
+    supplement(given, 0, {0, true});
+    report(given, {0, 4});
+    giver.attach(1, 5);
+    Bytes backup = checkpoint();
+    giver.want({}).end_seats(1, 4).end_rows(1, 5).tell();
+    taker.serve(2, sensors);
+    return backup;
+  }
   // Returns the successor's lease.
   Holder go_on_without_giver(const Bytes& log) {
     restore(log);
@@ -27,19 +36,41 @@ struct ForgottenHandover : ::testing::Test, testing::LedgerRig {
   const Holder given = giver.serve(1, sensors);
 };
 
-// A known issue: the last expectation fails. A fix must keep the next test passing.
 TEST_F(ForgottenHandover, EmptyRowsTakeNoRoundFromTheSuccessor) {
-  ASSERT_TRUE(supplement(given, 0, {0, true}));
-  ASSERT_TRUE(report(given, {0, 4}));
-  giver.attach(1, 5);
-  const Bytes backup = checkpoint();
-  giver.want({}).end_seats(1, 4).end_rows(1, 5).tell();
-  taker.serve(2, sensors);
+  const Bytes backup = hand_over_after_backup();
   ASSERT_EQ(taker.lease(2).seats.find(4)->rounds.first, 4);
 
   const Holder taken = go_on_without_giver(backup);
   ASSERT_EQ(taken.grant.state, LeaseState::active);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report(taken, {4, 5})) << "round 4 is lost", "round 4 is lost");
+  EXPECT_TRUE(report(taken, {4, 5}));
+}
+
+TEST_F(ForgottenHandover, NorIfTheGiverIsRetiredBeforeTheSuccessorReports) {
+  restore_on_same_disks(hand_over_after_backup());
+  commit(Expire{sensors, true, {1}});
+  reload();
+  taker.tell();
+  EXPECT_TRUE(report(taker.attach(2), {4, 5}));
+}
+
+TEST_F(ForgottenHandover, RepeatsThatTheRetirementHasSettledKeepTheirRounds) {
+  Supplement held{1, 1, 0, 1, {0, true}};
+  held.repeats = {{4, {0, 9}, 1}};
+  held.repeated_below = 5;
+  ASSERT_TRUE(std::get<bool>(commit(held)));
+  restore_on_same_disks(hand_over_after_backup());
+  commit(Expire{sensors, true, {1}});
+  taker.tell();
+  EXPECT_EQ(ledger.leases().find(2)->seating->seats.find(4)->rounds.first, 5);
+  EXPECT_EQ(ledger.leases().find(2)->seating->seats.find(5)->rounds.first, 4);
+}
+
+TEST_F(ForgottenHandover, AGiverWhoseDiskHasForgottenItTooIsRetired) {
+  SeatReport of_old_disk = giver.told;
+  restore_on_same_disks(hand_over_after_backup());
+  taker.tell();
+  giver.told = of_old_disk;
+  EXPECT_TRUE(giver.tell().is_retired);
 }
 
 // An override can continue the log of a leader that was cut off, with entries that the others never had.

@@ -49,9 +49,12 @@ TEST_F(GateTest, NoTimerGivesUpAGatewayThatBeganAfterTheBackup) {
   later.serve(2, downstairs);
   for (const bool has_disks : {true, false}) {
     has_disks ? restore_on_same_disks(backup) : restore(backup);
+    if (!has_disks) commit(Expire::of_unheard(sensor_range(0, 4)));
     ASSERT_TRUE(replay(upper, 1, {5, 50}));
     wait_a_day();
     EXPECT_EQ(ledger.final_below(), 5);
+    later.tell();
+    if (!has_disks) retire_unheard();
     ASSERT_TRUE(replay(later, 2, {5, 20}));
     EXPECT_EQ(ledger.final_below(), 20);
   }
@@ -64,11 +67,39 @@ TEST_F(GateTest, OnTheSameDisksNoRoundWaitsForSensorsThatHadNoGateway) {
   EXPECT_EQ(ledger.final_below(), 50);
 }
 
-TEST_F(GateTest, ASenderEndsTheWaitOnlyForItsOwnSensors) {
+TEST_F(GateTest, NoSourceEndsTheWaitOrTakesARoundBeforeAPersonHasSpoken) {
   restore(backup);
-  upper.tell();
-  claim(9, 4, 5);
-  EXPECT_EQ(unheard(), sensor_set({5}));
+  wait_a_day();
+  EXPECT_FALSE(replay(upper, 1, {5, 50}));
+  EXPECT_EQ(claim(9, 4, 5).grant.state, LeaseState::held);
+  EXPECT_EQ(unheard(), sensor_range(0, 6));
+}
+
+TEST(Gate, AfterAnOverrideWithoutGatewaysASenderEndsTheWaitOnlyForItsOwnSensors) {
+  testing::LedgerRig rig;
+  rig.restore(rig.checkpoint());
+  rig.claim(8, 0, 4);
+  rig.claim(9, 4, 5);
+  EXPECT_EQ(rig.ledger.seats().unheard_sensors(rig.ledger.seat_view()), sensor_set({5}));
+}
+
+TEST_F(GateTest, OnTheSameDisksASiteThatIsAwayKeepsOnlyItsOwnRowsIncomplete) {
+  move(4, 1), move(5, 1), move(3, 0);
+  PlainJournal(*this, 2, 1).serve(2, sensor_range(6, 8));
+  upper.end(1, 5).tell();
+  upper.mark_delivered(1).serve(3, sensor_set({8}));
+  const auto complete_below = [&](SensorId id) {
+    return ledger.complete_below().at(ledger.campus()->sensors[id].series);
+  };
+  backup = checkpoint();
+  for (const bool lacks_edit : {false, true}) {
+    if (lacks_edit) move(6, 1);
+    restore_on_same_disks(backup);
+    ASSERT_TRUE(replay(upper, 3, {5, 50}));
+    wait_a_day();
+    EXPECT_EQ(complete_below(8), lacks_edit ? 5 : 50);
+    EXPECT_EQ(complete_below(6), 5);
+  }
 }
 
 TEST_F(GateTest, AGatewayThatCameAndLeftIsAwaitedBesideItsSuccessor) {
@@ -103,6 +134,8 @@ TEST_F(GateTest, AGatewayThatWasAwayTakesNoRoundsOfASuccessorThatIsLate) {
   restart(1, 0);
   wait_a_day();
   EXPECT_FALSE(replay(upper, 1, {5, 50}));
+  successor.tell();
+  retire_unheard();
   EXPECT_TRUE(replay(successor, 2, {5, 20}));
 }
 
@@ -145,7 +178,7 @@ TEST_F(GateTest, AnyEditEndsTheWaitForAGatewayWhoseSegmentIsLostForGood) {
 TEST_F(GateTest, NoEditRenewsAWaitThatAPersonHasEnded) {
   restore(backup);
   upper.tell();
-  commit(ledger.retirement_of(downstairs));
+  retire_unheard();
   edit(
       [](Campus& next) {
         next.gateways = {{"planned", "host", {next.segments[1].name}}};
@@ -161,7 +194,7 @@ TEST_F(GateTest, AListedStandbyIsNoSecondJournalToWaitFor) {
   });
   restore(checkpoint());
   upper.tell();
-  claim(9, 4, 6);
+  retire_unheard();
   EXPECT_FALSE(ledger.seats().awaits_gateways());
 }
 

@@ -23,6 +23,11 @@ struct RestoreTest : ::testing::Test, testing::LedgerRig {
     backup = checkpoint();
   }
 
+  // A person opens it before anybody has reported, so only the seats keep the journals apart.
+  void restore_with_open_gate() {
+    restore(backup);
+    commit(Expire::of_unheard(sensor_range(0, ledger.campus()->sensors.size())));
+  }
   // The journal's lease ends at this round, and has delivered all.
   static void finish(PlainJournal& journal, std::uint64_t token, Round end) {
     journal.want({}).end(token, end).tell();
@@ -42,7 +47,7 @@ struct RestoreTest : ::testing::Test, testing::LedgerRig {
 };
 
 TEST_F(RestoreTest, NoSkipCountsBeforeItsJournalHasCompared) {
-  restore(backup);
+  restore_with_open_gate();
   EXPECT_EQ(lower.attach(2, 40).grant.state, LeaseState::held);
   EXPECT_EQ(lower.tell().leases.at(0).rows, RoundSet({0, 5}));
   EXPECT_EQ(lower.attach(2, 40).grant.frontier, 40);
@@ -55,7 +60,7 @@ TEST_F(RestoreTest, AReportToTheLostLogEndsNoLease) {
 }
 
 TEST_F(RestoreTest, RoundsWaitWithNoTimerForEachJournalThatHadSeatsUnlessItIsRetired) {
-  restore(backup);
+  restore_with_open_gate();
   ASSERT_TRUE(replay(upper, 1, {5, 50}));
   pass(100 * RollCall::duration);
   EXPECT_EQ(ledger.final_below(), 5);
@@ -72,16 +77,20 @@ TEST_F(RestoreTest, AJournalThatTheBackupLacksIsAwaitedUntilAPersonGivesItUp) {
   PlainJournal later(*this, 3, 1);
   later.serve(3, downstairs);
   restore(backup);
-  ASSERT_TRUE(replay(upper, 1, {5, 50}));
+  upper.tell();
   pass(RollCall::duration - 1);
+  later.tell();
+  retire_unheard();
+  ASSERT_TRUE(replay(upper, 1, {5, 50}));
   ASSERT_TRUE(replay(later, 3, {5, 20}));
   pass(1);
   EXPECT_EQ(ledger.final_below(), 20);
 
   restore(backup);
-  ASSERT_TRUE(replay(upper, 1, {5, 50}));
+  upper.tell();
   pass(RollCall::duration);
   retire_unheard();
+  ASSERT_TRUE(replay(upper, 1, {5, 50}));
   EXPECT_EQ(later.tell().leases.at(0).first_round, 50);
   EXPECT_FALSE(replay(later, 3, {5, 20})) << "those rounds are final";
 }
@@ -96,7 +105,7 @@ TEST_F(RestoreTest, ThreeJournalsThatHadTheSameSensorsReplayInAnyOrder) {
   const std::array journals{&lower, &middle, &last};
   std::array<Round, 3> order{0, 1, 2};
   for (bool has_more = true; has_more; has_more = std::ranges::next_permutation(order).found) {
-    restore(backup);
+    restore_with_open_gate();
     std::multiset<Round> counted;
     for (std::size_t turn = 0; turn < 4; ++turn) {
       for (const Round each : order) {
@@ -113,13 +122,13 @@ TEST_F(RestoreTest, AJournalWhoseRetirementWasUndoneYieldsToItsSuccessorWhicheve
   PlainJournal successor(*this, 3, 1);
   successor.serve(3, downstairs);
 
-  restore(backup);
+  restore_with_open_gate();
   EXPECT_EQ(successor.tell().leases.at(0).state, State::waiting);
   EXPECT_FALSE(replay(lower, 2, {5, 7})) << "those rounds may be the successor's";
   EXPECT_TRUE(replay(successor, 3, {5, 9}));
   EXPECT_TRUE(lower.tell().is_retired);
 
-  restore(backup);
+  restore_with_open_gate();
   ASSERT_TRUE(replay(lower, 2, {5, 7}));
   EXPECT_FALSE(replay(successor, 3, {5, 9})) << "no cell counts twice";
   EXPECT_TRUE(replay(successor, 3, {7, 9}));
@@ -140,7 +149,7 @@ TEST_F(RestoreTest, NobodyIsOfferedASensorWhileAJournalThatMayHaveItHasYetToSpea
 TEST_F(RestoreTest, RoundsWaitForAnEditThatAJournalHasAndItsSensorsKeepTheirRounds) {
   move(4, 1);
   lower.end(2, 5).serve(3, sensor_range(5, 7));
-  restore(backup);
+  restore_with_open_gate();
   ASSERT_TRUE(replay(upper, 1, {5, 50}));
   EXPECT_EQ(lower.tell().leases.at(1).state, State::waiting);
   pass(10 * RollCall::duration);
@@ -208,6 +217,7 @@ TEST_F(RestoreTest, RoundsWaitWithNoTimerForEachGatewayThatTheCampusNamesUnlessI
   for (const bool lacks_edit : {false, true}) {
     restore(lacks_edit ? before_edit : backup);
     if (lacks_edit) edit(name_gateway, 6);
+    commit(Expire::of_unheard(upstairs));
     ASSERT_TRUE(replay(upper, 1, {5, 50}));
     lower.tell();
     pass(100 * RollCall::duration);
@@ -216,6 +226,8 @@ TEST_F(RestoreTest, RoundsWaitWithNoTimerForEachGatewayThatTheCampusNamesUnlessI
     commit(ledger.retirement_of(downstairs));
     EXPECT_EQ(ledger.final_below(), 50);
     load(waiting);
+    later.tell();
+    retire_unheard();
     ASSERT_TRUE(replay(later, 3, {5, 20}));
     EXPECT_EQ(ledger.final_below(), 20);
   }
@@ -228,7 +240,7 @@ TEST_F(RestoreTest, ASensorOfAnEditThatIsAppliedAgainIsKeptForTheGatewayThatMayH
     next.segments[0].sensors.push_back(next.sensors.size());
     next.sensors.push_back(sensor);
   };
-  restore(backup);
+  restore_with_open_gate();
   upper.tell();
   edit(add_sensor, 7);
   edit(add_sensor);
@@ -245,8 +257,11 @@ TEST_F(RestoreTest, AJournalThatIsLateStillHasTimeToSpeakInASegmentThatTheBackup
   widened.serve(3, downstairs);
   restore(backup);
   pass(10 * RollCall::duration);
-  ASSERT_TRUE(replay(upper, 1, {5, 50}));
+  upper.tell();
   pass(5 * second);
+  widened.tell();
+  retire_unheard();
+  ASSERT_TRUE(replay(upper, 1, {5, 50}));
   ASSERT_TRUE(replay(widened, 3, {5, 20}));
   pass(RollCall::duration);
   EXPECT_EQ(ledger.final_below(), 20);
@@ -264,7 +279,7 @@ struct LaterJournalFirst : RestoreTest {
     finish(earlier, 3, 10);
     later.serve(4, sensor_set({sensor}));
     finish(later, 4, 15);
-    restore(backup);
+    restore_with_open_gate();
     ASSERT_TRUE(replay(later, 4, {10, 15}));
     later.mark_delivered(4).tell();
   }
@@ -293,7 +308,7 @@ TEST_F(LaterJournalFirst, AnEarlierEmptySeatLeavesItsSensorExpected) {
   earlier.serve(3, sensor_set({6}));
   finish(earlier, 3, 5);
   later.serve(4, sensor_set({6}));
-  restore(backup);
+  restore_with_open_gate();
   move(4, 1);
   edit([](Campus& next) {
     std::erase(next.segments[1].sensors, 6);

@@ -136,6 +136,7 @@ class PlainJournal {
   // The last answer's offer, with no seat before `first`.
   PlainJournal& adopt(std::uint64_t token, Round first = 0) {
     const SeatOffer& offer = answer.offer.value();
+    told.handovers[token] = answer.handovers;
     told.leases.push_back({token, offer.order, sensors_digest(*rig_.ledger.campus(), offer.seats.sensors())});
     offer.seats.for_each([&](SensorId id, Seat seat) {
       seat.rounds.first = std::max(seat.rounds.first, first);

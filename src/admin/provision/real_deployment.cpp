@@ -98,7 +98,10 @@ InitOutcome init_deployment(const std::filesystem::path& campus_file, const std:
   if (has_addresses) site.check(deployment, topology);
   if (!deployment.exists()) {
     create_deployment(deployment, topology, input.text);
-    if (has_addresses) storage::make_founder_mark(deployment.founder_folder());
+    if (has_addresses) {
+      storage::make_founder_mark(deployment.founder_folder());
+      storage::make_copy_witness(dir);
+    }
   }
   issue_keys(deployment, topology);
   if (has_addresses) site.adopt(deployment, topology, NodeState::as_in_directory);

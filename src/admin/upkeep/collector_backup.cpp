@@ -25,7 +25,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view aside_prefix = "before-restore-";
 constexpr std::chrono::seconds catch_up_patience{3};
 
 fs::path aside_folder(const ReplicaSettings& replica, Term term) {
@@ -187,7 +186,8 @@ std::string restore_collector(std::span<const ReplicaSettings> replicas, const f
     damaged = restore_replica(replica, backup, term, std::exchange(unchecked, {}), replaced);
   return fmt::format(
       "Restored {} of {} replicas. What each held is in the folder {}{} of its data directory. Once every "
-      "replica is restored, start them, and restart every source but the gateways.{}",
+      "replica is restored, start them and the gateways, follow `grove status`, and then restart every other "
+      "source.{}",
       replicas.size(), replicas.front().count, aside_prefix, term,
       damaged.empty() ? ""
                       : fmt::format(" Warning: the backup's {} is damaged, so some queries will fail.",

@@ -38,8 +38,14 @@ std::string awaits_replicas(const Deployment& deployment) {
                      deployment.dir().string());
 }
 
+// A copy of the directory may have founded a log unknown to this one.
+bool take_right_to_found(const Deployment& deployment) {
+  const bool has_mark = storage::take_founder_mark(deployment.founder_folder());
+  return storage::take_copy_witness(deployment.dir()) && has_mark;
+}
+
 void record_founding(const Deployment& deployment) {
-  storage::take_founder_mark(deployment.founder_folder());
+  take_right_to_found(deployment);
   const fs::path record = record_of(deployment);
   replace_file(record, "", Sync::yes);
   // The command may run under sudo.
@@ -81,7 +87,7 @@ std::string found_log(const Deployment& deployment) {
         "bootstrap` begins again with no results");
   }
   // First, or an answer that is lost would leave it for a second log.
-  storage::take_founder_mark(deployment.founder_folder());
+  take_right_to_found(deployment);
   found(deployment);
   return done;
 }
@@ -94,7 +100,7 @@ std::string review_founding(const Deployment& deployment, MayFound may_found) tr
     return "";
   }
   if (std::ranges::any_of(reports, is_silent)) return awaits_replicas(deployment);
-  if (may_found == MayFound::no || !storage::take_founder_mark(deployment.founder_folder())) {
+  if (may_found == MayFound::no || !take_right_to_found(deployment)) {
     return fmt::format(
         "The replicas are empty. If this deployment has ever run, bring back their disks, or else `grove "
         "restore` a backup. Only if it never "

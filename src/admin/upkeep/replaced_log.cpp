@@ -5,8 +5,23 @@
 #include "nodes/replica/lost_log_file.h"
 
 namespace grove {
+namespace {
 
 namespace fs = std::filesystem;
+
+LogPosition end_of_logs_put_aside(const fs::path& data_dir) {
+  LogPosition end;
+  for (const fs::path& folder : fs::directory_iterator(data_dir)) {
+    try {
+      if (folder.filename().native().starts_with(aside_prefix)) end = std::max(end, end_of_log(folder));
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+  }
+  return end;
+}
+
+}  // namespace
 
 ReplacedLog::ReplacedLog(std::span<const ReplicaSettings> replicas)
     : has_every_replica_(replicas.size() == replicas.front().count) {
@@ -25,9 +40,11 @@ std::optional<ReplacedLog::Findings> ReplacedLog::read(const fs::path& data_dir)
     remove_all(copy);
     const LogPosition end = copy_log({&data_dir, 1}, copy).last;
     // A log that was restored and has not run since knows only what its own note says.
-    if (const Ledger ledger = stored_ledger(copy); ledger.campus())
-      found = {end, ledger.founded_unix(),
-               read_lost_log(data_dir, ledger.roll_call().history()).value_or(ledger.as_lost())};
+    if (const Ledger ledger = stored_ledger(copy); ledger.campus()) {
+      const std::optional<LostLog> note = read_lost_log(data_dir, ledger.roll_call().history());
+      found = {note ? std::max(end, end_of_logs_put_aside(data_dir)) : end, ledger.founded_unix(),
+               note.value_or(ledger.as_lost())};
+    }
   } catch (const std::runtime_error&) {
     found.reset();  // A restore is the remedy for a log that cannot be read.
   }
@@ -37,7 +54,7 @@ std::optional<ReplacedLog::Findings> ReplacedLog::read(const fs::path& data_dir)
 
 void ReplacedLog::leave_note_in(const fs::path& restored) const {
   const Ledger backup = stored_ledger(restored);
-  LostLog lost;
+  LostLog lost{.is_of_restore = true};
   if (newest_ && newest_->founded_unix == backup.founded_unix() && newest_->end >= end_of_log(restored))
     lost = newest_->lost;
   lost.is_whole &= has_every_replica_;

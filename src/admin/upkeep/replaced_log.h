@@ -10,6 +10,9 @@
 
 namespace grove {
 
+// Of the folders in a data directory that have what restores have replaced.
+inline constexpr std::string_view aside_prefix = "before-restore-";
+
 // The newest of the logs that a restore is about to put aside. It knows which gateways the backup lacks.
 class ReplacedLog {
  public:

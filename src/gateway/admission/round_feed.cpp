@@ -53,6 +53,11 @@ RoundFeed::RoundFeed(const SpooledLease& lease, Spool& spool, const Pass& pass, 
       fed_supplements_(lease.progress().answered.addition),
       converted_(lease, spool, pass.history, std::move(old_leases)) {}
 
+void RoundFeed::confine_to(const Seats& seats, const SpooledLease& lease) {
+  if (seats.sensors() != lease.terms().lease.seats.sensors()) return;
+  seats.for_each([&](SensorId, const Seat& seat) { seats_.push_back(seat); });
+}
+
 void RoundFeed::note_starts(const SpooledLease& lease) {
   if (barred_below_) return;
   barred_below_ = 0;
@@ -84,7 +89,7 @@ void RoundFeed::report(const SpooledLease& lease, const Addition& addition, Verd
 
 void RoundFeed::report(const SpooledLease& lease, std::uint64_t first_number,
                        std::span<const Addition> additions, Verdict verdict, bool is_news) {
-  if (starts_.empty() && !lease.terms().lease.is_converted()) {
+  if (starts_.empty() && seats_.empty() && !lease.terms().lease.is_converted()) {
     if (is_news || verdict != Verdict::saved) listener_.on_answered(lease, additions, verdict);
     return;
   }
@@ -99,7 +104,7 @@ void RoundFeed::take_verdicts(SpooledLease& lease) {
   LeaseProgress progress = lease.progress();
   CargoMark& answered = progress.answered;
   for (const VerdictRun& run : std::exchange(row_verdicts_, {})) {
-    const bool is_plain = starts_.empty() && run.verdict == Verdict::saved;
+    const bool is_plain = starts_.empty() && seats_.empty() && run.verdict == Verdict::saved;
     const Round first = is_plain ? std::max(run.rounds.first, progress.reported.row) : run.rounds.first;
     lease.rows().for_each({first, run.rounds.end}, [&](const RowStore::Slice& readings) {
       const Strip& strip = readings.strip;
@@ -255,7 +260,8 @@ Addition RoundFeed::to_send(const SpooledLease& lease, std::uint64_t number, con
   Addition addition = lacking.value_or(stored);
   RoundRange& rounds = addition.rounds;
   if (!lacking) rounds.first = rounds.end;
-  if (is_barred(addition.position, rounds.first)) rounds.first = starts_[addition.position];
+  if (!starts_.empty()) rounds.first = std::max(rounds.first, starts_[addition.position]);
+  if (is_past_seat(addition.position, rounds.first)) rounds.first = rounds.end;
   if (rounds.empty()) addition.kind = Addition::Kind::receipt;
   // Only the collector knows which of a sensor's ids an earlier release has let count in the round.
   const SensorId id = lease.sensors()[stored.position];

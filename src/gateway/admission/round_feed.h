@@ -45,6 +45,9 @@ class RoundFeed {
   RoundFeed& operator=(const RoundFeed&) = delete;
   ~RoundFeed() = default;
 
+  // As in a LeaseStanding. Call it first.
+  void confine_to(const Seats& seats, const SpooledLease& lease);
+
   Source& source() { return source_; }
   const Source& source() const { return source_; }
 
@@ -69,7 +72,10 @@ class RoundFeed {
   Round promise(const SpooledLease& lease, const LeaseProgress& progress, Round ended, Micros now);
   void note_starts(const SpooledLease& lease);
   bool is_barred(std::uint32_t position, Round round) const {
-    return !starts_.empty() && round < starts_[position];
+    return (!starts_.empty() && round < starts_[position]) || is_past_seat(position, round);
+  }
+  bool is_past_seat(std::uint32_t position, Round round) const {
+    return !seats_.empty() && round >= seats_[position].rounds.end && !seats_[position].ahead.contains(round);
   }
   void report(const SpooledLease& lease, const Addition& addition, Verdict verdict, bool is_news);
   void report(const SpooledLease& lease, std::uint64_t first_number, std::span<const Addition> additions,
@@ -90,6 +96,7 @@ class RoundFeed {
   // By position, if a restored log takes some sensor only from later on than its seat begins.
   std::vector<Round> starts_;
   std::optional<Round> barred_below_;  // The latest of those, once the source has been attached.
+  std::vector<Seat> seats_;  // By position, if a restored log may end them earlier than it has filled them.
   Thrift thrift_;
   ReadyTimes supplement_times_;
   std::optional<Micros> promised_at_;

@@ -1,6 +1,5 @@
 #include "gateway/admission/seat_keeper.h"
 
-#include "protocol/brief_absence.h"
 #include "protocol/seats/sensors_digest.h"
 
 namespace grove::gateway {
@@ -9,10 +8,20 @@ namespace {
 using State = LeaseStanding::State;
 
 constexpr Micros longest_silence = 30 * second;
-// Less than the roll call, so that a backlog is on its way by the time that rounds may become final.
-constexpr Micros successors_time = 20 * second;
+// A segment that is silent for longer is out of reach.
+constexpr Micros answer_patience = 5 * second;
 // Reports list them. With more, the clocks' leap is probably true.
 constexpr std::size_t max_runs_ahead = 64;
+
+constexpr auto handovers_key = "handovers";
+
+// By the tokens of its own leases.
+std::map<std::uint64_t, Handovers> handovers_in(const Spool& spool) {
+  const std::vector<Bytes> notes = spool.notes(handovers_key);
+  if (notes.empty()) return {};
+  ByteReader in(notes.back());
+  return decoded<std::map<std::uint64_t, Handovers>>(in);
+}
 
 // By number: the first of the ids under which the sensor has been in service without a break.
 IdTable<SensorId> firsts_since_return(const Spool& spool) {
@@ -88,22 +97,19 @@ bool SeatKeeper::has_any_seat() const {
   });
 }
 
-bool SeatKeeper::hear(const CollectorNews& news, Micros now) {
+bool SeatKeeper::hear(const CollectorNews& news) {
   const std::optional<Spool::Collector>& known = spool_.collector();
   const bool is_other_log = known && known->founded_unix != news.founded_unix;
   if (news.history < history_ || (is_other_log && news.history == 0)) return false;
   if (history_ != news.history) {
-    const bool was_confirmed = news_ && !has_unconfirmed_lease();
     history_ = news.history;
-    history_heard_at_ = now;
+    rewound_.clear();
     for (auto& [segment, heard] : heard_) {
-      if (was_confirmed) lost_touch_at_ = std::max({lost_touch_at_, news_at_, heard.in_touch_at});
       heard.serial = 0;
       heard.leases.clear();
     }
   }
   news_ = news;
-  news_at_ = now;
 
   if (!is_other_log) return true;
   // A log that has begun with nothing gets only what was never delivered.
@@ -119,21 +125,9 @@ bool SeatKeeper::hear(const CollectorNews& news, Micros now) {
   return true;
 }
 
-// A history in which a lease has only waited does not vouch for the one before.
-bool SeatKeeper::has_unconfirmed_lease() const {
-  bool has = false;
-  spool_.for_each_lease([&](const SpooledLease& lease) {
-    const auto& standings = heard_.at(lease.terms().segment).leases;
-    const auto known = standings.find(lease.token());
-    has |= is_undelivered(lease) && lease.terms().lease.order.history < history_ &&
-           (known == standings.end() || known->second.state != State::open);
-  });
-  return has;
-}
-
 bool SeatKeeper::is_undelivered(const SpooledLease& lease) const {
   const LeaseTerms& terms = lease.terms();
-  return !terms.is_given_up && (!terms.delivered_in || (history_ && terms.delivered_in != history_));
+  return terms.delivered_in ? (history_ && terms.delivered_in != history_) : !terms.is_given_up;
 }
 
 bool SeatKeeper::has_delivered_all(Micros now) const {
@@ -155,6 +149,22 @@ bool SeatKeeper::has_compared_all() const {
   return has;
 }
 
+bool SeatKeeper::is_former(SegmentId segment) const {
+  const auto account = spool_.accounts().find(segment);
+  const auto is_earlier = [&](const SpooledLease& lease) {
+    return lease.terms().lease.order.history < history_;
+  };
+  return history_ > 0U && account != spool_.accounts().end() && account->second.wanted.empty() &&
+         std::ranges::all_of(account->second.leases, is_earlier);
+}
+
+bool SeatKeeper::is_shut_out(SegmentId segment) const {
+  const Heard& own = heard_.at(segment);
+  return own.serial == 0 && std::ranges::any_of(heard_, [&](const auto& other) {
+           return other.second.serial != 0 && other.second.in_touch_at - own.in_touch_at > answer_patience;
+         });
+}
+
 std::optional<SeatReport> SeatKeeper::report(SegmentId segment) const {
   const Spool::Account& account = spool_.accounts().at(segment);
   if (account.durable_serial != account.serial) return std::nullopt;
@@ -164,8 +174,13 @@ std::optional<SeatReport> SeatKeeper::report(SegmentId segment) const {
                     account.wanted,
                     sensors_digest(*spool_.campus(), account.wanted),
                     spool_.collector() ? spool_.collector()->clock.origin_unix : 0};
+  std::map<std::uint64_t, Handovers> handovers = history_ > 0U ? handovers_in(spool_) : decltype(handovers)();
   for (const SpooledLease& lease : account.leases) {
-    if (is_undelivered(lease)) report.leases.push_back(lease.terms().lease);
+    report.newest_lease = lease.terms().lease.order;
+    if (!is_undelivered(lease)) continue;
+    report.leases.push_back(lease.terms().lease);
+    if (lease.terms().lease.order.history < history_)
+      report.handovers.insert(handovers.extract(lease.token()));
   }
   return report;
 }
@@ -188,22 +203,12 @@ void SeatKeeper::hear(SegmentId segment, const SeatAnswer& answer, std::uint64_t
   heard.held = answer.held;
   heard.is_contested = answer.is_contested;
   for (const LeaseStanding& standing : answer.leases) {
-    SpooledLease* const lease = spool_.find(standing.token);
-    if (lease != nullptr &&
-        (standing.state != State::open || !may_have_successor(*lease, answer, now.steady)))
-      compare(*lease, standing, now);
+    if (SpooledLease* const lease = spool_.find(standing.token)) compare(*lease, standing, now);
   }
   end_unwanted(segment, answer, now);
   if (answer.offer) adopt(segment, *answer.offer, new_token, now);
+  if (!answer.handovers.empty()) keep_handovers(new_token, answer.handovers);
   review_lack(segment, now);
-}
-
-// The lost history may have retired this journal unheard. Its rows would take the rounds of its successor,
-// which therefore gets time to speak first.
-bool SeatKeeper::may_have_successor(const SpooledLease& lease, const SeatAnswer& answer, Micros now) const {
-  return answer.roll_call_age && *answer.roll_call_age < successors_time &&
-         std::min(now - *answer.roll_call_age, history_heard_at_) >= lost_touch_at_ + brief_absence &&
-         lease.terms().lease.order.history < history_;
 }
 
 void SeatKeeper::compare(SpooledLease& lease, const LeaseStanding& standing, Instant now) {
@@ -211,7 +216,15 @@ void SeatKeeper::compare(SpooledLease& lease, const LeaseStanding& standing, Ins
   LeaseStanding& known = heard_[lease.terms().segment].leases[lease.token()];
   const bool was_open = known.state == State::open;
   if (!was_open || standing.state != State::open) known = standing;
-  if (standing.state == State::retired && !lease.lacks_cargo()) return give_up(lease, standing, now);
+  if (standing.state == State::retired) {
+    // A restored log may yet take what the lost one had, once the lease has ended.
+    if (!standing.is_forgotten && lease.terms().lease.order.history < history_) {
+      if (!lease.terms().is_closed && !lease.lacks_cargo()) return close_retired(lease, now);
+      if (rewound_.insert(lease.token()).second) rewind(lease, standing);
+    }
+    if (!lease.lacks_cargo()) give_up(lease, standing, now);
+    return;
+  }
   if (standing.state == State::delivered) {
     if (!lease.terms().is_closed) throw OldSpool();
     LeaseProgress progress = lease.progress();
@@ -221,13 +234,17 @@ void SeatKeeper::compare(SpooledLease& lease, const LeaseStanding& standing, Ins
     return mark_delivered(lease);
   }
   // Later answers may be older than what has been delivered meanwhile.
-  if (standing.state != State::open || was_open || spool_.collector()->founded_unix != news_->founded_unix)
-    return;
+  if (standing.state == State::open && !was_open) rewind(lease, standing);
+}
+
+void SeatKeeper::rewind(SpooledLease& lease, const LeaseStanding& standing) {
+  if (spool_.collector()->founded_unix != news_->founded_unix) return;
   LeaseProgress progress = lease.progress();
   CargoMark logged{standing.rows.first_missing(), standing.supplements};
   // The rows that a restored log has no room for are not in it, and their readings must go to the file.
   if (logged.row <= standing.first_round) logged.row = lease.span().first;
   if (logged.has_reached(progress.answered)) return;
+  if (LeaseTerms terms = lease.terms(); std::exchange(terms.is_given_up, false)) spool_.set_terms(terms);
   progress.answered = {std::min(logged.row, progress.answered.row),
                        std::min(logged.addition, progress.answered.addition)};
   progress.promised_below = std::min(progress.promised_below, standing.closed_below);
@@ -253,23 +270,38 @@ void SeatKeeper::give_up(SpooledLease& lease, const LeaseStanding& standing, Ins
   lease.rows().skim([&](const RowStore::Slice& slice) { report_.add(lease, slice, Verdict::retired); });
   report({}, lease.additions(), Verdict::retired);
   spool_.give_up_cargo(lease);
+  if (!lease.terms().is_closed) close_retired(lease, now);
+  LeaseTerms terms = lease.terms();
+  terms.is_given_up = true;
+  terms.delivered_in = history_;
+  spool_.set_terms(terms);
+}
 
+// Its seats reach past all that a log may have had of it.
+void SeatKeeper::close_retired(SpooledLease& lease, Instant now) {
+  for (const SensorId id : lease.sensors()) holds_.follow_seats(spool_.number_of(id), true, now);
+  const LeaseProgress& progress = lease.progress();
+  const Round sent_below = std::max(progress.passed_below, progress.repeated_below);
   std::map<std::uint32_t, Seat> ends;
   for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
     if (lease.seats()[position].is_open())
-      (ends[position] = lease.seats()[position]).rounds.end = lease.open_rounds(position).first;
+      (ends[position] = lease.seats()[position]).rounds.end =
+          std::max(lease.open_rounds(position).first, sent_below);
   }
   end_seats(lease, ends, progress.passed_below);
   LeaseTerms terms = lease.terms();
-  terms.is_closed = terms.is_given_up = true;
-  terms.delivered_in = history_;
+  terms.is_closed = true;
   spool_.set_terms(terms);
   for (const SensorId id : lease.sensors()) holds_.follow_seats(spool_.number_of(id), false, now);
 }
 
-void SeatKeeper::give_up_removed_segments(Instant now) {
+void SeatKeeper::give_up_out_of_reach(const std::set<SegmentId>& segments, Instant now) {
   for (const auto& [segment, account] : spool_.accounts()) {
-    if (!is_removed(segment)) continue;
+    const bool is_silent = now.steady - heard_[segment].in_touch_at > answer_patience;
+    // After a restore it may deliver for a removed segment through another.
+    if (segments.contains(segment) ? !is_silent && !is_removed(segment)
+                                   : !is_removed(segment) || (history_ > 0U && !is_silent))
+      continue;
     for (SpooledLease& lease : spool_.leases_in(segment)) {
       if (is_undelivered(lease) && !lease.lacks_cargo()) give_up(lease, {}, now);
     }
@@ -336,6 +368,16 @@ Seat SeatKeeper::ended_for_next(Spool::SeatRef ref, Round earliest, Instant now)
     end = std::max(end, ref.lease->repeats_of(ref.position).differing(cells, no_reading).end);
   seat.ahead.drop_before(end);
   return seat.ahead.ranges().size() <= max_runs_ahead ? seat : whole;
+}
+
+void SeatKeeper::keep_handovers(std::uint64_t token, const Handovers& handovers) {
+  std::map<std::uint64_t, Handovers> all = handovers_in(spool_);
+  std::erase_if(all, [&](const auto& each) { return spool_.find(each.first) == nullptr; });
+  all[token] = handovers;
+  InputNote note{handovers_key, true};
+  ByteWriter out(note.bytes);
+  encode(out, all);
+  spool_.add_note(note);
 }
 
 // Each sensor's new seat begins where its last one ends.

@@ -40,7 +40,7 @@ class SeatKeeper {
   const std::map<SegmentId, Heard>& all_heard() const { return heard_; }
 
   // False for an answer from an earlier history, or from another log.
-  bool hear(const CollectorNews& news, Micros now);
+  bool hear(const CollectorNews& news);
   // Whether the log has to hear of it.
   bool is_undelivered(const SpooledLease& lease) const;
   // The log has all that it should, and knows it.
@@ -48,6 +48,10 @@ class SeatKeeper {
   bool has_delivered_all(Micros now) const;
   // It has heard the present log, which needs no lease again that was over.
   bool has_compared_all() const;
+  // It wants nothing there, and has had no lease there since the last restore.
+  bool is_former(SegmentId segment) const;
+  // It has had no answer there since the restore, long after one in another segment.
+  bool is_shut_out(SegmentId segment) const;
   // The log's.
   const std::optional<HistoryId>& history() const { return history_; }
 
@@ -65,16 +69,19 @@ class SeatKeeper {
   bool has_other_rounds() const {
     return news_ && spool_.collector() && spool_.collector()->clock.origin_unix != news_->clock.origin_unix;
   }
-  // For a retired journal. No answer can come for a segment that an edit has removed.
-  void give_up_removed_segments(Instant now);
+  // For a retired journal, in the segments where the log takes nothing more. It does not wait for the answer
+  // of one that is silent, or that an edit has removed.
+  void give_up_out_of_reach(const std::set<SegmentId>& segments, Instant now);
 
  private:
   bool is_removed(SegmentId segment) const { return spool_.campus()->segments[segment].relays.empty(); }
-  bool has_unconfirmed_lease() const;
-  bool may_have_successor(const SpooledLease& lease, const SeatAnswer& answer, Micros now) const;
   void compare(SpooledLease& lease, const LeaseStanding& standing, Instant now);
+  // Goes back to what the log has.
+  void rewind(SpooledLease& lease, const LeaseStanding& standing);
+  void close_retired(SpooledLease& lease, Instant now);
   void give_up(SpooledLease& lease, const LeaseStanding& standing, Instant now);
   void end_unwanted(SegmentId segment, const SeatAnswer& answer, Instant now);
+  void keep_handovers(std::uint64_t token, const Handovers& handovers);
   void adopt(SegmentId segment, const SeatOffer& offer, std::uint64_t token, Instant now);
   // Whether its sensor is wanted, and has not been out of service since it had this id.
   bool goes_on(SensorId id) const {
@@ -99,11 +106,10 @@ class SeatKeeper {
   IdTable<SensorId> wanted_;
   std::map<SegmentId, Heard> heard_;
   std::set<SegmentId> lacking_;
+  std::set<std::uint64_t>
+      rewound_;  // Retired leases, in this history. Their cargo may begin later than the log ends.
   std::optional<HistoryId> history_;
   std::optional<CollectorNews> news_;
-  Micros news_at_ = 0;
-  Micros history_heard_at_ = 0;    // For the first time. An edit may begin its roll call again.
-  Micros lost_touch_at_ = -never;  // With the history before this one.
 };
 
 // The journal's only copy has gone back in time, so its cells and rows cannot be trusted.

@@ -195,9 +195,12 @@ void Host::list_segments() {
 }
 
 void Host::list_detours() {
-  detours_.clear();
+  const std::map<SegmentId, SegmentId> before = std::exchange(detours_, {});
   if (!leads_ || admission_->seats.history().value_or(0) == 0) return;
   const auto is_in_reach = [&](SegmentId id) {
+    // Its key may have been replaced since it left, which it is not told.
+    const SeatKeeper& seats = admission_->seats;
+    if (seats.is_former(id) && (before.contains(id) || seats.is_shut_out(id))) return false;
     return has_relays(*campus_, id) && around.has_key(campus_->segments[id].name);
   };
   std::optional<SegmentId> way;
@@ -274,7 +277,7 @@ void Host::note_campus_version(std::uint32_t version) {
 bool Host::hear(const CollectorNews& news, Instant now) {
   if (leads_) {
     const std::optional<HistoryId> history = admission_->seats.history();
-    if (!admission_->seats.hear(news, now.steady)) return false;
+    if (!admission_->seats.hear(news)) return false;
     admission_->sealer.note_collector_time(news.unix_time, now, news.unsettled_leap);
     if (history != news.history) list_segments();
   }
@@ -284,6 +287,7 @@ bool Host::hear(const CollectorNews& news, Instant now) {
     around.note("the collector was restored");
   }
   news_ = {news, now};
+  membership.note_history(news.history);
   note_campus_version(news.campus_version);
   return true;
 }
@@ -346,7 +350,7 @@ void Host::review_primary(Instant now) {
   if (membership.is_retired()) {
     admission.spool.for_each_lease(
         [&](const SpooledLease& lease) { was_retired_ |= admission.seats.is_undelivered(lease); });
-    admission.seats.give_up_removed_segments(now);
+    admission.seats.give_up_out_of_reach(membership.given_up(), now);
   }
   const bool is_alone = !role_.another_has_inputs && (role_.members == 1 || role_.can_write);
   const bool is_last = is_leaving_ && is_alone && (!awaits_successor || has_successor(now.steady));
@@ -356,6 +360,10 @@ void Host::review_primary(Instant now) {
     serve(now);
   }
   if (gives_way_ != membership.has_elder()) serve(now);
+  const auto needs_detour = [&](SegmentId id) {
+    return admission.seats.is_former(id) && !detours_.contains(id) && admission.seats.is_shut_out(id);
+  };
+  if (std::ranges::any_of(segments_, needs_detour)) list_segments();
   note_leaves();
   review_queue();
   if (phase(now) == Phase::confirming) admission.await_senders(now);

@@ -80,6 +80,7 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   }
   heard_at_ = now;
   is_retired_ = answer.is_retired;
+  given_up_ = answer.given_up;
   has_elder_ = answer.has_elder;
   is_unsure_ = answer.is_unsure;
   record_.others = answer.hosts;

@@ -35,6 +35,11 @@ class Membership {
   bool is_retired() const { return is_retired_; }
   // Whether the journal that it has left last was.
   bool has_left_retired() const { return has_left_retired_; }
+  // As in a HostAnswer.
+  const std::set<SegmentId>& given_up() const { return given_up_; }
+  // The last that it has heard of.
+  HistoryId history() const { return history_; }
+  void note_history(HistoryId history) { history_ = history; }
   bool has_elder() const { return has_elder_; }
 
   // It has been away for so long, or `never` if that is not known. A retirement may have fitted into that.
@@ -88,6 +93,8 @@ class Membership {
   bool is_unsure_ = false;
   bool has_partner_ = false;
   std::set<RetiredPart> predecessors_;
+  std::set<SegmentId> given_up_;
+  HistoryId history_ = 0;
   std::uint64_t goodbye_number_ = 0;
   std::optional<Doubt> doubt_;
   std::optional<Instant> ran_at_;

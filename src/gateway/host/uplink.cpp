@@ -26,7 +26,9 @@ Uplink::Session::Session(const SpooledLease& lease, SegmentId way, Host& host, T
     : admission(host.admission()),
       feed(lease, admission.spool, {*admission.seats.history(), host.role().roster},
            admission.settings.lateness, *this, transport,
-           admission.seats.heard(lease.terms().segment).leases.at(lease.token()).old_leases, way) {}
+           admission.seats.heard(lease.terms().segment).leases.at(lease.token()).old_leases, way) {
+  feed.confine_to(admission.seats.heard(lease.terms().segment).leases.at(lease.token()).seats, lease);
+}
 
 void Uplink::Session::on_answered(const SpooledLease& lease, const RowStore::Slice& readings,
                                   Verdict verdict) {
@@ -82,7 +84,7 @@ Micros Uplink::exchange(Instant now) {
 
   line_.stay_connected(host_.asks_through(segment_));
   const std::optional<Membership::Question>& question = host_.membership.question();
-  if (!question || !host_.asks_through(segment_)) {
+  if (!question || !host_.asks_through(segment_) || host_.role().roster == former_copys_roster) {
     line_.withdraw<HostReport>();
     host_question_ = 0;
   } else if (std::exchange(host_question_, question->number) != question->number) {

@@ -16,6 +16,7 @@
 #include "gateway/payloads/aliases.h"
 #include "gateway/process/api_asker.h"
 #include "gateway/process/campus_watcher.h"
+#include "gateway/process/couriers.h"
 #include "gateway/process/input_starts.h"
 #include "gateway/process/journal_thread.h"
 #include "gateway/process/metrics.h"
@@ -115,6 +116,7 @@ class Gateway {
   LineWriter line_writer_{settings_.http.value_or(HttpSettings()), context_};
   std::optional<JournalThread> journal_;
   std::optional<ApiAsker> api_asker_;
+  Couriers couriers_{deployment_, folder_, [this] { return edition().campus; }, surroundings()};
   SegmentLinks links_;
   std::set<SegmentId> linked_segments_;
   std::map<SegmentId, SegmentId> linked_detours_;
@@ -333,6 +335,7 @@ void Gateway::review() {
   });
   if (!description.empty() && std::exchange(described_, description) != description)
     spdlog::info("{}", description);
+  couriers_.follow(intake_.with_host([](const Host& host) { return host.membership.history(); }));
   if (phase == Phase::serving) service_.renew();
   if (phase == Phase::retired) service_.erase();
   if (steps.stop_inputs) stop_inputs();
@@ -431,7 +434,9 @@ void Gateway::run() {
   }
   while (steward_.order() < Order::hand_over) loop_.run_once(never);
   const auto has_left = [](const Host& host) { return host.has_left(Intake::now()); };
-  run_until(never, [&](const Host& host) { return steward_.order() == Order::stop || has_left(host); });
+  run_until(never, [&](const Host& host) {
+    return steward_.order() == Order::stop || (has_left(host) && !couriers_.are_busy());
+  });
   if (intake_.with_host([](Host& host) { return host.withdraw(Intake::now()); }))
     run_until(EventLoop::now() + withdrawal_patience, has_left);
   intake_.flush();

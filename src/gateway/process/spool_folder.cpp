@@ -8,6 +8,7 @@
 #include <boost/crc.hpp>
 #include <fstream>
 
+#include "gateway/process/former_copies.h"
 #include "io/deploy/files.h"
 #include "io/tabular/cell_text.h"
 #include "io/tabular/time_parser.h"
@@ -116,6 +117,7 @@ void SpoolFolder::save_address(const std::string& address) {
 
 void SpoolFolder::save(const HostRecord& record) {
   if (record.journal != record_.journal && fs::exists(folder_ / "journal")) {
+    if (record_.journal != 0) write_label({folder_ / "journal", record_.journal});
     // So no crash leaves either journal's id beside a copy that is not its own.
     record_ = {record_.name};
     write_record();
@@ -174,6 +176,7 @@ bool SpoolFolder::has_room_for(const UndeliveredReadings& readings, const Campus
 // In pieces, since the file may be far larger than the memory.
 void SpoolFolder::append_undelivered(const UndeliveredReadings& readings, const Campus& campus) {
   constexpr std::size_t piece_bytes = std::size_t{1} << 20;
+  const std::scoped_lock lock(undelivered_mutex_);
   const fs::path file = folder_ / "undelivered.csv";
   const fs::path draft = folder_ / "undelivered.csv.new";
   File out(draft, File::Mode::create_or_update);

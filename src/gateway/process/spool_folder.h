@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 #include <optional>
 
 #include "gateway/host/scribe.h"
@@ -15,6 +16,7 @@ class SpoolFolder final : public HostDisk {
   // Makes the folder if need be, and locks it. It refuses a copy of another, unless that `was_moved`.
   SpoolFolder(const std::filesystem::path& folder, bool was_moved, const journal::HostName& new_name);
 
+  const std::filesystem::path& path() const { return folder_; }
   const HostRecord& record() const { return record_; }
   // Where the host last listened for the others, or "".
   const std::string& address() const { return address_; }
@@ -26,7 +28,7 @@ class SpoolFolder final : public HostDisk {
   bool has_room_for(const UndeliveredReadings& readings, const Campus& campus) override;
   bool has_kept() override { return exists(folder_ / "undelivered.csv"); }
   void keep(const UndeliveredReadings& readings, const Campus& campus) override;
-  // The same, with no word in the log.
+  // The same, with no word in the log. Any thread may call these two.
   void append_undelivered(const UndeliveredReadings& readings, const Campus& campus);
 
  private:
@@ -35,6 +37,7 @@ class SpoolFolder final : public HostDisk {
 
   std::filesystem::path folder_;
   storage::File lock_;
+  std::mutex undelivered_mutex_;
   HostRecord record_;
   std::string address_;
   bool lacked_room_ = false;

@@ -1,8 +1,10 @@
 #include "io/storage/founder_mark.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <chrono>
 #include <fstream>
 #include <optional>
@@ -18,6 +20,7 @@ using std::chrono::system_clock;
 // The mark names its anchor by what no program can give to a copy: the inode and the time of its last change.
 constexpr std::string_view mark_name = "founder";
 constexpr std::string_view anchor_name = "founder.anchor";
+constexpr std::string_view witness_name = "uncopied";
 constexpr std::chrono::days lifetime{1};
 
 std::optional<std::string> identity_of_recent(const fs::path& anchor) {
@@ -49,6 +52,19 @@ bool take_founder_mark(const fs::path& data_dir) {
   if (!remove(data_dir / anchor_name)) return false;
   sync_folder(data_dir);
   return holds;
+}
+
+void make_copy_witness(const fs::path& dir) {
+  create_directory(dir / witness_name);
+  const std::array<timespec, 2> never_read{{{0, 0}, {0, UTIME_OMIT}}};
+  ::utimensat(AT_FDCWD, (dir / witness_name).c_str(), never_read.data(), 0);
+}
+
+bool take_copy_witness(const fs::path& dir) {
+  struct stat folder{};
+  const bool is_unread = ::stat((dir / witness_name).c_str(), &folder) == 0 && folder.st_atim.tv_sec == 0;
+  remove_all(dir / witness_name);
+  return is_unread;
 }
 
 }  // namespace grove::storage

@@ -12,4 +12,9 @@ bool has_founder_mark(const std::filesystem::path& data_dir);
 // Removes it for good, or what is left of one. True for at most one caller, and only if it held.
 bool take_founder_mark(const std::filesystem::path& data_dir);
 
+// An empty folder whose time of access shows whether a program has listed it, as any that copies it must.
+void make_copy_witness(const std::filesystem::path& dir);
+// False if `dir` may have been copied since. It is true only once.
+bool take_copy_witness(const std::filesystem::path& dir);
+
 }  // namespace grove::storage

@@ -95,12 +95,12 @@ std::optional<LeaseNumbers> leases_named_in(const std::string& body) try {
   throw UserError(R"("leases" must be a list of numbers, as a dry run gives it)");
 }
 
-nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeline,
+nlohmann::json preview_retiring(const Retirement& retirement, const Timeline& timeline,
                                 const std::vector<SensorState>& states) {
   std::size_t expected = 0;
   std::map<std::pair<SegmentId, bool>, Round> first_open;  // By segment, and whether a gateway holds them.
-  sensors.for_each([&](SensorId id) {
-    if (!states[id].expected) return;
+  retirement.sensors.for_each([&](SensorId id) {
+    if (!states[id].expected || (states[id].is_kept_waiting && retirement.journals.empty())) return;
     ++expected;
     Round& round = first_open.try_emplace({timeline.campus->sensors[id].segment, states[id].bound}, no_round)
                        .first->second;
@@ -281,7 +281,7 @@ void retire(const Backend& backend, const Request& request, Response& response) 
     });
     if (ends_gateway) std::this_thread::sleep_for(notice_time);
   }
-  nlohmann::json answer = preview_retiring(done.sensors, *view.timeline, states);
+  nlohmann::json answer = preview_retiring(done, *view.timeline, states);
   add_retired_before(answer, done, retired_before, *view.timeline);
   for (const std::string& cost : restore_costs) answer["gives_up"].push_back(cost);
   answer["leases"] = meant;

@@ -17,11 +17,35 @@ std::vector<SeatBook::Key> recalled_accounts(const Ledger& ledger) {
   return keys;
 }
 
+std::string wait_for_unheard(const SensorSet& unheard, const Ledger& ledger) {
+  const Campus& campus = *ledger.campus();
+  std::set<SegmentId> segments;
+  unheard.for_each([&](SensorId id) { segments.insert(campus.sensors[id].segment); });
+  const std::string wait = fmt::format(
+      "Since a restore or an override, rounds wait for {} of {}, which a gateway that is away may have had. "
+      "{} "
+      "every gateway's host that has run since the backup, even one that has left. If none is missing, "
+      "`grove "
+      "retire --unheard` ends the wait and loses nothing.",
+      counted(unheard.size(), "sensor"), some_of(names_of(segments, campus.segments)),
+      ledger.seats().unheard().awaits_person()
+          ? "Meanwhile their gateways keep their readings, and new senders are refused. Start"
+          : "Start their senders, and");
+  std::erase_if(segments,
+                [&](SegmentId id) { return ledger.seats().has_heard_gateway_in(id, ledger.seat_view()); });
+  if (segments.empty()) return wait + " A gateway has reported for each of these segments.";
+  return fmt::format("{} No gateway has reported for {}.", wait,
+                     some_of(names_of(segments, campus.segments)));
+}
+
 }  // namespace
 
 std::vector<std::string> restore_waits(const Ledger& ledger) {
   const Campus& campus = *ledger.campus();
   std::vector<std::string> waits;
+  if (ledger.roll_call().awaits_edit() && ledger.seats().unheard().awaits_person())
+    waits.emplace_back(
+        "Since a restore, rounds wait for `grove apply`: sensors or relays were added after the backup.");
   std::set<SegmentId> segments;
   for (const SeatBook::Key key : recalled_accounts(ledger)) segments.insert(key.segment);
   if (!segments.empty()) {
@@ -32,21 +56,8 @@ std::vector<std::string> restore_waits(const Ledger& ledger) {
         some_of(names_of(segments, campus.segments)),
         segments.size() == 1 ? campus.segments[*segments.begin()].name : "NAME"));
   }
-  segments.clear();
-  const SensorSet unheard = ledger.seats().unheard_sensors(ledger.seat_view());
-  unheard.for_each([&](SensorId id) { segments.insert(campus.sensors[id].segment); });
-  if (!segments.empty()) {
-    waits.push_back(
-        fmt::format("Since a restore or an override, rounds wait for {} of {}, which a gateway that is away "
-                    "may have had. Start "
-                    "their senders, and every gateway's host that has run since the backup. If none is "
-                    "missing, `grove retire --unheard` "
-                    "ends the wait and loses nothing.",
-                    counted(unheard.size(), "sensor"), some_of(names_of(segments, campus.segments))));
-    if (const std::size_t count = ledger.seats().unsure_count(); count > 0)
-      waits.back() +=
-          fmt::format(" Waiting for that so far, after a restart: {}.", counted(count, "gateway"));
-  }
+  if (const SensorSet unheard = ledger.seats().unheard_sensors(ledger.seat_view()); !unheard.empty())
+    waits.push_back(wait_for_unheard(unheard, ledger));
   return waits;
 }
 

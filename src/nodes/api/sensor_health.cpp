@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "model/campus/patterns.h"
 #include "results/row_writer.h"
 
 namespace grove {
@@ -66,8 +67,10 @@ std::vector<SensorState> sensor_states(const Ledger& ledger) {
     for (const Lease& lease : std::views::values(*some)) {
       if (!lease.binding) continue;
       const Round closed_below = ledger.closed_below(lease);
+      const bool waits = lease.seating && ledger.seats().keeps_waiting(lease, ledger.seat_view());
       lease.sensors.for_each([&](SensorId id) {
         if (lease.seating && lease.seating->seats.find(id)->rounds.end <= closed_below) return;
+        states[id].is_kept_waiting = waits && (!states[id].bound || states[id].is_kept_waiting);
         SensorState& state = bind(id, closed_below);
         state.lateness = lease.seal.lateness;
         state.incarnation = lease.incarnation;
@@ -78,9 +81,13 @@ std::vector<SensorState> sensor_states(const Ledger& ledger) {
     if (account.offer)
       account.offer->seats.for_each([&](SensorId id, const Seat& seat) { bind(id, seat.rounds.first); });
   }
-  const Campus& campus = *ledger.campus();
-  for (SensorId id = 0; id < ledger.seats().unheard().end_id(); ++id) {
-    if (ledger.seats().unheard().is_reserved(id, campus)) bind(id, ledger.final_below());
+  const SeatBook& seats = ledger.seats();
+  if (seats.unheard().empty()) return states;
+  for (const auto& [segment, count] : gateway_counts(*ledger.campus())) {
+    if (seats.has_heard_gateway_in(segment, ledger.seat_view())) continue;
+    for (const SensorId id : ledger.campus()->segments[segment].sensors) {
+      if (seats.unheard().has(id)) bind(id, ledger.final_below());
+    }
   }
   return states;
 }
@@ -119,13 +126,14 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
     const bool owes_rounds =
         state.bound ? state.frontier <= present_round : state.expected && state.frontier < view.present_end;
     const Micros patience = least_patience(period) + (state.bound ? gateway_allowance : 0);
-    const bool is_absent = owes_rounds && is_overdue(record.moved_at, patience, now, outage);
+    const bool is_absent =
+        owes_rounds && !state.is_kept_waiting && is_overdue(record.moved_at, patience, now, outage);
     if (is_absent) {
       Absence& absence = absent[sensor.segment];
       absence = {sensor.segment, absence.sensors + 1, absence.bound || state.bound,
                  std::max(absence.since, record.moved_at),
                  std::min(absence.closed_below, state.closed_below)};
-    } else if (state.bound && state.closed_below < present_round) {
+    } else if (state.bound && !state.is_kept_waiting && state.closed_below < present_round) {
       const Micros overdue =
           now - view.timeline->start_of(state.closed_below + 1) - std::min(now, state.lateness) - patience;
       if (overdue > 0) unsealed[sensor.segment] = std::max(unsealed[sensor.segment], overdue);

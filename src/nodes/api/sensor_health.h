@@ -19,6 +19,7 @@ struct SensorState {
   bool bound = false;   // Its lease is binding, as a gateway's is.
   Micros lateness = 0;  // Of that lease, like the next.
   std::uint64_t incarnation = 0;
+  bool is_kept_waiting = false;  // Its gateway has reported since a restore, and may not deliver yet.
 };
 
 // By sensor. For the event loop.

@@ -7,6 +7,28 @@
 #include "model/campus/removal.h"
 #include "model/campus/restored_ids.h"
 namespace grove {
+namespace {
+
+// A gateway that is left with no segment could not deliver again what a restore has lost.
+void require_detours(const Campus& next, const Ledger& ledger) {
+  const SeatBook& seats = ledger.seats();
+  const auto is_in = [](const Campus& campus, SegmentId id) {
+    return id < campus.segments.size() && !campus.segments[id].relays.empty();
+  };
+  for (const auto& [key, account] : seats.accounts()) {
+    const bool is_due =
+        account.holds_rounds() || seats.awaited().contains(key) || seats.is_unsure(key.journal);
+    if (!is_due || !is_in(*ledger.campus(), key.segment) ||
+        std::ranges::any_of(seats.segments_of(key.journal), [&](SegmentId id) { return is_in(next, id); }))
+      continue;
+    throw UserError(fmt::format(
+        "the edit removes the segment \"{}\", whose gateway has yet to send its readings again: keep the "
+        "segment until that has handed over once more, or give them up with `grove retire`",
+        ledger.campus()->segments[key.segment].name));
+  }
+}
+
+}  // namespace
 
 Collector::Collector(std::shared_ptr<const Campus> first_campus, Transport& transport, ReplicatedLog& log,
                      CollectorHost& host)
@@ -181,6 +203,7 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
   const auto is_restored = [&](Revision order) {
     return lost_ids_end != 0 && order.history < leader_->ahead().roll_call().history();
   };
+  if (lost_ids_end != 0) require_detours(*next_version, leader_->ahead());
   const Leases& leases = leader_->ahead().leases();
   for (const Leases::ByToken* some : {&leases.active(), &leases.off_track()}) {
     for (const auto& [token, lease] : *some) {

@@ -56,8 +56,8 @@ void Leader::on_message(LinkId link, MessageType type, ByteReader& in, Micros no
     if (const auto request = decoded<Request>(copy); request.binding)
       troubles_.note_alive(request.attach.token, now);
   }
-  // One that waits out a roll call only reports its leases.
-  if (ByteReader copy = in; type == MessageType::gateway_request && ahead().roll_call().is_open()) {
+  // One that a restore keeps waiting only reports its leases.
+  if (ByteReader copy = in; type == MessageType::gateway_request && ahead().seats().awaits_gateways()) {
     const GatewayReport report = decoded<GatewayRequest>(copy).report;
     if (const auto* const of_seats = std::get_if<SeatReport>(&report.content)) {
       for (const SeatedLease& lease : of_seats->leases) troubles_.note_alive(lease.token, now);

@@ -161,7 +161,8 @@ void Questions::answer(GatewayReport report, std::function<void(GatewayAnswer)> 
   const std::optional<SegmentId> segment = ahead.segment_of(report);
   if (!segment) return;
   report.segment = *segment;
-  waiting_members_.note(report, ahead, host_.unix_time());
+  if (std::optional<Survivor> survivor = waiting_members_.note(report, ahead, host_.unix_time()))
+    feed_.add(std::move(*survivor));
   const auto give = [this, on_answer = std::move(on_answer)](GatewayAnswer given) {
     given.news.unix_time = host_.unix_time();
     given.news.unsettled_leap = host_.unsettled_leap();

@@ -69,7 +69,7 @@ Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, std::sp
   const auto is_kept = [&](const SignOfLife& sign) { return check.keeps(sign); };
   const auto stays = [&](const SignOfLife& sign) {
     return is_kept(sign) || !check.means(sign) ||
-           (check.is_live(sign) && (sign.has_lost_copy || !check.is_forced));
+           (check.is_live(sign) && (sign.has_just_lost_copy || !check.is_forced));
   };
   // A journal is retired as a whole, so any of its leases speaks for the others.
   std::set<JournalId> staying_journals;

@@ -11,6 +11,8 @@ namespace {
 constexpr Micros waiting_memory = 3 * second;
 // The last copy must not be given up for a hiccup while a retirement listens.
 constexpr Micros last_copys_memory = brief_absence - second / 2;
+// Longer than a retirement listens.
+constexpr Micros takeover_memory = brief_absence + 5 * second;
 
 std::optional<Micros> last_heard(JournalId journal, const Ledger& ledger, const TroubleBoard& board) {
   std::optional<Micros> last;
@@ -34,34 +36,41 @@ bool lacks_inputs(JournalId journal, const Ledger& ledger, const TroubleBoard& b
 
 }  // namespace
 
-WaitingMembers::Standstill WaitingMembers::standstill_of(JournalId journal, const Ledger& ledger) {
-  Round progress = 0;
-  for (const LeaseStanding& lease : ledger.seats().open_leases_of(journal, ledger.seat_view()))
-    progress += lease.rows.size() + lease.supplements + lease.closed_below;
-  return {ledger.journals().all().at(journal).keeper.roster().revision, progress};
-}
-
-void WaitingMembers::note(const GatewayReport& report, const Ledger& ledger, Micros unix_time) {
+std::optional<Survivor> WaitingMembers::note(const GatewayReport& report, const Ledger& ledger,
+                                             Micros unix_time) {
   const auto* const of_seats = std::get_if<SeatReport>(&report.content);
   if (of_seats == nullptr) return note(std::get<HostReport>(report.content), ledger, unix_time);
   if (ledger.journals().all().contains(of_seats->journal))
     asked_at_[{report.segment, of_seats->journal}] = unix_time;
+  return std::nullopt;
 }
 
-void WaitingMembers::note(const HostReport& report, const Ledger& ledger, Micros unix_time) {
+std::optional<Survivor> WaitingMembers::note(const HostReport& report, const Ledger& ledger,
+                                             Micros unix_time) {
   const auto entry = ledger.journals().all().find(report.journal);
-  if (entry == ledger.journals().all().end()) return;
-  const std::pair member(report.journal, report.host.name);
-  if (entry->second.keeper.roster().has(report.host.name) ? report.waits_for_host()
-                                                          : entry->second.giver == report.host.name) {
-    const Standstill standstill = standstill_of(report.journal, ledger);
-    Heard& heard = heard_[member];
-    const bool goes_on = heard.standstill == standstill && heard.since_unix != 0;
-    heard = {unix_time, report.is_primary, goes_on ? heard.since_unix : unix_time, standstill};
-  } else {
-    heard_.erase(member);
-  }
+  if (entry == ledger.journals().all().end()) return std::nullopt;
   copies_.note(report, unix_time);
+  const journal::Roster& roster = entry->second.keeper.roster();
+  if (roster.members.size() > 1 && report.roster.wanted.size() == 1)
+    gone_alone_at_[report.journal] = unix_time;
+
+  const journal::HostName& host = report.host.name;
+  if (!(roster.has(host) ? report.waits_for_host() : entry->second.giver == host)) {
+    heard_.erase({report.journal, host});
+    return std::nullopt;
+  }
+  const Standstill standstill = ledger.standstill_of(report.journal);
+  Heard& heard = heard_[{report.journal, host}];
+  const bool goes_on = heard.standstill == standstill && heard.since_unix != 0;
+  heard = {unix_time, report.is_primary, goes_on ? heard.since_unix : unix_time, standstill};
+  // Every member is in doubt for a moment after a start.
+  if (unix_time - heard.since_unix < second || ledger.has_survivor(report.journal, host)) return std::nullopt;
+  return Survivor{report.journal, host, standstill};
+}
+
+bool WaitingMembers::has_just_gone_alone(JournalId journal, Micros unix_time) const {
+  const auto gone = gone_alone_at_.find(journal);
+  return gone != gone_alone_at_.end() && std::abs(unix_time - gone->second) <= takeover_memory;
 }
 
 std::optional<KeepCopy> WaitingMembers::survivors_of(JournalId journal, const Ledger& ledger,
@@ -69,14 +78,11 @@ std::optional<KeepCopy> WaitingMembers::survivors_of(JournalId journal, const Le
   const Journals::Entry& entry = ledger.journals().all().at(journal);
   Micros memory = waiting_memory;
   const auto is_silent = [&](const journal::HostName& host) {
-    const auto heard = heard_.find({journal, host});
-    if (heard == heard_.end()) return true;
     // One that has been heard to outlast the others is kept however long it is silent. That changes the
     // roster, so the next retirement can give it up.
-    const Heard& last = heard->second;
-    const bool is_last_copy = memory == last_copys_memory && last.unix_time - last.since_unix >= second &&
-                              last.standstill == standstill_of(journal, ledger);
-    return !is_last_copy && std::abs(unix_time - last.unix_time) > memory;
+    if (memory == last_copys_memory && ledger.has_survivor(journal, host)) return false;
+    const auto heard = heard_.find({journal, host});
+    return heard == heard_.end() || std::abs(unix_time - heard->second.unix_time) > memory;
   };
   std::vector<journal::HostName> hosts = entry.keeper.roster().names();
   if (std::ranges::all_of(hosts, is_silent) && is_silent(entry.giver)) memory = last_copys_memory;
@@ -125,6 +131,7 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
     if (const auto entry = ledger.journals().all().find(key.journal);
         entry != ledger.journals().all().end()) {
       sign.has_lost_copy = entry->second.has_lost_copy && !lacks_inputs(key.journal, ledger, board);
+      sign.has_just_lost_copy = sign.has_lost_copy && waiting.has_just_gone_alone(key.journal, unix_time);
       sign.survivors = waiting.copies().furthest_of(key.journal, ledger, unix_time);
       if (!sign.survivors) sign.survivors = waiting.survivors_of(key.journal, ledger, unix_time);
     }

@@ -18,24 +18,23 @@ struct SignOfLife {
   bool has_lost_copy = false;  // Its journal goes on without it.
   // For the members of its journal that are in touch, and wait for another host.
   std::optional<KeepCopy> survivors;
+  bool has_just_lost_copy = false;  // So the person may not know that it goes on.
 };
 
 // Members of journals that have lately said that they cannot go on.
 class WaitingMembers {
  public:
-  void note(const GatewayReport& report, const Ledger& ledger, Micros unix_time);
+  // Returns what the log must keep for later leaders.
+  std::optional<Survivor> note(const GatewayReport& report, const Ledger& ledger, Micros unix_time);
   std::optional<KeepCopy> survivors_of(JournalId journal, const Ledger& ledger, Micros unix_time) const;
   bool has_primary(const KeepCopy& survivors) const;
   const LeftCopies& copies() const { return copies_; }
   bool is_asking(SeatBook::Key key, Micros unix_time) const;
+  bool has_just_gone_alone(JournalId journal, Micros unix_time) const;
   // In order.
   std::vector<SegmentId> segments_with_survivor(const Ledger& ledger, Micros unix_time) const;
 
  private:
-  // The roster of a journal, and how far its leases have come.
-  using Standstill = std::pair<Revision, Round>;
-  static Standstill standstill_of(JournalId journal, const Ledger& ledger);
-
   struct Heard {
     Micros unix_time = 0;
     bool is_primary = false;
@@ -44,10 +43,11 @@ class WaitingMembers {
     Standstill standstill;
   };
 
-  void note(const HostReport& report, const Ledger& ledger, Micros unix_time);
+  std::optional<Survivor> note(const HostReport& report, const Ledger& ledger, Micros unix_time);
 
   std::map<std::pair<JournalId, journal::HostName>, Heard> heard_;
   std::map<SeatBook::Key, Micros> asked_at_;
+  std::map<JournalId, Micros> gone_alone_at_;
   LeftCopies copies_;
 };
 

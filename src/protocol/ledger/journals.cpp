@@ -156,6 +156,8 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
     journal::RosterRequest request = grantable(entry, report);
     // Its disk may have gone back as far as the log, to before another member joined.
     request.knows_roster &= !seats.is_unsure(journal);
+    // With all of the lost log, the keeper has the newest roster, and no spare can know of another.
+    request.knows_roster |= had_two && seats.knows_lost_log();
     answer.roster = entry.keeper.take(request, history);
     const bool says_goodbye = std::ranges::count(report.gone, report.host.name) > 0;
     entry.has_lost_copy = (entry.has_lost_copy || had_two) && roster.members.size() == 1 && !says_goodbye;
@@ -217,7 +219,14 @@ bool Journals::give_up_all_but(JournalId journal, const std::set<journal::HostNa
 
 void Journals::recall(JournalId journal, const Entry& lost) {
   Entry& own = entries_.try_emplace(journal, lost).first->second;
-  if (own.keeper.roster().revision < lost.keeper.roster().revision) own = lost;
+  if (own.keeper.roster().revision <= lost.keeper.roster().revision) own = lost;
+}
+
+bool Journals::has_live_copy(JournalId journal, const SeatBook& seats, HistoryId history) const {
+  const auto found = entries_.find(journal);
+  return found != entries_.end() && !is_abandoned(found->second) && !seats.is_retired(journal) &&
+         (seats.knows_lost_log() || seats.is_unsure(journal) ||
+          found->second.keeper.roster().revision.history == history);
 }
 
 bool Journals::admits(JournalId journal, const Pass& pass) const {

@@ -58,6 +58,9 @@ class Leases {
   Seat make_way(SensorId sensor, const Context& context);
   const Lease& seat(const SeatedLease& terms, JournalId journal, SegmentId segment, const Context& context);
   void set_ends(const SeatedLease& terms);
+  void set_seats(std::uint64_t token, Seats seats) { find(token)->seating->seats = std::move(seats); }
+  // A retired one goes on from where it stood.
+  const Lease& reopen(const SeatedLease& terms);
   // It gets the track of its sensors if it has rows left, so no earlier lease of theirs may have any.
   Grant attach_seated(const Attach& attach, const Context& context);
   void unseat(std::uint64_t token, LeaseState reason, const Context& context);

@@ -209,12 +209,11 @@ std::vector<Round> Ledger::complete_below() const {
   std::vector<Round> rounds = completeness.complete_below();
   await_former_rounds(rounds);
   const std::vector<Round>& of_seats = seats_.complete_below(*campus());
-  // After a restore, a gateway that has yet to be heard may have readings for any row that was not complete.
-  const bool awaits_gateways = roll_call_.holds_rounds() || seats_.awaits_gateways();
+  const std::vector<bool> awaited = awaited_series();
   const Round editable = first_editable_round();
   for (SeriesId series = 0; series < rounds.size(); ++series) {
     const Round before = series < complete_at_restore_.size() ? complete_at_restore_[series] : 0;
-    const Round closed = std::min({rounds[series], of_seats[series], awaits_gateways ? before : no_round});
+    const Round closed = std::min({rounds[series], of_seats[series], awaited[series] ? before : no_round});
     rounds[series] = std::min(std::max(closed, final_below()), editable);
   }
   return rounds;
@@ -307,6 +306,7 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
       !std::ranges::all_of(supplement.repeats, is_in_range) || !leases_.take(supplement, frontiers_))
     return false;
   if (lease->seating) seats_.follow_seal(*lease, seat_view());
+  for (const Repeat& repeat : supplement.repeats) seats_.note_repeat(repeat.sensor);
   for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);
   if (repeated_from < lease->repeated_below) {
     note_taken(lease->sensors, {repeated_from, lease->repeated_below}, unix_time);
@@ -482,7 +482,7 @@ void Ledger::save(ByteWriter& out) const {
              journals_, editable_from_, complete_at_restore_);
   stand_ins_.save(out);
   seats_.save(out);
-  encode(out, pace_);
+  encode_all(out, pace_, survivors_);
 }
 
 void Ledger::load_checkpoint(ByteReader& in) {
@@ -509,7 +509,7 @@ void Ledger::load(ByteReader& in, std::uint64_t format) {
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
   seats_.load(in, format, seat_view());
-  if (format > 8) decode(in, pace_);
+  if (format > 8) decode_all(in, pace_, survivors_);
   std::set<JournalId> with_accounts;
   for (const auto& [key, account] : seats_.accounts()) {
     if (account.holds_rounds() || journals_.all().contains(key.journal)) with_accounts.insert(key.journal);

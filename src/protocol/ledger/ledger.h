@@ -97,6 +97,10 @@ class Ledger {
   std::optional<GatewayAnswer> peek(const GatewayReport& report, Micros unix_time) const;
   // What a person's `grove retire` of these sensors means now.
   Expire retirement_of(const SensorSet& sensors) const;
+  Standstill standstill_of(JournalId journal) const;
+  bool has_survivor(JournalId journal, const journal::HostName& host) const {
+    return survivors_.contains({journal, host, standstill_of(journal)});
+  }
   // For the log that a restore puts in this one's place.
   LostLog as_lost() const;
   // After a restore a journal may deliver again, through a segment that it has, what it had in a former one.
@@ -144,6 +148,8 @@ class Ledger {
   // A sensor gets no reading from before its lease, or before it was added.
   Round first_round_of(SensorId sensor) const;
   Round closed_below_all(Micros unix_time) const;
+  // By series: whether a gateway that has yet to be heard after a restore may have readings of it.
+  std::vector<bool> awaited_series() const;
   // No row from here on has been complete, so an edit may add a sensor to it. It never falls.
   Round first_editable_round() const;
   // Call one before seats change, since a new lease may begin before the last one stood.
@@ -166,6 +172,7 @@ class Ledger {
   // For its first report. Its id is the token of one of its leases.
   bool is_converted_journal(JournalId journal) const;
   CollectorNews news(Micros unix_time) const;
+  void end_senders_but(const std::set<std::uint64_t>& tokens, Micros unix_time);
   void retire_gateways(const Expire& command, Micros unix_time);
   void note_taken(const Partial& partial, Micros unix_time);
   void note_taken(const SensorSet& sensors, RoundRange rounds, Micros unix_time);
@@ -186,6 +193,7 @@ class Ledger {
   GatewayAnswer run(const GatewayReport& report, Micros unix_time);
   bool run(const KeepCopy& command, Micros unix_time);
   bool run(const LostLog& lost, Micros unix_time);
+  bool run(const Survivor& survivor, Micros unix_time);
   bool run(const DoubtClock& command, Micros unix_time);
   bool run(const AwaitEdit& command, Micros unix_time);
 
@@ -206,6 +214,7 @@ class Ledger {
   StandIns stand_ins_;
   SeatBook seats_;
   Journals journals_;
+  std::set<Survivor> survivors_;
   bool may_lack_edits_ = false;  // The operator has applied no campus since the last restore.
   SendersPace pace_;
 

@@ -44,6 +44,16 @@ std::set<SeatBook::Key> undone_retirements(const HostReport& report, const Ledge
   return keys;
 }
 
+// A copy that was put aside, of a journal that has gone on without it.
+bool is_outlived(const SeatReport& report, SegmentId segment, const Ledger& ledger) {
+  const HistoryId history = ledger.roll_call().history();
+  if (!report.pass.is_of_former_copy() || report.pass.history != history) return false;
+  const auto account = ledger.seats().accounts().find({segment, report.journal});
+  return ledger.journals().has_live_copy(report.journal, ledger.seats(), history) ||
+         (account != ledger.seats().accounts().end() && account->second.last_learned > report.newest_lease &&
+          !account->second.leases.empty());
+}
+
 }  // namespace
 
 std::optional<SegmentId> Ledger::segment_of(const GatewayReport& report) const {
@@ -77,7 +87,8 @@ bool Ledger::may_deliver(const AttachSource& request) const {
   return request.pass && request.pass->history == roll_call_.history() && lease != nullptr &&
          lease->binds() && lease->seating && lease->segment == request.segment &&
          lease->sensors == request.attach.sensors &&
-         journals_.admits(lease->seating->journal, *request.pass) && seats_.has_turn(*lease, seat_view());
+         (request.pass->is_of_former_copy() || journals_.admits(lease->seating->journal, *request.pass)) &&
+         seats_.has_turn(*lease, seat_view());
 }
 
 std::set<std::uint64_t> Ledger::disturbed_by(const AttachSource& request) const {
@@ -97,6 +108,10 @@ CollectorNews Ledger::news(Micros unix_time) const {
 }
 
 bool Ledger::is_current(const SeatReport& report, SegmentId segment) const {
+  if (report.pass.is_of_former_copy())
+    return report.pass.history == roll_call_.history() && roll_call_.history() != 0 && report.journal != 0 &&
+           report.wanted.empty() && std::ranges::all_of(report.leases, &SeatedLease::has_ended) &&
+           !is_outlived(report, segment, *this);
   const auto account = seats_.accounts().find({segment, report.journal});
   return report.pass.history == roll_call_.history() && journals_.admits(report.journal, report.pass) &&
          (account == seats_.accounts().end() || report.serial >= account->second.serial);
@@ -108,6 +123,11 @@ GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micro
   for (const SeatBook::Key key : neighbours_of(content.journal, seats_)) {
     if (seats_.accounts().at(key).is_retired) content.predecessors.insert({key.segment, key.journal});
   }
+  if (content.is_retired) {
+    for (const SegmentId segment : seats_.segments_of(content.journal)) {
+      if (seats_.is_given_up({segment, content.journal}, seat_view())) content.given_up.insert(segment);
+    }
+  }
   content.is_unsure = seats_.is_unsure(content.journal);
   // After a restore, the elder may be one that is long gone.
   content.has_elder =
@@ -116,12 +136,13 @@ GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micro
 }
 
 GatewayAnswer Ledger::answer(const SeatReport& report, SegmentId segment, Micros unix_time) const {
-  if (is_current(report, segment)) {
-    SeatAnswer content = seats_.answer(report, segment, seat_view());
-    content.roll_call_age = roll_call_.age(unix_time);
-    return {news(unix_time), std::move(content)};
+  if (is_current(report, segment)) return {news(unix_time), seats_.answer(report, segment, seat_view())};
+  if (is_outlived(report, segment, *this)) {
+    SeatAnswer dismissal{report.serial, true};
+    for (const SeatedLease& lease : report.leases)
+      dismissal.leases.push_back({lease.token, LeaseStanding::State::delivered});
+    return {news(unix_time), std::move(dismissal)};
   }
-
   const auto account = seats_.accounts().find({segment, report.journal});
   return {news(unix_time), SeatAnswer{account == seats_.accounts().end() ? 0 : account->second.serial}};
 }
@@ -158,13 +179,14 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
       seats_.note_absence(content.journal);
     for (const SeatBook::Key key : undone_retirements(*of_host, *this)) {
       keep_editable_round();
-      seats_.retire(key, seat_context(unix_time));
+      seats_.retire_again(key, seat_context(unix_time));
     }
     return answer(std::move(content), *of_host, unix_time);
   }
   const auto& of_seats = std::get<SeatReport>(report.content);
   if (is_current(of_seats, report.segment)) {
     const SeatBook::Key key{report.segment, of_seats.journal};
+    if (!journals_.all().contains(key.journal)) journals_.recall(key.journal, {});
     seats_.open_account(key);
     keep_editable_round(of_seats.wanted);
     for (const SeatedLease& named : of_seats.leases) keep_editable_round(named.seats.sensors());
@@ -183,9 +205,53 @@ bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
 }
 
 LostLog Ledger::as_lost() const {
-  LostLog lost{.final_below = final_below(), .journals = journals_.all()};
+  LostLog lost{.is_of_restore = true, .final_below = final_below(), .journals = journals_.all()};
+  lost.ids_end = campus()->sensors.size();
+  lost.binding_leases.emplace();
+  for (const auto& [token, lease] : leases_.active()) {
+    if (lease.binding) lost.binding_leases->insert(token);
+  }
   seats_.describe(lost);
   return lost;
+}
+
+void Ledger::end_senders_but(const std::set<std::uint64_t>& tokens, Micros unix_time) {
+  std::vector<SensorId> holders;
+  for (const auto& [token, lease] : leases_.active()) {
+    if (!lease.binding || lease.seating || tokens.contains(token)) continue;
+    // A gateway of an earlier release had no seats either.
+    const std::vector<OldLease> old = leases_.old_leases_of(lease.sensors, *campus(), *namesakes_);
+    if (std::ranges::count(old, token, &OldLease::token) == 0) holders.push_back(lease.first_starter);
+  }
+  for (const SensorId id : holders) leases_.end_holder_of(id, LeaseState::released, context(unix_time));
+  stand_ins_.follow_leases(stand_in_context());
+}
+
+std::vector<bool> Ledger::awaited_series() const {
+  const bool awaits = roll_call_.holds_rounds() || seats_.awaits_gateways();
+  const auto segments =
+      awaits && !roll_call_.holds_rounds() ? seats_.awaited_segments(*campus()) : std::nullopt;
+  std::vector<bool> awaited(campus()->series.size(), awaits && !segments);
+  if (!segments) return awaited;
+  for (const Sensor& sensor : campus()->sensors) {
+    if (segments->contains(sensor.segment)) awaited[sensor.series] = true;
+  }
+  return awaited;
+}
+
+Standstill Ledger::standstill_of(JournalId journal) const {
+  Round progress = 0;
+  for (const LeaseStanding& lease : seats_.open_leases_of(journal, seat_view()))
+    progress += lease.rows.size() + lease.supplements + lease.closed_below;
+  return {journals_.all().at(journal).keeper.roster().revision, progress};
+}
+
+bool Ledger::run(const Survivor& survivor, Micros /*unix_time*/) {
+  std::erase_if(survivors_, [&](const Survivor& other) {
+    return other.journal == survivor.journal && other.standstill != survivor.standstill;
+  });
+  survivors_.insert(survivor);
+  return true;
 }
 
 bool Ledger::run(const LostLog& lost, Micros unix_time) {
@@ -195,6 +261,7 @@ bool Ledger::run(const LostLog& lost, Micros unix_time) {
   for (const auto& [journal, entry] : lost.journals) journals_.recall(journal, entry);
   keep_editable_round();
   seats_.recall(lost, seat_context(unix_time));
+  if (lost.binding_leases) end_senders_but(*lost.binding_leases, unix_time);
   return true;
 }
 

@@ -12,6 +12,7 @@
 #include "planner/plan.h"
 #include "protocol/ledger/change_token.h"
 #include "protocol/ledger/lost_log.h"
+#include "protocol/ledger/survivor.h"
 #include "protocol/seats/reports.h"
 
 namespace grove {
@@ -80,7 +81,7 @@ struct DoubtClock {
 
 // The order is part of the stored format.
 using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, GatewayReport,
-                             AwaitEdit, DoubtClock, ChangeToken, KeepCopy, LostLog>;
+                             AwaitEdit, DoubtClock, ChangeToken, KeepCopy, LostLog, Survivor>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <optional>
 #include <utility>
 
 #include "base/codec.h"
@@ -42,12 +41,6 @@ class RollCall {
   }
   void advance(Micros unix_time) {
     if (is_due(unix_time)) *this = RollCall(history_);
-  }
-
-  // Nothing once its time is up, even if it stays open for an edit.
-  std::optional<Micros> age(Micros unix_time) const {
-    const Micros passed = std::abs(unix_time - began_unix_);
-    return is_open_ && passed < duration ? std::optional(passed) : std::nullopt;
   }
 
   HistoryId history() const { return history_; }

@@ -78,7 +78,7 @@ Round SeatBook::free_from(SensorId sensor, const View& view) const {
       round = std::max(round, used->second.end());
     // A gateway may have had it since the backup, and must deliver that first.
     const Sensor& other = view.campus.sensors[id];
-    if (awaits_gateway_in(other.segment) || unheard_.is_reserved(id, view.campus) ||
+    if (awaits_gateway_in(other.segment) || (unheard_.awaits_person() && unheard_.has(id)) ||
         (view.roll_call.holds_rounds() && other.segment != view.campus.sensors[sensor].segment))
       round = no_round;
   });
@@ -148,27 +148,45 @@ bool SeatBook::is_news(const SeatReport& report, SegmentId segment, const View& 
   const auto found = accounts_.find({segment, report.journal});
   if (found == accounts_.end()) return true;
   const auto& [key, account] = *found;
-  return report.serial > account.serial || account.heard_in != view.roll_call.history() ||
-         account.has_waiting_lease || notes_.is_news(report, segment) ||
-         !vouched_by(key, report.wanted_digest, view).empty() ||
-         !sensors_to_offer(key, report.wanted_digest, view).empty();
+  const auto is_named = [&](std::uint64_t token) {
+    return std::ranges::count(report.leases, token, &SeatedLease::token) > 0;
+  };
+  // A former copy stores no serial.
+  const bool is_later = report.pass.is_of_former_copy() ? !std::ranges::all_of(account.leases, is_named)
+                                                        : report.serial > account.serial;
+  return is_later || report.wanted != account.wanted ||
+         (account.is_retired && !report.leases.empty() && !returned_.contains(key)) ||
+         account.heard_in != view.roll_call.history() || account.has_waiting_lease ||
+         notes_.is_news(report, segment) || !sensors_to_offer(key, report.wanted_digest, view).empty();
 }
 
 SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const View& view) const {
   const Account& account = accounts_.at({segment, report.journal});
-  SeatAnswer answer{
-      account.serial, true, is_retired(report.journal), {}, account.offer, removals_of(account, view)};
+  SeatAnswer answer{report.pass.is_of_former_copy() ? report.serial : account.serial,
+                    true,
+                    is_retired(report.journal),
+                    {},
+                    account.offer,
+                    removals_of(account, view)};
   for (const SeatedLease& named : report.leases) {
     using enum LeaseStanding::State;
     const Lease* const lease = view.leases.find(named.token);
+    if (account.is_retired && account.has_waiting_lease && named.has_ended()) {
+      answer.leases.push_back({named.token, waiting});
+      continue;
+    }
     if (lease == nullptr || !lease->seating || lease->seating->journal != report.journal) {
       const auto state = account.is_retired                    ? retired
                          : named.order <= account.last_learned ? delivered
                                                                : waiting;
-      answer.leases.push_back({named.token, state});
+      answer.leases.push_back(
+          {.token = named.token, .state = state, .is_forgotten = named.order <= account.last_learned});
       continue;
     }
     answer.leases.push_back(standing_of(*lease, view.frontiers));
+    if (lease->binds() && named.has_ended() && !named.is_converted() &&
+        named.order.history < view.roll_call.history())
+      answer.leases.back().seats = lease->seating->seats;
     if (named.is_converted())
       answer.leases.back().old_leases =
           view.leases.old_leases_of(lease->sensors, view.campus, view.namesakes);
@@ -176,6 +194,7 @@ SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const V
       answer.is_contested = answer.is_contested || is_wanted_elsewhere(id, report.journal, view);
     });
   }
+  answer.handovers = handovers_to({segment, report.journal}, view);
   notes_.tell(answer, report.journal, segment, view.namesakes);
   if (report.wanted.end_id() > view.campus.sensors.size()) return answer;
   report.wanted.for_each([&](SensorId id) {
@@ -237,9 +256,10 @@ std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, cons
 // A restore may have undone its retirement, and its rows would then take the rounds of its successor.
 bool SeatBook::may_have_successor(const Lease& lease, const View& view) const {
   if (!due_.empty() && trusted_.contains(lease.seating->journal)) return true;
-  if (awaited_.empty()) return false;
+  if (awaited_.empty() && !unheard_.awaits_person()) return false;
   bool found = false;
   lease.seating->seats.for_each([&](SensorId sensor, const Seat& seat) {
+    found |= unheard_.awaits_person(sensor, view.namesakes);
     view.namesakes.for_all(sensor, [&](SensorId id) {
       for (const auto& [key, account] : accounts_in(view.campus.sensors[id].segment))
         found |= seat.is_open() && key.journal != lease.seating->journal && account.has_waiting_lease;
@@ -273,19 +293,23 @@ Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
 
 void SeatBook::save(ByteWriter& out) const {
   encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
-             unsure_, trusted_, due_, once_final_below_, notes_);
+             unsure_, trusted_, due_, once_final_below_, known_ids_end_, repeated_, returned_, with_remnants_,
+             notes_);
 }
 
 void SeatBook::load(ByteReader& in, std::uint64_t format, const View& view) {
   decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_);
   if (format > 8) {
-    decode_all(in, unheard_, unsure_, trusted_, due_, once_final_below_);
+    decode_all(in, unheard_, unsure_, trusted_, due_, once_final_below_, known_ids_end_, repeated_, returned_,
+               with_remnants_);
   } else {
     for (const auto& [segment, count] : decoded<std::map<SegmentId, std::uint32_t>>(in)) {
       require_format(segment < view.campus.segments.size(),
                      "a checkpoint awaits a segment outside its campus");
       unheard_.await_segment(segment, view.campus);
     }
+    known_ids_end_.reset();
+    repeated_.add({0, view.campus.sensors.size()});
   }
   decode(in, notes_);
   require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),

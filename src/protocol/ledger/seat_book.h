@@ -68,9 +68,17 @@ class SeatBook {
   void keep_open_for_successor(Key key, const Context& context);
   Grant attach(const Attach& attach, const Context& context);
   void follow_seal(const Lease& lease, const View& view);
+  void note_repeat(SensorId sensor) { repeated_.add({sensor, Round{sensor} + 1}); }
   void follow_edit(const Context& context);
   void expire(Micros unix_time);
   void forget_below(Round final_below);
+
+  // For a retirement that a restore has undone. It is in seat_remnants.cpp.
+  void retire_again(Key key, const Context& context);
+  // No lease of it will be taken any more.
+  bool is_given_up(Key key, const View& view) const {
+    return accounts_.at(key).is_retired && accounts_.at(key).leases.empty() && !takes_remnants(key, view);
+  }
 
   // These are in seat_restores.cpp.
   void begin_history(Round clock_round, const View& view);
@@ -87,9 +95,14 @@ class SeatBook {
   void give_up_unheard(const SensorSet& sensors, const Context& context);
   // A successor that a restore keeps from its offer loses no rounds by that.
   void prolong_vacancies(Micros unix_time, const View& view);
-  // What rounds wait for, apart from the gateways and binding senders that are known to be missing.
+  // What rounds wait for, apart from the gateways that are known to be missing.
   SensorSet unheard_sensors(const View& view) const;
-  std::size_t unsure_count() const { return unsure_.size(); }
+  bool knows_lost_log() const { return known_ids_end_.has_value(); }
+  bool has_heard_gateway_in(SegmentId segment, const View& view) const;
+  // Its gateway has been heard since a restore, and may not deliver yet.
+  bool keeps_waiting(const Lease& lease, const View& view) const;
+  // Nothing if the gateways that rounds wait for may have had any sensor.
+  std::optional<std::set<SegmentId>> awaited_segments(const Campus& campus) const;
   bool is_unsure(JournalId journal) const { return unsure_.contains(journal); }
 
   // Whether take() could change anything.
@@ -157,14 +170,16 @@ class SeatBook {
   bool awaits_gateway_in(SegmentId segment) const;
   bool may_have(Key key, SensorId sensor, const View& view) const;
 
-  // The unheard sensors of which it shows that no other gateway has them.
-  std::vector<SensorId> vouched_by(Key key, std::uint64_t wanted_digest, const View& view) const;
+  // A gateway that the log knows has yet to report there, and no other has.
+  bool is_away(SegmentId segment, const View& view) const;
   // Those of their segments in which a gateway can have no other sensor.
   static std::set<SegmentId> segments_named_by(const SensorSet& sensors, const View& view);
   bool has_reported(JournalId journal, const View& view) const;
   void stop_awaiting_removed(const View& view);
   // False if the lease must wait.
-  bool learn(Key key, SeatedLease terms, const Context& context);
+  bool learn(Key key, const SeatedLease& terms, const Handovers& handovers, const Context& context);
+  void follow_ends(Key key, const SeatReport& report, const Context& context);
+  void seat_replayed(Key key, SeatedLease terms, const Context& context);
   void enter(Account& account, const Lease& lease, const Context& context);
   bool settle_overlaps(Key key, const SeatedLease& terms, const Context& context);
   Round first_unused_round(SensorId sensor, const Seat& seat, const Context& context);
@@ -177,14 +192,34 @@ class SeatBook {
   void note_stand_ins(const Lease& lease, const Context& context) const;
   void note_stand_in(SensorId id, Seat seat, const Lease& lease, const Context& context) const;
 
+  // These are in seat_handovers.cpp.
+  bool has_ended_itself(const Lease& lease, SensorId sensor, const View& view) const;
+  Handovers handovers_to(Key key, const View& view) const;
+  void recall_handovers(const SeatedLease& terms, const Handovers& handovers, const Context& context);
+  // Frees its rounds from `end` on, as far as they are known to be empty. Returns its new end.
+  Round shorten_seat(const Lease& giver, SensorId sensor, const Seat& seat, Round end);
+
+  // These are in seat_remnants.cpp.
+  bool takes_remnants(Key key, const View& view) const;
+  void take_remnants(Key key, const SeatReport& report, const Context& context);
+  bool must_remnant_wait(Key key, const SeatedLease& terms, const Context& context) const;
+  // How far the seat can be prolonged.
+  Round end_of_room(JournalId journal, SensorId sensor, const Seat& seat, const View& view) const;
+  void revive(Key key, SeatedLease terms, const Context& context);
+
   std::map<Key, Account> accounts_;
   std::set<JournalId> retired_;
+  std::set<Key> returned_;  // They were retired, and have been heard since, so a copy is left.
+  // They were retired in a lost log, which had more of them. Each has its newest lease, once it has reported.
+  std::map<Key, Revision> with_remnants_;
   std::set<Key> awaited_;
   // By id: the rounds that ended seats and other sources may have filled.
   std::map<SensorId, RoundSet> used_;
   std::vector<Vacancy> vacancies_;
   std::uint64_t last_offer_ = last_converted_offer.number;
   SensorId lost_ids_end_ = 0;
+  std::optional<SensorId> known_ids_end_ = 0;  // As in a LostLog, if all of that is known.
+  RoundSet repeated_;                          // The ids of the sensors whose values have ever been held.
   Unheard unheard_;
   std::set<JournalId> unsure_;
   std::set<JournalId> trusted_;  // In this history.

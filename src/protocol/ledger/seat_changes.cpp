@@ -5,9 +5,7 @@
 namespace grove {
 namespace {
 
-bool overlap(RoundRange one, RoundRange other) {
-  return std::max(one.first, other.first) < std::min(one.end, other.end);
-}
+bool overlap(const Seat& one, const Seat& other) { return !intersection(one.cells(), other.cells()).empty(); }
 
 bool follows(const SeatedLease& terms, const std::optional<SeatOffer>& offer) {
   bool fits = offer && offer->order == terms.order;
@@ -19,10 +17,21 @@ bool follows(const SeatedLease& terms, const std::optional<SeatOffer>& offer) {
   return fits;
 }
 
+// Its successor has told of an end that it knows nothing of, so its disk has gone back.
+bool has_forgotten_handover(const SeatedLease& told, const Lease& lease) {
+  bool has = false;
+  told.seats.for_each([&](SensorId id, const Seat& seat) {
+    const Seat* const logged = lease.seating->seats.find(id);
+    has |= logged != nullptr && seat.rounds.end > logged->rounds.end;
+  });
+  return has && !told.is_converted();
+}
+
 }  // namespace
 
 void SeatBook::open_account(Key key) {
   if (accounts_.try_emplace(key).second) segments_of_[key.journal].push_back(key.segment);
+  unheard_.close_gate();
 }
 
 void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& context) {
@@ -30,31 +39,25 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
   const View& view = context.view;
   Account& account = accounts_.at(key);
   account.heard_in = view.roll_call.history();
-  const bool is_later = std::exchange(account.serial, report.serial) < report.serial;
+  const bool is_later = report.serial > account.serial && !report.pass.is_of_former_copy();
+  if (is_later) account.serial = report.serial;
   if (account.offer && is_later) notes_.forget_left_queues(segment);
   notes_.take(report, segment, context.of_leases.unix_time);
   account.wanted = report.wanted;
   account.has_waiting_lease = false;
 
-  for (const std::uint64_t token : std::vector(account.leases)) {
-    const auto named = std::ranges::find(report.leases, token, &SeatedLease::token);
-    if (named == report.leases.end()) {
-      end_lease(key, token, LeaseState::released, context);
-    } else {
-      context.leases.set_ends(*named);
-      follow_seal(*view.leases.find(token), view);
-      note_stand_ins(*view.leases.find(token), context);
-    }
-  }
+  follow_ends(key, report, context);
   for (const SeatedLease& named : report.leases) {
-    if (named.order > account.last_learned && !account.has_waiting_lease && !account.is_retired)
-      account.has_waiting_lease = !learn(key, named, context);
+    if (named.order <= account.last_learned || account.has_waiting_lease || account.is_retired) continue;
+    const auto told = report.handovers.find(named.token);
+    account.has_waiting_lease =
+        !learn(key, named, told == report.handovers.end() ? Handovers() : told->second, context);
   }
+  if (account.is_retired && !report.leases.empty()) returned_.insert(key);
+  if (takes_remnants(key, view)) take_remnants(key, report, context);
   awaited_.erase(key);
   if (account.has_waiting_lease && segment < view.campus.segments.size()) awaited_.insert(key);
-  for (const SensorId id : vouched_by(key, report.wanted_digest, view)) unheard_.hear(id, view.namesakes);
   due_.erase(key.journal);
-  if (!account.wanted.empty()) unheard_.hear_gateway_in(segment);
 
   if (account.offer && (is_later || account.offer->order.history != account.heard_in))
     withdraw_offer(account);
@@ -62,7 +65,23 @@ void SeatBook::take(const SeatReport& report, SegmentId segment, const Context& 
     make_offer(key, sensors, context);
 }
 
-bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
+void SeatBook::follow_ends(Key key, const SeatReport& report, const Context& context) {
+  const Account& account = accounts_.at(key);
+  for (const std::uint64_t token : std::vector(account.leases)) {
+    const Lease& lease = *context.view.leases.find(token);
+    const auto named = std::ranges::find(report.leases, token, &SeatedLease::token);
+    if (named == report.leases.end()) {
+      end_lease(key, token, LeaseState::released, context);
+    } else if (!account.is_retired) {
+      if (has_forgotten_handover(*named, lease)) return retire(key, context);
+      context.leases.set_ends(*named);
+      follow_seal(lease, context.view);
+      note_stand_ins(lease, context);
+    }
+  }
+}
+
+bool SeatBook::learn(Key key, const SeatedLease& terms, const Handovers& handovers, const Context& context) {
   const View& view = context.view;
   Account& account = accounts_.at(key);
   if (view.leases.awaits_seats(terms, key.segment)) {
@@ -76,26 +95,32 @@ bool SeatBook::learn(Key key, SeatedLease terms, const Context& context) {
     retire(key, context);
     return true;
   }
-  if (!is_offered) {
-    if (!are_of_segment(terms.seats.sensors(), terms.sensors_digest, key.segment, view.campus)) {
-      context.roll_call.await_edit(context.of_leases.open_from);
-      return false;
-    }
-    context.leases.end_converted_predecessors(terms, key.segment, context.of_leases);
-    if (!settle_overlaps(key, terms, context)) return false;
-    if (account.is_retired) return true;
-    std::exchange(terms.seats, {}).for_each([&](SensorId id, Seat seat) {
-      // Its journal leaves those rounds alone unless it knows which of their cells are filled.
-      const std::optional<Round> reopened =
-          terms.is_converted() ? context.leases.reopen_old_rounds(id, context.of_leases) : std::nullopt;
-      if (!reopened) take_from_senders(id, context);
-      seat.rounds.first = std::max(first_unused_round(id, seat, context), reopened.value_or(0));
-      seat.rounds.end = std::max(seat.rounds.first, seat.rounds.end);
-      terms.seats.append(id, seat);
-    });
+  if (is_offered) {
+    enter(account, context.leases.seat(terms, key.journal, key.segment, context.of_leases), context);
+    return true;
   }
-  enter(account, context.leases.seat(terms, key.journal, key.segment, context.of_leases), context);
+  if (!are_of_segment(terms.seats.sensors(), terms.sensors_digest, key.segment, view.campus)) {
+    context.roll_call.await_edit(context.of_leases.open_from);
+    return false;
+  }
+  context.leases.end_converted_predecessors(terms, key.segment, context.of_leases);
+  recall_handovers(terms, handovers, context);
+  if (!settle_overlaps(key, terms, context)) return false;
+  if (!account.is_retired) seat_replayed(key, terms, context);
   return true;
+}
+
+void SeatBook::seat_replayed(Key key, SeatedLease terms, const Context& context) {
+  std::exchange(terms.seats, {}).for_each([&](SensorId id, Seat seat) {
+    // Its journal leaves those rounds alone unless it knows which of their cells are filled.
+    const std::optional<Round> reopened =
+        terms.is_converted() ? context.leases.reopen_old_rounds(id, context.of_leases) : std::nullopt;
+    if (!reopened) take_from_senders(id, context);
+    seat.rounds.first = std::max(first_unused_round(id, seat, context), reopened.value_or(0));
+    seat.rounds.end = std::max(seat.rounds.first, seat.rounds.end);
+    terms.seats.append(id, seat);
+  });
+  enter(accounts_.at(key), context.leases.seat(terms, key.journal, key.segment, context.of_leases), context);
 }
 
 void SeatBook::enter(Account& account, const Lease& lease, const Context& context) {
@@ -116,13 +141,13 @@ bool SeatBook::settle_overlaps(Key key, const SeatedLease& terms, const Context&
   terms.seats.for_each([&](SensorId id, const Seat& seat) {
     must_wait |= view.leases.is_bound_by_sender(id, view.namesakes);
     for (const Holding& other : holdings_of(id, view)) {
-      if (other.key.journal == key.journal || !overlap(seat.rounds, other.seat.rounds)) continue;
+      if (other.key.journal == key.journal || !overlap(seat, other.seat)) continue;
       must_wait |= other.account.heard_in != view.roll_call.history();
       earlier.insert(other.order < terms.order ? other.key : key);
     }
   });
   if (must_wait) return false;
-  for (const Key each : earlier) retire(each, context);
+  for (const Key each : earlier) retire_again(each, context);
   return true;
 }
 
@@ -242,6 +267,8 @@ void SeatBook::retire(Key key, const Context& context) {
     context.roll_call.stop_awaiting_edit(context.of_leases.unix_time);
   account.is_retired = true;
   retired_.insert(key.journal);
+  returned_.erase(key);
+  with_remnants_.erase(key);
   awaited_.erase(key);
   unsure_.erase(key.journal);
   due_.erase(key.journal);

@@ -18,7 +18,9 @@ void SeatBook::begin_history(Round clock_round, const View& view) {
     if (account.holds_rounds()) awaited_.insert(key);
   }
   lost_ids_end_ = view.campus.sensors.size();
+  known_ids_end_.reset();
   unheard_.await_all(view.campus);
+  if (knows_gateway()) unheard_.close_gate();
   trusted_.clear();
   once_final_below_ = clock_round;
 }
@@ -26,15 +28,20 @@ void SeatBook::begin_history(Round clock_round, const View& view) {
 void SeatBook::describe(LostLog& lost) const {
   lost.is_whole = unheard_.empty() && unsure_.empty();
   lost.final_below = std::max(lost.final_below, once_final_below_);
+  if (awaits_gateways()) lost.ids_end = std::max(lost.ids_end, known_ids_end_.value_or(~SensorId{0}));
   for (const auto& [key, account] : accounts_) {
     if (!lost.journals.contains(key.journal)) continue;
-    lost.accounts.push_back({key.segment, key.journal, account.last_learned,
-                             account.holds_rounds() || awaited_.contains(key), account.is_retired});
+    lost.accounts.push_back(
+        {key.segment, key.journal, account.last_learned,
+         account.is_retired ? returned_.contains(key) : account.holds_rounds() || awaited_.contains(key),
+         account.is_retired});
   }
 }
 
 void SeatBook::recall(const LostLog& lost, const Context& context) {
+  if (lost.is_of_restore) unheard_.close_gate();
   if (lost.is_whole) {
+    known_ids_end_ = lost.ids_end;
     unheard_ = {};
     unsure_.clear();
     once_final_below_ = lost.final_below;
@@ -43,13 +50,16 @@ void SeatBook::recall(const LostLog& lost, const Context& context) {
   for (const LostLog::Account& was : lost.accounts) {
     const Key key{was.segment, was.journal};
     open_account(key);
+    const Account& own = accounts_.at(key);
+    bool is_awaited = !own.is_retired && (was.holds_rounds || was.last_learned > own.last_learned);
     if (was.is_retired) {
-      retire(key, context);
-    } else if (const Account& own = accounts_.at(key);
-               !own.is_retired && (was.holds_rounds || was.last_learned > own.last_learned)) {
-      awaited_.insert(key);
-      if (!in_use.contains(key.segment)) context.roll_call.await_edit(context.of_leases.open_from);
+      retire_again(key, context);
+      if (was.holds_rounds) returned_.insert(key);
+      is_awaited = was.holds_rounds && with_remnants_.contains(key);
     }
+    if (!is_awaited) continue;
+    awaited_.insert(key);
+    if (!in_use.contains(key.segment)) context.roll_call.await_edit(context.of_leases.open_from);
   }
 }
 
@@ -87,30 +97,36 @@ bool SeatBook::has_reported(JournalId journal, const View& view) const {
   return segments_of_.contains(journal) && std::ranges::any_of(segments_of_.at(journal), is_heard);
 }
 
-std::vector<SensorId> SeatBook::vouched_by(Key key, std::uint64_t wanted_digest, const View& view) const {
-  std::vector<SensorId> sensors;
-  const SensorSet& wanted = accounts_.at(key).wanted;
-  // A new journal may be that of an emptied host, whose partner is away with the last copy.
-  const auto has_served = [&](SegmentId segment) {
-    return accounts_.at({segment, key.journal}).last_learned != Revision();
-  };
-  if (unheard_.empty() || std::ranges::none_of(segments_of(key.journal), has_served) ||
-      is_unsure(key.journal) || is_retired(key.journal) ||
-      !are_of_segment(wanted, wanted_digest, key.segment, view.campus))
-    return sensors;
-  const auto is_anothers = [&](const Holding& holding) {
-    return holding.key.journal != key.journal && holding.seat.is_open();
-  };
-  wanted.for_each([&](SensorId sensor) {
-    bool is_unheard = false;
-    view.namesakes.for_all(sensor, [&](SensorId id) { is_unheard |= unheard_.has(id); });
-    if (is_unheard && std::ranges::none_of(holdings_of(sensor, view), is_anothers)) sensors.push_back(sensor);
+bool SeatBook::has_heard_gateway_in(SegmentId segment, const View& view) const {
+  return std::ranges::any_of(accounts_in(segment), [&](const auto& each) {
+    return each.second.heard_in == view.roll_call.history() || is_unsure(each.first.journal);
   });
-  return sensors;
+}
+
+bool SeatBook::is_away(SegmentId segment, const View& view) const {
+  // A new journal may be that of an emptied host, whose partner is away with the last copy.
+  const auto has_come = [&](const auto& each) {
+    const Account& account = each.second;
+    return account.heard_in == view.roll_call.history() && (!account.leases.empty() || account.is_retired);
+  };
+  return awaits_gateway_in(segment) && std::ranges::none_of(accounts_in(segment), has_come);
+}
+
+bool SeatBook::keeps_waiting(const Lease& lease, const View& view) const {
+  const JournalId journal = lease.seating->journal;
+  return is_unsure(journal) || (accounts_.at({lease.segment, journal}).heard_in == view.roll_call.history() &&
+                                may_have_successor(lease, view));
+}
+
+std::optional<std::set<SegmentId>> SeatBook::awaited_segments(const Campus& campus) const {
+  if (!known_ids_end_ || *known_ids_end_ > campus.sensors.size() || !due_.empty()) return std::nullopt;
+  std::set<SegmentId> segments;
+  for (const Key key : awaited_) segments.insert(key.segment);
+  return segments;
 }
 
 void SeatBook::hear_sender(const SensorSet& sensors, const View& view) {
-  if (!unheard_.empty()) sensors.for_each([&](SensorId id) { unheard_.hear(id, view.namesakes); });
+  if (!unheard_.empty()) sensors.for_each([&](SensorId id) { unheard_.hear_sender(id, view.namesakes); });
 }
 
 std::set<SegmentId> SeatBook::segments_named_by(const SensorSet& sensors, const View& view) {
@@ -148,15 +164,14 @@ SensorSet SeatBook::unheard_sensors(const View& view) const {
   std::set<JournalId> journals = unsure_;
   if (!view.roll_call.is_open()) journals.insert(due_.begin(), due_.end());
   SensorSet sensors;
-  if (unheard_.empty() && journals.empty()) return sensors;
+  // Without the newest campus, a successor may be unable to report.
+  if ((unheard_.empty() && journals.empty()) || view.roll_call.awaits_edit()) return sensors;
   std::set<SegmentId> with_unsure;
   for (const JournalId journal : journals)
     with_unsure.insert(segments_of(journal).begin(), segments_of(journal).end());
   for (SensorId id = 0; id < view.campus.sensors.size(); ++id) {
     const SegmentId segment = view.campus.sensors[id].segment;
-    if (with_unsure.contains(segment) || (unheard_.has(id) && !awaits_gateway_in(segment) &&
-                                          !view.leases.is_bound_by_sender(id, view.namesakes)))
-      sensors.append(id);
+    if (with_unsure.contains(segment) || (unheard_.has(id) && !is_away(segment, view))) sensors.append(id);
   }
   return sensors;
 }

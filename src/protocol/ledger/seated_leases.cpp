@@ -48,12 +48,21 @@ void Leases::set_ends(const SeatedLease& terms) {
   Seating& seating = *find(terms.token)->seating;
   seating.rows_end = std::min(seating.rows_end, terms.rows_end);
   std::exchange(seating.seats, {}).for_each([&](SensorId id, Seat seat) {
-    if (const Seat* const told = terms.seats.find(id); told != nullptr && seat.is_open()) {
+    if (const Seat* const told = terms.seats.find(id);
+        told != nullptr && told->rounds.end <= seat.rounds.end) {
       seat.rounds.end = std::max(seat.rounds.first, told->rounds.end);
       seat.ahead = told->ahead;
     }
     seating.seats.append(id, seat);
   });
+}
+
+const Lease& Leases::reopen(const SeatedLease& terms) {
+  Lease& lease = off_track_.insert(ended_.extract(terms.token)).position->second;
+  lease.state = LeaseState::active;
+  lease.seating->seats = terms.seats;
+  lease.seating->rows_end = terms.rows_end;
+  return lease;
 }
 
 Grant Leases::attach_seated(const Attach& attach, const Context& context) {

@@ -1,7 +1,5 @@
 #include "protocol/ledger/unheard.h"
 
-#include "model/campus/patterns.h"
-
 namespace grove {
 namespace {
 
@@ -11,16 +9,16 @@ RoundRange only(SensorId sensor) { return {sensor, Round{sensor} + 1}; }
 
 void Unheard::await_all(const Campus& campus) {
   lacks_lost_log_ = true;
+  is_gate_closed_ = awaits_person() || !campus.gateways.empty();
   given_up_.clear();
   for (SensorId id = 0; id < campus.sensors.size(); ++id) {
     if (!campus.sensors[id].retired()) ids_.add(only(id));
   }
-  for (const auto& [segment, count] : gateway_counts(campus)) with_named_gateway_.insert(segment);
 }
 
 void Unheard::await_lost_ids(SensorRange ids, const Campus& campus, const Namesakes& namesakes) {
   if (!lacks_lost_log_) return;
-  const auto named = gateway_counts(campus);
+  is_gate_closed_ |= !campus.gateways.empty();
   for (SensorId id = ids.first; id < ids.end; ++id) {
     const SegmentId segment = campus.sensors[id].segment;
     if (campus.sensors[id].retired() || given_up_.contains(segment)) continue;
@@ -29,19 +27,23 @@ void Unheard::await_lost_ids(SensorRange ids, const Campus& campus, const Namesa
       is_settled |= former < ids.first && campus.sensors[former].segment == segment;
     });
     // Then the former id stands for it.
-    if (is_settled) continue;
-    ids_.add(only(id));
-    if (named.contains(segment)) with_named_gateway_.insert(segment);
+    if (!is_settled) ids_.add(only(id));
   }
 }
 
 void Unheard::await_segment(SegmentId segment, const Campus& campus) {
   for (const SensorId id : campus.segments[segment].sensors) ids_.add(only(id));
-  with_named_gateway_.insert(segment);
+  close_gate();
 }
 
-void Unheard::hear(SensorId sensor, const Namesakes& namesakes) {
-  namesakes.for_all(sensor, [&](SensorId id) { ids_.remove(only(id)); });
+bool Unheard::awaits_person(SensorId sensor, const Namesakes& namesakes) const {
+  bool found = false;
+  if (awaits_person()) namesakes.for_all(sensor, [&](SensorId id) { found |= has(id); });
+  return found;
+}
+
+void Unheard::hear_sender(SensorId sensor, const Namesakes& namesakes) {
+  if (!is_gate_closed_) namesakes.for_all(sensor, [&](SensorId id) { ids_.remove(only(id)); });
 }
 
 void Unheard::give_up(const SensorSet& sensors) {

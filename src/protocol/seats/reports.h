@@ -102,9 +102,11 @@ struct SeatReport {
   BrokerQueue queue;
   // The segment that it is about, if it comes through another: that has been removed, or its key is gone.
   std::optional<SegmentId> former_segment;
+  std::map<std::uint64_t, Handovers> handovers;  // By the tokens of its leases from before a restore.
+  Revision newest_lease;  // The order of the last that it has, even if that is delivered.
 
   GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases, unanswered, queue,
-               former_segment)
+               former_segment, handovers, newest_lease)
 };
 
 struct GatewayReport {
@@ -145,8 +147,10 @@ struct LeaseStanding {
   Round first_round = 0;  // After a restore, the log may take none of its earlier rounds.
   // If it is converted: those that had its sensors, which they name by its own ids.
   std::vector<OldLease> old_leases;
+  Seats seats;  // If it is from before a restore, and has ended. The log takes no cell past these.
+  bool is_forgotten = false;  // It ended long ago, and the rest says nothing.
 
-  GROVE_FIELDS(token, state, rows, supplements, closed_below, first_round, old_leases)
+  GROVE_FIELDS(token, state, rows, supplements, closed_below, first_round, old_leases, seats, is_forgotten)
 };
 
 inline bool LeaseReach::covers(const LeaseStanding& standing) const {
@@ -165,8 +169,9 @@ struct HostAnswer {
   bool has_elder = false;
   std::set<RetiredPart> predecessors;  // Of the other journals of its segments.
   bool is_unsure = false;  // Since a restore, only a person can tell that it was not retired or outdated.
+  std::set<SegmentId> given_up;  // If it is retired: where the log takes nothing more of it.
 
-  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder, predecessors, is_unsure)
+  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder, predecessors, is_unsure, given_up)
 };
 
 struct SensorsFrom {
@@ -191,10 +196,10 @@ struct SeatAnswer {
   UnansweredDigests unanswered;
   SensorSet orphans;  // Theirs was retired, so nobody knows which of its answers were lost.
   std::vector<BrokerQueue> left_queues;
-  std::optional<Micros> roll_call_age;  // In the first moments after a restore.
+  Handovers handovers;
 
   GROVE_FIELDS(serial, is_taken, is_retired, leases, offer, removals, held, is_contested, awaits_others,
-               unanswered, orphans, left_queues, roll_call_age)
+               unanswered, orphans, left_queues, handovers)
 };
 
 // Part of every answer.

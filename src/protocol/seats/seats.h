@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "model/moments/round_set.h"
@@ -83,14 +84,27 @@ struct SeatedLease {
   Round rows_end = no_round;  // Its cells from here on travel as supplements.
 
   bool is_converted() const { return order <= last_converted_offer; }
+  bool has_ended() const {
+    bool has = rows_end != no_round;
+    seats.for_each([&](SensorId, const Seat& seat) { has &= !seat.is_open(); });
+    return has;
+  }
 
   GROVE_FIELDS(token, order, sensors_digest, seats, rows_end)
 };
+
+// By the token of another journal's lease: the sensors whose seats that had ended before a new lease's began.
+using Handovers = std::map<std::uint64_t, SensorSet>;
+
+// A copy that has been put aside shows this in place of a roster.
+inline constexpr Revision former_copys_roster{~HistoryId{0}, 0};
 
 // What a gateway shows to deliver under a seated lease.
 struct Pass {
   HistoryId history = 0;  // That of the log with which it has compared its journal.
   Revision roster;
+
+  bool is_of_former_copy() const { return roster == former_copys_roster; }
 
   GROVE_FIELDS(history, roster)
 };

@@ -1,4 +1,4 @@
-"""Open faults of backups."""
+"""Backups of damaged blocks, and by another user."""
 import os
 import shutil
 import subprocess
@@ -9,13 +9,9 @@ from tempfile import TemporaryDirectory
 import pytest
 
 from conftest import Clusters
-from harness import GROVE, first_ports, wait_until
-from site_steps import campus_of, pause, put
-from test_gateway_ownership import serving
-from test_known_issues_hosts import host
+from harness import GROVE, first_ports
+from site_steps import campus_of
 from test_streams_that_meet_trouble import with_damaged_block
-from test_known_issues_waits import restore_and_wait
-from test_mqtt_sessions import values
 
 NOBODY = 65534
 
@@ -26,7 +22,6 @@ def test_a_lost_block_prevents_no_backup_of_the_rest(clusters: Clusters, tmp_pat
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
-@pytest.mark.xfail(reason="a backup does not keep its folder's owner", strict=False)
 def test_a_backup_as_root_prevents_none_by_the_folders_owner(cleanup: ExitStack, clusters: Clusters) -> None:
     def as_owner(*arguments: object) -> None:
         subprocess.run([home / "grove", *map(str, arguments), "--dir", home / "run"], cwd=home, user=NOBODY,
@@ -42,22 +37,3 @@ def test_a_backup_as_root_prevents_none_by_the_folders_owner(cleanup: ExitStack,
     as_owner("backup", "daily")
     subprocess.run([GROVE, "backup", "daily", "--dir", "run"], cwd=home, check=True, timeout=60)
     as_owner("backup", "daily")
-
-
-@pytest.mark.xfail(reason="a retired journal is put aside, and never read again", strict=False)
-def test_a_restore_gets_back_what_a_gateway_delivered_before_its_retirement(
-        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
-    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
-    gateway = serving(host(cleanup, site, "gateway", "s"))
-    site.run("backup", tmp_path / "backup")
-    put(gateway, x=7)
-    wait_until(lambda: values(site, "x") == [7], "its delivery")
-    pause(2)
-    gateway.crash()
-    site.run("retire", "--segment", "s")
-    gateway.start()
-    gateway.logged("granted")
-    put(gateway, x=8)
-    restore_and_wait(site, tmp_path / "backup")
-    wait_until(lambda: 8 in values(site, "x"), "the reading from after the retirement")
-    wait_until(lambda: values(site, "x") == [7, 8], "the one from before it", 15)

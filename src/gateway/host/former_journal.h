@@ -1,0 +1,31 @@
+#pragma once
+
+#include "gateway/host/fold.h"
+#include "gateway/host/host.h"
+
+namespace grove::gateway {
+
+// The copy of a journal that the host has left, from which a host of its own delivers what a restored log
+// lacks. It stands in for that host's scribe. The leases have ended, so nothing that changes needs to be
+// stored.
+class FormerJournal {
+ public:
+  // Keeps the reference. Throws MalformedInput.
+  explicit FormerJournal(const journal::Copy& copy);
+
+  // Only a copy whose leases are closed has the last word on them.
+  bool has_ended() const;
+
+  void lend_to(Host& host, Instant now);
+  // Call it whenever the host wakes its scribe. Returns the readings that the log has refused.
+  UndeliveredReadings tend(Host& host);
+
+ private:
+  const journal::Copy& copy_;
+  Fold fold_;
+};
+
+// The log has all that it takes, and knows it.
+bool has_redelivered(Host& host);
+
+}  // namespace grove::gateway

@@ -1,0 +1,98 @@
+#include "gateway/process/couriers.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/host/former_journal.h"
+#include "gateway/process/segment_links.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr Micros tick = 100 * millisecond;
+
+// A host of its own for one former journal, with no inputs.
+class Courier {
+ public:
+  Courier(const FormerCopy& former, FormerJournal& journal, const Deployment& deployment,
+          std::shared_ptr<const Campus> campus, const Surroundings& of_host)
+      : host_({.lacks_inputs = true}, {"", former.journal}, campus, 0, surroundings(former, of_host),
+              Intake::now()),
+        links_(loop_, deployment, intake_, [] {}),
+        followed_(std::move(campus)) {
+    journal.lend_to(host_, Intake::now());
+  }
+
+  Host& host() { return host_; }
+
+  void poll(const std::shared_ptr<const Campus>& campus) {
+    try {
+      const bool is_edited = std::exchange(followed_, campus) != campus;
+      if (is_edited) host_.follow(campus, Intake::now());
+      const std::pair ways(host_.segments(), host_.detours());
+      if (std::exchange(ways_, ways) != ways || is_edited) links_.follow_host();
+    } catch (const UserError& error) {
+      host_.around.note(error.what());
+    }
+    for (const SegmentId segment : std::exchange(woken_, {})) links_.wake(segment);
+    loop_.run_once(EventLoop::now() + tick);
+  }
+
+ private:
+  Surroundings surroundings(const FormerCopy& former, const Surroundings& of_host) {
+    return {.random = of_host.random,
+            .note = [name = former.folder.filename().string()](
+                        const std::string& text) { spdlog::info("{}: {}", name, text); },
+            .verdict_lines = [](std::string_view /*lines*/) {},
+            .request_campus = [] {},
+            .wake_scribe = [] {},
+            .wake_uplink = [this](SegmentId segment) { woken_.insert(segment); },
+            .has_key = of_host.has_key};
+  }
+
+  EventLoop loop_;
+  std::set<SegmentId> woken_;
+  Host host_;
+  Intake intake_{host_};
+  SegmentLinks links_;
+  std::shared_ptr<const Campus> followed_;
+  std::pair<std::set<SegmentId>, std::map<SegmentId, SegmentId>> ways_;
+};
+
+}  // namespace
+
+void Couriers::follow(HistoryId history) {
+  if (history <= history_) return;
+  history_ = history;
+  threads_.clear();
+  for (const FormerCopy& former : former_copies(folder_.path())) {
+    if (former.compared_with == history) continue;
+    ++busy_;
+    threads_.emplace_back([this, former](const std::stop_token& stop) {
+      try {
+        deliver(former, stop);
+      } catch (const std::runtime_error& error) {
+        spdlog::error("{} cannot be delivered again: {}", former.folder.string(), error.what());
+      }
+      --busy_;
+    });
+  }
+}
+
+void Couriers::deliver(FormerCopy former, const std::stop_token& stop) const {
+  journal::JournalFiles files(former.folder);
+  const journal::Copy copy(files);
+  if (copy.last().index == 0) return;
+  FormerJournal journal(copy);
+  if (!journal.has_ended()) return;
+  Courier courier(former, journal, deployment_, campus_(), around_);
+  Host& host = courier.host();
+  for (; !stop.stop_requested(); courier.poll(campus_())) {
+    if (const UndeliveredReadings refused = journal.tend(host); refused.size() > 0)
+      folder_.keep(refused, *host.campus());
+    if (!has_redelivered(host)) continue;
+    former.compared_with = *host.admission().seats.history();
+    return write_label(former);
+  }
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,117 @@
+// A gateway delivered after the backup, and was then retired.
+
+#include <gtest/gtest.h>
+
+#include "support/ledger_rig.h"
+
+namespace grove {
+namespace {
+
+using testing::PlainJournal;
+using State = LeaseStanding::State;
+
+// The backup has its rounds up to 5, and the lost log up to 10, where its successor began. It has passed 15.
+struct Remnants : ::testing::Test, testing::LedgerRig {
+  Remnants() {
+    commit(Expire{testing::sensor_range(0, 4)});
+    empty_backup = checkpoint();
+    const testing::Holder holder = retired.serve(1, sensors);
+    report(holder, {0, 5});
+    backup = checkpoint();
+    report(holder, {5, 10});
+    commit(ledger.retirement_of(sensors));
+    successor.serve(2, sensors);
+  }
+
+  void come_back() { retired.want({}).end(1, 15).tell(); }
+  void wait_a_day() {
+    pass(24 * 3600 * second);
+    reload();
+  }
+  RoundRange room() { return retired.tell().leases.at(0).seats.find(4)->rounds; }
+
+  const SensorSet sensors = testing::sensor_range(4, 6);
+  PlainJournal retired{*this, 1, 1};
+  PlainJournal successor{*this, 2, 1};
+  Bytes empty_backup;
+  Bytes backup;
+};
+
+TEST_F(Remnants, RoundsWaitForOneThatHadReturnedAndItFillsThemUpToItsSuccessor) {
+  come_back();
+  restore_on_same_disks(backup);
+  restore_on_same_disks(backup);
+  successor.tell();
+  ASSERT_TRUE(report(successor.attach(2), {10, 20}));
+  wait_a_day();
+  EXPECT_EQ(ledger.final_below(), 5);
+  ASSERT_EQ(retired.tell().leases.at(0).state, State::open);
+  EXPECT_EQ(room(), (RoundRange{0, 10}));
+  EXPECT_FALSE(report(retired.attach(1), {4, 5})) << "no cell counts twice";
+  EXPECT_TRUE(report(retired.attach(1), {5, 10}));
+  EXPECT_TRUE(retired.want(sensors).mark_delivered(1).tell().is_retired);
+  EXPECT_FALSE(retired.answer.offer);
+  successor.attach(2);
+  EXPECT_EQ(ledger.final_below(), 20);
+}
+
+TEST_F(Remnants, ItWaitsForItsSuccessorHoweverLateThatIs) {
+  come_back();
+  const Bytes lost = checkpoint();
+  for (const Bytes& each : {backup, empty_backup}) {
+    load(lost);
+    restore_on_same_disks(each);
+    wait_a_day();
+    EXPECT_EQ(retired.tell().leases.at(0).state, State::waiting);
+    successor.tell();
+    ASSERT_EQ(retired.tell().leases.at(0).state, State::open);
+    EXPECT_EQ(room(), (RoundRange{0, 10}));
+  }
+}
+
+TEST_F(Remnants, NoRoundWaitsForOneThatNeverReturned) {
+  restore_on_same_disks(backup);
+  successor.tell();
+  ASSERT_TRUE(report(successor.attach(2), {10, 20}));
+  wait_a_day();
+  EXPECT_EQ(ledger.final_below(), 20);
+  come_back();
+  EXPECT_EQ(retired.answer.leases.at(0).state, State::retired);
+}
+
+TEST_F(Remnants, OneThatRanOnTakesNoRoundOfALateSuccessorAndLosesNoneOfItsOwn) {
+  restore(backup);
+  retired.tell();
+  wait_a_day();
+  EXPECT_EQ(retired.attach(1).grant.state, LeaseState::held);
+  EXPECT_EQ(successor.tell().leases.at(0).first_round, 10);
+  come_back();
+  retire_unheard();
+  ASSERT_EQ(retired.tell().leases.at(0).state, State::open);
+  EXPECT_EQ(room(), (RoundRange{0, 10}));
+}
+
+TEST_F(Remnants, APersonCanGiveItUpAgain) {
+  come_back();
+  restore_on_same_disks(backup);
+  successor.tell();
+  commit(ledger.retirement_of(sensors));
+  EXPECT_FALSE(ledger.seats().awaits_gateways());
+  EXPECT_EQ(retired.tell().leases.at(0).state, State::retired);
+  EXPECT_FALSE(successor.tell().is_retired);
+}
+
+TEST_F(Remnants, OfTwoThatWereRetiredInTurnTheLaterGoesFirst) {
+  come_back();
+  report(successor.attach(2), {10, 20});
+  commit(ledger.retirement_of(sensors));
+  successor.want({}).end(2, 20).tell();
+  restore_on_same_disks(backup);
+  for (int turn = 0; turn < 2; ++turn) successor.tell(), retired.tell();
+  ASSERT_EQ(retired.tell().leases.at(0).state, State::open);
+  EXPECT_EQ(room(), (RoundRange{0, 10}));
+  EXPECT_EQ(successor.tell().leases.at(0).first_round, 10);
+}
+
+}  // namespace
+}  // namespace grove
