@@ -10,6 +10,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway
 from harness import Cluster, wait_until
+from site_steps import open_gate
 from stored_sample import SPOOLED, make_sample
 
 STORED = Path(__file__).with_name("stored")
@@ -66,4 +67,5 @@ def test_a_backup_opens_whole(stopped: Cluster, tmp_path: Path) -> None:
     stopped.run("restore", tmp_path / "backup")
     stopped.up()
     end = check_results(stopped, tmp_path)
+    open_gate(stopped)
     stopped.send_and_check(range(end, end + 2))
