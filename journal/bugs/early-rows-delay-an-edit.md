@@ -6,8 +6,6 @@
 - **Cause.** A lease that leaves sends its early rows at once, and drew repeats up to them. That took the ledger's present ahead, and an edit took effect there.
 - **Fix.** An edit takes effect by the clock, unless some sensor has closed later rounds, whose rows may have been published as complete. A lease with an heir
   leaves the repeats of future rounds to it, so senders do not wait for those either.
-- **Left.** A sender that is no gateway closes each round that it sends. While its clock is ahead, a sensor that is added starts that much later.
-  Those rounds' rows may have been published as complete, and an edit can add a sensor to any of them. A fix must first stop calling rows complete ahead of
-  the clock, and then let the edit take effect by the clock alone. That changes how logged edits are applied, so it needs a new log format. It has not been tried.
+- **Senders** that are no gateways had [a later fix](one-early-row-moves-the-present.md).
 - **Test.** `test_a_sensor_counts_from_its_edit_after_early_rows`, `test_a_value_from_a_wrong_clock_draws_no_repeats_at_an_edit`. The simulators' auditor
   had demanded the old rule. It now demands the new one, and that no edit takes effect in rounds that have been complete.
