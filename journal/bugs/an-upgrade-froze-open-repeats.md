@@ -8,6 +8,8 @@
 
 **Fix.** The timelines stay open, and the spool turns any change of a repeat in the old rounds into amendments. Late readings of those rounds go as amendments too, so they count under the id that their round expects.
 
-**Cost.** No waves for one lateness after the upgrade. The repeats of a sensor's former id still stand.
+**Cost.** No waves for one lateness after the upgrade. The repeats of a former id are amended too, if it had the same metric. With another scale a withdrawal would need the old steps, so those rounds stay closed and a late value gets no success.
 
-**Test.** `test_upgrade_troubles.py`: `test_late_values_replace_the_repeats_of_0_7_0`
+**Left.** After a backup, an edit, a restore and then the upgrade, late values of a renumbered sensor go to `undelivered.csv`. 0.7.0 dropped its record of deliveries at the new id, and the log has only the series' sum, so neither says which repeat to withdraw.
+
+**Test.** `test_upgrade_troubles.py`: `test_late_values_replace_the_repeats_of_0_7_0`, and `test_a_late_value_replaces_a_repeat_from_before_an_edit`

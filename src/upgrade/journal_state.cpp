@@ -52,13 +52,16 @@ HoldTimeline converted(const old::HoldTimeline& former) {
   return decoded<HoldTimeline>(in);
 }
 
-// The cells before it are not known to be repeats that an amendment can reach.
-Round first_amendable_round(const old::HoldTimeline& timeline, RoundSet filled, const RoundSet& taken) {
+// The cells before it are not known to be repeats that an amendment can reach. `metrics` are those of the
+// sensor's ids, the last first.
+Round first_amendable_round(const old::HoldTimeline& timeline, RoundSet filled, const RoundSet& taken,
+                            std::span<const MetricId> metrics) {
   Round first = 0;
   RoundSet repeated;
   timeline.repeats().for_each([&](RoundRange rounds, std::uint64_t steps) {
     repeated.add(rounds);
-    if (steps != no_reading && RepeatSteps(steps).ids_back != 0) first = rounds.end;
+    const std::uint64_t ids_back = steps == no_reading ? 0 : RepeatSteps(steps).ids_back;
+    if (ids_back >= metrics.size() || metrics[ids_back] != metrics.front()) first = rounds.end;
   });
   filled = difference(filled, repeated);
   filled.add_all(taken);
@@ -236,12 +239,13 @@ Round Converter::add_holds(old::SpooledLease& former, std::uint64_t token) {
   std::map<SensorId, RoundSet> filled = former.filled.from(former.progress.sealed_below);
   for (auto& [id, timeline] : former.holds) {
     end = std::max(end, timeline.repeats().end());
-    timeline.close_before(first_amendable_round(timeline, filled[id], former.terms.taken_rounds(id)));
+    timeline.close_before(
+        first_amendable_round(timeline, filled[id], former.terms.taken_rounds(id), metrics_of(id)));
     RoundSet open;
     RepeatRuns repeats;
     timeline.repeats().for_each([&](RoundRange rounds, std::uint64_t steps) {
       open.add(rounds);
-      repeats.set(rounds, steps);
+      repeats.set(rounds, steps == no_reading ? steps : RepeatSteps(steps).value);
     });
     write_change(state_.cargo, gateway::Change::reopened, token, former.terms.position_of(id), open, repeats);
     state_.spool.begin_with(state_.spool.number_of(id), {converted(timeline), metrics_of(id)});

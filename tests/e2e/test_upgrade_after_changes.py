@@ -2,15 +2,17 @@
 import csv
 import json
 import shutil
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, QUICK, Gateway, final_below
+from gateway_harness import HTTP, QUICK, ROUND_MS, Gateway, final_below
 from harness import Json, wait_until
 from site_steps import retire_unheard
+from test_clocks import with_clock
 
 RESTORES = ["restore_to_its_lease", "restore_to_an_earlier_lease", "restore_that_took_its_lease"]
 
@@ -103,3 +105,28 @@ def test_the_old_backup_is_restored_again(clusters: Clusters, cleanup: ExitStack
     upgraded.site.run("restore", upgraded.sample / "backup")
     upgraded.site.fault("start", "collector-1")
     assert cells(upgraded.final_rows()) == before
+
+
+def test_a_late_value_replaces_a_repeat_from_before_an_edit(clusters: Clusters, cleanup: ExitStack,
+                                                            tmp_path: Path) -> None:
+    upgraded = Upgraded(clusters, cleanup, "two_edits")
+    site = upgraded.site
+    origin_ms = site.status()["campus"]["origin_unix_us"] // 1000
+    number = min(number for _, number, _ in upgraded.then["spooled"]) + 5
+    then_ms = origin_ms + number * ROUND_MS
+    prefix = with_clock(tmp_path / "clock", f"{then_ms // 1000 + 60 - int(time.time()):+d}")
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 600, "--spool", upgraded.sample / "spool",
+                      "--moved-spool", prefix=prefix)
+    sensors = {"held", "held-mover", "held-peak-mover"}
+    for sensor in sensors:
+        assert gateway.write(f"air,sensor={sensor} value=111 {then_ms}") == 204, sensor
+
+    def replaced() -> set[str]:
+        rows = site.results("--from", number + 14, "--to", number + 15)
+        return {row["group"]["floor"].split()[0] for row in rows if row["mean"] == 111}
+
+    wait_until(lambda: replaced() == sensors, "the values")
+    # They hold until the next value, which the spool had too.
+    cells_now = by_sensor(site.results("--from", number, "--to", number + 15))
+    assert {cells_now[sensor, number + 14][:2] for sensor in sensors} == {(1, 111)}
+    assert cells_now["held-peak-mover", number][2] == "111.00"
