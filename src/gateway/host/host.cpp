@@ -136,6 +136,8 @@ void Host::serve(Instant now) {
   SensorSet set;
   for (const SensorId id : sensors) set.append(id);
   sensors_digest_ = sensors_digest(*campus_, set);
+  task_ = {settings.gateway, settings.choice, campus_->version, sensors.size()};
+  fit_ = {task_, role_.tasks, *campus_};
   gives_way_ = membership.has_elder();
   if (leads_) admission_->serve(campus_, wants_sensors() ? sensors : std::span<const SensorId>(), now);
   review_queue();
@@ -224,6 +226,8 @@ void Host::set_address(std::string segment, std::string address, std::string mac
 }
 
 void Host::set_role(Role role, Micros now) {
+  if (role.tasks != role_.tasks) fit_ = {task_, role.tasks, *campus_};
+  is_parting_ |= fit_.is_of_other_gateway;
   role_ = std::move(role);
   if (role_.has_witness && role_.members > 1) membership.note_witness();
   if (role_.can_write) could_write_at_ = now;
@@ -303,11 +307,12 @@ void Host::hear(std::uint64_t number, const GatewayAnswer& answer, Instant now) 
   if (is_other_log || !hear(answer.news, now) ||
       !membership.hear(number, std::get<HostAnswer>(answer.content), now.steady))
     return;
+  if (is_parting_ && !is_leaving_ && membership.has_said_goodbye()) membership.forget_journal(now.steady);
   if (membership.record().journal != journal) {
     step_down();
     set_role({}, now.steady);
     proposal_ = around.random();
-    is_closing_ = was_retired_ = false;
+    is_closing_ = was_retired_ = is_parting_ = false;
   }
   around.wake_scribe();
   review(now);
@@ -423,7 +428,8 @@ bool Host::withdraw(Instant now) {
 }
 
 bool Host::has_finished(Instant now) const {
-  if (!is_leaving_) return false;
+  // Its primary has all once it feeds a mere spare.
+  if (!is_leaving_) return is_parting_ && !role_.is_member && (role_.has_caught_up || finished_at_ != never);
   // A spare may have become a member since it was alone, and would wait for this copy.
   if (leads_ && role_.members > 1 && !membership.is_retired()) return false;
   return leads_ ? has_left_no_seat(now.steady) : !role_.is_member;
@@ -436,6 +442,7 @@ bool Host::has_left(Instant now) const {
 }
 
 bool Host::leaves_journal(Micros now) const {
+  if (is_parting_) return true;
   return is_leaving_ && (!role_.is_member || role_.another_has_inputs || has_left_no_seat(now));
 }
 
@@ -443,7 +450,10 @@ journal::Intent Host::intent() const {
   return {.has_inputs = settings.has_all_inputs(),
           .tenure = tenure_,
           .was_long_away = membership.was_long_away() || membership.is_retired(),
-          .has_some_inputs = !settings.lacks_inputs};
+          .has_some_inputs = !settings.lacks_inputs,
+          .lacks_sensors = fit_.lacks_sensors,
+          .has_unserved_sensors = fit_.has_unserved_sensors && !is_parting_,
+          .task = fit_.coded};
 }
 
 void Host::set_tenure(journal::Tenure tenure, Micros now) {

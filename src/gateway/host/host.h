@@ -5,7 +5,7 @@
 
 #include "gateway/admission/admission.h"
 #include "gateway/host/membership.h"
-#include "gateway/host/sensor_choice.h"
+#include "gateway/host/task.h"
 #include "gateway/journal/intent.h"
 
 namespace grove::gateway {
@@ -59,6 +59,8 @@ class Host {
     journal::Position copy_end;       // These two are as in a HostReport.
     CopyReach reach;
     bool has_witness = false;  // Another host that has not been away for long.
+    OtherTasks tasks;
+    bool one_has_unserved_sensors = false;
   };
 
   // `absence` is how long ago this copy last served, or `never`.
@@ -162,6 +164,8 @@ class Host {
   std::map<SegmentId, SegmentId> detours_;
   std::uint64_t sensors_digest_ = 0;
   std::optional<std::uint64_t> reported_digest_;  // In its last question, if it asked that as the primary.
+  Task task_;
+  TaskFit fit_;
   BrokerQueue queue_;
   journal::HostEntry entry_;
   JournalId proposal_;
@@ -186,6 +190,7 @@ class Host {
   journal::Tenure tenure_ = journal::Tenure::stays;
   Micros dismissed_at_ = never;
   bool is_leaving_ = false;
+  bool is_parting_ = false;   // It leaves the journal to another gateway, and then asks for its own.
   bool is_closing_ = false;   // It wants no sensors any more.
   bool gives_way_ = false;    // Likewise, for as long as its journal has an elder.
   bool was_retired_ = false;  // With leases, until it has another journal.

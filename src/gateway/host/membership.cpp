@@ -60,6 +60,21 @@ bool Membership::review(HostReport own, bool is_urgent, Micros now) {
   return true;
 }
 
+void Membership::change_journal(JournalId journal, Micros now) {
+  // Answers that are still on their way are about the journal that it has left.
+  last_answered_ = last_number_;
+  record_.journal = journal;
+  request_ = {};
+  answers_.clear();
+  doubt(now, never);
+}
+
+void Membership::forget_journal(Micros now) {
+  has_left_retired_ = std::exchange(is_retired_, false);
+  record_.others.clear();
+  change_journal(0, now);
+}
+
 bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now) {
   if (number <= last_answered_) return false;
   last_answered_ = number;
@@ -69,14 +84,9 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
 
   if (answer.journal != record_.journal) {
     if (free_since_ == 0 || number < free_since_) return true;
-    // Answers that are still on their way are about the journal that it has left.
-    last_answered_ = last_number_;
     has_left_retired_ =
         is_retired_ || std::ranges::count(answer.predecessors, record_.journal, &RetiredPart::journal) > 0;
-    record_.journal = answer.journal;
-    request_ = {};
-    answers_.clear();
-    doubt(now, never);
+    change_journal(answer.journal, now);
   }
   heard_at_ = now;
   is_retired_ = answer.is_retired;

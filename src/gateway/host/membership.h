@@ -72,6 +72,8 @@ class Membership {
   Micros unanswered_since() const { return unanswered_since_; }
   // False if it is older than another answer.
   bool hear(std::uint64_t number, const HostAnswer& answer, Micros now);
+  // After its goodbye. It then asks for a journal as a new host does.
+  void forget_journal(Micros now);
   // What the log had of its leases when its last doubt ended.
   std::vector<LeaseStanding> take_open_leases() { return std::exchange(open_leases_, {}); }
   // A question that names it as gone has been answered, and no other member would wait for its copy.
@@ -85,6 +87,8 @@ class Membership {
     Micros since = 0;
     bool was_long = false;
   };
+
+  void change_journal(JournalId journal, Micros now);
 
   HostRecord record_;
   bool is_retired_ = false;

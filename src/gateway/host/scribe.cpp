@@ -16,6 +16,16 @@ std::vector<Peer> peers_of(const HostRecord& record) {
   return peers;
 }
 
+OtherTasks tasks_in(const journal::Journal& journal) {
+  OtherTasks tasks;
+  for (const auto& [host, other] : journal.others()) {
+    if (!other.status() || other.status()->stance.intent.tenure != journal::Tenure::stays) continue;
+    tasks.of_staying.push_back(other.status()->stance.intent.task);
+    if (host == journal.primary()) tasks.of_primary = tasks.of_staying.back();
+  }
+  return tasks;
+}
+
 }  // namespace
 
 Scribe::Scribe(HostRecord record, journal::Run run, JournalLimits limits, Transport& transport,
@@ -188,7 +198,10 @@ Host::Role Scribe::role() const {
           .copy_end = journal_->copy().last(),
           .reach = reach_.value_or(CopyReach()),
           .has_witness =
-              journal_->any_other([](const journal::Stance& other) { return !other.intent.was_long_away; })};
+              journal_->any_other([](const journal::Stance& other) { return !other.intent.was_long_away; }),
+          .tasks = tasks_in(*journal_),
+          .one_has_unserved_sensors = journal_->any_other(
+              [](const journal::Stance& other) { return other.intent.has_unserved_sensors; })};
 }
 
 bool Scribe::exchange(Host& host, Instant now) {

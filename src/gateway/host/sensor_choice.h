@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "model/campus/patterns.h"
 
 namespace grove::gateway {
@@ -20,6 +21,8 @@ struct SensorChoice {
   void check(const Campus& campus) const;
   // The same, if one gives none now.
   void check_in_service(const Campus& campus, const SegmentIndex& index) const;
+
+  GROVE_FIELDS(segments, sensors)
 };
 
 // Whether one of the campus's "gateways" asks for it.

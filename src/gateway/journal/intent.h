@@ -17,9 +17,12 @@ struct Intent {
   Tenure tenure = Tenure::stays;
   bool was_long_away = false;  // So it would first ask whether it has been retired.
   bool has_some_inputs = true;
+  bool lacks_sensors = false;         // Another host would serve all of its sensors, and more.
+  bool has_unserved_sensors = false;  // Its primary does not serve them.
+  Bytes task;                         // What it would serve. The journal only passes that on.
 
   bool operator==(const Intent&) const = default;
-  GROVE_FIELDS(has_inputs, tenure, was_long_away, has_some_inputs)
+  GROVE_FIELDS(has_inputs, tenure, was_long_away, has_some_inputs, lacks_sensors, has_unserved_sensors, task)
 };
 
 }  // namespace grove::journal

@@ -256,6 +256,8 @@ bool Journal::should_lead() const {
     if (stance.is_reserve != is_reserve_) return is_reserve_;
     const bool is_cut_off = keeper_.uplink() == Uplink::out;
     if (is_cut_off && stance.uplink == Uplink::works) return true;
+    if (stance.intent.lacks_sensors != intent_.lacks_sensors && !is_cut_off && stance.uplink != Uplink::out)
+      return intent_.lacks_sensors;
     // Of two primaries, the one with the later term invites the other.
     return !choice_ && (stance.is_primary ||
                         std::pair(stance.uplink == Uplink::out, host) < std::pair(is_cut_off, self_.name));

@@ -56,6 +56,7 @@ class Journal final : public Machine {
   bool has_willing_primary() const;
   // Of the other hosts that it is connected to.
   bool any_other(const std::function<bool(const Stance&)>& test) const;
+  const OtherHosts& others() const { return others_; }
   // If not, senders must wait. A record that will let old ones be forgotten needs only is_serving().
   bool can_append() const { return is_serving() && has_room_ && primary_->has_room(); }
 
@@ -66,7 +67,7 @@ class Journal final : public Machine {
   // Gives way to another host, if there is one, until it is no member.
   void leave() { is_leaving_ = true; }
   // For the other hosts to hear.
-  void set_intent(Intent intent) { intent_ = intent; }
+  void set_intent(Intent intent) { intent_ = std::move(intent); }
   void set_overruled(bool was_overruled) { was_overruled_ = was_overruled; }
   // This copy is no old one. If it is the only member's, it then needs to ask nobody.
   void trust_disk() { standing_.trust_disk(); }

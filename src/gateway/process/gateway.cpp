@@ -480,6 +480,10 @@ void Gateway::report_troubles() {
     troubles.push_back({"overruled_copy", 1,
                         "went on from an old disk, so results may lack the readings in undelivered.csv on "
                         "one of its hosts"});
+  if (intake_.with_host([](const Host& host) { return host.role().one_has_unserved_sensors; }))
+    troubles.push_back({"unequal_hosts", 1,
+                        "does not serve all the sensors that its standby was given. Give its hosts the same "
+                        "segments and --sensors"});
   links_.tell_troubles(troubles);
   trouble_tick_.set(EventLoop::now() + Trouble::repeat_period);
 }
