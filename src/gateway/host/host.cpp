@@ -357,7 +357,7 @@ void Host::review_primary(Instant now) {
         [&](const SpooledLease& lease) { was_retired_ |= admission.seats.is_undelivered(lease); });
     admission.seats.give_up_out_of_reach(membership.given_up(), now);
   }
-  const bool is_alone = !role_.another_has_inputs && (role_.members == 1 || role_.can_write);
+  const bool is_alone = !role_.another_stays && (role_.members == 1 || role_.can_write);
   const bool is_last = is_leaving_ && is_alone && (!awaits_successor || has_successor(now.steady));
   if (!is_closing_ && (was_retired_ || is_last)) {
     is_closing_ = true;
@@ -443,7 +443,8 @@ bool Host::has_left(Instant now) const {
 
 bool Host::leaves_journal(Micros now) const {
   if (is_parting_) return true;
-  return is_leaving_ && (!role_.is_member || role_.another_has_inputs || has_left_no_seat(now));
+  const bool has_heir = leads_ ? role_.another_stays : role_.another_has_inputs;
+  return is_leaving_ && (!role_.is_member || has_heir || has_left_no_seat(now));
 }
 
 journal::Intent Host::intent() const {

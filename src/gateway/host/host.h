@@ -58,7 +58,8 @@ class Host {
     bool one_was_overruled = false;   // That host has listed readings, and its file is still there.
     journal::Position copy_end;       // These two are as in a HostReport.
     CopyReach reach;
-    bool has_witness = false;  // Another host that has not been away for long.
+    bool has_witness = false;    // Another host that has not been away for long.
+    bool another_stays = false;  // It has inputs, and is not leaving too.
     OtherTasks tasks;
     bool one_has_unserved_sensors = false;
   };
@@ -86,6 +87,10 @@ class Host {
   void follow(std::shared_ptr<const Campus> campus, Instant now);
   // The newest cannot be had just now, so nobody need wait for it.
   void miss_campus() { missed_version_ = told_version_; }
+  // The version that it has failed to get, or 0.
+  std::uint32_t missed_campus() const {
+    return missed_version_ == told_version_ && told_version_ > campus_->version ? told_version_ : 0;
+  }
   // Those that need an uplink.
   const std::set<SegmentId>& segments() const { return segments_; }
   // Those of them that it can no longer reach, each with the one through which it speaks for that after a

@@ -199,6 +199,9 @@ Host::Role Scribe::role() const {
           .reach = reach_.value_or(CopyReach()),
           .has_witness =
               journal_->any_other([](const journal::Stance& other) { return !other.intent.was_long_away; }),
+          .another_stays = journal_->any_other([](const journal::Stance& other) {
+            return other.intent.has_inputs && other.intent.tenure != journal::Tenure::going;
+          }),
           .tasks = tasks_in(*journal_),
           .one_has_unserved_sensors = journal_->any_other(
               [](const journal::Stance& other) { return other.intent.has_unserved_sensors; })};

@@ -484,6 +484,11 @@ void Gateway::report_troubles() {
     troubles.push_back({"unequal_hosts", 1,
                         "does not serve all the sensors that its standby was given. Give its hosts the same "
                         "segments and --sensors"});
+  if (const std::uint32_t version = intake_.with_host(std::mem_fn(&Host::missed_campus)); version != 0)
+    troubles.push_back({"missed_edit", version,
+                        fmt::format("cannot get version {} of the campus, so it does not follow that edit. "
+                                    "Its hosts must reach the replicas' API, and its log has the cause",
+                                    version)});
   links_.tell_troubles(troubles);
   trouble_tick_.set(EventLoop::now() + Trouble::repeat_period);
 }
