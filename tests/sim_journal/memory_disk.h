@@ -46,9 +46,10 @@ class MemoryDisk final : public journal::JournalDisk {
     change();
     records_[index] = record;
   }
-  void sync() override {
+  bool sync() override {
     change();
     synced_index_ = records_.empty() ? 0 : records_.rbegin()->first;
+    return true;
   }
   void mark_committed(const journal::Position& position) override { committed_ = position; }
   LogIndex forget_before(LogIndex index) override {

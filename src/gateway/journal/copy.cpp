@@ -55,9 +55,8 @@ void Copy::append(LogIndex index, const Record& record) {
 }
 
 void Copy::sync() {
-  if (is_synced()) return;
-  disk_.sync();
-  synced_index_ = last().index;
+  awaits_room_ = !is_synced() && !disk_.sync();
+  if (!awaits_room_) synced_index_ = last().index;
 }
 
 void Copy::drop_from(LogIndex index) {

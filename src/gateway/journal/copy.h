@@ -33,6 +33,8 @@ class Copy {
 
   void append(LogIndex index, const Record& record);
   void sync();
+  // The last sync has failed for that.
+  bool awaits_room() const { return awaits_room_; }
   void drop_from(LogIndex index);
   // The same for records that differ from a primary's. If any was committed, an only copy has gone back or a
   // person has given it up, and this may be the last of it.
@@ -45,6 +47,7 @@ class Copy {
   std::function<void()> before_overruling_;
   JournalDisk::Contents contents_;
   LogIndex synced_index_;
+  bool awaits_room_ = false;
   LogIndex once_committed_index_ = 0;  // The last committed_index() that was not 0.
 };
 

@@ -37,6 +37,7 @@ void Follower::hear(const OtherHost& sender, const Append& append) {
 void Follower::advance(Micros now) {
   if (!has_begun_ || told_ == copy_.last().index) return;
   copy_.sync();
+  if (copy_.awaits_room()) return;
   told_ = copy_.last().index;
   primary_.send(Synced{term_, *told_}, now);
 }

@@ -214,7 +214,7 @@ Micros Journal::poll(Micros now) {
   ask_keeper(now);
   // What was sent leaves when the poll ends, so the next one syncs while the others do.
   is_sync_due_ = !copy_.is_synced();
-  return is_sync_due_ ? now : now + tick;
+  return is_sync_due_ && !copy_.awaits_room() ? now : now + tick;
 }
 
 void Journal::ask_for_patch(Micros now) {

@@ -54,9 +54,9 @@ class JournalDisk {
   virtual void set_aside_from(LogIndex index) = 0;
   virtual void drop_from(LogIndex index) = 0;
 
-  // Durable after the next sync.
+  // Durable after the next sync that succeeds. One fails only if another program has used up the reserve.
   virtual void append(LogIndex index, const Record& record) = 0;
-  virtual void sync() = 0;
+  virtual bool sync() = 0;
 
   // A power cut may undo these two.
   virtual void mark_committed(const Position& position) = 0;

@@ -172,6 +172,7 @@ bool JournalFiles::keep_files_from(LogIndex index) {
 }
 
 Record JournalFiles::read(LogIndex index) {
+  if (unwritten_.contains(index)) return unwritten_.at(index);
   if (tail_->holds(index)) return tail_->read(index);
   if (!last_read_ || !last_read_->holds(index)) {
     const LogIndex first = *std::prev(first_indexes_.upper_bound(index));
@@ -203,6 +204,8 @@ void JournalFiles::save(const Promises& promises) {
 
 // The newest go first, so that a power cut leaves no gap.
 void JournalFiles::drop_from(LogIndex index) {
+  unwritten_.erase(unwritten_.lower_bound(index), unwritten_.end());
+  if (!unwritten_.empty()) return;
   tail_.reset();
   last_read_.reset();
   while (!first_indexes_.empty() && *first_indexes_.rbegin() >= index) {
@@ -216,19 +219,27 @@ void JournalFiles::drop_from(LogIndex index) {
 }
 
 void JournalFiles::append(LogIndex index, const Record& record) {
+  if (!unwritten_.empty() || !write(index, record)) unwritten_.emplace(index, record);
+}
+
+bool JournalFiles::write(LogIndex index, const Record& record) {
   if (!tail_) save_first_index(index);
   if (!tail_ || tail_->size_bytes() >= file_bytes_) {
     // So only the last file can be torn.
-    sync();
+    if (tail_) tail_->sync();
     tail_.emplace(files_.path(index), index);
     storage::sync_folder(files_.folder);
     first_indexes_.insert(index);
   }
-  tail_->append(record);
+  return tail_->append(record);
 }
 
-void JournalFiles::sync() {
+bool JournalFiles::sync() {
+  for (auto next = unwritten_.begin(); next != unwritten_.end(); next = unwritten_.erase(next)) {
+    if (!write(next->first, next->second)) return false;
+  }
   if (tail_) tail_->sync();
+  return true;
 }
 
 void JournalFiles::mark_committed(const Position& position) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <set>
 
 #include "gateway/journal/copy.h"
@@ -32,7 +33,7 @@ class JournalFiles final : public JournalDisk {
   void set_aside_from(LogIndex index) override { keep_files_from(index); }
   void drop_from(LogIndex index) override;
   void append(LogIndex index, const Record& record) override;
-  void sync() override;
+  bool sync() override;
   void mark_committed(const Position& position) override;
   LogIndex forget_before(LogIndex index) override;
 
@@ -48,6 +49,8 @@ class JournalFiles final : public JournalDisk {
   };
 
   LogIndex next_index() const { return tail_ ? tail_->end() : 1; }
+  // False if there is no room.
+  bool write(LogIndex index, const Record& record);
   bool keep_files_from(LogIndex index);
   void load_state();
   void save_state();
@@ -63,6 +66,7 @@ class JournalFiles final : public JournalDisk {
   LogIndex last_scrubbed_ = 0;
   std::set<LogIndex> first_indexes_;
   std::optional<RecordFile> tail_;
+  std::map<LogIndex, Record> unwritten_;  // For want of room. They follow the tail.
   std::optional<RecordFile> last_read_;
 };
 

@@ -38,14 +38,21 @@ Record RecordFile::read(LogIndex index) const {
   return decoded<Record>(in);
 }
 
-void RecordFile::append(const Record& record) {
+bool RecordFile::append(const Record& record) {
   Bytes content;
   ByteWriter out(content);
   encode(out, record);
   Bytes bytes;
   storage::append_record({.position = {.index = end()}, .content = content}, bytes);
-  file_.write_at(size_bytes(), bytes);
+  try {
+    file_.write_at(size_bytes(), bytes);
+  } catch (const UserError&) {
+    if (space(path_).available > bytes.size() + max_record_bytes) throw;
+    file_.resize(size_bytes());
+    return false;
+  }
   offsets_.push_back(size_bytes() + bytes.size());
+  return true;
 }
 
 void RecordFile::drop_from(LogIndex index) {

@@ -21,7 +21,8 @@ class RecordFile {
   bool has_debris() const { return file_.size() > size_bytes(); }
   Record read(LogIndex index) const;
 
-  void append(const Record& record);
+  // False, with nothing changed, if the disk has no room for it.
+  bool append(const Record& record);
   void sync() { file_.sync(); }
   // These two are durable when they return.
   void drop_from(LogIndex index);

@@ -1,0 +1,36 @@
+"""Another program fills a gateway's disk to the last byte."""
+import subprocess
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms
+from harness import wait_until
+from site_steps import campus_of, put
+from test_mqtt_sessions import values
+
+
+def test_senders_wait_until_there_is_room(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", disk]).returncode:
+        pytest.skip("a small disk needs the right to mount a tmpfs")
+    cleanup.callback(subprocess.run, ["umount", "-l", disk])
+    site = clusters.up(campus_of({"s": ["before", "during", "then", "after"]}, 25), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 2, "--spool", disk / "spool", segment="s")
+    put(gateway, before=1)
+    logged = len(gateway.log_file.read_text())
+    with suppress(OSError):
+        (disk / "filler").write_bytes(bytes(48 << 20))
+    wait_until(lambda: gateway.process.poll() or "confirming" in gateway.log_file.read_text()[logged:],
+               "its own records to outgrow their page")
+    assert gateway.process.poll() is None
+    assert gateway.write(f"during value=1 {now_ms()}") == 503
+    (disk / "filler").unlink()
+    put(gateway, then=1)
+    gateway.crash()
+    gateway.start()
+    put(gateway, after=1)
+    wait_until(lambda: all(values(site, name) for name in ("before", "then", "after")), "all readings")
