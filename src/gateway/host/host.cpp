@@ -75,6 +75,9 @@ std::string Host::describe(Instant now) {
     case Phase::retired:
       return "this gateway has been retired: it takes no more readings until it has new leases";
     case Phase::confirming:
+      if (role_.awaits_spare)
+        return "confirming: readings are taken once the spare has answered, since its copy may be newer. If "
+               "that machine is lost for good, run `grove retire` for these segments";
       return role_.members > 1 && !role_.is_current
                  ? "confirming: readings are taken once the other copy has answered, since this one may be "
                    "old. If that machine is lost for good, run `grove retire` for these segments"
@@ -311,6 +314,7 @@ void Host::hear(std::uint64_t number, const GatewayAnswer& answer, Instant now) 
   if (membership.record().journal != journal) {
     step_down();
     set_role({}, now.steady);
+    if (membership.record().journal == proposal_) membership.note_founding(answer.news.history);
     proposal_ = around.random();
     is_closing_ = was_retired_ = is_parting_ = false;
   }

@@ -60,6 +60,7 @@ class Host {
     CopyReach reach;
     bool has_witness = false;    // Another host that has not been away for long.
     bool another_stays = false;  // It has inputs, and is not leaving too.
+    bool awaits_spare = false;
     OtherTasks tasks;
     bool one_has_unserved_sensors = false;
   };

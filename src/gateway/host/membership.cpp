@@ -48,6 +48,8 @@ bool Membership::review(HostReport own, bool is_urgent, Micros now) {
   own.journal = record_.journal;
   own.host.name = record_.name;
   own.roster = request_;
+  // Otherwise a journal that it has just begun would pass for one that was away during the restore.
+  own.roster.history = std::max(own.roster.history, founded_in_);
   own.predecessors = predecessors_;
   // A new roster defeats any request for a second member that is still on its way.
   if (says_goodbye && own.is_primary && request_.roster.members.size() == 1)
@@ -65,6 +67,7 @@ void Membership::change_journal(JournalId journal, Micros now) {
   last_answered_ = last_number_;
   record_.journal = journal;
   request_ = {};
+  founded_in_ = 0;
   answers_.clear();
   doubt(now, never);
 }

@@ -72,6 +72,8 @@ class Membership {
   Micros unanswered_since() const { return unanswered_since_; }
   // False if it is older than another answer.
   bool hear(std::uint64_t number, const HostAnswer& answer, Micros now);
+  // Its journal is the one that it has proposed.
+  void note_founding(HistoryId history) { founded_in_ = history; }
   // After its goodbye. It then asks for a journal as a new host does.
   void forget_journal(Micros now);
   // What the log had of its leases when its last doubt ended.
@@ -104,6 +106,7 @@ class Membership {
   std::optional<Instant> ran_at_;
 
   journal::RosterRequest request_;
+  HistoryId founded_in_ = 0;
   bool is_due_ = true;
   std::vector<journal::RosterAnswer> answers_;
   std::vector<LeaseStanding> open_leases_;

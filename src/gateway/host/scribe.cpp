@@ -202,6 +202,7 @@ Host::Role Scribe::role() const {
           .another_stays = journal_->any_other([](const journal::Stance& other) {
             return other.intent.has_inputs && other.intent.tenure != journal::Tenure::going;
           }),
+          .awaits_spare = journal_->awaits_spare(),
           .tasks = tasks_in(*journal_),
           .one_has_unserved_sensors = journal_->any_other(
               [](const journal::Stance& other) { return other.intent.has_unserved_sensors; })};
@@ -220,6 +221,7 @@ bool Scribe::exchange(Host& host, Instant now) {
     return next_record_ && now.steady >= salvages_again_at_;
 
   std::ranges::move(membership.take_answers(), std::back_inserter(answers_));
+  journal_->set_retired(membership.is_retired());
   journal_->set_intent(host.intent());
   if (host.has_fresh_copy() && is_first_journal_) journal_->trust_disk();
   host.set_role(role(), now.steady);

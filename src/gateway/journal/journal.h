@@ -41,6 +41,7 @@ class Journal final : public Machine {
   bool is_member() const { return copy_.roster().has(self_.name); }
   bool is_current() const { return standing_.is_current(); }
   bool has_lost_only_copy() const { return standing_.has_lost_only_copy(); }
+  bool awaits_spare() const { return standing_.awaits_spare(); }
   // The host that it follows.
   std::optional<HostName> primary() const;
   // It rises whenever another host may have changed this copy.
@@ -71,6 +72,7 @@ class Journal final : public Machine {
   void set_overruled(bool was_overruled) { was_overruled_ = was_overruled; }
   // This copy is no old one. If it is the only member's, it then needs to ask nobody.
   void trust_disk() { standing_.trust_disk(); }
+  void set_retired(bool is_retired) { standing_.set_retired(is_retired); }
   void set_others(const std::vector<Peer>& others, Micros now);
   void hear(const RosterAnswer& answer);
 

@@ -23,13 +23,22 @@ void Standing::review(Micros running_for, HistoryId history) {
   const bool has_never_served = !roster.allows_service() && roster.given_up_before == Revision{};
   // Only the keeper or a spare can tell an only member that its disk is old, and only a person gives up a
   // spare that may know.
-  const bool needs_no_spare = (!roster.allows_service() || was_current_) && running_for >= max_time_to_join;
+  const bool needs_no_spare = !must_hear_spares() && running_for >= max_time_to_join;
   const bool has_asked = is_alone_and_sure || roster.members.size() > 1 ||
                          (has_heard_keeper_ && (has_heard_all() || needs_no_spare));
   if (!is_current_ && knows_roster() && roster.has(self_))
     is_current_ = has_asked && (has_never_served || is_furthest());
   is_current_ &= copy_.last() >= copy_.committed() && copy_.promised().roster <= roster.revision;
   was_current_ |= is_current_;
+}
+
+bool Standing::must_hear_spares() const {
+  return copy_.roster().allows_service() && !was_current_ && !is_retired_;
+}
+
+bool Standing::awaits_spare() const {
+  return copy_.roster().members.size() == 1 && copy_.roster().has(self_) && has_heard_keeper_ &&
+         must_hear_spares() && !has_heard_all();
 }
 
 bool Standing::has_lost_only_copy() const {

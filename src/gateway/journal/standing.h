@@ -20,6 +20,8 @@ class Standing {
   bool is_current() const { return is_current_; }
   // It is the only member, and its copy lacks committed records. No waiting will mend that.
   bool has_lost_only_copy() const;
+  // It is the only member, and a spare that may have more does not answer.
+  bool awaits_spare() const;
   bool has_heard_keeper() const { return has_heard_keeper_; }
   std::uint64_t question() const { return question_; }
 
@@ -27,6 +29,8 @@ class Standing {
   void note_first_hosts();
   void on_connected() { ++question_; }
   void trust_disk() { is_disk_trusted_ = true; }
+  // A person has then given up all its copies.
+  void set_retired(bool is_retired) { is_retired_ = is_retired; }
   // Before the copy takes it.
   void on_roster(const Roster& later);
   void on_keepers_answer(bool names_newest_roster) {
@@ -39,6 +43,7 @@ class Standing {
   void review(Micros running_for, HistoryId history);
 
  private:
+  bool must_hear_spares() const;
   bool has_heard_all() const;
   bool is_furthest() const;
 
@@ -48,6 +53,7 @@ class Standing {
   std::set<HostName> first_hosts_;
   bool has_heard_keeper_ = false;
   bool is_disk_trusted_ = false;
+  bool is_retired_ = false;
   bool knows_roster_ = false;
   bool awaits_strangers_ = false;
   bool is_current_ = false;
