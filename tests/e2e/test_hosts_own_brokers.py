@@ -1,9 +1,13 @@
 """Each host has a broker at its own localhost, and those are bridged. Here they take turns on one port."""
+import os
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
+
 from conftest import Clusters
 from gateway_harness import Broker
+from harness import GROVE
 from site_steps import await_round, end
 from test_mqtt_other_sessions import other_broker
 from test_mqtt_sessions import count, launch, start, two_segments, values
@@ -23,8 +27,13 @@ def start_on(port: int, broker: Broker) -> None:
     broker.start()
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True] if "GROVE_0_8" in os.environ else [False])
 def test_a_message_counts_once_however_often_the_hosts_take_turns(
-        cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path) -> None:
+        cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path,
+        monkeypatch: pytest.MonkeyPatch, is_upgraded: bool) -> None:
+    if is_upgraded:
+        for module in "harness", "gateway_harness":
+            monkeypatch.setattr(f"{module}.GROVE", Path(os.environ["GROVE_0_8"]))
     site, other = two_segments(clusters), other_broker(cleanup, tmp_path / "other")
     localhost, elsewhere = broker.port, other.port
     primary = start(cleanup, site, broker, "first", "s1")
@@ -33,6 +42,14 @@ def test_a_message_counts_once_however_often_the_hosts_take_turns(
         standby.logged(SECOND_COPY)
         count(site, broker, "a", value)
         other.publish("site/a", value)  # The bridge's copy.
+        if is_upgraded and value == 2:
+            site.down()
+            monkeypatch.undo()
+            site.up()
+            end(standby)
+            standby.command[0] = primary.command[0] = GROVE
+            standby.start()
+            standby.logged(SECOND_COPY)
         stop(broker)
         stop(other)
         end(primary)

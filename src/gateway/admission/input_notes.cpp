@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint64_t name_follows = std::uint64_t{std::numeric_limits<SensorId>::max()} + 1;
 
 constexpr auto primary_key = "primary";
+constexpr auto successor_key = "last successor";
 constexpr auto clock_key_prefix = "clock of ";
 
 struct Primary {
@@ -134,6 +135,7 @@ void take_over_sessions(Spool& spool, const std::string& host, const std::vector
   if (last.host == host && last.sessions == sessions) return;
   note(spool, primary_key, Primary{host, sessions});
   if (last.host == host || last.host.empty()) return;
+  note(spool, successor_key, host);
 
   const std::vector<std::string> shared = same_at_both(last.sessions, sessions);
   const std::vector<std::string> theirs = without(last.sessions, shared);
@@ -153,7 +155,7 @@ void take_over_sessions(Spool& spool, const std::string& host, const std::vector
   }
 }
 
-std::string host_of_sessions(const Spool& spool) { return noted<Primary>(spool, primary_key).host; }
+std::string host_of_sessions(const Spool& spool) { return noted<std::string>(spool, successor_key); }
 
 void forget_receipts(Spool& spool) {
   for (const std::string& session : sessions_with_notes(spool)) {

@@ -56,7 +56,7 @@ void rename_notes(Spool& spool, const std::string& from, const std::string& to);
 // For a new primary. Two hosts may reach a broker by different addresses, so sessions that only one of them
 // has are paired in order. Each keeps a note of the client id that its receipts belong to.
 void take_over_sessions(Spool& spool, const std::string& host, const std::vector<std::string>& sessions);
-// The one that has last taken them over.
+// The one that has last taken them over from another, or empty.
 std::string host_of_sessions(const Spool& spool);
 // Another gateway may go on in its sessions, so their receipts will no longer fit.
 void forget_receipts(Spool& spool);

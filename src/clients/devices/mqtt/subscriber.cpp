@@ -75,7 +75,9 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     subscriptions_.load_lags(in);
     listened_until_ = in.done() ? 0 : in.number<Micros>(never / 4);
     progress_ = QueueProgress(in.done() ? 0 : in.number<Micros>(never / 4));
-    if (!in.done()) decode(in, drained_);
+    // 0.8.0 noted only its last ids.
+    in.done() ? drained_.drain_below(subscriptions_.next_id() - subscriptions_.filter_count())
+              : decode(in, drained_);
     later_note_bytes_ += note.size();
   }
   if (is_mosquitto) receipts_.note_mosquitto();
