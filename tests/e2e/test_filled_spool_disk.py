@@ -17,7 +17,7 @@ def test_senders_wait_until_there_is_room(cleanup: ExitStack, clusters: Clusters
     disk.mkdir()
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", disk]).returncode:
         pytest.skip("a small disk needs the right to mount a tmpfs")
-    cleanup.callback(subprocess.run, ["umount", "-l", disk])
+    cleanup.callback(lambda: subprocess.run(["umount", "-l", disk]))
     site = clusters.up(campus_of({"s": ["before", "during", "then", "after"]}, 25), "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 2, "--spool", disk / "spool", segment="s")
     put(gateway, before=1)
