@@ -15,6 +15,8 @@
 | Digests in each client | Not built. The same logic would be in two languages, and a stored position would lack it. |
 | Digests in the position | Chosen. Ids of final rounds stay plain numbers, so the position is a field of its own. |
 
+A model then found that a check which began before a change of tags ended a stream for no reason. A stretch now starts at each of the last 16 such changes.
+
 **Cost:** about 150 bytes an event, and after a restore one more read of up to four times the rounds since the backup. A reader that resumes from a plain round, as on `/v1/sums`, looks like a new one.
 
 **Test.** `test_streams_through_restores.py`, `StreamRecord.*`, `BeginsAnotherSeriesAtTheStartAfterMoreEditsThanItMarks`

@@ -281,6 +281,26 @@ void Selection::require_exact_now() const {
   }
 }
 
+std::vector<Round> Selection::regroupings(const Filter& filter) const {
+  const std::vector<Sensor>& sensors = timeline_->campus->sensors;
+  std::vector<std::string> names = filter.group_by.value_or(std::vector<std::string>());
+  for (const auto& [name, values] : filter.tags) names.push_back(name);
+  if (filter.hours) names.emplace_back(LocalHours::zone_tag);
+  std::set<Round> rounds;
+  const auto note = [&](SensorId id, std::uint32_t version) {
+    if (visible_.has(sensors[id].series)) rounds.insert(timeline_->rounds_of(version).first);
+  };
+  for (const std::string& name : names) {
+    for (const TagHistory::Change& change : timeline_->tag_history->changes_of(name)) {
+      for (SensorId id = change.first; id < change.end; ++id) note(id, change.version);
+    }
+    const auto column = timeline_->index->column(*timeline_, name);
+    for (const SensorId id : column->mislabelled) note(id, sensors[id].retired_in);
+  }
+  if (mixed_.first != no_round) rounds.insert(mixed_.first);
+  return {rounds.begin(), rounds.end()};
+}
+
 Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& filter)
     : timeline_(std::move(timeline)), visible_(*timeline_, filter.limit.get()) {
   const Campus& campus = *timeline_->campus;

@@ -65,7 +65,9 @@ class Selection {
   // Throws UserError if the filter names a tag whose values a series has mixed in these rounds, or the limit
   // does.
   void require_exact_from(Round first, Round end = no_round) const;
-  // Likewise for the sensors in service.
+  // In order: the rounds at which edits have changed how the filter sorts earlier rounds.
+  std::vector<Round> regroupings(const Filter& filter) const;
+  // Throws like require_exact_from() for the sensors in service.
   void require_exact_now() const;
 
   // The definition that the group's sensors had in a round, or its first if it had no sensor.

@@ -18,6 +18,16 @@ std::string_view label_in(std::uint32_t version, const Timeline& timeline, Senso
   return value.empty() ? label_of(timeline, id, name) : value;
 }
 
+// By series: the version in which its last sensor left, or 0.
+std::vector<std::uint32_t> end_versions(const Campus& campus) {
+  std::vector<std::uint32_t> ends(campus.series.size());
+  for (const Sensor& sensor : campus.sensors) {
+    if (campus.series[sensor.series].sensor_count == 0)
+      ends[sensor.series] = std::max(ends[sensor.series], sensor.retired_in);
+  }
+  return ends;
+}
+
 }  // namespace
 
 std::shared_ptr<SeriesIndex> new_series_index() { return std::make_shared<SeriesIndex>(); }
@@ -65,6 +75,7 @@ std::map<SeriesId, std::uint32_t> TagColumn::date_splits(const Timeline& timelin
       edits.insert({sensor.added_in, sensor.retired() ? sensor.retired_in : 1});
     }
     PastSplit& lasting = past_splits.emplace_back(PastSplit{series, *edits.rbegin()});
+    if (campus.series[series].sensor_count == 0) lasting.end_version = *edits.rbegin();
     for (const std::uint32_t version : std::views::reverse(edits)) {
       std::set<std::string_view> found;
       for (const SensorId id : ids) {
@@ -79,6 +90,7 @@ std::map<SeriesId, std::uint32_t> TagColumn::date_splits(const Timeline& timelin
     }
     since[series] = lasting.first_version;
     std::ranges::copy_if(ids, std::back_inserter(lasting.joined), [&](SensorId id) {
+      if (lasting.end_version != 0) return lasting.first_version < campus.sensors[id].retired_in;
       return lasting.first_version > 1 && campus.sensors[id].added_in >= lasting.first_version;
     });
   }
@@ -125,10 +137,18 @@ std::vector<std::string_view> TagColumn::ask_sensors(const Timeline& timeline, c
   enum class Vote : std::uint8_t { none, agreed, differing };
   std::vector<Vote> votes(values.size());
   std::vector<std::string_view> agreed(values.size());
+  // A series that has ended stays as it last was. But if the tag has joined group_by, all rounds must go by
+  // it.
+  const std::vector<std::uint32_t> ends = end_versions(campus);
+  const bool has_joined = std::ranges::count(campus.group_by, name) > 0;
+  const auto asks_all = [&](SeriesId id) {
+    return ends[id] != 0 && (has_joined || campus.series[id].group.contains(name));
+  };
   for (SensorId id = 0; id < campus.sensors.size(); ++id) {
     const Sensor& sensor = campus.sensors[id];
     Vote& vote = votes[sensor.series];
-    if (vote == Vote::differing || (sensor.retired() && campus.series[sensor.series].sensor_count != 0))
+    if (vote == Vote::differing ||
+        (sensor.retired() && sensor.retired_in != ends[sensor.series] && !asks_all(sensor.series)))
       continue;
     const std::string_view value = label_of(timeline, id, name);
     vote = vote == Vote::none || agreed[sensor.series] == value ? Vote::agreed : Vote::differing;
@@ -136,7 +156,7 @@ std::vector<std::string_view> TagColumn::ask_sensors(const Timeline& timeline, c
   }
   for (SeriesId id = 0; id < values.size(); ++id) {
     if (votes[id] == Vote::differing || !agreed[id].empty()) tagged.push_back(id);
-    if (votes[id] == Vote::differing && campus.series[id].sensor_count != 0) split.push_back(id);
+    if (votes[id] == Vote::differing && !asks_all(id)) split.push_back(id);
   }
   const std::map<SeriesId, std::uint32_t> split_since = date_splits(timeline, name, agreed);
   for (SensorId id = 0; id < campus.sensors.size(); ++id) {
@@ -145,7 +165,7 @@ std::vector<std::string_view> TagColumn::ask_sensors(const Timeline& timeline, c
     if (const auto since = split_since.find(sensor.series);
         since != split_since.end() && sensor.retired_in >= since->second)
       continue;
-    if (const Series& series = campus.series[sensor.series]; series.sensor_count == 0) {
+    if (const Series& series = campus.series[sensor.series]; asks_all(sensor.series)) {
       if (votes[sensor.series] == Vote::differing) mixed.push_back(id);
     } else if (!series.group.contains(name) && label_of(timeline, id, name) != agreed[sensor.series]) {
       mislabelled.push_back(id);

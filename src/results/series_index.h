@@ -24,8 +24,9 @@ struct TagColumn {
   // If so, sensors have no say, and the lists below are empty.
   bool is_in_every_group = false;
   std::vector<SeriesId> tagged;  // A sensor of theirs has it, or had it.
-  std::vector<SeriesId> split;   // Their sensors in service differ in it.
-  // Retired sensors whose series goes on with another value, and those whose series ended with several.
+  std::vector<SeriesId> split;   // Their last sensors differ in it.
+  // Retired sensors whose series goes on with another value, and those whose series had several before it
+  // joined group_by.
   std::vector<SensorId> mislabelled;
   std::vector<SensorId> mixed;
   // In these versions the sensors of a series differed. The end is 0 if they still do.
@@ -34,12 +35,12 @@ struct TagColumn {
     std::uint32_t first_version = 0;
     std::uint32_t end_version = 0;
     std::set<std::string> values;  // Those of then, and the present one.
-    std::vector<SensorId> joined;  // If they still differ: those added since, which may count earlier too.
+    std::vector<SensorId> joined;  // Of its last split: those that may count in other rounds too.
   };
   std::vector<PastSplit> past_splits;
 
  private:
-  // By series. Where those in service differ, the last on which they agreed.
+  // By series. Where its last sensors differ, the last on which they agreed.
   std::vector<std::string_view> ask_sensors(const Timeline& timeline, const std::string& name);
   std::map<SeriesId, std::uint32_t> date_splits(const Timeline& timeline, const std::string& name,
                                                 std::vector<std::string_view>& agreed);

@@ -11,6 +11,7 @@ namespace {
 // A stretch is at most so many times as long as its end is old. That bounds what a check reads in vain.
 constexpr Round length_per_age = 3;
 constexpr std::size_t max_stretches = 128;
+constexpr std::size_t max_borders = 16;
 constexpr std::size_t max_rough_ranges = 8;
 
 void close_narrowest_gaps(RoundSet& set) {
@@ -60,15 +61,25 @@ std::vector<StreamRecord::Stretch>::const_iterator StreamRecord::stretch_of(Roun
 void StreamRecord::add(Round first, std::uint32_t digest) {
   if (first < stretches_.front().first) return;
   if (first <= stretches_.back().first) return take_out(first, -digest);
+  for (const Round border : borders_) {
+    if (stretches_.back().first < border && border < first) stretches_.push_back({border});
+  }
   stretches_.push_back({first, digest});
   thin_out();
+}
+
+void StreamRecord::set_borders(std::vector<Round> rounds) {
+  borders_ = std::move(rounds);
+  if (borders_.size() > max_borders) borders_.erase(borders_.begin(), borders_.end() - max_borders);
 }
 
 void StreamRecord::thin_out() {
   const Round newest = stretches_.back().first;
   for (std::size_t i = stretches_.size() - 2; i > 0; --i) {
     const Round end = stretches_[i + 1].first;
-    if (end - stretches_[i - 1].first > length_per_age * (newest - end)) continue;
+    if (end - stretches_[i - 1].first > length_per_age * (newest - end) ||
+        std::ranges::binary_search(borders_, stretches_[i].first))
+      continue;
     stretches_[i - 1].digest += stretches_[i].digest;
     stretches_.erase(stretches_.begin() + static_cast<std::ptrdiff_t>(i));
   }

@@ -23,6 +23,8 @@ class StreamRecord {
 
   // For rows that come once, in any order. It passes over those from before the start.
   void add(Round first, std::uint32_t digest);
+  // Stretches will start at these rounds, which are in order. So no check has to pass one in vain.
+  void set_borders(std::vector<Round> rounds);
   // The round from which all must be read again to check the rows from this one on.
   Round check_start(Round round) const { return stretch_of(round)->first; }
   // Call it on a copy for each row from check_start() on. The rows stand if nothing is left from there.
@@ -49,6 +51,7 @@ class StreamRecord {
 
   HistoryId history_ = 0;
   std::vector<Stretch> stretches_;
+  std::vector<Round> borders_;
   LogIndex corrected_through_ = 0;
   RoundSet provisional_;
   RoundSet rough_provisional_;  // It covers the other in a few ranges.

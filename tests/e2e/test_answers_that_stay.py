@@ -162,3 +162,21 @@ def test_a_former_tenants_missing_sensors_go_by_the_tags_of_their_time(clusters:
     before = [ask(url, token) for url in urls]
     apply(site, tenants("next"))
     assert before[0] != before[1] and [ask(url, token) for url in urls] == before
+
+
+@pytest.mark.parametrize("steps", [["Y", "X"], ["X", "XY"]], ids=["replaced", "split"])
+def test_removing_a_floor_leaves_its_rounds_with_their_tenant(clusters: Clusters, steps: list[str]) -> None:
+    def with_meters(owners: str) -> Json:
+        campus = tenants("X", "X")
+        campus["segments"][1]["sensors"] = [{"name": name, "metric": "temperature", "tags": {"tenant": name}}
+                                            for name in owners]
+        return campus
+
+    site = clusters.up(with_meters(steps[0]), "--replicas", 1)
+    site.send_and_check(range(5))
+    apply(site, with_meters(steps[1]))
+    site.send_and_check(range(5, 10))
+    apply(site, with_meters(""))
+    first = 5 * steps.index("X")
+    rows = site.results("--from", first, "--to", first + 5, "--window", "all", "--group-by", "tenant")
+    assert [(row["group"], row["count"]) for row in rows] == [({"tenant": "X"}, 15)]

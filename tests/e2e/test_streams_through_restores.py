@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from api_calls import following, request
+from browser_harness import send_floors
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway
 from grove_client import GroveError, Query, Reader
@@ -12,7 +13,7 @@ from running_command import follow
 from site_steps import apply, campus_of, put
 from test_gateway_ownership import serving
 from test_known_issues_restores import restore
-from test_limited_tokens import add_token
+from test_limited_tokens import add_token, tenants
 
 
 def campus_with(*names: str) -> Json:
@@ -168,3 +169,23 @@ def test_a_position_tells_of_rows_that_a_second_restore_has_changed(clusters: Cl
     restore(site, tmp_path / "newer")
     with pytest.raises(GroveError, match="a restore has changed"), pytest.warns(match="A restore took"):
         list(Reader.of(site.dir).follow(Query(from_round=last.position, to_round=10)))
+
+
+@pytest.mark.filterwarnings("ignore:A restore took")
+def test_a_change_of_tags_before_the_backup_ends_no_stream(clusters: Clusters, tmp_path: Path) -> None:
+    def read_on(position: str, end: int) -> str:
+        *_, last = Reader.of(site.dir).follow(Query(from_round=position, to_round=end, group_by="tenant"))
+        return str(last.position)
+
+    site = clusters.up(tenants("X", "Y"), "--replicas", 1)
+    send_floors(site, range(100), [1, 2])
+    position = read_on("0", 100)
+    apply(site, tenants("X", "X"))
+    send_floors(site, range(100, 102), [1, 2])
+    site.final_results(101)
+    site.run("backup", tmp_path / "backup")
+    send_floors(site, range(102, 200), [1, 2])
+    position = read_on(position, 200)
+    restore(site, tmp_path / "backup")
+    send_floors(site, range(102, 210), [1, 2])
+    assert read_on(position, 210).startswith("210:")

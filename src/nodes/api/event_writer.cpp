@@ -65,6 +65,14 @@ void EventWriter::add_failure(const std::exception& error, bool is_lasting) {
 void EventWriter::begin_record() {
   record_ = query_.record.empty() ? StreamRecord(view_.timeline->history, query_.rounds.first)
                                   : StreamRecord(query_.record);
+  set_borders();
+}
+
+// Rows from before a change of tags would be listed otherwise than they were sent.
+void EventWriter::set_borders() {
+  std::vector<Round> rounds = rows_.selection().regroupings(query_.filter);
+  for (Round& round : rounds) round = listing_.window_of(view_, round, {0, no_round}).first;
+  record_->set_borders(std::move(rounds));
 }
 
 Round EventWriter::first_in_doubt() const {
@@ -159,6 +167,7 @@ bool EventWriter::wait(std::chrono::milliseconds patience) {
   const bool is_edited = view_.timeline->campus != rows_.timeline().campus;
   keep_to_limit(view_, query_.filter.limit.get());
   rows_ = query_.writer(query_.selection(view_));
+  if (is_edited && record_) set_borders();
   if (is_edited && !rows_.header().empty()) add_event("header", rows_.header());
   return true;
 }

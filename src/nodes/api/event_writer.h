@@ -62,6 +62,7 @@ class EventWriter {
   void add_progress();
   void add_failure(const std::exception& error, bool is_lasting);
   Round first_in_doubt() const;
+  void set_borders();
 
   Stream* stream_ = nullptr;
   std::string out_;
