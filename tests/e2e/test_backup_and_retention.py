@@ -1,4 +1,5 @@
 """Backups of a running collector, and the dropping of old results."""
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -194,6 +195,21 @@ def test_a_flipped_bit_in_a_backups_block_does_not_stop_the_restore(clusters: Cl
     shutil.rmtree(tmp_path / "backup/blocks")
     cluster.down()
     assert "is not whole" in cluster.run("restore", tmp_path / "backup", check=False).stderr
+
+
+def test_the_status_names_every_replica_whose_results_are_in_trouble(clusters: Clusters,
+                                                                     tmp_path: Path) -> None:
+    cluster = stopped_with_a_cut_log(clusters, 3)
+    cluster.run("backup", tmp_path / "backup")
+    flip_bit(block_files(tmp_path / "backup")[-1])
+    cluster.run("restore", tmp_path / "backup")
+    cluster.up()
+
+    def named() -> set[str]:
+        status = cluster.run("status", check=False).stdout
+        return set(re.findall(r"Replica (\d): \S+ is damaged", status))
+
+    wait_until(lambda: named() == {"1", "2", "3"}, "word of all three")
 
 
 def test_a_later_backup_adds_to_the_earlier_one_of_the_same_history(clusters: Clusters,

@@ -323,6 +323,8 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   if (const std::string trouble = store.trouble(); !trouble.empty()) {
     problems.push_back(fmt::format("Replica {}: {}", replica.id, trouble));
   }
+  for (const auto& [id, trouble] : peer_troubles)
+    problems.push_back(fmt::format("Replica {}: {}", id, trouble));
   for (const auto& [id, trouble] : backup_troubles)
     problems.push_back(fmt::format("The daily backup of replica {} {}.", id, trouble));
   if (!view.timeline) return;
