@@ -13,6 +13,13 @@ from gateway_harness import Broker
 from harness import GROVE, Cluster, Json, first_ports, kernel_links_available, small_campus
 from ports import LAB_BLOCKS, reserve
 
+LONG_FILES = ("test_audit", "test_rollout", "test_slow_link", "test_upgrade")
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Long files start first, so that no worker is left with one at the end."""
+    items.sort(key=lambda item: not item.path.name.startswith(LONG_FILES))
+
 
 class Clusters:
     def __init__(self, folder: Path) -> None:
