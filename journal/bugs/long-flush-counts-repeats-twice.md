@@ -11,3 +11,7 @@ correction.
 no correction comes that late. **Cost:** a list at the end of the checkpoint's repeats, which is absent if empty.
 
 **Test.** `NoRepeatIsAddedToOneThatWasWrittenEarly`, `ALongFlushChangesNoRepeatThatTheCollectorHasHadToSettle`
+
+**Open.** Repeats that were settled early stand, and a late value for them gets no success. Three ways out were weighed, and none was built. To refuse new values at the limit
+would silence a busy sensor for most of a long lateness. To withhold its newer repeats would empty its live results for as long, and keep every value in memory.
+A higher limit only moves the fault. A fix needs a correction that the store can take back, extremes included.

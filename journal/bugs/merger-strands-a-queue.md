@@ -20,3 +20,6 @@ all the segments that the other served. And of several gateways' ids only one wa
 - An id that was set by hand, or that names a segment which went elsewhere, may be another gateway's by now. To read there would take its messages away.
 
 **Test.** `tests/e2e/test_mqtt_merger.py`
+
+**Later.** A new spool took on its predecessor's default client id only with the very same sensors. It now does so whenever its own id names all of those, since no third gateway can then come for the queue
+(`test_a_new_spool_with_more_sensors_reads_its_predecessors_queue`). Of several predecessors' queues it still reads one.

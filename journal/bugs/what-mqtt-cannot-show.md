@@ -1,6 +1,6 @@
 # What MQTT cannot show
 
-**Found by** models that tested the connectors (K10, K11). These cases stay open, each with a test in `test_known_issues_mqtt.py`. For each there are two histories
+**Found by** models that tested the connectors (K10, K11). The first two are assumptions. The others have a safe side, which `test_inputs_in_doubt.py` tests. For each there are two histories
 that bring the gateway the same bytes at the same times, and that need different results. So no rule is right in both.
 
 ## A publisher's resend
@@ -54,7 +54,7 @@ The gateway keeps the hold ended until a newer value. A word `online` between th
 
 ## A move between two gateways
 
-Two sessions share no place in the stream, and a gateway has no right to publish a mark. These tests are in `test_known_issues_mqtt_moves.py`.
+Two sessions share no place in the stream, and a gateway has no right to publish a mark.
 
 | what the new gateway gets | one history | the other | it chooses |
 | --- | --- | --- | --- |
@@ -63,5 +63,19 @@ Two sessions share no place in the stream, and a gateway has no right to publish
 
 A message under the new segment's topic that comes before the edit is read is refused too. That could be decided, by keeping every such message until the campus is known to be
 current. It was not built: the topic is what keeps one segment's publishers from another's sensors, and no gateway that is cut off can know that.
+
+## Other cases with a safe side
+
+| the gateway gets | one history | the other | it chooses |
+| --- | --- | --- | --- |
+| A retained reading that equals the one fetched at its first start. | The device has measured it again. | A bridge publishes a dead device's value of last month again. | to refuse |
+| A good value, and then a bad one with an earlier time. | The bad one is a backlog. | The device has failed, and its clock has gone back. | to end the hold |
+| A left-out broker's untimed backlog, of a sensor that was heard meanwhile. | The device used both brokers. | They are bridged. | to refuse |
+| An untimed reading or Sparkplug data from before it was granted the sensor. | The gateway before had stopped reading. | It counted the reading, or alone read a newer birth. | to refuse |
+| `{"W": 5000, "W_SF": -1}` | The bridge has applied the factor. | It has not. | to refuse, and name the declaration |
+| `{"W": 500, "StatusCode": 7}` | 7 means running. | 7 means a fault. | the same |
+
+Unknown text under an unknown key has no safe side: nearly every device sends a name or a version. Grove now knows the usual words for a broken sensor in five more languages,
+and the rest stays an assumption.
 
 **Later.** Part of what this entry leaves open could be decided after all. See `../copies-and-doubts.md`.

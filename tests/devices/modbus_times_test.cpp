@@ -36,6 +36,17 @@ TEST(ModbusTimes, AnAnswerFromBeforeAPauseIsNotDatedAfterIt) {
   }
 }
 
+TEST(ModbusTimes, UnitsOnACutBusDieAtTheirFirstMissedPoll) {
+  Site site;
+  for (int unit = 1; unit <= 15; ++unit) site.add(unit);
+  site.reply = [&](const Request&) {
+    return site.now >= 10 * second ? Reply{Reply::Kind::silence} : Reply{};
+  };
+  site.run_until(300 * second);
+  ASSERT_EQ(site.poller.dead_devices(), 15);
+  EXPECT_LE(site.died_at, 11 * second);
+}
+
 TEST(ModbusTimes, ADeathWithinAPollComesJustAfterItsValues) {
   Site site;
   site.add(1, 2, {}, 10);

@@ -4,21 +4,8 @@ from contextlib import ExitStack
 import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
-from site_steps import apply, await_round, campus_of, put
-from test_untimed_retries import LINE, SENSORS, serve
-
-
-@pytest.mark.xfail(reason="it looks like the fault of a device whose clock has gone back", strict=False)
-def test_a_late_bad_value_leaves_a_newer_value_held(cleanup: ExitStack, clusters: Clusters) -> None:
-    site = clusters.up(campus_of(SENSORS, metric={"hold_s": 600}), "--replicas", 1)
-    gateway = serve(cleanup, site)
-    bad = f"x value=999 {now_ms()}"
-    await_round(site, 2)
-    put(gateway, x=22)
-    gateway.write(bad)
-    last = await_round(site, 20)
-    gateway.hand_over()
-    assert any(row["count"] for row in site.results("--from", last - 5, "--to", last, "--tag", "id=x"))
+from site_steps import apply, await_round, campus_of
+from test_untimed_retries import LINE
 
 
 @pytest.mark.xfail(reason="a lease with no sensor left is closed at once", strict=False)

@@ -6,7 +6,7 @@ from gateway_harness import Broker, Gateway, now_ms
 from harness import Cluster, wait_until
 from site_steps import campus_of, end
 from test_mqtt_moves import paused
-from test_mqtt_sessions import values
+from test_mqtt_sessions import start, two_segments, values
 
 
 def merge(cleanup: ExitStack, site: Cluster, broker: Broker, messages: dict[str, list[object]]) -> Gateway:
@@ -34,3 +34,12 @@ def test_a_merger_counts_the_timed_readings_of_its_gap(cleanup: ExitStack, clust
     merge(cleanup, site, broker, {"untimed": [1] * 9000, "held": [f"2 {stamp}"], "timed": [f"3 {stamp}"]})
     wait_until(lambda: values(site, "timed") == [3] and values(site, "held"), "the queued readings")
     assert values(site, "untimed") == []
+
+
+def test_a_new_spool_with_more_sensors_reads_its_predecessors_queue(cleanup: ExitStack, clusters: Clusters,
+                                                                    broker: Broker) -> None:
+    site = two_segments(clusters)
+    start(cleanup, site, broker, "old", "s1").hand_over()
+    broker.publish("site/a", f"1 {now_ms() + 3000}")
+    start(cleanup, site, broker, "new", "s2 s1")
+    wait_until(lambda: values(site, "a") == [1], "the queued reading")

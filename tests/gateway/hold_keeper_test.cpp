@@ -200,6 +200,36 @@ TEST_F(HoldKeeperTest, RepeatsWaitForASenderThatIsAlwaysLateAndOnlyWhileItIs) {
   EXPECT_EQ(results().rbegin()->first, now_s - 1);
 }
 
+TEST_F(HoldKeeperTest, ARebirthTakesBackNoRepeatOfTheBirthBefore) {
+  for (const Round born : {1, 4, 10}) {
+    run_until(born);
+    end(EndKind::stamped, born);
+    end(EndKind::restart, born);
+    offer(born, 7);
+  }
+  run_until(12);
+  take_over();
+  run_until(16);
+  for (Round round = 1; round < 14; ++round) EXPECT_TRUE(results().contains(round)) << round;
+}
+
+TEST_F(HoldKeeperTest, ASubscribedValueEndsAtAnAbsenceOrTenSecondsAfterItsPoll) {
+  Campus polled = *campus;
+  polled.sensors[0].own_tags = polled.tag_sets.size();
+  polled.tag_sets.push_back({{"bacnet_cov", "yes"}, {"bacnet_host", "10.0.0.1"}, {"bacnet_object", "AI:0"}});
+  campus = std::make_shared<const Campus>(polled);
+  for (const Round stopped : {3, 20}) {
+    start(100 * second);
+    keeper->take(0, 180 * second, {0, {7}, calendar.start_of(0)}, now(), 0);
+    run_until(stopped);
+    now_s += 30;
+    sealer->await_senders(now());
+    take_over();
+    run_until(90);
+    EXPECT_EQ(results().size(), std::max<Round>(stopped, 10));
+  }
+}
+
 TEST_F(HoldKeeperTest, WithALongLatenessTheOldestRepeatsStand) {
   start(100'000 * second);
   while (now_s < 3 * max_open_repeats) {

@@ -245,6 +245,19 @@ TEST(HeldValues, ABadStatusWithNoValueEndsAHold) {
   }
 }
 
+TEST(HeldValues, ABadStatusEndsAHoldEachTimeThatItsLineComes) {
+  Site site(held_floors);
+  for (Round round = 10; round < 60; round += 10) {
+    const auto line = [&](const char* fields, Round own) {
+      const std::string model = site.line("0", own);
+      return fields + model.substr(model.rfind(' '));
+    };
+    site.post(line("t 0=21,1=5", round) + line(R"(t 1=5,0_status="fault")", round + 2));
+    EXPECT_EQ(site.counted_in(round + 1), "21 degC");
+    EXPECT_EQ(site.counted_in(round + 2), "") << round;
+  }
+}
+
 TEST(HeldValues, TheStatusOfOneValueEndsNoOtherHold) {
   Site site(held_floors);
   site.post(site.line("21", 50));

@@ -22,6 +22,15 @@ Outcome column(const std::string& title, std::string_view unit, std::string_view
               {.value_column = title, .sensor = "a"});
 }
 
+TEST(Hints, ATitleThatLeavesNoDoubtGivesItsUnit) {
+  for (const char* title : {"deg F", "Degrees F", "Temp Deg F", "Reading F", "Dew Point F"})
+    EXPECT_THAT(column(title, "degC", "68"), counts("20")) << title;
+  for (const char* title : {"L1 kW", "Phase 2 kW", "Ch 1 kW (avg)"})
+    EXPECT_THAT(column(title, "W", "0.02"), counts("20")) << title;
+  EXPECT_THAT(column("Point F", "degC", "68"), stops_for("Point F"));
+  EXPECT_THAT(column("CH 500 kW", "W", "68"), stops_for("CH 500 kW"));
+}
+
 TEST(Hints, ALetterIsAUnitOnlyRightAfterItsQuantity) {
   for (const char* title :
        {"Zone C", "Temperature Zone C", "temp_wing_c", "Temperature Zone C avg", "Room 2 C"}) {

@@ -119,7 +119,7 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
   const SensorNumber number = spool_.number_of(sensor);
   const HoldTimeline& timeline = prepare(number);
   follow_interruptions(now);
-  if (sealer_.was_frozen(now)) end_at_next_poll(number, period_of(number));
+  if (sealer_.was_frozen(now)) end_at_next_poll(number, watched_time(number));
   watched_.insert(number);
   const HeldValue::Report held = HeldValue::report(moment_of(clock(), offer.unix_time), offer.value.steps,
                                                    std::max<Micros>(hold, 1), clock().period);
@@ -246,7 +246,10 @@ void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros hori
     event.kind = End::Kind::past;
   const std::set<HoldTimeline::Moment> earlier = faults_passed_over(*timeline_of(sensor), event);
   spool_.hold(sensor, event);
-  for (const HoldTimeline::Moment at : earlier) spool_.hold(sensor, End{.kind = End::Kind::past, .at = at});
+  // Those before a birth have ended what they had to. A value that followed one may have its very time.
+  const Round earliest = event.kind == End::Kind::restart ? no_round : 0;
+  for (const HoldTimeline::Moment at : earlier)
+    spool_.hold(sensor, End{.kind = End::Kind::past, .at = at, .earliest = earliest});
   note_change(sensor, std::min(event.at.round, event.arrival));
 }
 
@@ -297,12 +300,23 @@ void HoldKeeper::follow_interruptions(Instant now) {
   interrupted_until_ = std::min(interrupted_until_, now.unix_time);  // The clock may have been set back.
   if (std::exchange(interruptions_, sealer_.interruptions()) == sealer_.interruptions()) return;
   interrupted_until_ = now.unix_time;
-  for (const SensorNumber sensor : std::exchange(watched_, {})) end_at_next_poll(sensor, period_of(sensor));
+  for (const SensorNumber sensor : std::exchange(watched_, {}))
+    end_at_next_poll(sensor, watched_time(sensor));
 }
 
 std::optional<Micros> HoldKeeper::period_of(SensorNumber sensor) const {
   if (spool_.seats_of(sensor).empty()) return std::nullopt;
   return poll_period(*spool_.campus(), spool_.seats_of(sensor).back().id());
+}
+
+// A subscription watches a value only until the interruption, and its device may have been polled instead.
+std::optional<Micros> HoldKeeper::watched_time(SensorNumber sensor) const {
+  const std::optional<Micros> period = period_of(sensor);
+  if (!period || timeline_of(sensor) == nullptr) return period;
+  const Spool::SeatRef seat = spool_.seats_of(sensor).back();
+  if (!is_subscribed(*spool_.campus(), seat.id())) return period;
+  const Micros repeated = clock().start_of(seat.lease->progress().repeated_below) - present_time(sensor);
+  return std::min(*period, std::max(repeated, bacnet::longest_unsubscribed_period));
 }
 
 void HoldKeeper::end_at_next_poll(SensorNumber sensor, std::optional<Micros> period) {

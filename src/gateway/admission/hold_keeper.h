@@ -94,6 +94,7 @@ class HoldKeeper {
   bool is_misdated(SensorNumber sensor, const Batch& batch, Micros unix_time);
   void follow_interruptions(Instant now);
   std::optional<Micros> period_of(SensorNumber sensor) const;
+  std::optional<Micros> watched_time(SensorNumber sensor) const;
   void end_at_next_poll(SensorNumber sensor, std::optional<Micros> period);
   Round arrival_of(const Batch::HoldEnd& end, Round reports_end, Micros horizon, Instant now) const;
   void note_change(SensorNumber sensor, Round from);

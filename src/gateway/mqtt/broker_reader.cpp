@@ -92,8 +92,11 @@ void BrokerReader::prepare(const Admission& admission) {
   admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros repeated_until) {
     const std::string& name = admission.campus().sensors[sensor].name;
     held_at_connection_.emplace(name, value.unix_time);
+    const Micros watched_until =
+        std::max(subscriber_.listened_until(), std::min(repeated_until, heard_until));
+    unwatched_from_.try_emplace(name, std::max(watched_until, value.unix_time + 1));
     if (wills_.source_of(name) == sparkplug::topic_prefix)
-      sparkplug_.note_held(name, value.value.steps,
+      sparkplug_.note_held(name, value.value.steps, value.unix_time,
                            std::min(repeated_until, std::max(heard_until, value.unix_time + 1)));
   });
 }
@@ -124,7 +127,8 @@ void BrokerReader::follow_absences(Admission& admission, Instant now) {
   if (admission.settings.sessions.size() < 2 || std::exchange(has_noted_absence_, is_away) == is_away) return;
   if (!is_away) return sparkplug_.forget_absence();
   admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros repeated_until) {
-    sparkplug_.note_held(admission.campus().sensors[sensor].name, value.value.steps, repeated_until);
+    sparkplug_.note_held(admission.campus().sensors[sensor].name, value.value.steps, value.unix_time,
+                         repeated_until);
   });
 }
 
@@ -173,6 +177,7 @@ std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
 }
 
 void BrokerReader::Burst::tend(Bytes& out) {
+  if (reader_.subscriber_.has_emptied_queue()) reader_.unwatched_from_.clear();
   for (const std::string& node : reader_.sparkplug_.tend({table, batch, steady_now_})) {
     mqtt::write_publish(out, sparkplug::command_topic(node),
                         sparkplug::rebirth_request(batch.arrival() / millisecond));
@@ -187,9 +192,9 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
   } else if (!first_doubted_end_) {
     first_doubted_end_ = batch.hold_ends.size();
   }
+  const std::size_t earlier_ends = batch.hold_ends.size();
+  const std::size_t earlier_offers = batch.offers.size();
   if (!message.topic.starts_with(sparkplug::topic_prefix)) {
-    const std::size_t earlier_ends = batch.hold_ends.size();
-    const std::size_t earlier_offers = batch.offers.size();
     parse(message);
     for (const Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(earlier_ends)) {
       has_buried_offer_ =
@@ -204,7 +209,6 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
   } else if (message.doubt.cause.empty() ||
              (message.doubt.is_others_resend && reader_.sparkplug_.host.can_follow(message.topic))) {
     batch.provenance = {.doubt = message.doubt.cause, .detours = detours_for(message)};
-    const std::size_t earlier_offers = batch.offers.size();
     reader_.sparkplug_.read(
         {message.topic, message.payload, message.is_at_qos_0, message.is_too_large, message.is_live},
         {table, batch, steady_now_});
@@ -217,9 +221,35 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
       reader_.sparkplug_.pass_over({message.topic, message.payload}, {table, batch, steady_now_});
     batch.add_doubtful(message.topic, message.doubt.cause);
   }
+  if (may_have_waited(message)) date_queued_ends(message, earlier_ends, earlier_offers);
   if (message.doubt.ends_repetition && first_doubted_end_) batch.hold_ends.resize(*first_doubted_end_);
   messages_.push_back({message.number, batch.offers.size(),
                        faults() > earlier_faults ? mqtt::Reply::refused : mqtt::Reply::success});
+}
+
+// A will or a bad value without a time may have waited since its device was last known to be well.
+void BrokerReader::Burst::date_queued_ends(const mqtt::Subscriber::Message& message, std::size_t first_end,
+                                           std::size_t first_offer) {
+  using enum Batch::HoldEnd::Kind;
+  for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
+    if (!table->is_held(offer.sensor) || offer.unix_time >= batch.arrival()) continue;
+    Micros& from = reader_.unwatched_from_[table->sensors()[offer.sensor].name];
+    from = std::max(from, offer.unix_time + 1);
+  }
+  // The next birth settles what Sparkplug's other messages leave in doubt.
+  if (message.topic.starts_with(sparkplug::topic_prefix) &&
+      message.topic.find("DEATH/") == std::string_view::npos)
+    return;
+  if (!message.doubt.cause.empty()) return;
+  for (std::size_t next = first_end, count = batch.hold_ends.size(); next < count; ++next) {
+    const Batch::HoldEnd end = batch.hold_ends[next];
+    const auto from = reader_.unwatched_from_.find(table->sensors()[end.sensor].name);
+    if ((end.kind == unstamped || end.kind == repeated) && from != reader_.unwatched_from_.end() &&
+        from->second < batch.arrival()) {
+      const Micros time = std::clamp(end.stated_time.value_or(0), from->second, batch.arrival() - 1);
+      batch.hold_ends.push_back({end.sensor, time, batch.offers.size(), past, batch.arrival()});
+    }
+  }
 }
 
 void BrokerReader::Burst::on_warning(const std::string& warning) {
@@ -401,10 +431,13 @@ bool BrokerReader::Burst::has_new_sensors() const {
           !std::ranges::equal(reader_.noted_newcomers_, reader_.newcomers_.names()));
 }
 
+bool BrokerReader::Burst::may_have_waited(const mqtt::Subscriber::Message& message) const {
+  return !message.is_live && !reader_.subscriber_.has_emptied_queue();
+}
+
 const std::set<std::string>* BrokerReader::Burst::detours_for(
     const mqtt::Subscriber::Message& message) const {
-  const bool may_have_waited = !message.is_live && !reader_.subscriber_.has_emptied_queue();
-  return may_have_waited && !reader_.detours_.own().empty() ? &reader_.detours_.own() : nullptr;
+  return may_have_waited(message) && !reader_.detours_.own().empty() ? &reader_.detours_.own() : nullptr;
 }
 
 bool BrokerReader::Burst::ends_detours() const {

@@ -82,6 +82,9 @@ class BrokerReader {
                          std::size_t first_offer);
     void follow_returns(const mqtt::Subscriber::Message& message, bool is_faulty, std::size_t first_end,
                         std::size_t first_offer);
+    bool may_have_waited(const mqtt::Subscriber::Message& message) const;
+    void date_queued_ends(const mqtt::Subscriber::Message& message, std::size_t first_end,
+                          std::size_t first_offer);
     void doubt_ends_from(std::size_t first_end);
     void note_strays(std::string_view segment, std::size_t first_offer);
     void end_holds_of_doubted(std::size_t first_refusal);
@@ -145,6 +148,8 @@ class BrokerReader {
   Strays strays_;
   Returns returns_;
   absl::flat_hash_map<std::string, Micros> held_at_connection_;  // With the times of their values.
+  // Until the queue is read: since when nothing is known of each held value.
+  absl::flat_hash_map<std::string, Micros> unwatched_from_;
   DoubtedHolds ended_in_doubt_;
   std::weak_ptr<const SensorTable> table_;  // Of the last burst.
   AbsentSessions absent_;

@@ -128,14 +128,26 @@ void take_former_session(Admission& admission, const BrokerSettings& broker, std
   admission.spool.add_note(id.note_for(session));
 }
 
+// Whether the default id names all of the other's sensors.
+bool covers(const std::string& id, const std::string& other, const Campus& campus) {
+  std::set<std::string> ours = names_in(id, campus);
+  std::set<std::string> theirs = names_in(other, campus);
+  for (const Segment& segment : campus.segments) {
+    if (theirs.erase(segment.name) > ours.erase(segment.name)) return false;
+  }
+  // What is left are patterns of sensors, and none means all.
+  return ours.empty() || (!theirs.empty() && std::ranges::includes(ours, theirs));
+}
+
 // For a session that is new to the spool. Returns what a queue that it cannot take on has cost, or "".
 std::string take_left_queue(Spool& spool, const BrokerSettings& broker) {
   std::vector<LeftQueue> queues = left_queues(spool);
   const bool has_own =
       std::erase_if(queues, [&](const LeftQueue& queue) { return queue.client_id == broker.client_id; }) > 0;
   // An id that a person has chosen may have been given to another client since.
-  const auto heir = std::ranges::find_if(queues, [](const LeftQueue& queue) {
-    return queue.had_same_sensors && queue.client_id.starts_with(default_client_id_prefix);
+  const auto heir = std::ranges::find_if(queues, [&](const LeftQueue& queue) {
+    return (queue.had_same_sensors || covers(broker.client_id, queue.client_id, *spool.campus())) &&
+           queue.client_id.starts_with(default_client_id_prefix);
   });
   if (!has_own && broker.has_default_client_id && heir != queues.end()) {
     spool.add_note(KeptClientId{broker.client_id, heir->client_id}.note_for(session_name(broker)));

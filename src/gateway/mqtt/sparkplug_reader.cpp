@@ -191,6 +191,18 @@ void SparkplugReader::on_dead(std::string_view publisher, std::string_view metri
     batch_->end_hold(*sensor, unix_time.value_or(batch_->arrival()));
 }
 
+// An end that is not after the value's own stamp would take effect only as it arrives.
+void SparkplugReader::on_gap(std::string_view publisher, std::string_view metric, Micros unix_time) {
+  name_metric(publisher, metric);
+  const std::optional<Slot> sensor = find_sensor();
+  if (!sensor) return;
+  const std::string& name = table_->sensors()[*sensor].name;
+  const Micros stamp = last_stamps_.contains(name)      ? last_stamps_.at(name).time
+                       : before_absence_.contains(name) ? before_absence_.at(name).stamp
+                                                        : 0;
+  if (stamp >= unix_time) batch_->end_hold(*sensor, stamp + 1);
+}
+
 void SparkplugReader::on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) {
   on_unread(publisher, unix_time);
 }

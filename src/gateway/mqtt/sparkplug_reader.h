@@ -24,8 +24,8 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void note_loss(const Target& target);
   void ask_all(const Target& target);
   // For a connection that begins: the sensor has this held value, which was last known to be true then.
-  void note_held(const std::string& sensor, std::uint64_t steps, Micros unix_time) {
-    before_absence_.try_emplace(sensor, Held{steps, unix_time});
+  void note_held(const std::string& sensor, std::uint64_t steps, Micros stamp, Micros unix_time) {
+    before_absence_.try_emplace(sensor, Held{steps, stamp, unix_time});
   }
   void forget_absence() { before_absence_.clear(); }
   // Returns the nodes to ask for a rebirth.
@@ -41,12 +41,14 @@ class SparkplugReader final : sparkplug::Host::Listener {
 
   struct Held {
     std::uint64_t steps = 0;
+    Micros stamp = 0;
     Micros unix_time = 0;
   };
 
   bool has_sensors_under(std::string_view publisher) override;
   void on_value(const sparkplug::Host::Origin& origin, const sparkplug::Value& value) override;
   void on_dead(std::string_view publisher, std::string_view metric, std::optional<Micros> unix_time) override;
+  void on_gap(std::string_view publisher, std::string_view metric, Micros unix_time) override;
   void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) override;
   bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) override;
   void on_unheard(std::string_view publisher, std::string_view metric) override;

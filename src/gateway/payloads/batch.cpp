@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "gateway/payloads/filled_message.h"
 #include "model/campus/json_value.h"
 
 namespace grove::gateway {
@@ -36,6 +37,12 @@ bool is_plainly_bad(const ReadingContext& reading) {
     if (!has_unclear) return true;
   }
   return false;
+}
+
+// A device adds these numbers to any message.
+bool is_of_heartbeat(std::string_view key) {
+  return is_among({"battery", "batt", "rssi", "snr", "lqi", "linkquality", "uptime", "seq", "id", "version"},
+                  key);
 }
 
 }  // namespace
@@ -439,34 +446,62 @@ void Batch::end_holds_by_message(std::string_view device, const Mapping& mapping
     end.stated_time = time_of_message(annotations_, mapping, arrival_);
 }
 
+// A quality is always some value's. Any other status may be the whole device's.
+bool Batch::is_of_other_point(const Annotation& status, const Message& message) {
+  const SensorTable::Name* const device = table_.find_name(message.device);
+  const std::string_view item = message.objects[status.field->object].name;
+  const auto is_other_value = [&](const auto& unmatched) {
+    const Message::Field& field = *unmatched.first;
+    if (field.object != status.field->object) return false;
+    return (!item.empty() && field.key == item) ||
+           (status.role == Role::quality && NumberText::scan(field.text) && !is_of_heartbeat(field.key));
+  };
+  if (status.subject.empty() && std::ranges::any_of(unmatched_, is_other_value)) return true;
+  const std::string_view name = status.field->object != 0 && item.empty() ? status.subject : item;
+  if (name.empty() || message.device.find(name) != std::string_view::npos) return false;
+  if (const auto match = table_.match(device, message.device, name, name_))
+    return !table_.is_held(match->sensor);
+  return !item.empty() && status.role == Role::quality &&
+         std::ranges::none_of(table_.held_fields_of(message.device), [&](const auto& held) {
+           return held.second.find(item) != std::string_view::npos;
+         });
+}
+
 void Batch::end_holds_by_status(const Message& message, const Mapping& mapping) {
   const auto may_be_bad = [](const Annotation& each) {
     return is_status(each.role) && each.quality != Quality::good && !each.is_used;
   };
   if (std::ranges::none_of(annotations_.all(), may_be_bad)) return;
-  // The status is read as it would be beside the values.
   std::ranges::sort(held_in_message_);
-  Message whole = message;
+  std::vector<std::pair<Slot, std::string_view>> absent = table_.held_fields_of(message.device);
+  // An element of a list that has a sensor's name tells only of that sensor.
+  const auto is_other_item = [&](const auto& held) { return held.second != message.objects[0].name; };
+  if (!std::ranges::all_of(absent, is_other_item)) std::erase_if(absent, is_other_item);
+  std::erase_if(absent,
+                [&](const auto& held) { return std::ranges::binary_search(held_in_message_, held.first); });
+  if (absent.empty()) return;
+
+  // The status is read as it would be beside the values.
+  FilledMessage filled(message, mapping);
+  Message& whole = filled.message;
   for (const Annotation& each : annotations_.all()) {
-    // It is about a value that the message has.
-    if (is_status(each.role) && each.is_used) whole.fields[each.field - message.fields.data()] = {};
+    if (is_status(each.role) && (each.is_used || (may_be_bad(each) && is_of_other_point(each, message))))
+      whole.fields[each.field - message.fields.data()] = {};
   }
   std::erase_if(whole.fields, [](const Message::Field& field) { return field.path.empty(); });
-  const std::size_t sent_count = whole.fields.size();
-  for (const auto& [sensor, field] : table_.held_fields_of(message.device)) {
-    if (!std::ranges::binary_search(held_in_message_, sensor)) whole.fields.push_back({field, field, "0"});
-  }
+  for (const auto& [sensor, name] : absent) filled.add_stand_in(name);
   Annotations annotations;
-  if (whole.fields.size() == sent_count || !annotations.read(whole, mapping, table_)) return;
+  if (!annotations.read(whole, mapping, table_)) return;
   const SensorTable::Name* const device = table_.find_name(message.device);
-  for (const Message::Field& field : std::span(whole.fields).subspan(sent_count)) {
-    const std::optional<SensorTable::Match> match = table_.match(device, message.device, field.path, name_);
+  for (std::size_t index = 0; const Message::Field& field : std::span(whole.fields).last(absent.size())) {
+    const auto match = table_.match(device, message.device, absent[index++].second, name_);
     if (!match) continue;
     const ReadingContext reading{whole, field, annotations, mapping, *match, last_measurement_units_, table_};
     if (!is_plainly_bad(reading)) continue;
     Micros time = 0;
     bool zone_is_assumed = false;
     end_hold(match->sensor, reading.find_time(arrival_, time, zone_is_assumed) ? arrival_ : time);
+    derivations_.clear();  // It is no model for others.
   }
 }
 

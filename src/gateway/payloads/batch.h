@@ -185,6 +185,7 @@ class Batch {
   void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
   void refuse_unknown(const Message& message, std::string_view field);
   bool repeats_a_sensor(const Message::Field& field, Slot sensor);
+  bool is_of_other_point(const Annotation& status, const Message& message);
   void note_unused(const Message& message, const Mapping& mapping, bool names_a_sensor);
   std::string_view name_for(const Message& message, std::string_view field);
   const std::vector<NamedUnit>& units_of_measurement(const Message& message, const Mapping& mapping);

@@ -9,6 +9,9 @@
 
 namespace grove::bacnet {
 
+// Of a point whose device takes no subscription.
+inline constexpr Micros longest_unsubscribed_period = 10 * second;
+
 struct IpAddress {
   std::uint32_t host = 0;
   std::uint16_t port = 47'808;

@@ -56,14 +56,19 @@ std::string_view last_word(std::string_view text) {
 bool letter_is_unit_after(std::string_view text) {
   std::string_view word = last_word(text);
   if (is_statistic(word)) word = last_word({text.begin(), word.begin()});
-  return same_but_for_case(word, "t") || is_value_key(word) || names_a_quantity(word);
+  if (same_but_for_case(word, "point"))
+    return same_but_for_case(last_word({text.begin(), word.begin()}), "dew");
+  return is_among({"t", "deg", "degree", "degrees", "reading"}, word) || is_value_key(word) ||
+         names_a_quantity(word);
 }
 
 // No machine is named after a temperature or a share.
 bool may_be_rating(std::string_view before, const Unit* unit) {
   const std::string_view word = last_word(before);
-  return !word.empty() && is_number(word) &&
-         !is_among({"temperature", "share", "concentration", "density"}, unit->quantity);
+  if (word.empty() || !is_number(word)) return false;
+  const std::string_view counted = last_word({before.begin(), word.begin()});
+  const bool is_index = word.size() == 1 && is_among({"l", "phase", "ch", "channel"}, counted);
+  return !is_index && !is_among({"temperature", "share", "concentration", "density"}, unit->quantity);
 }
 
 NamedUnit unit_after(std::string_view stem, std::string_view ending) {

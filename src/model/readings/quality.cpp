@@ -32,6 +32,13 @@ constexpr std::string_view bad_words =
 // These are bad only as a status.
 constexpr std::string_view common_bad_words =
     " down disabled unavailable null unknown lost loss missing oos hidden overflow ";
+// German, French, Spanish, Italian and Dutch. The last list has other meanings, except beside a sensor.
+constexpr std::string_view foreign_sensor_words =
+    " sensor fühler fuehler messwert capteur sonde sonda sensore voeler ";
+constexpr std::string_view foreign_bad_words =
+    " defekt fehler störung stoerung gestört ausfall ungültig ungueltig fühlerbruch fühlerfehler sensorfehler"
+    " kabelbruch panne erreur défectueux invalide avería averiado defectuoso guasto errore defect ongeldig ";
+constexpr std::string_view common_foreign_bad_words = " défaut defaut fallo falla storing fout ";
 // What equipment does, as opposed to how a sensor is.
 constexpr std::string_view modes =
     " on off idle standby auto automatic heat heating cool cooling fan only dry eco comfort boost night day "
@@ -216,6 +223,11 @@ Quality quality_of_remark(std::string_view text) {
   const bool is_name_in_opc_ua = (text.starts_with("Bad") || text.starts_with("Uncertain")) &&
                                  text.find(' ') == text.find(" (") && has_any(words, plain_words);
   if (is_name_in_opc_ua || words.starts_with(" sensor fail") || words.starts_with(" sensor fault"))
+    return Quality::bad;
+  if (has_only(words,
+               {foreign_sensor_words, foreign_bad_words, common_foreign_bad_words, " ist en de du del "}) &&
+      (has_any(words, foreign_bad_words) ||
+       (has_any(words, common_foreign_bad_words) && has_any(words, foreign_sensor_words))))
     return Quality::bad;
   if (!has_only(words, {bad_words, common_bad_words, good_words, plain_words,
                         " stale not no comm comms communication configuration read probe measurement "}))

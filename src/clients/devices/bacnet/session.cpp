@@ -13,7 +13,6 @@ constexpr Micros fresh_check = 10 * millisecond;
 constexpr Micros shortest_renewal = 5 * second;
 constexpr Micros longest_renewal = 300 * second;
 constexpr int renewals_in_lifetime = 3;
-constexpr Micros longest_unsubscribed_period = 10 * second;
 // A device that ignores subscriptions must be left time for its polls.
 constexpr Micros pause_after_ignored_subscription = 10 * second;
 // An object that a live device ignores holds up its other objects whenever it is tried.

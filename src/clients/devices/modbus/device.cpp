@@ -59,7 +59,7 @@ Micros Device::wanted_at(Errand errand) const {
 
 Micros Device::unsure_from() const {
   const std::optional<std::size_t> place = is_dead() ? std::nullopt : earliest_poll(Errand::poll);
-  return place ? polls_[*place].due : never;
+  return place ? std::min(polls_[*place].due, missed_from_) : never;
 }
 
 Request Device::begin(Errand errand, Micros now) {
@@ -68,6 +68,7 @@ Request Device::begin(Errand errand, Micros now) {
   const std::size_t place = earliest_poll(errand).value_or(0);
   present_ = place;
   Poll& poll = polls_[place];
+  if (errand == Errand::poll) missed_from_ = std::min(missed_from_, poll.due);
   // Nothing is made up for. On a slow bus this also spreads the polls over their period.
   if (answers_.empty() && now - poll.due >= std::min(poll.block.period(), max_jitter)) poll.due = now;
   return padding_check_ ? *padding_check_ : poll.block.requests()[answers_.size()];
@@ -188,6 +189,7 @@ void Device::on_probe_outcome(const Outcome& outcome, Micros slowest_answer, Mic
     for (Poll& poll : polls_) poll.due = std::min(poll.due, std::max(now, last_time_ + round_));
   }
   health_ = Health::alive;
+  missed_from_ = never;
   if (const std::optional<std::size_t> place = std::exchange(present_, std::nullopt))
     blame_request(*place, now);
 }
@@ -214,8 +216,9 @@ void Device::blame_request(std::size_t place, Micros now) {
 
 void Device::die(const std::string& cause, Micros now) {
   rests_until_ = now + dead_pause;
-  const Micros since =
+  const Micros due =
       present_ ? polls_[*present_].due : std::min(now, std::ranges::min(polls_, {}, &Poll::due).due);
+  const Micros since = std::min(due, std::exchange(missed_from_, never));
   if (!is_dead()) listener_.on_death(sensors_, cause, std::max(since, last_time_ + 1));
   health_ = Health::dead;
   present_.reset();
@@ -226,6 +229,7 @@ void Device::die(const std::string& cause, Micros now) {
 void Device::report(Poll& poll, const std::vector<Value>& values, Micros read_at) {
   const Micros time = poll.due + std::max<Micros>(read_at - max_jitter - poll.due, 0) / round_ * round_;
   last_time_ = std::max(last_time_, time);
+  missed_from_ = never;
   poll.due = std::max(poll.due + poll.block.period(), time + round_);
   for (std::size_t place = 0; place < values.size(); ++place)
     listener_.on_value(poll.block.sensors[place], values[place], time);

@@ -102,7 +102,8 @@ class Device {
 
   Health health_ = Health::alive;
   Micros rests_until_ = 0;
-  Micros last_time_ = -never;  // Of any value.
+  Micros last_time_ = -never;   // Of any value.
+  Micros missed_from_ = never;  // When the present poll was due before it had to wait for its turn.
   bool is_asking_ = false;
   // The poll that is under way, or else the one that made the device doubted.
   std::optional<std::size_t> present_;

@@ -222,7 +222,7 @@ void Host::check_sequence(NodeEntry& entry, const Payload& payload, std::optiona
                     sequence, *expected));
   }
   doubt_living(entry);
-  bury_all(entry, gap_from, listener);
+  bury_after_gap(entry, gap_from, listener);
   want_birth(entry);
 }
 
@@ -301,6 +301,16 @@ void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session,
   node.next_sequence.reset();
   // Some nodes give every session the number 0, and then the will may be that of an earlier one.
   if (is_of_another || session.value_or(0) == 0) want_birth(entry);
+}
+
+void Host::bury_after_gap(NodeEntry& node, std::optional<Micros> gap_from, Listener& listener) {
+  for (const PublisherEntry& publisher : node.second.publishers) {
+    if (!gap_from || publisher.second.epoch == 0) continue;
+    publisher.second.definitions.for_each_name([&](std::string_view metric) {
+      if (!peers_.has_moved(publisher.first, metric)) listener.on_gap(publisher.first, metric, *gap_from);
+    });
+  }
+  bury_all(node, gap_from, listener);
 }
 
 void Host::bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener) {
@@ -404,7 +414,8 @@ void Host::note_loss(Listener& listener) {
     if (node.second.was_unwatched) {
       for (auto& [name, publisher] : node.second.publishers) note_unheard(node, publisher);
     }
-    bury_all(node, node.second.was_unwatched ? std::nullopt : just_after_last_message(node.second), listener);
+    bury_after_gap(node, node.second.was_unwatched ? std::nullopt : just_after_last_message(node.second),
+                   listener);
     want_birth(node);
   }
 }

@@ -47,7 +47,10 @@ class Host {
     // The metric's last value stopped being true, at this time if it is known.
     virtual void on_dead(std::string_view publisher, std::string_view metric,
                          std::optional<Micros> unix_time) = 0;
-    // The same for all under a publisher whose birth is not known. Its values can outlast that knowledge.
+    // Before on_dead(): a change may have been lost at any time after this, or after the metric's last.
+    virtual void on_gap(std::string_view /*publisher*/, std::string_view /*metric*/, Micros /*unix_time*/) {}
+    // As on_dead(), for all under a publisher whose birth is not known. Its values can outlast that
+    // knowledge.
     virtual void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) = 0;
     // Data could not be read, so any value under the publisher may have changed. True if one is held.
     virtual bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) = 0;
@@ -155,6 +158,7 @@ class Host {
                Listener& listener);
   void on_node_death(NodeEntry& node, std::optional<std::uint64_t> session, Listener& listener);
   // These end births, and the holds of their metrics.
+  void bury_after_gap(NodeEntry& node, std::optional<Micros> gap_from, Listener& listener);
   void bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener);
   void bury(PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener);
   void end_holds(const PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener) const;

@@ -1,0 +1,51 @@
+#include "gateway/payloads/filled_message.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace grove::gateway {
+
+FilledMessage::FilledMessage(Message sent, const Mapping& mapping)
+    : message(std::move(sent)), mapping_(mapping) {
+  for (std::uint32_t number = 1; number < message.objects.size(); ++number) {
+    const auto& [parent, key, own_name, position] = message.objects[number];
+    std::string_view path = join(paths_[parent], own_name.empty() ? key : own_name);
+    if (own_name.empty() && position.count > 0) path = join(path, std::to_string(position.index));
+    paths_.push_back(path);
+    if (matches(mapping.values, path)) {
+      objects_[""] = number;
+    } else if (const std::optional<std::string_view> name = mapping.field_name(path)) {
+      objects_.emplace(*name, number);
+    }
+  }
+}
+
+std::string_view FilledMessage::join(std::string_view path, std::string_view key) {
+  return texts_.emplace_back(
+      fmt::format("{}{}{}", path, path.empty() ? "" : ".", key).substr(0, max_path_bytes));
+}
+
+void FilledMessage::add_stand_in(std::string_view name) {
+  const auto renamed = std::ranges::find(mapping_.rules, name, &Mapping::Rule::as);
+  if (renamed != mapping_.rules.end() && renamed->pattern.find('*') == std::string::npos)
+    name = renamed->pattern;
+  if (const auto own = objects_.find(name); own != objects_.end())
+    return message.fields.push_back({paths_[own->second], sole_field, "0", own->second});
+  std::uint32_t object = objects_.at("");
+  std::size_t start = 0;
+  // A line has no objects, so the dots are part of its key.
+  for (std::size_t dot = 0; message.measurement.empty() && (dot = name.find('.', start)) != name.npos;
+       start = dot + 1) {
+    const std::string_view key = name.substr(start, dot - start);
+    const auto [inner, is_new] = objects_.emplace(name.substr(0, dot), message.objects.size());
+    if (is_new) {
+      message.objects.push_back({object, key});
+      paths_.push_back(join(paths_[object], key));
+    }
+    object = inner->second;
+  }
+  message.fields.push_back({join(paths_[object], name.substr(start)), name.substr(start), "0", object});
+}
+
+}  // namespace grove::gateway

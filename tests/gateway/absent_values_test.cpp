@@ -1,0 +1,71 @@
+// Whose hold a bad status ends, if the message has no value of that sensor.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "campus/two_floors.h"
+#include "gateway/mqtt/mqtt_message.h"
+
+namespace grove::gateway {
+namespace {
+
+// The device d has two held sensors, with these fields. Returns those whose holds end.
+std::string ended_by(std::string_view payload, const std::string& first = "in",
+                     const std::string& other = "out", const std::string& mapping = "{}") {
+  Campus campus = parse_campus(two_floors);
+  campus.sensors[0].name = "d." + first;
+  campus.sensors[1].name = "d." + other;
+  campus.sensors[2].name = "d.plain";
+  campus.sensors[0].hold = campus.sensors[1].hold = 60 * second;
+  Mappings mappings;
+  mappings.add(mapping);
+  const SensorTable table(campus, std::vector<SensorId>{0, 1, 2}, {}, mappings);
+  Batch batch(table, second);
+  parse_payload("site/d", "d", payload, batch);
+  std::string ended;
+  for (const Batch::HoldEnd& end : batch.hold_ends)
+    ended += (ended.empty() ? "" : " ") + table.sensors()[end.sensor].name.substr(2);
+  return ended;
+}
+
+TEST(AbsentValues, AnotherPointsStatusEndsNoHold) {
+  for (const char* const payload :
+       {R"([{"name": "spare", "value": 0, "quality": "bad"}])",
+        R"([{"name": "spare", "value": 0, "status": "fault"}])", R"([{"name": "spare", "quality": "bad"}])",
+        R"({"spare": 0, "Quality": "bad"})", R"({"metrics": [{"name": "spare", "quality": "bad"}]})",
+        R"({"spare": {"value": 0, "quality": "bad"}})", R"({"plain": {"status": "fault"}})",
+        R"([{"name": "plain", "status": "fault"}])"})
+    EXPECT_EQ(ended_by(payload), "") << payload;
+  EXPECT_EQ(ended_by(R"({"params": {"bthome": {"errors": ["bluetooth_disabled"]}}})", "switch:0.apower",
+                     "switch:1.apower", R"({"values": "params"})"),
+            "");
+}
+
+TEST(AbsentValues, APointsOwnStatusEndsOnlyItsHold) {
+  for (const char* const payload :
+       {R"({"in": {"quality": "bad"}})", R"([{"name": "in", "status": "fault"}])",
+        R"({"metrics": [{"name": "in", "quality": "bad"}]})",
+        R"({"metrics": [{"name": "in", "quality": "bad"}, {"name": "out", "value": 2, "quality": "good"}]})"})
+    EXPECT_EQ(ended_by(payload), "in") << payload;
+  EXPECT_EQ(ended_by(R"({"a": {"status": "fault"}, "b": {"t": 2, "status": "ok"}})", "a.t", "b.t"), "a.t");
+  EXPECT_EQ(ended_by(R"({"p": [{"t": 2, "status": "ok"}, {"status": "fault"}]})", "p.0.t", "p.1.t"), "p.1.t");
+  EXPECT_EQ(ended_by(R"({"ZbInfo": {"b": {"Reachable": false}}})", "ZbReceived.a.t", "ZbReceived.b.t"),
+            "ZbReceived.b.t");
+  EXPECT_EQ(
+      ended_by(R"({"up": {"rh": 40, "supply_status": "fault"}})", "supply", "out", R"({"values": "up"})"),
+      "supply");
+  EXPECT_EQ(ended_by(R"({"a": {"status": "fault"}})", "in", "out",
+                     R"({"fields": {"a.t": {"as": "in"}, "b.t": {"as": "out"}}})"),
+            "in");
+}
+
+TEST(AbsentValues, AStatusThatMayBeTheDevicesEndsAllHolds) {
+  for (const char* const payload :
+       {R"({"uptime": 5, "status": "fault"})", R"({"battery": 80, "rssi": -60, "quality": "bad"})",
+        R"({"meta": {"quality": "bad"}})", R"({"validation": {"status": "bad"}})",
+        R"([{"id": "a1", "status": "fault"}])", R"([{"name": "d", "quality": "bad"}])",
+        R"({"seq": 5, "uptime": 7, "id": 3, "quality": "bad"})"})
+    EXPECT_EQ(ended_by(payload), "in out") << payload;
+}
+
+}  // namespace
+}  // namespace grove::gateway
