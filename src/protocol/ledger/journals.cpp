@@ -198,6 +198,12 @@ HostAnswer Journals::take(const HostReport& report, SegmentId segment, SeatBook&
     strike_off(former->second, report.host.name, history);
   if (const auto partner = departed_host(report, segment, seats, history))
     strike_off(entries_.at(report.journal), *partner, history);
+  // It may have missed an answer that sent it to another journal, whose member would wait for it.
+  for (const auto& [key, account] : seats.accounts_in(segment)) {
+    if (report.journal != 0 || key.journal == journal) continue;
+    Entry& other = entries_.at(key.journal);
+    if (!other.keeper.roster().has(report.host.name)) strike_off(other, report.host.name, history);
+  }
   // One that a restore has taken out of the log is of an earlier history.
   const journal::RosterKeeper keeper(journal == report.journal ? 0 : history);
   const Entry fresh{report.gateway, report.sensors_digest, unix_time, {}, keeper};
