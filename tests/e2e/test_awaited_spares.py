@@ -56,3 +56,19 @@ def test_two_members_that_restart_across_a_restore_name_their_spare(cleanup: Exi
         return readable(site) == 2
 
     wait_until(has_both, "both readings")
+
+
+def test_a_host_that_restarts_just_as_the_other_is_lost_waits_for_a_person(cleanup: ExitStack,
+                                                                           clusters: Clusters) -> None:
+    site, first, second = pair(cleanup, clusters)
+    put(first, n0=1)
+    site.fault("kill", "collector-1")  # So that neither goes on alone.
+    second.crash()
+    first.crash()
+    site.fault("start", "collector-1")
+    second.start()
+    wait_until(lambda: "A copy is left" in site.run("status", check=False).stdout, "the advice")
+    assert second.write(f"n1 value=1 {now_ms()}") == 503
+    site.run("retire", "--segment", "s")
+    put(second, n1=1)
+    assert final_count(site) == 2

@@ -6,7 +6,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway, now_ms
 from harness import Cluster, wait_until
-from site_steps import campus_of, put
+from site_steps import campus_of
 from test_gateway_ownership import serving
 
 SECOND_COPY = "as the second copy"
@@ -21,15 +21,11 @@ def takes(gateway: Gateway, sensor: str) -> bool:
     return gateway.write(f"{sensor} value=1 {now_ms()}") == 204
 
 
-@pytest.mark.xfail(reason="a copy that has restarted cannot be told from an old disk", strict=False)
-def test_a_host_that_restarts_just_as_the_other_is_lost_serves(cleanup: ExitStack,
+@pytest.mark.xfail(reason="the host that leads decides", strict=False)
+def test_hosts_that_each_have_a_sensor_of_their_own_serve_both(cleanup: ExitStack,
                                                                clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
-    first = serving(host(cleanup, site, "first", "s"))
-    second = host(cleanup, site, "second", "s")
+    site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
+    serving(host(cleanup, site, "first", "s", "--name", "g", "--sensors", "x"))
+    second = host(cleanup, site, "second", "s", "--name", "g", "--sensors", "y")
     second.logged(SECOND_COPY)
-    put(first, x=1)
-    second.crash()
-    first.crash()
-    second.start()
-    wait_until(lambda: takes(second, "x"), "the survivor to take a reading", 20)
+    wait_until(lambda: takes(second, "x") and takes(second, "y"), "both sensors to be served", 10)
