@@ -188,6 +188,23 @@ TEST_F(GateTest, NoEditRenewsAWaitThatAPersonHasEnded) {
   EXPECT_FALSE(ledger.seats().awaits_gateways());
 }
 
+TEST_F(GateTest, ASensorThatWasOutOfTheBackupsCampusIsAwaitedWhenItReturns) {
+  edit([](Campus& next) {
+    std::erase(next.segments[1].sensors, 4);
+    next.sensors[4].retired_in = next.version;
+  });
+  restore(checkpoint());
+  edit(
+      [](Campus& next) {
+        Sensor sensor = next.sensors[4];
+        std::tie(sensor.added_in, sensor.retired_in) = std::pair(next.version, next.sensors[5].retired_in);
+        next.segments[1].sensors.push_back(6);
+        next.sensors.push_back(sensor);
+      },
+      7);
+  EXPECT_TRUE(unheard().contains(6));
+}
+
 TEST_F(GateTest, AListedStandbyIsNoSecondJournalToWaitFor) {
   edit([](Campus& next) {
     next.gateways = {{"main", "one", {next.segments[0].name}}, {"standby", "two", {next.segments[0].name}}};

@@ -9,6 +9,13 @@ namespace grove::gateway {
 namespace {
 
 constexpr Micros tick = 100 * millisecond;
+constexpr Micros longest_silence = 30 * second;
+
+bool is_making_way(const Host& host, Micros now) {
+  return std::ranges::any_of(host.admission().seats.all_heard(), [&](const auto& each) {
+    return now - each.second.in_touch_at < longest_silence;
+  });
+}
 
 // A host of its own for one former journal, with no inputs.
 class Courier {
@@ -68,17 +75,22 @@ void Couriers::follow(HistoryId history) {
     if (former.compared_with == history) continue;
     ++busy_;
     threads_.emplace_back([this, former](const std::stop_token& stop) {
+      bool is_busy = true;
+      const auto set_busy = [&](bool is) {
+        if (std::exchange(is_busy, is) != is) busy_ += is ? 1 : -1;
+      };
       try {
-        deliver(former, stop);
-      } catch (const std::runtime_error& error) {
+        deliver(former, stop, set_busy);
+      } catch (const std::exception& error) {
         spdlog::error("{} cannot be delivered again: {}", former.folder.string(), error.what());
       }
-      --busy_;
+      set_busy(false);
     });
   }
 }
 
-void Couriers::deliver(FormerCopy former, const std::stop_token& stop) const {
+void Couriers::deliver(FormerCopy former, const std::stop_token& stop,
+                       const std::function<void(bool)>& set_busy) const {
   journal::JournalFiles files(former.folder);
   const journal::Copy copy(files);
   if (copy.last().index == 0) return;
@@ -89,6 +101,7 @@ void Couriers::deliver(FormerCopy former, const std::stop_token& stop) const {
   for (; !stop.stop_requested(); courier.poll(campus_())) {
     if (const UndeliveredReadings refused = journal.tend(host); refused.size() > 0)
       folder_.keep(refused, *host.campus());
+    set_busy(is_making_way(host, EventLoop::now()));
     if (!has_redelivered(host)) continue;
     former.compared_with = *host.admission().seats.history();
     return write_label(former);

@@ -24,10 +24,12 @@ class Couriers {
 
   // Call it with each history that the host hears of.
   void follow(HistoryId history);
+  // One that gets no answers is not waited for.
   bool are_busy() const { return busy_ > 0; }
 
  private:
-  void deliver(FormerCopy former, const std::stop_token& stop) const;
+  void deliver(FormerCopy former, const std::stop_token& stop,
+               const std::function<void(bool)>& set_busy) const;
 
   const Deployment deployment_;
   SpoolFolder& folder_;

@@ -26,7 +26,7 @@ std::string wait_for_unheard(const SensorSet& unheard, const Ledger& ledger) {
       "{} "
       "every gateway's host that has run since the backup, even one that has left. If none is missing, "
       "`grove "
-      "retire --unheard` ends the wait and loses nothing.",
+      "retire --unheard` ends the wait and loses nothing. Apply the newest campus before that.",
       counted(unheard.size(), "sensor"), some_of(names_of(segments, campus.segments)),
       ledger.seats().unheard().awaits_person()
           ? "Meanwhile their gateways keep their readings, and new senders are refused. Start"

@@ -87,7 +87,9 @@ void SeatBook::revive(Key key, SeatedLease terms, const Context& context) {
 void SeatBook::take_remnants(Key key, const SeatReport& report, const Context& context) {
   if (!report.leases.empty()) with_remnants_[key] = report.leases.back().order;
   const auto waits = [&](const SeatedLease& terms) { return must_remnant_wait(key, terms, context); };
-  if ((accounts_.at(key).has_waiting_lease = std::ranges::any_of(report.leases, waits))) return;
+  Account& account = accounts_.at(key);
+  account.has_waiting_lease = std::ranges::any_of(report.leases, waits);
+  if (account.has_waiting_lease) return;
   with_remnants_.erase(key);
   for (const SeatedLease& terms : report.leases) revive(key, terms, context);
 }

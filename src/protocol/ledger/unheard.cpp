@@ -24,7 +24,9 @@ void Unheard::await_lost_ids(SensorRange ids, const Campus& campus, const Namesa
     if (campus.sensors[id].retired() || given_up_.contains(segment)) continue;
     bool is_settled = false;
     namesakes.for_each(id, [&](SensorId former) {
-      is_settled |= former < ids.first && campus.sensors[former].segment == segment;
+      const Sensor& was = campus.sensors[former];
+      is_settled |=
+          former < ids.first && was.segment == segment && was.retired_in >= campus.sensors[id].added_in;
     });
     // Then the former id stands for it.
     if (!is_settled) ids_.add(only(id));
