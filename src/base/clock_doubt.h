@@ -11,6 +11,7 @@ struct ClockDoubt {
 
   Micros leap = 0;
   Micros wait_left = 0;
+  bool is_time_off = false;  // No steady clock has run through it, so it is as likely true.
 
   bool is_worth_telling() const { return leap > least_told; }
 };

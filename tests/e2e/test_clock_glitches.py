@@ -227,3 +227,15 @@ def test_gateways_hand_over_and_follow_an_edit_while_the_clocks_are_in_doubt(
     second.start()
     wait_until(lambda: sorted(row["mean"] for row in site.results("--final") if row["count"]) == [1, 2, 3, 4],
                "all four to be final")
+
+
+def test_no_edit_of_sensors_is_dated_by_a_guess_after_a_power_cut(cleanup: ExitStack, clusters: Clusters,
+                                                                  tmp_path: Path) -> None:
+    if ctypes.CDLL(None).adjtimex(ctypes.create_string_buffer(512)) in range(5):
+        pytest.skip("this machine's time server would vouch for the faked clock")
+    site = clusters.up(campus_of({"bus1": ["x", "y"]}, 1000))
+    stop_all(site, serving(Gateway(cleanup, site, *HTTP)), reboots=True)
+    Cluster(site.dir, site.campus_file, with_clock(tmp_path / "clock", "+600")).up()
+    with pytest.raises(AssertionError, match="give them a time server"):
+        apply(site, campus_of({"bus1": ["x"]}, 1000))
+    apply(site, campus_of({"bus1": ["x", "y"]}, 1000, grace_s=30))

@@ -5,11 +5,13 @@
 #include <future>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "admin/provision/campus_input.h"
 #include "admin/provision/edit_summary.h"
 #include "admin/provision/gateway_plan.h"
 #include "admin/provision/moved_segments.h"
+#include "admin/provision/past_edits.h"
 #include "admin/provision/provision.h"
 #include "admin/provision/rotation.h"
 #include "io/net/event_loop.h"
@@ -47,10 +49,35 @@ void check_removed_segments(ApiClient& api, const Campus& current, const Campus&
   }
 }
 
+// Commits a version, and keeps a record of it.
+struct Committer {
+  void operator()(const Campus& version, std::optional<Round> lost_round = {}) const {
+    note_edit(deployment, version, api.apply(version, lost_ids, lost_round));
+  }
+
+  const Deployment& deployment;
+  ApiClient& api;
+  std::size_t lost_ids = 0;
+};
+
+void bring_back(std::span<PastEdit> undone, const Campus& current, const Campus& next, Committer& apply) {
+  const Campus* last = &current;
+  for (auto& [version, first_round] : undone) {
+    make_harmless(version, *std::exchange(last, &version), next);
+    apply(version, first_round);
+  }
+  // What the file changes beyond those is an edit of now. But only a restore's edit may remove the segment of
+  // a gateway that has yet to deliver.
+  for (SegmentId id = 0; id < last->segments.size(); ++id) {
+    if (!last->segments[id].relays.empty() && next.segments[id].relays.empty()) return;
+  }
+  apply.lost_ids = 0;
+}
+
 // An edit that retires ids waits for their leases to be recalled, perhaps over the very link that it
 // corrects. Commits its higher rates as a version of their own. Nothing if it has none, or that fails too.
-std::optional<Campus> apply_faster_links(ApiClient& api, const Campus& current, const Campus& next,
-                                         std::size_t lost_ids) try {
+std::optional<Campus> apply_faster_links(const Committer& apply, const Campus& current,
+                                         const Campus& next) try {
   if (next.version != current.version + 1 ||
       std::ranges::count(next.sensors, next.version, &Sensor::retired_in) == 0)
     return std::nullopt;
@@ -60,7 +87,7 @@ std::optional<Campus> apply_faster_links(ApiClient& api, const Campus& current, 
   for (Link& link : faster.links) link.mbps = std::max(link.mbps, rates[std::minmax(link.a, link.b)]);
   if (!differs_but_for_version(current, faster)) return std::nullopt;
   faster.version = next.version;
-  api.apply(faster, lost_ids);
+  apply(faster);
   return faster;
 } catch (const UserError&) {
   return std::nullopt;
@@ -84,25 +111,24 @@ Campus running_campus(ApiClient& api, std::future<CampusInput>& reading) try {
 }
 
 // Returns the campus that the collector then has, if that has only the faster links of `next`.
-std::optional<Campus> commit(ApiClient& api, const Campus& current, const Campus& next,
-                             std::size_t lost_ids) {
+std::optional<Campus> commit(const Committer& apply, const Campus& current, const Campus& next) {
   try {
     // The collector takes one version at a time.
     for (std::uint32_t version = current.version + 1; version < next.version; ++version) {
       Campus step = next;
       step.version = version;
-      api.apply(step, lost_ids);
+      apply(step);
     }
-    if (next.version > current.version) api.apply(next, lost_ids);
+    if (next.version > current.version) apply(next);
     return std::nullopt;
   } catch (const ApiUnavailable&) {
-    if (std::optional<Campus> faster = apply_faster_links(api, current, next, lost_ids)) return faster;
+    if (std::optional<Campus> faster = apply_faster_links(apply, current, next)) return faster;
     throw;
   }
 }
 
-void commit_rest(ApiClient& api, const Campus& rest, std::size_t lost_ids) try {
-  api.apply(rest, lost_ids);
+void commit_rest(const Committer& apply, const Campus& rest) try {
+  apply(rest);
 } catch (const ApiUnavailable& error) {
   throw UserError(
       fmt::format("only the edit's faster links are in force. Give them to the relays with `grove install`, "
@@ -122,7 +148,9 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   const Campus current = running_campus(api, reading);
   const bool in_step = encode_numbered(known) == encode_numbered(current);
   const CampusInput input = reading.get();
-  Campus wanted = apply_edit_knowing(current, known, input.campus);
+  std::vector<PastEdit> undone = edits_since(deployment, current, known);
+  Campus wanted =
+      undone.empty() ? apply_edit_knowing(current, known, input.campus) : apply_edit(known, input.campus);
   keep_keys_shut_out(wanted, known);
   // A clock that is ahead would put the new settings off.
   if (has_undated_settings(wanted))
@@ -155,14 +183,16 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   issue_keys(deployment, next);
   if (!deployment.is_lab()) note_moved_segments(deployment, current, next.campus());
 
-  const std::size_t lost_ids = was_taken_back ? known.sensors.size() : 0;
+  Committer apply{deployment, api, was_taken_back ? known.sensors.size() : 0};
+  if (!undone.empty()) bring_back(undone, current, next.campus(), apply);
   NodeState state = in_step ? NodeState::as_in_directory : NodeState::unknown;
-  if (std::optional<Campus> faster = commit(api, current, next.campus(), lost_ids)) {
+  if (std::optional<Campus> faster =
+          commit(apply, undone.empty() ? current : undone.back().campus, next.campus())) {
     // A relay paces a link by its own settings.
     site.adopt(deployment, Topology(std::move(*faster), next.replica_count()),
                std::exchange(state, NodeState::unknown));
     next = Topology(one_version_later(next.campus()), next.replica_count());
-    commit_rest(api, next.campus(), lost_ids);
+    commit_rest(apply, next.campus());
   }
   applied.version = next.campus().version;
   applied.to_install = site.adopt(deployment, next, state);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/provision/moved_segments.h"
+#include "admin/provision/past_edits.h"
 #include "admin/provision/provision.h"
 #include "base/nearest_word.h"
 #include "io/deploy/files.h"
@@ -58,7 +59,7 @@ Topology commit_new_keys(const Deployment& deployment, const Topology& current, 
   for (const Peer& peer : peers) supersede_key(deployment, campus, peer);
   Topology next(std::move(campus), current.replica_count());
   if (!rotation.authority) issue_keys(deployment, next);
-  api.apply(next.campus());
+  note_edit(deployment, next.campus(), api.apply(next.campus()));
   forget_moved_segments(deployment, peers);
   return next;
 }

@@ -220,18 +220,35 @@ void found(const Backend& backend, const Request& request, Response& response) {
   response.set_content(nlohmann::json{{"term", term}}.dump(), json_type);
 }
 
+// Either guess of the time could give one tenant's rounds to another.
+void require_date_for(const Backend& backend, const Campus& present, const Campus& next) {
+  const ClockDoubt doubt =
+      backend.on_loop([&host = backend.host](Collector& collector, const ReplicaStatus&) {
+        return collector.ledger().goes_by_clock() ? host.clock_doubt() : ClockDoubt();
+      });
+  if (!doubt.is_time_off || doubt.leap <= max_credible_lead ||
+      !(changes_ids(next) || changes_tags(present, next)))
+    return;
+  throw HttpError(409, fmt::format("since their boot the replicas cannot tell the time, which this edit of "
+                                   "sensors needs: give them a time server, or apply it again in {} s",
+                                   doubt.wait_left / second + 1));
+}
+
 void apply(const Backend& backend, const Request& request, Response& response) {
   const std::shared_ptr<const Campus> next = campus_in(request.body);
   const SensorId lost_ids = std::min(number_parameter(request, "lost_ids").value_or(0), next->sensors.size());
+  const std::optional<Round> lost_round = number_parameter(request, "lost_round");
+  if (lost_round >= no_round) throw UserError("lost_round is no round");
   View view = backend.current_view();
   if (next->version == view.campus().version + 1) {
     if (!keeps_ids(view.campus(), *next))
       throw HttpError(409, "this campus is not an edit of the running one");
+    if (lost_ids == 0) require_date_for(backend, view.campus(), *next);
     make_change(request, [&](const std::stop_source& withdrawal) {
-      require_leading(backend.on_loop(
-          [next, lost_ids, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
-            return collector.propose_campus(next, token, lost_ids);
-          }));
+      require_leading(backend.on_loop([next, lost_ids, lost_round, token = withdrawal.get_token()](
+                                          Collector& collector, const ReplicaStatus&) {
+        return collector.propose_campus(next, token, lost_ids, lost_round);
+      }));
       wait_for_commit(request, [&] {
         view = backend.store.view();
         if (view.campus().version >= next->version) return true;

@@ -134,9 +134,11 @@ GatewayAnswer ApiClient::report_host(SegmentId segment, const HostReport& report
   return decoded<GatewayAnswer>(in);
 }
 
-void ApiClient::apply(const Campus& next_version, std::size_t lost_ids) {
-  caller_->fetch(
-      {"/v1/campus", {{"lost_ids", std::to_string(lost_ids)}}, encode_numbered(next_version), long_silence});
+Round ApiClient::apply(const Campus& next_version, std::size_t lost_ids, std::optional<Round> lost_round) {
+  QueryParameters query{{"lost_ids", std::to_string(lost_ids)}};
+  if (lost_round) query.insert(query.end(), {"lost_round", std::to_string(*lost_round)});
+  return json::parse(caller_->fetch({"/v1/campus", query, encode_numbered(next_version), long_silence}))
+      .at("effective_round");
 }
 
 json ApiClient::leases_of(const std::vector<std::string>& sensors, const std::vector<std::string>& segments) {

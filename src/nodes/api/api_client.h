@@ -51,9 +51,9 @@ class ApiClient {
   GatewayAnswer report_host(SegmentId segment, const HostReport& report);
   // Lets empty replicas begin a log. It does nothing to one that they have.
   void found_log();
-  // Returns once `next_version`, from apply_edit, is committed. After a restore, `lost_ids` is how many
-  // sensor ids the undone edits had.
-  void apply(const Campus& next_version, std::size_t lost_ids = 0);
+  // Returns the first round of `next_version`, from apply_edit, once that is committed. After a restore,
+  // `lost_ids` is how many sensor ids the undone edits had, and `lost_round` where this version had begun.
+  Round apply(const Campus& next_version, std::size_t lost_ids = 0, std::optional<Round> lost_round = {});
   // Stops waiting for the named sensors and for those of the named segments.
   // Returns the answer of /v1/retire. A dry run changes nothing. `force` ends even a live gateway's lease.
   nlohmann::json retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,

@@ -35,7 +35,9 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void post(std::function<void(Collector&, const ReplicaStatus&)> work) override;
   void found_log() override;
   const Campus* installed_campus() const override { return first_campus_.get(); }
-  ClockDoubt clock_doubt() override { return {unsettled_leap(), sealing_clock_.doubt_left()}; }
+  ClockDoubt clock_doubt() override {
+    return {unsettled_leap(), sealing_clock_.doubt_left(), !sealing_clock_.has_seen_leap()};
+  }
   std::string backup_trouble() override;
   // Fails every read barrier from now on, so that the API's threads can end.
   void stop_reads();

@@ -43,6 +43,8 @@ class SealingClock {
   // By most replicas, since one may have been off or have lost its disk.
   Micros time(Micros now) const { return peers_.unix_time(own_time(now), now); }
 
+  // Its own steady clock shows that the wall clock has leapt.
+  bool has_seen_leap() const { return own_doubt_left_ > 0 && !was_off_; }
   Micros own_doubt_left() const { return own_doubt_left_; }
   // Until most replicas believe the wall clocks.
   Micros doubt_left() const {

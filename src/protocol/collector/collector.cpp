@@ -186,7 +186,7 @@ bool Collector::propose_token(ChangeToken change) {
 }
 
 bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal,
-                               SensorId lost_ids_end) {
+                               SensorId lost_ids_end, std::optional<Round> lost_round) {
   if (!leads()) return false;
   // An edit that waits may do so for the very link that this one corrects.
   const Campus& logged = *leader_->ahead().campus();
@@ -217,7 +217,7 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
       require_segment_stays(*next_version, present.segments[key.segment].name);
   }
   if (replaces) leader_->drop_waiting_edits();
-  leader_->submit(SetCampus{std::move(next_version), lost_ids_end}, std::move(withdrawal));
+  leader_->submit(SetCampus{std::move(next_version), lost_ids_end, lost_round}, std::move(withdrawal));
   return true;
 }
 

@@ -510,6 +510,10 @@ void Ledger::load(ByteReader& in, std::uint64_t format) {
                  "a checkpoint does not match its campus");
   seats_.load(in, format, seat_view());
   if (format > 8) decode_all(in, pace_, survivors_);
+  const auto has_account = [&](SeatBook::Key key) { return seats_.accounts().contains(key); };
+  require_format(
+      pace_.dated().end() <= frontiers_.size() && std::ranges::all_of(seats_.awaited(), has_account),
+      "a checkpoint names a sensor or an account that it lacks");
   std::set<JournalId> with_accounts;
   for (const auto& [key, account] : seats_.accounts()) {
     if (account.holds_rounds() || journals_.all().contains(key.journal)) with_accounts.insert(key.journal);
