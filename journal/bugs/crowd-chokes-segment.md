@@ -6,9 +6,11 @@
 
 **Cause.** Each got credit for a few rounds at a time, so headers filled the segment.
 
-**Fix.** In part. The relay tells each source to send once in the time that a frame of each takes, and gives credit for two such turns. Counting 170
-bytes a frame, 42.4 rounds a second were saved, backlog included; with 250, 300 and 450 it was 31.7, 29.8 and 25.5 (one run each, on a loaded
-machine). I had guessed that longer turns would be better, but by the code the campus's allowance then limits them. To reach 80% of the bound the
-leader must learn the turns, which I did not try. **Cost:** in such a crowd a verdict comes up to a turn later, 0.65 s here.
+**Fix.** Each source sends once in a turn, which is three times as long as a frame and an ack of each take. The leader works out the same turn from the
+leases, and adds two turns to the allowance. Longer turns alone had failed (42.4 rounds a second fell to 25.5), since the allowance then limited them.
 
-**Test.** `RelayTest.ACrowdOnAThinSegmentIsToldToSendFewFrames`
+With both, 48 sources that offered 200 rounds a second had 154 saved, and 12 that offered 85 had 84.5 (one run each, on a loaded machine). These calm
+readings take fewer bits than the bound assumes. **Cost:** in such a crowd a verdict comes up to a turn later, 2 s here. The allowance is the whole campus's.
+
+**Test.** `test_many_sources_on_one_segment_are_saved_at_its_bound`. The expected failure that it replaces timed the first 15 s, in which the sources still
+connect, and it still fails: 8 rounds a second. The new one starts once all are attached, and asks for 80% of the bound instead of 37%.

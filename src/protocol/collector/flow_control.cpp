@@ -6,6 +6,7 @@
 
 #include "protocol/collector/orders.h"
 #include "protocol/tuning.h"
+#include "protocol/wire/crowd_turn.h"
 
 namespace grove {
 
@@ -27,9 +28,26 @@ FlowControl::Heard FlowControl::sum_up_reports(const Surroundings& around, Micro
   return heard;
 }
 
+void FlowControl::count_crowds(const Ledger& ledger) {
+  const Campus& campus = *ledger.campus();
+  std::vector<std::size_t> sources(campus.segments.size());
+  for (const Leases::Mover& lease : ledger.leases().movers())
+    ++sources[campus.sensors[lease.first_starter].segment];
+  longest_turn_ = 0;
+  for (SegmentId id = 0; id < sources.size(); ++id)
+    longest_turn_ = std::max(longest_turn_, crowd_turn(sources[id], Pacer(campus.segments[id].mbps)));
+}
+
+// A source that sends in turns gathers the rounds of one, by credit that is up to another old.
+std::uint32_t FlowControl::window_rounds(const Tempo& tempo) const {
+  const std::uint32_t own = window_.rounds(tempo, most_window_rounds_);
+  const double for_turns = tempo.rounds_per_s() * static_cast<double>(2 * longest_turn_) / second;
+  return std::max(own, static_cast<std::uint32_t>(std::min<double>(own + for_turns, most_window_rounds_)));
+}
+
 void FlowControl::move_floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
   const Round slowest = ledger.spoken_below();
-  const Round window = window_.rounds(tempo, most_window_rounds_);
+  const Round window = window_rounds(tempo);
   // Then the sources need not be looked at one by one.
   if (ledger.leases().movers().empty() || ledger.frontiers().foremost() <= slowest + window / credit_steps)
     return floor_.set_all_at(slowest);
@@ -96,17 +114,21 @@ Framing FlowControl::framing(const Ledger& ledger, std::uint32_t window) const {
 
 void FlowControl::update(const Ledger& ledger, const Surroundings& around, Micros now) {
   const Campus& campus = *ledger.campus();
-  if (std::exchange(campus_version_, campus.version) != campus.version)
+  if (std::exchange(campus_version_, campus.version) != campus.version) {
     most_window_rounds_ = most_window_rounds(campus);
+    counted_sources_ = 0;
+  }
   move_floor(ledger, around.tempo, now);
   Credit next = credit_;
   const bool adjusts = now - adjusted_at_ >= standing_time;
+  const std::size_t sources = ledger.leases().movers().size();
+  if (adjusts && std::exchange(counted_sources_, sources) != sources) count_crowds(ledger);
   if (adjusts) adjust(around, ledger.frontiers().foremost(), now);
   next.is_loaded = is_loaded();
   next.floor = floor_.floor();
   // In overload the front is not told, so that nobody above the floor passes for a straggler.
   next.lead = next.is_loaded ? 0 : front() - next.floor;
-  next.window = window_.rounds(around.tempo, most_window_rounds_);
+  next.window = window_rounds(around.tempo);
   next.lag_ms = static_cast<std::uint32_t>(lag_.lag() / millisecond);
   if (adjusts) next.framing = framing(ledger, next.window);
   if (next == credit_) return;

@@ -52,6 +52,8 @@ class FlowControl {
   };
 
   Heard sum_up_reports(const Surroundings& around, Micros now);
+  void count_crowds(const Ledger& ledger);
+  std::uint32_t window_rounds(const Tempo& tempo) const;
   void move_floor(const Ledger& ledger, const Tempo& tempo, Micros now);
   void measure_rate(const Tempo& tempo, Micros span);
   void adjust(const Surroundings& around, Round foremost, Micros now);
@@ -62,6 +64,8 @@ class FlowControl {
   CreditWindow window_;
   std::uint32_t campus_version_ = 0;
   std::uint32_t most_window_rounds_ = 0;  // In that version.
+  std::size_t counted_sources_ = 0;
+  Micros longest_turn_ = 0;  // Of those.
   Overload overload_;
   std::vector<CreditFloor::Source> sources_;
   std::map<std::pair<LinkId, TreeId>, Report> reports_;

@@ -1,6 +1,7 @@
 #include "protocol/relay/source_sessions.h"
 
 #include "protocol/tuning.h"
+#include "protocol/wire/crowd_turn.h"
 
 namespace grove {
 namespace {
@@ -20,9 +21,6 @@ constexpr std::size_t spare_hello_ranges = 4096;
 
 // No credit covers a gateway's reports, so each costs its line this time, and it may be in debt for a second.
 constexpr Micros report_cost = 50 * millisecond;
-
-constexpr std::size_t frame_and_ack_bytes = 170;
-constexpr Micros longest_turn = 2 * second;
 
 // What it has no word for becomes a refusal that it knows.
 void reword_for_first_version(Grant& grant) {
@@ -375,17 +373,11 @@ void SourceSessions::on_refused(InputId input) {
 bool SourceSessions::is_crowd() const { return sessions_.size() > crowd_size; }
 
 bool SourceSessions::shares_segment_with_crowd(const Session& session) const {
-  return is_crowd() && session.stream && stream_counts_.at(session.segment) > crowd_size;
+  return session.stream && (stream_counts_.at(session.segment) > crowd_size || turn_of(session) > 0);
 }
 
-// On a thin segment a crowd's headers would leave no room for readings, so each source sends only once in the
-// time that a frame of each takes. 0 if frames are that far apart anyway.
 Micros SourceSessions::turn_of(const Session& session) const {
-  if (!shares_segment_with_crowd(session)) return 0;
-  // Rough, since every source is told of a change.
-  const std::size_t sources = (stream_counts_.at(session.segment) + 7) / 8 * 8;
-  const Micros turn = session.channel.pacer().time_for(sources * frame_and_ack_bytes);
-  return turn > 2 * crowd_frame_gap ? std::min(turn, longest_turn) : 0;
+  return session.stream ? crowd_turn(stream_counts_.at(session.segment), session.channel.pacer()) : 0;
 }
 
 // Each source paces itself as if it had its segment alone. A crowd would so overflow the segment's queue,
@@ -479,8 +471,8 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
       floor_has_moved(session.told.credit_end, credit_end(session),
                       std::min<Round>(forwarder_->credit().window, 8 * allowance(session)));
   if (!has_credit && !session.stream->has_news(session.told, *forwarder_)) return wake;
-  const Micros latest =
-      session.next_progress + (is_crowd() && !has_credit ? crowd_wait_for_ack : 0) + turn * 3 / 2;
+  const Micros latest = session.next_progress + (is_crowd() && !has_credit ? crowd_wait_for_ack : 0) +
+                        (session.stream->has_new_framing(*forwarder_) ? 0 : turn * 3 / 2);
   if (now < (just_acked ? session.next_progress : latest)) return std::min(wake, latest);
   session.channel.send(session.told = session.stream->progress(*forwarder_, credit_end(session)));
   session.next_progress =

@@ -36,6 +36,9 @@ class SourceStream {
   bool is_lagging(const Forwarder& forwarder) const {
     return may_leap_ && next_round_ + forwarder.credit().window / lagging < forwarder.credit().front();
   }
+  bool has_new_framing(const Forwarder& forwarder) const {
+    return knows_framing_ && framing(forwarder) != told_framing_;
+  }
 
  private:
   void take_wave(ByteReader& in);
@@ -43,9 +46,6 @@ class SourceStream {
   // The log may hold rounds that this connection has yet to bring.
   Round saved_below() const { return std::min(saved_.first_missing(), received_.first_missing()); }
   Round live_saved_below() const { return std::min(saved_.first_missing(leapt_to_), next_round_); }
-  bool has_new_framing(const Forwarder& forwarder) const {
-    return knows_framing_ && framing(forwarder) != told_framing_;
-  }
   Framing framing(const Forwarder& forwarder) const;
   Round live_lead() const { return live_saved_below() - std::min(live_saved_below(), saved_below()); }
 
