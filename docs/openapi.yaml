@@ -377,6 +377,10 @@ paths:
           in: query
           description: After a restore, how many sensor ids the undone edits had. They stay reserved for gateways that have yet to report.
           schema: {type: integer, default: 0}
+        - name: lost_round
+          in: query
+          description: After a restore, the round in which this very version had taken effect.
+          schema: {type: integer}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":

@@ -7,8 +7,10 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway, final_below, readable
 from harness import Json, wait_until
-from site_steps import apply, await_round, campus_of, pause, put
+from site_steps import apply, await_round, campus_of, open_gate, pause, put
 from test_gateway_ownership import serving
+from test_known_issues_hosts import host
+from test_known_issues_waits import restore_and_wait
 from test_tenants_through_edits import bearer, totals
 
 
@@ -16,7 +18,9 @@ from test_tenants_through_edits import bearer, totals
 def test_each_tenant_reads_only_their_own_time_again(cleanup: ExitStack, clusters: Clusters, tmp_path: Path,
                                                      group_by: list[str]) -> None:
     def let_to(tenant: str) -> Json:
-        campus = campus_of({"a": ["x"]}, 200, group_by=group_by)
+        campus = campus_of({"a": ["x"], "idle": list(tenants)}, 200, group_by=group_by)
+        for sensor in campus["segments"][1]["sensors"]:  # A token needs a sensor with its tag.
+            sensor["tags"]["tenant"] = sensor["name"]
         campus["segments"][0]["tags"] = {"tenant": tenant}
         return campus
 
@@ -40,3 +44,53 @@ def test_each_tenant_reads_only_their_own_time_again(cleanup: ExitStack, cluster
     site.run("start", "collector-1")
     apply(site, let_to(tenants[-1]))
     assert sums() == [10, 20, 30]
+
+
+def test_a_restore_gives_no_rounds_to_the_past_tenant(cleanup: ExitStack, clusters: Clusters,
+                                                      tmp_path: Path) -> None:
+    def let_to(tenant: str) -> Json:
+        campus = campus_of({"a": ["x"]}, 200)
+        campus["segments"][0]["tags"] = {"tenant": tenant}
+        return campus
+
+    def await_reading() -> None:
+        wait_until(lambda: any(row["sum"] == "11.00" for row in site.results("--final")), "the reading")
+
+    site = clusters.up(let_to("acme"), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, *QUICK, segment="a"))
+    acme = bearer(site, "acme")
+    site.run("backup", tmp_path / "backup")
+    apply(site, let_to("beta"))
+    await_round(site, 10)
+    put(gateway, x=11)
+    await_reading()
+    site.fault("wipe", "collector-1")
+    site.run("restore", tmp_path / "backup")
+    site.run("start", "collector-1")
+    apply(site, let_to("beta"))
+    open_gate(site)
+    await_reading()
+    site.run("token", "resume")
+    assert (1, 1, 11) not in totals(site, acme)
+
+
+def test_a_removed_sensor_is_not_expected_again_after_a_restore(cleanup: ExitStack, clusters: Clusters,
+                                                                tmp_path: Path) -> None:
+    def expected() -> int:
+        wait_until(lambda: final_below(site) >= last, "the rounds to be final", 50)
+        return sum(row["expected"] for row in site.results("--from", first, "--to", last))
+
+    site = clusters.up(campus_of({"s": ["gone", "x"]}, 200), "--replicas", 1)
+    gateway = serving(host(cleanup, site, "gateway", "s"))
+    put(gateway, gone=1, x=1)
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_of({"s": ["x", "added"]}, 200))
+    first = await_round(site, 5)
+    put(gateway, x=1, added=1)
+    last = await_round(site, 10)
+    put(gateway, x=1, added=1)
+    before = expected()
+    restore_and_wait(site, tmp_path / "backup")
+    pause(5)
+    site.run("apply", site.campus_file)
+    assert expected() == before

@@ -7,33 +7,10 @@ import pytest
 from conftest import Clusters
 from gateway_harness import final_below
 from harness import wait_until
-from site_steps import apply, await_round, campus_of, end, pause, present, put
+from site_steps import apply, campus_of, end, pause, present, put
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host
 from test_known_issues_waits import restore_and_wait
-
-
-@pytest.mark.xfail(reason="an edit that is applied again is dated anew", strict=False)
-def test_a_removed_sensor_is_not_expected_again_after_a_restore(cleanup: ExitStack, clusters: Clusters,
-                                                                tmp_path: Path) -> None:
-    def expected() -> int:
-        wait_until(lambda: final_below(site) >= last, "the rounds to be final", 50)
-        return sum(row["expected"] for row in site.results("--from", first, "--to", last))
-
-    site = clusters.up(campus_of({"s": ["gone", "x"]}, 200), "--replicas", 1)
-    gateway = serving(host(cleanup, site, "gateway", "s"))
-    put(gateway, gone=1, x=1)
-    site.run("backup", tmp_path / "backup")
-    apply(site, campus_of({"s": ["x", "added"]}, 200))
-    first = await_round(site, 5)
-    put(gateway, x=1, added=1)
-    last = await_round(site, 10)
-    put(gateway, x=1, added=1)
-    before = expected()
-    restore_and_wait(site, tmp_path / "backup")
-    pause(5)
-    site.run("apply", site.campus_file)
-    assert expected() == before
 
 
 @pytest.mark.xfail(reason="no command reaches a journal with no sensor in the campus; this takes a minute",

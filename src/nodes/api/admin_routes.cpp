@@ -14,6 +14,7 @@
 #include "nodes/api/sensor_health.h"
 #include "protocol/collector/retirement.h"
 #include "protocol/consensus/replica_status.h"
+#include "protocol/ledger/edit_kinds.h"
 
 namespace grove::routes {
 namespace {
