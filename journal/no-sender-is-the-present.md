@@ -29,7 +29,9 @@ With edits dated by the clock, every uploader would have lost its rows from befo
 | The new id stands in | Not built. The rows would count for the next tenant. |
 | The new id starts where the old one stood, and the grant tells the relay the series of each round | Chosen. No source changes. |
 
-It needs one metric, since the sender has turned values into steps. After a change of metric such rows stay refused.
+It needs one metric, since the sender has turned values into steps. I first left such rows refused after a change of metric, and a tester showed that
+uploaders had lost nothing before. Now the new id stands in for them if only the range, resolution or statistics change. Testers also showed that a tolerance of one
+round took an import of hours for live, so that is now at most a third of the time that has passed.
 
 ## Cases that look alike
 

@@ -89,3 +89,15 @@ def test_a_senders_reading_counts_in_the_round_of_an_edit(cleanup: ExitStack, cl
     number = await_round(site, 1)
     apply(site, campus_of(segments, 5000, WIDER))
     assert site.send([(number, "x", 2)]) == {(number, "x"): "saved"}
+
+
+def test_an_upload_from_before_a_wider_range_counts(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}, 1000), "--replicas", 1)
+    for is_edited in False, True:
+        await_round(site, 1)
+        rows = f"time,sensor,value\n{now_ms() // 1000},x,7\n"
+        await_round(site, 2)
+        if is_edited:
+            apply(site, campus_of({"s": ["x"]}, 1000, WIDER))
+        assert ",saved" in site.run("send", "-", stdin=rows).stdout
+    assert [(row["sum"], row["expected"]) for row in site.results() if row["count"]] == [("7.00", 1)] * 2

@@ -30,12 +30,14 @@ def test_a_late_reading_keeps_the_settings_of_its_time(cleanup: ExitStack, clust
     campus["metrics"][0]["error_codes"] = [61]
     campus["segments"][0]["sensors"][0]["offset"] = 1
     apply(site, campus)
+    campus["metrics"][0]["extremes"] = True  # The sensor gets a new id.
+    apply(site, campus)
     new_code, *shifted = lines(30, 19.5, 24, 25)
     if is_stopped:
         gateway.start()
         serving(gateway)
     else:
-        gateway.logged("version 3")
+        gateway.logged("version 4")
     assert gateway.write(old_code) == gateway.write(new_code) == 400
     assert gateway.write(*plain, *shifted, *doubled) == 204
     assert counted(site, gateway) == {"x": [21, 22, 61, 46, 60, 40, 49, 51]}

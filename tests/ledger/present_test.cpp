@@ -87,6 +87,15 @@ TEST_F(PresentTest, AnAddedSensorStartsAtOnceButTheOthersNewTagsDoNot) {
   EXPECT_EQ(claim(2, 6, 7).grant.frontier, clock_round());
 }
 
+TEST(SendersPace, OneLongRoundInSecondsIsNotTheClocks) {
+  constexpr Micros hour = 3600 * second;
+  const RoundClock clock{0, hour};
+  SendersPace pace;
+  pace.observe(1, clock, 100 * hour);
+  pace.observe(2, clock, 100 * hour + 11 * second);
+  EXPECT_FALSE(pace.keeps_pace(clock, 100 * hour + 11 * second));
+}
+
 TEST_F(PresentTest, AReplayThatCatchesUpWithTheClockStaysOne) {
   const Holder sender = claim(1, 4, 6);
   report(sender, {0, 1});

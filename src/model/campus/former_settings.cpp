@@ -29,6 +29,15 @@ void date(std::map<std::uint32_t, Formers<Value>>& by_id, Micros unix_time) {
   std::erase_if(by_id, [](const auto& each) { return each.second.empty(); });
 }
 
+void pass_on_to_new_ids(Campus& campus, SensorId first_new) {
+  std::map<std::string_view, SensorId> last_ids;
+  for (const auto& [id, formers] : campus.former_calibrations) last_ids[campus.lasting_name(id)] = id;
+  for (SensorId id = first_new; id < campus.sensors.size(); ++id) {
+    const auto last = last_ids.find(campus.lasting_name(id));
+    if (last != last_ids.end()) campus.former_calibrations[id] = campus.former_calibrations.at(last->second);
+  }
+}
+
 std::string_view take_word(std::string_view& text) {
   const std::string_view word = text.substr(0, text.find(' '));
   text.remove_prefix(std::min(text.size(), word.size() + 1));
@@ -57,6 +66,7 @@ void keep_former_settings(const Campus& current, Campus& next) {
         calibration_of(sensor) != calibration_of(next.sensors[id]))
       next.former_calibrations[id][undated] = calibration_of(sensor);
   });
+  pass_on_to_new_ids(next, current.sensors.size());
   for (MetricId id = 0; id < current.metrics.size(); ++id) {
     if (current.metrics[id].error_codes != next.metrics[id].error_codes)
       next.former_error_codes[id][undated] = current.metrics[id].error_codes;

@@ -73,7 +73,9 @@ Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
 
 void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (!campus()) return;
-  if (std::exchange(has_advanced_, false)) pace_.observe(present(), clock_, unix_time);
+  // Rounds from before the log began are an import's.
+  if (std::exchange(has_advanced_, false) && present() > clock_.round_at(founded_unix_))
+    pace_.observe(present(), clock_, unix_time);
   roll_call_.advance(unix_time);
   seats_.expire(unix_time);
   frontiers_.finalize(
@@ -193,7 +195,7 @@ Round Ledger::first_round_of(SensorId sensor) const {
   const Round start = frontiers_.start_of(sensor);
   const Round added = service_of(campus()->sensors[sensor], effective_rounds_).first;
   if (start < added && leases_.predecessor_of(sensor, *campus(), *namesakes_)) return added;
-  return leased(sensor) ? start : start + 1 == added && stand_ins_.stands_in(sensor, start) ? start : added;
+  return leased(sensor) ? start : start < added && stand_ins_.stands_in(sensor, start) ? start : added;
 }
 
 std::vector<Round> Ledger::complete_below() const {

@@ -135,6 +135,7 @@ class Ledger {
   struct EditRounds {
     Round effective = 0;
     Round first_open = 0;  // For the new ids that no binding lease holds up.
+    Round editable = 0;    // No row from here on has been complete.
   };
 
   Round timely_below(Micros unix_time) const { return clock_.round_at(unix_time + second) + 1; }

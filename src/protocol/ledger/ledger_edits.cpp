@@ -21,6 +21,16 @@ bool changes_no_bound_series(const Campus& present, const Campus& next, const Le
   return next.sensors.size() > present.sensors.size();
 }
 
+// Whether the new id has the quantity, the unit and the group of the one that it replaces.
+bool is_redefined(const Campus& campus, SensorId former, SensorId id) {
+  const auto meaning_of = [&](SensorId each) {
+    return std::tie(campus.metric_of(each).name, campus.metric_of(each).unit,
+                    campus.series[campus.sensors[each].series].group);
+  };
+  return campus.sensors[former].retired_in == campus.sensors[id].added_in &&
+         meaning_of(former) == meaning_of(id);
+}
+
 }  // namespace
 
 // Readings may trail the clock by a batch or an outage, so only in a replay do they date an edit.
@@ -31,20 +41,20 @@ Ledger::EditRounds Ledger::rounds_of(const SetCampus& edit, Micros unix_time) co
     // Tags alone change no row.
     const Round round =
         std::max(*edit.lost_round, changes_ids(*edit.campus) ? earliest : effective_rounds_.back());
-    return {round, round};
+    return {round, round, round};
   }
   // A restore has lost its own time, and senders must be able to send its rounds again.
   const bool is_redone = edit.lost_ids_end == edit.campus->sensors.size();
   if (is_redone || !dates_edits_by_clock(unix_time)) {
     const Round round =
         std::max(earliest, std::min({clock_.round_at(unix_time) + 1, present(), roll_call_.held_present()}));
-    return {round, round};
+    return {round, round, round};
   }
   const Round round = clock_.round_at(unix_time - (doubted_leap_ > max_credible_lead ? doubted_leap_ : 0));
   // The present round may have readings of a former tenant.
   const bool begins_at_once =
       changes_no_bound_series(*campus(), *edit.campus, leases_) && !changes_tags(*campus(), *edit.campus);
-  return {std::max(earliest, begins_at_once ? round : round + 1), std::max(earliest, round)};
+  return {std::max(earliest, begins_at_once ? round : round + 1), std::max(earliest, round), earliest};
 }
 
 // Call it once the leases of retired ids have ended, while those are still expected.
@@ -59,14 +69,20 @@ void Ledger::start_new_id(SensorId id, EditRounds rounds) {
     frontiers_.set_expected(id, expected(*former) && has_source);
     return;
   }
-  bool is_free = rounds.first_open < rounds.effective;
+  // A sender turns values into steps of the newest metric. They are true for earlier rounds too, if only its
+  // range, resolution or statistics have changed.
+  bool means_the_same = false;
+  Round spoken_end = 0;
   namesakes_->for_each(id, [&](SensorId other) {
-    is_free = is_free && !leased(other) && leases_.spoken_end(other, frontiers_) <= rounds.first_open;
+    const Lease* const last = leases_.last_holder_of(other);
+    means_the_same |= last != nullptr && !last->binding && is_redefined(*campus(), other, id);
+    spoken_end = std::max(spoken_end, leased(other) ? no_round : leases_.spoken_end(other, frontiers_));
   });
-  if (!is_free) return;
-  frontiers_.bring_back(id, rounds.first_open);
-  stand_ins_.follow_seat(id, {{rounds.first_open, rounds.effective}}, {rounds.effective, no_round},
-                         final_below(), *namesakes_);
+  const Round first = std::max(spoken_end, means_the_same ? rounds.editable : rounds.first_open);
+  if (first >= rounds.effective) return;
+  frontiers_.bring_back(id, first);
+  stand_ins_.follow_seat(id, {{first, rounds.effective}}, {rounds.effective, no_round}, final_below(),
+                         *namesakes_);
 }
 
 void Ledger::await_former_rounds(std::vector<Round>& complete_below) const {

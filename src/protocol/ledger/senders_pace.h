@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdlib>
+
 #include "base/codec.h"
 #include "base/round_clock.h"
 #include "model/moments/round_set.h"
@@ -37,7 +39,8 @@ class SendersPace {
     const Micros elapsed = unix_time - measured_at_;
     const Micros gain = clock.start_of(present) - clock.start_of(measured_round_) - elapsed;
     // The longer it has been, the less likely is a rough match by chance.
-    const Micros tolerance = clock.period + std::max<Micros>(elapsed - least_time, 0) / 4;
+    const Micros tolerance =
+        std::min(clock.period, std::abs(elapsed) / 3) + std::max<Micros>(elapsed - least_time, 0) / 4;
     if (measured_at_ == 0 || gain > tolerance) return measure_from(present, unix_time);
     if (elapsed < least_time || gain < -tolerance) return;
     if (in_pace_since_ == 0) in_pace_since_ = unix_time;
