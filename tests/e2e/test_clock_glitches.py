@@ -234,7 +234,7 @@ def test_no_edit_of_sensors_is_dated_by_a_guess_after_a_power_cut(cleanup: ExitS
     if ctypes.CDLL(None).adjtimex(ctypes.create_string_buffer(512)) in range(5):
         pytest.skip("this machine's time server would vouch for the faked clock")
     site = clusters.up(campus_of({"bus1": ["x", "y"]}, 1000))
-    stop_all(site, serving(Gateway(cleanup, site, *HTTP)), reboots=True)
+    stop_all(site, serving(Gateway(cleanup, site, *HTTP)), True)
     Cluster(site.dir, site.campus_file, with_clock(tmp_path / "clock", "+600")).up()
     with pytest.raises(AssertionError, match="give them a time server"):
         apply(site, campus_of({"bus1": ["x"]}, 1000))

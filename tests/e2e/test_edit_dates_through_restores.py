@@ -43,6 +43,7 @@ def test_each_tenant_reads_only_their_own_time_again(cleanup: ExitStack, cluster
     site.run("restore", tmp_path / "backup")
     site.run("start", "collector-1")
     apply(site, let_to(tenants[-1]))
+    open_gate(site)
     assert sums() == [10, 20, 30]
 
 
