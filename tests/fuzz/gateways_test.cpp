@@ -36,6 +36,7 @@ std::vector<Bytes> log_of_gateways() {
   other.tell();
   rig.move(0, 1);
   one.tell(), other.tell();
+  rig.retire_unheard();
   rig.report(one.attach(2), {9, 12});
   other.attach(3, 20);
   one.mark_delivered(1).want(sensor_range(2, 4)).tell();
