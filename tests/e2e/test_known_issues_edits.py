@@ -10,7 +10,6 @@ from harness import wait_until
 from site_steps import apply, campus_of, end, pause, present, put
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host
-from test_known_issues_waits import restore_and_wait
 
 
 @pytest.mark.xfail(reason="no command reaches a journal with no sensor in the campus; this takes a minute",
