@@ -20,6 +20,8 @@ class Snapshot;
 
 // By series: the rounds that a limited reader may not read. Most series have none.
 using HiddenRounds = std::map<SeriesId, RoundSet>;
+// The end of those that are hidden only until a gateway has followed an edit, and may then be shown.
+inline constexpr Round unsettled_end = no_round - 1;
 
 // The results as of one log entry. Reads through one view agree with each other.
 struct View {
@@ -55,7 +57,8 @@ struct View {
   Round complete_end(SeriesId series) const {
     const Round end = std::max(
         final_below, complete_below && series < complete_below->size() ? (*complete_below)[series] : 0);
-    return hidden && hidden->contains(series) ? hidden->at(series).first_missing(end) : end;
+    const Round shown = hidden && hidden->contains(series) ? hidden->at(series).first_missing(end) : end;
+    return shown == unsettled_end ? end : shown;
   }
   bool is_complete(SeriesId series, Round end) const { return end <= complete_end(series); }
 };

@@ -15,7 +15,7 @@ struct Tenure {
       if (has_tags) continue;
       const Sensor& sensor = timeline.campus->sensors[id];
       const RoundRange reach{first_version == sensor.added_in ? 0 : rounds.first,
-                             end_version == sensor.retired_in ? no_round : rounds.end};
+                             end_version == sensor.retired_in ? unsettled_end : rounds.end};
       others_stood_in.add_all(intersection(timeline.rounds_stood_in(id), RoundSet(reach)));
     }
   }
@@ -67,7 +67,8 @@ VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
   for (const SensorId id : timeline.ids_that_stood_in()) {
     const SeriesId own = timeline.campus->sensors[id].series;
     if (!series[own]) continue;
-    const RoundSet rounds = stood_in_for_others(timeline, id, *limit);
+    const RoundSet rounds =
+        intersection(stood_in_for_others(timeline, id, *limit), RoundSet({0, unsettled_end}));
     if (rounds.empty()) continue;
     hidden[own].add_all(rounds);
     if (timeline.campus->series[own].sensor_count != 0) mixed.add_all(rounds);
