@@ -8,7 +8,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, free_port, readable
 from harness import Cluster, wait_until
-from site_steps import await_round, await_unheard, campus_of, end, open_gate, present, put
+from site_steps import await_round, await_unheard, campus_of, end, open_gate, present, put, retire_unheard
 from test_gateway_ownership import serving
 from test_mqtt_sessions import values
 
@@ -107,8 +107,13 @@ def test_a_gateway_that_waits_at_the_gate_is_not_taken_for_lost(cleanup: ExitSta
     assert "the gateway of s," not in problems(site)
 
 
+@pytest.mark.parametrize("lost_disks", [[False], [True, False]])
 def test_a_host_that_has_joined_its_successor_sends_its_former_journal_again(
-        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path, lost_disks: list[bool]) -> None:
+    def has_both() -> bool:
+        retire_unheard(site)
+        return values(site, "x") == [1, 2]
+
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
     first = serving(Gateway(cleanup, site, *HTTP, segment="s"))
     site.run("backup", tmp_path / "backup")
@@ -118,8 +123,9 @@ def test_a_host_that_has_joined_its_successor_sends_its_former_journal_again(
     first.start()
     first.logged("as the second copy")
     put(twin, x=2)
-    restore(site, tmp_path / "backup", loses_disk=False)
-    wait_until(lambda: values(site, "x") == [1, 2], "both readings", 60)
+    for loses_disk in lost_disks:
+        restore(site, tmp_path / "backup", loses_disk)
+        wait_until(has_both, "both readings", 60)
 
 
 def test_a_restore_of_the_wrong_backup_forgets_no_gateway(cleanup: ExitStack, clusters: Clusters,

@@ -230,7 +230,8 @@ void Journals::recall(JournalId journal, const Entry& lost) {
 
 bool Journals::has_live_copy(JournalId journal, const SeatBook& seats, HistoryId history) const {
   const auto found = entries_.find(journal);
-  return found != entries_.end() && !is_abandoned(found->second) && !seats.is_retired(journal) &&
+  return found != entries_.end() && !found->second.hosts.empty() && !is_abandoned(found->second) &&
+         !seats.is_retired(journal) &&
          (seats.knows_lost_log() || seats.is_unsure(journal) ||
           found->second.keeper.roster().revision.history == history);
 }

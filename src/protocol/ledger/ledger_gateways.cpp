@@ -211,6 +211,16 @@ LostLog Ledger::as_lost() const {
   for (const auto& [token, lease] : leases_.active()) {
     if (lease.binding) lost.binding_leases->insert(token);
   }
+  for (auto& [journal, entry] : lost.journals) {
+    // Only a copy that was put aside has spoken, so its hosts have left it.
+    const auto is_couriers = [&, &id = journal](SegmentId segment) {
+      const SeatBook::Account& account = seats_.accounts().at({segment, id});
+      return account.heard_in == roll_call_.history() && account.wanted.empty();
+    };
+    if (entry.keeper.roster().revision.history < roll_call_.history() &&
+        std::ranges::all_of(seats_.segments_of(journal), is_couriers))
+      entry.hosts.clear();
+  }
   seats_.describe(lost);
   return lost;
 }

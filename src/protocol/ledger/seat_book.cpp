@@ -335,6 +335,8 @@ void SeatBook::load(ByteReader& in, std::uint64_t format, const View& view) {
   require_format(std::ranges::includes(std::views::keys(segments_of_), unsure_) &&
                      std::ranges::includes(std::views::keys(segments_of_), due_),
                  "a checkpoint doubts an unknown journal");
+  require_format(std::ranges::includes(std::views::keys(accounts_), awaited_),
+                 "a checkpoint awaits an unknown journal");
   for (const Leases::ByToken* some : {&view.leases.active(), &view.leases.off_track()}) {
     for (const auto& [token, lease] : *some)
       require_format(!lease.seating || tokens.contains(token), "a checkpoint has a lease of no journal");
