@@ -12,18 +12,27 @@ from site_steps import campus_of, put
 from test_mqtt_sessions import values
 
 
-def test_senders_wait_until_there_is_room(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+def small_disk(cleanup: ExitStack, tmp_path: Path) -> Path:
     disk = tmp_path / "disk"
     disk.mkdir()
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", disk]).returncode:
         pytest.skip("a small disk needs the right to mount a tmpfs")
     cleanup.callback(lambda: subprocess.run(["umount", "-l", disk]))
+    return disk
+
+
+def fill(disk: Path) -> None:
+    with suppress(OSError):
+        (disk / "filler").write_bytes(bytes(48 << 20))
+
+
+def test_senders_wait_until_there_is_room(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    disk = small_disk(cleanup, tmp_path)
     site = clusters.up(campus_of({"s": ["before", "during", "then", "after"]}, 25), "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 2, "--spool", disk / "spool", segment="s")
     put(gateway, before=1)
     logged = len(gateway.log_file.read_text())
-    with suppress(OSError):
-        (disk / "filler").write_bytes(bytes(48 << 20))
+    fill(disk)
     wait_until(lambda: gateway.process.poll() or "confirming" in gateway.log_file.read_text()[logged:],
                "its own records to outgrow their page")
     assert gateway.process.poll() is None

@@ -197,7 +197,9 @@ void GatewayProcess::review() {
   // With its last host the gateway itself goes.
   const auto could_succeed = [&](const journal::HostName& name) {
     const GatewayMachine* const member = gateway_.find(name);
-    return member != &machine_ && (member == nullptr || member->has_inputs);
+    if (member == nullptr) return true;
+    return member != &machine_ && member->has_inputs &&
+           !(member->runs() && member->process()->is_ordered_away());
   };
   if (host_.membership.has_elder() || (host_.is_leaving() && host_.leads() &&
                                        std::ranges::none_of(machine_.disk.roster().names(), could_succeed)))
