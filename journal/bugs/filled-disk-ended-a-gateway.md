@@ -3,6 +3,6 @@
 - **Found by** a model, as a tester.
 - **Showed as** an exit with "No space left on device", where senders should wait.
 - **Cause.** The journal relied on its reserve, which another program can take.
-- **Fix.** A record that finds no room waits in memory, and nothing after it counts as synced.
-- **Left.** A start on such a disk still fails, since it writes small files again.
+- **Fix.** A record that finds no room waits in memory, and nothing after it counts as synced. A first version measured the free space after the error, which may be back by then. The test failed once, most likely for that.
+- **Left.** It still exits if its file `host` must change meanwhile.
 - **Test.** `test_filled_spool_disk.py`.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
+
 #include "io/storage/segment_scan.h"
 
 namespace grove::journal {
@@ -47,7 +49,8 @@ bool RecordFile::append(const Record& record) {
   try {
     file_.write_at(size_bytes(), bytes);
   } catch (const UserError&) {
-    if (space(path_).available > bytes.size() + max_record_bytes) throw;
+    // The room may be back by now, so only the error can tell.
+    if (errno != ENOSPC) throw;
     file_.resize(size_bytes());
     return false;
   }
