@@ -22,3 +22,5 @@ The same goes for a bridge's late copy at a new gateway on another broker. It ha
 would never arrive if the two are not bridged, or the bridge leaves out its topic, so there is nothing to wait for. The bridge is a proxy that sends a reading again.
 
 **Test.** `ARetryCountsOnceHoweverLateItComes`, `AWriterThatNeverReadsHasEachChangeCounted`, `test_a_retry_counts_once_after_a_retirement`
+
+**Open.** A model showed that a second unanswered write of one sensor still counts twice after a retirement. Doubting all writes for 5 minutes from the first would close most of that, at the cost above.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_stated_date_format_is_used`.
+
+**Then.** A model saw that initials such as `M.D.M.` passed for a format. One must now have a year (`test_initials_are_no_date_format`).

@@ -52,3 +52,15 @@ def test_a_gap_ends_a_value_that_is_stamped_after_its_payload(cleanup: ExitStack
     last = await_round(site.cluster, 3)
     node.call("publishBare", "spBv1.0/plant/NDATA/edge", payload())
     assert last_final_round(site, "plant.edge.t", last) == round_at(site.cluster, stamp)
+
+
+def test_a_queued_will_spares_a_later_value_with_the_same_stamp(cleanup: ExitStack, clusters: Clusters,
+                                                                broker: Broker) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["x"]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    end(site.gateway)
+    stamp = now_ms()
+    for topic, text in ("x", f"2 {stamp}"), ("x/availability", "offline"), ("x", f"3 {stamp}"):
+        broker.publish(f"site/{topic}", text)
+    site.gateway.start()
+    wait_until(lambda: sum(row["mean"] == 3 for row in site.rows()) > 3, "the later value to be held")

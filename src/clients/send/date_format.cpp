@@ -34,6 +34,9 @@ std::optional<DateFormat> date_format_in(std::string_view text) {
   const char first = *parts[1].first;
   const char mark = *parts[2].first;
   const char last = *parts[4].first;
+  // Initials such as M.D.M. have no year.
+  if ((parts.str(1) + parts.str(3) + parts.str(4)).find_first_of("YJA") == std::string::npos)
+    return std::nullopt;
   if (first == 'M') return DateFormat{DateOrder::month_first, mark};
   if (last == 'M')
     throw UserError(fmt::format("the dates of {} end in the month, which Grove does not read", shown(text)));

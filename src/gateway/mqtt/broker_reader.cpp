@@ -94,7 +94,7 @@ void BrokerReader::prepare(const Admission& admission) {
     held_at_connection_.emplace(name, value.unix_time);
     const Micros watched_until =
         std::max(subscriber_.listened_until(), std::min(repeated_until, heard_until));
-    unwatched_from_.try_emplace(name, std::max(watched_until, value.unix_time + 1));
+    unwatched_from_.try_emplace(name, std::max(watched_until, value.unix_time));
     if (wills_.source_of(name) == sparkplug::topic_prefix)
       sparkplug_.note_held(name, value.value.steps, value.unix_time,
                            std::min(repeated_until, std::max(heard_until, value.unix_time + 1)));
@@ -234,7 +234,7 @@ void BrokerReader::Burst::date_queued_ends(const mqtt::Subscriber::Message& mess
   for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
     if (!table->is_held(offer.sensor) || offer.unix_time >= batch.arrival()) continue;
     Micros& from = reader_.unwatched_from_[table->sensors()[offer.sensor].name];
-    from = std::max(from, offer.unix_time + 1);
+    from = std::max(from, offer.unix_time);
   }
   // The next birth settles what Sparkplug's other messages leave in doubt.
   if (message.topic.starts_with(sparkplug::topic_prefix) &&
