@@ -85,8 +85,10 @@ def test_a_gateways_only_segment_stays_until_it_has_delivered_again(cleanup: Exi
     wait_until(lambda: values(site, "y") == [7], "the reading to count again", 60)
 
 
-@pytest.mark.xfail(reason="the check skips segments that the restored campus lacks", strict=False)
-def test_so_does_one_that_the_backup_lacks(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+@pytest.mark.parametrize("loses_disk", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="with no log, nothing knows that the segment had a gateway", strict=False))])
+def test_so_does_one_that_the_backup_lacks(cleanup: ExitStack, clusters: Clusters, tmp_path: Path,
+                                           loses_disk: bool) -> None:
     site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
     site.run("backup", tmp_path / "backup")
     apply(site, with_b(["y"]))
@@ -94,5 +96,5 @@ def test_so_does_one_that_the_backup_lacks(cleanup: ExitStack, clusters: Cluster
     put(gateway, y=7)
     gateway.hand_over()
     apply(site, campus_of({"a": ["x"]}))
-    restore(site, tmp_path / "backup", loses_disk=False)
+    restore(site, tmp_path / "backup", loses_disk)
     assert "keep the segment" in site.run("apply", site.campus_file, check=False).stderr

@@ -18,13 +18,14 @@ void require_detours(const Campus& next, const Ledger& ledger) {
   for (const auto& [key, account] : seats.accounts()) {
     const bool is_due =
         account.holds_rounds() || seats.awaited().contains(key) || seats.is_unsure(key.journal);
-    if (!is_due || !is_in(*ledger.campus(), key.segment) ||
+    const bool is_new = key.segment >= ledger.campus()->segments.size() && key.segment < next.segments.size();
+    if (!is_due || !(is_new || is_in(*ledger.campus(), key.segment)) ||
         std::ranges::any_of(seats.segments_of(key.journal), [&](SegmentId id) { return is_in(next, id); }))
       continue;
     throw UserError(fmt::format(
         "the edit removes the segment \"{}\", whose gateway has yet to send its readings again: keep the "
         "segment until that has handed over once more, or give them up with `grove retire`",
-        ledger.campus()->segments[key.segment].name));
+        next.segments[key.segment].name));
   }
 }
 
