@@ -43,6 +43,7 @@ def test_each_tenant_reads_only_their_own_time_again(cleanup: ExitStack, cluster
     site.run("restore", tmp_path / "backup")
     site.run("start", "collector-1")
     apply(site, let_to(tenants[-1]))
+    gateway.logged("They are sent again")  # Until it has reported, the status asks only about idle sensors.
     open_gate(site)
     assert sums() == [10, 20, 30]
 
