@@ -303,6 +303,8 @@ void SeatKeeper::give_up_out_of_reach(const std::set<SegmentId>& segments, Insta
                                    : !is_removed(segment) || (history_ > 0U && !is_silent))
       continue;
     for (SpooledLease& lease : spool_.leases_in(segment)) {
+      // Only an answer tells what a restored log lacks of the readings that were saved before.
+      if (lease.terms().lease.order.history < history_ && !is_removed(segment)) continue;
       if (is_undelivered(lease) && !lease.lacks_cargo()) give_up(lease, {}, now);
     }
   }
