@@ -27,6 +27,15 @@ def test_a_growing_export_that_is_sent_again_counts_each_row_once(clusters: Clus
     assert values(site, "a") == list(range(1, 31))
 
 
+def test_a_wider_leeway_moves_no_row_that_was_sent(clusters: Clusters, tmp_path: Path) -> None:
+    site, export = by_minutes(clusters), tmp_path / "export.csv"
+    rows = [f"{ORIGIN + 60 * minute - 20},{minute}\n" for minute in range(1, 13)]
+    for length, options in (6, ""), (12, "--leeway 25"):
+        export.write_text("time,a\n" + "".join(rows[:length]))
+        site.run("send", export, *options.split())
+    assert values(site, "a") == list(range(1, 13))
+
+
 def test_a_stream_that_an_edit_has_stopped_calls_nothing_a_duplicate(cleanup: ExitStack,
                                                                      clusters: Clusters) -> None:
     site = clusters.up(campus_of({"s": ["x", "y"]}, 500), "--replicas", 1)

@@ -288,3 +288,21 @@ def test_a_retry_counts_once_after_a_retirement(cleanup: ExitStack, site: Cluste
     await_round(site, 2)
     third = successor("third")
     assert [third.write("x value=22"), third.write("y value=22")] == [204, 400]
+
+
+@pytest.mark.xfail(reason="a successor doubts only each sensor's first write", strict=False)
+def test_two_retries_count_once_after_a_retirement(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
+    lost, lines = serve(cleanup, site), [LINE, "x value=22"]
+    with ExitStack() as unread:
+        for line in lines:
+            unread.enter_context(await_answer(ask(lost, line)))
+            await_round(site, 2)
+        wait_until(lambda: len(values(site, "x")) == 2, "both attempts to count")
+        lost.crash()
+    site.run("retire", "--segment", "s")
+    second = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "second", name="second", segment="s").ready()
+    put(second, witness=2)
+    for line in lines:
+        await_round(site, 2)
+        second.write(line)
+    assert counted(site, second) == {"x": [21, 22]}

@@ -68,6 +68,7 @@ std::int64_t PastLeeways::round_of(const Entry& row) {
 
 void PastLeeways::note_sent(const Entry& row, Micros unix_time) {
   if (earlier_stretch(row) != nullptr) return;
+  has_movable_rows_ = has_movable_rows_ || may_move(row.moment);
   auto& [stretches, latest] = own_[row.sensor];
   if (stretches.empty() || stretches.back().leeway != timeline_.leeway) {
     if (!stretches.empty()) stretches.back().last = latest;
@@ -107,7 +108,7 @@ void PastLeeways::save() try {
   encode(out, record);
   replace_file(file_, as_text(bytes), Sync::yes);
 } catch (const std::runtime_error& error) {
-  if (!std::exchange(has_noted_failure_, true))
+  if (has_movable_rows_ && !std::exchange(has_noted_failure_, true))
     Report::note(fmt::format("{}; if these rows are sent again, give --leeway {}", error.what(),
                              static_cast<double>(timeline_.leeway) / second));
 }

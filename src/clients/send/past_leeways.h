@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <unordered_map>
 
 #include "base/codec.h"
 #include "clients/send/timeline.h"
@@ -15,9 +16,10 @@ class PastLeeways {
   // Keeps the references. The timeline's leeway may change, and its rounds may not.
   PastLeeways(const std::filesystem::path& folder, const Campus& campus, const Timeline& timeline);
 
-  // Whether any leeway moves this time. The next two are only for such rows.
+  // Whether this run's leeway or an earlier one's moves this time. round_of() is only for such rows.
   bool may_move(Micros time) const;
   std::int64_t round_of(const Entry& row);
+  // For every row, since a later run may have any leeway.
   void note_sent(const Entry& row, Micros unix_time);
   // Before rows go out.
   void save();
@@ -47,9 +49,10 @@ class PastLeeways {
   const Timeline& timeline_;
   const std::filesystem::path file_;
   Record earlier_;
-  std::map<SensorId, Own> own_;
+  std::unordered_map<SensorId, Own> own_;
   Micros widest_ = 0;
   bool has_news_ = false;
+  bool has_movable_rows_ = false;
   bool has_noted_use_ = false;
   bool has_noted_failure_ = false;
 };

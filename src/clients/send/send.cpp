@@ -277,7 +277,7 @@ class Sender {
         return false;
       } else {
         dispatcher_.enlist(entry.sensor);
-        if (may_move) past_leeways_->note_sent(entry, now.unix_time);
+        if (past_leeways_) past_leeways_->note_sent(entry, now.unix_time);
         if (!add(entry, round)) {
           refuse(entry, round, entry.refusal.value_or(Verdict::duplicate));
         }
