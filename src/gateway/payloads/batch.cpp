@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <ranges>
 
 #include "gateway/payloads/filled_message.h"
 #include "model/campus/json_value.h"
@@ -41,8 +42,11 @@ bool is_plainly_bad(const ReadingContext& reading) {
 
 // A device adds these numbers to any message.
 bool is_of_heartbeat(std::string_view key) {
-  return is_among({"battery", "batt", "rssi", "snr", "lqi", "linkquality", "uptime", "seq", "id", "version"},
-                  key);
+  return std::ranges::any_of(std::views::split(key, '_'), [](const auto word) {
+    return is_among({"battery", "batt", "rssi", "snr", "lqi", "linkquality", "uptime", "seq", "sequence",
+                     "id", "address", "code", "version"},
+                    std::string_view(word.begin(), word.end()));
+  });
 }
 
 }  // namespace
@@ -456,6 +460,8 @@ bool Batch::is_of_other_point(const Annotation& status, const Message& message) 
     return (!item.empty() && field.key == item) ||
            (status.role == Role::quality && NumberText::scan(field.text) && !is_of_heartbeat(field.key));
   };
+  if (const auto own = item.empty() ? std::nullopt : table_.match(device, message.device, item, name_))
+    return !table_.is_held(own->sensor);
   if (status.subject.empty() && std::ranges::any_of(unmatched_, is_other_value)) return true;
   const std::string_view name = status.field->object != 0 && item.empty() ? status.subject : item;
   if (name.empty() || message.device.find(name) != std::string_view::npos) return false;

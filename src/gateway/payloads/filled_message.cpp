@@ -34,9 +34,12 @@ void FilledMessage::add_stand_in(std::string_view name) {
     return message.fields.push_back({paths_[own->second], sole_field, "0", own->second});
   std::uint32_t object = objects_.at("");
   std::size_t start = 0;
-  // A line has no objects, so the dots are part of its key.
-  for (std::size_t dot = 0; message.measurement.empty() && (dot = name.find('.', start)) != name.npos;
-       start = dot + 1) {
+  // A line has no objects, so the dots are part of its key. Some devices write JSON so too.
+  const bool is_flat =
+      !message.measurement.empty() || std::ranges::any_of(message.fields, [&](const Message::Field& field) {
+        return field.object == object && field.key.starts_with(name);
+      });
+  for (std::size_t dot = 0; !is_flat && (dot = name.find('.', start)) != name.npos; start = dot + 1) {
     const std::string_view key = name.substr(start, dot - start);
     const auto [inner, is_new] = objects_.emplace(name.substr(0, dot), message.objects.size());
     if (is_new) {

@@ -67,7 +67,12 @@ bool may_be_rating(std::string_view before, const Unit* unit) {
   const std::string_view word = last_word(before);
   if (word.empty() || !is_number(word)) return false;
   const std::string_view counted = last_word({before.begin(), word.begin()});
-  const bool is_index = word.size() == 1 && is_among({"l", "phase", "ch", "channel"}, counted);
+  const std::string_view amount =
+      last_word({before.begin(), counted.begin()});  // As in "3 phase" and "80 l".
+  const bool is_phase = is_among({"l", "phase"}, counted) && is_among({"1", "2", "3"}, word) &&
+                        (amount.empty() || !is_number(amount)) &&
+                        !is_among({"single", "mono", "one", "two", "split", "three"}, amount);
+  const bool is_index = is_phase || (word.size() == 1 && is_among({"ch", "channel"}, counted));
   return !is_index && !is_among({"temperature", "share", "concentration", "density"}, unit->quantity);
 }
 

@@ -32,13 +32,15 @@ constexpr std::string_view bad_words =
 // These are bad only as a status.
 constexpr std::string_view common_bad_words =
     " down disabled unavailable null unknown lost loss missing oos hidden overflow ";
-// German, French, Spanish, Italian and Dutch. The last list has other meanings, except beside a sensor.
+// German, French, Spanish, Italian and Dutch. The last list may be about a machine, unless it is beside a
+// sensor.
 constexpr std::string_view foreign_sensor_words =
     " sensor fühler fuehler messwert capteur sonde sonda sensore voeler ";
 constexpr std::string_view foreign_bad_words =
-    " defekt fehler störung stoerung gestört ausfall ungültig ungueltig fühlerbruch fühlerfehler sensorfehler"
-    " kabelbruch panne erreur défectueux invalide avería averiado defectuoso guasto errore defect ongeldig ";
-constexpr std::string_view common_foreign_bad_words = " défaut defaut fallo falla storing fout ";
+    " ungültig ungueltig fühlerbruch fühlerfehler sensorfehler kabelbruch invalide ongeldig ";
+constexpr std::string_view common_foreign_bad_words =
+    " defekt fehler störung stoerung gestört ausfall panne erreur défectueux défaut defaut avería averiado"
+    " defectuoso fallo falla guasto errore defect storing fout ";
 // What equipment does, as opposed to how a sensor is.
 constexpr std::string_view modes =
     " on off idle standby auto automatic heat heating cool cooling fan only dry eco comfort boost night day "
