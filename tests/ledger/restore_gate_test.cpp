@@ -44,6 +44,13 @@ struct GateTest : ::testing::Test, testing::LedgerRig {
   Bytes backup;
 };
 
+TEST_F(GateTest, AnEditThatNamesMoreLostIdsThanItHasAwaitsOnlyItsOwn) {
+  restore(backup);
+  edit([](Campus&) {}, 1'000'000);
+  reload();
+  EXPECT_EQ(ledger.seats().unheard().end_id(), 6);
+}
+
 TEST_F(GateTest, NoTimerGivesUpAGatewayThatBeganAfterTheBackup) {
   PlainJournal later(*this, 2, 1);
   later.serve(2, downstairs);

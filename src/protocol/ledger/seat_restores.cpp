@@ -77,6 +77,7 @@ void SeatBook::stop_awaiting_removed(const View& view) {
 }
 
 void SeatBook::note_lost_campus(SensorId ids_end, const View& view) {
+  ids_end = std::min<std::size_t>(ids_end, view.campus.sensors.size());
   if (ids_end > lost_ids_end_)
     unheard_.await_lost_ids({std::exchange(lost_ids_end_, ids_end), ids_end}, view.campus, view.namesakes);
 }
