@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Clusters
-from gateway_harness import Broker, Gateway
+from gateway_harness import Broker, Gateway, now_ms
 from harness import wait_until
 from modbus_bus import Bus, Reply, Request
 from payload_harness import Site
@@ -22,6 +22,30 @@ STEADY, CHANGING = "plant.edge.t", "plant.edge.u"
 def stop(broker: Broker) -> None:
     broker.process.terminate()
     broker.process.wait(10)
+
+
+@pytest.mark.xfail(reason="a queued message is a sign of life only for its own metrics", strict=False)
+def test_a_queued_death_spares_rounds_that_the_nodes_messages_prove(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": [STEADY, CHANGING]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishBare", "spBv1.0/plant/NBIRTH/edge", payload(
+        {"name": "bdSeq", "datatype": 8, "longValue": 0},
+        *({"name": name, "datatype": 9, "floatValue": 20, "timestamp": now_ms()} for name in "tu")))
+    wait_until(lambda: len(site.rounds(STEADY)) > 2, "the value to be held")
+    end(site.gateway)
+    for value in range(1, 6):
+        heard = await_round(site.cluster, 2)
+        node.call("publishBare", "spBv1.0/plant/NDATA/edge",
+                  payload({"name": "u", "datatype": 9, "floatValue": value, "timestamp": now_ms()}))
+    node.call("publishBare", "spBv1.0/plant/NDEATH/edge",
+              payload({"name": "bdSeq", "datatype": 8, "longValue": 0}))
+    last = await_round(site.cluster, 2)
+    site.gateway.start()
+    assert last_final_round(site, CHANGING, last) >= heard, site.gateway.log_file.read_text()
+    assert last_final_round(site, STEADY, heard) == heard - 1
 
 
 @pytest.mark.xfail(reason="the label is taken for the name of another point", strict=False)
