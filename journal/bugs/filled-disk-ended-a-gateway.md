@@ -6,3 +6,6 @@
 - **Fix.** A record that finds no room waits in memory, and nothing after it counts as synced. A first version measured the free space after the error, which may be back by then. The test failed once, most likely for that.
 - **Left.** It still exits if its file `host` must change meanwhile.
 - **Test.** `test_filled_spool_disk.py`.
+
+**A regression,** which `test_journal.py` caught. A disk that refused writes while it showed free space kept a primary waiting, and nobody took over.
+Such a write is tried once more, and then ends the process.

@@ -23,3 +23,6 @@ all the segments that the other served. And of several gateways' ids only one wa
 
 **Later.** A new spool took on its predecessor's default client id only with the very same sensors. It now does so whenever its own id names all of those, since no third gateway can then come for the queue
 (`test_a_new_spool_with_more_sensors_reads_its_predecessors_queue`). Of several predecessors' queues it still reads one.
+
+**A regression,** which `test_a_successor_of_a_part_of_a_pattern_leaves_its_session` caught. In a slice of the campus `s*` matched only the successor's own segment,
+so two successors took one client id. An id with a pattern, or with a name that the successor lacks, now passes only to the same sensors.

@@ -49,10 +49,11 @@ bool RecordFile::append(const Record& record) {
   try {
     file_.write_at(size_bytes(), bytes);
   } catch (const UserError&) {
-    // The room may be back by now, so only the error can tell.
     if (errno != ENOSPC) throw;
     file_.resize(size_bytes());
-    return false;
+    if (space(path_).available <= bytes.size() + max_record_bytes) return false;
+    // The room may be back by now. If it only seems so, no other host would be asked to take over.
+    file_.write_at(size_bytes(), bytes);
   }
   offsets_.push_back(size_bytes() + bytes.size());
   return true;

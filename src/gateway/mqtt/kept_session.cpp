@@ -130,13 +130,15 @@ void take_former_session(Admission& admission, const BrokerSettings& broker, std
 
 // Whether the default id names all of the other's sensors.
 bool covers(const std::string& id, const std::string& other, const Campus& campus) {
+  // This campus may be a slice, which lacks segments that the other id names or matches.
+  if (other.find_first_of("*?[") != std::string::npos) return false;
   std::set<std::string> ours = names_in(id, campus);
   std::set<std::string> theirs = names_in(other, campus);
   for (const Segment& segment : campus.segments) {
     if (theirs.erase(segment.name) > ours.erase(segment.name)) return false;
   }
-  // What is left are patterns of sensors, and none means all.
-  return ours.empty() || (!theirs.empty() && std::ranges::includes(ours, theirs));
+  // What is left are such segments, or sensors, of which none means all.
+  return theirs.empty() ? ours.empty() : std::ranges::includes(ours, theirs);
 }
 
 // For a session that is new to the spool. Returns what a queue that it cannot take on has cost, or "".
