@@ -71,6 +71,7 @@ LogEntry EntryReader::read(ByteView bytes) {
   require_format(in.number() == entry_format_version, "a log entry was written by another release of Grove");
   LogEntry entry;
   decode_all(in, entry.opens_chapter, entry.term, entry.unix_time);
+  require_format(entry.unix_time < never / 2, "an entry has an impossible time");  // Waits are added to it.
   if (entry.opens_chapter) *this = {};
   for (std::size_t left = in.count(); left > 0; --left) {
     decode_with(in, entry.commands.emplace_back(), [&]<class Kind>(Kind& content) {
