@@ -1,7 +1,6 @@
 """From a point list, through `grove import`, to a gateway that polls pymodbus's server."""
 import json
 import os
-import resource
 import socket
 import struct
 import subprocess
@@ -173,12 +172,9 @@ def test_polling_follows_an_edit_in_a_gateway_with_many_descriptors(
     gateway.crash()
 
     # A client that waits with select() ends at descriptor 1,023.
-    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-    files = [cleanup.enter_context(open(os.devnull)).fileno() for _ in range(1100)]
+    crowd = 'ulimit -n hard; for n in {3..1102}; do eval "exec $n</dev/null"; done; exec "$@"'
     crowded = cleanup.enter_context(subprocess.Popen(
-        [str(word) for word in gateway.command], pass_fds=range(3, max(files) + 1),
-        stdout=subprocess.DEVNULL))
+        ["bash", "-ec", crowd, "crowd", *map(str, gateway.command)], stdout=subprocess.DEVNULL))
     cleanup.callback(crowded.kill)
     edited = imported(tmp_path, {"meter": f"{device.host};;40002;int16;;2;",
                                  "added": f"{device.host};;40001;int16;;;"})
@@ -186,6 +182,7 @@ def test_polling_follows_an_edit_in_a_gateway_with_many_descriptors(
     site.run("apply", site.campus_file)
     await_value(site, "meter", "12")
     await_value(site, "added", "5")
+    assert {str(number) for number in range(1103)} <= set(os.listdir(f"/proc/{crowded.pid}/fd"))
 
 
 @pytest.mark.parametrize("cells, cause", [
