@@ -84,6 +84,16 @@ TEST(Damaged, EntriesOfGateways) {
   });
 }
 
+TEST(Damaged, ASkipOfAllRoundsSpoilsNoCheckpoint) {
+  testing::LedgerRig rig;
+  PlainJournal journal(rig, 1, 0);
+  journal.serve(1, sensor_range(0, 4));
+  journal.attach(1, no_round);
+  const SeatOffer offer = journal.want(sensor_range(0, 3)).tell().offer.value();
+  EXPECT_EQ(offer.seats.find(0)->rounds.first, no_round);
+  EXPECT_NO_THROW(rig.load(rig.checkpoint()));
+}
+
 TEST(Damaged, CheckpointsWithSeats) {
   const std::vector<Bytes> log = log_of_gateways();
   const auto campus = testing::six_sensors();

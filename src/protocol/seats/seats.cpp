@@ -27,8 +27,7 @@ void decode(ByteReader& in, Seats& seats) {
   decode(in, seats.runs_);
   SensorId end = 0;
   for (const Seats::Run& run : seats.runs_) {
-    require_format(end <= run.first && run.first < run.end && run.end <= max_sensor_ids &&
-                       run.seat.rounds.first < no_round,
+    require_format(end <= run.first && run.first < run.end && run.end <= max_sensor_ids,
                    "seats are out of order");
     end = run.end;
   }
