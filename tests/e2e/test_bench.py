@@ -100,6 +100,12 @@ def test_loggers_are_checked_in_every_round(campus: Path, options: list[object])
     assert figures["refused"] == 0 and figures["readings_checked"] > 8 * 30 * 800
 
 
+def test_the_rounds_of_loggers_become_final_far_ahead_of_the_clock(campus: Path) -> None:
+    campus.write_text(json.dumps({**json.loads(campus.read_text()), "round_ms": 60_000}))
+    figures = bench(campus, "--loggers", "0.1,1", "--rate", 200)
+    assert figures["refused"] == 0 and figures["readings_checked"] == 3 * 200 * 800
+
+
 def test_loggers_lose_nothing_through_crashes_of_gateways_relays_and_the_leader(
         campus: Path, tmp_path: Path) -> None:
     schedule = tmp_path / "faults.txt"

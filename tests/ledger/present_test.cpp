@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/seats/replaying_host.h"
 #include "support/ledger_rig.h"
 
 namespace grove {
@@ -149,6 +150,16 @@ TEST_F(PresentTest, AGatewayWithMostSensorsVouchesForNoLeap) {
     EXPECT_LE(ledger.present(), clock_round() + 1);
   }
   pass(24 * hour);
+  EXPECT_EQ(ledger.final_below(), tomorrow);
+}
+
+TEST_F(PresentTest, TheGatewaysOfALoadMayOutrunTheClock) {
+  commit(Expire{sensor_range(4, 6)});
+  PlainJournal journal(*this, 1, 0);
+  commit(GatewayReport{0, HostReport{1, 1, "", 1, {replaying_host}}});
+  const Holder holder = journal.serve(1, sensor_range(0, 4));
+  const Round tomorrow = ledger.clock().round_at(now + 24 * hour);
+  ASSERT_TRUE(report(holder, {0, tomorrow}));
   EXPECT_EQ(ledger.final_below(), tomorrow);
 }
 

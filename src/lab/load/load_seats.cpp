@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "lab/load/offerer.h"
+#include "protocol/seats/replaying_host.h"
 #include "protocol/seats/sensors_digest.h"
 
 namespace grove::load {
@@ -26,7 +27,8 @@ void LoadSeats::tend(ReportLine& line) {
     return;
   if (!has_journal_)
     return line.ask(
-        0, {segment_, HostReport{.proposal = journal_, .sensors_digest = journal_, .host = {"load"}}});
+        0,
+        {segment_, HostReport{.proposal = journal_, .sensors_digest = journal_, .host = {replaying_host}}});
   SeatReport report{journal_,
                     pass(),
                     serial,

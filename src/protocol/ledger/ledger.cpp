@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/assert.h"
+#include "protocol/seats/replaying_host.h"
 
 namespace grove {
 namespace {
@@ -30,6 +31,13 @@ bool fits(const SetPlan& command, const Campus& campus) {
 
 SetCampus campus_of_format_8(ByteReader& in) {
   return {std::make_shared<const Campus>(decode_numbered(as_text(in.blob()))), decoded<SensorId>(in)};
+}
+
+bool is_of_real_gateway(const Lease* lease, const Journals& journals) {
+  if (lease == nullptr || !lease->seating) return false;
+  const auto entry = journals.all().find(lease->seating->journal);
+  return entry == journals.all().end() ||
+         std::ranges::count(entry->second.hosts, replaying_host, &journal::HostEntry::name) == 0;
 }
 
 }  // namespace
@@ -142,9 +150,12 @@ bool Ledger::doubt_leap_of_gateways(const SensorSet& sensors, Round to, const Pr
   if (seats_.accounts().empty() || to <= settled.clock_round + max_credible_lead / clock_.period + 2)
     return false;
   SensorSet seated;
+  const Lease* lease = nullptr;
+  bool is_real = false;
   sensors.for_each([&](SensorId id) {
-    if (const Lease* const lease = leases_.last_holder_of(id); lease != nullptr && lease->seating)
-      seated.append(id);
+    if (const Lease* const own = leases_.last_holder_of(id); std::exchange(lease, own) != own)
+      is_real = is_of_real_gateway(own, journals_);
+    if (is_real) seated.append(id);
   });
   strays_.doubt_leap(seated, to);
   return !seated.empty();
