@@ -105,6 +105,56 @@ TEST(RepeatBook, EachRepeatCountsOnceThroughSealsRestartsAndEnds) {
   }
 }
 
+TEST(RepeatBook, ARemnantAmendsAndProlongsTheRepeatsOfTheBackup) {
+  for (unsigned seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RepeatRig rig = rig_with(seed % 5);
+    RandomGateway gateway{std::mt19937(seed)};
+    Cells written;
+    for (int step = 0; step < 100; ++step) {
+      if (step == 20) {
+        rig.restore_after_retirement();
+      } else if (step == 22) {
+        const Round end = std::max(gateway.seal, gateway.repeated_below) + seed % 30;
+        rig.return_as_remnant(end);
+        for (SensorId sensor = 0; sensor < sensor_count; ++sensor) {
+          Round& own = gateway.seat_ends.try_emplace(sensor, end).first->second;
+          own = std::min(own, end);
+        }
+      } else if (step == 40) {
+        rig.release();
+      } else if (step == 21 || step > 40) {
+        rig.idle();
+      } else {
+        step < 20 ? gateway.act(rig) : gateway.supplement(rig);
+      }
+      add_once(written, rig.news.written);
+      if (seed % 2 == 0) rig.restart();
+      EXPECT_EQ(with_previews(written, *rig.book.previews()), gateway.expected());
+    }
+    EXPECT_EQ(written, gateway.expected());
+  }
+}
+
+TEST(RepeatBook, TheRepeatsOfARemnantThatNeverComesAreWrittenAsTheBackupShowedThem) {
+  for (const bool restarts : {false, true}) {
+    RepeatRig rig = rig_with(100);
+    SensorSet all;
+    for (SensorId id = 0; id < rig.ledger.campus()->sensors.size(); ++id) all.append(id);
+    rig.apply(Expire{all});
+    rig.supplement({{0, {0, 9}, 1}}, 0, 2);
+    rig.restore_after_retirement();
+    rig.unix_time += RollCall::duration;
+    Cells written;
+    for (int step = 0; step < 3; ++step, rig.idle()) {
+      add_once(written, rig.news.written);
+      if (restarts) rig.restart();
+      EXPECT_EQ(with_previews(written, *rig.book.previews()).size(), 2);
+    }
+    EXPECT_EQ(written.size(), 2);
+  }
+}
+
 TEST(RepeatBook, ASealThatPassesAWeekWritesALittleWithEachEntry) {
   constexpr Round week = Round{7} * 86'400'000;
   RepeatRig rig = rig_with(1000);

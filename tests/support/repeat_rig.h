@@ -50,6 +50,26 @@ class RepeatRig {
     send_report();
   }
   void retire() { apply(ledger.retirement_of(report_.wanted)); }
+  // As if this were a backup, and the log that it replaces had retired the gateway.
+  void restore_after_retirement() {
+    Ledger lost = ledger;
+    lost.apply(lost.retirement_of(report_.wanted), unix_time);
+    report_.pass.history = unix_time / second;
+    ledger.enter_term(first_term_of(report_.pass.history), unix_time);
+    apply(lost.as_lost());
+  }
+  void return_as_remnant(Round end) {
+    report_.pass.roster = former_copys_roster;
+    report_.wanted = {};
+    SeatedLease& lease = report_.leases[0];
+    report_.newest_lease = lease.order;
+    lease.rows_end = end;
+    std::exchange(lease.seats, {}).for_each([&](SensorId id, Seat seat) {
+      seat.rounds.end = std::min(seat.rounds.end, end);
+      lease.seats.append(id, seat);
+    });
+    EXPECT_EQ(send_report().leases.at(0).state, LeaseStanding::State::open);
+  }
 
   Bytes checkpoint() const {
     Bytes bytes;
@@ -64,13 +84,13 @@ class RepeatRig {
     EXPECT_TRUE(in.done());
   }
 
+  Micros unix_time = 1'800'000'000 * second;
   Ledger ledger;
   RepeatBook book;
   RepeatBook::News news;
   Supplement last;
 
  private:
-  static constexpr Micros unix_time = 1'800'000'000 * second;
   static constexpr std::uint64_t token = 7;
 
   SeatAnswer send_report() {

@@ -10,6 +10,15 @@ RoundRange shown_rounds(const Lease& lease) {
   return {lease.seal.below, std::max(lease.seal.below, lease.repeated_below)};
 }
 
+// A restore has retired it again, and its gateway may yet send what the lost log had, which amends repeats.
+bool is_dormant(const Lease& lease, const Ledger& ledger) {
+  return ledger.seats().may_revive(lease, ledger.seat_view());
+}
+
+bool may_change(const Lease* lease, const Ledger& ledger) {
+  return lease != nullptr && (lease->binds() || is_dormant(*lease, ledger));
+}
+
 std::uint64_t cells_per_round(const std::vector<Repeat>& repeats) {
   std::uint64_t sensors = 0;
   for (std::size_t i = 1; i < repeats.size(); ++i)
@@ -37,11 +46,14 @@ void erase_empty(Map& map) {
 
 }  // namespace
 
-RepeatBook::OfLease& RepeatBook::edit(const Lease& lease) {
+RepeatBook::OfLease& RepeatBook::edit(std::uint64_t token) {
   has_changed_ = true;
-  OfLease& open = shelf_of(lease.token).edit(edition_)[lease.token].edit(edition_);
+  return shelf_of(token).edit(edition_)[token].edit(edition_);
+}
+
+RepeatBook::OfLease& RepeatBook::edit(const Lease& lease) {
   seats_.try_emplace(lease.token, lease.seating->seats);
-  return open;
+  return edit(lease.token);
 }
 
 RepeatRuns& RepeatBook::edit(OfLease& open, SeriesId series, SensorId sensor) const {
@@ -68,16 +80,19 @@ void RepeatBook::apply(const Command& command, const Ledger::Outcome& outcome, c
 }
 
 RepeatBook::News RepeatBook::finish_entry(const Ledger& ledger) {
+  may_have_new_seats_ |= std::exchange(has_dormant_, false);
   if (std::exchange(may_have_new_seats_, false)) {
     for (auto next = seats_.begin(); next != seats_.end();) {
       const auto& [token, seats] = *next++;
-      const Lease& lease = *ledger.leases().find(token);
-      if (!lease.binds() || lease.seating->seats != seats) follow(lease, ledger);
+      const Lease* const lease = ledger.leases().find(token);
+      if (seats.empty()) {
+        review_dormant(token, ledger);
+      } else if (!lease->binds() || lease->seating->seats != seats) {
+        follow(*lease, ledger);
+      }
     }
-    std::erase_if(settled_early_, [&](const auto& each) {
-      const Lease* const lease = ledger.leases().find(each.first);
-      return lease == nullptr || !lease->binds();
-    });
+    std::erase_if(settled_early_,
+                  [&](const auto& each) { return !may_change(ledger.leases().find(each.first), ledger); });
   }
   settle_revocable(ledger);
   write_some();
@@ -180,16 +195,37 @@ void RepeatBook::cut(OfLease& open, const std::function<Round(SensorId)>& end_of
 
 void RepeatBook::follow(const Lease& lease, const Ledger& ledger) {
   OfLease& open = edit(lease);
-  if (Seats& seats = seats_.at(lease.token); seats != lease.seating->seats) {
+  const bool sleeps = is_dormant(lease, ledger);
+  Seats& seats = seats_.at(lease.token);
+  if (seats != lease.seating->seats) {
     seats = lease.seating->seats;
-    cut(open, [&](SensorId sensor) { return seats.find(sensor)->rounds.end; });
+    // A revival prolongs the seats that the retirement has ended.
+    cut(open, [&](SensorId sensor) {
+      const Round end = seats.find(sensor)->rounds.end;
+      return sleeps && end >= lease.repeated_below ? no_round : end;
+    });
   }
+  if (sleeps) seats = {};
+  has_dormant_ |= sleeps;
+  const bool is_over = !lease.binds() && !sleeps;
   const RoundRange shown = shown_rounds(lease);
   // A seal that does not trail has let rows make rounds final.
   open.shown.first = std::max(open.shown.first, ledger.final_below());
   show(open, shown.end);
-  settle(open, lease.binds() ? shown.first : shown.end);
-  if (!lease.binds() || open.series.empty()) erase(lease.token);
+  settle(open, is_over ? shown.end : shown.first);
+  if (is_over || open.series.empty()) erase(lease.token);
+}
+
+// Finality may have passed it since the last entry, and the ledger may have forgotten it.
+void RepeatBook::review_dormant(std::uint64_t token, const Ledger& ledger) {
+  const Lease* const lease = ledger.leases().find(token);
+  if (!may_change(lease, ledger)) {
+    OfLease& open = edit(token);
+    settle(open, open.shown.end);
+    return erase(token);
+  }
+  if (lease->binds()) return follow(*lease, ledger);
+  has_dormant_ = true;
 }
 
 void RepeatBook::show(OfLease& open, Round end) {
@@ -298,15 +334,19 @@ void RepeatBook::load(ByteReader& in, const Ledger& ledger) {
 }
 
 void RepeatBook::load_lease(ByteReader& in, const Ledger& ledger) {
-  const Lease* const lease = ledger.leases().find(in.number());
-  require_format(lease != nullptr && lease->binds() && lease->seating,
-                 "a checkpoint has repeats of no lease");
-  OfLease& open = edit(*lease);
+  const std::uint64_t token = in.number();
+  const Lease* const lease = ledger.leases().find(token);
+  require_format(lease == nullptr || lease->seating, "a checkpoint has repeats of no gateway");
+  const bool sleeps = lease == nullptr || !lease->binds();
+  seats_[token] = sleeps ? Seats() : lease->seating->seats;
+  has_dormant_ |= sleeps;
+  OfLease& open = edit(token);
   decode_all(in, open.shown.first, open.shown.end);
   for (std::size_t series = in.count(); series > 0; --series) {
     for (std::size_t left = in.count(); left > 0; --left) {
       const auto sensor = decoded<SensorId>(in);
-      require_format(sensor < ledger.frontiers().size() && lease->seating->seats.find(sensor) != nullptr,
+      require_format(sensor < ledger.frontiers().size() &&
+                         (lease == nullptr || lease->seating->seats.find(sensor) != nullptr),
                      "a checkpoint has repeats of no seat");
       decode(in, edit(open, ledger.campus()->sensors[sensor].series, sensor));
     }

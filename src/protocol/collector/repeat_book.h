@@ -38,6 +38,7 @@ class RepeatBook {
   using OfLease = Previews::OfLease;
 
   auto& shelf_of(std::uint64_t token) { return state_.shelves_[token % state_.shelves_.size()]; }
+  OfLease& edit(std::uint64_t token);
   OfLease& edit(const Lease& lease);
   RepeatRuns& edit(OfLease& open, SeriesId series, SensorId sensor) const;
   void erase(std::uint64_t token);
@@ -49,6 +50,7 @@ class RepeatBook {
   void overwrite(OfLease& open, const Repeat& repeat, const Lease& lease, SeriesId series);
   void cut(OfLease& open, const std::function<Round(SensorId)>& end_of);
   void follow(const Lease& lease, const Ledger& ledger);
+  void review_dormant(std::uint64_t token, const Ledger& ledger);
   void show(OfLease& open, Round end);
   void settle(OfLease& open, Round end);
   void settle(SeriesId series, std::vector<Repeat> repeats);
@@ -64,7 +66,9 @@ class RepeatBook {
   std::map<std::uint64_t, std::map<SensorId, Round>> settled_early_;
 
   // None of the rest is stored.
-  std::map<std::uint64_t, Seats> seats_;  // Of each lease in state_, as its runs were last cut to them.
+  // Of each lease in state_, as its runs were last cut to them. Empty while it is dormant.
+  std::map<std::uint64_t, Seats> seats_;
+  bool has_dormant_ = false;
   Edition edition_ = 1;
   std::shared_ptr<const Previews> published_ = std::make_shared<Previews>();
   News news_;

@@ -75,6 +75,8 @@ class SeatBook {
 
   // For a retirement that a restore has undone. It is in seat_remnants.cpp.
   void retire_again(Key key, const Context& context);
+  // Whether the lease may go on as a remnant. Once a retired one may not, it never will.
+  bool may_revive(const Lease& lease, const View& view) const;
   // No lease of it will be taken any more.
   bool is_given_up(Key key, const View& view) const {
     return accounts_.at(key).is_retired && accounts_.at(key).leases.empty() && !takes_remnants(key, view);

@@ -10,6 +10,12 @@ void SeatBook::retire_again(Key key, const Context& context) {
   with_remnants_[key];
 }
 
+bool SeatBook::may_revive(const Lease& lease, const View& view) const {
+  return lease.state == LeaseState::retired && lease.seating &&
+         with_remnants_.contains({lease.segment, lease.seating->journal}) &&
+         lease.closed_below(view.frontiers) >= view.frontiers.final_below();
+}
+
 // Later, rows that it would add to may have been complete.
 bool SeatBook::takes_remnants(Key key, const View& view) const {
   return with_remnants_.contains(key) && (awaited_.contains(key) || view.roll_call.holds_rounds() ||
@@ -63,10 +69,8 @@ void SeatBook::revive(Key key, SeatedLease terms, const Context& context) {
   const Lease* const known = view.leases.find(terms.token);
   const bool is_remnant = known == nullptr
                               ? terms.order > account.last_learned && terms.token != 0 && !terms.seats.empty()
-                              : known->state == LeaseState::retired && known->seating &&
-                                    known->seating->journal == key.journal &&
-                                    known->sensors == terms.seats.sensors() &&
-                                    known->closed_below(view.frontiers) >= view.frontiers.final_below();
+                              : may_revive(*known, view) && known->seating->journal == key.journal &&
+                                    known->sensors == terms.seats.sensors();
   if (!is_remnant || terms.is_converted() || terms.order.history >= view.roll_call.history()) return;
 
   std::exchange(terms.seats, {}).for_each([&](SensorId id, const Seat& told) {
@@ -90,8 +94,8 @@ void SeatBook::take_remnants(Key key, const SeatReport& report, const Context& c
   Account& account = accounts_.at(key);
   account.has_waiting_lease = std::ranges::any_of(report.leases, waits);
   if (account.has_waiting_lease) return;
-  with_remnants_.erase(key);
   for (const SeatedLease& terms : report.leases) revive(key, terms, context);
+  with_remnants_.erase(key);
 }
 
 }  // namespace grove
