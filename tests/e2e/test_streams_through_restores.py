@@ -1,6 +1,9 @@
 """A stream goes on through a restore and misses no row, or ends since the restore has changed its rows."""
-from contextlib import ExitStack
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import Optional
 
 import pytest
 from api_calls import following, request
@@ -14,6 +17,7 @@ from site_steps import apply, campus_of, put
 from test_gateway_ownership import serving
 from test_known_issues_restores import restore
 from test_limited_tokens import add_token, tenants
+from test_replication import small_disk  # noqa: F401
 
 
 def campus_with(*names: str) -> Json:
@@ -189,3 +193,39 @@ def test_a_change_of_tags_before_the_backup_ends_no_stream(clusters: Clusters, t
     restore(site, tmp_path / "backup")
     send_floors(site, range(102, 210), [1, 2])
     assert read_on(position, 210).startswith("210:")
+
+
+@pytest.mark.parametrize("is_full", [False, True], ids=["with room", "full disks"])
+def test_the_first_answer_after_a_restore_knows_of_it(
+        small_disk: Path, clusters: Clusters, tmp_path: Path, is_full: bool) -> None:  # noqa: F811
+    def first_answer(url: str) -> tuple[int, str]:
+        def ask() -> Optional[tuple[int, str]]:
+            with suppress(OSError), request(f"{url}/v1/events?complete=true&to=5&from={position}") as answer:
+                if answer.status != 503:
+                    return answer.status, answer.readline().decode()
+            return None
+        found: tuple[int, str] = wait_until(ask, "an answer")
+        return found
+
+    site = clusters.up(campus_with("x"), "--replicas", 3, "--data-root", small_disk)
+    send(site, range(5), "x")
+    site.final_results(4)
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_with("x", "undone"))
+    send(site, range(5, 10), "x", "undone")
+    follower = Follower(site, is_limited=False)
+    follower.read_until("undone", 9)
+    position = follower.position
+
+    replicas = [f"collector-{number}" for number in (1, 2, 3)]
+    for replica in replicas:
+        site.fault("kill", replica)
+    site.run("restore", tmp_path / "backup")
+    if is_full:
+        (small_disk / "filler").write_bytes(bytes(shutil.disk_usage(small_disk).free - (256 << 10)))
+    with ThreadPoolExecutor() as pool:
+        answers = pool.map(first_answer, site.api_urls())  # They wait at the replicas for a leader.
+        for replica in replicas:
+            site.fault("start", replica)
+        for status, text in answers:
+            assert status == 200 and "failure" not in text, text

@@ -98,6 +98,10 @@ bool Replica::read_barrier(Micros timeout) {
 void Replica::serve_reads() {
   const std::scoped_lock lock(reads_.mutex);
   if (consensus_.reads_passed() < reads_.ticket || !results_.is_current()) return;
+  // Until the first entry after a restore, the backup would pass for the newest state of its history.
+  if (collector_.ledger().campus() &&
+      collector_.ledger().roll_call().history() < history_of(log_.last().term))
+    return;
   if (std::exchange(reads_.passed, reads_.ticket_serves) != reads_.ticket_serves) {
     results_.refresh_completeness(collector_.ledger());
     reads_.changed.notify_all();

@@ -113,6 +113,10 @@ Micros Leader::poll(Micros now) {
     if (epochs_.has_orders()) wake = std::min(wake, follow_sources(now));
   } else {
     grace_.restart(now);
+    // Readers wait for a history's first entry.
+    if (feed_.is_idle() && around_.committed.campus() &&
+        around_.committed.roll_call().history() < history_of(term_))
+      feed_.propose(now);
   }
   return std::min(wake, feedback_.send(flow_.credit(), now));
 }
