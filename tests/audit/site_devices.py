@@ -95,8 +95,14 @@ class SiteDevices(Devices):
         """For a sensor that edits move about. Each building gets each reading twice."""
         writers = [Writer(pair.ports) for pair in self.pairs]
         earlier: list[Message] = []
+        was_long = False
 
         def flush(backlog: list[Message]) -> bool:
+            nonlocal was_long
+            is_long = len(backlog) > self.transcript.lateness
+            if is_long and was_long:  # A starved process would stay behind, and send only late readings.
+                del backlog[:-RETRY_ROUNDS]
+            was_long = False
             # Sending all that is too late, one by one, would take as long as the outage did.
             del backlog[RETRY_ROUNDS:-int(self.transcript.lateness) - RETRY_ROUNDS]
             while backlog:
@@ -112,6 +118,7 @@ class SiteDevices(Devices):
                     again = earlier.pop(0)
                     for writer in writers:
                         self.write(writer, [again])
+            was_long = is_long
             return True
         return flush
 
