@@ -76,8 +76,13 @@ std::set<std::string> zones_of(const Timeline& timeline, std::span<const SeriesI
   for (const SeriesId id : series) {
     if (!names[id].empty()) {
       zones.emplace(names[id]);
-    } else if (const auto sensor = std::ranges::find(campus.sensors, id, &Sensor::series);
-               sensor != campus.sensors.end()) {
+      continue;
+    }
+    // A retired sensor may have been another tenant's.
+    const auto speaks = [&](const Sensor& sensor) {
+      return sensor.series == id && (!sensor.retired() || campus.series[id].sensor_count == 0);
+    };
+    if (const auto sensor = std::ranges::find_if(campus.sensors, speaks); sensor != campus.sensors.end()) {
       throw UserError(fmt::format("local times need the tag '{}' on every sensor, and {} has none",
                                   LocalHours::zone_tag, sensor->name));
     }

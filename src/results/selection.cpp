@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/nearest_word.h"
+#include "results/relabelled.h"
 #include "results/sensor_labels.h"
 #include "results/series_index.h"
 
@@ -20,30 +21,10 @@ using TagColumns = std::map<std::string, std::shared_ptr<const TagColumn>>;
 // reader's rounds wrongly. So those rounds are refused.
 void drop_relabelled(const Timeline& timeline, const TagChoice& limit, const std::string& name,
                      VisibleSeries& visible, std::pair<Round, std::string>& mixed) {
-  const Campus& campus = *timeline.campus;
-  if (campus.version == 1) return;
-  const std::shared_ptr<const TagColumn> column = timeline.index->column(timeline, name);
-  std::vector<SeriesId> dropped;
-  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-    const Sensor& sensor = campus.sensors[id];
-    if (!visible.has(sensor.series)) continue;
-    const Series& series = campus.series[sensor.series];
-    if (series.group.contains(name) || (series.sensor_count != 0 && visible.has_now(sensor.series))) continue;
-    RoundSet own(service_of(sensor, timeline.version_starts));
-    if (visible.hidden.contains(sensor.series)) own = difference(own, visible.hidden.at(sensor.series));
-    if (own.empty()) continue;
-    const std::uint32_t version = timeline.version_of(own.end() - 1);
-    const std::string_view label = timeline.tag_history->value_in(version, campus, id, name);
-    const std::string* const agreed = column->values[sensor.series];
-    const bool keeps_label = std::ranges::binary_search(column->split, sensor.series)
-                                 ? agreed != nullptr && *agreed == label
-                                 : label == label_of(timeline, id, name) ||
-                                       admits(limit, sensor_tags(campus, last_id_in_place(timeline, id)));
-    if (keeps_label) continue;
-    dropped.push_back(sensor.series);
-    mixed = std::max(mixed, {std::max(own.end(), timeline.rounds_stood_in(id).end()), name});
+  for (const Relabelled& each : relabelled_in(timeline, limit, name, visible)) {
+    visible.series[each.series] = false;
+    mixed = std::max(mixed, {each.end, name});
   }
-  for (const SeriesId series : dropped) visible.series[series] = false;
 }
 
 // Those of the tags that the filter names. `mixed` gets the round before which the filter would answer

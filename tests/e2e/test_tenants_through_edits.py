@@ -124,6 +124,24 @@ def test_a_floor_that_a_tenant_has_left_is_no_more_their_concern(clusters: Clust
     assert ask(site, "zones", acme) == {"zones": ["UTC"]}
 
 
+def test_the_zones_tell_a_tenant_nothing_of_the_next_or_the_former(clusters: Clusters) -> None:
+    def let_to(tenant: str, room: str, **tags: str) -> Json:
+        campus = rooms(["floor"], None, **{room: tenant})
+        campus["segments"][0]["tags"].update(tags)
+        return campus
+
+    site = clusters.up(let_to("acme", "a_secret", time_zone="UTC"), "--replicas", 1)
+    acme = bearer(site, "acme")
+    save(site, 0, a_secret=1)
+    apply(site, let_to("beta", "a_secret", time_zone="UTC"))
+    save(site, 1, a_secret=2)
+    apply(site, let_to("beta", "a_secret", time_zone="Asia/Tokyo"))
+    assert ask(site, "zones") == {"zones": ["Asia/Tokyo"]}
+    assert ask(site, "zones", acme) == {"zones": ["UTC"]}
+    apply(site, let_to("zeta", "a_new"))
+    assert ask(site, "zones", bearer(site, "zeta"))["error"].endswith("a_new has none")
+
+
 def test_a_new_tenant_sees_no_sample_of_the_former_and_holds_up_none_of_their_rows(
         cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(rooms(["floor"], a="acme", b="acme"), "--replicas", 1)

@@ -10,6 +10,7 @@
 #include "nodes/api/reading.h"
 #include "nodes/api/routes.h"
 #include "results/missing.h"
+#include "results/relabelled.h"
 #include "results/series_index.h"
 
 namespace grove::routes {
@@ -287,15 +288,23 @@ void zones(const Backend& backend, const Request& request, Response& response) {
   backend.require_current();
   const Reading reading(backend, request, {.sensor_rows = max_sensor_ids});
   const View& view = reading.view();
+  const Timeline& timeline = *view.timeline;
   const Selection selection(view.timeline, filter_of(request, view.campus()));
   // The sensors of a series that has left a tenant are no longer theirs to hear of.
-  std::vector<SeriesId> series;
-  std::ranges::copy_if(selection.series(), std::back_inserter(series), [&](SeriesId id) {
+  std::set<SeriesId> series;
+  std::ranges::copy_if(selection.series(), std::inserter(series, series.end()), [&](SeriesId id) {
     return selection.is_visible_now(id) ||
-           view.timeline->index->column(*view.timeline, LocalHours::zone_tag)->values[id] != nullptr;
+           timeline.index->column(timeline, LocalHours::zone_tag)->values[id] != nullptr;
   });
+  std::set<std::string> found;
+  if (const TagChoice* const limit = request.limit.get()) {
+    for (const Relabelled& each : relabelled_in(timeline, *limit, LocalHours::zone_tag, {timeline, limit})) {
+      if (series.erase(each.series) > 0 && !each.label.empty()) found.emplace(each.label);
+    }
+  }
+  found.merge(zones_of(timeline, std::vector(series.begin(), series.end())));
   std::vector<std::string> names;
-  for (const std::string& name : zones_of(*view.timeline, series)) names.push_back(json_string(name));
+  std::ranges::transform(found, std::back_inserter(names), json_string);
   response.set_content(fmt::format("{{\"zones\": [{}]}}\n", fmt::join(names, ", ")), json_type);
 }
 
