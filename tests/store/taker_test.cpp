@@ -1,5 +1,6 @@
 #include "store/taker.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -140,6 +141,24 @@ TEST_F(TakerOfFlushed, MendsOtherBlocksBesideOneThatIsLostEverywhere) {
   ASSERT_EQ(damaged.store->damaged().size(), 2);
   EXPECT_FALSE(Taker(*damaged.store, peers, 2, 1).mend(0));
   EXPECT_EQ(damaged.store->damaged(), std::vector{lost});
+}
+
+// A known issue: with other files, a taker can only take all of the giver's, and would lose a sound block.
+TEST_F(TakerOfFlushed, IsNotMendedByAGiverWithOtherFilesAndOtherDamage) {
+  Tuning tuning = model.tuning();
+  tuning.chunk_cells = tuning.tail_bytes = 3;
+  Replica damaged(model, model.last_index(), tuning);
+  damaged.flush_all();
+  const std::vector<BlockInfo> own_blocks = damaged.store->snapshot().manifest().blocks;
+  const std::vector<BlockInfo> givers = peers.replicas[0].store->snapshot().manifest().blocks;
+  ASSERT_NE(own_blocks.front().scope.level, givers.back().scope.level);
+  flip_a_bit(damaged, 0);
+  flip_a_bit(peers.replicas[0], givers.size() - 1);
+  damaged.store->scrub();
+  const bool is_mended = Taker(*damaged.store, peers, 2, 1).mend(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_mended), "is_mended");
+  EXPECT_EQ(damaged.store->damaged(), std::vector{own_blocks.front()});
+  EXPECT_TRUE(Taker(*damaged.store, peers, 2, 1).mend(1));
 }
 
 TEST_F(TakerOfFlushed, KeepsItsBlocksFromAGiverThatLacksOlderResults) {
