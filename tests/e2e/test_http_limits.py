@@ -8,8 +8,10 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from api_calls import get_json, get_text, request
+from conftest import Clusters
 from gateway_harness import HTTP, Gateway, lines_from, now_ms
 from harness import Cluster, wait_until
+from test_tenants_through_edits import bearer, rooms
 
 
 def connect(url: str) -> socket.socket:
@@ -64,6 +66,20 @@ def test_many_senders_at_once_count_once_each(cleanup: ExitStack, site: Cluster)
         assert set(senders.map(gateway.write, lines)) == {204}
     assert gateway.tally(80) == {"saved": 80}
     assert count_and_sum(site) == (80, 80)
+
+
+def test_a_tenant_leaves_streams_to_the_others(cleanup: ExitStack, clusters: Clusters) -> None:
+    def opens(token: dict[str, str]) -> bool:
+        return bool(cleanup.enter_context(request(f"{site.api_urls()[0]}/v1/events", token)).status == 200)
+
+    campus = rooms(["id"], **{f"a{number}": "acme" for number in range(300)},
+                   **{f"b{number}": "beta" for number in range(300)})
+    for sensor in campus["segments"][0]["sensors"]:
+        sensor["tags"]["id"] = sensor["name"]
+    site = clusters.up(campus, "--replicas", 1)
+    acme, beta = bearer(site, "acme"), bearer(site, "beta")
+    assert sum(opens(acme) for _ in range(32)) == 16
+    assert opens(beta) and opens({})
 
 
 def test_readers_that_hang_up_leave_the_api_serving(cluster: Cluster) -> None:

@@ -10,6 +10,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
+TEST(Quota, LeavesEachPartyHalfOfWhatTheOthersLeave) {
+  Quota quota(16);
+  std::list<Quota::Share> shares;
+  const auto take_all = [&](const std::optional<std::string>& party) {
+    int count = 0;
+    while (shares.emplace_back(quota).try_take_for(party, 1)) ++count;
+    return count;
+  };
+  for (int pass = 0; pass < 2; ++pass, shares.clear()) {
+    EXPECT_EQ(take_all("one"), 8);
+    EXPECT_EQ(take_all("other"), 4);
+    EXPECT_EQ(take_all(std::nullopt), 4);
+    EXPECT_EQ(take_all("third"), 0);
+  }
+}
+
 TEST(Quota, LetsNobodyPassOneWhoWaits) {
   Quota quota(10);
   std::optional<Quota::Share> small(std::in_place, quota);

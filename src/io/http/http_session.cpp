@@ -166,7 +166,7 @@ void HttpSession::handle(const HttpHead& head, HttpRequest& request, Quota::Shar
   // The kernel goes on delivering after stop(), and the token may have been revoked since it was checked.
   if (is_stopped_) throw HttpError(503, "this connection is closing; try again");
 
-  if (route.is_query && !query.try_take(1))
+  if (route.is_query && !query.try_take_for(limited_token_of(request), 1))
     throw HttpError(503, "too many queries are in progress; try again");
   route.handler(request, response);
 }

@@ -2,7 +2,10 @@
 
 #include <condition_variable>
 #include <list>
+#include <map>
 #include <mutex>
+#include <optional>
+#include <string>
 
 #include "base/cancellation.h"
 
@@ -20,12 +23,26 @@ class Quota {
       if (held_ == 0) return;
       const std::lock_guard lock(quota_.mutex_);
       quota_.free_ += held_;
+      if (party_) quota_.held_by_[*party_] -= held_;
+      if (party_ && quota_.held_by_[*party_] == 0) quota_.held_by_.erase(*party_);
       quota_.freed_.notify_all();
     }
 
     bool try_take(std::size_t amount) {
       const std::lock_guard lock(quota_.mutex_);
       return quota_.queue_.empty() && take_if_free(amount);
+    }
+    // A share must take all for the same party. One of several parties that distrust each other
+    // gets more only while it has less than is free, so that it cannot shut the others out.
+    bool try_take_for(std::optional<std::string> party, std::size_t amount) {
+      if (!party) return try_take(amount);
+      const std::lock_guard lock(quota_.mutex_);
+      const auto own = quota_.held_by_.find(*party);
+      if (own != quota_.held_by_.end() && own->second + amount > quota_.free_) return false;
+      if (!quota_.queue_.empty() || !take_if_free(amount)) return false;
+      quota_.held_by_[*party] += amount;
+      party_ = std::move(party);
+      return true;
     }
     // Waits for it. Throws Cancelled.
     void take(std::size_t amount, const std::stop_token& cancellation) {
@@ -48,6 +65,7 @@ class Quota {
 
     Quota& quota_;
     std::size_t held_ = 0;
+    std::optional<std::string> party_;
   };
 
   explicit Quota(std::size_t amount) : free_(amount) {}
@@ -57,6 +75,7 @@ class Quota {
   std::condition_variable_any freed_;
   std::list<const Share*> queue_;
   std::size_t free_;
+  std::map<std::string, std::size_t> held_by_;
 };
 
 }  // namespace grove

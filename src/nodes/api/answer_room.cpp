@@ -4,7 +4,8 @@
 
 namespace grove {
 
-std::shared_ptr<const std::string> UnsentAnswers::keep(std::string text) {
+std::shared_ptr<const std::string> UnsentAnswers::keep(std::string text,
+                                                       const std::optional<std::string>& limited_token) {
   struct Counted {
     explicit Counted(Quota& quota) : share(quota) {}
 
@@ -12,7 +13,8 @@ std::shared_ptr<const std::string> UnsentAnswers::keep(std::string text) {
     std::string text;
   };
   const auto counted = std::make_shared<Counted>(bytes_);
-  if (text.size() > max_uncounted_bytes && !counted->share.try_take(std::min(text.size(), max_bytes)))
+  if (text.size() > max_uncounted_bytes &&
+      !counted->share.try_take_for(limited_token, std::min(text.size(), max_bytes)))
     throw HttpError(503, "too many large answers wait for their readers; try again");
   counted->text = std::move(text);
   return {counted, &counted->text};

@@ -31,7 +31,8 @@ class UnsentAnswers {
   static constexpr std::size_t max_uncounted_bytes = std::size_t{256} << 10;
 
   // Counts the text for as long as the result lasts. Throws a 503 if there is no room.
-  std::shared_ptr<const std::string> keep(std::string text);
+  std::shared_ptr<const std::string> keep(std::string text,
+                                          const std::optional<std::string>& limited_token = {});
 
  private:
   Quota bytes_{max_bytes};

@@ -1,5 +1,6 @@
 #include "nodes/api/api_server.h"
 
+#include "io/http/access_check.h"
 #include "io/http/http_server.h"
 #include "nodes/api/health_routes.h"
 #include "nodes/api/routes.h"
@@ -86,7 +87,8 @@ class ApiServer::Routes {
       } catch (const store::DamagedBlock& damage) {
         throw HttpError(503, damage.what());
       }
-      if (!response.body.empty()) response.shared_body = backend_.unsent.keep(std::move(response.body));
+      if (!response.body.empty())
+        response.shared_body = backend_.unsent.keep(std::move(response.body), limited_token_of(request));
     };
   }
 

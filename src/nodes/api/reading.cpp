@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "io/http/access_check.h"
 #include "results/visible_series.h"
 
 namespace grove {
@@ -43,6 +44,7 @@ Reading::Reading(const Backend& backend, const HttpRequest& request)
     : backend_(backend),
       cancellation_(request.cancellation),
       limit_(request.limit),
+      token_(limited_token_of(request)),
       long_answer_(backend.room.long_answers),
       pace_(backend.store.turns(), request.cancellation) {
   take_view();
@@ -75,7 +77,7 @@ bool Reading::try_room(const Size& size) {
 
   const bool is_long = sensor_rows > max_short_work ||
                        (size.cells_per_series > 2 && series * size.cells_per_series > max_short_work);
-  if (is_long && !long_answer_.try_take(1))
+  if (is_long && !long_answer_.try_take_for(token_, 1))
     throw HttpError(503, "too many queries are in progress; try again");
   room_.emplace(is_long ? backend_.room.long_bytes : backend_.room.short_bytes);
   return bytes_ <= max_uncounted_bytes || room_->try_take(bytes_);

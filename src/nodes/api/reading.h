@@ -36,6 +36,7 @@ class Reading {
   const Backend& backend_;
   std::stop_token cancellation_;
   std::shared_ptr<const TagChoice> limit_;
+  std::optional<std::string> token_;  // If it is limited.
   std::size_t page_bytes_ = 0;
   std::size_t bytes_ = 0;
   Quota::Share long_answer_;

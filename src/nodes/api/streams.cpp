@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "io/http/access_check.h"
 #include "nodes/api/complete_events.h"
 #include "nodes/api/reading.h"
 #include "nodes/api/round_events.h"
@@ -85,9 +86,10 @@ bool Stream::wait(View& view, std::chrono::milliseconds patience) {
 void Streams::open(const Backend& backend, const HttpRequest& request, const char* content_type,
                    std::function<void(Stream&)> write, HttpResponse& response, bool is_narrow) {
   const auto place = std::make_shared<Quota::Share>(is_narrow ? narrow_places_ : places_);
-  if (!place->try_take(1)) {
-    throw HttpError(503, fmt::format("this replica already serves {} streams",
-                                     is_narrow ? max_narrow_streams : max_streams));
+  if (!place->try_take_for(limited_token_of(request), 1)) {
+    throw HttpError(503, request.limit ? "this replica has no more streams for this token"
+                                       : fmt::format("this replica already serves {} streams",
+                                                     is_narrow ? max_narrow_streams : max_streams));
   }
   response.set_header("Content-Type", content_type);
   response.stream = [&backend, place, cancellation = request.cancellation,
