@@ -52,3 +52,16 @@ Nine had been adapted to the new files. Three of the copies were weaker, and one
 | `unfinished_backup_restores_silently` | The limit on file size strikes the log and never a block, since the blocks are smaller. Not made stricter. A project test kills a backup at each rename, but none fills the disk. |
 | `upgrade_drops_waiting_sparkplug_data` | It ran against 0.7.0, which spools no such data. Both `upgrade_` scripts pass unchanged against a build of 0.3.0. |
 | the other five | The same fault on the new files. Three were run again, and pass. |
+
+## The second review
+
+A model read every test that changed between `a1f3f90e` and `c7800b4b`, and found 19 groups that were looser. Another made them strict again. Most passed as they were.
+
+| test | outcome |
+| --- | --- |
+| The joint restart of hosts with their own brokers | It counted twice in 3 of 6 runs. The test was wrong: it gave the first host's broker to whichever led. Now the first leads. |
+| A retired gateway with one segment out of reach | It serves after 30 s, so the old 20 s cannot hold. That wait lets a late segment send again after a restore. No time is promised. |
+| Complete rows past the retention | The send is back. The retention stays at 10 s, since the follower must reconnect within it, and the fault shows with either. |
+| Two uncommitted tails | The wait stays at 30 s. It takes 6 s under load, and no time is promised. |
+| The simulator's auditor | It works the senders' pace out itself. A ledger that always dates edits by the clock, which used to excuse itself, fails at once. |
+| The gateway simulator's seeds | The former mix of faults runs from seed 1,000,000,000 on, so that neither set of seeds is lost. |

@@ -5,10 +5,11 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from gateway_harness import Gateway, final_below, now_ms, round_at
+from gateway_harness import ROUND_MS, Gateway, final_below, now_ms, round_at
 from harness import Cluster, Json, wait_until
 
 WIDER: Json = {"max": 200}
+LAST_PUT_MS: dict[tuple[Path, str], int] = {}  # By deployment and sensor.
 
 
 def campus_of(segments: dict[str, list[str]], round_ms: int = 100, metric: "Json | None" = None,
@@ -64,17 +65,24 @@ def final_rows(site: Cluster, first: int, end: int, *options: object) -> list[Js
 
 def put(gateway: Gateway, **values: float) -> None:
     unix_ms, is_retry = now_ms(), False
+    places = [(gateway.cluster.dir, sensor) for sensor in values]
+
+    def may_share_a_round() -> bool:
+        last_ms = max(LAST_PUT_MS.get(place, 0) for place in places)
+        return last_ms > 0 and unix_ms - last_ms < gateway.cluster.campus().get("round_ms", ROUND_MS)
 
     def is_taken() -> bool:
         nonlocal unix_ms, is_retry
         lines = "\n".join(f"{sensor} value={value} {unix_ms}" for sensor, value in values.items())
         status, answer = gateway.request("/write?precision=ms", lines)
         # A new lease may start just after the clock, and a quick test is still in its last write's round.
-        is_too_soon = "its own round is closed" in answer or ("duplicate" in answer and not is_retry)
+        is_too_soon = "its own round is closed" in answer or (
+            "duplicate" in answer and not is_retry and may_share_a_round())
         unix_ms, is_retry = (now_ms(), False) if is_too_soon else (unix_ms, True)
         return status == 204
 
     wait_until(is_taken, "the gateway to take a write")
+    LAST_PUT_MS.update(dict.fromkeys(places, unix_ms))
 
 
 def end(gateway: Gateway) -> None:

@@ -73,7 +73,7 @@ def test_metrics_cover_at_least_a_minute(clusters: Clusters) -> None:
 def test_a_final_round_keeps_its_missing_names_when_a_later_one_gets_a_late_reading(
         cleanup: ExitStack, clusters: Clusters) -> None:
     def write(number: int) -> None:
-        gateway.write(f"slow value=1 {origin_ms + 500 * number + 100}")
+        assert gateway.write(f"slow value=1 {origin_ms + 500 * number + 100}") == 204
 
     site = clusters.up(campus_of({"a": ["away"], "b": ["slow"]}, 500, group_by=[]), "--replicas", 1)
     origin_ms = site.status()["campus"]["origin_unix_us"] // 1000
@@ -91,6 +91,7 @@ def test_a_final_round_keeps_its_missing_names_when_a_later_one_gets_a_late_read
             write(number)
     wait_until(lambda: final_below(site) > watched, "the round to be final")
     before = get_json(url)
+    assert before["status"] == "final" and "away" in json.dumps(before["missing"])
     write(late)
     wait_until(lambda: final_below(site) > late, "the late reading's round to be final")
     assert get_json(url) == before

@@ -143,7 +143,8 @@ def test_a_lost_gateway_can_be_retired_after_its_sensors_moved(cleanup: ExitStac
     apply(site, campus)
     site.run("retire", "--segment", "bus1")
     successor = serving(Gateway(cleanup, site, *HTTP, name="new", segment="bus2"))
-    assert successor.write(f"f1-t.0 value=1 {now_ms()}") == 204
+    # The first write without a time may be a retry of one that the lost gateway had.
+    assert [successor.write(f"f1-t.0 value={value}") for value in (1, 2)] == [400, 204]
 
 
 def test_after_a_long_absence_the_api_confirms_the_lease(cleanup: ExitStack, site: Cluster) -> None:

@@ -23,7 +23,7 @@ def test_gateways_can_swap_their_segments_one_after_the_other(cleanup: ExitStack
     first.logged(SECOND_COPY)
     end(second)
     second = host(cleanup, site, "second", "s")
-    wait_until(lambda: takes(first, "y") and takes(second, "x"), "both segments to be served")
+    wait_until(lambda: takes(first, "y") and takes(second, "x"), "both segments to be served", 20)
     wait_until(lambda: values(site, "x") and values(site, "y"), "both readings")
 
 
@@ -31,7 +31,7 @@ def test_hosts_with_different_sensors_serve_them_all(cleanup: ExitStack, cluster
     site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
     serving(host(cleanup, site, "first", "s", "--name", "g", "--sensors", "x"))
     second = serving(host(cleanup, site, "second", "s", "--name", "g", "--sensors", "x", "y"))
-    wait_until(lambda: takes(second, "y"), "the second host's sensor to be served")
+    wait_until(lambda: takes(second, "y"), "the second host's sensor to be served", 10)
 
 
 def test_a_merger_of_a_gateway_with_a_reserve_drops_no_timed_reading(cleanup: ExitStack, clusters: Clusters,
@@ -63,7 +63,7 @@ def test_a_gateway_without_the_api_is_named_at_an_edit(cleanup: ExitStack, clust
     gateway = serving(host(cleanup, walled, "gateway", "s"))
     put(gateway, x=1)
     apply(site, campus_of({"s": ["x", "new"]}))
-    wait_until(lambda: "cannot get version 2" in str(site.status()["problems"]), "word of the edit")
+    wait_until(lambda: "cannot get version 2" in str(site.status()["problems"]), "word of the edit", 20)
 
 
 def test_the_status_names_hosts_of_which_neither_has_all_sensors(cleanup: ExitStack,

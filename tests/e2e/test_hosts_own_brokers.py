@@ -61,3 +61,41 @@ def test_a_message_counts_once_however_often_the_hosts_take_turns(
         await_round(site, 2)
     count(site, broker, "a", 4)
     assert values(site, "a") == [1, 2, 3, 4]
+
+
+def test_a_message_counts_once_after_both_hosts_restart(cleanup: ExitStack, clusters: Clusters,
+                                                        broker: Broker, tmp_path: Path) -> None:
+    site, other = two_segments(clusters), other_broker(cleanup, tmp_path / "other")
+    localhost, elsewhere = broker.port, other.port
+    stop(other)
+    first = start(cleanup, site, broker, "first", "s1")
+    second = launch(cleanup, site, broker, "second", "s1")
+    second.logged(SECOND_COPY)
+    count(site, broker, "moved", 1)
+
+    stop(broker)
+    end(first)
+    start_on(localhost, other)
+    second.logged("subscribed")
+    await_round(site, 4)
+    count(site, other, "a", 7)
+    first.start()
+    first.logged(SECOND_COPY)
+    stop(other)
+    end(first)
+    end(second)
+    start_on(elsewhere, broker)
+    broker.publish("site/a", 7)  # The bridge's copy.
+    stop(broker)
+    first.start()
+    second.start()
+    # Either may lead, and only the first has this broker at its localhost.
+    if first.logged(f"serving|{SECOND_COPY}")[0] == SECOND_COPY:
+        end(second)
+        first.logged("serving")
+        second.start()
+    start_on(localhost, broker)
+    first.logged("subscribed")
+    await_round(site, 12)
+    count(site, broker, "moved", 2)
+    assert values(site, "a") == [7]

@@ -4,9 +4,9 @@ from contextlib import ExitStack
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
 from harness import Cluster, wait_until
-from site_steps import campus_of, end
+from site_steps import await_round, campus_of, end
 from test_mqtt_moves import paused
-from test_mqtt_sessions import start, two_segments, values
+from test_mqtt_sessions import count, start, two_segments, values
 
 
 def merge(cleanup: ExitStack, site: Cluster, broker: Broker, messages: dict[str, list[object]]) -> Gateway:
@@ -43,3 +43,6 @@ def test_a_new_spool_with_more_sensors_reads_its_predecessors_queue(cleanup: Exi
     broker.publish("site/a", f"1 {now_ms() + 3000}")
     start(cleanup, site, broker, "new", "s2 s1")
     wait_until(lambda: values(site, "a") == [1], "the queued reading")
+    await_round(site, 8)
+    count(site, broker, "moved", 2)
+    assert values(site, "a") == [1]

@@ -111,7 +111,8 @@ def test_a_gateway_that_waits_at_the_gate_is_not_taken_for_lost(cleanup: ExitSta
 def test_a_host_that_has_joined_its_successor_sends_its_former_journal_again(
         cleanup: ExitStack, clusters: Clusters, tmp_path: Path, lost_disks: list[bool]) -> None:
     def has_both() -> bool:
-        retire_unheard(site)
+        if any(lost_disks):
+            retire_unheard(site)
         return values(site, "x") == [1, 2]
 
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)

@@ -80,7 +80,8 @@ def test_it_takes_none_of_the_successors_rounds_if_it_reports_first(
 def test_what_it_delivered_between_the_backup_and_its_retirement_counts_again(
         cleanup: ExitStack, clusters: Clusters, tmp_path: Path, loses_disk: bool, returns: str) -> None:
     def has_both() -> bool:
-        retire_unheard(site)
+        if loses_disk:
+            retire_unheard(site)
         return values(site, "x") == [7, 8]
 
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from conftest import Clusters
 from gateway_harness import readable
 from harness import wait_until
-from site_steps import campus_of, end, put
+from site_steps import campus_of, end, pause, put
 from test_gateway_ownership import pair, serving
 from test_known_issues_hosts import SECOND_COPY, host, takes
 
@@ -41,9 +41,9 @@ def test_force_retires_a_gateway_that_lost_its_standby_a_while_ago(cleanup: Exit
     second.logged(SECOND_COPY)
     second.crash()
     wait_until(lambda: "lost its second copy" in str(site.status()["problems"]), "it to go on alone")
+    pause(17)  # A loss is news for 15 s.
     put(first, x=1)
-    wait_until(lambda: "left alone" not in site.run("retire", "--segment", "s", "--force").stdout,
-               "the loss to be no news", 60)
+    assert "left alone" not in site.run("retire", "--segment", "s", "--force").stdout
     first.logged("retired")
 
 
@@ -58,4 +58,4 @@ def test_a_retired_gateway_serves_again_while_one_segment_is_out_of_reach(cleanu
         list(pool.map(lambda segment: site.run("retire", "--segment", segment), ["s1", "s2"]))
     gateway.start()
     gateway.logged("has been retired")
-    wait_until(lambda: takes(gateway, "x"), "the segment in reach to be served", 60)
+    wait_until(lambda: takes(gateway, "x"), "the segment in reach to be served", 60)  # It gives s2 30 s.

@@ -55,7 +55,8 @@ def test_python_follows_on_at_a_sound_replica(clusters: Clusters) -> None:
     assert sum(counts) == ROUNDS * len(SENSORS)
 
 
-def test_local_hours_of_a_half_hour_zone_start_at_what_is_kept(clusters: Clusters) -> None:
+def test_local_hours_of_a_half_hour_zone_start_at_what_is_kept(cleanup: ExitStack,
+                                                               clusters: Clusters) -> None:
     hour = 1200
     campus = campus_of({"a": ["x"]}, 3000, origin=LONG_AGO, retention_s=8, minute_retention_s=8)
     campus["segments"][0]["tags"] = {"time_zone": "Asia/Kolkata"}
@@ -64,6 +65,9 @@ def test_local_hours_of_a_half_hour_zone_start_at_what_is_kept(clusters: Cluster
     wait_until(lambda: is_dropped(site, f"from={23 * hour}&window=1m"), "the minutes to go")
     assert not is_dropped(site, "window=1h&hours=09:00-17:00")
     list(Reader.of(site.dir).follow(Query(window="1h", hours="09:00-17:00", to_round=24 * hour)))
+    follower = follow(cleanup, site, "--final", "--window", "1h", "--hours", "09:00-17:00")
+    site.send((number, "x", 1) for number in range(24 * hour, 48 * hour))
+    wait_until(lambda: sum(row["count"] for row in follower.rows()) >= 8 * hour, "the second day's rows")
 
 
 def test_complete_rows_resume_after_their_site_was_away_for_longer_than_the_retention(
@@ -83,6 +87,7 @@ def test_complete_rows_resume_after_their_site_was_away_for_longer_than_the_rete
     site.fault("kill", "collector-1")
     site.fault("start", "collector-1")
     sender.process.send_signal(signal.SIGCONT)
+    site.send((number, name, 1) for number in range(300, 310) for name in "xy")
     sender.write(*(f"{number},away,1" for number in range(300, 310)))
     sender.finish()
     wait_until(lambda: 309 in rounds() or follower.has_ended(), "the last row")

@@ -128,5 +128,5 @@ def test_a_late_value_replaces_a_repeat_from_before_an_edit(clusters: Clusters, 
     wait_until(lambda: replaced() == sensors, "the values")
     # They hold until the next value, which the spool had too.
     cells_now = by_sensor(site.results("--from", number, "--to", number + 15))
-    assert {cells_now[sensor, number + 14][:2] for sensor in sensors} == {(1, 111)}
+    assert {cells_now[sensor, one][:2] for sensor in sensors for one in (number, number + 14)} == {(1, 111)}
     assert cells_now["held-peak-mover", number][2] == "111.00"

@@ -1,15 +1,16 @@
 """The page says whose figures it shows, and when they are old, provisional or short."""
 import re
+import time
 from contextlib import ExitStack
 from datetime import timedelta
 from urllib.parse import urlencode
 
 from browser_harness import Browser, expect, find, send_floors, visit
 from conftest import Clusters
-from gateway_harness import HTTP, QUICK, Gateway
+from gateway_harness import HTTP, QUICK, Gateway, final_below
 from harness import Cluster, Json, sensor_names, small_campus, wait_until
 from running_command import open_stream
-from site_steps import apply, campus_of, present, put
+from site_steps import apply, campus_of, pause, present, put
 from test_streams_that_meet_trouble import is_dropped
 from test_limited_tokens import add_token, tenants
 from test_web_truth import begun
@@ -80,6 +81,23 @@ def test_rounds_that_are_final_in_a_moment_make_no_tenants_figure_provisional(
     assert text_of(browser, "#charts .status") == "" and "none missing" in text_of(browser, "figcaption")
 
 
+def test_they_do_not_make_it_flicker_while_readings_arrive(browser: Browser, cleanup: ExitStack,
+                                                           clusters: Clusters) -> None:
+    site = clusters.up({**tenants("acme", "acme"), "round_ms": 100}, "--replicas", 1)
+    ahead, behind = open_stream(cleanup, site), open_stream(cleanup, site)
+    sign_in(browser, cleanup, site, add_token(site))
+    looks = []
+    for number in range(80):
+        wait_until(lambda: final_below(site) >= number - 10, "finality to be a moment behind")
+        ahead.write(*(f"{number + 4},f1-t.{index},21" for index in (0, 1)))
+        behind.write(*(f"{number},f2-t.{index},21" for index in (0, 1)))
+        pause(0.1)
+        if number >= 60:
+            looks.append(text_of(browser, "#charts .status"))
+    expect(browser, "#charts b", "21.00")
+    assert "provisional" not in looks
+
+
 def test_a_token_can_be_entered_where_none_is_needed(browser: Browser, clusters: Clusters) -> None:
     site = filled(clusters, tenants("acme", "rival"))
     add_token(site)
@@ -124,7 +142,11 @@ def test_a_site_with_one_silent_sensor_is_not_away(browser: Browser, cleanup: Ex
     site = clusters.up({**small_campus(sensors=4), "round_ms": 500}, "--replicas", 1)
     sender = open_stream(cleanup, site)
     visit(browser, site)
+    deadline = time.monotonic() + 12
     wait_until(is_awaited, "word of the sensor")
+    assert text_of(browser, "#list-away") == "0 away"
+    wait_until(lambda: is_awaited() and time.monotonic() > deadline, "the silence to last")
+    expect(browser, "#charts b", "21.00")
     assert text_of(browser, "#list-away") == "0 away"
 
 

@@ -472,7 +472,8 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
     assert end > round_at(site, now_ms() - 4000)
 
     def is_final() -> bool:
-        retire_unheard(site)
+        if trouble in ("restore before", "restore of an earlier lease"):  # The old release reads no lost log.
+            retire_unheard(site)
         return final_below(site) >= end
 
     wait_until(is_final, "the last readings to be final", timeout_s=90)
