@@ -73,6 +73,8 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   note_majority(proposed_at);
   check_finality(ledger.final_below());
   if (ledger.campus()) check_completeness(ledger);
+  if (ledger.campus() && ledger.present() > 0)
+    lags_.push_back({entry.unix_time, entry.unix_time - ledger.clock().start_of(ledger.present())});
   if (ledger.campus() && applied.index % entries_per_reload == 0)
     demand(reloaded(ledger).complete_below() == ledger.complete_below(),
            "a restart would change what is complete", final_below_);
@@ -120,10 +122,8 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
     note_closed_rounds();
     const Round by_readings =
         std::min(std::max(taken_end_, final_below_), std::max(clock_round_ + 1, closed_by_any_));
-    const Round latest =
-        std::max({by_readings,
-                  ledger.dates_edits_by_clock(ledger.clock().start_of(clock_round_)) ? clock_round_ + 1 : 0,
-                  std::exchange(last_edit_, first_round)});
+    const Round latest = std::max(
+        {by_readings, may_have_kept_pace() ? clock_round_ + 1 : 0, std::exchange(last_edit_, first_round)});
     demand(first_round >= earliest && first_round <= latest, "new sensors start in the wrong round",
            first_round);
     closed_by_any_ = std::max(closed_by_any_, first_round);
@@ -141,6 +141,21 @@ void Auditor::note_closed_rounds() {
     closed_by_any_ =
         std::max(closed_by_any_, std::min(stops_at_seal ? tenure->seal.below : no_round, seat.spoken_until));
   }
+}
+
+// For 3 s or more, the rounds have neither gained on the clock nor in the end fallen behind it, give or take
+// a round and a quarter of the further time. No run has a gateway or a sender that dates its rows.
+bool Auditor::may_have_kept_pace() const {
+  constexpr Micros least_time = 3 * second;
+  for (auto from = lags_.begin(); from != lags_.end(); ++from) {
+    for (auto to = from; to != lags_.end(); ++to) {
+      const Micros elapsed = to->at - from->at;
+      const Micros tolerance = campus_->round_period + std::max<Micros>(elapsed - least_time, 0) / 4;
+      if (from->behind - to->behind > tolerance) break;
+      if (elapsed >= least_time && to->behind - from->behind <= tolerance) return true;
+    }
+  }
+  return false;
 }
 
 bool Auditor::may_be_credible(Round round) const {

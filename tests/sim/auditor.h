@@ -67,10 +67,15 @@ class Auditor {
     Micros began = 0;
     Micros clock_offset = 0;
   };
+  struct Lag {
+    Micros at = 0;
+    Micros behind = 0;  // Of the newest credible round's end, by the clock.
+  };
 
   RoundRecord& record_of(Round round);
   void follow(const Command& command, Micros proposed_at, const Ledger& ledger);
   void attach(const AttachSource& request, const Ledger& ledger);
+  bool may_have_kept_pace() const;
   bool may_be_credible(Round round) const;
   void note_closed_rounds();
   void note_credible(RoundRange rounds);
@@ -92,6 +97,7 @@ class Auditor {
   std::map<std::uint64_t, TermRecord> terms_;
   std::map<Round, RoundRecord> rounds_;
   Roll roll_;
+  std::vector<Lag> lags_;                    // After each entry.
   std::vector<Micros> reported_at_;          // By sensor.
   std::map<Round, Micros> majority_passed_;  // When most sensors first stood at each round, in this term.
   Round final_below_ = 0;

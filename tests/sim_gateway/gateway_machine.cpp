@@ -121,7 +121,9 @@ bool Gateway::awaits_former_host(HistoryId history) {
     };
     if (!machine.runs() || std::ranges::any_of(machines, could_tell)) return false;
     const gateway::Host::Role& role = machine.process()->host().role();
-    return role.is_member && !role.is_current && (role.roster.history != history || role.awaits_spare) &&
+    const bool has_restarted_alone =
+        machine.disk.roster().names() == std::vector{machine.name()} && !machine.process()->has_served();
+    return role.is_member && !role.is_current && (role.roster.history != history || has_restarted_alone) &&
            std::ranges::any_of(machine.disk.record.others, has_left);
   });
 }

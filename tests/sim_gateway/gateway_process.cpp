@@ -185,6 +185,7 @@ void GatewayProcess::review() {
                                          answer().journal % 1000, role.roster.number, role.members);
     if (std::exchange(described_, text) != text) machine_.log(text);
   }
+  has_served_ |= phase == gateway::Phase::serving;
   if (phase == gateway::Phase::serving) machine_.disk.served_at = now().unix_time;
   if (phase == gateway::Phase::retired) machine_.disk.served_at.reset();
   if (steps.start_inputs && machine_.is_reserve) tally(Sight::serving_reserve);

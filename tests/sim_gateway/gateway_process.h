@@ -38,6 +38,7 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   gateway::Host& host() override { return host_; }
   bool has_room(std::optional<std::uint64_t> term) override;
   bool is_frozen() const { return is_frozen_; }
+  bool has_served() const { return has_served_; }
   bool is_ordered_away() const { return steward_.order() != gateway::Steward::Order::run; }
 
  private:
@@ -85,6 +86,7 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   const std::vector<std::string> segments_ = gateway_.settings.choice.segments;  // As it was started.
   bool has_ended_ = false;
   bool is_frozen_ = false;
+  bool has_served_ = false;
   std::vector<std::function<void()>> overdue_;  // What a freeze has put off.
   std::shared_ptr<const Campus> directory_;     // As it was last read.
   bool is_campus_requested_ = false;

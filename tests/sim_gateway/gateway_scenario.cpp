@@ -18,7 +18,7 @@ constexpr Micros longest_awaited_lateness = 10 * second;
 // Devices, the gateways that they send to, and a campus around them.
 class Site {
  public:
-  Site(World& world, const SitePlan& plan, const CampusFile& file);
+  Site(World& world, const SitePlan& plan, const CampusFile& file, bool is_plain);
 
   void suffer();
   void recover();
@@ -37,7 +37,7 @@ class Site {
   World& world_;
   Random& random_ = world_.random;
   const Micros lateness_ = random_.pick({0, 1, 3, 3, 10, 300, 86'400}) * second;
-  Scene scene_{world_};
+  Scene scene_;
   Reader reader_{scene_};
   std::deque<Gateway> gateways_;
   std::optional<Operator> operator_;
@@ -45,7 +45,8 @@ class Site {
   std::optional<Devices> devices_;
 };
 
-Site::Site(World& world, const SitePlan& plan, const CampusFile& file) : world_(world) {
+Site::Site(World& world, const SitePlan& plan, const CampusFile& file, bool is_plain)
+    : world_(world), scene_(world, is_plain) {
   await("the rounds have a clock", [&] { return scene_.leader() != nullptr && scene_.now() > 0; });
   gateway::JournalLimits limits{.slack_bytes = random_.pick<std::uint64_t>({300, 20'000, 1'000'000})};
   if (random_.one_in(4)) limits.kept_bytes = 0;
@@ -72,7 +73,7 @@ void Site::add_gateway(const std::string& name, bool has_broker, const gateway::
   for (int left = random_.pick({1, 2, 2, 3}); left > 0; --left)
     gateway.machines.emplace_back(scene_, gateway).away_until =
         random_.between(0, random_.pick({1, 1, 5}) * second);
-  if (gateway.machines.size() > 1 && random_.one_in(2)) {
+  if (!scene_.is_plain && gateway.machines.size() > 1 && random_.one_in(2)) {
     GatewayMachine& reserve = gateway.machines.back();
     reserve.is_reserve = true;
     reserve.has_inputs = random_.one_in(2);
@@ -169,7 +170,7 @@ bool Site::has_followed_edits() {
 void Site::recover() {
   devices_->calm_down();
   operator_->expect_calm(std::max(world_.network.now(), faults_->over_at()));
-  world_.network.run_until(std::max(world_.network.now(), faults_->over_at()));
+  if (!scene_.is_plain) world_.network.run_until(std::max(world_.network.now(), faults_->over_at()));
   await("the faults are over", [&] { return faults_->are_over() && operator_->is_idle(); });
   await_successes();
   await("the edits have taken effect", [&] { return has_followed_edits(); });
@@ -233,13 +234,15 @@ std::uint64_t Site::close_down() {
 }  // namespace
 
 std::uint64_t run_gateway_scenario(std::uint64_t seed, bool verbose) {
-  Random choices(seed);
+  const bool is_plain = seed >= first_plain_seed;
+  Random choices(seed % first_plain_seed);
   const SitePlan plan{.has_second_gateway = choices.one_in(2),
                       .has_direct_segment = choices.one_in(3),
                       .has_broker = choices.one_in(2),
                       .has_holds = choices.one_in(2)};
-  const CampusFile file =
-      random_site(plan, choices.pick({100, 250, 250, 1000, 1000, 5000}) * millisecond, choices);
+  const Micros round_ms =
+      is_plain ? choices.pick({100, 250, 250, 1000, 1000}) : choices.pick({100, 250, 250, 1000, 1000, 5000});
+  const CampusFile file = random_site(plan, round_ms * millisecond, choices);
   World world(choices.bits(), build_campus(file), choices.one_in(5) ? 3 : 1,
               choices.pick({50, 500, 3000, 30'000}));
   Random& random = world.random;
@@ -249,7 +252,7 @@ std::uint64_t run_gateway_scenario(std::uint64_t seed, bool verbose) {
     replica.set_clock_offset(true_clock_offset + random.between(-replica_clock_error, replica_clock_error) *
                                                      random.between(0, 1));
 
-  Site site(world, plan, file);
+  Site site(world, plan, file, is_plain);
   site.suffer();
   site.recover();
   site.ride_out_one_fault();

@@ -31,7 +31,7 @@ struct Scene {
     Micros newest_success = -1;
   };
 
-  explicit Scene(World& world) : world(world) {}
+  Scene(World& world, bool is_plain) : world(world), is_plain(is_plain) {}
 
   Micros now() const { return true_clock_offset + world.network.now() - clock.origin_unix; }
   Round round() const { return std::max<Micros>(now(), 0) / clock.period; }
@@ -66,6 +66,7 @@ struct Scene {
   static constexpr std::uint64_t value_count = 500'000'000;
 
   World& world;
+  const bool is_plain;  // See first_plain_seed.
   Random& random = world.random;
   contract::Contract contract{world.campus->round_period};
   RoundClock clock;

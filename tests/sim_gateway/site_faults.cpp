@@ -46,49 +46,53 @@ std::vector<SiteFaults::Fault> SiteFaults::faults_of_machines() {
 }
 
 std::vector<SiteFaults::Fault> SiteFaults::faults_of_campus() {
-  return {[this](GatewayMachine& machine, Micros duration) {
-            if (keep_away(machine, duration, "will lose power in a write"))
-              machine.disk.journal.fail_after(random_.below(6));
-            later(duration,
-                  [&machine] { machine.disk.journal.fail_after(std::numeric_limits<unsigned>::max()); });
-          },
-          [this](GatewayMachine& machine, Micros duration) {
-            for (GatewayMachine& each : machine.gateway.machines) {
-              if (keep_away(each, duration, "loses power with its site")) each.cut_power();
-            }
-          },
-          std::bind_front(&SiteFaults::fill_disk, this),
-          [this](GatewayMachine& machine, Micros duration) {
-            for (GatewayMachine& each : machine.gateway.machines) fill_disk(each, duration);
-          },
-          std::bind_front(&SiteFaults::cut_uplink, this),
-          [this](GatewayMachine& machine, Micros duration) {
-            for (GatewayMachine& each : machine.gateway.machines) cut_uplink(each, duration);
-          },
-          [this](GatewayMachine& machine, Micros duration) {
-            cut_from_hosts(machine, duration, random_.one_in(2));
-          },
-          [this](GatewayMachine& machine, Micros duration) {
-            machine.clock_error =
-                random_.pick({-3600 * second, -slow_clock_error, slow_clock_error, 3600 * second});
-            machine.log(fmt::format("has a clock that is off by {} s for {} ms", machine.clock_error / second,
-                                    duration / millisecond));
-            later(duration, [&machine] { machine.clock_error = 0; });
-          },
-          [this](GatewayMachine& machine, Micros duration) {
-            if (BrokerNode* const broker = machine.gateway.broker.get())
-              random_.one_in(3) ? broker->go_out_of_reach(duration) : broker->lose_pubacks(duration);
-            later(duration, [] {});
-          },
-          [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.relays), duration); },
-          [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.replicas), duration); },
-          [this](GatewayMachine&, Micros duration) {
-            auto& [ends, path] = *std::next(world_.network.paths().begin(),
-                                            random_.between(0, std::ssize(world_.network.paths()) - 1));
-            world_.log(ends.first.name + " to " + ends.second.name,
-                       fmt::format("is cut for {} ms", duration / millisecond));
-            cut({&path}, duration);
-          }};
+  std::vector<Fault> faults{
+      [this](GatewayMachine& machine, Micros duration) {
+        if (keep_away(machine, duration, "will lose power in a write"))
+          machine.disk.journal.fail_after(random_.below(6));
+        later(duration,
+              [&machine] { machine.disk.journal.fail_after(std::numeric_limits<unsigned>::max()); });
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        for (GatewayMachine& each : machine.gateway.machines) {
+          if (keep_away(each, duration, "loses power with its site")) each.cut_power();
+        }
+      },
+      std::bind_front(&SiteFaults::cut_uplink, this),
+      [this](GatewayMachine& machine, Micros duration) {
+        for (GatewayMachine& each : machine.gateway.machines) cut_uplink(each, duration);
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        cut_from_hosts(machine, duration, random_.one_in(2));
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        machine.clock_error =
+            random_.pick({-3600 * second, -slow_clock_error, slow_clock_error, 3600 * second});
+        machine.log(fmt::format("has a clock that is off by {} s for {} ms", machine.clock_error / second,
+                                duration / millisecond));
+        later(duration, [&machine] { machine.clock_error = 0; });
+      },
+      [this](GatewayMachine& machine, Micros duration) {
+        if (BrokerNode* const broker = machine.gateway.broker.get())
+          random_.one_in(3) ? broker->go_out_of_reach(duration) : broker->lose_pubacks(duration);
+        later(duration, [] {});
+      },
+      [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.relays), duration); },
+      [this](GatewayMachine&, Micros duration) { crash(random_.among(world_.replicas), duration); },
+      [this](GatewayMachine&, Micros duration) {
+        auto& [ends, path] = *std::next(world_.network.paths().begin(),
+                                        random_.between(0, std::ssize(world_.network.paths()) - 1));
+        world_.log(ends.first.name + " to " + ends.second.name,
+                   fmt::format("is cut for {} ms", duration / millisecond));
+        cut({&path}, duration);
+      }};
+  if (scene_.is_plain) return faults;
+  faults.insert(faults.begin() + 2, {std::bind_front(&SiteFaults::fill_disk, this),
+                                     [this](GatewayMachine& machine, Micros duration) {
+                                       for (GatewayMachine& each : machine.gateway.machines)
+                                         fill_disk(each, duration);
+                                     }});
+  return faults;
 }
 
 std::vector<SiteFaults::Fault> SiteFaults::deeds() {

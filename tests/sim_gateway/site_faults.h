@@ -40,7 +40,7 @@ class SiteFaults {
   Random& random_ = scene_.random;
   Operator& operator_;
   std::deque<Gateway>& gateways_;
-  const bool has_long_faults_ = random_.one_in(4);
+  const bool has_long_faults_ = !scene_.is_plain && random_.one_in(4);
   std::vector<Fault> faults_;
   std::map<std::string, SpoolDisk> old_disks_;
   Micros over_at_ = 0;

@@ -39,10 +39,11 @@ void tally(Sight sight, std::uint64_t count) {
   if (count > 0) counts.at(static_cast<std::size_t>(sight)) += count;
 }
 
-bool print_tallies() {
+bool print_tallies(Sight last) {
   for (std::size_t index = 0; index < names.size(); ++index)
     fmt::print("{:12} {}\n", counts.at(index).load(), names.at(index));
-  return std::ranges::all_of(counts, [](const auto& count) { return count > 0; });
+  return std::all_of(counts.begin(), counts.begin() + static_cast<std::ptrdiff_t>(last) + 1,
+                     [](const auto& count) { return count > 0; });
 }
 
 }  // namespace grove::sim

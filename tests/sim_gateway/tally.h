@@ -26,12 +26,13 @@ enum class Sight : std::uint8_t {
   long_fault,
   full_disk,
   serving_reserve,
-  last = serving_reserve
+  last = serving_reserve,
+  last_of_plain_runs = supplement
 };
 
 // Thread-safe.
 void tally(Sight sight, std::uint64_t count = 1);
-// Prints the counts of all seeds so far. False if one is 0.
-bool print_tallies();
+// Prints the counts of all seeds so far. False if one up to `last` is 0.
+bool print_tallies(Sight last);
 
 }  // namespace grove::sim
