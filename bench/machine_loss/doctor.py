@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Iterator
 
 from promises import breaches
-from tellings import SENDERS, TENANT, Absence, Access, Message, Page, Record, Row
+from tellings import SENDERS, TENANT, Absence, Access, Dropped, Message, Page, Record, Row
 
 Forgeries = Iterator[tuple[str, Record]]  # Each with the kind of breach that it must give.
 
@@ -82,6 +82,11 @@ def of_readers(record: Record) -> Forgeries:
         yield f"wrong-{kind}-stream", replace(record, streams={kind: rows[:-1]})
         yield f"wrong-{kind}-stream", replace(record, streams={kind: rows + rows[-1:]})
         yield "out-of-order", replace(record, streams={kind: rows[::-1]})
+        first = min(row.round for row in rows)
+        oldest = [row for row in rows if row.round == first]
+        ends = {(row.device, row.shade): row.end for row in oldest}
+        for breach, dropped in ("needless-end", oldest), (f"wrong-{kind}-stream", oldest * 2):
+            yield breach, replace(record, dropped=[Dropped(kind, Page(range(first + 1), dropped), ends)])
     ranking = record.rankings[0]
     for rows in ranking.rows[1:], ranking.rows[::-1], [row._replace(shade="2") for row in ranking.rows]:
         yield "wrong-ranking", replace(record, rankings=[ranking._replace(rows=rows)])

@@ -12,19 +12,22 @@ from typing import Optional
 from estate import PATIENCE_S, Estate
 from estate_users import NO_ANSWER, TIMEOUT_S, exchange
 from harness import GROVE, Json, wait_until
-from tellings import TOP, Access, Page, Ranking, Record, Row
+from tellings import TOP, Access, Dropped, Page, Ranking, Record, Row
 
 UNDONE = r"drop those from round (\d+) on"
 QUESTIONS = ["latest", "sensors", "silent", "ages", "status", "zones", "results?last=20s&top=3",
              "results?last=2s&format=csv", "results?last=2s&group_by=shade", "rounds/{}/missing"]
 
 
+def row_of(row: Json) -> Row:
+    return Row(row["round"], row["group"].get("device", ""), row["group"].get("shade", ""), row["count"],
+               int(row["sum"]), int(row["sum_squares"]), (int(row["min"] or 0), int(row["max"] or 0)),
+               tuple(map(int, row["band_edges"] or ())), tuple(row["bands"] or ()),
+               row.get("end_round", row["round"] + 1))
+
+
 def rows_of(page: Json) -> list[Row]:
-    return [Row(row["round"], row["group"].get("device", ""), row["group"].get("shade", ""), row["count"],
-                int(row["sum"]), int(row["sum_squares"]), (int(row["min"] or 0), int(row["max"] or 0)),
-                tuple(map(int, row["band_edges"] or ())), tuple(row["bands"] or ()),
-                row.get("end_round", row["round"] + 1))
-            for row in page["results"] if row["count"]]
+    return [row_of(row) for row in page["results"] if row["count"]]
 
 
 class Reader:
@@ -98,7 +101,7 @@ class Follower:
         self.kind, self.file = kind, estate.folder / f"{kind}.jsonl"
         self.estate, self.log = estate, self.file.with_suffix(".log")
         self.earlier: list[Row] = []
-        self.restarts = 0
+        self.dropped: list[Dropped] = []
         self.process = self.start(0)
         threading.Thread(target=self.obey_restores, daemon=True).start()
 
@@ -112,20 +115,23 @@ class Follower:
 
     def obey_restores(self) -> None:
         while self.process.wait() > 0 and (told := re.search(UNDONE, self.log.read_text())):
-            self.earlier = self.rows_before(int(told[1]))
-            self.restarts += 1
-            self.process = self.start(int(told[1]))
+            first, rows = int(told[1]), self.rows()
+            ends = {(row.device, row.shade): row.end for row in rows}
+            self.earlier = [row for row in rows if row.round < first]
+            later = [row for row in rows if row.round >= first and row.readings]
+            self.dropped.append(Dropped(self.kind, Page(range(first, max(ends.values())), later), ends))
+            self.process = self.start(first)
 
-    def rows_before(self, end: int) -> list[Row]:
+    def rows(self) -> list[Row]:
         with self.file.open() as lines:
-            rows = rows_of({"results": (json.loads(line) for line in lines if line.endswith("\n"))})
-        return [row for row in [*self.earlier, *rows] if row.round < end]
+            return self.earlier + [row_of(json.loads(line)) for line in lines if line.endswith("\n")]
 
     def finish(self, record: Record, end: int) -> None:
-        if self.process.poll() is not None or self.restarts > len(record.restores):
-            record.troubles.append(f"stream-ended: after {self.restarts} restarts, {self.log.read_text()}")
+        if self.process.poll() is not None or len(self.dropped) > len(record.restores):
+            record.troubles.append(f"stream-ended: {len(self.dropped)} restarts, {self.log.read_text()}")
         self.process.kill()
-        record.streams[self.kind] = self.rows_before(end)
+        record.streams[self.kind] = [row for row in self.rows() if row.round < end and row.readings]
+        record.dropped += self.dropped
         self.file.unlink()
 
 

@@ -96,6 +96,11 @@ def judge_finality(record: Record, final: list[Row]) -> Iterator[str]:
             if row.round < newest.get(series, 0):
                 yield f"out-of-order: the {kind} stream has {row} after round {newest[series]}"
             newest[series] = row.round
+    for kind, page, ends in record.dropped:
+        due = [row for row in final if kind == "final" or row.round < ends.get((row.device, row.shade), 0)]
+        yield from changed(f"wrong-{kind}-stream", differences(page, due))
+        if not differences(page, due):
+            yield f"needless-end: no row of the {kind} stream has changed in {page.rounds}"
     own = [row for row in final if row.shade == TENANT]
     for page in record.tenant_pages:
         yield from changed("wrong-for-tenant", differences(page, own))

@@ -80,6 +80,13 @@ class Page(NamedTuple):
     rows: list[Row]
 
 
+class Dropped(NamedTuple):
+    """What a stream told its reader to drop after a restore."""
+    kind: str
+    page: Page
+    ends: dict[tuple[str, str], int]  # How far it had come in each series, empty rows included.
+
+
 @dataclass
 class Loss:
     """Of every copy of a gateway's journal, which the operator then retires."""
@@ -132,6 +139,7 @@ class Record:
     edges: list[tuple[int, ...]] = field(default_factory=lambda: [(LASTING_EDGE,)])  # As edits gave them.
     absences: list[Absence] = field(default_factory=list)
     streams: dict[str, list[Row]] = field(default_factory=dict)  # "final" and "complete", as they came.
+    dropped: list[Dropped] = field(default_factory=list)
     rankings: list[Ranking] = field(default_factory=list)
     losses: list[Loss] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
