@@ -15,6 +15,4 @@ A subscribed BACnet point stood for its whole `bacnet_poll_s`, though it was pol
 **Then.** A model that tested this found that the end, 1 µs after the last stamp, voided a later value with that stamp. It now has that very stamp.
 A will that is queued at one of two bridged brokers also takes back repeats that the other has watched. Marking such an end as one for a lost session did not mend that, and was undone.
 
-**Open, for lack of time.** A freeze that keeps the connection begins no absence. With two brokers, a Sparkplug absence dates from where the repeats stopped, which is too late
-if one goes silent, and too early if the other was already down. A queued NDEATH passes over the node's queued messages that prove a steady metric. The first two have tests
-in `test_known_issues_absences.py`.
+[The start of an absence](absences-dated-wrongly.md) was often wrong too.

@@ -7,7 +7,7 @@ import json
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Optional
 
 from run_file import saved_rounds
 
@@ -27,6 +27,7 @@ class Message:
     acknowledged: list[float] = field(default_factory=list)  # 204, or a PUBACK of success.
     refused: list[float] = field(default_factory=list)  # 400, or a PUBACK with an error.
     is_end: bool = False  # It is a bad value or a death, and ends a hold.
+    absent_from: Optional[float] = None  # If it may have waited through a gateway's absence: since when.
 
 
 @dataclass

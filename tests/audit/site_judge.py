@@ -6,6 +6,7 @@ in rounds.
 """
 import csv
 import json
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Iterator
@@ -136,10 +137,21 @@ class SensorJudge:
             return False
         return answered < number + 1 + self.transcript.lateness or self.transcript.is_in_time(change)
 
+    def is_unwatched(self, value: Message, number: int) -> bool:
+        """A will has no time. So a queued one ends the value before it where the gateway's absence began."""
+        for will in self.messages[bisect_right(self.messages, value.round, key=lambda one: one.round):]:
+            if not will.is_end and answered_at(will) < NEVER:
+                break
+            if will.is_end and will.absent_from is not None and number + 1 > will.absent_from:
+                return True
+        return False
+
     def may_have_ended(self, value: Message, number: int) -> bool:
         """Holds end with a retired gateway, and where a broker may have lost or replayed a change."""
         if self.door == "sparkplug" and number > value.round and value.round in self.rounds_before_gaps:
             return True  # The sequence shows that a message is lost, but not how soon it followed.
+        if self.door == "mqtt" and number > value.round and self.is_unwatched(value, number):
+            return True
         kinds = {"mqtt": {"broker crash"}, "sparkplug": BROKER_LOSSES}.get(self.door, set())
         return number > value.round and any(
             one.kind in kinds and value.sent <= one.ended and number >= one.began - 1 for one in self.events)

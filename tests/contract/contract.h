@@ -54,6 +54,8 @@ class Contract {
   void refuse(const Reading& reading);
   // A bad value or a death, which may end a hold from this time on.
   void send_end(Sensor sensor, Time earliest, Time time) { sensors_.at(sensor).send_end(earliest, time); }
+  // It has not waited at a broker, so it ends nothing before this time after all.
+  void date_end(Sensor sensor, Time earliest, Time time) { sensors_.at(sensor).date_end(earliest, time); }
   void acknowledge_end(Sensor sensor, Time time, Time now) { sensors_.at(sensor).acknowledge_end(time, now); }
 
   // A row that is never shown is empty.

@@ -58,6 +58,7 @@ class SensorRecord {
   bool acknowledge(const Reading& reading, Giver giver, Time now);
   void refuse(const Reading& reading) { --sent_.at({reading.time, reading.value}).unrefused; }
   void send_end(Time earliest, Time time) { ends_.try_emplace(time, End{earliest}); }
+  void date_end(Time earliest, Time time) { ends_.at(time).earliest = earliest; }
   void acknowledge_end(Time time, Time now) {
     ends_.at(time).heard_at = std::min(ends_.at(time).heard_at, now);
   }

@@ -36,8 +36,18 @@ void BrokerNode::receive(const std::shared_ptr<Line>& line, Bytes& bytes) {
     stage_.log("the broker", line_ ? "gives the session to a new connection" : "has a new connection");
     if (line_) close({0xe0, 2, 0x8e, 0});  // Session taken over.
     line_ = line;
+    ++line_count_;
   }
-  while (!bytes.empty()) session_.read_packet(bytes);
+  // Until a gateway has subscribed, each of its turns has a request.
+  bool has_request = false;
+  while (!bytes.empty()) {
+    const auto type = static_cast<mqtt::PacketType>(bytes.front() >> 4);
+    has_request = has_request || type == mqtt::PacketType::subscribe;
+    session_.read_packet(bytes);
+    if (type != mqtt::PacketType::pingreq || has_request || !session_.is_idle()) continue;
+    emptied_by_ = line_count_;
+    emptied_at_ = stage_.network.now();
+  }
   flush();
 }
 

@@ -24,6 +24,12 @@ class BrokerNode {
   // At QoS 0 if nobody awaits a PUBACK.
   void publish(const std::string& topic, const std::string& payload, const OnPuback& on_puback);
   bool is_idle() const { return session_.is_idle(); }
+  // For how long no gateway has been seen to have read the whole queue.
+  Micros unwatched_time() const { return stage_.network.now() - emptied_at_; }
+  // The number of the present connection, if that has read the whole queue.
+  std::optional<std::uint64_t> watcher() const {
+    return line_ && emptied_by_ == line_count_ ? std::optional(line_count_) : std::nullopt;
+  }
   std::function<void(std::string_view topic)>& on_gateway_publish() { return session_.on_client_publish; }
 
   // For the hosts. Null while the broker is out of reach.
@@ -46,6 +52,9 @@ class BrokerNode {
   std::shared_ptr<Line> line_;
   Answer answer_;  // Of the bytes at hand.
   Micros out_of_reach_until_ = 0;
+  std::uint64_t line_count_ = 0;
+  std::uint64_t emptied_by_ = 0;
+  Micros emptied_at_ = 0;
 };
 
 }  // namespace grove::sim

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Micros lull = 5 * second;
 constexpr Micros lull_period = 60 * second;
+constexpr Micros prompt_answer = second;
+// A gateway at rest pings every 5 s, and stores the time of an answer if the last is 4 s old.
+constexpr Micros noting_lag = 9 * second;
 constexpr contract::Value out_of_range = 10 * Scene::value_count;
 
 }  // namespace
@@ -116,10 +119,15 @@ void Devices::send_end(const std::string& name, const Device& device, Micros tim
   const contract::Sensor number = scene_.sensors.at(name).number;
   const bool dies = device.logger == nullptr && !random_.one_in(3);
   scene_.world.log(name, dies ? "dies" : "reads nonsense");
-  // A death takes effect as it arrives, by a clock that may be behind.
-  scene_.contract.send_end(number, dies ? time - clock_margin : time, time);
+  // A death takes effect as it arrives, by a clock that may be behind. If it has waited, it does so from when
+  // the gateway last noted that it heard the broker.
+  const Micros absence = dies ? broker_of(name).unwatched_time() + noting_lag : 0;
+  scene_.contract.send_end(number, dies ? time - clock_margin - absence : time, time);
   if (device.logger != nullptr) return device.logger->add(name, {number, time, out_of_range}, true);
-  const auto on_puback = [=, this](bool is_success, Answer) {
+  const std::optional<std::uint64_t> watcher = broker_of(name).watcher();
+  const auto on_puback = [=, this, broker = &broker_of(name)](bool is_success, Answer) {
+    if (dies && watcher && watcher == broker->watcher() && scene_.now() - time < prompt_answer)
+      scene_.contract.date_end(number, time - clock_margin, time);
     if (is_success) scene_.contract.acknowledge_end(number, time, scene_.now() + clock_margin);
   };
   if (dies) {

@@ -79,6 +79,7 @@ class Admission {
   // repeated.
   void for_each_present_value(const std::function<void(SensorId, const Batch::Offer&, Micros)>& visit) const;
   const HoldWays& ways() const { return ways_; }
+  void note_watch(const std::string& session, Micros until) { ways_.note_watch(session, until); }
   // Whether it has its share of a full spool.
   bool is_full(SegmentId segment) const;
 
@@ -148,6 +149,7 @@ class Admission {
   bool lacks_own_round(const Judging& judging, const Reading& reading);
   bool is_overtaken(Judging& judging, const Batch::Offer& offer) const;
   void end_hold(const Judging& judging, const Batch::HoldEnd& end);
+  void end_value_of_former_broker(const Judging& judging, const Batch::HoldEnd& birth);
   const RoundClock& clock() const { return spool.collector()->clock; }
   std::optional<Round> round_of(Micros unix_time) const;
 

@@ -269,8 +269,35 @@ void Admission::end_hold(const Judging& judging, const Batch::HoldEnd& end) {
       way && way != judging.batch.session &&
       (way->empty() || std::ranges::count(settings.sessions, *way) > 0))
     return;
+  if (const std::string_view session = judging.batch.session;
+      !session.empty() && settings.sessions.size() > 1) {
+    using enum Batch::HoldEnd::Kind;
+    if (end.is_backdated && ways_.has_ended_elsewhere(sensor.name, session, end.unix_time)) return;
+    if ((end.kind == unstamped || end.kind == repeated) && !end.is_for_lost_session &&
+        present_value(sensor.id))
+      ways_.note_end(sensor.name, session, end.arrival);
+    if (end.kind == restart) end_value_of_former_broker(judging, end);
+  }
   let_wait(judging.batch, end);
   holds.end(spool.number_of(sensor.id), end, judging.horizon, judging.now, judging.batch.serial());
+}
+
+// A node is born with another value than its former broker has brought. That broker may have gone silent.
+void Admission::end_value_of_former_broker(const Judging& judging, const Batch::HoldEnd& birth) {
+  const Batch& batch = judging.batch;
+  const GatewaySensor& sensor = batch.table().sensors()[birth.sensor];
+  const HoldTimeline* const timeline = holds.timeline_of(spool.number_of(sensor.id));
+  const Micros watched_until = ways_.watched_until(sensor.name, batch.session);
+  if (timeline == nullptr || !ways_.way_of(sensor.name) || watched_until == never) return;
+  const auto [at, held] = timeline->present();
+  const Batch::Offer* const next =
+      birth.earlier_offers < batch.offers.size() ? &batch.offers[birth.earlier_offers] : nullptr;
+  if (held == no_reading ||
+      (next != nullptr && next->sensor == birth.sensor && next->value.steps == HeldSensor::steps_of(held)))
+    return;
+  const Micros time = std::max(watched_until, clock().start_of(at.round) + at.offset + 1);
+  if (time < birth.arrival)
+    end_hold(judging, {birth.sensor, time, birth.earlier_offers, Batch::HoldEnd::Kind::past, birth.arrival});
 }
 
 // It is in the scale of the reading's seat, which no edit changes.

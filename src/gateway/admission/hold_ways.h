@@ -24,6 +24,18 @@ class HoldWays {
   // That value has become the present one.
   void note_present(const std::string& sensor, std::string_view way);
   std::optional<std::string_view> way_of(const std::string& sensor) const;
+
+  // These are not stored, and without them a hold ends sooner.
+  // That session has brought all that was published before this time.
+  void note_watch(const std::string& way, Micros until) { watched_until_[way] = until; }
+  // How long the sessions that may have brought the sensor's value have been heard, or never. `own` is left
+  // out.
+  Micros watched_until(const std::string& sensor, std::string_view own) const;
+  // That session has ended the present value.
+  void note_end(const std::string& sensor, std::string_view way, Micros arrival);
+  // Whether another session that had the same value has ended it since then, and so has dated that end.
+  bool has_ended_elsewhere(const std::string& sensor, std::string_view own, Micros since) const;
+
   // Of the changes, if there are any.
   std::optional<InputNote> take_note();
 
@@ -32,6 +44,8 @@ class HoldWays {
 
   // Sensors go by name, since a held value outlasts an edit that gives its sensor a new id.
   absl::flat_hash_map<std::string, std::string> ways_;
+  absl::flat_hash_map<std::string, Micros> watched_until_;
+  absl::flat_hash_map<std::string, std::pair<std::string, Micros>> shared_ends_;
   Bytes changes_;
   std::size_t noted_count_ = 0;  // Of the entries in all notes.
 };

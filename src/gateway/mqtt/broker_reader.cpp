@@ -87,17 +87,22 @@ void BrokerReader::restore(const Admission& admission) {
 void BrokerReader::prepare(const Admission& admission) {
   starts_with_mark_ = needs_mark(admission);
   held_at_connection_.clear();
-  // Nothing is repeated while a broker is known to be away, but a connection can be dead for longer.
-  const Micros heard_until = subscriber_.accepted() ? subscriber_.listened_until() : never;
+  // Repeats go on while a connection is dead, and stand still for any backlog. So they date only a restart.
+  const bool is_restart = !std::exchange(has_connected_, true);
+  if (!is_restart && !sparkplug_.host.awaits_births()) {
+    sparkplug_.forget_absence();
+    has_noted_absence_ = false;
+  }
   admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros repeated_until) {
     const std::string& name = admission.campus().sensors[sensor].name;
     held_at_connection_.emplace(name, value.unix_time);
-    const Micros watched_until =
-        std::max(subscriber_.listened_until(), std::min(repeated_until, heard_until));
-    unwatched_from_.try_emplace(name, std::max(watched_until, value.unix_time));
-    if (wills_.source_of(name) == sparkplug::topic_prefix)
-      sparkplug_.note_held(name, value.value.steps, value.unix_time,
-                           std::min(repeated_until, std::max(heard_until, value.unix_time + 1)));
+    well_until_[name] = std::max(is_restart ? repeated_until : well_until_[name], value.unix_time);
+    if (wills_.source_of(name) != sparkplug::topic_prefix) return;
+    const HoldWays& ways = admission.ways();
+    const Micros heard_until = std::min(subscriber_.listened_until(),
+                                        ways.way_of(name) ? ways.watched_until(name, note_key_) : never);
+    sparkplug_.note_held(name, value.value.steps, value.unix_time,
+                         is_restart ? repeated_until : std::max(heard_until, value.unix_time + 1));
   });
 }
 
@@ -122,13 +127,15 @@ void BrokerReader::follow_seats(const Admission& admission) {
 void BrokerReader::follow_absences(Admission& admission, Instant now) {
   const bool awaits_births = sparkplug_.host.awaits_births();
   admission.sealer.await_outcome(this, awaits_births ? 0 : never, now);
+  if (subscriber_.has_emptied_queue()) admission.note_watch(note_key_, subscriber_.listened_until());
   // The nodes of another broker that is away may be born here.
   const bool is_away = awaits_births || admission.sealer.awaits_backlog(now);
   if (admission.settings.sessions.size() < 2 || std::exchange(has_noted_absence_, is_away) == is_away) return;
   if (!is_away) return sparkplug_.forget_absence();
   admission.for_each_present_value([&](SensorId sensor, const Batch::Offer& value, Micros repeated_until) {
-    sparkplug_.note_held(admission.campus().sensors[sensor].name, value.value.steps, value.unix_time,
-                         repeated_until);
+    const std::string& name = admission.campus().sensors[sensor].name;
+    const Micros heard_until = std::max(admission.ways().watched_until(name, note_key_), value.unix_time + 1);
+    sparkplug_.note_held(name, value.value.steps, value.unix_time, std::min(repeated_until, heard_until));
   });
 }
 
@@ -177,7 +184,6 @@ std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
 }
 
 void BrokerReader::Burst::tend(Bytes& out) {
-  if (reader_.subscriber_.has_emptied_queue()) reader_.unwatched_from_.clear();
   for (const std::string& node : reader_.sparkplug_.tend({table, batch, steady_now_})) {
     mqtt::write_publish(out, sparkplug::command_topic(node),
                         sparkplug::rebirth_request(batch.arrival() / millisecond));
@@ -221,21 +227,33 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
       reader_.sparkplug_.pass_over({message.topic, message.payload}, {table, batch, steady_now_});
     batch.add_doubtful(message.topic, message.doubt.cause);
   }
-  if (may_have_waited(message)) date_queued_ends(message, earlier_ends, earlier_offers);
+  const std::optional<Micros> since = waited_since(message);
+  note_signs_of_life(earlier_offers, since.has_value());
+  if (since) date_queued_ends(message, earlier_ends, *since);
   if (message.doubt.ends_repetition && first_doubted_end_) batch.hold_ends.resize(*first_doubted_end_);
   messages_.push_back({message.number, batch.offers.size(),
                        faults() > earlier_faults ? mqtt::Reply::refused : mqtt::Reply::success});
 }
 
+std::optional<Micros> BrokerReader::Burst::waited_since(const mqtt::Subscriber::Message& message) const {
+  if (may_have_waited(message)) return reader_.subscriber_.listened_until();
+  const Micros since = reader_.subscriber_.stalled_since();
+  return since == never ? std::nullopt : std::optional(since);
+}
+
+// A value that has waited, and has no time of its own, may be as old as the absence.
+void BrokerReader::Burst::note_signs_of_life(std::size_t first_offer, bool has_waited) {
+  for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
+    if (!table->is_held(offer.sensor) || (has_waited && offer.unix_time >= batch.arrival())) continue;
+    Micros& until = reader_.well_until_[table->sensors()[offer.sensor].name];
+    until = has_waited ? std::max(until, offer.unix_time) : offer.unix_time;
+  }
+}
+
 // A will or a bad value without a time may have waited since its device was last known to be well.
 void BrokerReader::Burst::date_queued_ends(const mqtt::Subscriber::Message& message, std::size_t first_end,
-                                           std::size_t first_offer) {
+                                           Micros since) {
   using enum Batch::HoldEnd::Kind;
-  for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
-    if (!table->is_held(offer.sensor) || offer.unix_time >= batch.arrival()) continue;
-    Micros& from = reader_.unwatched_from_[table->sensors()[offer.sensor].name];
-    from = std::max(from, offer.unix_time);
-  }
   // The next birth settles what Sparkplug's other messages leave in doubt.
   if (message.topic.starts_with(sparkplug::topic_prefix) &&
       message.topic.find("DEATH/") == std::string_view::npos)
@@ -243,12 +261,13 @@ void BrokerReader::Burst::date_queued_ends(const mqtt::Subscriber::Message& mess
   if (!message.doubt.cause.empty()) return;
   for (std::size_t next = first_end, count = batch.hold_ends.size(); next < count; ++next) {
     const Batch::HoldEnd end = batch.hold_ends[next];
-    const auto from = reader_.unwatched_from_.find(table->sensors()[end.sensor].name);
-    if ((end.kind == unstamped || end.kind == repeated) && from != reader_.unwatched_from_.end() &&
-        from->second < batch.arrival()) {
-      const Micros time = std::clamp(end.stated_time.value_or(0), from->second, batch.arrival() - 1);
-      batch.hold_ends.push_back({end.sensor, time, batch.offers.size(), past, batch.arrival()});
-    }
+    const auto well = reader_.well_until_.find(table->sensors()[end.sensor].name);
+    if ((end.kind != unstamped && end.kind != repeated) || well == reader_.well_until_.end()) continue;
+    const Micros from = std::max(since, well->second);
+    if (from >= batch.arrival()) continue;
+    const Micros time = std::clamp(end.stated_time.value_or(0), from, batch.arrival() - 1);
+    batch.hold_ends.push_back({end.sensor, time, batch.offers.size(), past, batch.arrival()});
+    batch.hold_ends.back().is_backdated = true;
   }
 }
 

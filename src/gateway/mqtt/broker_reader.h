@@ -83,8 +83,9 @@ class BrokerReader {
     void follow_returns(const mqtt::Subscriber::Message& message, bool is_faulty, std::size_t first_end,
                         std::size_t first_offer);
     bool may_have_waited(const mqtt::Subscriber::Message& message) const;
-    void date_queued_ends(const mqtt::Subscriber::Message& message, std::size_t first_end,
-                          std::size_t first_offer);
+    std::optional<Micros> waited_since(const mqtt::Subscriber::Message& message) const;
+    void note_signs_of_life(std::size_t first_offer, bool has_waited);
+    void date_queued_ends(const mqtt::Subscriber::Message& message, std::size_t first_end, Micros since);
     void doubt_ends_from(std::size_t first_end);
     void note_strays(std::string_view segment, std::size_t first_offer);
     void end_holds_of_doubted(std::size_t first_refusal);
@@ -148,8 +149,8 @@ class BrokerReader {
   Strays strays_;
   Returns returns_;
   absl::flat_hash_map<std::string, Micros> held_at_connection_;  // With the times of their values.
-  // Until the queue is read: since when nothing is known of each held value.
-  absl::flat_hash_map<std::string, Micros> unwatched_from_;
+  // No end of a held value that is yet to come from this broker was published before that time.
+  absl::flat_hash_map<std::string, Micros> well_until_;
   DoubtedHolds ended_in_doubt_;
   std::weak_ptr<const SensorTable> table_;  // Of the last burst.
   AbsentSessions absent_;
@@ -159,6 +160,7 @@ class BrokerReader {
   Newcomers newcomers_;
   std::vector<std::string> noted_newcomers_;
   Takeovers takeovers_{note_key_};
+  bool has_connected_ = false;
   bool starts_with_mark_ = false;   // Of the next connection.
   bool has_noted_absence_ = false;  // Of any broker.
   std::uint64_t term_ = 0;

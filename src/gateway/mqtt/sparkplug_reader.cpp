@@ -59,7 +59,14 @@ void SparkplugReader::read(const sparkplug::Host::Message& message, const Target
   Batch& batch = target.batch;
   const std::size_t earlier_offers = batch.offers.size();
   const std::uint64_t earlier_losses = batch.loss_count;
+  const std::size_t earlier_ends = batch.hold_ends.size();
+  const bool is_death = message.topic.find("DEATH/") != std::string_view::npos;
+  const std::optional<Micros> alive_at = is_death ? host.last_heard(message.topic) : std::nullopt;
   host.receive(message, aim_at(target), *this);
+  // A node reports each change, so its last message vouches for the metrics that it leaves out.
+  for (Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(earlier_ends)) {
+    if (alive_at) end.stated_time = alive_at;
+  }
   // The batch took each metric for a message, and this one is lost only if all were.
   if (batch.offers.size() > earlier_offers) batch.loss_count = earlier_losses;
 } catch (const MalformedInput& error) {

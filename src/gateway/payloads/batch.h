@@ -57,6 +57,7 @@ class Batch {
     std::optional<Micros> stated_time;  // When its message says that it was so.
     bool keeps_place = false;           // Its message has a time that says nothing.
     bool is_for_lost_session = false;   // It spares a value that has come another way.
+    bool is_backdated = false;          // To the start of an absence, since it has no time of its own.
   };
 
   // What a message has said of a held sensor of another segment.

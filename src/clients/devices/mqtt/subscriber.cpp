@@ -138,6 +138,7 @@ void Subscriber::connect(Micros now, Bytes& out, bool may_have_session) {
 }
 
 std::size_t Subscriber::receive(ByteView input, bool has_room, Micros now, Listener& listener) {
+  watch_for_stall(now);
   link_.awaits_room = false;
   std::size_t consumed = 0;
   try {
@@ -149,8 +150,18 @@ std::size_t Subscriber::receive(ByteView input, bool has_room, Micros now, Liste
   }
   // While we do not listen, the broker is not silent.
   if (consumed > 0 || link_.awaits_room) link_.heard_at = now;
+  if (!link_.awaits_room) link_.read_at = now + clock_offset_;
   if (has_room && !link_.is_leaving) renew_ids(now);
   return consumed;
+}
+
+// Unix time also goes on while a machine sleeps.
+void Subscriber::watch_for_stall(Micros now) {
+  const bool was_frozen = now + clock_offset_ - max_stall > link_.read_at;
+  if (!was_frozen && now - max_stall <= waits_since()) return;
+  // A ping that is due has not been answered, so the last turns may have listened to a dead line.
+  if (link_.stalled_since == never) link_.stalled_since = link_.fences.empty() ? link_.read_at : 0;
+  link_.stalled_until = now;
 }
 
 std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now, Listener& listener) {
@@ -346,16 +357,19 @@ void Subscriber::on_pingresp(Listener& listener) {
   const Fence fence = link_.fences.front();
   link_.fences.pop_front();
   receipts_.confirm(fence.receipts);
-  if (subscribed()) listened_until_ = std::max<Micros>(fence.sent_at + clock_offset_, 0);
   progress_.note_answer({fence.sent_at + clock_offset_, fence.count_at_qos_1}, link_.count_at_qos_1,
                         link_.most_in_flight);
   if (fence.follows_mark && fence.count_at_qos_1 == link_.count_at_qos_1) pass_mark(listener);
   // Under load no ping finds the queue empty. But a broker with a backlog would have used all its room.
   const std::uint64_t in_flight = link_.count_at_qos_1 - fence.count_at_qos_1;
-  if (!link_.has_subscription_ids && in_flight < link_.most_in_flight) {
+  const bool has_room_to_spare = in_flight < link_.most_in_flight;
+  if (!link_.has_subscription_ids && has_room_to_spare) {
     link_.had_room_to_spare = true;
     has_others_backlog_ = false;
   }
+  if (has_room_to_spare && subscribed() && !needs_new_connection())
+    listened_until_ = std::max<Micros>(fence.unix_time, 0);
+  if (has_room_to_spare && fence.sent_at >= link_.stalled_until) link_.stalled_since = never;
   link_.most_in_flight = std::max(link_.most_in_flight, in_flight);
   if (fence.delivery_count != link_.delivery_count) return;
   subscriptions_.note_idle();
@@ -642,14 +656,15 @@ bool Subscriber::wants_retained(const Subscriptions::Request& request) const {
 void Subscriber::ping(Micros now, Bytes& out) {
   const bool has_acknowledged = link_.delivery_count > link_.fenced_count;
   const bool is_due = now - link_.pinged_at >= link_.ping_period;
+  const bool follows_stall = link_.stalled_since != never && link_.fences.empty();
   if (link_.mark) link_.mark->set_at = std::min(link_.mark->set_at, now + clock_offset_);
   const bool seeks_mark = link_.mark && link_.fences.empty() && link_.requests.empty() &&
                           !needs_new_connection() &&
                           (receipts_.is_mosquitto() || now - link_.pinged_at >= seeking_period);
-  if (!has_acknowledged && !is_due && !seeks_mark) return;
+  if (!has_acknowledged && !is_due && !seeks_mark && !follows_stall) return;
   write_pingreq(out);
   link_.fences.push_back({receipts_.position(), link_.delivery_count, !has_acknowledged && is_due, now,
-                          link_.mark.has_value(), link_.count_at_qos_1});
+                          link_.mark.has_value(), link_.count_at_qos_1, now + clock_offset_});
   link_.fenced_count = link_.delivery_count;
   link_.pinged_at = now;
 }

@@ -52,6 +52,8 @@ class Subscriber {
   // receive() consumes some of any input of this size.
   static constexpr std::size_t max_packet_bytes = max_fixed_header_bytes + max_body_bytes;
   static constexpr Micros max_silence = 15 * second;
+  // Messages that have waited for longer on a connection that lasts are a backlog, as after a break.
+  static constexpr Micros max_stall = 3 * second;
   // A client that we have displaced is back within this time.
   static constexpr Micros rival_patience = 3 * second;
 
@@ -147,8 +149,13 @@ class Subscriber {
   bool is_told_of_starts() const { return is_told_of_starts_ || is_assumed_told_; }
   bool accepted() const { return link_.accepted; }
   bool subscribed() const;
-  // The Unix time of the last ping that was answered.
+  // The Unix time of the last ping that found no backlog. All that was published before it has come.
   Micros listened_until() const { return listened_until_; }
+  // Since when this connection's next message may have waited, because we were frozen or had no room, or the
+  // broker was silent. It is a Unix time, or never.
+  Micros stalled_since() const {
+    return link_.stalled_since == never ? never : std::max(link_.stalled_since, listened_until_);
+  }
   // Whether this connection has brought all that was queued before it.
   bool has_read_backlog() const { return link_.has_read_backlog; }
   // The same, by a weaker sign at a broker without subscription ids, where the other never comes under load.
@@ -173,6 +180,7 @@ class Subscriber {
     Micros sent_at = 0;
     bool follows_mark = false;
     std::uint64_t count_at_qos_1 = 0;
+    Micros unix_time = 0;
   };
 
   // It is passed with a message under a later subscription id, or with a later ping that finds the queue
@@ -197,6 +205,9 @@ class Subscriber {
     Micros pinged_at = 0;
     Micros delivered_at = 0;
     Micros ping_period = 5 * second;
+    Micros read_at = never;        // The Unix time of the last turn that left no message waiting.
+    Micros stalled_since = never;  // Likewise a Unix time.
+    Micros stalled_until = 0;      // Only a later ping can show the end of that backlog.
     bool accepted = false;
     bool is_leaving = false;
     bool awaits_room = false;
@@ -235,6 +246,7 @@ class Subscriber {
     std::optional<Mark> mark;
   };
 
+  void watch_for_stall(Micros now);
   std::size_t receive_packet(ByteView input, bool has_room, Micros now, Listener& listener);
   void on_connack(const Connack& connack, Listener& listener);
   void on_request_answered(const Reason& reason, Listener& listener);

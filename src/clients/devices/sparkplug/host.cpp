@@ -119,6 +119,13 @@ bool Host::can_follow(std::string_view topic_name) {
   return topic && followed_.contains(topic->node);
 }
 
+std::optional<Micros> Host::last_heard(std::string_view topic_name) const {
+  const std::optional<Topic> topic = read_topic(topic_name);
+  const auto node = topic ? nodes_.find(topic->node) : nodes_.end();
+  if (node == nodes_.end() || node->second.sent_at == 0) return std::nullopt;
+  return std::min(node->second.sent_at, node->second.arrived_at);
+}
+
 // The sequence starts again at a birth, so no gap need show that one was passed over.
 void Host::pass_over(const Message& message, Now now, Listener& listener) {
   const std::optional<Topic> topic = read_topic(message.topic);

@@ -80,6 +80,8 @@ class Host {
   // For the messages that the broker resends after another client had them. From a node's birth on, they can
   // be received like new ones, provided that their values count only by their own times.
   bool can_follow(std::string_view topic);
+  // When this topic's node sent its last message. A gap before that would have ended its births.
+  std::optional<Micros> last_heard(std::string_view topic) const;
   // For a message that may be a copy, and may be news. Throws MalformedInput.
   void pass_over(const Message& message, Now now, Listener& listener);
 

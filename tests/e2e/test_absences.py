@@ -1,0 +1,218 @@
+"""What a gateway makes of the time in which it did not hear a broker."""
+import itertools
+import signal
+from contextlib import ExitStack
+from pathlib import Path
+
+from conftest import Clusters
+from gateway_harness import Broker, now_ms
+from harness import wait_until
+from journal_site import Link
+from payload_harness import Site
+from site_steps import await_round, end, final_rows, present
+from test_mqtt_moves import paused
+from test_mqtt_other_sessions import other_broker
+from test_queued_deaths import last_final_round
+from test_sparkplug import EdgeNode, metric, payload
+
+NODE_DATA = "spBv1.0/plant/NDATA/edge"
+PROBES = (f"probe{number}" for number in itertools.count())  # No sensors, so they are refused at once.
+
+
+def held_site(cleanup: ExitStack, clusters: Clusters, *names: str) -> Site:
+    return Site(cleanup, clusters, {"temperature": list(names)}, hold_s=3600)
+
+
+def await_value(site: Site, sensor: str, value: int) -> int:
+    """Returns its first round."""
+    def rounds() -> list[int]:
+        return [row["round"] for row in site.rows()
+                if (row["group"]["sensor"], row["mean"]) == (sensor, value)]
+    wait_until(rounds, f"{value} of {sensor}")
+    return min(rounds())
+
+
+def await_watch(site: Site, broker: Broker) -> int:
+    """Returns a round until which the gateway knows that it has heard all. That takes a round trip."""
+    watched = present(site.cluster)
+    for name in next(PROBES), next(PROBES):
+        broker.publish(f"site/{name}", 1)
+        wait_until(lambda: any(line["sensor"] == name for line in site.gateway.verdicts()), name)
+    return watched
+
+
+def final_rounds(site: Site, sensor: str, value: int, end_round: int) -> set[int]:
+    rows = final_rows(site.cluster, 0, end_round, "--tag", f"sensor={sensor}")
+    return {row["round"] for row in rows if row["mean"] == value}
+
+
+def stop(broker: Broker) -> None:
+    broker.process.terminate()
+    broker.process.wait()
+
+
+def cuttable(cleanup: ExitStack, broker: Broker) -> tuple[Link, str]:
+    link = Link(broker.port)
+    cleanup.callback(link.close)
+    return link, f"mqtt://127.0.0.1:{link.port}"
+
+
+def test_a_will_in_a_second_absence_dates_from_that_one(cleanup: ExitStack, clusters: Clusters,
+                                                        broker: Broker) -> None:
+    site = held_site(cleanup, clusters, "steady", "changed")
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    for name in "steady", "changed":
+        broker.publish(f"site/{name}", 21)
+    first = await_value(site, "steady", 21)
+    stop(broker)
+    broker.start()
+    broker.publish("site/changed", 22)
+    await_value(site, "changed", 22)
+    await_round(site.cluster, 3)
+    watched = await_watch(site, broker)
+    with paused(site.gateway):
+        stop(broker)
+        stopped = present(site.cluster)
+        broker.start()
+        for name in "steady", "changed":
+            broker.publish(f"site/{name}/availability", "offline")
+        last = await_round(site.cluster, 3)
+    assert final_rounds(site, "steady", 21, last) >= set(range(first, watched))
+    assert all(watched - 1 <= last_final_round(site, name, last) <= stopped for name in ("steady", "changed"))
+
+
+def test_a_will_that_waits_through_a_freeze_dates_from_its_start(cleanup: ExitStack, clusters: Clusters,
+                                                                 broker: Broker) -> None:
+    site = held_site(cleanup, clusters, "x", "living")
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    for name in "x", "living":
+        broker.publish(f"site/{name}", 21)
+    await_value(site, "living", 21)
+    watched = await_watch(site, broker)
+    with paused(site.gateway):
+        broker.publish("site/x/availability", "offline")
+        died = present(site.cluster)
+        last = await_round(site.cluster, 10)
+    assert watched - 1 <= last_final_round(site, "x", last) <= died
+    assert last_final_round(site, "living", last) == last - 1
+
+
+def test_a_will_that_waits_behind_a_silent_link_dates_from_the_silence(cleanup: ExitStack, clusters: Clusters,
+                                                                       broker: Broker) -> None:
+    site, (link, url) = held_site(cleanup, clusters, "x"), cuttable(cleanup, broker)
+    site.start("--mqtt", url, "--topic", "site/#")
+    broker.publish("site/x", 21)
+    await_value(site, "x", 21)
+    watched = await_watch(site, broker)
+    link.works.clear()
+    broker.publish("site/x/availability", "offline")
+    died = present(site.cluster)
+    last = await_round(site.cluster, 22)
+    link.works.set()
+    assert watched - 1 <= last_final_round(site, "x", last) <= died
+
+
+def test_a_queued_will_spares_what_another_broker_has_watched(cleanup: ExitStack, clusters: Clusters,
+                                                              broker: Broker, tmp_path: Path) -> None:
+    site, other = held_site(cleanup, clusters, "x"), other_broker(cleanup, tmp_path / "other")
+    link, url = cuttable(cleanup, other)
+    site.start("--mqtt", broker.url, "--mqtt", url, "--topic", "site/#")
+    await_watch(site, other)
+    stamped = f"21 {now_ms()}"
+    for each in broker, other:
+        each.publish("site/x", stamped)
+    first = await_value(site, "x", 21)
+    await_watch(site, other)
+    stop(other)
+    wait_until(lambda: "no connection" in site.gateway.log_file.read_text(), "the break")
+    link.works.clear()
+    other.start()
+    await_round(site.cluster, 4)
+    watched = await_watch(site, broker)
+    for each in broker, other:
+        each.publish("site/x/availability", "offline")
+    await_watch(site, broker)
+    last = await_round(site.cluster, 2)
+    link.works.set()
+    assert final_rounds(site, "x", 21, last) >= set(range(first, watched))
+
+
+def test_a_queued_death_spares_what_the_nodes_queued_messages_prove(cleanup: ExitStack, clusters: Clusters,
+                                                                    broker: Broker, tmp_path: Path) -> None:
+    site = held_site(cleanup, clusters, "plant.edge.steady", "plant.edge.busy")
+    site.start("--mqtt", broker.url, "--topic", "site/#", "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishBare", "spBv1.0/plant/NBIRTH/edge", payload(
+        *({"name": name, "datatype": 9, "floatValue": 20} for name in ("steady", "busy"))))
+    await_value(site, "plant.edge.steady", 20)
+    await_watch(site, broker)
+    end(site.gateway)
+    proven = await_round(site.cluster, 4)
+    node.call("publishBare", NODE_DATA, payload({"name": "busy", "floatValue": 21}))
+    heard = present(site.cluster)
+    node.call("publishBare", "spBv1.0/plant/NDEATH/edge", payload())
+    last = await_round(site.cluster, 4)
+    site.gateway.start()
+    assert proven - 1 <= last_final_round(site, "plant.edge.steady", last) <= heard
+
+
+def test_a_break_at_one_broker_does_not_date_from_the_others_outage(cleanup: ExitStack, clusters: Clusters,
+                                                                    broker: Broker, tmp_path: Path) -> None:
+    site, spare = held_site(cleanup, clusters, "plant.edge.t"), other_broker(cleanup, tmp_path / "spare")
+    site.start("--mqtt", broker.url, "--mqtt", spare.url, "--topic", "site/#", "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(metric("t", 20)))
+    first = await_value(site, "plant.edge.t", 20)
+    stop(spare)
+    await_round(site.cluster, 6)
+    watched = await_watch(site, broker)
+    broker.process.kill()  # So the node's will is not sent.
+    broker.process.wait()
+    node.process.kill()
+    broker.start()
+    wait_until(lambda: site.gateway.log_file.read_text().count("subscribed at") > 2, "the next connection")
+    EdgeNode(cleanup, broker, tmp_path / "spare").call("publishNodeBirth", payload(metric("t", 80)))
+    spare.start()
+    await_value(site, "plant.edge.t", 80)
+    assert final_rounds(site, "plant.edge.t", 20, watched) >= set(range(first, watched))
+
+
+def test_a_birth_at_another_broker_dates_the_absence_from_the_first_ones_silence(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site, spare = held_site(cleanup, clusters, "plant.edge.t"), other_broker(cleanup, tmp_path / "spare")
+    site.start("--mqtt", broker.url, "--mqtt", spare.url, "--topic", "site/#", "--sparkplug")
+    EdgeNode(cleanup, broker, tmp_path).call("publishNodeBirth", payload(metric("t", 20)))
+    moved = EdgeNode(cleanup, spare, tmp_path / "spare")
+    await_value(site, "plant.edge.t", 20)
+    watched = await_watch(site, broker)
+    broker.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(broker.process.send_signal, signal.SIGCONT)
+    cut = await_round(site.cluster, 6) - 6
+    moved.call("publishNodeBirth", payload(metric("t", 80)))
+    await_round(site.cluster, 2)
+    broker.process.send_signal(signal.SIGCONT)
+    await_value(site, "plant.edge.t", 80)
+
+    def last_old_round() -> int:
+        return max(int(row["round"]) for row in site.rows()
+                   if (row["group"]["sensor"], row["mean"]) == ("plant.edge.t", 20))
+    wait_until(lambda: watched - 1 <= last_old_round() <= cut + 1, "the old value to leave the absence")
+
+
+def test_queued_data_at_qos_1_gets_no_success_by_a_birth_at_qos_0(cleanup: ExitStack, clusters: Clusters,
+                                                                  broker: Broker, tmp_path: Path) -> None:
+    """The broker has dropped a second birth. Without that, the gateway would get the very same bytes."""
+    site = Site(cleanup, clusters, {"temperature": ["plant.edge.in", "plant.edge.out"]})
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(metric("in", 1, alias=1), metric("out", 2, alias=2)))
+    site.expect({"plant.edge.in": "1", "plant.edge.out": "2"})
+    end(site.gateway)
+    node.call("publishNodeBirth", payload(metric("in", 1, alias=2), metric("out", 2, alias=1)))
+    node.call("publishBare", NODE_DATA, payload({"alias": 1, "floatValue": 20}))
+    site.gateway.start()
+    node.await_request()
+    wait_until(lambda: any(line["sensor"] == NODE_DATA for line in site.gateway.verdicts()), "its verdict")
+    refused = site.expect({"plant.edge.in": "1", "plant.edge.out": "2"})
+    assert refused[NODE_DATA]["verdict"] == "refused:malformed"
