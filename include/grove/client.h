@@ -159,6 +159,9 @@ class Feed {
   bool is_beyond_horizon(Round round) const;
   // Once attached: the clock's round, or a later one that replays have brought the campus or its sensors to.
   std::optional<Round> present_round() const;
+  // Once attached, for each sensor: the round after each stretch of rounds that were closed to this feed
+  // when it began, since they were final or an earlier feed had passed them. In order, and never empty.
+  std::vector<std::vector<Round>> ends_of_closed_rounds() const;
   // Every reading has its verdict.
   bool settled() const;
 

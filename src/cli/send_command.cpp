@@ -80,6 +80,9 @@ const Command command([](CLI::App& grove) {
                          {"month-first", DateOrder::month_first},
                          {"year-first", DateOrder::year_first}},
                         "The order in dates like 01/02/2024 and 24/02/05, likewise");
+  add_choice<bool>(
+      app, "--calibration", options.dialect.takes_former_settings, {{"former", true}, {"newest", false}},
+      "For rows from before an edit of it: that of their time, or the newest if it mends a mistake");
   app.add_option("--connect-timeout", options.connect_timeout_s,
                  "Give up if no segment answers in this many seconds")
       ->capture_default_str()

@@ -115,12 +115,21 @@ Ledger converted(const old::Ledger& former) {
 
 }  // namespace
 
+void recall_uploads(Ledger& ledger, const Activity& activity) {
+  for (SensorId id = 0; id < ledger.campus()->sensors.size(); ++id) {
+    if (const std::optional<Micros> heard_at = activity.of(id, ledger.frontier(id)).heard_at)
+      ledger.recall_upload(id, *heard_at);
+  }
+}
+
 Bytes first_checkpoint(const old::Ledger& ledger, const Activity& activity) {
   RepeatBook repeats;
   ledger.provisional_repeats().for_each([&](SensorId sensor, Round round, std::uint64_t steps) {
     repeats.amend({sensor, {round, round + 1}, steps + Repeat::revocable}, *ledger.campus());
   });
-  return Collector::checkpoint_of(converted(ledger), activity, {}, {}, repeats);
+  Ledger next = converted(ledger);
+  recall_uploads(next, activity);
+  return Collector::checkpoint_of(next, activity, {}, {}, repeats);
 }
 
 }  // namespace grove::upgrade

@@ -5,6 +5,7 @@
 #include "results/repeat_cells.h"
 #include "store/marks.h"
 #include "store/partial_cells.h"
+#include "upgrade/checkpoint.h"
 #include "upgrade/format_8/replay.h"
 #include "upgrade/replacement.h"
 
@@ -91,6 +92,7 @@ Bytes checkpoint_from(ByteView stored) {
   tokens.load(in);
   repeats.load(in, ledger);
   GROVE_ASSERT(in.done());
+  recall_uploads(ledger, activity);
   return Collector::checkpoint_of(ledger, activity, {}, tokens, repeats);
 }
 

@@ -5,8 +5,10 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import now_ms
+from harness import Cluster
 from site_steps import apply, await_round, campus_of, end
 from test_gateway_ownership import serving
+from test_strays import send_dated
 from test_untimed_retries import SENSORS, counted, serve
 
 
@@ -41,3 +43,47 @@ def test_a_late_reading_keeps_the_settings_of_its_time(cleanup: ExitStack, clust
     assert gateway.write(old_code) == gateway.write(new_code) == 400
     assert gateway.write(*plain, *shifted, *doubled) == 204
     assert counted(site, gateway) == {"x": [21, 22, 61, 46, 60, 40, 49, 51]}
+
+
+def past_row(site: Cluster, sensor: str, value: int) -> str:
+    """A file whose one row is dated after all that came before, and before all that follows."""
+    await_round(site, 2)
+    text = f"time,sensor,value\n{now_ms() // 1000},{sensor},{value}\n"
+    await_round(site, 3)
+    return text
+
+
+def test_a_row_from_before_a_new_calibration_keeps_its_own(clusters: Clusters) -> None:
+    campus = campus_of({"s": ["x"]}, 1000)
+    site = clusters.up(campus, "--replicas", 1)
+    await_round(site, 1)
+    assert send_dated(site, "x") == {"saved"}
+    row = past_row(site, "x", 21)
+    campus["segments"][0]["sensors"][0]["scale"] = 2
+    apply(site, campus)
+    site.run("send", "-", stdin=row)
+    assert [one["sum"] for one in site.results() if one["count"]] == ["7.00", "21.00"]
+
+
+@pytest.mark.parametrize("choice, total", [("former", "21.00"), ("newest", "42.00")])
+def test_a_first_file_from_before_a_new_calibration_asks_which(clusters: Clusters, choice: str,
+                                                               total: str) -> None:
+    campus = campus_of({"s": ["x"]}, 200)
+    site = clusters.up(campus, "--replicas", 1)
+    await_round(site, 6)
+    row = past_row(site, "x", 21)
+    campus["segments"][0]["sensors"][0]["scale"] = 2
+    apply(site, campus)
+    stopped = site.run("send", "-", stdin=row, check=False)
+    assert stopped.returncode == 1 and "--calibration" in stopped.stderr
+    site.run("send", "-", "--calibration", choice, stdin=row)
+    assert [one["sum"] for one in site.results() if one["count"]] == [total]
+
+
+def test_a_row_that_was_an_error_code_stays_one(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}, 200, {"error_codes": [40]}), "--replicas", 1)
+    await_round(site, 6)
+    row = past_row(site, "x", 40)
+    apply(site, campus_of({"s": ["x"]}, 200))
+    assert "refused:error_code" in site.run("send", "-", stdin=row).stdout
+    assert ",saved" in site.run("send", "-", "--calibration", "newest", stdin=row).stdout

@@ -2,6 +2,7 @@
 import json
 import os
 import re
+import shlex
 import shutil
 import subprocess
 from pathlib import Path
@@ -231,12 +232,20 @@ def fake_ssh(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
 
 
+def shows_listings(folder: Path) -> bool:
+    os.utime(folder, (0, folder.stat().st_mtime))
+    os.listdir(folder)
+    return folder.stat().st_atime != 0
+
+
+@pytest.mark.parametrize("keeps_access_times", [True, False])
 def test_an_install_on_replaced_machines_founds_no_second_log(
-        clusters: Clusters, machines: Machines, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+        clusters: Clusters, machines: Machines, tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+        keeps_access_times: bool) -> None:
     fake_ssh(tmp_path, monkeypatch)
-    if os.statvfs(tmp_path).f_flag & (os.ST_NOATIME | os.ST_NODIRATIME):
-        pytest.skip("this file system keeps no trace of a copy")
     site = init(clusters, 1)
+    if not keeps_access_times:
+        subprocess.run(f"chattr +A {shlex.quote(str(site.dir / 'uncopied'))}", shell=True, check=False)
     copy = copy_of(site)
     start_new_machines(site, machines)
     wait_until(lambda: copy.run("found", check=False).returncode == 0, "the founding")
@@ -252,4 +261,4 @@ def test_an_install_founds_the_log_of_a_directory_without_copies(
     site = init(clusters, 1)
     start_new_machines(site, machines)
     assert_founds_nothing(site)
-    assert "Founded" in site.run("install").stderr
+    assert ("Founded" if shows_listings(tmp_path) else "grove found") in site.run("install").stderr

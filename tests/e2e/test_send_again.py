@@ -1,7 +1,11 @@
 """Rows and times that `grove send` gets a second time, and rows that only seem to."""
 import itertools
+import shutil
+import signal
 from contextlib import ExitStack
 from pathlib import Path
+
+import pytest
 
 from conftest import Clusters
 from harness import Cluster, wait_until
@@ -82,3 +86,83 @@ def test_a_stream_of_old_rows_waits_until_the_repeated_hour_has_passed(cleanup: 
     assert "120,a,saved" not in sender.lines()
     sender.write(*lines[11:])
     wait_until(lambda: sender.verdicts() == ["saved"] * (len(lines) - 1), "all rows")
+
+
+def test_an_interrupted_send_binds_no_unsent_time(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = by_minutes(clusters)
+    sender = Running(cleanup, site, "send", "-", "--leeway", 0)
+    sender.write("time,a", *(f"{ORIGIN + 60 * minute + 58},1" for minute in range(60)))
+    wait_until(lambda: sender.verdicts() == ["saved"] * 60, "the first hour", 20)
+    sender.process.send_signal(signal.SIGINT)
+    sender.process.wait(15)
+    rows = [f"{ORIGIN + 60 * minute - minute % 2},{minute}\n" for minute in range(62, 82)]
+    site.run("send", "-", "--leeway", 5, stdin="time,a\n" + "".join(rows), check=False)
+    assert values(site, "a")[60:] == list(range(62, 82))
+
+
+def test_a_growing_export_counts_once_from_another_directory(clusters: Clusters, tmp_path: Path) -> None:
+    site, export = by_minutes(clusters), tmp_path / "export.csv"
+    rows = [f"{ORIGIN + 60 * minute - max(1, 8 - minute // 2)},{minute}\n" for minute in range(1, 31)]
+    for length in 10, 30:
+        export.write_text("time,a\n" + "".join(rows[:length]))
+        site.run("send", export, check=False)
+        shutil.rmtree(site.dir / "senders")  # Another directory lacks these records.
+    assert values(site, "a") == list(range(1, 31))
+
+
+def early_rows(minutes: range) -> str:
+    return "".join(f"{ORIGIN + 60 * minute - 1},{minute}\n" for minute in minutes)
+
+
+def test_a_directory_that_returns_counts_no_row_again(clusters: Clusters, tmp_path: Path) -> None:
+    site = by_minutes(clusters)
+    site.run("send", "-", stdin="time,a\n" + early_rows(range(1, 6)))
+    (site.dir / "senders").rename(tmp_path / "first")
+    site.run("send", "-", "--leeway", 0, stdin="time,a\n" + early_rows(range(7, 11)))
+    shutil.rmtree(site.dir / "senders")
+    (tmp_path / "first").rename(site.dir / "senders")
+    for end in 11, 11, 21:
+        sent = site.run("send", "-", stdin="time,a\n" + early_rows(range(7, end)))
+        assert "10,a,refused:" in sent.stdout
+    assert values(site, "a") == [*range(1, 6), *range(7, 21)]
+
+
+@pytest.mark.parametrize("keeps_directory", [True, False])
+def test_an_early_loggers_next_file_loses_no_row(clusters: Clusters, keeps_directory: bool) -> None:
+    """One sensor has a blank in each file's last row."""
+    campus = campus_of({"s": ["a", "b"]}, 60_000, {"max": 999}, origin="2016-01-01T00:00:00Z")
+    site = clusters.up(campus, "--replicas", 1)
+    for first in 1, 11, 21:
+        rows = [f"{ORIGIN + 60 * minute - 1},{minute},{minute % 10 or ''}\n"
+                for minute in range(first, first + 10)]
+        options = [] if keeps_directory else ["--leeway", "5"]
+        assert "refused" not in site.run("send", "-", *options, stdin="time,a,b\n" + "".join(rows)).stdout
+        if not keeps_directory:
+            shutil.rmtree(site.dir / "senders")
+
+
+def test_a_killed_send_is_taken_up_with_no_loss(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = by_minutes(clusters)
+    sender = Running(cleanup, site, "send", "-", "--leeway", 5)
+    sender.write("time,a", *early_rows(range(1, 11)).split())
+    wait_until(lambda: sender.verdicts() == ["saved"] * 10, "the first rows")
+    sender.process.kill()
+    sender.process.wait()
+    site.run("send", "-", stdin="time,a\n" + early_rows(range(1, 31)))
+    assert values(site, "a") == list(range(1, 31))
+
+
+def test_a_segment_that_attaches_late_counts_no_row_again(cleanup: ExitStack, clusters: Clusters,
+                                                          tmp_path: Path) -> None:
+    campus = campus_of({"s": ["a"], "t": ["b"]}, 60_000, {"max": 999}, origin="2016-01-01T00:00:00Z")
+    site, export = clusters.up(campus, "--replicas", 1), tmp_path / "export.csv"
+    rows = [f"{ORIGIN + 60 * minute - 1},{minute},{minute}\n" for minute in range(1, 21)]
+    site.run("send", "-", "--leeway", 0, stdin="time,a,b\n" + "".join(rows[:10]))
+    shutil.rmtree(site.dir / "senders")
+    site.fault("kill", "r-s")
+    export.write_text("time,a,b\n" + "".join(rows[:10]))
+    sender = Running(cleanup, site, "send", export)
+    wait_until(lambda: "10,b,refused:already_reported" in sender.lines(), "the segment in reach")
+    site.run("start", "r-s")
+    sender.finish()
+    assert values(site, "a") == values(site, "b") == list(range(1, 11))

@@ -501,6 +501,24 @@ bool Feed::is_beyond_horizon(Round round) const {
 
 std::optional<Round> Feed::present_round() const { return state_->present_round(); }
 
+std::vector<std::vector<Round>> Feed::ends_of_closed_rounds() const {
+  std::vector<std::vector<Round>> all(size(), {0});
+  for (const SegmentFeed& segment : state_->segments) {
+    if (!segment.source().attached()) continue;
+    auto place = segment.places().begin();
+    for (const LeaseRun& run : segment.source().runs()) {
+      RoundSet closed = segment.source().reported_by_others();
+      for (const RoundRange taken : run.taken.ranges()) closed.add(taken);
+      std::vector<Round> ends{run.start};
+      for (const RoundRange rounds : closed.ranges()) {
+        if (rounds.end > run.start) ends.push_back(rounds.end);
+      }
+      for (std::uint32_t count = 0; count < run.count; ++count) all[*place++] = ends;
+    }
+  }
+  return all;
+}
+
 bool Feed::held() const { return std::ranges::any_of(state_->segments, &Source::held, &SegmentFeed::source); }
 
 std::optional<Round> Feed::first_open_round() const {

@@ -17,6 +17,8 @@ struct Dialect {
   std::optional<DateOrder> date_order;
   std::string time_zone;
   bool row_names = false;
+  // Whether rows from before an edit go by the calibration and the error codes of their own time.
+  std::optional<bool> takes_former_settings;
 
   std::vector<std::string> time_columns;  // Their cells, joined, are the time.
   std::string sensor_column;

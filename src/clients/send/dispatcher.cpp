@@ -44,6 +44,7 @@ void Dispatcher::start_lanes(Round first_round) {
     lane->start(client_, campus_, report_, std::min(first_round, vouched_), history_);
     if (is_dated_) lane->feed().round_at(std::chrono::system_clock::now());  // That is how a feed says so.
     attaching_.push_back(lane);
+    ungranted_.push_back(lane);
     last_attachment_ = Clock::now();
   }
 }
@@ -129,8 +130,21 @@ void Dispatcher::merge_crowded_segments() {
 void Dispatcher::remove(Lane& lane) {
   --lane_counts_[lane.segment()];
   std::erase(attaching_, &lane);
+  std::erase(ungranted_, &lane);
   std::ranges::replace(touched_, &lane, nullptr);
   lanes_.remove_if([&](const Lane& other) { return &other == &lane; });
+}
+
+std::vector<std::pair<SensorId, std::vector<Round>>> Dispatcher::take_grants() {
+  std::vector<std::pair<SensorId, std::vector<Round>>> grants;
+  std::erase_if(ungranted_, [&](const Lane* lane) {
+    if (!lane->feed().attached()) return false;
+    auto sensor = lane->sensors().begin();
+    for (std::vector<Round>& ends : lane->feed().ends_of_closed_rounds())
+      grants.emplace_back(*sensor++, std::move(ends));
+    return true;
+  });
+  return grants;
 }
 
 bool Dispatcher::awaiting_attachments(Clock::time_point now) {

@@ -51,6 +51,14 @@ class Dispatcher {
     if (!is_repeat) report_.expect_held(open_round_, sensor);
     return true;
   }
+  // Takes back a reading whose lane has not been attached at any pump(). False if it is not there.
+  bool withdraw(SensorId sensor, Round round) {
+    return places_[sensor].lane->withdraw(round, open_round_, places_[sensor].index);
+  }
+  // Of the lanes that have been attached since the last call, each sensor's Feed::ends_of_closed_rounds().
+  std::vector<std::pair<SensorId, std::vector<Round>>> take_grants();
+  // Whether a lane is not attached yet, and may still be soon.
+  bool awaiting_attachments(Clock::time_point now);
   // Whether to open another round before the next pump().
   bool has_room() const { return room_ > 0; }
 
@@ -74,7 +82,6 @@ class Dispatcher {
   void split(Lane& lane);
   void merge_crowded_segments();
   void remove(Lane& lane);
-  bool awaiting_attachments(Clock::time_point now);
 
   Client& client_;
   const Campus& campus_;
@@ -88,6 +95,7 @@ class Dispatcher {
   std::set<SegmentId> merged_;  // And not split since.
   std::vector<Lane*> touched_;  // Every lane with a reading in its open row, and perhaps others.
   std::vector<Lane*> attaching_;
+  std::vector<Lane*> ungranted_;  // For take_grants().
   Clock::time_point last_attachment_;
   std::optional<Span> history_;
   bool is_dated_ = false;

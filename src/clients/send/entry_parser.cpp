@@ -52,11 +52,13 @@ std::string_view spelling_of(const Unit* unit) { return NamedUnit{unit}.spelling
 
 }  // namespace
 
-EntryParser::EntryParser(const Campus& campus, InputFile& input, Dialect dialect, CampusWatch& watch)
+EntryParser::EntryParser(const Campus& campus, InputFile& input, Dialect dialect, CampusWatch& watch,
+                         std::set<std::string> in_service)
     : campus_(campus),
       input_(input),
       dialect_(std::move(dialect)),
       watch_(watch),
+      in_service_(std::move(in_service)),
       sensors_(campus),
       parsers_(campus.metrics.begin(), campus.metrics.end()),
       units_in_names_(campus.sensors.size()),
@@ -91,11 +93,61 @@ void EntryParser::follow_edit() {
   edited_ = std::move(next);
 }
 
-inline const Calibration* EntryParser::calibration_of(SensorId sensor) const {
-  const Sensor& known = campus_.sensors[sensor];
-  if (!edited_) return known.calibration.get();
-  const Sensor& edited = edited_->sensors[sensor];
-  return (edited.retired() || edited.name != known.name ? known : edited).calibration.get();
+// The setting that an edit has overwritten since the present row's time, if there is one.
+template <class Value>
+const std::pair<const Micros, Value>* EntryParser::of_rows_time(
+    const std::map<std::uint32_t, Formers<Value>>& by_id, std::uint32_t id) const {
+  if (by_id.empty() || !columns_.timed || dialect_.takes_former_settings == false) return nullptr;
+  const auto formers = by_id.find(id);
+  if (formers == by_id.end()) return nullptr;
+  const auto former = formers->second.upper_bound(moment_);
+  return former == formers->second.end() ? nullptr : &*former;
+}
+
+inline const Calibration* EntryParser::calibration_of(Batch& batch, SensorId sensor) {
+  const bool follows_edit = edited_ && !edited_->sensors[sensor].retired() &&
+                            edited_->sensors[sensor].name == campus_.sensors[sensor].name;
+  const Campus& newest = follows_edit ? *edited_ : campus_;
+  const auto* const former = of_rows_time(newest.former_calibrations, sensor);
+  if (former == nullptr || columns_.are_calibrated) [[likely]]
+    return newest.sensors[sensor].calibration.get();
+  if (!dialect_.takes_former_settings) check_former_calibration(batch, sensor, former->first);
+  return former->second == Calibration() ? nullptr : &former->second;
+}
+
+// The device may have changed at the edit, or the edit may have been made for this very file.
+void EntryParser::check_former_calibration(Batch& batch, SensorId sensor, Micros until) {
+  const std::string& name = campus_.sensors[sensor].name;
+  const auto describe = [&] {
+    return fmt::format("{} is before the calibration of {} was edited, at {}", shown(moment_text_),
+                       shown(name), format_time(until));
+  };
+  if (of_rows_time(campus_.former_calibrations, sensor) != nullptr && !in_service_.contains(name)) {
+    if (doubt_.empty()) {
+      raise_doubt(
+          describe() +
+          "; give --calibration newest if the edit holds for such rows too, or else --calibration former");
+    }
+  } else if (pass_ == Pass::full && !std::exchange(noted_calibration_, true)) {
+    batch.notes.push_back(fmt::format(
+        "line {}: {}, so it goes by the former one; --calibration newest says that the edit mends a mistake",
+        reader_->line(), describe()));
+  }
+}
+
+// A code that an edit has added is refused in earlier rows too, since it may have been added for those.
+bool EntryParser::was_error_code(MetricId metric, const Measurement& measurement) {
+  const bool follows_edit = edited_ && has_same_steps(edited_->metrics[metric], campus_.metrics[metric]);
+  const auto* const former = of_rows_time((follows_edit ? *edited_ : campus_).former_error_codes, metric);
+  if (former == nullptr) [[likely]]
+    return false;
+  auto parser = former_parsers_.find({metric, former->first});
+  if (parser == former_parsers_.end()) {
+    Metric then = campus_.metrics[metric];
+    then.error_codes = former->second;
+    parser = former_parsers_.try_emplace({metric, former->first}, then).first;
+  }
+  return parser->second.parse(measurement).refusal == Verdict::error_code;
 }
 
 void EntryParser::rewind() {
@@ -326,8 +378,9 @@ void EntryParser::check_strays() {
   if (vague_doubt_.empty()) vague_doubt_ = fmt::format("line {}: {}", reader_->line(), cause);
 }
 
-void EntryParser::check_factors(SensorId sensor, const Columns::Values& values) {
-  const std::string cause = factors_.check(reader_->cells(), sensor, values, calibration_of(sensor));
+void EntryParser::check_factors(SensorId sensor, const Columns::Values& values,
+                                const Calibration* calibration) {
+  const std::string cause = factors_.check(reader_->cells(), sensor, values, calibration);
   if (!cause.empty()) raise_doubt(cause);
 }
 
@@ -658,8 +711,9 @@ void EntryParser::check_date_of_stream(std::string_view text) {
   // A stream gets no second look, at which a later number could have shown this one to have thousands.
   if (number.in_doubt || (number.is_assumed && !input_.can_rewind())) [[unlikely]]
     raise_doubt(NumberStyle::describe_doubt(cell(values.column)));
+  const Calibration* const calibration = calibration_of(batch, sensor);
   if (!columns_.factors.empty()) [[unlikely]]
-    check_factors(sensor, values);
+    check_factors(sensor, values, calibration);
   const NamedUnit& named = unit_in_name(sensor);
   // Only a number with a unit or with thousands is copied.
   if (values.unit_column || number.text.data() != text.data()) note_unit_in_row(sensor, number.text, values);
@@ -674,7 +728,7 @@ void EntryParser::check_date_of_stream(std::string_view text) {
   if (has_unit_cell) measurement.unit = cell(*values.unit_column);
   const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
   if (!columns_.are_calibrated) {
-    measurement.calibration = calibration_of(sensor);
+    measurement.calibration = calibration;
     const bool has_rivals = has_mentions || named.unit != nullptr || (has_unit_cell && !values.unit.empty());
     if (has_rivals && !settle_unit(batch, measurement, sensor, values)) return;
   } else {
@@ -682,7 +736,8 @@ void EntryParser::check_date_of_stream(std::string_view text) {
   }
   if (pass_ == Pass::survey) return;
   MeasurementParser& parser = parsers_[metric];
-  const ParsedValue parsed = parser.parse(measurement);
+  ParsedValue parsed = parser.parse(measurement);
+  if (!parsed.refusal && was_error_code(metric, measurement)) parsed.refusal = Verdict::error_code;
   entry.steps = parsed.steps;
   if (parsed.refusal) [[unlikely]]
     refuse_value(batch, *parsed.refusal, parser, measurement, values);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -34,7 +36,9 @@ class alignas(128) EntryParser {
     full,
   };
 
-  EntryParser(const Campus& campus, InputFile& input, Dialect dialect, CampusWatch& watch);
+  // The sensors `in_service` have had readings, so an edit of their calibration is no part of setting up.
+  EntryParser(const Campus& campus, InputFile& input, Dialect dialect, CampusWatch& watch,
+              std::set<std::string> in_service = {});
 
   // Waits for input, and appends what it completes. Throws UserError, leaving the earlier rows in `batch`.
   void read(Batch& batch, Pass pass);
@@ -58,7 +62,12 @@ class alignas(128) EntryParser {
 
   void open_reader();
   void follow_edit();
-  const Calibration* calibration_of(SensorId sensor) const;
+  const Calibration* calibration_of(Batch& batch, SensorId sensor);
+  template <class Value>
+  const std::pair<const Micros, Value>* of_rows_time(const std::map<std::uint32_t, Formers<Value>>& by_id,
+                                                     std::uint32_t id) const;
+  void check_former_calibration(Batch& batch, SensorId sensor, Micros until);
+  bool was_error_code(MetricId metric, const Measurement& measurement);
   void take_header(Batch& batch);
   void take_zone();
   void note_assumptions(Batch& batch);
@@ -68,7 +77,7 @@ class alignas(128) EntryParser {
   void check_quantities(std::optional<SensorId> sensor);
   void check_sensor();
   void check_strays();
-  void check_factors(SensorId sensor, const Columns::Values& values);
+  void check_factors(SensorId sensor, const Columns::Values& values, const Calibration* calibration);
   void check_time(std::optional<SensorId> sensor);
   void note_unit_in_row(SensorId sensor, std::string_view text, const Columns::Values& values);
   UnitEvidence::Ruling rule_on_unit(const Measurement& measurement, SensorId sensor,
@@ -105,6 +114,8 @@ class alignas(128) EntryParser {
   Dialect dialect_;
   CampusWatch& watch_;
   std::optional<Campus> edited_;  // The newest, once a stream has met an edit.
+  std::set<std::string> in_service_;
+  std::map<std::pair<MetricId, Micros>, MeasurementParser> former_parsers_;
   SensorNames sensors_;
   std::vector<MeasurementParser> parsers_;           // By metric.
   std::vector<std::optional<Name>> units_in_names_;  // By sensor, once it has appeared.
@@ -149,6 +160,7 @@ class alignas(128) EntryParser {
   std::string first_bad_time_;  // Stops a file that has no good one.
   std::bitset<verdict_kinds> noted_;
   bool noted_year_ = false;
+  bool noted_calibration_ = false;
   bool noted_remarks_ = false;
 };
 

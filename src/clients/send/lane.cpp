@@ -34,6 +34,15 @@ void Lane::start(Client& client, const Campus& campus, Report& report, Round fir
   if (history) feed_->ask_for_history(time_of(history->first), time_of(history->last));
 }
 
+bool Lane::withdraw(Round round, Round open_round, std::uint32_t place) {
+  for (std::size_t row = head_; row < queue_.size(); row += sensors_.size() + 1) {
+    if (queue_[row] == round) return std::exchange(queue_[row + 1 + place], Feed::skip) != Feed::skip;
+  }
+  if (round != open_round || std::exchange(open_row_[place], Feed::skip) == Feed::skip) return false;
+  --open_readings_;
+  return true;
+}
+
 void Lane::close_row(Round round) {
   if (std::exchange(open_readings_, 0) == 0) return;
   queue_.push_back(round);

@@ -37,6 +37,8 @@ class Lane {
     ++open_readings_;
     return true;
   }
+  // Takes back a reading that has not gone out. False if it has none there.
+  bool withdraw(Round round, Round open_round, std::uint32_t place);
   std::span<const std::uint64_t> open_row() const { return open_row_; }
   std::size_t open_readings() const { return open_readings_; }
   // Queues the open row, if it has a reading. Its other sensors skip the round.

@@ -20,22 +20,34 @@ PastLeeways::PastLeeways(const std::filesystem::path& folder, const Campus& camp
     : campus_(campus),
       timeline_(timeline),
       file_(folder / fmt::format("{}-{}.1", timeline.origin, timeline.interval)),
-      earlier_(read()),
+      earlier_(read(file_)),
       widest_(jitter_of(timeline.interval)) {
-  for (const auto& [sensor, stretches] : earlier_) {
+  for (const auto& [sensor, stretches] : earlier_.stretches) {
     for (const Stretch& stretch : stretches) widest_ = std::max(widest_, stretch.leeway);
   }
 }
 
-PastLeeways::Record PastLeeways::read() const try {
-  if (!std::filesystem::exists(file_)) return {};
-  const std::string text = read_text_file(file_);
+PastLeeways::Record PastLeeways::read(const std::filesystem::path& file) try {
+  if (!std::filesystem::exists(file)) return {};
+  const std::string text = read_text_file(file);
   ByteReader in(as_bytes(text));
   return decoded<Record>(in);
 } catch (const std::runtime_error& error) {
-  Report::note(fmt::format("earlier runs' leeways are unknown, since {} cannot be read: {}", file_.string(),
+  Report::note(fmt::format("earlier runs' leeways are unknown, since {} cannot be read: {}", file.string(),
                            error.what()));
   return {};
+}
+
+std::set<std::string> PastLeeways::sensors_sent(const std::filesystem::path& folder) {
+  std::set<std::string> names;
+  std::error_code error;
+  for (const auto& file : std::filesystem::directory_iterator(folder, error)) {
+    if (file.path().extension() != ".1") continue;
+    const Record record = read(file);
+    if (!record.closed) continue;
+    for (const auto& [name, rounds] : *record.closed) names.insert(name);
+  }
+  return names;
 }
 
 bool PastLeeways::may_move(Micros time) const {
@@ -44,8 +56,8 @@ bool PastLeeways::may_move(Micros time) const {
 }
 
 const PastLeeways::Stretch* PastLeeways::earlier_stretch(const Entry& row) const {
-  const auto found = earlier_.find(campus_.sensors[row.sensor].name);
-  if (found == earlier_.end()) return nullptr;
+  const auto found = earlier_.stretches.find(campus_.sensors[row.sensor].name);
+  if (found == earlier_.stretches.end()) return nullptr;
   const auto has_time = [&](const Stretch& each) {
     return each.first <= row.moment && row.moment <= each.last;
   };
@@ -66,10 +78,22 @@ std::int64_t PastLeeways::round_of(const Entry& row) {
   return round;
 }
 
-void PastLeeways::note_sent(const Entry& row, Micros unix_time) {
-  if (earlier_stretch(row) != nullptr) return;
+void PastLeeways::note_sent(const Entry& row, Round round, Micros unix_time) {
+  if (!first_round_) first_round_ = round;
+  if (round >= end_) {
+    const Micros ahead =
+        std::min(static_cast<Micros>(round - *first_round_) * timeline_.interval, unix_time - row.moment);
+    end_ = round + 1 + std::max(ahead, least_reach) / timeline_.interval;
+    has_news_ = true;
+  }
+  Own& own = own_[row.sensor];
+  if (earlier_stretch(row) != nullptr) {
+    own.latest_of_earlier = std::max(own.latest_of_earlier.value_or(row.moment), row.moment);
+    return;
+  }
   has_movable_rows_ = has_movable_rows_ || may_move(row.moment);
-  auto& [stretches, latest] = own_[row.sensor];
+  std::vector<Stretch>& stretches = own.stretches;
+  Micros& latest = own.latest;
   if (stretches.empty() || stretches.back().leeway != timeline_.leeway) {
     if (!stretches.empty()) stretches.back().last = latest;
     stretches.push_back({row.moment, row.moment - 1, timeline_.leeway});
@@ -82,26 +106,76 @@ void PastLeeways::note_sent(const Entry& row, Micros unix_time) {
   has_news_ = true;
 }
 
+bool PastLeeways::note_grant(SensorId sensor, std::vector<Round> ends) {
+  Own& own = own_[sensor];
+  if (own.start) return false;
+  own.start = ends.front();
+  has_news_ = has_news_ || end_ > 0;
+  const std::string& name = campus_.sensors[sensor].name;
+  // A run that was killed has reached ahead of what it sent, and this one has fenced it.
+  if (const auto earlier = earlier_.stretches.find(name); earlier != earlier_.stretches.end()) {
+    for (Stretch& stretch : earlier->second) {
+      if (std::cmp_less(timeline_.round_of(stretch.last - timeline_.leeway), ends.back())) continue;
+      const Micros open = timeline_.origin + static_cast<Micros>(ends.back()) * timeline_.interval;
+      stretch.last = std::min(stretch.last, std::max(open - 1, own.latest_of_earlier.value_or(open - 1)));
+    }
+    std::erase_if(earlier->second, [](const Stretch& stretch) { return stretch.last < stretch.first; });
+  }
+  const RoundRange closed = closed_earlier(name);
+  std::erase_if(ends, [&](Round end) { return end == 0 || (closed.first < end && end <= closed.end); });
+  own.doubted_rounds = std::move(ends);
+  return true;
+}
+
+RoundRange PastLeeways::closed_earlier(const std::string& name) const {
+  return earlier_.closed && earlier_.closed->contains(name) ? earlier_.closed->at(name) : RoundRange();
+}
+
+bool PastLeeways::has_grant(SensorId sensor) const { return own_.contains(sensor) && own_.at(sensor).start; }
+
+std::span<const Round> PastLeeways::doubted_rounds(SensorId sensor) const {
+  return own_.at(sensor).doubted_rounds;
+}
+
+void PastLeeways::add_stretches(Record& record, const std::string& name, const Own& own) const {
+  const auto earlier = earlier_.stretches.find(name);
+  std::vector<Stretch>& all = record.stretches[name] =
+      earlier == earlier_.stretches.end() ? std::vector<Stretch>() : earlier->second;
+  for (Stretch next : own.stretches) {
+    if (!all.empty() && all.back().leeway == next.leeway) {
+      next = {std::min(all.back().first, next.first), std::max(all.back().last, next.last), next.leeway};
+      all.pop_back();
+    }
+    all.push_back(next);
+  }
+  if (all.size() > max_stretches) all.erase(all.begin(), all.end() - max_stretches);
+}
+
+void PastLeeways::add_closed_rounds(Record& record, const std::string& name, const Own& own) const {
+  if (!own.start) return;
+  RoundRange closed = closed_earlier(name);
+  if (end_ > *own.start) {
+    const bool goes_on = closed.first <= *own.start && *own.start <= closed.end;
+    closed = {goes_on ? closed.first : *own.start, end_};
+  }
+  if (!record.closed) record.closed.emplace();
+  if (closed.empty()) {
+    record.closed->erase(name);
+  } else {
+    (*record.closed)[name] = closed;
+  }
+}
+
 void PastLeeways::save() try {
   if (!std::exchange(has_news_, false)) return;
   std::filesystem::create_directories(file_.parent_path());
   // Other runs may be sending other sensors.
   const Descriptor lock(::open(file_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   ::flock(lock.get(), LOCK_EX);
-  Record record = read();
+  Record record = read(file_);
   for (const auto& [sensor, own] : own_) {
-    const std::string& name = campus_.sensors[sensor].name;
-    const auto earlier = earlier_.find(name);
-    std::vector<Stretch>& all = record[name] =
-        earlier == earlier_.end() ? std::vector<Stretch>() : earlier->second;
-    for (Stretch next : own.stretches) {
-      if (!all.empty() && all.back().leeway == next.leeway) {
-        next = {std::min(all.back().first, next.first), std::max(all.back().last, next.last), next.leeway};
-        all.pop_back();
-      }
-      all.push_back(next);
-    }
-    if (all.size() > max_stretches) all.erase(all.begin(), all.end() - max_stretches);
+    add_stretches(record, campus_.sensors[sensor].name, own);
+    add_closed_rounds(record, campus_.sensors[sensor].name, own);
   }
   Bytes bytes;
   ByteWriter out(bytes);
@@ -113,9 +187,12 @@ void PastLeeways::save() try {
                              static_cast<double>(timeline_.leeway) / second));
 }
 
-void PastLeeways::finish() {
-  for (auto& [sensor, own] : own_) own.stretches.back().last = own.latest;
-  has_news_ = !own_.empty();
+void PastLeeways::finish(Round end) {
+  for (auto& [sensor, own] : own_) {
+    if (!own.stretches.empty()) own.stretches.back().last = own.latest;
+  }
+  has_news_ = first_round_.has_value();
+  end_ = end;
   save();
 }
 

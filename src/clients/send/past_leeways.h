@@ -2,10 +2,13 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
+#include <span>
 #include <unordered_map>
 
 #include "base/codec.h"
 #include "clients/send/timeline.h"
+#include "model/moments/round_set.h"
 
 namespace grove::send {
 
@@ -20,11 +23,20 @@ class PastLeeways {
   bool may_move(Micros time) const;
   std::int64_t round_of(const Entry& row);
   // For every row, since a later run may have any leeway.
-  void note_sent(const Entry& row, Micros unix_time);
+  void note_sent(const Entry& row, Round round, Micros unix_time);
+  // With Feed::ends_of_closed_rounds(). Only a sensor's first grant counts, and the others give false.
+  bool note_grant(SensorId sensor, std::vector<Round> ends);
+  bool has_grant(SensorId sensor) const;
+  // The rounds that follow one which a source from elsewhere may have closed. It may have counted there a row
+  // that a leeway moves.
+  std::span<const Round> doubted_rounds(SensorId sensor) const;
   // Before rows go out.
   void save();
   // Once no more will.
-  void finish();
+  void finish(Round end);
+
+  // The names of those for which a run that kept its record there has closed rounds.
+  static std::set<std::string> sensors_sent(const std::filesystem::path& folder);
 
  private:
   struct Stretch {
@@ -34,15 +46,26 @@ class PastLeeways {
 
     GROVE_FIELDS(first, last, leeway)
   };
-  // By sensor. The first stretch that has a time counts.
-  using Record = std::map<std::string, std::vector<Stretch>>;
+  // Both by sensor.
+  struct Record {
+    std::map<std::string, std::vector<Stretch>> stretches;  // The first that has a time counts.
+    Trailing<std::map<std::string, RoundRange>> closed;     // By the last runs that followed one another.
+
+    GROVE_FIELDS(stretches, closed)
+  };
 
   struct Own {
     std::vector<Stretch> stretches;  // The last reaches ahead, so that few rows need a write.
     Micros latest = 0;
+    std::optional<Micros> latest_of_earlier;  // Of its rows that an earlier stretch has.
+    std::optional<Round> start;               // Once granted.
+    std::vector<Round> doubted_rounds;
   };
 
-  Record read() const;
+  static Record read(const std::filesystem::path& file);
+  RoundRange closed_earlier(const std::string& name) const;
+  void add_stretches(Record& record, const std::string& name, const Own& own) const;
+  void add_closed_rounds(Record& record, const std::string& name, const Own& own) const;
   const Stretch* earlier_stretch(const Entry& row) const;
 
   const Campus& campus_;
@@ -51,6 +74,8 @@ class PastLeeways {
   Record earlier_;
   std::unordered_map<SensorId, Own> own_;
   Micros widest_ = 0;
+  Round end_ = 0;  // Of the rounds that this run closes. It reaches ahead too.
+  std::optional<Round> first_round_;
   bool has_news_ = false;
   bool has_movable_rows_ = false;
   bool has_noted_use_ = false;

@@ -47,7 +47,7 @@ class Sender {
         input_(options.file),
         watch_(Deployment(options.dir)),
         campus_(open_client()),
-        parser_(campus_, input_, options.dialect, watch_),
+        parser_(campus_, input_, options.dialect, watch_, sensors_in_service()),
         client_(*opened_),
         dispatcher_(client_, campus_, report_),
         trouble_(campus_, dispatcher_) {}
@@ -71,7 +71,11 @@ class Sender {
     }
     attach(*survey, whole);
     send_all();
-    if (past_leeways_) past_leeways_->finish();
+    // Then another source has closed the last rounds.
+    const auto is_fenced = [](const Lane& lane) { return lane.feed().stop_reason() == Verdict::fenced; };
+    if (past_leeways_)
+      past_leeways_->finish(std::ranges::any_of(dispatcher_.lanes(), is_fenced) ? 0
+                                                                                : dispatcher_.open_round());
     client_.run_until([&] { return dispatcher_.stopped(); }, goodbye_patience);
     if (leaps_) leaps_->note_doubt();
     timeline_.finish();
@@ -91,6 +95,15 @@ class Sender {
       if (!edited) return std::move(*campus);
       campus = std::move(edited);
     }
+  }
+
+  std::filesystem::path leeways_folder() const { return options_.dir / "senders" / "leeways"; }
+
+  // Those whose former calibrations have surely been in use.
+  std::set<std::string> sensors_in_service() const {
+    if (campus_.former_calibrations.empty() || options_.timeline.replay || options_.timeline.origin)
+      return {};
+    return PastLeeways::sensors_sent(leeways_folder());
   }
 
   [[noreturn]] void fail(std::string_view cause) const {
@@ -196,7 +209,7 @@ class Sender {
     if (!wanted.origin && !wanted.replay) wanted.origin = campus_.origin;
     timeline_ = choose_timeline(survey, whole, clock_, wanted);
     if (timeline_.leeway >= timeline_.interval) fail("--leeway must be shorter than a round");
-    if (survey.timed) past_leeways_.emplace(options_.dir / "senders" / "leeways", campus_, timeline_);
+    if (survey.timed) past_leeways_.emplace(leeways_folder(), campus_, timeline_);
     if (timeline_.skips_unset_clock) {
       Report::note(
           fmt::format("the times before {} lie over a year from the rest, so they are taken for an unset "
@@ -213,7 +226,10 @@ class Sender {
 
   void send_all() {
     show_notes();
+    // The grants tell which times an earlier run may have sent.
+    while (past_leeways_ && dispatcher_.awaiting_attachments(Clock::now())) client_.poll(max_sleep);
     while (true) {
+      if (past_leeways_) follow_grants();
       const bool caught_up = deal();
       // A writer that pauses may be waiting for its verdicts.
       if (caught_up && batch_.then == Then::long_pause) holds_.fill(false);
@@ -228,6 +244,39 @@ class Sender {
       client_.poll(std::chrono::ceil<std::chrono::microseconds>(
           std::clamp<Clock::duration>(until_due, {}, max_sleep)));
     }
+  }
+
+  void follow_grants() {
+    for (auto& [sensor, ends] : dispatcher_.take_grants()) {
+      if (!past_leeways_->note_grant(sensor, std::move(ends))) continue;
+      const auto moved = moved_before_grant_.extract(sensor);
+      for (const Round round : past_leeways_->doubted_rounds(sensor)) {
+        if (moved && moved.mapped().contains(round) && dispatcher_.withdraw(sensor, round))
+          refuse_as_possible_copy(sensor, round);
+      }
+    }
+  }
+
+  // Whether a source with another leeway may have counted this row in the round before. --leeway denies that,
+  // and a held value would stand in this round too.
+  bool may_have_counted(const Entry& entry, Round round) {
+    if (entry.refusal || options_.timeline.leeway || campus_.sensors[entry.sensor].hold > 0 ||
+        std::cmp_equal(round, timeline_.round_of(entry.moment - timeline_.leeway)))
+      return false;
+    if (past_leeways_->has_grant(entry.sensor))
+      return std::ranges::count(past_leeways_->doubted_rounds(entry.sensor), round) > 0;
+    moved_before_grant_[entry.sensor].add({round, round + 1});
+    return false;
+  }
+
+  void refuse_as_possible_copy(SensorId sensor, Round round) {
+    refuse({.sensor = sensor}, static_cast<std::int64_t>(round), Verdict::already_reported);
+    if (std::exchange(noted_copy_, true)) return;
+    Report::note(
+        fmt::format("a row from just before round {} is refused, since a run from another directory may have "
+                    "counted it in "
+                    "the round before; send from one directory, or give every run the same --leeway",
+                    round));
   }
 
   // Gives the dispatcher what it has room for. Returns whether that was all the input so far.
@@ -277,8 +326,10 @@ class Sender {
         return false;
       } else {
         dispatcher_.enlist(entry.sensor);
-        if (past_leeways_) past_leeways_->note_sent(entry, now.unix_time);
-        if (!add(entry, round)) {
+        if (past_leeways_) past_leeways_->note_sent(entry, round, now.unix_time);
+        if (may_move && may_have_counted(entry, round)) {
+          refuse_as_possible_copy(entry.sensor, round);
+        } else if (!add(entry, round)) {
           refuse(entry, round, entry.refusal.value_or(Verdict::duplicate));
         }
         latest_moment_ = std::max(latest_moment_, entry.moment);
@@ -379,9 +430,10 @@ class Sender {
   Timeline clock_;
   Timeline timeline_;
   EarlyRows early_rows_{timeline_};
-  std::optional<PastLeeways> past_leeways_;     // If the rows have times.
-  std::optional<std::string> undated_history_;  // Why the input's times have no rounds.
-  std::map<SegmentId, Verdict> kept_out_;       // If all the segments of a file of times are.
+  std::optional<PastLeeways> past_leeways_;          // If the rows have times.
+  std::optional<std::string> undated_history_;       // Why the input's times have no rounds.
+  std::map<SegmentId, Verdict> kept_out_;            // If all the segments of a file of times are.
+  std::map<SensorId, RoundSet> moved_before_grant_;  // The rounds to which a leeway has moved rows.
   std::optional<Leaps> leaps_;
   Batch batch_;
   std::size_t position_ = 0;
@@ -391,6 +443,7 @@ class Sender {
   bool is_stream_ = false;
   bool awaits_rows_ = false;  // Only later ones can give the present entry its round.
   bool was_sorted_here_ = false;
+  bool noted_copy_ = false;
   bool noted_disorder_ = false;
   bool noted_leeway_ = false;
   bool noted_overturn_ = false;

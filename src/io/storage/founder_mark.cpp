@@ -31,6 +31,11 @@ std::optional<std::string> identity_of_recent(const fs::path& anchor) {
   return fmt::format("{}-{}.{:09}", file.st_ino, file.st_ctim.tv_sec, file.st_ctim.tv_nsec);
 }
 
+bool is_unread(const fs::path& folder) {
+  struct stat facts{};
+  return ::stat(folder.c_str(), &facts) == 0 && facts.st_atim.tv_sec == 0;
+}
+
 }  // namespace
 
 void make_founder_mark(const fs::path& data_dir) {
@@ -61,10 +66,13 @@ void make_copy_witness(const fs::path& dir) {
 }
 
 bool take_copy_witness(const fs::path& dir) {
-  struct stat folder{};
-  const bool is_unread = ::stat((dir / witness_name).c_str(), &folder) == 0 && folder.st_atim.tv_sec == 0;
-  remove_all(dir / witness_name);
-  return is_unread;
+  const fs::path witness = dir / witness_name;
+  const bool was_unread = is_unread(witness);
+  // A mount option, an attribute or the kind of file system may keep a listing from leaving any trace.
+  std::error_code error;
+  const bool shows_listing = fs::is_empty(witness, error) && !is_unread(witness);
+  remove_all(witness);
+  return was_unread && shows_listing;
 }
 
 }  // namespace grove::storage

@@ -145,7 +145,18 @@ void await_absence(const Backend& backend, const Request& request, const SensorS
   for (;; std::this_thread::sleep_for(silence_poll)) {
     if (request.cancellation.stop_requested()) throw HttpError(503, "the request was given up");
     const std::vector<SignOfLife> signs = signs_of_life(backend, sensors);
-    refuse_if_live(check.objection(signs), campus);
+    const std::optional<SegmentId> live = check.objection(signs);
+    const auto cannot_hear = [&](const SignOfLife& sign) {
+      return sign.is_of_other_release && sign.segment == live;
+    };
+    if (std::ranges::any_of(signs, cannot_hear)) {
+      throw HttpError(409,
+                      fmt::format("the gateway of \"{}\" is of an earlier release and may be running. It "
+                                  "would go on acknowledging readings that never count: upgrade it, or "
+                                  "see that it has stopped and give --force",
+                                  campus.segments[*live].name));
+    }
+    refuse_if_live(live, campus);
     if (check.has_listened(signs, EventLoop::now())) return;
   }
 }

@@ -38,6 +38,15 @@ nlohmann::json describe(const Journals::Entry& journal) {
   return {{"gateway", journal.gateway}, {"hosts", std::move(hosts)}};
 }
 
+// The leader must learn that it lives, and it asks the next replica only after a 503.
+[[noreturn]] void refuse_other_release(const Backend& backend, SegmentId segment, JournalId journal) {
+  const bool leads = backend.on_loop([segment, journal](Collector& collector, const ReplicaStatus&) {
+    return collector.note_other_release(segment, journal, EventLoop::now());
+  });
+  if (!leads) throw HttpError(503, "this replica is not the leader");
+  throw UserError("this gateway is of another release than the collector");
+}
+
 }  // namespace
 
 void SiteRoutes::campus(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
@@ -62,10 +71,11 @@ void SiteRoutes::hosts(const Backend& backend, const HttpRequest& request, HttpR
         edition_of(backend.current_view().timeline->campus)->slicer, backend.host.installed_campus());
     if (!own || !own->contains(report.segment)) throw HttpError(403, "this token is not for that segment");
   }
-  if (request.param("protocol") != std::to_string(gateway_protocol_version))
-    throw UserError("this gateway is of another release than the collector");
   try {
     ByteReader in(as_bytes(request.body));
+    // Every release begins its report with the journal.
+    if (request.param("protocol") != std::to_string(gateway_protocol_version))
+      refuse_other_release(backend, report.segment, decoded<JournalId>(in));
     report.content = decoded<HostReport>(in);
   } catch (const MalformedInput& error) {
     throw UserError(error.what());

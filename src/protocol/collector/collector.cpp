@@ -262,6 +262,11 @@ bool Collector::answer(GatewayReport report, std::function<void(GatewayAnswer)> 
   return can;
 }
 
+bool Collector::note_other_release(SegmentId segment, JournalId journal, Micros now) {
+  if (leads()) leader_->post(news_of_other_release(segment, journal), now);
+  return leads();
+}
+
 std::vector<UseNews> Collector::link_use() const {
   if (!leads()) return {};
   const auto news = std::views::values(mesh_.link_use());

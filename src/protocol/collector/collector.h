@@ -51,6 +51,8 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   // For a report that has not come through a relay. False unless this replica leads. The answer may never
   // come.
   bool answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer);
+  // A host of that journal has called, and cannot be understood. False unless this replica leads.
+  bool note_other_release(SegmentId segment, JournalId journal, Micros now);
 
   std::vector<SignOfLife> signs_of_life(const SensorSet& sensors) const;
 

@@ -61,6 +61,7 @@ class Leader final : private Epochs::Listener {
   void answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer) {
     questions_.answer(std::move(report), std::move(on_answer));
   }
+  void post(TroubleNews news, Micros now) { troubles_.post(std::move(news), now); }
   void drop_waiting_edits() { questions_.drop_edits(); }
   // These two go in the term's first entry, before any answer is given or any round can become final.
   void begin_history(LostLog lost) { feed_.add(std::move(lost)); }

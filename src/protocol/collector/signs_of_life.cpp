@@ -15,7 +15,7 @@ constexpr Micros last_copys_memory = brief_absence - second / 2;
 constexpr Micros takeover_memory = brief_absence + 5 * second;
 
 std::optional<Micros> last_heard(JournalId journal, const Ledger& ledger, const TroubleBoard& board) {
-  std::optional<Micros> last;
+  std::optional<Micros> last = board.heard_at(journal);
   for (const SegmentId segment : ledger.seats().segments_of(journal)) {
     for (const std::uint64_t token : ledger.seats().accounts().at({segment, journal}).leases)
       last = std::max(last, board.heard_at(token));
@@ -35,6 +35,13 @@ bool lacks_inputs(JournalId journal, const Ledger& ledger, const TroubleBoard& b
 }
 
 }  // namespace
+
+TroubleNews news_of_other_release(SegmentId segment, JournalId journal) {
+  return {
+      {{"other_release", 1, "has a host of another release, which keeps its readings until it is upgraded"}},
+      segment,
+      journal};
+}
 
 std::optional<Survivor> WaitingMembers::note(const GatewayReport& report, const Ledger& ledger,
                                              Micros unix_time) {
@@ -138,12 +145,18 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
     // A journal is retired as a whole, and a partner is not lost, if it serves anywhere.
     if (!sign.survivors || !waiting.has_primary(*sign.survivors))
       sign.heard_at = last_heard(key.journal, ledger, board);
+    sign.is_of_other_release = board.heard_at(key.journal).has_value();
     return sign;
   };
   std::vector<SignOfLife> signs;
   for (const auto& [token, lease] : ledger.leases().active()) {
-    if (lease.binding && !lease.seating && lease.sensors.overlaps(sensors))
-      signs.push_back({lease.segment, board.heard_at(token), lease.incarnation, lease.sensors});
+    if (!lease.binding || lease.seating || !lease.sensors.overlaps(sensors)) continue;
+    const bool is_old_gateway = lease.seal.trails;
+    signs.push_back({.segment = lease.segment,
+                     .heard_at = is_old_gateway ? never : board.heard_at(token),
+                     .incarnation = lease.incarnation,
+                     .sensors = lease.sensors,
+                     .is_of_other_release = is_old_gateway});
   }
   for (const SeatBook::Key key : ledger.seats().accounts_for(sensors, ledger.seat_view())) {
     const std::vector<std::uint64_t>& tokens = ledger.seats().accounts().at(key).leases;

@@ -19,7 +19,12 @@ struct SignOfLife {
   // For the members of its journal that are in touch, and wait for another host.
   std::optional<KeepCopy> survivors;
   bool has_just_lost_copy = false;  // So the person may not know that it goes on.
+  // It would hear of no retirement. One from before journals cannot be heard either, so it passes for alive.
+  bool is_of_other_release = false;
 };
+
+// Stands for the news that such a host cannot give. The journal's id is its token.
+TroubleNews news_of_other_release(SegmentId segment, JournalId journal);
 
 // Members of journals that have lately said that they cannot go on.
 class WaitingMembers {

@@ -42,6 +42,11 @@ class Ledger {
 
   Ledger() = default;
   explicit Ledger(Parts parts);
+  // For the converter too: when the sensor last had a reading.
+  void recall_upload(SensorId sensor, Micros unix_time) {
+    if (frontier(sensor) > 0)
+      pace_.recall_upload(clock_.start_of(frontier(sensor) - 1), unix_time, founded_unix_);
+  }
 
   // Call it first for each entry. A term of a later history opens a roll call.
   void enter_term(std::uint64_t term, Micros unix_time);

@@ -98,6 +98,8 @@ class Source final : public Machine {
 
   // It must not supplement the rounds that these list as taken, or put them into a wave.
   std::span<const LeaseRun> runs() const { return grant_->runs; }
+  // As in a Grant.
+  RoundSet reported_by_others() const { return grant_->reported.value_or(RoundSet()); }
   std::uint64_t incarnation() const { return grant_->incarnation; }
   // The leader's Unix time and campus, as it said within the last seconds unless it is out of reach.
   Micros collector_time(Micros now) const { return supplements_->collector_time(now); }
