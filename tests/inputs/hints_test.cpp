@@ -147,6 +147,54 @@ TEST(Hints, AWordWithOtherMeaningsScalesOnlyTheValueThatItNames) {
   }
 }
 
+TEST(Hints, ATitleInDoubtIsNotHiddenByAnotherUnit) {
+  const auto titled = [](const std::string& sensor, std::string_view unit, const std::string& title,
+                         std::string_view head = "") {
+    return file(sensor, unit, fmt::format("{}round,{}\n0,68", head, title), {.sensor = sensor});
+  };
+  EXPECT_THAT(titled("roof_watts", "W", "Inverter 1 kW"), stops_for("Inverter 1 kW"));
+  EXPECT_THAT(titled("outside_degC", "degC", "Temp Out F"), stops_for("Temp Out F"));
+  EXPECT_THAT(titled("outside_degC", "degC", "Supply_F"), stops_for("Supply_F"));
+  EXPECT_THAT(titled("outside_degF", "degC", "Temp Out C"), stops_for("outside_degF"));
+  EXPECT_THAT(titled("roof", "W", "Inverter 1 kW", "Unit: W\n"), stops_for("Inverter 1 kW"));
+  EXPECT_THAT(titled("roof", "W", "Inverter 1 kW", "Unit: kW\n"), counts("68000"));
+  EXPECT_THAT(titled("roof_kw", "W", "Inverter 1 kW"), counts("68000"));
+}
+
+TEST(Hints, AUnitOfSeveralValuesOverrulesNoName) {
+  EXPECT_THAT(payload("d.temp1_f", "degC", R"({"temp1_f":68,"temp1_c":20,"units":"C"})"),
+              Gives("wrong_unit", "temp1_f"));
+  EXPECT_THAT(payload("d.temp1_c", "degC", R"({"temp1_f":68,"temp1_c":20,"units":"C"})"), counts("20"));
+  EXPECT_THAT(payload("d.cell1_mv", "V", R"({"cell1_mv":330,"pack":52.8,"unit":"V"})"),
+              Gives("wrong_unit", "cell1_mv"));
+  EXPECT_THAT(payload("d.solar_5_kw", "W", R"({"solar_5_kw":700,"unit":"W"})"), counts("700"));
+  EXPECT_THAT(payload("d.zone_f", "degC", R"({"zone_e":21,"zone_f":20,"unit":"C"})"), counts("20"));
+}
+
+TEST(Hints, AFactorThatCanBeNothingElseReachesLongerNames) {
+  for (const auto& [key, factor] : {std::pair{"tmpcab", R"("tmp_sf":-1)"},
+                                    {"soc_max", R"("soc_scale":0.01)"},
+                                    {"DCW_1", R"("DCW_SF":1)"},
+                                    {"P_L1", R"("P_SF":2)"}}) {
+    EXPECT_THAT(payload(fmt::format("d.{}", key), "W", fmt::format(R"({{"{}":412,{}}})", key, factor)),
+                Gives("wrong_unit", "factor"));
+  }
+  EXPECT_THAT(file("tmpcab", "degC", "round,tmpcab,tmp_sf\n0,41,0\n1,412,-1"), stops_for("tmp_sf"));
+}
+
+TEST(Hints, APowerOfTenIsAPowerFactorOnlyIfTheMeterShowsThat) {
+  EXPECT_THAT(payload("d.power", "W", R"({"power":500,"voltage":2301,"factor":0.1})"),
+              Gives("wrong_unit", "factor"));
+  EXPECT_THAT(file("power", "W", "round,power,voltage,factor\n0,500,2301,0.1"), stops_for("factor"));
+  EXPECT_THAT(payload("d.Power", "W", R"({"Power":5,"ApparentPower":50,"Voltage":230,"Factor":0.10})"),
+              counts("5"));
+}
+
+TEST(Hints, AKindOfMeterYieldsToAStatedUnit) {
+  EXPECT_THAT(payload("d", "W", R"({"value":68,"unit":"W","type":"kWh meter"})"), counts("68"));
+  EXPECT_THAT(payload("d", "W", R"({"value":68,"type":"kWh meter"})"), Gives("unknown_sensor", "kWh"));
+}
+
 TEST(Hints, OrdinaryExportsLoadUnedited) {
   EXPECT_THAT(payload("d", "degC", "68.0 °F {ok}"), counts("20"));
   EXPECT_THAT(payload("d", "degC", "68.0 °F {fault,stale} @ def").result,

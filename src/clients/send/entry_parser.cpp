@@ -760,9 +760,15 @@ EntryParser::Name EntryParser::find_unit_in_name(SensorId sensor) const {
   const NamedUnit titled =
       unit_for(wanted, recall<units_in_name>(columns_.titles[columns_.values[0].column]));
   if (titled.has_factor) return {titled, true};
-  if (!columns_.values[0].unit.empty()) return {named};
-  if (titled.unit == nullptr || (named.is_sure() && (!titled.is_sure() || titled.unit == named.unit)))
+  const Columns::Values& values = columns_.values[0];
+  if (!values.unit.empty() && (!values.unit_is_from_remark || titled.unit == recall<find_unit>(values.unit)))
     return {named};
+  if (titled.unit == nullptr || (named.is_sure() && titled.unit == named.unit)) return {named};
+  // A title in doubt stops the file only if it has another unit than the metric's.
+  if (named.is_sure() && !titled.is_sure() && titled.unit == wanted && values.unit.empty()) {
+    named.certainty = NamedUnit::Certainty::doubtful;
+    return {named};
+  }
   return {{.unit = titled.unit,
            .certainty = named.is_sure() ? NamedUnit::Certainty::doubtful : titled.certainty,
            .may_be_rating = titled.may_be_rating},

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "clients/send/columns.h"
@@ -18,11 +18,12 @@ class FactorColumns {
                     const Calibration* calibration);
 
  private:
-  std::vector<std::size_t> find_nearest(SensorId sensor, const Columns::Values& values) const;
+  std::vector<std::size_t> find_nearest(Cells row, SensorId sensor, const Columns::Values& values) const;
 
   const Campus& campus_;
   const Columns& columns_;
-  std::unordered_map<SensorId, std::vector<std::size_t>> nearest_;
+  // By sensor, and by which of the factors are plain.
+  std::map<std::pair<SensorId, std::vector<bool>>, std::vector<std::size_t>> nearest_;
 };
 
 }  // namespace grove::send

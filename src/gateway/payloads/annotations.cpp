@@ -234,9 +234,12 @@ Annotation Annotations::as_factor(const Message::Field& field, const Mapping& ma
   const Role role = is_in_table ? read_factor_key(object.key).role : own.role;
   if (role == Role::none || !NumberText::scan(field.text) || is_reading(field, mapping, table)) return {};
   if (may_be_power_factor(field.key, field.text)) {
-    if (!is_of_meter_)
-      is_of_meter_ = are_keys_of_a_meter(message_->fields | std::views::transform(&Message::Field::key));
-    if (*is_of_meter_) return {};
+    const bool is_plain = is_plain_factor(field.text);
+    std::optional<bool>& is_of_meter = is_of_meter_.at(is_plain ? 1 : 0);
+    if (!is_of_meter)
+      is_of_meter =
+          are_keys_of_a_meter(message_->fields | std::views::transform(&Message::Field::key), is_plain);
+    if (*is_of_meter) return {};
   }
   return {.role = role,
           .subject = is_in_table ? as_subject(field.key) : own.subject,
@@ -390,7 +393,7 @@ bool Annotations::read(const Message& message, const Mapping& mapping, const Sen
   has_link_quality_.reset();
   keys_of_numbers_.reset();
   device_.reset();
-  is_of_meter_.reset();
+  is_of_meter_ = {};
   const bool is_mapped = mapping.time || mapping.unit || mapping.quality;
   const bool is_in_doubt = mapping.is_guess && !(mapping.is_for_zigbee2mqtt() && has_link_quality());
   const bool has_usual_time = is_in_doubt && falls_back(Role::time, message, mapping);

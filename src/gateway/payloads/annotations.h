@@ -108,8 +108,8 @@ class Annotations {
 
   const Message* message_ = nullptr;
   std::optional<const SensorTable::Name*> device_;
-  std::optional<bool> is_of_meter_;
-  std::vector<Annotation> all_;  // In order of scope.
+  std::array<std::optional<bool>, 2> is_of_meter_;  // The second is for a plain factor.
+  std::vector<Annotation> all_;                     // In order of scope.
   std::size_t unit_count_ = 0;
   std::vector<bool> is_annotation_;
   std::optional<std::vector<std::string_view>> keys_of_numbers_;  // Sorted.

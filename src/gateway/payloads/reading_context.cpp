@@ -168,7 +168,8 @@ std::optional<std::uint32_t> distance_of(const Annotation& factor, const Reading
                                 : field.object == 0      ? reading.message.device
                                                          : reading.message.objects[field.object].key;
   const MetricReader& metric = *reading.match.metric;
-  return distance_of_factor(factor.field->key, factor.subject, name, metric.name(), metric.unit());
+  return distance_of_factor(factor.field->key, is_plain_factor(factor.text()), factor.subject, name,
+                            metric.name(), metric.unit());
 }
 
 std::optional<Objection> check_factors(const ReadingContext& reading, const Mapping::Rule* rule) {
@@ -287,7 +288,9 @@ class UnitSearch {
       add_measurement();
     }
     // The maker's own field for the unit knows better than a name that a user chose.
-    evidence_.name(named_, name_, reading_.mapping.is_certain() ? distance : 0);
+    const bool is_among_others = reading_.match.is_by_field && !is_only_reading(reading_);
+    const bool yields = reading_.mapping.is_certain() || !(named_.is_sure() || is_among_others);
+    evidence_.name(named_, name_, yields ? std::max(distance, named_.is_sure() ? 0 : unkeyed) : 0);
     return evidence_.rule();
   }
 
@@ -471,7 +474,15 @@ std::optional<Objection> ReadingContext::check_quantity() const {
   if (annotations.empty()) return std::nullopt;
   std::optional<Objection> objection;
   annotations.visit_scopes(field, [&](Scope scope) {
+    const auto has_fitting_unit = [&](const Annotation& one) {
+      return one.role == Role::unit && read_key(one.field->key).role == Role::unit &&
+             bearing_of(one, *this) != Bearing::none &&
+             measure_the_same(recall<find_unit>(unit_of(one)), match.metric->unit());
+    };
     const auto other = std::ranges::find_if(scope, [&](const Annotation& one) {
+      // A "kWh meter" has a power too.
+      const std::optional<std::string_view> kind = before_last_words("meter", one.text());
+      if (kind && !names_any_quantity(*kind) && std::ranges::any_of(scope, has_fitting_unit)) return false;
       // "type": "Import (kW)" has passed for a unit.
       const Meaning meaning = one.role == Role::unit ? read_key(one.field->key) : Meaning{one.role};
       return meaning.role == Role::quantity && meaning.subject.empty() &&

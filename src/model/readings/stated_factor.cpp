@@ -17,6 +17,11 @@ bool may_scale_longer_name(std::string_view key, std::string_view subject, std::
   const std::vector<std::string_view> words = words_of_key(name);
   if (!words.empty() && (is_value_key(words.back()) || is_among({"raw", "counts", "adc"}, words.back())))
     return true;
+  const std::string_view rest = name.substr(name.find(subject) + subject.size());
+  const std::size_t number = rest.find_first_not_of("_- Ll");
+  if (number != rest.npos && is_key_separator(rest[0]) &&
+      std::ranges::all_of(rest.substr(number), absl::ascii_isdigit))
+    return true;
   return is_of_sunspec || names_any_quantity(subject) || recall<find_unit>(subject) != nullptr;
 }
 
@@ -32,14 +37,23 @@ bool may_be_power_factor(std::string_view key, std::string_view text) {
   return number && std::abs(to_double(*number)) <= 1;
 }
 
-std::optional<std::uint32_t> distance_of_factor(std::string_view key, std::string_view subject,
+bool is_plain_factor(std::string_view text) {
+  const std::optional<Decimal> exact = number_in(text);
+  if (!exact) return false;
+  const double number = to_double(*exact);
+  const double exponent = number > 0 ? std::log10(number) : number;
+  return exponent < -0.5 && exponent > -10 && std::abs(exponent - std::round(exponent)) < 1e-9;
+}
+
+std::optional<std::uint32_t> distance_of_factor(std::string_view key, bool is_plain, std::string_view subject,
                                                 std::string_view name, std::string_view metric,
                                                 const Unit* metric_unit) {
   constexpr std::uint32_t farthest = max_key_bytes * (max_key_bytes + 1);
   if (subject.empty()) return farthest;
   // SunSpec's V_SF is that of PhVphA, rather than A_SF. And VAr_SF is that of VAr, rather than V_SF.
   if (const std::size_t start = name.substr(0, max_key_bytes).find(subject);
-      start != name.npos && (name.ends_with(subject) || may_scale_longer_name(key, subject, name)))
+      start != name.npos &&
+      (is_plain || name.ends_with(subject) || may_scale_longer_name(key, subject, name)))
     return (start + 1) * max_key_bytes - subject.size();
   const bool names_metric = (is_quantity(subject) && names_quantity_of(subject, metric, metric_unit)) ||
                             measure_the_same(recall<find_unit>(subject), metric_unit);

@@ -84,6 +84,14 @@ Ruling UnitEvidence::rule() const {
                                 ? named_.is_sure() && name_distance_ <= nearest_.distance && !names_the_device
                                 : named_.is_sure() || (named_.unit != nullptr && named_.unit != known_);
   if (name_matters) return rule_on_name();
+  // What is stated for several values may not be meant for this one.
+  if (is_stated && !named_.is_sure() && named_.certainty > NamedUnit::Certainty::initial &&
+      name_distance_ < nearest_.distance && measure_the_same(named_.unit, known_) &&
+      !agree(named_.spelling(), nearest_.unit)) {
+    return {nearest_, Flaw::doubt,
+            fmt::format("the name {} may state the unit {}, but {} says {}", shown(name_), named_.spelling(),
+                        nearest_.where(), shown(nearest_.unit))};
+  }
   const Claim* const mention = mention_against(nearest_);
   if (mention == nullptr) return {nearest_};
   return {*mention, Flaw::doubt,
