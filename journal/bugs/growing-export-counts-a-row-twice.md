@@ -8,7 +8,16 @@
 
 **Fix.** `PastLeeways` keeps, in the sender's directory, which leeway each sensor's times have had. It is synced before rows go out, and later runs follow it.
 
-**Cost.** A later `--leeway` does not move times that were sent, nor after a killed run those a little past them. Deleting the file ends that.
+**Another directory** has no such record, and the row counted twice again. Take an early row whose own round is closed, and whose next is open. Either the last run
+had a leeway and ended with the row before, or it had none and ended with this row. The collector keeps only sums, so both give the same grant. The row is therefore refused,
+unless this directory closed that round: its record now has those rounds too. Rows of a segment that attaches late are taken back from the queue.
+`--leeway` is taken at its word, or a logger that is sent from a new container each day would lose a row a day with no remedy.
+
+**A killed run's** record reaches ahead of what it sent, which gave its leeway to later times. The next run's grant fences it, so the record is cut back to the closed rounds.
+
+**Cost.** A later `--leeway` does not move times that were sent. A change of directory can cost each sensor one row, which is refused.
+
+**Left.** The rounds that a killed run has recorded reach ahead too. If another directory ends among them before this one runs again, its last row is not doubted.
 
 **Not chosen.** Only "always" and "never" give a round by the time alone, and both were bugs. To go by the earlier rows alone fails for an export that also drops its oldest rows.
 
