@@ -33,6 +33,7 @@ std::vector<std::size_t> FactorColumns::find_nearest(Cells row, SensorId sensor,
 std::string FactorColumns::check(Cells row, SensorId sensor, const Columns::Values& values,
                                  const Calibration* calibration) {
   std::vector<bool> are_plain;
+  are_plain.reserve(columns_.factors.size());
   for (const std::size_t column : columns_.factors) are_plain.push_back(is_plain(row, column));
   const auto [nearest, is_new] = nearest_.try_emplace({sensor, std::move(are_plain)});
   if (is_new) nearest->second = find_nearest(row, sensor, values);
