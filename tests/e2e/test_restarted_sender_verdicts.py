@@ -109,6 +109,27 @@ def test_a_row_with_an_old_and_a_new_error_code(clusters: Clusters, cleanup: Exi
         edit_metric(site, error_codes=[85, 50])
 
 
+@pytest.mark.xfail(reason="no digest is written for a row with no reading", strict=False)
+def test_a_row_with_only_an_error_code(clusters: Clusters, cleanup: ExitStack) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}, metric={"error_codes": [85]}), "--replicas", 1)
+    for is_first in True, False:
+        sender = run(cleanup, site, ["x"], True, is_first=is_first)
+        assert [sender.send(number, [value]).wait(30).verdicts["x"]
+                for number, value in enumerate([20, 85, 22])] == [
+            Verdict.SAVED, Verdict.ERROR_CODE, Verdict.SAVED]
+        sender.abandon()
+
+
+@pytest.mark.xfail(reason="the restart does not know which value the earlier run left out", strict=False)
+def test_a_value_that_is_no_error_code_any_more(clusters: Clusters, cleanup: ExitStack) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}, metric={"error_codes": [85, 99]}), "--replicas", 1)
+    for is_first in True, False:
+        sender = run(cleanup, site, ["x", "y"], True, is_first=is_first)
+        assert sender.send(0, [20, 85]).wait(30).verdicts["x"] == Verdict.SAVED
+        sender.abandon()
+        edit_metric(site, error_codes=[99])
+
+
 def test_a_lease_that_an_edit_has_ended_still_gives_verdicts(clusters: Clusters, cleanup: ExitStack) -> None:
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
     first = run(cleanup, site, ["x"], False, is_first=True)
