@@ -14,11 +14,18 @@ from test_known_issues_waits import restore_and_wait
 from test_tenants_through_edits import bearer, totals
 
 
+@pytest.mark.parametrize("lacks_records", [False, True])
 @pytest.mark.parametrize("group_by", [["id"], ["id", "tenant"]])
 def test_each_tenant_reads_only_their_own_time_again(cleanup: ExitStack, clusters: Clusters, tmp_path: Path,
-                                                     group_by: list[str]) -> None:
+                                                     group_by: list[str], lacks_records: bool) -> None:
+    def edit_unrecorded(tenant: str) -> None:
+        """As one from over 100 edits ago. It adds a sensor."""
+        idle.append(f"idle-{tenant}")
+        apply(site, let_to(tenant))
+        unrecorded.append(max((site.dir / "edits").iterdir()))
+
     def let_to(tenant: str) -> Json:
-        campus = campus_of({"a": ["x"], "idle": list(tenants)}, 200, group_by=group_by)
+        campus = campus_of({"a": ["x"], "idle": idle}, 200, group_by=group_by)
         for sensor in campus["segments"][1]["sensors"]:  # A token needs a sensor with its tag.
             sensor["tags"]["tenant"] = sensor["name"]
         campus["segments"][0]["tags"] = {"tenant": tenant}
@@ -29,16 +36,22 @@ def test_each_tenant_reads_only_their_own_time_again(cleanup: ExitStack, cluster
         return [sum(total for _, _, total in totals(site, bearer(site, tenant))) for tenant in tenants]
 
     tenants = "first", "second", "third"
+    idle = list(tenants)
+    unrecorded: list[Path] = []
     site = clusters.up(let_to(tenants[0]), "--replicas", 1)
     gateway = serving(Gateway(cleanup, site, *HTTP, segment="a"))
     site.run("backup", tmp_path / "backup")
     for version, tenant in enumerate(tenants, 1):
         if version > 1:
             apply(site, let_to(tenant))
-            gateway.logged(f"version {version}")
+            gateway.logged(f"version {version + len(unrecorded)}")
         await_round(site, 3)
         put(gateway, x=10 * version)
         wait_until(lambda: readable(site) == version, "the reading")
+        if lacks_records:
+            edit_unrecorded(tenant)
+    for record in unrecorded:
+        record.unlink()
     site.fault("wipe", "collector-1")
     site.run("restore", tmp_path / "backup")
     site.run("start", "collector-1")

@@ -63,9 +63,17 @@ struct Committer {
 void bring_back(std::span<PastEdit> undone, const Campus& current, const Campus& next, Committer& apply) {
   const Campus* last = &current;
   for (auto& [version, first_round] : undone) {
+    // The collector takes one version at a time. Those without a record change nothing.
+    for (std::uint32_t number = last->version + 1; number < version.version; ++number) {
+      Campus step = *last;
+      step.version = number;
+      make_harmless(step, *last, next);
+      apply.api.apply(step, apply.lost_ids, 0);
+    }
     make_harmless(version, *std::exchange(last, &version), next);
     apply(version, first_round);
   }
+  if (last->version + 1 < next.version) return;
   // What the file changes beyond those is an edit of now. But only a restore's edit may remove the segment of
   // a gateway that has yet to deliver.
   for (SegmentId id = 0; id < last->segments.size(); ++id) {
@@ -149,8 +157,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   const bool in_step = encode_numbered(known) == encode_numbered(current);
   const CampusInput input = reading.get();
   std::vector<PastEdit> undone = edits_since(deployment, current, known);
-  Campus wanted =
-      undone.empty() ? apply_edit_knowing(current, known, input.campus) : apply_edit(known, input.campus);
+  Campus wanted = apply_edit_knowing(undone.empty() ? current : undone.back().campus, known, input.campus);
   keep_keys_shut_out(wanted, known);
   // A clock that is ahead would put the new settings off.
   if (has_undated_settings(wanted))
@@ -182,6 +189,10 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   }
   issue_keys(deployment, next);
   if (!deployment.is_lab()) note_moved_segments(deployment, current, next.campus());
+
+  // The answer to its edit was lost, or somebody else made that. Sent again, it only gets its date.
+  if (current.version > 1 && !was_taken_back && !has_noted_edit(deployment, current.version))
+    note_edit(deployment, current, api.apply(current));
 
   Committer apply{deployment, api, was_taken_back ? known.sensors.size() : 0};
   if (!undone.empty()) bring_back(undone, current, next.campus(), apply);

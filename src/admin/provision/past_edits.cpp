@@ -35,14 +35,20 @@ void note_edit(const Deployment& deployment, const Campus& campus, Round first_r
   if (campus.version > kept_edits) std::filesystem::remove(file_of(deployment, campus.version - kept_edits));
 }
 
+bool has_noted_edit(const Deployment& deployment, std::uint32_t version) {
+  return std::filesystem::exists(file_of(deployment, version));
+}
+
 std::vector<PastEdit> edits_since(const Deployment& deployment, const Campus& current, const Campus& known) {
   std::vector<PastEdit> edits;
   for (std::uint32_t version = current.version + 1; version <= known.version; ++version) {
     std::optional<PastEdit> edit = read_edit(file_of(deployment, version));
-    if (!edit || edit->campus.version != version ||
-        !keeps_ids(edits.empty() ? current : edits.back().campus, edit->campus) ||
+    const Campus& before = edits.empty() ? current : edits.back().campus;
+    if (!edit || edit->campus.version != version || !keeps_ids(before, edit->campus) ||
         !keeps_ids(edit->campus, known))
-      return {};
+      continue;
+    if (version == known.version) edit->campus = known;
+    join_versions(edit->campus, before);
     edits.push_back(std::move(*edit));
   }
   return edits;

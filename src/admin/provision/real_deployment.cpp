@@ -4,6 +4,7 @@
 
 #include "admin/provision/bundles.h"
 #include "admin/provision/campus_input.h"
+#include "admin/provision/past_edits.h"
 #include "admin/provision/rotation.h"
 #include "io/http/server_certificate.h"
 #include "io/keys/authority.h"
@@ -57,6 +58,7 @@ bool move_replicas(const Deployment& deployment, const std::filesystem::path& ca
   site.check(deployment, topology);
   issue_keys(deployment, topology);
   site.adopt(deployment, topology, NodeState::as_in_directory);
+  note_edit(deployment, topology.campus(), 0);  // It changes no round.
   deployment.write_campus(topology.campus(), input.text);
   return true;
 }

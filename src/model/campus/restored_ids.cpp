@@ -69,19 +69,23 @@ bool keeps_id(const Campus& earlier, const Campus& later, SensorId sensor) {
   return sensor < later.sensors.size() && meaning_in(earlier) == meaning_in(later);
 }
 
+void join_versions(Campus& next, const Campus& before) {
+  for (SensorId id = 0; id < next.sensors.size(); ++id) {
+    Sensor& sensor = next.sensors[id];
+    const bool is_new = id >= before.sensors.size();
+    sensor.added_in = is_new ? next.version : before.sensors[id].added_in;
+    if (sensor.retired())
+      sensor.retired_in =
+          is_new || !before.sensors[id].retired() ? next.version : before.sensors[id].retired_in;
+  }
+}
+
 Campus apply_edit_knowing(const Campus& current, const Campus& known, const Campus& as_written) {
   if (known.version <= current.version || !keeps_ids(current, known)) return apply_edit(current, as_written);
   Campus next = apply_edit(known, as_written);
   keep_keys_shut_out(next, current);
   next.version = current.version + 1;
-  for (SensorId id = 0; id < next.sensors.size(); ++id) {
-    Sensor& sensor = next.sensors[id];
-    const bool is_new = id >= current.sensors.size();
-    sensor.added_in = is_new ? next.version : current.sensors[id].added_in;
-    if (sensor.retired())
-      sensor.retired_in =
-          is_new || !current.sensors[id].retired() ? next.version : current.sensors[id].retired_in;
-  }
+  join_versions(next, current);
   return next;
 }
 

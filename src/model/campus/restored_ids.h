@@ -16,6 +16,9 @@ bool keeps_id(const Campus& earlier, const Campus& later, SensorId sensor);
 // give it.
 bool has_new_ways(const Campus& earlier, const Campus& later);
 
+// Dates the ids that `next` adds or retires by its own version, as if it followed `before` at once.
+void join_versions(Campus& next, const Campus& before);
+
 // Like apply_edit. If `known` is a later version that `current` has lost, the result has its ids too.
 Campus apply_edit_knowing(const Campus& current, const Campus& known, const Campus& as_written);
 
