@@ -79,6 +79,23 @@ TEST_F(Remnants, NoRoundWaitsForOneThatNeverReturned) {
   EXPECT_EQ(retired.answer.leases.at(0).state, State::retired);
 }
 
+TEST_F(Remnants, OnceItHasReturnedInOneSegmentRoundsWaitForItsOthers) {
+  load(backup);
+  PlainJournal other{*this, 1, 0};
+  other.serve(3, testing::sensor_range(0, 4));
+  const Bytes of_both = checkpoint();
+  commit(ledger.retirement_of(testing::sensor_range(0, 6)));
+  restore_on_same_disks(of_both);
+  come_back();
+  wait_a_day();
+  restore_on_same_disks(of_both);
+  retired.tell();
+  wait_a_day();
+  EXPECT_TRUE(ledger.seats().awaited().contains({0, 1}));
+  EXPECT_EQ(other.want({}).end(3, 15).tell().leases.at(0).state, State::open);
+  EXPECT_FALSE(ledger.seats().awaits_gateways());
+}
+
 TEST_F(Remnants, OneThatRanOnTakesNoRoundOfALateSuccessorAndLosesNoneOfItsOwn) {
   restore(backup);
   retired.tell();

@@ -160,9 +160,11 @@ bool SeatKeeper::is_former(SegmentId segment) const {
 
 bool SeatKeeper::is_shut_out(SegmentId segment) const {
   const Heard& own = heard_.at(segment);
-  return own.serial == 0 && std::ranges::any_of(heard_, [&](const auto& other) {
-           return other.second.serial != 0 && other.second.in_touch_at - own.in_touch_at > answer_patience;
-         });
+  const auto is_heard_since = [&](const auto& other) {
+    return other.second.serial != 0 && other.second.in_touch_at >= own.in_touch_at;
+  };
+  return own.serial == 0 && now_ - own.in_touch_at > answer_patience &&
+         std::ranges::any_of(heard_, is_heard_since);
 }
 
 std::optional<SeatReport> SeatKeeper::report(SegmentId segment) const {

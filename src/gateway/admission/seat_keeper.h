@@ -50,8 +50,9 @@ class SeatKeeper {
   bool has_compared_all() const;
   // It wants nothing there, and has had no lease there since the last restore.
   bool is_former(SegmentId segment) const;
-  // It has had no answer there since the restore, long after one in another segment.
+  // It has long had no answer there since the restore, but one in another segment.
   bool is_shut_out(SegmentId segment) const;
+  void note_time(Micros now) { now_ = now; }
   // The log's.
   const std::optional<HistoryId>& history() const { return history_; }
 
@@ -110,6 +111,7 @@ class SeatKeeper {
       rewound_;  // Retired leases, in this history. Their cargo may begin later than the log ends.
   std::optional<HistoryId> history_;
   std::optional<CollectorNews> news_;
+  Micros now_ = 0;
 };
 
 // The journal's only copy has gone back in time, so its cells and rows cannot be trusted.

@@ -369,6 +369,7 @@ void Host::review_primary(Instant now) {
     serve(now);
   }
   if (gives_way_ != membership.has_elder()) serve(now);
+  admission.seats.note_time(now.steady);
   const auto needs_detour = [&](SegmentId id) {
     return admission.seats.is_former(id) && !detours_.contains(id) && admission.seats.is_shut_out(id);
   };

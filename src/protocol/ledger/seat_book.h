@@ -204,6 +204,7 @@ class SeatBook {
   // These are in seat_remnants.cpp.
   bool takes_remnants(Key key, const View& view) const;
   void take_remnants(Key key, const SeatReport& report, const Context& context);
+  void await_other_remnants(JournalId journal, const View& view);
   bool must_remnant_wait(Key key, const SeatedLease& terms, const Context& context) const;
   // How far the seat can be prolonged.
   Round end_of_room(JournalId journal, SensorId sensor, const Seat& seat, const View& view) const;
@@ -212,7 +213,7 @@ class SeatBook {
   std::map<Key, Account> accounts_;
   std::set<JournalId> retired_;
   std::set<Key> returned_;  // They were retired, and have been heard since, so a copy is left.
-  // They were retired in a lost log, which had more of them. Each has its newest lease, once it has reported.
+  // They were retired in a lost log, which had more of them. Each has its newest lease, if known.
   std::map<Key, Revision> with_remnants_;
   std::set<Key> awaited_;
   // By id: the rounds that ended seats and other sources may have filled.

@@ -88,7 +88,23 @@ void SeatBook::revive(Key key, SeatedLease terms, const Context& context) {
   account.last_learned = last_learned;
 }
 
+// A copy is left, and it has what the journal delivered in its other segments too.
+void SeatBook::await_other_remnants(JournalId journal, const View& view) {
+  for (const SegmentId segment : segments_of(journal)) {
+    const Key key{segment, journal};
+    const Account& account = accounts_.at(key);
+    const bool is_in_use =
+        segment < view.campus.segments.size() && !view.campus.segments[segment].relays.empty();
+    if (!is_in_use || account.heard_in == view.roll_call.history() || !takes_remnants(key, view) ||
+        std::max(with_remnants_.at(key), account.last_learned) == Revision{})
+      continue;
+    awaited_.insert(key);
+    returned_.insert(key);
+  }
+}
+
 void SeatBook::take_remnants(Key key, const SeatReport& report, const Context& context) {
+  await_other_remnants(key.journal, context.view);
   if (!report.leases.empty()) with_remnants_[key] = report.leases.back().order;
   const auto waits = [&](const SeatedLease& terms) { return must_remnant_wait(key, terms, context); };
   Account& account = accounts_.at(key);

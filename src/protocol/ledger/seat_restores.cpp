@@ -54,6 +54,8 @@ void SeatBook::recall(const LostLog& lost, const Context& context) {
     bool is_awaited = !own.is_retired && (was.holds_rounds || was.last_learned > own.last_learned);
     if (was.is_retired) {
       retire_again(key, context);
+      if (const auto newest = with_remnants_.find(key); newest != with_remnants_.end())
+        newest->second = std::max(newest->second, was.last_learned);
       if (was.holds_rounds) returned_.insert(key);
       is_awaited = was.holds_rounds && with_remnants_.contains(key);
     }

@@ -1,0 +1,30 @@
+"""A retired gateway returns after a restore, while the relay of one of its segments is down."""
+from contextlib import ExitStack
+from pathlib import Path
+
+from conftest import Clusters
+from gateway_harness import HTTP, QUICK, Gateway
+from harness import wait_until
+from site_steps import await_round, campus_of, put
+from test_gateway_ownership import serving
+from test_mqtt_sessions import values
+from test_restore_gate import restore
+
+
+def test_it_sends_that_segments_readings_through_another(cleanup: ExitStack, clusters: Clusters,
+                                                         tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, *QUICK, "--spool", tmp_path / "spool", segment="*"))
+    gateway.fully_ready()
+    site.run("backup", tmp_path / "backup")
+    await_round(site, 2)
+    put(gateway, x=7, y=8)
+    wait_until(lambda: values(site, "x") and values(site, "y"), "their delivery")
+    gateway.crash()
+    site.run("retire", "--segment", "a", "--segment", "b")
+    site.fault("kill", "r-b")
+    restore(site, tmp_path / "backup", False)
+    gateway.start()
+    wait_until(lambda: (values(site, "x"), values(site, "y")) == ([7], [8]), "both readings")
+    wait_until(lambda: (tmp_path / "spool/former-journal").exists(), "it to begin anew")
+    assert not (tmp_path / "spool/undelivered.csv").exists()
