@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, now_ms
+from gateway_harness import HTTP, Gateway, free_port, now_ms
 from harness import wait_until
 from site_steps import campus_of, put
 from test_mqtt_sessions import values
@@ -43,3 +43,18 @@ def test_senders_wait_until_there_is_room(cleanup: ExitStack, clusters: Clusters
     gateway.start()
     put(gateway, after=1)
     wait_until(lambda: all(values(site, name) for name in ("before", "then", "after")), "all readings")
+
+
+def test_a_gateway_changes_its_address_meanwhile(cleanup: ExitStack, clusters: Clusters,
+                                                 tmp_path: Path) -> None:
+    disk = small_disk(cleanup, tmp_path)
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--spool", disk / "spool", segment="s").ready()
+    gateway.crash()
+    fill(disk)
+    gateway.command += ["--copy-address", f"127.0.0.1:{free_port()}"]
+    gateway.start()
+    wait_until(lambda: gateway.process.poll() or "listening" in gateway.log_file.read_text(), "its start")
+    assert gateway.process.poll() is None
+    (disk / "filler").unlink()
+    put(gateway, x=1)

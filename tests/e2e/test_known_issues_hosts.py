@@ -1,14 +1,12 @@
 """Open faults of a gateway's hosts."""
 from contextlib import ExitStack
-from pathlib import Path
 
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, QUICK, Gateway, free_port, now_ms
+from gateway_harness import HTTP, QUICK, Gateway, now_ms
 from harness import Cluster, wait_until
 from site_steps import campus_of
-from test_filled_spool_disk import fill, small_disk
 from test_gateway_ownership import serving
 
 SECOND_COPY = "as the second copy"
@@ -31,17 +29,3 @@ def test_hosts_that_each_have_a_sensor_of_their_own_serve_both(cleanup: ExitStac
     second = host(cleanup, site, "second", "s", "--name", "g", "--sensors", "y")
     second.logged(SECOND_COPY)
     wait_until(lambda: takes(second, "x") and takes(second, "y"), "both sensors to be served", 10)
-
-
-@pytest.mark.xfail(reason="a small file is replaced by a new one", strict=False)
-def test_a_gateway_changes_its_address_on_a_disk_with_no_byte_free(
-        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
-    disk = small_disk(cleanup, tmp_path)
-    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, "--spool", disk / "spool", segment="s").ready()
-    gateway.crash()
-    fill(disk)
-    gateway.command += ["--copy-address", f"127.0.0.1:{free_port()}"]
-    gateway.start()
-    wait_until(lambda: gateway.process.poll() or "listening" in gateway.log_file.read_text(), "its start")
-    assert gateway.process.poll() is None

@@ -2,6 +2,7 @@
 import random
 import shutil
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, readable
 from harness import Cluster, wait_until
 from site_steps import apply, campus_of, end, put
+from test_mqtt_sessions import values
 
 
 def harm(spool: Path, how: str) -> None:
@@ -176,3 +178,26 @@ def test_a_spool_gives_nothing_to_another_deployment(cleanup: ExitStack, cluster
     gateway.start()
     wait_until(lambda: readable(own) == 1, "the spooled reading")
     assert readable(other) == 0
+
+
+@pytest.mark.parametrize("how", ["a flipped bit", "half of it", "no checksum"])
+def test_a_fetched_campus_is_used_only_if_it_is_whole(clusters: Clusters, cleanup: ExitStack, tmp_path: Path,
+                                                      how: str) -> None:
+    campus = campus_of({"s": ["x", "y"]}, 100, {"max": 1000})
+    site = clusters.up(campus, "--replicas", 1)
+    own = replace(site, dir=site.dir.with_name("own"))
+    shutil.copytree(site.dir, own.dir, ignore=shutil.ignore_patterns("data", "logs", "*.sock"))
+    gateway = Gateway(cleanup, own, *HTTP, "--spool", tmp_path / "spool", segment="s").ready()
+    campus["segments"][0]["sensors"][1]["scale"] = 77
+    apply(site, campus)
+    file = tmp_path / "spool/campus.numbered"
+    wait_until(file.exists, "the edit")
+    put(gateway, x=1)
+    end(gateway)
+    whole = file.read_bytes()
+    file.write_bytes({"a flipped bit": whole.replace(b"77", b"57"), "half of it": whole[:len(whole) // 2],
+                      "no checksum": whole[16:]}[how])
+    gateway.start()
+    put(gateway, y=2)
+    assert wait_until(lambda: values(site, "y"), "the reading") == [154]
+    assert how != "no checksum" or file.read_bytes() == whole

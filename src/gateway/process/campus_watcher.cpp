@@ -10,6 +10,7 @@
 #include "gateway/process/api_rest.h"
 #include "io/deploy/files.h"
 #include "io/net/event_loop.h"
+#include "io/storage/format.h"
 #include "nodes/api/api_client.h"
 
 namespace grove::gateway {
@@ -19,6 +20,33 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds look_period{1};
 constexpr std::chrono::seconds api_patience{2};
+
+void store(const fs::path& file, std::string_view campus) {
+  replace_file(file, as_text(storage::seal(as_bytes(campus))), Sync::yes);
+}
+
+// 0.8.0 stored it without a checksum. Its time says whether a bundle is newer.
+void add_checksum(const fs::path& file, std::string_view campus) try {
+  const fs::file_time_type written_at = fs::last_write_time(file);
+  store(file, campus);
+  fs::last_write_time(file, written_at);
+} catch (const UserError& error) {
+  spdlog::warn("{}", error.what());
+}
+
+// The journal and the API have the campus too, so a damaged file costs only time.
+std::optional<Campus> read_fetched(const fs::path& file) try {
+  if (!fs::exists(file)) return std::nullopt;
+  const std::string text = read_text_file(file);
+  if (const std::optional<ByteView> content = storage::unseal(as_bytes(text)))
+    return decode_numbered(as_text(*content));
+  Campus campus = decode_numbered(text);
+  add_checksum(file, text);
+  return campus;
+} catch (const std::exception& error) {
+  spdlog::warn("{} is damaged, and is passed over: {}", file.string(), error.what());
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -31,9 +59,8 @@ CampusWatcher::CampusWatcher(Deployment deployment, const fs::path& spool_folder
 
 Campus CampusWatcher::newest() const {
   Campus campus = deployment_.campus();
-  if (!fs::exists(fetched_file_)) return campus;
-  const Campus fetched = decode_numbered(read_text_file(fetched_file_));
-  return fetched.version > campus.version ? *with_segments_of(fetched, cut(campus)) : campus;
+  const std::optional<Campus> fetched = read_fetched(fetched_file_);
+  return fetched && fetched->version > campus.version ? *with_segments_of(*fetched, cut(campus)) : campus;
 }
 
 Campus CampusWatcher::cut(const Campus& campus, const Campus* earlier) const {
@@ -112,7 +139,7 @@ void CampusWatcher::look() {
   gateway_.follow(next);
   installed_.clear();
   // A restart needs it to find its relays.
-  replace_file(fetched_file_, stored, Sync::yes);
+  store(fetched_file_, stored);
 }
 
 }  // namespace grove::gateway

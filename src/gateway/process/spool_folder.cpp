@@ -64,6 +64,20 @@ void replace_with_twin(const fs::path& file, std::string_view content) {
   replace_file(twin_of(file), content, Sync::yes);
 }
 
+// It needs no free block. The content must have a checksum, and a torn write leaves the other file.
+void overwrite_with_twin(const fs::path& file, ByteView content) {
+  if (!fs::exists(file) || !fs::exists(twin_of(file))) return replace_with_twin(file, as_text(content));
+  for (const fs::path& path : {file, twin_of(file)}) {
+    File out(path, File::Mode::create_or_update);
+    if (!std::ranges::equal(out.read_all(), content)) {
+      out.write_at(0, content);
+      out.resize(content.size());
+    }
+    out.sync();
+  }
+  storage::sync_folder(file.parent_path());
+}
+
 void read_record(const fs::path& path, HostRecord& record, std::string& address) {
   require_format(fs::exists(path), "its file `host` is missing");
   const std::string stored = read_text_file(path);
@@ -144,7 +158,7 @@ void SpoolFolder::write_record() {
   Bytes stored;
   ByteWriter file(stored);
   encode_all(file, spool_format, content, checksum_of(content));
-  replace_with_twin(folder_ / "host", as_text(stored));
+  overwrite_with_twin(folder_ / "host", stored);
 }
 
 journal::JournalDisk& SpoolFolder::copy() { return copy_ ? *copy_ : copy_.emplace(folder_ / "journal"); }
