@@ -23,4 +23,4 @@ would never arrive if the two are not bridged, or the bridge leaves out its topi
 
 **Test.** `ARetryCountsOnceHoweverLateItComes`, `AWriterThatNeverReadsHasEachChangeCounted`, `test_a_retry_counts_once_after_a_retirement`
 
-**Open.** A model showed that a second unanswered write of one sensor still counts twice after a retirement. Doubting all writes for 5 minutes from the first would close most of that, at the cost above.
+**Later.** A successor now also doubts [all writes for 5 minutes from the first](a-second-retry-counted-twice-after-a-retirement.md).

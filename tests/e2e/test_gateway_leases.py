@@ -217,8 +217,9 @@ def test_a_retired_gateway_keeps_what_it_cannot_deliver(cleanup: ExitStack, site
     file = Path(gateway.logged(r"2 acknowledged readings .* kept in (\S+)")[1])
     assert gateway.tally(2) == {"refused:retired": 2}
     assert gateway.metric("undelivered_total") == 2
-    # The first write without a time may be a retry of one that the retired journal had.
-    assert [gateway.ready().write("f1-t.0 value=1"), gateway.write("f1-t.0 value=2")] == [400, 204]
+    # A write without a time may be a retry of one that the retired journal had.
+    assert gateway.ready().write("f1-t.0 value=1") == 400
+    assert gateway.write(f"f1-t.0 value=2 {now_ms() + 1000}") == 204
     assert gateway.tally(4) == {"refused:retired": 2, "refused:duplicate": 1, "saved": 1}
     gateway.hand_over()
 

@@ -97,7 +97,7 @@ def test_a_gateway_that_is_retired_while_cut_off_gives_no_more_success(
     is_other_taken = gateway.write("f2-t.0 value=4") == 204  # By the gateway that it begins anew.
     assert segments == "bus*" or not is_other_taken
     site.fault("start", "f1")
-    wait_until(lambda: gateway.write("f1-t.1 value=8") == 204, "a new lease")
+    wait_until(lambda: gateway.write(f"f1-t.1 value=8 {now_ms()}") == 204, "a new lease")
     assert ",1.00," in next(site.dir.glob("gateways/*/undelivered.csv")).read_text()
     wait_until(lambda: total(site) == 8 + 4 * is_other_taken, "what got success since the retirement")
 
@@ -143,8 +143,8 @@ def test_a_lost_gateway_can_be_retired_after_its_sensors_moved(cleanup: ExitStac
     apply(site, campus)
     site.run("retire", "--segment", "bus1")
     successor = serving(Gateway(cleanup, site, *HTTP, name="new", segment="bus2"))
-    # The first write without a time may be a retry of one that the lost gateway had.
-    assert [successor.write(f"f1-t.0 value={value}") for value in (1, 2)] == [400, 204]
+    # A write without a time may be a retry of one that the lost gateway had.
+    assert [successor.write(f"f1-t.0 value={rest}") for rest in ("1", f"2 {now_ms() + 1000}")] == [400, 204]
 
 
 def test_after_a_long_absence_the_api_confirms_the_lease(cleanup: ExitStack, site: Cluster) -> None:

@@ -283,14 +283,13 @@ def test_a_retry_counts_once_after_a_retirement(cleanup: ExitStack, site: Cluste
         lost.crash()
     site.run("retire", "--segment", "s")
     second = successor("second")
-    assert [second.write(LINE), second.write(LINE)] == [400, 204]
-    assert counted(site, second) == {"x": [21, 21]}
+    assert [second.write(LINE), second.write(LINE)] == [400, 400]
+    assert counted(site, second) == {"x": [21]}
     await_round(site, 2)
     third = successor("third")
-    assert [third.write("x value=22"), third.write("y value=22")] == [204, 400]
+    assert [third.write("x value=22"), third.write("y value=22")] == [400, 400]
 
 
-@pytest.mark.xfail(reason="a successor doubts only each sensor's first write", strict=False)
 def test_two_retries_count_once_after_a_retirement(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
     lost, lines = serve(cleanup, site), [LINE, "x value=22"]
     with ExitStack() as unread:

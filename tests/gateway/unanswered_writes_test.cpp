@@ -120,6 +120,9 @@ TEST_F(UnansweredWritesTest, AnOrphansNextWriteIsInDoubtUntilItHasHadItsAnswer) 
   now += day;
   EXPECT_EQ(writes.digests_of({{7, "x"}, {8, "y"}}, now), (UnansweredDigests{{7, {}}}));
   EXPECT_THAT(write({x(1), x(2)}, std::nullopt), ElementsAre(doubtful, doubtful));
+  now += UnansweredWrites::retry_time - second;
+  EXPECT_THAT(write({x(4)}, answered), ElementsAre(doubtful)) << "it may be a second retry";
+  now += day;
   EXPECT_THAT(write({x(1), x(2), x(3)}, answered), ElementsAre(doubtful, doubtful, fresh));
   EXPECT_THAT(write({x(1)}, answered), ElementsAre(fresh));
 }

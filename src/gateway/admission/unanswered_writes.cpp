@@ -75,7 +75,11 @@ void UnansweredWrites::take_for_lost(std::span<const Key> keys, Micros now) {
     added_.push_back(key);
   }
   for (const Key key : keys) {
-    if (unknown_.erase(for_next_write(key)) > 0) removed_.push_back(for_next_write(key));
+    if (unknown_.erase(for_next_write(key)) == 0) continue;
+    removed_.push_back(for_next_write(key));
+    // Its writer may have more to retry.
+    if (lost_.extract(for_any_value(key)).empty()) added_.push_back(for_any_value(key));
+    lost_.emplace(for_any_value(key), now);
   }
 }
 

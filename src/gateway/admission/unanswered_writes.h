@@ -67,7 +67,8 @@ class UnansweredWrites {
   // For the gateway that gets these sensors next, and at that gateway.
   UnansweredDigests digests_of(const std::map<SensorId, std::string_view>& sensors, Micros now) const;
   void inherit(std::string_view sensor, const std::set<std::uint32_t>& digests, Micros now);
-  // For a sensor whose unanswered values are not known. They are taken to be those of its next write.
+  // For a sensor whose unanswered values are not known. They may be those of its next write, or of any in the
+  // `retry_time` from then on.
   void doubt_next_write(std::string_view sensor) { doubt_next_write(key_of(sensor, 0)); }
 
   std::optional<Note> take_note();
