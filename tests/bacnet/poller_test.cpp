@@ -167,6 +167,28 @@ TEST(BacnetPoller, DeadAndSlowDevicesDelayNoOther) {
   }
 }
 
+TEST(BacnetPoller, OneLostAnswerKillsNoDeviceAmongManyDeadOnes) {
+  for (const Micros delay : {2 * millisecond, 1500 * millisecond}) {
+    PolledSite site;
+    for (std::uint32_t instance = 1; instance <= 41; ++instance) {
+      SimulatedDevice& device = site.add(instance, 1, 7);
+      device.is_up = instance == 1;
+      device.delay = delay;
+      site.list(device);
+    }
+    settle(site, 200 * second);
+    site.deaths.clear();
+    int lost = 0;
+    site.meddle = [&](Bytes& datagram) {
+      if (lost++ == 0) datagram.clear();
+    };
+    site.run_for(200 * second);
+    EXPECT_GT(lost, 1);
+    EXPECT_TRUE(site.deaths.empty()) << delay;
+    EXPECT_EQ(site.poller->dead_devices(), 40);
+  }
+}
+
 TEST(BacnetPoller, DatesNoValueIntoTheTimeOfMissedPolls) {
   PolledSite site;
   site.round = 100 * millisecond;

@@ -33,7 +33,7 @@ Trunk& Client::trunk_of(const Address& device) {
 
 void Client::begin_first(const Address& device) {
   if (device.network == 0) return send_first(device);
-  trunk_of(device).queue(device, peers_.at(device).is_prompt);
+  trunk_of(device).queue(device, peers_.at(device).standing);
 }
 
 void Client::send_first(const Address& device) {
@@ -57,7 +57,10 @@ Client::Exchange Client::end_first(const Address& device, bool is_answered) {
   peer.timeout.set(never);
   if (exchange.invoke_id) {
     if (!is_answered) peer.ids.note_unanswered(*exchange.invoke_id);
-    peer.is_prompt = now() - exchange.asked_at < std::min(Trunk::patience, exchange.timeout);
+    using enum Trunk::Standing;
+    const bool had_missed_answer = std::exchange(peer.has_missed_answer, !is_answered);
+    const bool was_quick = now() - exchange.asked_at < std::min(Trunk::patience, exchange.timeout);
+    peer.standing = was_quick ? prompt : (is_answered || had_missed_answer ? slow : doubted);
   }
   if (device.network != 0) trunk_of(device).leave(device);
   if (!peer.exchanges.empty()) begin_first(device);

@@ -57,7 +57,8 @@ class Client {
 
     InvokeIds ids;
     std::deque<Exchange> exchanges;  // Only the first can have left.
-    bool is_prompt = true;
+    Trunk::Standing standing = Trunk::Standing::prompt;
+    bool has_missed_answer = false;  // To the last request that left.
     Agenda::Alarm timeout;
   };
 

@@ -7,8 +7,9 @@ Trunk::Trunk(Agenda& agenda, std::function<void(const Address&)> on_turn)
       on_turn_(std::move(on_turn)),
       alarm_(agenda, [this] { alarm_.set(std::min({give_turns(prompt_), give_turns(slow_)})); }) {}
 
-void Trunk::queue(const Address& device, bool is_prompt) {
-  (is_prompt ? prompt_ : slow_).waiting.push_back(device);
+void Trunk::queue(const Address& device, Standing standing) {
+  std::deque<Address>& waiting = (standing == Standing::prompt ? prompt_ : slow_).waiting;
+  waiting.insert(standing == Standing::doubted ? waiting.begin() : waiting.end(), device);
   alarm_.set(agenda_.now());
 }
 

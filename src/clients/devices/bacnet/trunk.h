@@ -16,9 +16,13 @@ class Trunk {
   // A router's word that it is busy lapses after this, since its next may be lost.
   static constexpr Micros busy_time = 30 * second;
 
+  // A device that has just missed one answer is doubted. Its next request decides whether it is dead, and
+  // cannot wait long, so it goes first among the slow.
+  enum class Standing : std::uint8_t { prompt, doubted, slow };
+
   Trunk(Agenda& agenda, std::function<void(const Address&)> on_turn);
 
-  void queue(const Address& device, bool is_prompt);
+  void queue(const Address& device, Standing standing);
   // Ends its turn, or its wait for one.
   void leave(const Address& device);
   // The router has said so.
