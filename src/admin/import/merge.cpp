@@ -179,8 +179,10 @@ class Merger {
         const auto old = entries_.find(list.key + '\n' + identity_of(entry));
         if (old == entries_.end()) continue;
         merge(*old->second, entry, list.key + '.');
-        if (list.key == "metrics" && entry.find("bands") != nullptr && !is_listed("metrics.", "bands", entry))
-          require_same_unit("metric", entry, "bands", text_of(*old->second, "unit"), text_of(entry, "unit"));
+        for (const char* kept : {"bands", "error_codes"}) {
+          if (list.key == "metrics" && entry.find(kept) != nullptr && !is_listed("metrics.", kept, entry))
+            require_same_unit("metric", entry, kept, text_of(*old->second, "unit"), text_of(entry, "unit"));
+        }
       }
     }
   }

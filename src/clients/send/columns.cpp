@@ -261,7 +261,12 @@ class ColumnFinder {
   void find_date_format() {
     columns_.date_format = date_format_in(row_[columns_.moment]);
     for (const Preamble::Line& line : preamble_.lines()) {
-      if (!columns_.date_format) columns_.date_format = date_format_above_header(line.text);
+      const auto format = columns_.date_format ? std::nullopt : date_format_above_header(line.text);
+      if (format && speaks_only_of_dates(line.text)) {
+        columns_.date_format = format;
+      } else if (format) {
+        columns_.doubtful_date_formats.emplace_back(*format, line.text);
+      }
     }
   }
 

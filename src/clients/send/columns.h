@@ -56,6 +56,8 @@ struct Columns {
   std::optional<std::size_t> time_of_day;  // The last part but for the zone, if there are several.
   std::optional<absl::TimeZone> zone;      // As the file states it.
   std::optional<DateFormat> date_format;
+  // With their lines above the header, which may be about something else.
+  std::vector<std::pair<DateFormat, std::string>> doubtful_date_formats;
   bool title_states_zone = false;
   std::string may_name_zone;  // A remark that is not understood, or does not agree with `zone`.
   std::optional<std::size_t> last_seen;

@@ -25,6 +25,27 @@ std::optional<DateFormat> date_format_above_header(std::string_view line) {
   return date_format_in(line);
 }
 
+bool speaks_only_of_dates(std::string_view line) {
+  static const std::regex word("[A-Z]+");
+  static const std::regex subject("(DATE|DATUM|DATA|FECHA|TIME|TIMESTAMP|ZEIT|ZEITSTEMPEL)S?(FORMAT)?");
+  static const std::regex filler("FORMAT[OS]?|ALL|AND|ARE|AS|IN|IS|DES?|UTC|LOCAL|[AP]M|[AGJ]+|[DFHMSTY]+");
+  const std::string upper = upper_start(line);
+  bool has_subject = false;
+  for (std::sregex_iterator next(upper.begin(), upper.end(), word), end; next != end; ++next) {
+    const bool is_subject = std::regex_match(next->str(), subject);
+    if (!is_subject && !std::regex_match(next->str(), filler)) return false;
+    has_subject |= is_subject;
+  }
+  return has_subject;
+}
+
+bool changes_unseen(const DateFormat& format, std::string_view time) {
+  static const std::regex short_date(R"(^\d\d[./-]\d\d?[./-]\d\d(\D|$))");
+  if (time.find(format.mark) > 2) return false;
+  if (format.order == DateOrder::year_first) return std::regex_search(upper_start(time), short_date);
+  return format.order == DateOrder::month_first && format.mark == '.';
+}
+
 std::optional<DateFormat> date_format_in(std::string_view text) {
   static const std::regex format(
       fmt::format("(?:^|[^A-Z]){0}([./-]){0}\\2{0}", "%?(DD?|TT|GG|MM?|YYYY|YY?|JJJJ|JJ|AAAA|AA)"));
@@ -42,7 +63,9 @@ std::optional<DateFormat> date_format_in(std::string_view text) {
     throw UserError(fmt::format("the dates of {} end in the month, which Grove does not read", shown(text)));
   if (*parts[3].first != 'M') return std::nullopt;
   // A J is a French day, or a German year.
-  const bool starts_with_year = first == 'Y' || first == 'A' || (first == 'J' && last != 'A');
+  if (first == 'J' && parts.str(1) == parts.str(4)) return std::nullopt;
+  const bool ends_with_year = last == 'Y' || last == 'A' || last == 'J';
+  const bool starts_with_year = first == 'Y' || first == 'A' || (first == 'J' && !ends_with_year);
   // A year of four digits shows by itself, and dates that begin otherwise were written anew.
   if (starts_with_year && parts[1].length() != 2 && text.find("%y") == std::string_view::npos)
     return std::nullopt;

@@ -476,6 +476,10 @@ bool EntryParser::read_new_moment(std::string_view text) {
     if (const auto& format = columns_.date_format;
         format && !dialect_.date_order && text.find(format->mark) <= 2)
       times_.state_order(format->order);
+    for (const auto& [format, line] : columns_.doubtful_date_formats) {
+      if (columns_.timed && !columns_.date_format && !dialect_.date_order && changes_unseen(format, text))
+        reader_->fail(fmt::format("{} may give the order of the dates; say that with --dates", shown(line)));
+    }
   }
   moment_text_ = text;
   if (!columns_.timed) {
