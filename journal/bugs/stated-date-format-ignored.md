@@ -13,3 +13,10 @@
 **Test.** `test_a_stated_date_format_is_used`.
 
 **Then.** A model saw that initials such as `M.D.M.` passed for a format. One must now have a year (`test_initials_are_no_date_format`).
+
+A model then gave two more leads, and both misdated rows:
+
+- `JJ/MM/YY` was read with the year first. A J is now the day whenever the format ends in a year.
+- `Firmware version: YY.MM.DD` above the header set the order. Such a line now does so only if all its words are about dates and formats.
+  Ignoring the others would misdate rows too, so `grove send` stops and asks for `--dates` where one would change a date unseen
+  (`test_a_format_that_may_be_of_something_else_dates_no_row`).
