@@ -12,6 +12,8 @@
 | A will queued at one of two bridged brokers took back what the other had watched. | Each reader knew only its own absence. | It is not backdated if the other had the same value and has ended it since. |
 | A Sparkplug break dated from a spare broker's outage. | It went by the repeats, which stand still for any backlog. | It goes by that broker's last ping. |
 | After a birth at another broker, the old value stood until the silence was noticed. | Likewise. | A birth with another value ends the old one where its broker was last heard. |
+| A restart within 15 s of another dated from the last Sparkplug value. | Repeats wait for that long after a start. | The last ping at which no birth was awaited is stored. Any last ping would fill an earlier absence that no birth had settled. |
+| Any bridge's notice erased a steady Sparkplug value back to its node's last message. | A possible loss was taken for a gap. | It is an absence since that message, so a birth with the same value keeps the repeats. |
 
 **The checks were wrong too.** The manual says that a queued will ends a hold where the absence began, since a will has no time. The audit's judge and the
 simulator's contract still demanded repeats until the will was published. Of the audit's failures most were that, as was seed 1382, and some were the first case above.
@@ -23,3 +25,6 @@ found the queue empty, and no sooner. The simulator allows 9 s more for storing 
 **Cost.** A device that dies late in a freeze loses its repeats from the start of that. A node that moves to another broker with a new value loses up to 5 s of the old one.
 
 **Test.** `test_absences.py`
+
+A Modbus poll that a converter refused with exception 4 likewise dated from its turn on the bus. It now dates from when it was due, as a death does:
+`UnitsThatAConverterGivesUpAreRefusedAtTheirFirstMissedPoll`.

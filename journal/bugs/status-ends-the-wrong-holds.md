@@ -12,3 +12,10 @@ another number, is passed over. A line that ends a hold is not learnt.
 `{"spare": 0, "status": "fault"}` has the shape of a failed device's heartbeat, so it still ends all holds.
 
 **Test.** `AbsentValues`, `ABadStatusEndsAHoldEachTimeThatItsLineComes`
+
+**Then.** Models as testers found that `[{"name": "Room 1", "quality": "bad"}]` ended no hold, while `[{"name": "spare", "status": "fault"}]`, `pump,sensor=hall fault=true` and a quality
+beside a boolean ended all. No rule on one message can mend the first three, since an element's name may be a point's or a label, and `pump` may be the values' own measurement.
+So the gateway stores the place of each held sensor's last value, and goes by that. A label is not compared, since it may be a message's id.
+Free text beside a quality may describe the fault, so that still ends all holds.
+
+**Test.** `test_status_without_value.py`, `AnElementsNameIsWhatItWasBesideTheValue`, `AQualityBesideAnotherPointsStateEndsNoHold`

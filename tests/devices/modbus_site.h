@@ -28,6 +28,7 @@ class Site : Wire, Listener {
   struct History {
     std::vector<Micros> values;  // Their times.
     std::vector<std::string> refusals;
+    Micros first_refused = never;
   };
 
   explicit Site(Micros round = second) : poller(*this, *this, round), round_(round) {}
@@ -147,6 +148,7 @@ class Site : Wire, Listener {
 
   void on_value(const PolledSensor& sensor, const Value& value, Micros time) override {
     History& history = histories[sensor.name];
+    if (value.refusal) history.first_refused = std::min(history.first_refused, time);
     if (value.refusal) return history.refusals.push_back(value.text);
     EXPECT_EQ(value.text, std::to_string(held_by(sensor.point.unit_id, sensor.point.start.address)));
     EXPECT_GE(time - round_, history.values.empty() ? -round_ : history.values.back()) << sensor.name;

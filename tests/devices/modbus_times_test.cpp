@@ -47,6 +47,19 @@ TEST(ModbusTimes, UnitsOnACutBusDieAtTheirFirstMissedPoll) {
   EXPECT_LE(site.died_at, 11 * second);
 }
 
+TEST(ModbusTimes, UnitsThatAConverterGivesUpAreRefusedAtTheirFirstMissedPoll) {
+  Site site;
+  for (int unit = 1; unit <= 15; ++unit) site.add(unit);
+  site.reply = [&](const Request&) {
+    return site.now >= 10 * second ? Reply{.takes = 800 * millisecond, .exception = 4} : Reply{};
+  };
+  site.run_until(60 * second);
+  for (const auto& [name, history] : site.histories) {
+    EXPECT_GT(history.first_refused, history.values.back()) << name;
+    EXPECT_LE(history.first_refused, 11 * second) << name;
+  }
+}
+
 TEST(ModbusTimes, ADeathWithinAPollComesJustAfterItsValues) {
   Site site;
   site.add(1, 2, {}, 10);

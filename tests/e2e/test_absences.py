@@ -5,7 +5,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from conftest import Clusters
-from gateway_harness import Broker, now_ms
+from gateway_harness import Broker, Gateway, now_ms
 from harness import wait_until
 from journal_site import Link
 from payload_harness import Site
@@ -216,3 +216,45 @@ def test_queued_data_at_qos_1_gets_no_success_by_a_birth_at_qos_0(cleanup: ExitS
     wait_until(lambda: any(line["sensor"] == NODE_DATA for line in site.gateway.verdicts()), "its verdict")
     refused = site.expect({"plant.edge.in": "1", "plant.edge.out": "2"})
     assert refused[NODE_DATA]["verdict"] == "refused:malformed"
+
+
+def test_a_second_restart_spares_what_was_watched_since_the_first(cleanup: ExitStack, clusters: Clusters,
+                                                                  broker: Broker, tmp_path: Path) -> None:
+    site = held_site(cleanup, clusters, "plant.edge.t")
+    site.start("--mqtt", broker.url, "--topic", "site/#", "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(metric("t", 10)))
+    await_value(site, "plant.edge.t", 10)
+    for value in 20, 80:
+        asked = len(node.commands())
+        watched = await_watch(site, broker)
+        end(site.gateway)
+        site.gateway.start()
+        node.await_request(asked)
+        node.call("publishNodeBirth", payload(metric("t", value)))
+        await_round(site.cluster, 5)
+    first = await_value(site, "plant.edge.t", 20)
+    assert final_rounds(site, "plant.edge.t", 20, watched) >= set(range(first, watched))
+
+
+def test_a_bridge_that_connects_takes_back_only_values_that_have_changed(cleanup: ExitStack,
+                                                                         clusters: Clusters,
+                                                                         tmp_path: Path) -> None:
+    far = other_broker(cleanup, tmp_path / "far")
+    link, _ = cuttable(cleanup, far)
+    link.works.clear()
+    bridge = f"connection far\naddress 127.0.0.1:{link.port}\ntopic other/# out 1\nrestart_timeout 1"
+    broker = Broker(cleanup, tmp_path, f"allow_anonymous true\n{bridge}")
+    site = held_site(cleanup, clusters, "plant.edge.steady", "plant.edge.changed")
+    Gateway(cleanup, site.cluster, "--mqtt", broker.url, "--sparkplug", "--lateness", 600).ready()
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(metric("steady", 5), metric("changed", 20)))
+    first = await_value(site, "plant.edge.steady", 5)
+    last = await_round(site.cluster, 5)
+    link.works.set()
+    node.await_request()
+    node.call("publishNodeBirth", payload(metric("steady", 5), metric("changed", 80)))
+    await_value(site, "plant.edge.changed", 80)
+    wait_until(lambda: [one for one in site.rounds("plant.edge.changed") if one < last] == [first],
+               "the old value's repeats to be taken back")
+    assert set(site.rounds("plant.edge.steady")) >= set(range(first, last))

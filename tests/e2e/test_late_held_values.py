@@ -8,6 +8,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, ROUND_MS, Broker, Gateway, final_below, now_ms, round_at
 from harness import Cluster, Json, small_campus, wait_until
+from site_steps import apply, campus_of
 
 
 def holding(clusters: Clusters, hold_s: float, **metric: object) -> Cluster:
@@ -128,3 +129,23 @@ def test_a_queued_will_ends_only_the_value_before_it(
     gateway.ready()
     later = round_at(site, now_ms()) + 80
     wait_until(lambda: cells(site, later, 10) == runs((10, 21)), "one sensor's later value alone")
+
+
+def test_a_flush_from_before_an_edit_that_takes_the_hold_away_counts(cleanup: ExitStack,
+                                                                     clusters: Clusters) -> None:
+    campus = campus_of({"s": ["x"]}, ROUND_MS, {"hold_s": 600})
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="s").ready()
+    sender = Sender(site)
+
+    def write(*readings: tuple[int, object]) -> int:
+        return gateway.write(*(line.replace("f1-t.0", "x") for line in sender.lines(*readings)))
+
+    assert write((0, 1)) == 204
+    wait_until(lambda: cells(site, sender.first, 9) == runs((9, 1)), "the repeats")
+    campus["metrics"][0]["hold_s"] = 0
+    apply(site, campus)
+    gateway.logged("now at version 2")
+    assert write((3, 2), (6, 3)) == 204
+    wait_until(lambda: cells(site, sender.first, 9) == runs((3, 1), (1, 2), (2, 0), (1, 3), (2, 0)),
+               "each value to have its own round")

@@ -1,7 +1,6 @@
 // Whose hold a bad status ends, if the message has no value of that sensor.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "campus/two_floors.h"
 #include "gateway/mqtt/mqtt_message.h"
@@ -9,9 +8,9 @@
 namespace grove::gateway {
 namespace {
 
-// The device d has two held sensors, with these fields. Returns those whose holds end.
-std::string ended_by(std::string_view payload, const std::string& first = "in",
-                     const std::string& other = "out", const std::string& mapping = "{}") {
+// The device d has two held sensors, with these fields. Returns those whose holds the payload ends.
+std::string ended_after(std::string_view values, std::string_view payload, const std::string& first = "in",
+                        const std::string& other = "out", const std::string& mapping = "{}") {
   Campus campus = parse_campus(two_floors);
   campus.sensors[0].name = "d." + first;
   campus.sensors[1].name = "d." + other;
@@ -21,11 +20,20 @@ std::string ended_by(std::string_view payload, const std::string& first = "in",
   mappings.add(mapping);
   const SensorTable table(campus, std::vector<SensorId>{0, 1, 2}, {}, mappings);
   Batch batch(table, second);
+  if (!values.empty()) parse_payload("site/d", "d", values, batch);
+  std::map<Slot, std::string> places(batch.places.begin(), batch.places.end());
   parse_payload("site/d", "d", payload, batch);
   std::string ended;
-  for (const Batch::HoldEnd& end : batch.hold_ends)
-    ended += (ended.empty() ? "" : " ") + table.sensors()[end.sensor].name.substr(2);
+  for (const Batch::HoldEnd& end : batch.hold_ends) {
+    if (end.reach.covers(places[end.sensor]))
+      ended += (ended.empty() ? "" : " ") + table.sensors()[end.sensor].name.substr(2);
+  }
   return ended;
+}
+
+template <class... Settings>
+std::string ended_by(std::string_view payload, const Settings&... settings) {
+  return ended_after("", payload, settings...);
 }
 
 TEST(AbsentValues, AnotherPointsStatusEndsNoHold) {
@@ -71,9 +79,28 @@ TEST(AbsentValues, AStatusThatMayBeTheDevicesEndsAllHolds) {
     EXPECT_EQ(ended_by(payload), "in out") << payload;
 }
 
-// A known issue: the message alone does not show whether an element's name is a point's or a label.
-TEST(AbsentValues, AnElementWithAnUnknownNameIsMisjudged) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ended_by(R"([{"name": "spare", "status": "fault"}])"), ""), "");
+TEST(AbsentValues, AQualityBesideAnotherPointsStateEndsNoHold) {
+  for (const char* const payload :
+       {R"({"fan_on": true, "quality": "bad"})", R"({"door": "open", "quality": "bad"})",
+        R"({"spare": null, "quality": "bad"})"})
+    EXPECT_EQ(ended_by(payload), "") << payload;
+  for (const char* const payload :
+       {R"({"note": "see the log", "quality": "bad"})", R"({"retained": false, "quality": "bad"})"})
+    EXPECT_EQ(ended_by(payload), "in out") << payload;
+}
+
+TEST(AbsentValues, AnElementsNameIsWhatItWasBesideTheValue) {
+  const std::string named = R"([{"name": "in", "value": 1}, {"name": "out", "value": 2}])";
+  const std::string labelled = R"([{"name": "Room 1", "in": 1, "out": 2}])";
+  for (const char* const status : {R"("status": "fault")", R"("quality": "bad")"}) {
+    for (const char* const name : {"spare", "Room 1", "ou"}) {
+      const std::string payload = fmt::format(R"([{{"name": "{}", {}}}])", name, status);
+      EXPECT_EQ(ended_after(named, payload), "") << payload;
+      EXPECT_EQ(ended_after(labelled, payload), "in out") << payload;
+    }
+    EXPECT_EQ(ended_after(named, fmt::format("{{{}}}", status)), "in out");
+    EXPECT_EQ(ended_after(named, fmt::format(R"([{{"name": "in", {}}}])", status)), "in");
+  }
 }
 
 }  // namespace

@@ -16,7 +16,8 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
       report(verdicts),
       holds(spool, sealer, report),
       seats(spool, holds, sealer, report) {
-  ways_.restore(spool.notes(HoldWays::note_key));
+  ways_.restore(spool);
+  places_.restore(spool);
   recent_.restore(spool.notes(RecentReadings::note_key));
   waiting_.restore(spool.notes(WaitingReadings::note_key));
   unanswered->restore(spool.notes(unanswered_writes_key), now.steady);

@@ -176,6 +176,7 @@ class Admission {
   Micros followed_at_ = 0;        // The campus's last edit was before this time.
   RecentReadings recent_;
   HoldWays ways_;
+  SensorNotes places_{"places of held values"};
   WaitingReadings waiting_;
 };
 

@@ -25,6 +25,9 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     std::ranges::copy(run.places.subspan(store_run(judging, run)), std::back_inserter(places));
   if (!runs.empty()) std::ranges::sort(places);
 
+  for (const auto& [sensor, place] : batch.places)
+    places_.set(batch.table().sensors()[sensor].name,
+                place.empty() ? std::nullopt : std::optional<std::string_view>(place));
   auto next_end = batch.hold_ends.begin();
   const auto end_holds_before = [&](std::size_t offer) {
     for (; next_end != batch.hold_ends.end() && next_end->earlier_offers <= offer; ++next_end)
@@ -45,7 +48,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   Refusals refusals = refuse(judging);
   if (spool.collector()) spool.place_all(clock().round_at(sealer.ended_before(now)));
   for (const std::optional<InputNote>& note :
-       {ways_.take_note(), waiting_.take_note(), recent_.end_batch(now.steady)}) {
+       {ways_.take_note(), places_.take_note(), waiting_.take_note(), recent_.end_batch(now.steady)}) {
     if (note) spool.add_note(*note);
   }
   holds.set_lacks_room(is_at_limit());
@@ -161,7 +164,7 @@ std::optional<Verdict> Admission::accept(Judging& judging, const Reading& readin
   const Round round = clock().round_at(offer.unix_time);
   const HoldTimeline* const timeline = holds.timeline_of(number);
   // An edit may have taken the hold away while its values still stand.
-  if (table.is_held(offer.sensor) || (timeline != nullptr && round < timeline->values_end())) {
+  if (table.is_held(offer.sensor) || (timeline != nullptr && holds.may_repeat_in(number, round))) {
     if (is_overtaken(judging, offer)) return Verdict::late;
     if (is_held_retry(judging, reading)) return Verdict::duplicate;
     if (table.is_held(offer.sensor) && outdates_plain(sensor, offer))
@@ -265,6 +268,7 @@ bool Admission::is_overtaken(Judging& judging, const Batch::Offer& offer) const 
 
 void Admission::end_hold(const Judging& judging, const Batch::HoldEnd& end) {
   const GatewaySensor& sensor = judging.batch.table().sensors()[end.sensor];
+  if (!end.reach.covers(places_.of(sensor.name).value_or(""))) return;
   if (const auto way = end.is_for_lost_session ? ways_.way_of(sensor.name) : std::nullopt;
       way && way != judging.batch.session &&
       (way->empty() || std::ranges::count(settings.sessions, *way) > 0))

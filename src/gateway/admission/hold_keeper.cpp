@@ -71,6 +71,15 @@ Round HoldKeeper::open_from(SensorNumber sensor) const {
   return std::max(round, timeline != nullptr ? timeline->open_from() : 0);
 }
 
+bool HoldKeeper::may_repeat_in(SensorNumber sensor, Round round) const {
+  const HoldTimeline* const timeline = timeline_of(sensor);
+  if (timeline == nullptr) return false;
+  // A lease keeps the repeats that a late value has ended until the next review.
+  const Spool::SeatRef* const seat = spool_.seat_for(sensor, round);
+  return round < timeline->values_end() ||
+         (seat != nullptr && seat->lease->repeats_of(seat->position).at(round) != no_reading);
+}
+
 Round HoldKeeper::taken_end(SensorNumber sensor) const {
   const HoldTimeline* const timeline = timeline_of(sensor);
   Round end = timeline != nullptr ? timeline->reports_end() : 0;

@@ -30,6 +30,8 @@ class HoldKeeper {
   const HoldTimeline* timeline_of(SensorNumber sensor) const;
   // No value can change the rounds before this.
   Round open_from(SensorNumber sensor) const;
+  // Whether its held values stand in this round or a later one, or have just stood in it.
+  bool may_repeat_in(SensorNumber sensor, Round round) const;
   // The round after the last that has a reading or a value of the sensor, or that is sealed.
   Round taken_end(SensorNumber sensor) const;
 

@@ -3,10 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
-#include <span>
 #include <string>
 
-#include "gateway/spool/spool.h"
+#include "gateway/admission/sensor_notes.h"
 
 namespace grove::gateway {
 
@@ -14,16 +13,15 @@ namespace grove::gateway {
 // of a broker's session, or empty for any other input. A value needs to end only if its own session is lost.
 class HoldWays {
  public:
-  static constexpr auto note_key = "ways of held values";
   static constexpr Micros bridge_time = second;
 
   // Throws MalformedInput.
-  void restore(std::span<const Bytes> notes);
+  void restore(const Spool& spool) { ways_.restore(spool); }
   // A value has come that is the present one, or a copy of it, or may become it.
   void note_offer(const std::string& sensor, std::string_view way);
   // That value has become the present one.
-  void note_present(const std::string& sensor, std::string_view way);
-  std::optional<std::string_view> way_of(const std::string& sensor) const;
+  void note_present(const std::string& sensor, std::string_view way) { ways_.set(sensor, way); }
+  std::optional<std::string_view> way_of(const std::string& sensor) const { return ways_.of(sensor); }
 
   // These are not stored, and without them a hold ends sooner.
   // That session has brought all that was published before this time.
@@ -37,17 +35,12 @@ class HoldWays {
   bool has_ended_elsewhere(const std::string& sensor, std::string_view own, Micros since) const;
 
   // Of the changes, if there are any.
-  std::optional<InputNote> take_note();
+  std::optional<InputNote> take_note() { return ways_.take_note(); }
 
  private:
-  void log(const std::string& sensor, std::optional<std::string_view> way);
-
-  // Sensors go by name, since a held value outlasts an edit that gives its sensor a new id.
-  absl::flat_hash_map<std::string, std::string> ways_;
+  SensorNotes ways_{"ways of held values"};
   absl::flat_hash_map<std::string, Micros> watched_until_;
   absl::flat_hash_map<std::string, std::pair<std::string, Micros>> shared_ends_;
-  Bytes changes_;
-  std::size_t noted_count_ = 0;  // Of the entries in all notes.
 };
 
 }  // namespace grove::gateway

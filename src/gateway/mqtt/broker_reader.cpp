@@ -12,6 +12,8 @@ namespace grove::gateway {
 namespace {
 
 constexpr auto strays_key_prefix = "strays ";
+constexpr auto watch_key_prefix = "births watched ";
+constexpr Micros watch_noting_period = 4 * second;  // Just under the ping period.
 constexpr std::string_view own_root = "grove/";
 
 mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
@@ -71,6 +73,7 @@ void BrokerReader::restore(const Admission& admission) {
   }
   subscriber_.set_round(admission.campus().round_period);
   sparkplug_.host.restore(notes(sparkplug_key_prefix));
+  for (const Bytes& note : notes(watch_key_prefix)) births_watched_until_ = ByteReader(note).number<Micros>();
   wills_.restore(notes(wills_key_prefix), admission.campus());
   orphans_.restore(notes(orphans_key_prefix), admission.campus());
   strays_.restore(notes(strays_key_prefix));
@@ -102,7 +105,8 @@ void BrokerReader::prepare(const Admission& admission) {
     const Micros heard_until = std::min(subscriber_.listened_until(),
                                         ways.way_of(name) ? ways.watched_until(name, note_key_) : never);
     sparkplug_.note_held(name, value.value.steps, value.unix_time,
-                         is_restart ? repeated_until : std::max(heard_until, value.unix_time + 1));
+                         is_restart ? std::max(repeated_until, births_watched_until_)
+                                    : std::max(heard_until, value.unix_time + 1));
   });
 }
 
@@ -268,6 +272,7 @@ void BrokerReader::Burst::date_queued_ends(const mqtt::Subscriber::Message& mess
     const Micros time = std::clamp(end.stated_time.value_or(0), from, batch.arrival() - 1);
     batch.hold_ends.push_back({end.sensor, time, batch.offers.size(), past, batch.arrival()});
     batch.hold_ends.back().is_backdated = true;
+    batch.hold_ends.back().reach = end.reach;
   }
 }
 
@@ -338,7 +343,9 @@ void BrokerReader::Burst::follow_returns(const mqtt::Subscriber::Message& messag
   }
 }
 
-void BrokerReader::Burst::on_possible_loss() { reader_.sparkplug_.note_loss({table, batch, steady_now_}); }
+void BrokerReader::Burst::on_possible_loss() {
+  reader_.sparkplug_.note_possible_loss({table, batch, steady_now_});
+}
 
 // A field that names no sensor, such as a battery level, is no fault of a message that has readings.
 std::uint64_t BrokerReader::Burst::faults() const {
@@ -463,10 +470,19 @@ bool BrokerReader::Burst::ends_detours() const {
   return has_room_ && !reader_.detours_.own().empty() && reader_.subscriber_.has_emptied_queue();
 }
 
+// While a birth is awaited, an earlier absence may yet lose its repeats.
+Micros BrokerReader::Burst::unnoted_watch() const {
+  const Micros time = reader_.subscriber_.listened_until() - reader_.births_watched_until_;
+  return time != 0 && reader_.sparkplug_.has_held_values() && reader_.subscriber_.has_emptied_queue() &&
+                 !reader_.sparkplug_.host.awaits_births()
+             ? time
+             : 0;
+}
+
 bool BrokerReader::Burst::needs_storing() const {
-  return !messages_.empty() || !batch.hold_ends.empty() || has_new_sensors() || ends_detours() ||
-         reader_.takeovers_.has_note() || reader_.subscriber_.has_note() ||
-         reader_.sparkplug_.host.has_note();
+  return (has_room_ && unnoted_watch() >= watch_noting_period) || !messages_.empty() ||
+         !batch.hold_ends.empty() || has_new_sensors() || ends_detours() || reader_.takeovers_.has_note() ||
+         reader_.subscriber_.has_note() || reader_.sparkplug_.host.has_note();
 }
 
 std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals) {
@@ -477,6 +493,10 @@ std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals)
   if (reader_.sparkplug_.host.has_note()) {
     sparkplug::Host::Note note = reader_.sparkplug_.host.take_note();
     notes.push_back({sparkplug_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});
+  }
+  if (std::abs(unnoted_watch()) >= second / 10) {
+    ByteWriter(notes.emplace_back(watch_key_prefix + reader_.note_key_, true).bytes)
+        .number(reader_.births_watched_until_ = reader_.subscriber_.listened_until());
   }
   if (has_new_sensors()) {
     reader_.served_ = table->served();

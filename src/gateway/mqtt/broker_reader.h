@@ -77,6 +77,7 @@ class BrokerReader {
     bool has_new_sensors() const;
     const std::set<std::string>* detours_for(const mqtt::Subscriber::Message& message) const;
     bool ends_detours() const;
+    Micros unnoted_watch() const;
     void parse(const mqtt::Subscriber::Message& message);
     void mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
                          std::size_t first_offer);
@@ -120,7 +121,10 @@ class BrokerReader {
   // As Subscriber::disconnect().
   void disconnect(Bytes& out) { subscriber_.disconnect(out); }
   // The broker has hung up after that, and all that it sent has been received.
-  void note_clean_leave() { sparkplug_.host.note_clean_leave(); }
+  void note_clean_leave() {
+    subscriber_.note_clean_leave();
+    sparkplug_.host.note_clean_leave();
+  }
   bool needs_tending() const { return sparkplug_.host.needs_tending(); }
   // Keeps the repeats of an absence open while a birth may take them back. Call it between each two bursts.
   void follow_absences(Admission& admission, Instant now);
@@ -160,6 +164,7 @@ class BrokerReader {
   Newcomers newcomers_;
   std::vector<std::string> noted_newcomers_;
   Takeovers takeovers_{note_key_};
+  Micros births_watched_until_ = 0;  // As stored. No Sparkplug change before this was lost.
   bool has_connected_ = false;
   bool starts_with_mark_ = false;   // Of the next connection.
   bool has_noted_absence_ = false;  // Of any broker.

@@ -40,13 +40,18 @@ bool is_plainly_bad(const ReadingContext& reading) {
   return false;
 }
 
-// A device adds these numbers to any message.
+// A device adds these to any message.
 bool is_of_heartbeat(std::string_view key) {
   return std::ranges::any_of(std::views::split(key, '_'), [](const auto word) {
     return is_among({"battery", "batt", "rssi", "snr", "lqi", "linkquality", "uptime", "seq", "sequence",
-                     "id", "address", "code", "version"},
+                     "id", "address", "code", "version", "ack", "retain", "retained", "error", "reason"},
                     std::string_view(word.begin(), word.end()));
   });
+}
+
+// Other text may be a label, or describe the fault.
+bool is_like_value(std::string_view text) {
+  return text.empty() || NumberText::scan(text) || truth_of(text) || is_among({"open", "closed"}, text);
 }
 
 }  // namespace
@@ -85,7 +90,10 @@ void Batch::add(const Message& message, const Mapping& mapping) {
     }
     if (match) {
       names_a_sensor = true;
-      if (table_.is_held(match->sensor)) held_in_message_.push_back(match->sensor);
+      if (table_.is_held(match->sensor)) {
+        held_in_message_.push_back(match->sensor);
+        places.emplace_back(match->sensor, place_of(field, message));
+      }
       if (has_many_annotations && repeats_a_sensor(field, match->sensor)) continue;
       const ReadingContext reading{message, field, annotations_, mapping, *match, units, table_};
       if (SensorTable::Name then = as_of(reading, *match); then.earlier != match->earlier) {
@@ -451,26 +459,28 @@ void Batch::end_holds_by_message(std::string_view device, const Mapping& mapping
 }
 
 // A quality is always some value's. Any other status may be the whole device's.
-bool Batch::is_of_other_point(const Annotation& status, const Message& message) {
+StatusReach::Kind Batch::reach_of(const Annotation& status, const Message& message) {
+  using enum StatusReach::Kind;
   const SensorTable::Name* const device = table_.find_name(message.device);
   const std::string_view item = message.objects[status.field->object].name;
   const auto is_other_value = [&](const auto& unmatched) {
     const Message::Field& field = *unmatched.first;
     if (field.object != status.field->object) return false;
     return (!item.empty() && field.key == item) ||
-           (status.role == Role::quality && NumberText::scan(field.text) && !is_of_heartbeat(field.key));
+           (status.role == Role::quality && is_like_value(field.text) && !is_of_heartbeat(field.key));
   };
   if (const auto own = item.empty() ? std::nullopt : table_.match(device, message.device, item, name_))
-    return !table_.is_held(own->sensor);
-  if (status.subject.empty() && std::ranges::any_of(unmatched_, is_other_value)) return true;
+    return table_.is_held(own->sensor) ? all : none;
+  if (status.subject.empty() && std::ranges::any_of(unmatched_, is_other_value)) return none;
   const std::string_view name = status.field->object != 0 && item.empty() ? status.subject : item;
-  if (name.empty() || message.device.find(name) != std::string_view::npos) return false;
+  if (name.empty() || message.device.find(name) != std::string_view::npos) return all;
   if (const auto match = table_.match(device, message.device, name, name_))
-    return !table_.is_held(match->sensor);
-  return !item.empty() && status.role == Role::quality &&
-         std::ranges::none_of(table_.held_fields_of(message.device), [&](const auto& held) {
-           return held.second.find(item) != std::string_view::npos;
-         });
+    return table_.is_held(match->sensor) ? all : none;
+  const auto is_under_item = [&](const auto& held) {
+    return fmt::format(".{}.", held.second).find(fmt::format(".{}.", item)) != std::string::npos;
+  };
+  if (item.empty() || std::ranges::any_of(table_.held_fields_of(message.device), is_under_item)) return all;
+  return status.role == Role::quality ? if_labelled : unless_named;
 }
 
 void Batch::end_holds_by_status(const Message& message, const Mapping& mapping) {
@@ -487,26 +497,46 @@ void Batch::end_holds_by_status(const Message& message, const Mapping& mapping) 
                 [&](const auto& held) { return std::ranges::binary_search(held_in_message_, held.first); });
   if (absent.empty()) return;
 
-  // The status is read as it would be beside the values.
+  using enum StatusReach::Kind;
+  std::vector<StatusReach::Kind> reaches;
+  for (const Annotation& each : annotations_.all())
+    reaches.push_back(is_status(each.role) && each.is_used ? none
+                      : may_be_bad(each)                   ? reach_of(each, message)
+                                                           : all);
+  for (const StatusReach::Kind kind : {all, unless_named, if_labelled}) {
+    if (std::ranges::count(reaches, kind) > 0) end_absent_holds(message, mapping, reaches, kind, absent);
+  }
+}
+
+// The statuses that reach at least that far are read as they would be beside the values.
+void Batch::end_absent_holds(const Message& message, const Mapping& mapping,
+                             std::span<const StatusReach::Kind> reaches, StatusReach::Kind least,
+                             std::vector<std::pair<Slot, std::string_view>>& absent) {
   FilledMessage filled(message, mapping);
   Message& whole = filled.message;
-  for (const Annotation& each : annotations_.all()) {
-    if (is_status(each.role) && (each.is_used || (may_be_bad(each) && is_of_other_point(each, message))))
-      whole.fields[each.field - message.fields.data()] = {};
+  for (std::size_t index = 0; const Annotation& each : annotations_.all()) {
+    if (reaches[index++] > least) whole.fields[each.field - message.fields.data()] = {};
   }
   std::erase_if(whole.fields, [](const Message::Field& field) { return field.path.empty(); });
   for (const auto& [sensor, name] : absent) filled.add_stand_in(name);
   Annotations annotations;
   if (!annotations.read(whole, mapping, table_)) return;
   const SensorTable::Name* const device = table_.find_name(message.device);
-  for (std::size_t index = 0; const Message::Field& field : std::span(whole.fields).last(absent.size())) {
-    const auto match = table_.match(device, message.device, absent[index++].second, name_);
+  const auto stand_ins = std::span(whole.fields).last(absent.size());
+  for (std::size_t index = 0; const auto& held : std::exchange(absent, {})) {
+    const Message::Field& field = stand_ins[index++];
+    const auto match = table_.match(device, message.device, held.second, name_);
     if (!match) continue;
     const ReadingContext reading{whole, field, annotations, mapping, *match, last_measurement_units_, table_};
-    if (!is_plainly_bad(reading)) continue;
+    if (!is_plainly_bad(reading)) {
+      absent.push_back(held);
+      continue;
+    }
+    const std::size_t earlier_ends = hold_ends.size();
     Micros time = 0;
     bool zone_is_assumed = false;
     end_hold(match->sensor, reading.find_time(arrival_, time, zone_is_assumed) ? arrival_ : time);
+    if (hold_ends.size() > earlier_ends) hold_ends.back().reach = StatusReach::of(message, least);
     derivations_.clear();  // It is no model for others.
   }
 }

@@ -11,6 +11,7 @@
 
 #include "gateway/payloads/reading_context.h"
 #include "gateway/payloads/sensor_table.h"
+#include "gateway/payloads/value_place.h"
 #include "model/readings/hold_timeline.h"
 
 namespace grove::gateway {
@@ -58,6 +59,7 @@ class Batch {
     bool keeps_place = false;           // Its message has a time that says nothing.
     bool is_for_lost_session = false;   // It spares a value that has come another way.
     bool is_backdated = false;          // To the start of an absence, since it has no time of its own.
+    StatusReach reach;
   };
 
   // What a message has said of a held sensor of another segment.
@@ -167,6 +169,7 @@ class Batch {
   const std::vector<Slot>* takeovers = nullptr;  // The same, even under a topic that names their segment.
   std::vector<Offer> offers;
   std::vector<HoldEnd> hold_ends;
+  std::vector<std::pair<Slot, std::string>> places;  // Of held sensors' values, but for known lines.
   std::vector<Refusal> refusals;
   std::vector<Stray> out_of_reach;
   std::array<std::uint64_t, verdict_kinds> refused_counts{};
@@ -186,7 +189,11 @@ class Batch {
   void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
   void refuse_unknown(const Message& message, std::string_view field);
   bool repeats_a_sensor(const Message::Field& field, Slot sensor);
-  bool is_of_other_point(const Annotation& status, const Message& message);
+  StatusReach::Kind reach_of(const Annotation& status, const Message& message);
+  // Takes those whose holds it ends out of `absent`.
+  void end_absent_holds(const Message& message, const Mapping& mapping,
+                        std::span<const StatusReach::Kind> reaches, StatusReach::Kind least,
+                        std::vector<std::pair<Slot, std::string_view>>& absent);
   void note_unused(const Message& message, const Mapping& mapping, bool names_a_sensor);
   std::string_view name_for(const Message& message, std::string_view field);
   const std::vector<NamedUnit>& units_of_measurement(const Message& message, const Mapping& mapping);

@@ -226,19 +226,21 @@ void Device::die(const std::string& cause, Micros now) {
   padding_check_.reset();
 }
 
-void Device::report(Poll& poll, const std::vector<Value>& values, Micros read_at) {
+void Device::report(Poll& poll, const std::vector<Value>& values, Micros read_at, bool has_failed) {
   const Micros time = poll.due + std::max<Micros>(read_at - max_jitter - poll.due, 0) / round_ * round_;
-  last_time_ = std::max(last_time_, time);
+  // Other units on the bus may have kept a failed poll waiting. As a death, it counts from when it was due.
+  const Micros dated = has_failed ? std::min(time, std::max(missed_from_, last_time_ + 1)) : time;
+  last_time_ = std::max(last_time_, dated);
   missed_from_ = never;
   poll.due = std::max(poll.due + poll.block.period(), time + round_);
   for (std::size_t place = 0; place < values.size(); ++place)
-    listener_.on_value(poll.block.sensors[place], values[place], time);
+    listener_.on_value(poll.block.sensors[place], values[place], dated);
 }
 
 void Device::refuse(Poll& poll, const std::string& cause, Micros now) {
   const Value refusal{fmt::format("{}: {}", name_of_device(sensors_.front().point), cause),
                       Verdict::bad_quality};
-  report(poll, std::vector(poll.block.sensors.size(), refusal), now);
+  report(poll, std::vector(poll.block.sensors.size(), refusal), now, true);
 }
 
 // Halving finds the register that the device lacks, or the size that it can answer. False if no smaller

@@ -88,7 +88,7 @@ class Device {
   void doubt(std::size_t place, const std::string& cause);
   void blame_request(std::size_t place, Micros now);
   void die(const std::string& cause, Micros now);
-  void report(Poll& poll, const std::vector<Value>& values, Micros read_at);
+  void report(Poll& poll, const std::vector<Value>& values, Micros read_at, bool has_failed = false);
   void refuse(Poll& poll, const std::string& cause, Micros now);
   bool split(std::size_t place, Micros least_rejoin_wait, Micros now);
   void rejoin(Micros now);

@@ -131,8 +131,12 @@ class Subscriber {
   // Writes a DISCONNECT. From then on receive() passes on only messages at QoS 0, which nobody else has.
   void disconnect(Bytes& out) {
     link_.is_leaving = true;
+    if (has_emptied_queue() && link_.fences.empty() && link_.stalled_since == never)
+      link_.left_at = link_.read_at;
     write_disconnect(out);
   }
+  // The broker has then hung up, and all that it sent has been received.
+  void note_clean_leave() { listened_until_ = std::max(listened_until_, link_.left_at); }
   // Marks the present end of the broker's queue. Requires !awaits_mark(). A new connection forgets the mark.
   void set_mark();
   // The same just after connect(). The connection's own subscriptions then serve as the mark.
@@ -208,6 +212,7 @@ class Subscriber {
     Micros read_at = never;        // The Unix time of the last turn that left no message waiting.
     Micros stalled_since = never;  // Likewise a Unix time.
     Micros stalled_until = 0;      // Only a later ping can show the end of that backlog.
+    Micros left_at = 0;            // The Unix time of a DISCONNECT with no backlog.
     bool accepted = false;
     bool is_leaving = false;
     bool awaits_room = false;

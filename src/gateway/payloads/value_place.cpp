@@ -1,0 +1,41 @@
+#include "gateway/payloads/value_place.h"
+
+#include "gateway/payloads/text.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr std::string_view named = "named";
+constexpr std::string_view labelled = "labelled";
+constexpr std::string_view line_prefix = "line ";
+
+std::string place_of_line(const Message& message) {
+  return std::string(line_prefix).append(message.measurement.substr(0, max_key_bytes));
+}
+
+}  // namespace
+
+std::string place_of(const Message::Field& field, const Message& message) {
+  if (!message.measurement.empty()) return place_of_line(message);
+  std::uint32_t object = field.object;
+  while (object != 0 && message.objects[object].name.empty()) object = message.objects[object].parent;
+  const std::string_view name = message.objects[object].name;
+  if (name.empty()) return {};
+  return std::string(field.path.find(name) != std::string_view::npos ? named : labelled);
+}
+
+StatusReach StatusReach::of(const Message& message, Kind kind) {
+  // A measurement with a number may be the device's model.
+  const bool is_of_part = !message.measurement.empty() &&
+                          message.measurement.find_first_of("0123456789") == std::string_view::npos &&
+                          has_own_status(message.measurement);
+  return {kind, is_of_part ? place_of_line(message) : ""};
+}
+
+bool StatusReach::covers(std::string_view place) const {
+  if (!line.empty() && place.starts_with(line_prefix) && place != line) return false;
+  return kind == Kind::all || (kind == Kind::unless_named && place != named) ||
+         (kind == Kind::if_labelled && place == labelled);
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,43 @@
+"""A bad status with no value ends the holds of those values that came in a place like its own."""
+from contextlib import ExitStack
+
+from conftest import Clusters
+from gateway_harness import HTTP, Broker
+from harness import wait_until
+from payload_harness import Site
+from site_steps import await_round, end
+from test_absences import await_value, await_watch, held_site
+from test_queued_deaths import last_final_round
+
+
+def ended(site: Site, names: list[str]) -> list[str]:
+    last = await_round(site.cluster, 3)
+    return [name for name in names if last_final_round(site, name, last) < last - 1]
+
+
+def test_an_elements_name_is_a_label_if_the_value_came_beside_one(cleanup: ExitStack, clusters: Clusters,
+                                                                  broker: Broker) -> None:
+    names = ["room.temp", "list.temp"]
+    site = held_site(cleanup, clusters, *names)
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    broker.publish("site/room", '[{"name": "Room 1", "temp": 21, "quality": "good"}]')
+    broker.publish("site/list", '[{"name": "temp", "value": 21, "status": "ok"}]')
+    await_value(site, "list.temp", 21)
+    end(site.gateway)
+    site.gateway.start()
+    broker.publish("site/room", '[{"name": "Room 1", "quality": "bad"}]')
+    broker.publish("site/list", '[{"name": "spare", "status": "fault"}]')
+    await_watch(site, broker)
+    assert ended(site, names) == ["room.temp"]
+
+
+def test_a_parts_line_ends_only_the_values_of_its_measurement(cleanup: ExitStack, clusters: Clusters) -> None:
+    names = ["beside.temp", "own.temp", "whole.temp"]
+    site = held_site(cleanup, clusters, *names)
+    site.start(*HTTP)
+    wait_until(lambda: site.gateway.write("air,sensor=beside temp=21", "pump,sensor=own temp=21",
+                                          "air,sensor=whole temp=21") == 204, "the values to be taken")
+    await_value(site, "whole.temp", 21)
+    site.gateway.write("pump,sensor=beside fault=true", "wifi,sensor=beside rssi=-90,connected=false",
+                       "pump,sensor=own fault=true", "health,sensor=whole online=false")
+    assert ended(site, names) == ["own.temp", "whole.temp"]
