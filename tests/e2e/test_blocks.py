@@ -1,4 +1,5 @@
 """Results outlive the log in blocks, through lost disks, flipped bits, power cuts and full disks."""
+import copy
 import os
 import signal
 import subprocess
@@ -10,8 +11,8 @@ import pytest
 from block_checks import PowerSupply, block_files, flip_bit, total_count
 from conftest import Clusters
 from harness import Cluster, Json, sensor_names, small_campus, wait_until
-from replica_checks import (REPLICAS, data_dir, final_below, followers, get, readings_for, replicas_of, save,
-                            segment_files, under_load, wait_for_progress, wait_for_trouble)
+from replica_checks import (REPLICAS, data_dir, final_below, followers, get, readings_for, replica_status,
+                            replicas_of, save, segment_files, under_load, wait_for_progress, wait_for_trouble)
 from site_steps import apply, inject, pause
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="tracing and mounting need root")
@@ -67,6 +68,33 @@ def test_a_replica_copies_the_blocks_that_it_lacks_before_it_answers(clusters: C
     cluster.fault("kill", cluster.leader() if cluster.leader() != victim else other)
     save(cluster, range(2400, 2460))
     expect_minutes(cluster, victim, range(2460))
+
+
+def test_a_replica_that_missed_an_edit_gives_its_status_while_it_copies(clusters: Clusters) -> None:
+    cluster = clusters.up(BRISK)
+    victim = followers(cluster)[0]
+    end = 0
+
+    def is_cut() -> bool:
+        nonlocal end
+        save(cluster, range(end, end := end + 60))
+        return not any(file.exists() for file in logs)
+
+    wait_until(lambda: "campus" in replica_status(cluster, victim), "its campus")
+    cluster.fault("pause", victim)
+    blocks = data_dir(cluster, victim) / "blocks"
+    aside = blocks.rename(blocks.with_name("aside"))  # So the copy cannot end.
+    edited = copy.deepcopy(BRISK)
+    edited["segments"][0]["sensors"].append({"name": "new", "metric": "temperature", "count": 100})
+    apply(cluster, edited)
+    for _ in range(2):
+        logs = [file for one in set(REPLICAS) - {victim} for file in data_dir(cluster, one).glob("*/*.log")]
+        wait_until(is_cut, "the logs to be cut", 60)
+    cluster.fault("resume", victim)
+    wait_until(lambda: "cannot copy results" in logged(cluster, victim), "the copy to begin")
+    wait_until(lambda: "campus" not in replica_status(cluster, victim), "a status with no stale campus")
+    aside.rename(blocks)
+    assert total_count(cluster, victim) == total_count(cluster, cluster.leader())
 
 
 @pytest.mark.parametrize("files", ["*/*.log", "*/*.block", "blocks/manifest"])

@@ -22,8 +22,10 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const R
   state.view.snapshot.reset();  // It would keep freed blocks for as long as nobody asks again.
   if (std::string trouble = host.backup_trouble(); !trouble.empty())
     state.backup_troubles[replica.id] = std::move(trouble);
-  if (!state.view.timeline) return state;
   const Ledger& ledger = collector.ledger();
+  // While it copies blocks, the view is from before the leader's checkpoint, whose ids do not fit it.
+  if (state.view.timeline && state.view.timeline->campus != ledger.campus()) state.view.timeline.reset();
+  if (!state.view.timeline) return state;
   state.plan = ledger.plan();
   state.link_rates = ledger.link_rates();
   state.detours = collector.detours().by_relay();
@@ -33,7 +35,7 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const R
   state.restore_waits = restore_waits(ledger);
   state.activity = collector.activity();
   state.outliers = collector.outlier_watch().outliers();
-  // The results may be an entry behind an edit.
+  // The watch may be behind an edit or a restore.
   std::erase_if(state.outliers, [&](const Outlier& outlier) {
     return outlier.latest.sensor >= state.view.campus().sensors.size();
   });
