@@ -8,4 +8,6 @@
 
 **Fix.** A reading goes through the timeline as long as its lease has a repeat in its round.
 
+**Then.** Once a plain reading had followed the edit, every late value in a repeated round was refused, and the older value stood there. It now takes the place of those repeats, and no other rounds.
+
 **Test.** `test_a_flush_from_before_an_edit_that_takes_the_hold_away_counts`

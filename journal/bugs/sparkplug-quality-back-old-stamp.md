@@ -9,3 +9,6 @@
 **Fix.** The reader announces each value that is not historical as current. If the hold has ended, it starts again at the message's time, and the faults that it has outlasted are forgotten.
 
 **Test.** `test_a_tag_that_comes_back_good_is_held`, `HoldTimelineTest.CurrentValuesAndFaultsWithOneStampTakeTurns`
+
+**Then.** A model that read the code saw that a tag which turned good with a new value and its unchanged time replaced the old value, and filled the bad rounds.
+After a bad value, an equal time now counts as an old one: `test_a_tag_that_turns_good_with_a_new_value_and_its_old_time_counts_from_then`.

@@ -117,6 +117,18 @@ def test_a_tag_that_is_born_stale_counts_from_when_it_turns_good(cleanup: ExitSt
     assert min(wait_until(lambda: rounds_with(site, 21), "the value")) >= good
 
 
+def test_a_tag_that_turns_good_with_a_new_value_and_its_old_time_counts_from_then(
+    cleanup: ExitStack, site: Cluster, broker: Broker, tmp_path: Path
+) -> None:
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(metric("t", 19)))
+    changed = now_ms() + 1
+    for value, code in (20, 192), (20, 0), (30, 192):
+        sent = await_round(site, 5)
+        node.call("publishNodeData", payload(metric("t", value, timestamp=changed, properties=quality(code))))
+    assert min(wait_until(lambda: rounds_with(site, 30), "the value")) >= sent
+
+
 def test_many_lagging_changes_in_a_message_count_from_its_time(cleanup: ExitStack, site: Cluster,
                                                                broker: Broker, tmp_path: Path) -> None:
     node, lagging = EdgeNode(cleanup, broker, tmp_path), now_ms() - 86_400_000

@@ -8,7 +8,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, ROUND_MS, Broker, Gateway, final_below, now_ms, round_at
 from harness import Cluster, Json, small_campus, wait_until
-from site_steps import apply, campus_of
+from site_steps import apply, campus_of, present
 
 
 def holding(clusters: Clusters, hold_s: float, **metric: object) -> Cluster:
@@ -131,8 +131,9 @@ def test_a_queued_will_ends_only_the_value_before_it(
     wait_until(lambda: cells(site, later, 10) == runs((10, 21)), "one sensor's later value alone")
 
 
-def test_a_flush_from_before_an_edit_that_takes_the_hold_away_counts(cleanup: ExitStack,
-                                                                     clusters: Clusters) -> None:
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_a_flush_from_before_an_edit_that_takes_the_hold_away_counts(cleanup: ExitStack, clusters: Clusters,
+                                                                     is_outdated: bool) -> None:
     campus = campus_of({"s": ["x"]}, ROUND_MS, {"hold_s": 600})
     site = clusters.up(campus, "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="s").ready()
@@ -146,6 +147,8 @@ def test_a_flush_from_before_an_edit_that_takes_the_hold_away_counts(cleanup: Ex
     campus["metrics"][0]["hold_s"] = 0
     apply(site, campus)
     gateway.logged("now at version 2")
+    if is_outdated:
+        assert write((present(site) - sender.first + 100, 4)) == 204
     assert write((3, 2), (6, 3)) == 204
     wait_until(lambda: cells(site, sender.first, 9) == runs((3, 1), (1, 2), (2, 0), (1, 3), (2, 0)),
                "each value to have its own round")

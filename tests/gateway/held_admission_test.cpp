@@ -322,7 +322,12 @@ TEST_F(HeldAdmissionTest, ALateReadingDoesNotJoinARepeatThatIsYetToBeTold) {
   set_hold(0);
   EXPECT_EQ(offer(505, "2"), "");
   EXPECT_THAT(offer(500, "3"), ::testing::HasSubstr("duplicate"));
-  EXPECT_THAT(offer(501, "3"), ::testing::HasSubstr("duplicate"));
+  // It takes the repeat's place, and gets no cell beside it.
+  EXPECT_EQ(offer(501, "3"), "");
+  EXPECT_TRUE(admission.holds.timeline_of(0)->waits_for(501));
+  EXPECT_FALSE(lease().is_filled(501, 0));
+  EXPECT_THAT(held_rounds(), ElementsAre(500, 501));
+  EXPECT_THAT(offer(501, "4"), ::testing::HasSubstr("duplicate"));
   EXPECT_EQ(offer(499, "3"), "");
 }
 

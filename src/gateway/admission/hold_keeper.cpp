@@ -28,6 +28,20 @@ bool has_value_in(const HoldTimeline& timeline, Round round) {
   return has;
 }
 
+// The end of the repeats that stand from this round on, which is that round if it has none.
+Round end_of_repeats(const HoldTimeline& timeline, Round round) {
+  Round end = round;
+  timeline.for_each_run({round, no_round}, [&](RoundRange run, std::uint64_t steps) {
+    if (run.first == round && steps != no_reading) end = run.end;
+  });
+  return end;
+}
+
+// A lease keeps the repeats that a late value has ended until the next review.
+bool has_repeat(const Spool::SeatRef* seat, Round round) {
+  return seat != nullptr && seat->lease->repeats_of(seat->position).at(round) != no_reading;
+}
+
 // What must still end the values before it, though the timeline goes by this end's arrival alone: a bad value
 // that may be late, and those that a birth makes it forget.
 std::set<HoldTimeline::Moment> faults_passed_over(const HoldTimeline& timeline, const End& end) {
@@ -74,10 +88,7 @@ Round HoldKeeper::open_from(SensorNumber sensor) const {
 bool HoldKeeper::may_repeat_in(SensorNumber sensor, Round round) const {
   const HoldTimeline* const timeline = timeline_of(sensor);
   if (timeline == nullptr) return false;
-  // A lease keeps the repeats that a late value has ended until the next review.
-  const Spool::SeatRef* const seat = spool_.seat_for(sensor, round);
-  return round < timeline->values_end() ||
-         (seat != nullptr && seat->lease->repeats_of(seat->position).at(round) != no_reading);
+  return round < timeline->values_end() || has_repeat(spool_.seat_for(sensor, round), round);
 }
 
 Round HoldKeeper::taken_end(SensorNumber sensor) const {
@@ -130,13 +141,18 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
   follow_interruptions(now);
   if (sealer_.was_frozen(now)) end_at_next_poll(number, watched_time(number));
   watched_.insert(number);
-  const HeldValue::Report held = HeldValue::report(moment_of(clock(), offer.unix_time), offer.value.steps,
-                                                   std::max<Micros>(hold, 1), clock().period);
+  HeldValue::Report held = HeldValue::report(moment_of(clock(), offer.unix_time), offer.value.steps,
+                                             std::max<Micros>(hold, 1), clock().period);
   const Round round = held.at.round;
-  // A reading without a hold has outdated it.
-  if (round < spool_.holds().at(number).held_from)
-    return has_value_in(timeline, round) ? Taken{false, Verdict::duplicate} : Taken{.is_plain = true};
   const Spool::SeatRef* const seat = spool_.seat_for(number, round);
+  // A reading without a hold has outdated it, so it takes only the place of an older value's repeats.
+  if (round < spool_.holds().at(number).held_from) {
+    const bool takes_repeat = has_repeat(seat, round) && !seat->lease->is_filled(round, seat->position);
+    held.end =
+        std::min(held.end, std::max(end_of_repeats(timeline, round), takes_repeat ? round + 1 : round));
+    if (held.end == round)
+      return has_value_in(timeline, round) ? Taken{false, Verdict::duplicate} : Taken{.is_plain = true};
+  }
   if (hold == 0 &&
       (timeline.waits_for(round) || (seat != nullptr && seat->lease->is_filled(round, seat->position))))
     return {false, Verdict::duplicate};

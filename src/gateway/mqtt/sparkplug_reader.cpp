@@ -152,6 +152,11 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
   const std::size_t earlier_offers = batch_->offers.size();
   batch_->add(message_, *mapping_);
   if (!value.is_historical && !before_absence_.empty()) check_absence(origin, first_end, earlier_offers);
+  if (const std::optional<Slot> sensor =
+          value.is_historical || last_stamps_.empty() ? std::nullopt : find_sensor()) {
+    const auto stamp = last_stamps_.find(table_->sensors()[*sensor].name);
+    if (stamp != last_stamps_.end()) stamp->second.is_bad = batch_->offers.size() == earlier_offers;
+  }
   for (const Batch::Offer& offer : std::span(batch_->offers).subspan(earlier_offers)) {
     if (!value.is_historical && table_->is_held(offer.sensor))
       last_values_[table_->sensors()[offer.sensor].name] = {offer.value.steps, offer.unix_time,
@@ -188,10 +193,10 @@ void SparkplugReader::keep_in_order(const sparkplug::Host::Origin& origin) {
   const std::optional<Slot> sensor = find_sensor();
   std::optional<Micros>& time = message_.time.unix_time;
   if (!time || !sensor || !table_->is_held(*sensor)) return;
-  auto& [last, last_stated] = last_stamps_[table_->sensors()[*sensor].name];
+  auto& [last, last_stated, was_bad] = last_stamps_[table_->sensors()[*sensor].name];
   if (last == 0) last = last_stated = time_of(origin.born_unix_ms, batch_->arrival()).value_or(0);
   const std::optional<Micros> sent = time_of(origin.sent_unix_ms, batch_->arrival());
-  const bool is_behind = !origin.is_birth && *time < last;
+  const bool is_behind = !origin.is_birth && (*time < last || (*time == last && was_bad && sent > last));
   if (is_behind && sent && *sent >= last_stated) {
     last_stated = *sent;
     time = last = std::max(*sent, last + 1);

@@ -40,6 +40,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
   struct Stamp {
     Micros time = 0;
     Micros stated = 0;  // Before it was moved behind an earlier change.
+    bool is_bad = false;
   };
 
   struct Held {
