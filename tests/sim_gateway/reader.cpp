@@ -81,6 +81,13 @@ void Reader::follow(const AppliedEntry& applied, const LogEntry& entry, const Le
     }
   }
   for (const Repeat& repeat : applied.repeats) add(repeat, *ledger.campus());
+  previews_ = applied.previews;
+  for (SeriesId series = 0; series < results_.complete_below.size(); ++series) {
+    const RoundSet repeated = intersection(applied.repeated, RoundSet({0, results_.complete_below[series]}));
+    for (const RoundRange rounds : repeated.ranges()) {
+      for (Round round = rounds.first; round < rounds.end; ++round) changed_.emplace(round, series);
+    }
+  }
   if (world.verbose) tell_seats(ledger);
   show_complete(ledger);
   show_final(ledger);
@@ -140,21 +147,29 @@ void Reader::add(const Partial& partial) {
 }
 
 void Reader::add(const Repeat& repeat, const Campus& campus) {
-  for (Round round = repeat.rounds.first; round < repeat.rounds.end; ++round) {
-    Row& row = change(round, campus.sensors[repeat.sensor].series);
-    ++row.count;
-    row.sum += repeat.steps;
-    row.sum_squares += Uint128{repeat.steps} * repeat.steps;
-    const std::vector<std::uint64_t>& edges = campus.metric_of(repeat.sensor).band_edges;
-    ++row.bands.at(std::ranges::upper_bound(edges, repeat.steps) - edges.begin());
-    if (campus.metric_of(repeat.sensor).has_extremes)
-      row.extremes.merge(Extremes::of(repeat.steps, repeat.sensor));
-  }
+  for (Round round = repeat.rounds.first; round < repeat.rounds.end; ++round)
+    add(change(round, campus.sensors[repeat.sensor].series), repeat, campus);
 }
 
+void Reader::add(Row& row, const Repeat& repeat, const Campus& campus) {
+  ++row.count;
+  row.sum += repeat.steps;
+  row.sum_squares += Uint128{repeat.steps} * repeat.steps;
+  const std::vector<std::uint64_t>& edges = campus.metric_of(repeat.sensor).band_edges;
+  ++row.bands.at(std::ranges::upper_bound(edges, repeat.steps) - edges.begin());
+  if (campus.metric_of(repeat.sensor).has_extremes)
+    row.extremes.merge(Extremes::of(repeat.steps, repeat.sensor));
+}
+
+// As in the API, a row has the repeats that are not written yet.
 void Reader::show(Round round, SeriesId series, const Campus& campus) {
   const auto found = results_.rows.find({round, series});
-  const Row row = found == results_.rows.end() ? Row{} : found->second;
+  Row row = found == results_.rows.end() ? Row{} : found->second;
+  previews_->for_each(
+      {round, round + 1}, [&](SeriesId each) { return each == series; },
+      [&](SeriesId, std::span<const Repeat> repeats) {
+        for (const Repeat& repeat : repeats) add(row, repeat, campus);
+      });
   const Metric& metric = campus.metrics[campus.series[series].metric];
   const auto [least, step] = scale_of(metric);
   contract::Totals totals = totals_of(row, metric);

@@ -40,6 +40,7 @@ class Reader {
   void follow_edit(const Campus& campus);
   void add(const Partial& partial);
   void add(const Repeat& repeat, const Campus& campus);
+  static void add(Row& row, const Repeat& repeat, const Campus& campus);
   Row& change(Round round, SeriesId series);
   void show(Round round, SeriesId series, const Campus& campus);
   void show_complete(const Ledger& ledger);
@@ -49,6 +50,7 @@ class Reader {
   Scene& scene_;
   Results results_;
   std::set<std::pair<Round, SeriesId>> changed_;  // Complete rows, in this entry.
+  std::shared_ptr<const Previews> previews_;
   std::map<SeatBook::Key, std::string> told_;
 };
 
