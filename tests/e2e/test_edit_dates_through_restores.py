@@ -6,8 +6,9 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway, final_below, readable
+from grove_client import Sender
 from harness import Json, wait_until
-from site_steps import apply, await_round, campus_of, open_gate, pause, put
+from site_steps import apply, await_round, campus_of, open_gate, pause, present, put
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host
 from test_known_issues_waits import restore_and_wait
@@ -109,3 +110,35 @@ def test_a_removed_sensor_is_not_expected_again_after_a_restore(cleanup: ExitSta
     pause(5)
     site.run("apply", site.campus_file)
     assert expected() == before
+
+
+def test_a_sender_that_runs_on_takes_no_edits_date(clusters: Clusters, tmp_path: Path) -> None:
+    def let_to(tenant: str) -> Json:
+        campus = campus_of({"a": ["x"], "b": ["k"]}, 200, group_by=["id", "tenant"])
+        for segment, name in zip(campus["segments"], (tenant, "other")):
+            segment["tags"] = {"tenant": name}
+        return campus
+
+    def tenants_of(sensor: str, number: int) -> list[str]:
+        rows = site.results("--tag", f"id={sensor}", "--from", number, "--to", number + 1)
+        return [row["group"]["tenant"] for row in rows if row["count"]]
+
+    def send(sensor: str, number: int) -> None:
+        with Sender(site.dir, [sensor]) as sender:
+            sender.send(number, [1])
+
+    site = clusters.up(let_to("former"), "--replicas", 1)
+    send("x", present(site))
+    site.run("backup", tmp_path / "backup")
+    apply(site, let_to("next"))
+    own = await_round(site, 5)
+    site.fault("kill", "collector-1")
+    site.run("restore", tmp_path / "backup")
+    site.fault("start", "collector-1")
+    site.first_status()
+    later = await_round(site, 10)
+    send("k", later)
+    assert tenants_of("k", later) == ["other"]
+    apply(site, let_to("next"))
+    send("x", own)
+    assert tenants_of("x", own) == ["next"]

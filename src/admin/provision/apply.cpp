@@ -52,7 +52,8 @@ void check_removed_segments(ApiClient& api, const Campus& current, const Campus&
 // Commits a version, and keeps a record of it.
 struct Committer {
   void operator()(const Campus& version, std::optional<Round> lost_round = {}) const {
-    note_edit(deployment, version, api.apply(version, lost_ids, lost_round));
+    const Round first_round = api.apply(version, lost_ids, lost_round);
+    note_edit(deployment, version, lost_round.value_or(first_round));
   }
 
   const Deployment& deployment;

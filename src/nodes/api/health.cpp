@@ -82,7 +82,7 @@ std::string explain_wait(const Health& health) {
     return fmt::format("Round {} waits for the replicas: this one is behind, or too few can store.", round);
   if (health.roll_call.awaits_edit()) {
     return fmt::format(
-        "Round {} waits for `grove apply`: sensors or relays were added after the restored backup.", round);
+        "Round {} waits for `grove apply`: sensors or relays were changed after the restored backup.", round);
   }
   if (health.roll_call.holds_rounds()) {
     return fmt::format("Round {} waits for the gateways to report back after a restore or an override.",

@@ -45,7 +45,7 @@ std::vector<std::string> restore_waits(const Ledger& ledger) {
   std::vector<std::string> waits;
   if (ledger.roll_call().awaits_edit() && ledger.seats().unheard().awaits_person())
     waits.emplace_back(
-        "Since a restore, rounds wait for `grove apply`: sensors or relays were added after the backup.");
+        "Since a restore, rounds wait for `grove apply`: sensors or relays were changed after the backup.");
   std::set<SegmentId> segments;
   for (const SeatBook::Key key : recalled_accounts(ledger)) segments.insert(key.segment);
   if (!segments.empty()) {

@@ -6,6 +6,8 @@
 
 #include "model/campus/removal.h"
 #include "model/campus/restored_ids.h"
+#include "protocol/ledger/edit_kinds.h"
+
 namespace grove {
 namespace {
 
@@ -27,6 +29,15 @@ void require_detours(const Campus& next, const Ledger& ledger) {
         "segment until that has handed over once more, or give them up with `grove retire`",
         next.segments[key.segment].name));
   }
+}
+
+// An edit of ids gets its date again only while no later round is complete, and puts off each one after it.
+bool has_changed_hands(const Campus& restored, const Campus& later) {
+  const auto is_changed = [&](const Sensor& sensor) {
+    return sensor.added_in > restored.version || (sensor.retired() && sensor.retired_in > restored.version);
+  };
+  return keeps_ids(restored, later) && std::ranges::any_of(later.sensors.stored(), is_changed) &&
+         changes_tags(restored, later);
 }
 
 }  // namespace
@@ -66,9 +77,9 @@ Micros Collector::poll(Micros now) {
     if (const HistoryId last = ledger_.roll_call().history();
         ledger_.campus() && last < history_of(leader_->term()))
       leader_->begin_history(host_.lost_log(last));
-    if (const auto& own = ledger_.campus(); own && history_of(leader_->term()) != 0 &&
-                                            first_campus_->version > own->version &&
-                                            has_new_ways(*own, *first_campus_))
+    if (const auto& own = ledger_.campus();
+        own && history_of(leader_->term()) != 0 && first_campus_->version > own->version &&
+        (has_new_ways(*own, *first_campus_) || has_changed_hands(*own, *first_campus_)))
       leader_->await_edit(first_campus_->version);
   }
   Micros wake = mesh_.tend(now);
