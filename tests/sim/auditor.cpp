@@ -143,16 +143,16 @@ void Auditor::note_closed_rounds() {
   }
 }
 
-// For 3 s or more, the rounds have neither gained on the clock nor in the end fallen behind it, give or take
-// a round and a quarter of the further time. No run has a gateway or a sender that dates its rows.
+// Two entries, 3 s or more apart, were equally far behind the clock, give or take a round and a quarter of
+// the further time. Those between may have other clocks' times. No run has a gateway or a sender that dates
+// its rows.
 bool Auditor::may_have_kept_pace() const {
   constexpr Micros least_time = 3 * second;
   for (auto from = lags_.begin(); from != lags_.end(); ++from) {
     for (auto to = from; to != lags_.end(); ++to) {
       const Micros elapsed = to->at - from->at;
       const Micros tolerance = campus_->round_period + std::max<Micros>(elapsed - least_time, 0) / 4;
-      if (from->behind - to->behind > tolerance) break;
-      if (elapsed >= least_time && to->behind - from->behind <= tolerance) return true;
+      if (elapsed >= least_time && std::abs(to->behind - from->behind) <= tolerance) return true;
     }
   }
   return false;
