@@ -16,6 +16,9 @@ using Member = store::Columns::Member;
 constexpr std::size_t stretches_at_once = 512;
 constexpr std::size_t series_at_once = 32;
 
+// A retired sensor may have been another tenant's.
+std::string name_in_error(const Sensor& sensor) { return sensor.retired() ? "a former sensor" : sensor.name; }
+
 // By series. Retired sensors speak only for a series that has no others.
 std::vector<std::string> zone_names(const Timeline& timeline, std::span<const SeriesId> series) {
   const Campus& campus = *timeline.campus;
@@ -38,7 +41,7 @@ std::vector<std::string> zone_names(const Timeline& timeline, std::span<const Se
     if (const Sensor* first = firsts[sensor.series]; first != nullptr && name != names[sensor.series]) {
       throw UserError(
           fmt::format("local times need one zone for a series, but {} and {} differ in the tag '{}'",
-                      first->name, sensor.name, LocalHours::zone_tag));
+                      name_in_error(*first), name_in_error(sensor), LocalHours::zone_tag));
     }
     firsts[sensor.series] = &sensor;
     names[sensor.series] = name;
@@ -78,13 +81,12 @@ std::set<std::string> zones_of(const Timeline& timeline, std::span<const SeriesI
       zones.emplace(names[id]);
       continue;
     }
-    // A retired sensor may have been another tenant's.
     const auto speaks = [&](const Sensor& sensor) {
       return sensor.series == id && (!sensor.retired() || campus.series[id].sensor_count == 0);
     };
     if (const auto sensor = std::ranges::find_if(campus.sensors, speaks); sensor != campus.sensors.end()) {
       throw UserError(fmt::format("local times need the tag '{}' on every sensor, and {} has none",
-                                  LocalHours::zone_tag, sensor->name));
+                                  LocalHours::zone_tag, name_in_error(*sensor)));
     }
   }
   return zones;

@@ -139,7 +139,11 @@ def test_the_zones_tell_a_tenant_nothing_of_the_next_or_the_former(clusters: Clu
     assert ask(site, "zones") == {"zones": ["Asia/Tokyo"]}
     assert ask(site, "zones", acme) == {"zones": ["UTC"]}
     apply(site, let_to("zeta", "a_new"))
-    assert ask(site, "zones", bearer(site, "zeta"))["error"].endswith("a_new has none")
+    zeta = bearer(site, "zeta")
+    assert ask(site, "zones", zeta)["error"].endswith("a_new has none")
+    save(site, 2, a_new=3)
+    apply(site, let_to("zeta", "b_new"))
+    assert "secret" not in str(ask(site, "zones", zeta))
 
 
 def test_a_new_tenant_sees_no_sample_of_the_former_and_holds_up_none_of_their_rows(
