@@ -201,3 +201,17 @@ def test_a_fetched_campus_is_used_only_if_it_is_whole(clusters: Clusters, cleanu
     put(gateway, y=2)
     assert wait_until(lambda: values(site, "y"), "the reading") == [154]
     assert how != "no checksum" or file.read_bytes() == whole
+
+
+def test_a_spool_in_the_directory_leaves_that_campus_alone(clusters: Clusters, cleanup: ExitStack) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    own = replace(site, dir=site.dir.with_name("own"))
+    shutil.copytree(site.dir, own.dir, ignore=shutil.ignore_patterns("data", "logs", "*.sock"))
+    before = (own.dir / "campus.numbered").read_bytes()
+    gateway = Gateway(cleanup, own, *HTTP, "--spool", own.dir, segment="s").ready()
+    apply(site, campus_of({"s": ["x", "y"]}))
+    wait_until((own.dir / "campus.fetched").exists, "the edit")
+    end(gateway)
+    gateway.start()
+    put(gateway, y=2)
+    assert (own.dir / "campus.numbered").read_bytes() == before

@@ -25,24 +25,32 @@ void store(const fs::path& file, std::string_view campus) {
   replace_file(file, as_text(storage::seal(as_bytes(campus))), Sync::yes);
 }
 
-// 0.8.0 stored it without a checksum. Its time says whether a bundle is newer.
-void add_checksum(const fs::path& file, std::string_view campus) try {
+// A spool may be a deployment's directory too, whose own campus has the usual name.
+fs::path fetched_file_in(const fs::path& spool_folder, const Deployment& deployment) {
+  std::error_code is_new;
+  const bool is_directory =
+      fs::equivalent(spool_folder, deployment.dir(), is_new) || fs::exists(spool_folder / "deployment.json");
+  return spool_folder / (is_directory ? "campus.fetched" : numbered_campus_name);
+}
+
+// 0.8.0 stored it without one. Its time says whether a bundle is newer.
+void add_checksum(const fs::path& file) try {
+  if (!fs::exists(file)) return;
+  const std::string text = read_text_file(file);
+  if (storage::unseal(as_bytes(text))) return;
+  decode_numbered(text);  // It throws for one with a wrong checksum.
   const fs::file_time_type written_at = fs::last_write_time(file);
-  store(file, campus);
+  store(file, text);
   fs::last_write_time(file, written_at);
-} catch (const UserError& error) {
-  spdlog::warn("{}", error.what());
+} catch (const std::exception& error) {
+  spdlog::warn("{} gets no checksum: {}", file.string(), error.what());
 }
 
 // The journal and the API have the campus too, so a damaged file costs only time.
 std::optional<Campus> read_fetched(const fs::path& file) try {
   if (!fs::exists(file)) return std::nullopt;
   const std::string text = read_text_file(file);
-  if (const std::optional<ByteView> content = storage::unseal(as_bytes(text)))
-    return decode_numbered(as_text(*content));
-  Campus campus = decode_numbered(text);
-  add_checksum(file, text);
-  return campus;
+  return decode_numbered(as_text(storage::unseal(as_bytes(text)).value_or(as_bytes(text))));
 } catch (const std::exception& error) {
   spdlog::warn("{} is damaged, and is passed over: {}", file.string(), error.what());
   return std::nullopt;
@@ -53,7 +61,7 @@ std::optional<Campus> read_fetched(const fs::path& file) try {
 CampusWatcher::CampusWatcher(Deployment deployment, const fs::path& spool_folder,
                              std::vector<std::string> segments)
     : deployment_(std::move(deployment)),
-      fetched_file_(spool_folder / numbered_campus_name),
+      fetched_file_(fetched_file_in(spool_folder, deployment_)),
       host_file_(spool_folder / "host"),
       segments_(std::move(segments)) {}
 
@@ -71,6 +79,7 @@ Campus CampusWatcher::cut(const Campus& campus, const Campus* earlier) const {
 }
 
 void CampusWatcher::start(Gateway gateway) {
+  add_checksum(fetched_file_);
   gateway_ = std::move(gateway);
   thread_ = std::jthread([this](const std::stop_token& stop) { watch(stop); });
 }
