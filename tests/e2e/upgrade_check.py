@@ -25,7 +25,7 @@ from conftest import Clusters
 from fleet import Fleet
 from gateway_harness import ROUND_MS, Broker, final_below, free_port, now_ms, round_at, spawn
 from harness import GROVE, Cluster, Json, own_loopback, small_campus, wait_until
-from site_steps import retire_unheard
+from site_steps import open_gate, retire_unheard
 
 OLD_PACKAGE = Path(os.environ["OLD_PACKAGE"]).resolve()
 REPLICAS = [own_loopback(index) for index in range(3)]
@@ -466,13 +466,16 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
     for host in [*RELAYS, GATEWAY_HOST]:
         hosts.restart(host)
     wait_until(lambda: is_ready(site), "the new release")
+    if trouble == "restore after":  # Until then a restarted gateway with one host takes nothing.
+        wait_until(lambda: "No gateway has reported for bus3." in site.run("status").stdout, "the reports")
+        open_gate(site)
     send_for(8)
 
     end = max(number for _, number in said) + 1
     assert end > round_at(site, now_ms() - 4000)
 
     def is_final() -> bool:
-        if trouble in ("restore before", "restore of an earlier lease"):  # The old release reads no lost log.
+        if "restore" in trouble:  # Each machine's restore reads only its own log.
             retire_unheard(site)
         return final_below(site) >= end
 
