@@ -7,9 +7,9 @@ from typing import Iterator
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, QUICK, Gateway, now_ms
+from gateway_harness import HTTP, QUICK, Gateway, now_ms, round_at
 from harness import GROVE, first_ports, wait_until
-from site_steps import apply, await_round, campus_of, end, put, retire_unheard
+from site_steps import apply, await_round, campus_of, end, final_rows, put, retire_unheard
 from test_gateway_ownership import serving
 from test_mqtt_sessions import values
 from test_restore_gate import restore
@@ -76,16 +76,15 @@ def test_a_sender_of_0_8_0_that_is_ahead_puts_off_no_edit(cleanup: ExitStack, cl
     assert values(site, "new") == [2]
 
 
-@pytest.mark.xfail(reason="a withdrawal would need the former scale's steps", strict=False,
-                   run="GROVE_0_7" in os.environ)
-def test_a_late_held_value_from_before_a_new_range_counts_after_an_upgrade(cleanup: ExitStack,
-                                                                           clusters: Clusters) -> None:
+def write_late_after_new_range(cleanup: ExitStack, clusters: Clusters) -> tuple[int, bool]:
+    """The answer to a held value from before an edit under 0.7.0, and whether its own round has it."""
     site = clusters.prepare(campus_of({"s": ["x"]}, 500, {"hold_s": 600}))
     del first_ports[site.dir]  # That release chooses its own.
     with release("GROVE_0_7"):
         site.up("--replicas", 1)
         gateway = Gateway(cleanup, site, *HTTP, segment="s").ready()
-        put(gateway, x=1)
+        # With no round missing, that release seals its lease at the edit.
+        assert gateway.write(f"x value=1 {site.status()['campus']['origin_unix_us'] // 1000 + 1}") == 204
         await_round(site, 2)
         late_ms = now_ms()
         await_round(site, 4)
@@ -95,5 +94,19 @@ def test_a_late_held_value_from_before_a_new_range_counts_after_an_upgrade(clean
         end(gateway)
         site.down()
     site.up()
-    assert serving(upgrade(gateway)).write(f"x value=2 {late_ms}") == 204
-    wait_until(lambda: 2 in values(site, "x"), "the late value")
+    status = serving(upgrade(gateway)).write(f"x value=2 {late_ms}")
+    gateway.hand_over()
+    number = round_at(site, late_ms)
+    return status, [row["mean"] for row in final_rows(site, number, number + 1)] == [2]
+
+
+@pytest.mark.xfail(reason="a withdrawal would need the former scale's steps", strict=False,
+                   run="GROVE_0_7" in os.environ)
+def test_a_late_held_value_from_before_a_new_range_counts_after_an_upgrade(cleanup: ExitStack,
+                                                                           clusters: Clusters) -> None:
+    assert write_late_after_new_range(cleanup, clusters) == (204, True)
+
+
+@pytest.mark.skipif("GROVE_0_7" not in os.environ, reason="needs the program of 0.7.0")
+def test_it_gets_no_success_unless_it_does(cleanup: ExitStack, clusters: Clusters) -> None:
+    assert write_late_after_new_range(cleanup, clusters) in [(204, True), (400, False)]

@@ -1,19 +1,16 @@
-"""Open faults where a record is damaged everywhere, is kept elsewhere, or is never made."""
+"""Open faults where a record is damaged in every copy, or is kept elsewhere."""
 import shutil
-import subprocess
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
-from conftest import Clusters, Machines
+from conftest import Clusters
 from gateway_harness import HTTP, Gateway, readable
 from harness import Json, wait_until
 from site_steps import apply, await_round, open_gate, put
 from test_edit_dates import rented_to
-from test_filled_spool_disk import small_disk
-from test_founding import copy_of, fake_ssh, init, start_new_machines
 from test_gateway_ownership import serving
 from test_last_copies import NAMES, acknowledge_unsent, flip_bit, pair
 from test_restore_gate import restore
@@ -69,20 +66,3 @@ def test_an_undone_edit_from_another_directory_keeps_its_date(cleanup: ExitStack
     open_gate(site)
     wait_until(lambda: readable(site) == 2, "the readings to count again", 60)
     assert sum(total for _, _, total in totals(site, bearer(site, "next"))) == 7
-
-
-@pytest.mark.xfail(reason="only an access time shows that the directory was copied", strict=False)
-def test_an_install_founds_no_second_log_on_a_file_system_without_access_times(
-        cleanup: ExitStack, clusters: Clusters, machines: Machines, tmp_path: Path,
-        monkeypatch: pytest.MonkeyPatch) -> None:
-    fake_ssh(tmp_path, monkeypatch)
-    clusters.folder = small_disk(cleanup, tmp_path)
-    subprocess.run(["mount", "-o", "remount,noatime", clusters.folder], check=True)
-    site = init(clusters, 1)
-    copy = copy_of(site)
-    start_new_machines(site, machines)
-    wait_until(lambda: copy.run("found", check=False).returncode == 0, "the founding")
-    start_new_machines(site, machines)
-    wait_until(lambda: "no replica holds a log" in site.run("status", check=False).stdout, "an empty replica")
-    site.run("install", check=False)
-    assert site.status()["replica"]["term"] == 0

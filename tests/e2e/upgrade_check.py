@@ -181,6 +181,8 @@ def mixed_campus(ports: list[int], broker: Broker) -> Json:
 
 
 def is_ready(site: Cluster) -> bool:
+    for old in site.dir.parent.glob("old/usr/bin/grove"):  # The status of 0.8.0 founds its log.
+        subprocess.run([old, "status", "--dir", site.dir], capture_output=True)
     answer = site.run("status", "--json", check=False).stdout
     return bool(answer and json.loads(answer)["ready"])
 
