@@ -127,6 +127,14 @@ TEST_F(UnansweredWritesTest, AnOrphansNextWriteIsInDoubtUntilItHasHadItsAnswer) 
   EXPECT_THAT(write({x(1)}, answered), ElementsAre(fresh));
 }
 
+TEST_F(UnansweredWritesTest, AnOrphansWritesCountAgainFiveMinutesAfterItsFirst) {
+  writes.doubt_next_write("x");
+  for (int minute = 0; minute < 5; ++minute, now += 60 * second)
+    EXPECT_THAT(write({x(minute)}, answered), ElementsAre(doubtful));
+  now += second;
+  EXPECT_THAT(write({x(5)}, answered), ElementsAre(fresh));
+}
+
 TEST_F(UnansweredWritesTest, OldDoubtsMakeRoomAndLeaveTheNextWriteInDoubt) {
   std::vector<Key> keys(UnansweredWrites::max_readings);
   std::iota(keys.begin(), keys.end(), 1);
