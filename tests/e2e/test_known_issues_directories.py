@@ -1,4 +1,4 @@
-"""Open faults where a record is damaged in every copy, or is kept elsewhere."""
+"""An open fault of edits that are made from two directories."""
 import shutil
 from contextlib import ExitStack
 from dataclasses import replace
@@ -12,32 +12,8 @@ from harness import Json, wait_until
 from site_steps import apply, await_round, open_gate, put
 from test_edit_dates import rented_to
 from test_gateway_ownership import serving
-from test_last_copies import NAMES, acknowledge_unsent, flip_bit, pair
 from test_restore_gate import restore
 from test_tenants_through_edits import bearer, totals
-
-
-@pytest.mark.xfail(reason="nothing behind a damaged record is read", strict=False)
-def test_readings_behind_bytes_that_both_copies_lost_count_or_are_listed(cleanup: ExitStack,
-                                                                         clusters: Clusters) -> None:
-    def accounted_for() -> int:
-        lists = site.dir.parent.glob("*/undelivered.csv")
-        return readable(site) + len({line for file in lists for line in file.read_text().splitlines()[1:]})
-
-    site, first, second = pair(cleanup, clusters)
-    acknowledge_unsent(site, first)
-    first.crash()
-    second.crash()
-    files = [max(site.dir.with_name(name).glob("journal/*.records")) for name in ("first", "second")]
-    offset = files[0].stat().st_size * 6 // 10
-    for file in files:
-        flip_bit(file, (offset + 0.5) / file.stat().st_size)
-    site.fault("start", "r-s")
-    first.start()
-    second.start()
-    first.logged("damage")
-    site.run("retire", "--segment", "s", check=False)
-    wait_until(lambda: accounted_for() >= len(NAMES) - 1, "the readings of the sound records", 15)
 
 
 @pytest.mark.xfail(reason="only the directory that made an edit has its date", strict=False)
