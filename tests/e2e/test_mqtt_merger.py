@@ -1,5 +1,7 @@
-"""A gateway adds another's segments to its own, while their devices go on publishing."""
+"""A gateway adds another's segments to its own, or gives some up, while their devices go on publishing."""
 from contextlib import ExitStack
+
+import pytest
 
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
@@ -46,3 +48,31 @@ def test_a_new_spool_with_more_sensors_reads_its_predecessors_queue(cleanup: Exi
     await_round(site, 8)
     count(site, broker, "moved", 2)
     assert values(site, "a") == [1]
+
+
+def stop_for_split(cleanup: ExitStack, site: Cluster, broker: Broker) -> tuple[Gateway, Gateway]:
+    """The old gateway has stopped, and will start without s1. The new one waits for that."""
+    def gateway(name: str, first: str, *rest: str) -> Gateway:
+        return Gateway(cleanup, site, *rest, "--mqtt", broker.url, "--spool", site.dir.parent / name,
+                       "--name", name, "--lateness", 300, name=name, segment=first)
+    old = gateway("old", "s2", "s1").fully_ready()
+    new = gateway("new", "s1")
+    new.logged("standing by")
+    end(old)
+    old.command.remove("s1")
+    return old, new
+
+
+@pytest.mark.parametrize("backlog", [0, 9000])
+def test_a_split_counts_what_was_published_while_the_old_gateway_was_down(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, backlog: int
+) -> None:
+    site = two_segments(clusters)
+    old, new = stop_for_split(cleanup, site, broker)
+    broker.publish("grove/s2/b", *[f"1 {now_ms()}"] * (backlog + 1))
+    stamp = now_ms()
+    broker.publish("grove/s1/a", f"1 {stamp}", f"2 {stamp + 500}")
+    old.start()
+    new.ready()
+    broker.publish("grove/s1/a", f"3 {now_ms() + 3000}")
+    wait_until(lambda: values(site, "a") == [1, 2, 3], "the readings")
