@@ -4,10 +4,10 @@ from contextlib import ExitStack
 import pytest
 
 from conftest import Clusters
-from gateway_harness import Broker
+from gateway_harness import Broker, now_ms
 from harness import wait_until
 from site_steps import apply, await_round, final_rows
-from test_mqtt_merger import merge
+from test_mqtt_merger import merge, stop_for_split
 from test_mqtt_moves import MOVED, held, paused, serve
 from test_mqtt_sessions import count, start, two_segments, values
 
@@ -58,4 +58,20 @@ def test_a_handover_with_no_second_host_counts_an_untimed_reading_of_its_gap(
     broker.publish("site/a", 2)
     start(cleanup, site, broker, "second", "s1")
     count(site, broker, "moved", 3)
+    assert values(site, "a") == [1, 2]
+
+
+@pytest.mark.xfail(reason="a gateway subscribes only once it has a sensor", strict=False)
+def test_a_split_counts_a_timed_reading_from_between_the_two_subscriptions(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = two_segments(clusters)
+    old, new = stop_for_split(cleanup, site, broker)
+    with paused(new):
+        old.start()
+        old.logged("subscribed")
+        broker.publish("grove/s1/a", f"1 {now_ms()}")
+    new.ready()
+    broker.publish("grove/s1/a", f"2 {now_ms() + 3000}")
+    wait_until(lambda: 2 in values(site, "a"), "the later reading")
     assert values(site, "a") == [1, 2]

@@ -1,4 +1,5 @@
 """A gateway adds another's segments to its own, or gives some up, while their devices go on publishing."""
+import socket
 from contextlib import ExitStack
 
 import pytest
@@ -76,3 +77,12 @@ def test_a_split_counts_what_was_published_while_the_old_gateway_was_down(
     new.ready()
     broker.publish("grove/s1/a", f"3 {now_ms() + 3000}")
     wait_until(lambda: values(site, "a") == [1, 2, 3], "the readings")
+
+
+def test_a_split_goes_on_without_a_broker_that_does_not_answer(cleanup: ExitStack, clusters: Clusters,
+                                                               broker: Broker) -> None:
+    old, new = stop_for_split(cleanup, two_segments(clusters), broker)
+    silent = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    old.command[old.command.index(broker.url)] = f"mqtt://127.0.0.1:{silent.getsockname()[1]}"
+    old.start()
+    wait_until(lambda: "granted" in new.log_file.read_text(), "the new gateway's lease", 60)

@@ -774,6 +774,21 @@ TEST(Subscriber, ARetainedCopyOfAMessageThatCameUnretainedIsDoubted) {
   }
 }
 
+TEST(Subscriber, ATopicThatIsRetainedOnlyAtTimesHasItsLastMessageKnownAfterARestart) {
+  for (const std::string next : {"2", "3"}) {
+    Rig rig;
+    rig.settle();
+    rig.broker.publish("site/a", "1", true);
+    rig.broker.publish("site/a", "2");
+    rig.settle();
+    rig.restart();
+    rig.now += 60 * second;
+    rig.broker.publish("site/a", next, true);
+    rig.settle();
+    EXPECT_EQ(rig.taken.size(), next == "2" ? 2U : 3U);
+  }
+}
+
 TEST(Subscriber, ABridgesFirstRetainedMessageOfATopicMayBeOld) {
   Rig rig;
   rig.broker.publish("site/known", "1");

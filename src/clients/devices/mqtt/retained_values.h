@@ -31,6 +31,7 @@ class RetainedValues {
   void set_round(Micros period) { round_ = period; }
   // Unix time less the steady clock's. A rhythm is stored in Unix time, since it outlasts the process.
   void set_clock_offset(Micros offset) { clock_offset_ = offset; }
+  bool knows(Digest topic) const { return contents_.contains(topic); }
   bool is_last(Digest topic, Digest content) const {
     const auto known = contents_.find(topic);
     return known != contents_.end() && known->second == content;

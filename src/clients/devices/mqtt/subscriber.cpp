@@ -496,7 +496,7 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
   const Match match = publish_.retain ? last_messages_.match(topic, content) : Match::differs;
   // It may be of any age, since what was retained before our first subscription has never come.
   const bool may_be_old = !last_messages_.knows(topic) && retained_.may_be_old(topic, now);
-  last_messages_.note(topic, content, publish_.retain || !receipts_.is_mosquitto());
+  last_messages_.note(topic, content, publish_.retain || retained_.knows(topic) || !receipts_.is_mosquitto());
   if (!publish_.retain ||
       retained_.take(topic, as_retained(content), match != Match::differs || may_be_old, now))
     return Doubt{};
