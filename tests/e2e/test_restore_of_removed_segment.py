@@ -69,6 +69,24 @@ def test_so_do_those_of_a_segment_that_has_moved_and_has_a_new_key(cleanup: Exit
     wait_until(lambda: values(site, "y") == [7, 8], "both to count again", 60)
 
 
+@pytest.mark.xfail(reason="a gateway that has left gets no new key", strict=False)
+def test_so_do_those_of_a_gateway_that_has_left_before_a_new_key(cleanup: ExitStack, clusters: Clusters,
+                                                                 tmp_path: Path) -> None:
+    site = clusters.up(with_b(["y"]), "--replicas", 1)
+    machine = replace(site, dir=shutil.copytree(site.dir, tmp_path / "machine",
+                                                ignore=shutil.ignore_patterns("data", "logs")))
+    gateway = serving(Gateway(cleanup, machine, *HTTP, "--spool", tmp_path / "spool", segment="b"))
+    site.run("backup", tmp_path / "backup")
+    put(gateway, y=7)
+    gateway.hand_over()
+    site.run("rotate", "b")
+
+    restore(site, tmp_path / "backup", loses_disk=False)
+    site.run("apply", site.campus_file)
+    gateway.start()
+    wait_until(lambda: values(site, "y") == [7], "the reading to count again", 15)
+
+
 def test_a_gateways_only_segment_stays_until_it_has_delivered_again(cleanup: ExitStack, clusters: Clusters,
                                                                     tmp_path: Path) -> None:
     site = clusters.up(with_b(["y"]), "--replicas", 1)

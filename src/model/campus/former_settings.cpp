@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <unordered_map>
 
 #include "base/bytes.h"
 
@@ -38,6 +39,29 @@ void pass_on_to_new_ids(Campus& campus, SensorId first_new) {
   }
 }
 
+// A number from before the edit can be read under the new id only if that has the same unit.
+bool has_same_unit(const Metric& one, const Metric& other) {
+  return one.name == other.name && one.unit == other.unit;
+}
+
+void keep_those_of_replaced_sensors(const Campus& current, Campus& next) {
+  std::unordered_map<std::string_view, SensorId> last_ids;
+  current.sensors.for_each([&](SensorId id, const Sensor&) {
+    if (next.sensors[id].retired()) last_ids[next.lasting_name(id)] = id;
+  });
+  for (SensorId id = current.sensors.size(); id < next.sensors.size(); ++id) {
+    const auto last = last_ids.find(next.lasting_name(id));
+    if (last == last_ids.end() || !has_same_unit(current.metric_of(last->second), next.metric_of(id)))
+      continue;
+    const Calibration former = calibration_of(current.sensors[last->second]);
+    if (former != calibration_of(next.sensors[id])) next.former_calibrations[id][undated] = former;
+    const MetricId metric = next.series[next.sensors[id].series].metric;
+    const std::vector<Decimal>& codes = current.metric_of(last->second).error_codes;
+    if (metric >= current.metrics.size() && codes != next.metrics[metric].error_codes)
+      next.former_error_codes[metric][undated] = codes;
+  }
+}
+
 std::string_view take_word(std::string_view& text) {
   const std::string_view word = text.substr(0, text.find(' '));
   text.remove_prefix(std::min(text.size(), word.size() + 1));
@@ -67,6 +91,7 @@ void keep_former_settings(const Campus& current, Campus& next) {
       next.former_calibrations[id][undated] = calibration_of(sensor);
   });
   pass_on_to_new_ids(next, current.sensors.size());
+  keep_those_of_replaced_sensors(current, next);
   for (MetricId id = 0; id < current.metrics.size(); ++id) {
     if (current.metrics[id].error_codes != next.metrics[id].error_codes)
       next.former_error_codes[id][undated] = current.metrics[id].error_codes;

@@ -1,0 +1,25 @@
+"""An edit changes a sensor's settings, and also gives it a new id."""
+from conftest import Clusters
+from site_steps import apply, await_round, campus_of
+from test_former_settings import past_row
+
+
+def test_a_row_from_before_a_move_keeps_its_calibration(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"], "t": ["z"]}, 200), "--replicas", 1)
+    await_round(site, 6)
+    row = past_row(site, "x", 21)
+    campus = campus_of({"s": ["y"], "t": ["x", "z"]}, 200)
+    campus["segments"][1]["sensors"][0]["scale"] = 2
+    apply(site, campus)
+    stopped = site.run("send", "-", stdin=row, check=False)
+    assert stopped.returncode == 1 and "--calibration" in stopped.stderr
+    site.run("send", "-", "--calibration", "former", stdin=row)
+    assert [one["sum"] for one in site.results() if one["count"]] == ["21.00"]
+
+
+def test_an_error_code_from_before_a_new_definition_stays_one(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}, 200, {"error_codes": [40]}), "--replicas", 1)
+    await_round(site, 6)
+    row = past_row(site, "x", 40)
+    apply(site, campus_of({"s": ["x"]}, 200, {"extremes": True}))
+    assert "refused:error_code" in site.run("send", "-", stdin=row).stdout
