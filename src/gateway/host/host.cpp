@@ -161,7 +161,7 @@ void Host::serve(Instant now) {
   fit_ = {task_, role_.tasks, *campus_};
   gives_way_ = membership.has_elder();
   list_parting_sensors(sensors);
-  sensors = joined(std::move(sensors), parting_sensors_);
+  sensors = joined(sensors, parting_sensors_);
   if (leads_) admission_->serve(campus_, wants_sensors() ? sensors : std::span<const SensorId>(), now);
   review_queue();
   list_segments();

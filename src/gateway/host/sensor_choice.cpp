@@ -16,10 +16,10 @@ bool names_gateway_for(const Campus& campus, SensorId sensor) {
   });
 }
 
-std::vector<SensorId> joined(std::vector<SensorId> sensors, std::span<const SensorId> others) {
-  const auto middle = sensors.insert(sensors.end(), others.begin(), others.end());
-  std::inplace_merge(sensors.begin(), middle, sensors.end());
-  return sensors;
+std::vector<SensorId> joined(std::span<const SensorId> sensors, std::span<const SensorId> others) {
+  std::vector<SensorId> all(sensors.size() + others.size());
+  std::ranges::merge(sensors, others, all.begin());
+  return all;
 }
 
 std::vector<SensorId> SensorChoice::in(const Campus& campus) const {

@@ -27,7 +27,7 @@ struct SensorChoice {
 };
 
 // Both are in increasing order, and so is the result.
-std::vector<SensorId> joined(std::vector<SensorId> sensors, std::span<const SensorId> others);
+std::vector<SensorId> joined(std::span<const SensorId> sensors, std::span<const SensorId> others);
 
 // Whether one of the campus's "gateways" asks for it.
 bool names_gateway_for(const Campus& campus, SensorId sensor);
