@@ -59,8 +59,19 @@ Ledger::EditRounds Ledger::rounds_of(const SetCampus& edit, Micros unix_time) co
 
 // Call it once the leases of retired ids have ended, while those are still expected.
 void Ledger::start_new_id(SensorId id, EditRounds rounds) {
-  // A gateway that may have the sensor takes its earlier rounds itself.
-  if (seats_.free_from(id, seat_view()) != 0) return;
+  // A gateway that may have the sensor takes its earlier rounds itself. After a restore that may be any
+  // sensor, but one that a sender had, or that no known gateway can have, is likely to get the sender's rows
+  // again.
+  bool was_senders = false;
+  bool was_bound = false;
+  namesakes_->for_each(id, [&](SensorId other) {
+    if (const Lease* const last = leases_.last_holder_of(other))
+      (last->binding ? was_bound : was_senders) = true;
+  });
+  const bool is_restoring = roll_call_.holds_rounds() || seats_.awaits_gateways();
+  if (seats_.free_from(id, seat_view()) != 0 &&
+      !(is_restoring && !was_bound && (was_senders || !seats_.knows_gateway())))
+    return;
   if (const std::optional<SensorId> former = leases_.predecessor_of(id, *campus(), *namesakes_)) {
     const Round first = std::max(leases_.spoken_end(*former, frontiers_), final_below());
     if (first >= rounds.effective) return;
