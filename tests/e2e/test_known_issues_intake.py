@@ -19,3 +19,16 @@ def test_a_late_reading_counts_after_its_segment_is_emptied(cleanup: ExitStack, 
     gateway.logged("version 2")
     await_round(site, 10)
     assert gateway.write(line) == 204
+
+
+@pytest.mark.xfail(reason="its round is the former metric's, and it is read by the new one", strict=False)
+def test_a_held_value_counts_in_the_round_in_which_its_metric_changes(cleanup: ExitStack,
+                                                                      clusters: Clusters) -> None:
+    campus = campus_of({"s": ["x"]}, 5000, {"hold_s": 60})
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, segment="s").fully_ready()
+    await_round(site, 1)
+    campus["metrics"][0]["name"] = campus["segments"][0]["sensors"][0]["metric"] = "other"
+    apply(site, campus)
+    gateway.logged("granted(.|\n)*granted")
+    assert gateway.write(f"{LINE} {now_ms()}") == 204
