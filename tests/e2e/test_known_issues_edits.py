@@ -1,15 +1,18 @@
 """Open faults in the dating of edits, and of gateways that restart across a restore."""
+import shutil
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from conftest import Clusters
-from gateway_harness import final_below
-from harness import wait_until
-from site_steps import apply, campus_of, end, pause, present, put
+from gateway_harness import HTTP, Gateway, final_below, readable
+from harness import Json, wait_until
+from site_steps import apply, await_round, campus_of, end, open_gate, pause, present, put
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host
+from test_restore_gate import restore
+from test_tenants_through_edits import bearer, totals
 
 
 @pytest.mark.xfail(reason="no command reaches a journal with no sensor in the campus; this takes a minute",
@@ -40,3 +43,31 @@ def test_a_person_can_end_the_wait_for_a_gateway_whose_segment_is_lost(cleanup: 
     site.run("retire", "--unheard")
     last = present(site)
     wait_until(lambda: final_below(site) > last, "rounds to become final", 45)
+
+
+@pytest.mark.xfail(reason="only the lost log and the other directory knew its date", strict=False)
+def test_another_directorys_change_of_hands_keeps_its_date(cleanup: ExitStack, clusters: Clusters,
+                                                           tmp_path: Path) -> None:
+    def let_to(tenant: str) -> Json:
+        campus = campus_of({"a": ["x"]}, 200)
+        campus["segments"][0]["tags"] = {"tenant": tenant}
+        return campus
+
+    site = clusters.up(let_to("former"), "--replicas", 1)
+    first_version = (site.dir / "campus.numbered").read_bytes()
+    gateway, former = serving(Gateway(cleanup, site, *HTTP, segment="a")), bearer(site, "former")
+    site.run("backup", tmp_path / "backup")
+    apply(site, let_to("next"))
+    await_round(site, 3)
+    put(gateway, x=11)
+    wait_until(lambda: readable(site), "the reading")
+    shutil.rmtree(site.dir / "edits")  # It is now like a directory that did not make the edit.
+    (site.dir / "campus.numbered").write_bytes(first_version)
+    restore(site, tmp_path / "backup", loses_disk=True)
+    await_round(site, 3)
+    apply(site, let_to("next"))
+    gateway.logged("They are sent again")
+    open_gate(site)
+    wait_until(lambda: readable(site), "the reading")
+    site.run("token", "resume")
+    assert sum(total for _, _, total in totals(site, former)) == 0
