@@ -5,8 +5,8 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import now_ms
-from harness import Cluster
-from site_steps import apply, await_round, campus_of, end
+from harness import Cluster, Json
+from site_steps import apply, await_round, campus_of, end, put
 from test_gateway_ownership import serving
 from test_strays import send_dated
 from test_untimed_retries import SENSORS, counted, serve
@@ -87,3 +87,24 @@ def test_a_row_that_was_an_error_code_stays_one(clusters: Clusters) -> None:
     apply(site, campus_of({"s": ["x"]}, 200))
     assert "refused:error_code" in site.run("send", "-", stdin=row).stdout
     assert ",saved" in site.run("send", "-", "--calibration", "newest", stdin=row).stdout
+
+
+@pytest.mark.parametrize("held", [False, True])
+def test_a_restart_forgets_no_former_unit(cleanup: ExitStack, clusters: Clusters, held: bool) -> None:
+    def in_unit(unit: str) -> Json:
+        return campus_of(SENSORS, metric={"unit": unit, "max": 10_000, **({"hold_s": 600} if held else {})})
+
+    site = clusters.up(in_unit("W"), "--replicas", 1)
+    gateway = serve(cleanup, site)
+    await_round(site, 2)
+    unix_ms = now_ms()
+    await_round(site, 2)
+    apply(site, in_unit("kW"))
+    gateway.logged("granted(.|\n)*granted")
+    put(gateway, witness=2)
+    end(gateway)
+    gateway.start()
+    serving(gateway)
+    put(gateway, witness=3)
+    assert gateway.write(f"x value=2 {unix_ms}") == 204
+    assert counted(site, gateway)["x"][0] == 2

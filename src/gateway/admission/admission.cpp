@@ -5,6 +5,11 @@
 #include "gateway/admission/scales.h"
 
 namespace grove::gateway {
+namespace {
+
+constexpr auto followed_at_key = "edit followed at";
+
+}  // namespace
 
 Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts, std::uint64_t own_term,
                      Instant now)
@@ -21,6 +26,12 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
   recent_.restore(spool.notes(RecentReadings::note_key));
   waiting_.restore(spool.notes(WaitingReadings::note_key));
   unanswered->restore(spool.notes(unanswered_writes_key), now.steady);
+  // Earlier releases kept no such note.
+  followed_at_ = now.unix_time;
+  for (const Bytes& note : spool.notes(followed_at_key)) {
+    ByteReader in(note);
+    decode(in, followed_at_);
+  }
   std::optional<Micros> served_at;
   spool.for_each_lease([&](const SpooledLease& lease) {
     if (lease.terms().is_closed) return;
@@ -44,7 +55,10 @@ void Admission::serve(const std::shared_ptr<const Campus>& next, std::span<const
   if (next != spool.campus()) {
     const HoldKeeper::PollPeriods former = holds.poll_periods();
     spool.set_campus(next);
-    followed_at_ = sealer.present(now);
+    InputNote note{followed_at_key, true};
+    ByteWriter out(note.bytes);
+    encode(out, followed_at_ = sealer.present(now));
+    spool.add_note(note);
     holds.follow_edit(former, sensors);
   }
   report.set_campus(next);

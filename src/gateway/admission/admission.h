@@ -157,7 +157,8 @@ class Admission {
   void date_edits(const SensorTable& table, Instant now) const;
   bool follows_edits(const Batch& batch, const Batch::Offer& offer) const;
   void read_by_own_round(const Batch& batch, Reading& reading) const;
-  bool has_ended_seat_for(SensorNumber sensor, Micros unix_time) const;
+  // A seat that has ended, or that an edit since that time will end once the collector has answered.
+  bool has_former_seat_for(SensorNumber sensor, Micros unix_time) const;
 
   // These are in admission_waiting.cpp.
   std::uint32_t place_of_session(const Batch& batch) const;

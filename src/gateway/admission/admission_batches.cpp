@@ -143,7 +143,7 @@ std::optional<Verdict> Admission::check_seat(const Judging& judging, const Batch
   const SensorNumber number = spool.number_of(sensor);
   const bool has_departed = judging.batch.table().has_departed(offer.sensor);
   const bool has_seat =
-      (seats.has_open_seat(number) && !has_departed) || has_ended_seat_for(number, offer.unix_time);
+      (seats.has_open_seat(number) && !has_departed) || has_former_seat_for(number, offer.unix_time);
   if (has_seat && judging.refused_segments.empty()) return std::nullopt;
   const SegmentId segment = campus().sensors[sensor].segment;
   if (has_seat)
@@ -173,6 +173,10 @@ std::optional<Verdict> Admission::accept(Judging& judging, const Reading& readin
     const HoldKeeper::Taken taken =
         reading.is_newest ? holds.take_as_newest(sensor, hold, offer, judging.batch, judging.now)
                           : holds.take(sensor, hold, offer, judging.now, judging.batch.serial());
+    // No newer value of a sensor that has left would end this one.
+    if (!seats.is_wanted(number) && holds.timeline_of(number)->is_live() &&
+        spool.seats_of(number).back().seat().is_open())
+      holds.stop_at(number, std::max(round + 1, round_of(followed_at_).value_or(0)));
     if (judging.batch.is_polled) holds.note_polled(sensor, offer.unix_time);
     if (!taken.is_plain) return taken.refusal;
   } else if (timeline != nullptr && round >= spool.holds().at(number).held_from) {

@@ -72,10 +72,11 @@ void Admission::read_by_own_round(const Batch& batch, Reading& reading) const {
   reading.offer.value = values[former - ids.begin()];
 }
 
-bool Admission::has_ended_seat_for(SensorNumber sensor, Micros unix_time) const {
+bool Admission::has_former_seat_for(SensorNumber sensor, Micros unix_time) const {
   const std::optional<Round> round = round_of(unix_time);
   const Spool::SeatRef* const seat = round ? spool.seat_for(sensor, *round) : nullptr;
-  return seat != nullptr && !seat->seat().is_open() && *round >= holds.open_from(sensor);
+  if (seat == nullptr || *round < holds.open_from(sensor)) return false;
+  return !seat->seat().is_open() || (!seats.is_wanted(sensor) && unix_time < followed_at_);
 }
 
 }  // namespace grove::gateway

@@ -31,7 +31,7 @@ bool Admission::lets_wait(Judging& judging, std::uint32_t place) {
   const SensorId sensor = batch.table().id_of(offer.sensor);
   const SensorNumber number = spool.number_of(sensor);
   if (seats.has_open_seat(number) || !seats.is_wanted(number) || offer.unix_time > judging.horizon ||
-      has_ended_seat_for(number, offer.unix_time))
+      has_former_seat_for(number, offer.unix_time))
     return false;
   Reading reading{offer, sensor, offer};
   read_by_own_round(batch, reading);
