@@ -22,6 +22,9 @@ found the queue empty, and no sooner. The simulator allows 9 s more for storing 
 
 **What failed.** Dating an absence by the last PUBACK is too late: a broker whose PUBACKs are lost goes on delivering until its window is full, and then keeps a will back.
 
+**Open, for lack of time.** That a birth is to confirm a value after a bridge's notice is kept only in memory, so a restart before that birth leaves the repeats.
+Ending the hold at once did not have that fault, and lost good repeats at every notice. `test_known_issues_absences.py` shows it.
+
 **Cost.** A device that dies late in a freeze loses its repeats from the start of that. A node that moves to another broker with a new value loses up to 5 s of the old one.
 
 **Test.** `test_absences.py`
