@@ -189,6 +189,23 @@ TEST(BacnetPoller, OneLostAnswerKillsNoDeviceAmongManyDeadOnes) {
   }
 }
 
+TEST(BacnetPoller, OneLostAnswerKillsNoDeviceWhileManyOthersDie) {
+  for (std::uint32_t live = 1; live <= 8; ++live) {
+    PolledSite site;
+    for (std::uint32_t instance = 1; instance <= 31; ++instance)
+      site.list(site.add(instance, 1, 7), {.period = 60 * second});
+    settle(site, 20 * second);
+    for (auto& [address, device] : site.devices) device.is_up = device.instance == live;
+    int lost = 0;
+    site.meddle = [&](Bytes& datagram) {
+      if (lost++ == 0) datagram.clear();
+    };
+    site.run_for(150 * second);
+    EXPECT_GT(lost, 1);
+    EXPECT_EQ(site.deaths.size(), 30) << live;
+  }
+}
+
 TEST(BacnetPoller, DatesNoValueIntoTheTimeOfMissedPolls) {
   PolledSite site;
   site.round = 100 * millisecond;

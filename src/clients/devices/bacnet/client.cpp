@@ -61,6 +61,8 @@ Client::Exchange Client::end_first(const Address& device, bool is_answered) {
     const bool had_missed_answer = std::exchange(peer.has_missed_answer, !is_answered);
     const bool was_quick = now() - exchange.asked_at < std::min(Trunk::patience, exchange.timeout);
     peer.standing = was_quick ? prompt : (is_answered || had_missed_answer ? slow : doubted);
+  } else if (peer.standing == Trunk::Standing::doubted) {
+    peer.standing = Trunk::Standing::slow;  // It has been given up, and must not delay other probes.
   }
   if (device.network != 0) trunk_of(device).leave(device);
   if (!peer.exchanges.empty()) begin_first(device);

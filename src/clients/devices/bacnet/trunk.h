@@ -17,7 +17,7 @@ class Trunk {
   static constexpr Micros busy_time = 30 * second;
 
   // A device that has just missed one answer is doubted. Its next request decides whether it is dead, and
-  // cannot wait long, so it goes first among the slow.
+  // cannot wait long, so such devices go ahead of the slow, in the order of their misses.
   enum class Standing : std::uint8_t { prompt, doubted, slow };
 
   Trunk(Agenda& agenda, std::function<void(const Address&)> on_turn);
@@ -37,7 +37,7 @@ class Trunk {
 
   struct Lane {
     std::size_t width = 0;
-    std::deque<Address> waiting;
+    std::deque<std::pair<Address, Standing>> waiting;
     std::deque<Turn> turns;
   };
 
