@@ -85,3 +85,12 @@ def test_a_gateway_of_0_7_0_is_not_retired_without_force(cleanup: ExitStack, clu
     retire = "retire", "--segment", json.loads(site.campus_file.read_text())["segments"][0]["name"]
     assert "earlier release" in site.run(*retire, check=False).stderr
     assert "No longer waiting" in site.run(*retire, "--force").stdout
+
+
+def test_a_gateway_that_was_upgraded_is_not_called_old(cleanup: ExitStack, clusters: Clusters) -> None:
+    upgraded = Upgraded(clusters, cleanup, "two_edits")
+    upgraded.start_gateway()
+    upgraded.final_rows()
+    site = upgraded.site
+    segment = json.loads(site.campus_file.read_text())["segments"][0]["name"]
+    assert "SIGUSR1" in site.run("retire", "--segment", segment, "--dry-run", check=False).stderr

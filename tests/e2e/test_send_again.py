@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters
+from gateway_harness import final_below
 from harness import Cluster, wait_until
 from running_command import Running, open_stream
 from site_steps import apply, campus_of, pause, present
@@ -166,3 +167,13 @@ def test_a_segment_that_attaches_late_counts_no_row_again(cleanup: ExitStack, cl
     site.run("start", "r-s")
     sender.finish()
     assert values(site, "a") == values(site, "b") == list(range(1, 11))
+
+
+def test_an_early_row_counts_after_another_sensor_has_closed_the_round_before(clusters: Clusters) -> None:
+    campus = campus_of({"s": ["a"], "t": ["b"]}, 60_000, {"max": 999}, origin="2016-01-01T00:00:00Z")
+    site = clusters.up(campus, "--replicas", 1)
+    export = "time,a\n" + early_rows(range(1, 11))
+    site.run("send", "-", stdin=export)
+    site.send([(number, "b", 1) for number in range(11, 15)])
+    wait_until(lambda: final_below(site) == 15, "the rounds between to be final")
+    assert "15,a,saved" in site.run("send", "-", stdin=export + early_rows(range(15, 16))).stdout

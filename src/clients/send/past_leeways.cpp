@@ -137,6 +137,13 @@ std::span<const Round> PastLeeways::doubted_rounds(SensorId sensor) const {
   return own_.at(sensor).doubted_rounds;
 }
 
+bool PastLeeways::may_have_other_source(SensorId sensor, Round round) const {
+  if (closed_earlier(campus_.sensors[sensor].name).empty()) return true;
+  return std::ranges::any_of(own_.at(sensor).stretches, [&](const Stretch& stretch) {
+    return std::cmp_less(timeline_.round_of(stretch.first - timeline_.leeway + stretch.leeway), round);
+  });
+}
+
 void PastLeeways::add_stretches(Record& record, const std::string& name, const Own& own) const {
   const auto earlier = earlier_.stretches.find(name);
   std::vector<Stretch>& all = record.stretches[name] =

@@ -30,6 +30,9 @@ class PastLeeways {
   // The rounds that follow one which a source from elsewhere may have closed. It may have counted there a row
   // that a leeway moves.
   std::span<const Round> doubted_rounds(SensorId sensor) const;
+  // Rounds also become final with no source. So a sensor that this directory has sent is taken to have no
+  // other, unless the input has a row before that round which no run from here has had.
+  bool may_have_other_source(SensorId sensor, Round round) const;
   // Before rows go out.
   void save();
   // Once no more will.

@@ -251,7 +251,8 @@ class Sender {
       if (!past_leeways_->note_grant(sensor, std::move(ends))) continue;
       const auto moved = moved_before_grant_.extract(sensor);
       for (const Round round : past_leeways_->doubted_rounds(sensor)) {
-        if (moved && moved.mapped().contains(round) && dispatcher_.withdraw(sensor, round))
+        if (moved && moved.mapped().contains(round) && past_leeways_->may_have_other_source(sensor, round) &&
+            dispatcher_.withdraw(sensor, round))
           refuse_as_possible_copy(sensor, round);
       }
     }
@@ -263,8 +264,10 @@ class Sender {
     if (entry.refusal || options_.timeline.leeway || campus_.sensors[entry.sensor].hold > 0 ||
         std::cmp_equal(round, timeline_.round_of(entry.moment - timeline_.leeway)))
       return false;
-    if (past_leeways_->has_grant(entry.sensor))
-      return std::ranges::count(past_leeways_->doubted_rounds(entry.sensor), round) > 0;
+    if (past_leeways_->has_grant(entry.sensor)) {
+      return std::ranges::count(past_leeways_->doubted_rounds(entry.sensor), round) > 0 &&
+             past_leeways_->may_have_other_source(entry.sensor, round);
+    }
     moved_before_grant_[entry.sensor].add({round, round + 1});
     return false;
   }

@@ -145,7 +145,10 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
     // A journal is retired as a whole, and a partner is not lost, if it serves anywhere.
     if (!sign.survivors || !waiting.has_primary(*sign.survivors))
       sign.heard_at = last_heard(key.journal, ledger, board);
-    sign.is_of_other_release = board.heard_at(key.journal).has_value();
+    // A converted journal's id is also the token of its first lease.
+    sign.is_of_other_release = std::ranges::any_of(
+        ledger.seats().segments_of(key.journal),
+        [&](SegmentId segment) { return board.has_trouble(segment, key.journal, "other_release"); });
     return sign;
   };
   std::vector<SignOfLife> signs;
