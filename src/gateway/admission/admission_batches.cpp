@@ -252,7 +252,11 @@ bool Admission::lacks_own_round(const Judging& judging, const Reading& reading) 
   if (seat == nullptr || seat->seat().taken.contains(round) ||
       rescaled(offer.value.steps, campus().metric_of(sensor), campus().metric_of(seat->id())).refusal)
     return true;
-  if (round >= seat->lease->progress().sealed_below && round < holds.open_from(number)) return true;
+  // An earlier release's sealed round may be filled by a repeat, which no late value replaces.
+  const bool may_lack_it =
+      round >= seat->lease->progress().sealed_below ||
+      (round < spool.old_rounds_end(*seat->lease) && holds.timeline_of(number) != nullptr);
+  if (may_lack_it && round < holds.open_from(number)) return true;
   // Leases are sealed one by one, so a later seat may have repeated an older value for good.
   return std::ranges::any_of(spool.seats_of(number), [&](const Spool::SeatRef each) {
     const Round first = std::max(round, each.seat().rounds.first);
