@@ -195,6 +195,14 @@ TEST(Hints, AKindOfMeterYieldsToAStatedUnit) {
   EXPECT_THAT(payload("d", "W", R"({"value":68,"type":"kWh meter"})"), Gives("unknown_sensor", "kWh"));
 }
 
+TEST(Hints, ALineThatNamesNothingElseGivesTheOrderOfDates) {
+  for (const char* line : {"Dates are in the format YY-MM-DD", "Format: YY-MM-DD", "Date order: YY-MM-DD"}) {
+    EXPECT_THAT(file("a", "degC", fmt::format("{}\ntime,a\n23-03-20 10:00,5\n", line)), counts("5")) << line;
+  }
+  EXPECT_THAT(file("a", "degC", "Firmware format: YY-MM-DD\ntime,a\n23-03-20 10:00,5\n"),
+              stops_for("--dates"));
+}
+
 TEST(Hints, OrdinaryExportsLoadUnedited) {
   EXPECT_THAT(payload("d", "degC", "68.0 °F {ok}"), counts("20"));
   EXPECT_THAT(payload("d", "degC", "68.0 °F {fault,stale} @ def").result,

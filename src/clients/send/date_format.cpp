@@ -27,8 +27,11 @@ std::optional<DateFormat> date_format_above_header(std::string_view line) {
 
 bool speaks_only_of_dates(std::string_view line) {
   static const std::regex word("[A-Z]+");
-  static const std::regex subject("(DATE|DATUM|DATA|FECHA|TIME|TIMESTAMP|ZEIT|ZEITSTEMPEL)S?(FORMAT)?");
-  static const std::regex filler("FORMAT[OS]?|ALL|AND|ARE|AS|IN|IS|DES?|UTC|LOCAL|[AP]M|[AGJ]+|[DFHMSTY]+");
+  static const std::regex subject(
+      "(DATE|DATUM|DATA|FECHA|TIME|TIMESTAMP|ZEIT|ZEITSTEMPEL)S?(FORMAT)?|FORMAT");
+  static const std::regex filler(
+      "FORMAT[OS]?|ALL|AND|ARE|AS|IN|IS|OF|THE|ORDER|DECIMAL|POINT|COMMA|DES?|UTC|LOCAL|"
+      "[AP]M|[AGJ]+|[DFHMSTY]+");
   const std::string upper = upper_start(line);
   bool has_subject = false;
   for (std::sregex_iterator next(upper.begin(), upper.end(), word), end; next != end; ++next) {
