@@ -1,6 +1,7 @@
 """Fixtures for tests on real processes. Every cluster is stopped when its test or module ends."""
 import json
 import shutil
+import signal
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -12,6 +13,9 @@ from browser_harness import Browser, open_browser
 from gateway_harness import Broker
 from harness import GROVE, Cluster, Json, first_ports, kernel_links_available, small_campus
 from ports import LAB_BLOCKS, reserve
+
+# A background job inherits it as ignored, and would pass that on to the programs that tests interrupt.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 LONG_FILES = ("test_audit", "test_rollout", "test_slow_link", "test_upgrade")
 

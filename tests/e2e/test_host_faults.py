@@ -20,7 +20,7 @@ def test_a_crash_at_a_change_of_journal(cleanup: ExitStack, clusters: Clusters, 
     site.fault("kill", "collector-1")
     gateway.start()
     gateway.url()
-    inject(cleanup, gateway.process.pid, spool, "fsync", "delay_enter=1000000")
+    inject(cleanup, gateway.process.pid, spool, "fsync,fdatasync", "delay_enter=1000000")
     site.fault("start", "collector-1")
     wait_until(lambda: not (spool / "journal").exists(), "the copy to be put aside")
     gateway.crash()
