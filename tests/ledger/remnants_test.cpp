@@ -96,6 +96,16 @@ TEST_F(Remnants, OnceItHasReturnedInOneSegmentRoundsWaitForItsOthers) {
   EXPECT_FALSE(ledger.seats().awaits_gateways());
 }
 
+TEST_F(Remnants, OnlyItsSuccessorDoubtsItsUnansweredWrites) {
+  restore_on_same_disks(backup);
+  successor.tell();
+  wait_a_day();
+  successor.want({}).end(2, 20).tell();
+  PlainJournal next{*this, 3, 1};
+  ASSERT_TRUE(next.want(sensors).tell().offer);
+  EXPECT_TRUE(next.answer.orphans.empty());
+}
+
 TEST_F(Remnants, OneThatRanOnTakesNoRoundOfALateSuccessorAndLosesNoneOfItsOwn) {
   restore(backup);
   retired.tell();

@@ -298,6 +298,8 @@ void SeatKeeper::close_retired(SpooledLease& lease, Instant now) {
 }
 
 void SeatKeeper::give_up_out_of_reach(const std::set<SegmentId>& segments, Instant now) {
+  const bool has_way =
+      std::ranges::any_of(spool_.accounts(), [&](const auto& each) { return !is_removed(each.first); });
   for (const auto& [segment, account] : spool_.accounts()) {
     const bool is_silent = now.steady - heard_[segment].in_touch_at > answer_patience;
     // After a restore it may deliver for a removed segment through another.
@@ -306,8 +308,14 @@ void SeatKeeper::give_up_out_of_reach(const std::set<SegmentId>& segments, Insta
       continue;
     for (SpooledLease& lease : spool_.leases_in(segment)) {
       // Only an answer tells what a restored log lacks of the readings that were saved before.
-      if (lease.terms().lease.order.history < history_ && !is_removed(segment)) continue;
-      if (is_undelivered(lease) && !lease.lacks_cargo()) give_up(lease, {}, now);
+      const bool is_earlier = lease.terms().lease.order.history < history_;
+      if (!is_undelivered(lease) || (is_earlier && !is_removed(segment))) continue;
+      if (is_earlier && is_former(segment)) {
+        if (has_way) continue;
+        // None can come, so it lists them all.
+        if (rewound_.insert(lease.token()).second) rewind(lease, {});
+      }
+      if (!lease.lacks_cargo()) give_up(lease, {}, now);
     }
   }
 }

@@ -68,12 +68,17 @@ void HandoverNotes::forget_left_queues(SegmentId segment) {
 }
 
 void HandoverNotes::forget_writes(const Seats& adopted, const Namesakes& namesakes) {
-  for (auto& [journal, writes] : writes_) {
-    adopted.for_each([&, &digests = writes.digests](SensorId sensor, const Seat&) {
-      namesakes.for_all(sensor, [&](SensorId id) { digests.erase(id); });
-    });
-  }
-  std::erase_if(writes_, [](const auto& each) { return each.second.digests.empty(); });
+  for (auto next = writes_.begin(); next != writes_.end();)
+    forget_writes_of((next++)->first, adopted, namesakes);
+}
+
+void HandoverNotes::forget_writes_of(JournalId journal, const Seats& adopted, const Namesakes& namesakes) {
+  const auto writes = writes_.find(journal);
+  if (writes == writes_.end()) return;
+  adopted.for_each([&](SensorId sensor, const Seat&) {
+    namesakes.for_all(sensor, [&](SensorId id) { writes->second.digests.erase(id); });
+  });
+  if (writes->second.digests.empty()) writes_.erase(writes);
 }
 
 }  // namespace grove

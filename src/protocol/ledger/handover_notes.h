@@ -21,6 +21,7 @@ class HandoverNotes {
   // A successor has been told of them.
   void forget_left_queues(SegmentId segment);
   void forget_writes(const Seats& adopted, const Namesakes& namesakes);
+  void forget_writes_of(JournalId journal, const Seats& adopted, const Namesakes& namesakes);
 
   GROVE_FIELDS(queues_, writes_)
 

@@ -106,7 +106,16 @@ bool SeatBook::learn(Key key, const SeatedLease& terms, const Handovers& handove
   context.leases.end_converted_predecessors(terms, key.segment, context.of_leases);
   recall_handovers(terms, handovers, context);
   if (!settle_overlaps(key, terms, context)) return false;
-  if (!account.is_retired) seat_replayed(key, terms, context);
+  if (account.is_retired) return true;
+  seat_replayed(key, terms, context);
+  // The lost log has told it of those that were retired before its offer.
+  for (const JournalId journal : retired_) {
+    const auto is_earlier = [&](SegmentId segment) {
+      return accounts_.at({segment, journal}).last_learned < terms.order;
+    };
+    if (std::ranges::all_of(segments_of(journal), is_earlier))
+      notes_.forget_writes_of(journal, terms.seats, view.namesakes);
+  }
   return true;
 }
 
