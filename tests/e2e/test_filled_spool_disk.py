@@ -8,7 +8,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, free_port, now_ms
 from harness import wait_until
-from site_steps import campus_of, put
+from site_steps import campus_of, pause, put
 from test_mqtt_sessions import values
 
 
@@ -55,6 +55,22 @@ def test_a_gateway_changes_its_address_meanwhile(cleanup: ExitStack, clusters: C
     gateway.command += ["--copy-address", f"127.0.0.1:{free_port()}"]
     gateway.start()
     wait_until(lambda: gateway.process.poll() or "listening" in gateway.log_file.read_text(), "its start")
+    assert gateway.process.poll() is None
+    (disk / "filler").unlink()
+    put(gateway, x=1)
+
+
+@pytest.mark.xfail(reason="a new journal's files need free blocks", strict=False)
+def test_a_retired_gateway_waits_for_room_to_begin_anew(cleanup: ExitStack, clusters: Clusters,
+                                                        tmp_path: Path) -> None:
+    disk = small_disk(cleanup, tmp_path)
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--spool", disk / "spool", segment="s").ready()
+    gateway.crash()
+    site.run("retire", "--segment", "s")
+    fill(disk)
+    gateway.start()
+    pause(5)
     assert gateway.process.poll() is None
     (disk / "filler").unlink()
     put(gateway, x=1)
