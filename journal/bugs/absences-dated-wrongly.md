@@ -13,7 +13,6 @@
 | A Sparkplug break dated from a spare broker's outage. | It went by the repeats, which stand still for any backlog. | It goes by that broker's last ping. |
 | After a birth at another broker, the old value stood until the silence was noticed. | Likewise. | A birth with another value ends the old one where its broker was last heard. |
 | A restart within 15 s of another dated from the last Sparkplug value. | Repeats wait for that long after a start. | The last ping at which no birth was awaited is stored. Any last ping would fill an earlier absence that no birth had settled. |
-| Any bridge's notice erased a steady Sparkplug value back to its node's last message. | A possible loss was taken for a gap. | It is an absence since that message, so a birth with the same value keeps the repeats. |
 
 **The checks were wrong too.** The manual says that a queued will ends a hold where the absence began, since a will has no time. The audit's judge and the
 simulator's contract still demanded repeats until the will was published. Of the audit's failures most were that, as was seed 1382, and some were the first case above.
@@ -22,8 +21,15 @@ found the queue empty, and no sooner. The simulator allows 9 s more for storing 
 
 **What failed.** Dating an absence by the last PUBACK is too late: a broker whose PUBACKs are lost goes on delivering until its window is full, and then keeps a will back.
 
-**Open, for lack of time.** That a birth is to confirm a value after a bridge's notice is kept only in memory, so a restart before that birth leaves the repeats.
-Ending the hold at once did not have that fault, and lost good repeats at every notice. `test_known_issues_absences.py` shows it.
+**Open, for lack of time.** Any bridge's notice is taken for a gap, so a steady Sparkplug value loses its repeats back to its node's last message, within the lateness.
+`test_known_issues_absences.py` shows it. Taking the notice for an absence, whose repeats a birth with the same value confirms, was tried and undone.
+A model that tested it found three ways in which a wrong value then stayed held:
+
+- A death after the notice ended nothing, since the node was already buried. The next session's birth confirmed the rounds in which it was dead.
+- A gap after the notice likewise ended nothing, so a value that had changed and changed back was confirmed.
+- The doubt was only in memory, so a restart before the birth left the repeats.
+
+A missing repeat is the safe side. A fix must store the doubt, and give it up at a death, a gap or another `bdSeq`.
 
 **Cost.** A device that dies late in a freeze loses its repeats from the start of that. A node that moves to another broker with a new value loses up to 5 s of the old one.
 

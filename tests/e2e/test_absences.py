@@ -4,6 +4,7 @@ import signal
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
 from harness import wait_until
@@ -237,24 +238,48 @@ def test_a_second_restart_spares_what_was_watched_since_the_first(cleanup: ExitS
     assert final_rounds(site, "plant.edge.t", 20, watched) >= set(range(first, watched))
 
 
-def test_a_bridge_that_connects_takes_back_only_values_that_have_changed(cleanup: ExitStack,
-                                                                         clusters: Clusters,
-                                                                         tmp_path: Path) -> None:
-    far = other_broker(cleanup, tmp_path / "far")
-    link, _ = cuttable(cleanup, far)
-    link.works.clear()
-    bridge = f"connection far\naddress 127.0.0.1:{link.port}\ntopic other/# out 1\nrestart_timeout 1"
-    broker = Broker(cleanup, tmp_path, f"allow_anonymous true\n{bridge}")
-    site = held_site(cleanup, clusters, "plant.edge.steady", "plant.edge.changed")
-    Gateway(cleanup, site.cluster, "--mqtt", broker.url, "--sparkplug", "--lateness", 600).ready()
-    node = EdgeNode(cleanup, broker, tmp_path)
-    node.call("publishNodeBirth", payload(metric("steady", 5), metric("changed", 20)))
-    first = await_value(site, "plant.edge.steady", 5)
-    last = await_round(site.cluster, 5)
-    link.works.set()
-    node.await_request()
-    node.call("publishNodeBirth", payload(metric("steady", 5), metric("changed", 80)))
-    await_value(site, "plant.edge.changed", 80)
-    wait_until(lambda: [one for one in site.rounds("plant.edge.changed") if one < last] == [first],
-               "the old value's repeats to be taken back")
-    assert set(site.rounds("plant.edge.steady")) >= set(range(first, last))
+class BridgedSite:
+    """A Sparkplug node was steady at 20 from round `first` until `last`. Then a bridge has connected."""
+
+    def __init__(self, cleanup: ExitStack, clusters: Clusters, folder: Path) -> None:
+        link, _ = cuttable(cleanup, other_broker(cleanup, folder / "far"))
+        link.works.clear()
+        bridge = f"connection far\naddress 127.0.0.1:{link.port}\ntopic other/# out 1\nrestart_timeout 1"
+        broker = Broker(cleanup, folder, f"allow_anonymous true\n{bridge}")
+        self.site = held_site(cleanup, clusters, "plant.edge.t", "plant.edge.mark")
+        self.gateway = Gateway(cleanup, self.site.cluster, "--mqtt", broker.url, "--sparkplug",
+                               "--lateness", 600).ready()
+        self.node = EdgeNode(cleanup, broker, folder)
+        self.node.call("publishNodeBirth", payload(metric("t", 20)))
+        self.first = await_value(self.site, "plant.edge.t", 20)
+        self.last = await_round(self.site.cluster, 5)
+        link.works.set()
+        self.node.await_request()
+
+    def be_reborn(self, value: int) -> None:
+        self.node.call("publishNodeBirth", payload(metric("t", value), metric("mark", 1)))
+        await_value(self.site, "plant.edge.mark", 1)
+
+    def earlier_rounds(self) -> list[int]:
+        return [one for one in self.site.rounds("plant.edge.t") if one < self.last]
+
+
+@pytest.mark.parametrize("event", ["change", "death", "gap", "restart"])
+def test_what_follows_a_bridges_notice_leaves_no_repeats_since_the_last_message(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, event: str
+) -> None:
+    bridged = BridgedSite(cleanup, clusters, tmp_path)
+    node = bridged.node
+    if event == "death":
+        node.call("publishBare", "spBv1.0/plant/NDEATH/edge", payload())
+    elif event == "gap":
+        node.call("addSeqNumber", {})
+        node.call("publishBare", NODE_DATA, payload())
+        bridged.gateway.logged("so some are lost")
+    elif event == "restart":
+        bridged.gateway.crash()
+        asked = len(node.commands())
+        bridged.gateway.start()
+        node.await_request(asked)
+    bridged.be_reborn(20 if event in ("death", "gap") else 80)
+    wait_until(lambda: bridged.earlier_rounds() == [bridged.first], "the repeats to be taken back")

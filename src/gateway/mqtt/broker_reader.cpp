@@ -343,9 +343,7 @@ void BrokerReader::Burst::follow_returns(const mqtt::Subscriber::Message& messag
   }
 }
 
-void BrokerReader::Burst::on_possible_loss() {
-  reader_.sparkplug_.note_possible_loss({table, batch, steady_now_});
-}
+void BrokerReader::Burst::on_possible_loss() { reader_.sparkplug_.note_loss({table, batch, steady_now_}); }
 
 // A field that names no sensor, such as a battery level, is no fault of a message that has readings.
 std::uint64_t BrokerReader::Burst::faults() const {

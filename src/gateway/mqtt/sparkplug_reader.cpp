@@ -84,11 +84,6 @@ void SparkplugReader::note_loss(const Target& target) {
   host.note_loss(*this);
 }
 
-void SparkplugReader::note_possible_loss(const Target& target) {
-  aim_at(target);
-  host.note_possible_loss(*this);
-}
-
 void SparkplugReader::ask_all(const Target& target) {
   aim_at(target);
   host.ask_all(*this);
@@ -158,9 +153,7 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
     if (stamp != last_stamps_.end()) stamp->second.is_bad = batch_->offers.size() == earlier_offers;
   }
   for (const Batch::Offer& offer : std::span(batch_->offers).subspan(earlier_offers)) {
-    if (!value.is_historical && table_->is_held(offer.sensor))
-      last_values_[table_->sensors()[offer.sensor].name] = {offer.value.steps, offer.unix_time,
-                                                            offer.unix_time + 1};
+    if (!value.is_historical && table_->is_held(offer.sensor)) has_held_values_ = true;
   }
   using enum Batch::HoldEnd::Kind;
   if (value.is_historical) {
@@ -223,16 +216,6 @@ void SparkplugReader::on_gap(std::string_view publisher, std::string_view metric
                        : before_absence_.contains(name) ? before_absence_.at(name).stamp
                                                         : 0;
   if (stamp >= unix_time) batch_->end_hold(*sensor, stamp + 1);
-}
-
-void SparkplugReader::on_doubted(std::string_view publisher, std::string_view metric, Micros unix_time) {
-  name_metric(publisher, metric);
-  const std::optional<Slot> sensor = find_sensor();
-  if (!sensor) return;
-  const auto last = last_values_.find(table_->sensors()[*sensor].name);
-  if (last == last_values_.end()) return batch_->end_hold(*sensor, unix_time);
-  Held& held = before_absence_[last->first] = last->second;
-  held.unix_time = std::max(held.unix_time, unix_time);
 }
 
 void SparkplugReader::on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) {

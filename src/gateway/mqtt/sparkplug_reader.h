@@ -22,15 +22,14 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void pass_over(const sparkplug::Host::Message& message, const Target& target);
   // The broker has lost messages.
   void note_loss(const Target& target);
-  void note_possible_loss(const Target& target);
   void ask_all(const Target& target);
   // For a connection that begins: the sensor has this held value, which was last known to be true then.
   void note_held(const std::string& sensor, std::uint64_t steps, Micros stamp, Micros unix_time) {
     before_absence_.try_emplace(sensor, Held{steps, stamp, unix_time});
-    last_values_.try_emplace(sensor, Held{steps, stamp, stamp + 1});
+    has_held_values_ = true;
   }
   void forget_absence() { before_absence_.clear(); }
-  bool has_held_values() const { return !last_values_.empty(); }
+  bool has_held_values() const { return has_held_values_; }
   // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(const Target& target);
 
@@ -53,7 +52,6 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void on_value(const sparkplug::Host::Origin& origin, const sparkplug::Value& value) override;
   void on_dead(std::string_view publisher, std::string_view metric, std::optional<Micros> unix_time) override;
   void on_gap(std::string_view publisher, std::string_view metric, Micros unix_time) override;
-  void on_doubted(std::string_view publisher, std::string_view metric, Micros unix_time) override;
   void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) override;
   bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) override;
   void on_unheard(std::string_view publisher, std::string_view metric) override;
@@ -70,7 +68,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
   absl::flat_hash_set<std::string> name_stems_;  // Of the table: each name, and each part before a dot.
   absl::flat_hash_map<std::string, Held> before_absence_;  // By sensor, until its next value.
   absl::flat_hash_map<std::string, Stamp> last_stamps_;    // Of held sensors' present values.
-  absl::flat_hash_map<std::string, Held> last_values_;     // Of held sensors, since the start.
+  bool has_held_values_ = false;                           // Since the start.
   Batch* batch_ = nullptr;
   // Of the metric at hand.
   std::string publisher_;

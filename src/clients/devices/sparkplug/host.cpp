@@ -427,23 +427,6 @@ void Host::note_loss(Listener& listener) {
   }
 }
 
-void Host::note_possible_loss(Listener& listener) {
-  for (NodeEntry& node : nodes_) {
-    const std::optional<Micros> from =
-        node.second.was_unwatched ? std::nullopt : just_after_last_message(node.second);
-    doubt_living(node);
-    for (PublisherEntry& publisher : node.second.publishers) {
-      note_unheard(node, publisher.second);
-      if (!from || publisher.second.epoch == 0) continue;
-      publisher.second.definitions.for_each_name([&](std::string_view metric) {
-        if (!peers_.has_moved(publisher.first, metric)) listener.on_doubted(publisher.first, metric, *from);
-      });
-    }
-    bury_all(node, std::nullopt, listener);
-    want_birth(node);
-  }
-}
-
 void Host::ask_all(Listener& listener) {
   for (const std::string& name : strangers_) {
     if (listener.has_sensors_under(name) && nodes_.try_emplace(name).second) moved_.insert(name);

@@ -49,9 +49,6 @@ class Host {
                          std::optional<Micros> unix_time) = 0;
     // Before on_dead(): a change may have been lost at any time after this, or after the metric's last.
     virtual void on_gap(std::string_view /*publisher*/, std::string_view /*metric*/, Micros /*unix_time*/) {}
-    // Before on_dead(): a change may have been lost after this, and the next birth is to show whether it was.
-    virtual void on_doubted(std::string_view /*publisher*/, std::string_view /*metric*/,
-                            Micros /*unix_time*/) {}
     // As on_dead(), for all under a publisher whose birth is not known. Its values can outlast that
     // knowledge.
     virtual void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) = 0;
@@ -94,8 +91,6 @@ class Host {
   void note_clean_leave();
   // The broker has lost messages, and any of them may have been a birth.
   void note_loss(Listener& listener);
-  // The same with no sign that any is lost, so a birth with the same value confirms it.
-  void note_possible_loss(Listener& listener);
   // Sensors have come from another gateway, and any node that has been heard may have them.
   void ask_all(Listener& listener);
   // Returns the nodes to ask for a rebirth.
