@@ -7,5 +7,8 @@
 **Cause.** Former settings were recorded only where they changed under one id.
 
 **Fix.** A new id also records the calibration of the id that it replaces, and a metric's new definition the error codes, if the metric's name and unit stay.
+The first fix also took the id of a sensor that an earlier edit had removed, so a new meter's first reading went by the removed one's scale. Such ids are passed over.
+
+**Left.** A row from before that removal goes by the new meter's calibration. `test_a_removed_sensors_row_keeps_its_calibration_when_its_name_returns` is expected to fail.
 
 **Test.** `tests/e2e/test_former_settings_of_new_ids.py`.

@@ -1,5 +1,6 @@
 """An edit changes a sensor's settings, and also gives it a new id."""
 from conftest import Clusters
+from harness import Json
 from site_steps import apply, await_round, campus_of
 from test_former_settings import past_row
 
@@ -23,3 +24,19 @@ def test_an_error_code_from_before_a_new_definition_stays_one(clusters: Clusters
     row = past_row(site, "x", 40)
     apply(site, campus_of({"s": ["x"]}, 200, {"extremes": True}))
     assert "refused:error_code" in site.run("send", "-", stdin=row).stdout
+
+
+def with_scale(scale: int) -> Json:
+    campus = campus_of({"s": ["x", "y"]}, 200)
+    campus["segments"][0]["sensors"][0]["scale"] = scale
+    return campus
+
+
+def test_a_sensor_takes_no_calibration_from_one_that_an_earlier_edit_removed(clusters: Clusters) -> None:
+    site = clusters.up(with_scale(2), "--replicas", 1)
+    apply(site, campus_of({"s": ["y"]}, 200))
+    await_round(site, 8)
+    row = past_row(site, "x", 10)
+    apply(site, with_scale(5))
+    sent = site.run("send", "-", "--calibration", "former", stdin=row, check=False)
+    assert [one["sum"] for one in site.results() if one["count"]] == ["50.00"], sent

@@ -46,8 +46,9 @@ bool has_same_unit(const Metric& one, const Metric& other) {
 
 void keep_those_of_replaced_sensors(const Campus& current, Campus& next) {
   std::unordered_map<std::string_view, SensorId> last_ids;
-  current.sensors.for_each([&](SensorId id, const Sensor&) {
-    if (next.sensors[id].retired()) last_ids[next.lasting_name(id)] = id;
+  current.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    // The settings of one that an earlier edit removed did not last until this one.
+    if (!sensor.retired() && next.sensors[id].retired()) last_ids[next.lasting_name(id)] = id;
   });
   for (SensorId id = current.sensors.size(); id < next.sensors.size(); ++id) {
     const auto last = last_ids.find(next.lasting_name(id));
