@@ -75,3 +75,17 @@ def test_a_split_counts_a_timed_reading_from_between_the_two_subscriptions(
     broker.publish("grove/s1/a", f"2 {now_ms() + 3000}")
     wait_until(lambda: 2 in values(site, "a"), "the later reading")
     assert values(site, "a") == [1, 2]
+
+
+@pytest.mark.xfail(reason="only the old gateway's queue has it", strict=False)
+def test_a_split_counts_what_was_published_while_the_old_gateway_was_down(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = two_segments(clusters)
+    old, new = stop_for_split(cleanup, site, broker)
+    broker.publish("grove/s1/a", f"1 {now_ms()}")
+    old.start()
+    new.ready()
+    broker.publish("grove/s1/a", f"2 {now_ms() + 3000}")
+    wait_until(lambda: 2 in values(site, "a"), "the later reading")
+    assert values(site, "a") == [1, 2]

@@ -2,8 +2,6 @@
 import socket
 from contextlib import ExitStack
 
-import pytest
-
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
 from harness import Cluster, wait_until
@@ -64,19 +62,20 @@ def stop_for_split(cleanup: ExitStack, site: Cluster, broker: Broker) -> tuple[G
     return old, new
 
 
-@pytest.mark.parametrize("backlog", [0, 9000])
-def test_a_split_counts_what_was_published_while_the_old_gateway_was_down(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, backlog: int
+def test_a_split_gateway_gives_up_its_sensors_before_it_reads_its_queue(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
+    """While it kept them, nobody would be subscribed to their topics."""
     site = two_segments(clusters)
     old, new = stop_for_split(cleanup, site, broker)
-    broker.publish("grove/s2/b", *[f"1 {now_ms()}"] * (backlog + 1))
-    stamp = now_ms()
-    broker.publish("grove/s1/a", f"1 {stamp}", f"2 {stamp + 500}")
+    broker.publish("grove/s1/a", 1)
     old.start()
+    wait_until(old.verdicts, "its verdict")
+    assert old.verdicts()[0]["verdict"] == "refused:unknown_sensor"
     new.ready()
-    broker.publish("grove/s1/a", f"3 {now_ms() + 3000}")
-    wait_until(lambda: values(site, "a") == [1, 2, 3], "the readings")
+    broker.publish("grove/s1/a", f"2 {now_ms() + 3000}")
+    wait_until(lambda: 2 in values(site, "a"), "the later reading")
+    assert values(site, "a") == [2]
 
 
 def test_a_split_goes_on_without_a_broker_that_does_not_answer(cleanup: ExitStack, clusters: Clusters,

@@ -134,34 +134,14 @@ bool Host::wants_sensors() const {
   return settings.has_all_inputs() || std::ranges::any_of(admission_->spool.accounts(), wants_some);
 }
 
-// A held value is not among them: the inputs that could end it may be gone.
-void Host::list_parting_sensors(std::span<const SensorId> chosen) {
-  parting_sensors_.clear();
-  if (!leads_ || !owes_backlog_) return;
-  admission_->spool.for_each_lease([&](const SpooledLease& lease) {
-    const SensorSet& wanted = admission_->spool.accounts().at(lease.terms().segment).wanted;
-    lease.terms().lease.seats.for_each([&](SensorId id, const Seat& seat) {
-      if (!seat.is_open() || !wanted.contains(id) || std::ranges::binary_search(chosen, id)) return;
-      if (!campus_->sensors[id].retired() && campus_->sensors[id].hold == 0) parting_sensors_.push_back(id);
-    });
-  });
-  std::ranges::sort(parting_sensors_);
-}
-
-void Host::let_go(Instant now) {
-  if (std::exchange(owes_backlog_, false) && !parting_sensors_.empty()) serve(now);
-}
-
 void Host::serve(Instant now) {
-  std::vector<SensorId> sensors = settings.choice.in(*campus_);
+  const std::vector<SensorId> sensors = settings.choice.in(*campus_);
   SensorSet set;
   for (const SensorId id : sensors) set.append(id);
   sensors_digest_ = sensors_digest(*campus_, set);
   task_ = {settings.gateway, settings.choice, campus_->version, sensors.size()};
   fit_ = {task_, role_.tasks, *campus_};
   gives_way_ = membership.has_elder();
-  list_parting_sensors(sensors);
-  sensors = joined(sensors, parting_sensors_);
   if (leads_) admission_->serve(campus_, wants_sensors() ? sensors : std::span<const SensorId>(), now);
   review_queue();
   list_segments();
@@ -276,7 +256,6 @@ void Host::lead(Spool spool, Instant now) {
   admission_ =
       std::make_unique<Admission>(settings.intake, std::move(spool), report, admission_->term + 1, now);
   leads_ = true;
-  owes_backlog_ = !settings.intake.sessions.empty();
   serve(now);
   if (!settings.lacks_inputs)
     take_over_sessions(admission_->spool, membership.record().name, settings.intake.sessions);

@@ -92,10 +92,6 @@ class Host {
   std::uint32_t missed_campus() const {
     return missed_version_ == told_version_ && told_version_ > campus_->version ? told_version_ : 0;
   }
-  // Sensors that it had before its options changed. Only its own queue at a broker has what they have sent
-  // since, so it goes on serving them until let_go(). They are sorted.
-  const std::vector<SensorId>& parting_sensors() const { return parting_sensors_; }
-  void let_go(Instant now);
   // Those that need an uplink.
   const std::set<SegmentId>& segments() const { return segments_; }
   // Those of them that it can no longer reach, each with the one through which it speaks for that after a
@@ -156,7 +152,6 @@ class Host {
   bool hear(const CollectorNews& news, Instant now);
   void unless_deposed(const std::function<void()>& compare) const;
   bool wants_sensors() const;
-  void list_parting_sensors(std::span<const SensorId> chosen);
   void serve(Instant now);
   bool has_taken_leave_of(SegmentId segment) const;
   bool has_left_no_seat(Micros now) const;
@@ -173,8 +168,6 @@ class Host {
   std::shared_ptr<const Campus> campus_;
   std::set<SegmentId> segments_;
   std::map<SegmentId, SegmentId> detours_;
-  std::vector<SensorId> parting_sensors_;
-  bool owes_backlog_ = false;  // From the start of a term until let_go().
   std::uint64_t sensors_digest_ = 0;
   std::optional<std::uint64_t> reported_digest_;  // In its last question, if it asked that as the primary.
   Task task_;

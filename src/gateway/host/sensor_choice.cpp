@@ -16,12 +16,6 @@ bool names_gateway_for(const Campus& campus, SensorId sensor) {
   });
 }
 
-std::vector<SensorId> joined(std::span<const SensorId> sensors, std::span<const SensorId> others) {
-  std::vector<SensorId> all(sensors.size() + others.size());
-  std::ranges::merge(sensors, others, all.begin());
-  return all;
-}
-
 std::vector<SensorId> SensorChoice::in(const Campus& campus) const {
   return in(campus, SegmentIndex(campus));
 }

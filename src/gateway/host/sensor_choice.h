@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string>
 #include <vector>
 
@@ -25,9 +24,6 @@ struct SensorChoice {
 
   GROVE_FIELDS(segments, sensors)
 };
-
-// Both are in increasing order, and so is the result.
-std::vector<SensorId> joined(std::span<const SensorId> sensors, std::span<const SensorId> others);
 
 // Whether one of the campus's "gateways" asks for it.
 bool names_gateway_for(const Campus& campus, SensorId sensor);

@@ -8,8 +8,6 @@ namespace {
 
 // By then any other host has taken over.
 constexpr Micros longest_write = 10 * second;
-// A broker that is away for longer keeps no sensor from its next gateway.
-constexpr Micros broker_patience = 10 * second;
 
 journal::Tenure tenure_at(Steward::Order order) {
   if (order == Steward::Order::run) return journal::Tenure::stays;
@@ -38,7 +36,6 @@ Steward::Steps Steward::review(Host& host, Brokers brokers, Instant now) {
   const bool is_retired = host.phase(now) == Phase::retired;
   Steps steps{.stop_inputs = inputs_term_ && (!host.leads() || is_retired || inputs_term_ != admission.term)};
   if (steps.stop_inputs) inputs_term_.reset();
-  await_backlogs(host, brokers, now);
 
   if (order_ == Order::await_successor && host.has_successor(now.steady)) order_ = Order::leave_brokers;
   steps.leave_brokers = order_ == Order::leave_brokers;
@@ -50,14 +47,6 @@ Steward::Steps Steward::review(Host& host, Brokers brokers, Instant now) {
   steps.start_inputs = order_ < Order::leave_brokers && serves && !inputs_term_;
   if (steps.start_inputs) inputs_term_ = admission.term;
   return steps;
-}
-
-void Steward::await_backlogs(Host& host, Brokers brokers, Instant now) {
-  if (!inputs_term_ || brokers.one_has_backlog) {
-    awaits_brokers_until_ = now.steady + broker_patience;
-  } else if (!brokers.one_is_away || now.steady >= awaits_brokers_until_) {
-    host.let_go(now);
-  }
 }
 
 // Senders wait for their answers meanwhile, and keep all that follows.

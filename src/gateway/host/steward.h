@@ -12,7 +12,6 @@ class Steward {
   struct Brokers {
     bool one_is_away = false;
     bool all_are_left = false;
-    bool one_has_backlog = false;  // It is connected, and has more of what it had queued.
   };
   // What the process is to do, in this order.
   struct Steps {
@@ -31,12 +30,10 @@ class Steward {
   Order order() const { return order_; }
 
  private:
-  void await_backlogs(Host& host, Brokers brokers, Instant now);
   void await_stalled_journal(Admission& admission, Instant now);
 
   Order order_ = Order::run;
   std::optional<std::uint64_t> inputs_term_;  // While they run.
-  Micros awaits_brokers_until_ = 0;
   std::uint64_t writes_ended_ = 0;
   std::optional<Micros> writing_since_;
 };

@@ -185,7 +185,6 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
     });
     reader_.acknowledge(steady_now(), unsent.tail());
     caught_up_at_ = std::min(steady_now(), reader_.subscriber().waits_since());
-    has_emptied_queue_ = reader_.subscriber().has_emptied_queue();
     if (!connected_ && reader_.subscriber().subscribed()) note_subscribed();
     review_doubts();
     if (reader_.subscriber().needs_new_connection() && steady_now() >= next_reconnection_) {

@@ -38,8 +38,6 @@ class MqttInput {
   bool connected() const { return connected_; }
   // Connected, and the broker answers promptly, so it holds no backlog.
   bool is_caught_up() const;
-  // Connected, and not yet through what was queued before that.
-  bool has_backlog() const { return connected_ && !has_emptied_queue_; }
   std::uint64_t redelivered() const { return redelivered_; }
   // For the status: a broker that cannot be read, its losses of the last hour, and doubts about its devices.
   std::vector<Trouble> troubles() const;
@@ -79,7 +77,6 @@ class MqttInput {
   Micros next_review_ = 0;
   Micros next_reconnection_ = 0;
   std::atomic<bool> connected_ = false;
-  std::atomic<bool> has_emptied_queue_ = false;
   std::atomic<bool> has_left_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<Micros> caught_up_at_ = 0;

@@ -118,7 +118,6 @@ class Gateway {
   std::optional<ApiAsker> api_asker_;
   Couriers couriers_{deployment_, folder_, [this] { return edition().campus; }, surroundings()};
   SegmentLinks links_;
-  std::vector<SensorId> parting_sensors_;  // Those in the table.
   std::set<SegmentId> linked_segments_;
   std::map<SegmentId, SegmentId> linked_detours_;
   std::string link_problem_;
@@ -273,23 +272,20 @@ std::pair<std::string, NetworkSettings> Gateway::first_key(const Campus& campus)
 void Gateway::follow_campus() {
   std::shared_ptr<const Campus> campus;
   bool needs_links = false;
-  bool needs_table = false;
   const std::uint64_t term = intake_.with_host([&](const Host& host) {
     campus = host.campus();
-    needs_table = std::exchange(parting_sensors_, host.parting_sensors()) != host.parting_sensors();
     needs_links = linked_segments_ != host.segments() || linked_detours_ != host.detours();
     if (needs_links) std::tie(linked_segments_, linked_detours_) = std::tie(host.segments(), host.detours());
     return host.admission().term;
   });
-  if (const Edition last = edition(); campus != last.campus || !last.table || needs_table) {
+  if (const Edition last = edition(); campus != last.campus || !last.table) {
     try {
       if (last.table) aliases_ = aliases_for(*campus, settings_);
     } catch (const UserError& error) {
       spdlog::warn("the aliases stay as they were: {}", error.what());
     }
     const std::vector<SensorId> sensors = settings_.choice.in(*campus);
-    auto table = std::make_shared<const SensorTable>(*campus, joined(sensors, parting_sensors_), aliases_,
-                                                     settings_.mappings);
+    auto table = std::make_shared<const SensorTable>(*campus, sensors, aliases_, settings_.mappings);
     {
       const std::scoped_lock lock(edition_mutex_);
       edition_ = {campus, std::move(table)};
@@ -326,8 +322,7 @@ void Gateway::review() {
   catch_up_log();
   const Steward::Brokers brokers{.one_is_away = brokers_.size() < settings_.brokers.size() ||
                                                 !std::ranges::all_of(brokers_, &MqttInput::is_caught_up),
-                                 .all_are_left = std::ranges::all_of(brokers_, &MqttInput::has_left),
-                                 .one_has_backlog = std::ranges::any_of(brokers_, &MqttInput::has_backlog)};
+                                 .all_are_left = std::ranges::all_of(brokers_, &MqttInput::has_left)};
   follow_campus();
   std::string description;
   Phase phase{};
