@@ -2,7 +2,7 @@
 from contextlib import ExitStack
 
 from conftest import Clusters
-from gateway_harness import HTTP, Broker
+from gateway_harness import HTTP, Broker, now_ms
 from harness import wait_until
 from payload_harness import Site
 from site_steps import await_round, end
@@ -41,3 +41,28 @@ def test_a_parts_line_ends_only_the_values_of_its_measurement(cleanup: ExitStack
     site.gateway.write("pump,sensor=beside fault=true", "wifi,sensor=beside rssi=-90,connected=false",
                        "pump,sensor=own fault=true", "health,sensor=whole online=false")
     assert ended(site, names) == ["own.temp", "whole.temp"]
+
+
+def test_a_bad_element_spares_the_values_of_its_neighbour(cleanup: ExitStack, clusters: Clusters,
+                                                          broker: Broker) -> None:
+    names = ["same.temp", "same.other", "later.temp", "later.other"]
+    site = held_site(cleanup, clusters, *names)
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    good, bad = '{"name": "Probe A", "temp": 21, "quality": "good"}', '{"name": "Probe B", "quality": "bad"}'
+    for device in ("same", "later"):
+        broker.publish(f"site/{device}", f'[{good}, {{"name": "Probe B", "other": 22}}]')
+    await_value(site, "later.other", 22)
+    broker.publish("site/same", f"[{good}, {bad}]")
+    broker.publish("site/later", f"[{bad}]")
+    await_watch(site, broker)
+    assert ended(site, names) == ["same.other", "later.other"]
+
+
+def test_an_old_line_does_not_move_the_present_value(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = held_site(cleanup, clusters, "own.temp")
+    site.start(*HTTP)
+    wait_until(lambda: site.gateway.write("pump,sensor=own temp=21") == 204, "the value to be taken")
+    await_value(site, "own.temp", 21)
+    site.gateway.write(f"history,sensor=own temp=20 {now_ms() - 3_600_000}")
+    site.gateway.write("pump,sensor=own fault=true")
+    assert ended(site, ["own.temp"]) == ["own.temp"]

@@ -21,8 +21,11 @@ std::string ended_after(std::string_view values, std::string_view payload, const
   const SensorTable table(campus, std::vector<SensorId>{0, 1, 2}, {}, mappings);
   Batch batch(table, second);
   if (!values.empty()) parse_payload("site/d", "d", values, batch);
-  std::map<Slot, std::string> places(batch.places.begin(), batch.places.end());
   parse_payload("site/d", "d", payload, batch);
+  std::map<Slot, std::string> places;
+  for (const Batch::Offer& offer : batch.offers) {
+    if (const ValuePlace* const place = batch.place_of(offer)) places[offer.sensor] = place->text;
+  }
   std::string ended;
   for (const Batch::HoldEnd& end : batch.hold_ends) {
     if (end.reach.covers(places[end.sensor]))
@@ -101,6 +104,40 @@ TEST(AbsentValues, AnElementsNameIsWhatItWasBesideTheValue) {
     EXPECT_EQ(ended_after(named, fmt::format("{{{}}}", status)), "in out");
     EXPECT_EQ(ended_after(named, fmt::format(R"([{{"name": "in", {}}}])", status)), "in");
   }
+}
+
+TEST(AbsentValues, LabelsInOneListTellItsElementsApart) {
+  const std::string both = R"([{"name": "Probe A", "in": 1}, {"name": "Probe B", "out": 2}])";
+  for (const char* const status : {R"("status": "fault")", R"("quality": "bad")"}) {
+    const std::string bad = fmt::format(R"({{"name": "Probe B", {}}})", status);
+    EXPECT_EQ(ended_after(both, fmt::format("[{}]", bad)), "out") << status;
+    EXPECT_EQ(ended_after(both, fmt::format(R"([{{"name": "Probe A", "in": 1}}, {}])", bad)), "out")
+        << status;
+    EXPECT_EQ(ended_after(R"([{"id": "m1", "in": 1, "out": 2}, {"id": "m2", "in": 1, "out": 2}])",
+                          fmt::format(R"([{{"id": "m3", {}}}])", status)),
+              "in out")
+        << status;
+  }
+}
+
+TEST(AbsentValues, AnElementsStatusEndsTheValuesThatItBrought) {
+  for (const char* const status : {R"("status": "fault")", R"("quality": "bad")"}) {
+    EXPECT_EQ(ended_after(R"([{"name": "AI1", "value": 1}, {"name": "out", "value": 2}])",
+                          fmt::format(R"([{{"name": "AI1", {}}}])", status), "in", "out",
+                          R"({"fields": {"AI1": {"as": "in"}}})"),
+              "in")
+        << status;
+    EXPECT_EQ(ended_after(R"([{"name": "boiler", "boiler_in": 1}, {"name": "out", "value": 2}])",
+                          fmt::format(R"([{{"name": "boiler", {}}}])", status), "boiler_in"),
+              "boiler_in")
+        << status;
+  }
+}
+
+TEST(AbsentValues, AQualityBesideNoOtherPointEndsAllHolds) {
+  for (const char* const field : {R"("remark": "")", R"("value": null)", R"("simulated": false)"})
+    EXPECT_EQ(ended_by(fmt::format(R"({{"quality": "bad", {}}})", field)), "in out") << field;
+  EXPECT_EQ(ended_by(R"({"air": null, "quality": "bad"})", "air.rh", "air.t"), "air.rh air.t");
 }
 
 }  // namespace

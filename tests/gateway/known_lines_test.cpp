@@ -68,7 +68,7 @@ constexpr auto odd_endings = std::to_array<std::string_view>(
 
 std::string described(const Batch& batch) {
   std::string text = fmt::format("{} {}\n", batch.loss_count, batch.first_loss);
-  for (const auto& [sensor, value, time, digest, formers_end] : batch.offers)
+  for (const auto& [sensor, value, time, digest, formers_end, places_end] : batch.offers)
     text += fmt::format("{}={}@{}\n", sensor, value.steps, time);
   for (const Batch::Refusal& refusal : batch.refusals)
     text += fmt::format("{} {} {}\n", refusal.name, refusal.verdict, refusal.cause);

@@ -33,7 +33,7 @@ class Payloads : public testing::Test {
     parse(batch);
     losses = batch.loss_count;
     std::vector<std::string> parts;
-    for (const auto& [sensor, value, time, digest, formers_end] : batch.offers) {
+    for (const auto& [sensor, value, time, digest, formers_end, places_end] : batch.offers) {
       const double number = to_double(value_of(campus.metric_of(sensor), value.steps));
       parts.push_back(fmt::format("{}={}", table.sensors()[sensor].name, number));
       if (time != now) parts.back() += fmt::format("@{}", static_cast<double>(time - now) / second);

@@ -25,9 +25,18 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     std::ranges::copy(run.places.subspan(store_run(judging, run)), std::back_inserter(places));
   if (!runs.empty()) std::ranges::sort(places);
 
-  for (const auto& [sensor, place] : batch.places)
-    places_.set(batch.table().sensors()[sensor].name,
-                place.empty() ? std::nullopt : std::optional<std::string_view>(place));
+  // A value from before the present one does not move it, but is a better guess than none.
+  const auto note_place = [&](const Batch::Offer& offer) {
+    const ValuePlace* const place = batch.place_of(offer);
+    if (place == nullptr) return;
+    const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
+    if (offer.unix_time != batch.arrival() && places_.of(sensor.name)) {
+      const std::optional<Batch::Offer> present = present_value(batch.table().id_of(offer.sensor));
+      if (present && present->unix_time > offer.unix_time) return;
+    }
+    places_.set(sensor.name,
+                place->text.empty() ? std::nullopt : std::optional<std::string_view>(place->text));
+  };
   auto next_end = batch.hold_ends.begin();
   const auto end_holds_before = [&](std::size_t offer) {
     for (; next_end != batch.hold_ends.end() && next_end->earlier_offers <= offer; ++next_end)
@@ -35,8 +44,9 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   };
   for (const std::uint32_t place : places) {
     end_holds_before(place);
-    if (sender == Sender::broker && lets_wait(judging, place)) continue;
-    batch.table().is_held(batch.offers[place].sensor) ? judge_held(judging, place) : judge(judging, place);
+    if (sender != Sender::broker || !lets_wait(judging, place))
+      batch.table().is_held(batch.offers[place].sensor) ? judge_held(judging, place) : judge(judging, place);
+    note_place(batch.offers[place]);
   }
   end_holds_before(batch.offers.size());
 

@@ -1,6 +1,7 @@
 #include "gateway/mqtt/mqtt_message.h"
 
 #include <algorithm>
+#include <set>
 
 #include "clients/devices/mqtt/topics.h"
 #include "gateway/payloads/json_message.h"
@@ -62,7 +63,10 @@ bool says_offline(const Message& message, const Mapping& mapping) {
 void parse_json_payload(std::string_view topic, std::string_view device, std::string_view payload,
                         const Mapping& mapping, Batch& batch) {
   std::string storage;
+  std::set<std::string> element_names;
   const auto add = [&](Message& message) {
+    if (!message.objects[0].name.empty() && element_names.size() < 2)
+      element_names.emplace(message.objects[0].name);
     message.device = mapping.device ? mapping.device->name(message, storage).value_or(device) : device;
     const std::size_t earlier_offers = batch.offers.size();
     const std::size_t earlier_ends = batch.hold_ends.size();
@@ -78,6 +82,7 @@ void parse_json_payload(std::string_view topic, std::string_view device, std::st
   const std::size_t first_offer = batch.offers.size();
   const std::size_t first_end = batch.hold_ends.size();
   const char* const cause = read_json_messages(payload, std::cref(add));
+  if (element_names.size() > 1) batch.trust_labels(first_offer);
   if (payload.starts_with('[')) batch.order_hold_ends_by_time(first_offer, first_end);
   if (cause != nullptr) refuse_unreadable(device, cause, batch);
 }

@@ -43,15 +43,17 @@ bool is_plainly_bad(const ReadingContext& reading) {
 // A device adds these to any message.
 bool is_of_heartbeat(std::string_view key) {
   return std::ranges::any_of(std::views::split(key, '_'), [](const auto word) {
-    return is_among({"battery", "batt", "rssi", "snr", "lqi", "linkquality", "uptime", "seq", "sequence",
-                     "id", "address", "code", "version", "ack", "retain", "retained", "error", "reason"},
-                    std::string_view(word.begin(), word.end()));
+    return is_among(
+        {"battery",  "batt",   "rssi",      "snr",        "lqi",         "linkquality", "uptime", "seq",
+         "sequence", "id",     "address",   "code",       "version",     "ack",         "retain", "retained",
+         "error",    "reason", "simulated", "simulation", "substituted", "overridden"},
+        std::string_view(word.begin(), word.end()));
   });
 }
 
 // Other text may be a label, or describe the fault.
 bool is_like_value(std::string_view text) {
-  return text.empty() || NumberText::scan(text) || truth_of(text) || is_among({"open", "closed"}, text);
+  return NumberText::scan(text) || truth_of(text) || is_among({"open", "closed"}, text);
 }
 
 }  // namespace
@@ -90,10 +92,7 @@ void Batch::add(const Message& message, const Mapping& mapping) {
     }
     if (match) {
       names_a_sensor = true;
-      if (table_.is_held(match->sensor)) {
-        held_in_message_.push_back(match->sensor);
-        places.emplace_back(match->sensor, place_of(field, message));
-      }
+      if (table_.is_held(match->sensor)) held_in_message_.push_back(match->sensor);
       if (has_many_annotations && repeats_a_sensor(field, match->sensor)) continue;
       const ReadingContext reading{message, field, annotations_, mapping, *match, units, table_};
       if (SensorTable::Name then = as_of(reading, *match); then.earlier != match->earlier) {
@@ -317,10 +316,26 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
   if (offer.unix_time != arrival_ && !reading.has_own_time(arrival_))
     offers_with_ages_.push_back(offers.size());
+  if (table_.is_held(offer.sensor)) {
+    places_.push_back(ValuePlace::of(reading.field, reading.message));
+    offer.places_end = places_.size();
+  }
   offers.emplace_back(offer).note_text(measurement.text);
   has_refused_in_message_ |=
       offer.value.refusal || table_.has_departed(offer.sensor);  // It is no model for others.
   derivations_.push_back({&reading.field, offer.sensor, reading.match.metric, measurement});
+}
+
+// A sensor that comes under several labels shows that those are the ids of messages.
+void Batch::trust_labels(std::size_t first_offer) {
+  const std::span<const Offer> listed = std::span(offers).subspan(first_offer);
+  std::map<Slot, std::set<std::string_view>> labels;
+  for (const Offer& offer : listed) {
+    if (const ValuePlace* const place = place_of(offer)) labels[offer.sensor].insert(place->label);
+  }
+  for (const Offer& offer : listed) {
+    if (offer.places_end > 0 && labels[offer.sensor].size() == 1) places_[offer.places_end - 1].trust_label();
+  }
 }
 
 std::vector<std::size_t> Batch::untimed_offers() const {
@@ -458,6 +473,19 @@ void Batch::end_holds_by_message(std::string_view device, const Mapping& mapping
     end.stated_time = time_of_message(annotations_, mapping, arrival_);
 }
 
+// Whether a field that is no sensor's holds a point's value. A null may also stand for the held values.
+bool Batch::is_of_other_point(const Message::Field& field, std::string_view name,
+                              const Message& message) const {
+  if (is_of_heartbeat(field.key)) return false;
+  const bool is_null = field.text.data() == nullptr;
+  if (!is_null) return is_like_value(field.text);
+  const std::string prefix = fmt::format("{}.", name);
+  return !is_among({"value", "values", "val", "v", "data", "payload", "readings", "message", "msg"},
+                   field.key) &&
+         std::ranges::none_of(table_.held_fields_of(message.device),
+                              [&](const auto& held) { return held.second.starts_with(prefix); });
+}
+
 // A quality is always some value's. Any other status may be the whole device's.
 StatusReach::Kind Batch::reach_of(const Annotation& status, const Message& message) {
   using enum StatusReach::Kind;
@@ -467,7 +495,7 @@ StatusReach::Kind Batch::reach_of(const Annotation& status, const Message& messa
     const Message::Field& field = *unmatched.first;
     if (field.object != status.field->object) return false;
     return (!item.empty() && field.key == item) ||
-           (status.role == Role::quality && is_like_value(field.text) && !is_of_heartbeat(field.key));
+           (status.role == Role::quality && is_of_other_point(field, unmatched.second, message));
   };
   if (const auto own = item.empty() ? std::nullopt : table_.match(device, message.device, item, name_))
     return table_.is_held(own->sensor) ? all : none;
@@ -514,8 +542,12 @@ void Batch::end_absent_holds(const Message& message, const Mapping& mapping,
                              std::vector<std::pair<Slot, std::string_view>>& absent) {
   FilledMessage filled(message, mapping);
   Message& whole = filled.message;
+  std::vector<std::string> elements;
   for (std::size_t index = 0; const Annotation& each : annotations_.all()) {
-    if (reaches[index++] > least) whole.fields[each.field - message.fields.data()] = {};
+    const StatusReach::Kind reach = reaches[index++];
+    if (reach > least) whole.fields[each.field - message.fields.data()] = {};
+    if (least != StatusReach::Kind::all && reach >= least && reach != StatusReach::Kind::none)
+      elements.push_back(place_of_element(message.objects[each.field->object].name));
   }
   std::erase_if(whole.fields, [](const Message::Field& field) { return field.path.empty(); });
   for (const auto& [sensor, name] : absent) filled.add_stand_in(name);
@@ -536,7 +568,7 @@ void Batch::end_absent_holds(const Message& message, const Mapping& mapping,
     Micros time = 0;
     bool zone_is_assumed = false;
     end_hold(match->sensor, reading.find_time(arrival_, time, zone_is_assumed) ? arrival_ : time);
-    if (hold_ends.size() > earlier_ends) hold_ends.back().reach = StatusReach::of(message, least);
+    if (hold_ends.size() > earlier_ends) hold_ends.back().reach = StatusReach::of(message, least, elements);
     derivations_.clear();  // It is no model for others.
   }
 }

@@ -39,6 +39,7 @@ class Batch {
     // Of the number as it was sent. An edit of the scale may give its retry another value.
     std::uint64_t text_digest = 0;
     std::uint32_t formers_end = 0;  // For former_values().
+    std::uint32_t places_end = 0;   // For place_of().
 
     void note_text(std::string_view text) {
       for (const unsigned char letter : text) text_digest = text_digest * 257 + letter;
@@ -135,6 +136,13 @@ class Batch {
   std::span<const ParsedValue> former_values(const Offer& offer) const;
   bool has_former_values() const { return !former_values_.empty(); }
 
+  // Null for a sensor without a hold, and for a known line.
+  const ValuePlace* place_of(const Offer& offer) const {
+    return offer.places_end == 0 ? nullptr : &places_[offer.places_end - 1];
+  }
+  // The offers from this number on came in one list, whose elements have several names.
+  void trust_labels(std::size_t first_offer);
+
   bool has_age(std::size_t offer) const { return std::ranges::binary_search(offers_with_ages_, offer); }
   // The places of the offers whose times follow from their arrival.
   std::vector<std::size_t> untimed_offers() const;
@@ -169,7 +177,6 @@ class Batch {
   const std::vector<Slot>* takeovers = nullptr;  // The same, even under a topic that names their segment.
   std::vector<Offer> offers;
   std::vector<HoldEnd> hold_ends;
-  std::vector<std::pair<Slot, std::string>> places;  // Of held sensors' values, but for known lines.
   std::vector<Refusal> refusals;
   std::vector<Stray> out_of_reach;
   std::array<std::uint64_t, verdict_kinds> refused_counts{};
@@ -189,6 +196,7 @@ class Batch {
   void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
   void refuse_unknown(const Message& message, std::string_view field);
   bool repeats_a_sensor(const Message::Field& field, Slot sensor);
+  bool is_of_other_point(const Message::Field& field, std::string_view name, const Message& message) const;
   StatusReach::Kind reach_of(const Annotation& status, const Message& message);
   // Takes those whose holds it ends out of `absent`.
   void end_absent_holds(const Message& message, const Mapping& mapping,
@@ -206,6 +214,7 @@ class Batch {
   std::vector<std::size_t> offers_in_assumed_zones_;
   std::vector<std::size_t> offers_with_ages_;
   std::vector<ParsedValue> former_values_;
+  std::vector<ValuePlace> places_;
   std::vector<Slot> held_in_message_;
   mutable std::map<Slot, std::size_t> last_offers_;  // Of held sensors, among the first `indexed_offers_`.
   mutable std::size_t indexed_offers_ = 0;

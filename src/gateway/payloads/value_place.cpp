@@ -1,11 +1,13 @@
 #include "gateway/payloads/value_place.h"
 
+#include <algorithm>
+
 #include "gateway/payloads/text.h"
 
 namespace grove::gateway {
 namespace {
 
-constexpr std::string_view named = "named";
+constexpr std::string_view element_prefix = "element ";
 constexpr std::string_view labelled = "labelled";
 constexpr std::string_view line_prefix = "line ";
 
@@ -15,27 +17,37 @@ std::string place_of_line(const Message& message) {
 
 }  // namespace
 
-std::string place_of(const Message::Field& field, const Message& message) {
-  if (!message.measurement.empty()) return place_of_line(message);
+std::string place_of_element(std::string_view name) {
+  return std::string(element_prefix).append(name.substr(0, max_key_bytes));
+}
+
+ValuePlace ValuePlace::of(const Message::Field& field, const Message& message) {
+  if (!message.measurement.empty()) return {place_of_line(message), ""};
   std::uint32_t object = field.object;
   while (object != 0 && message.objects[object].name.empty()) object = message.objects[object].parent;
   const std::string_view name = message.objects[object].name;
   if (name.empty()) return {};
-  return std::string(field.path.find(name) != std::string_view::npos ? named : labelled);
+  if (field.path.find(name) != std::string_view::npos) return {place_of_element(name), ""};
+  return {std::string(labelled), std::string(name.substr(0, max_key_bytes))};
 }
 
-StatusReach StatusReach::of(const Message& message, Kind kind) {
+void ValuePlace::trust_label() {
+  if (!label.empty()) text = place_of_element(label);
+}
+
+StatusReach StatusReach::of(const Message& message, Kind kind, std::vector<std::string> elements) {
   // A measurement with a number may be the device's model.
   const bool is_of_part = !message.measurement.empty() &&
                           message.measurement.find_first_of("0123456789") == std::string_view::npos &&
                           has_own_status(message.measurement);
-  return {kind, is_of_part ? place_of_line(message) : ""};
+  return {kind, is_of_part ? place_of_line(message) : "", std::move(elements)};
 }
 
 bool StatusReach::covers(std::string_view place) const {
   if (!line.empty() && place.starts_with(line_prefix) && place != line) return false;
-  return kind == Kind::all || (kind == Kind::unless_named && place != named) ||
-         (kind == Kind::if_labelled && place == labelled);
+  if (kind == Kind::all) return true;
+  if (place.starts_with(element_prefix)) return std::ranges::count(elements, place) > 0;
+  return kind == Kind::unless_named || (kind == Kind::if_labelled && place == labelled);
 }
 
 }  // namespace grove::gateway
