@@ -19,3 +19,11 @@ So the gateway stores the place of each held sensor's last value, and goes by th
 Free text beside a quality may describe the fault, so that still ends all holds.
 
 **Test.** `test_status_without_value.py`, `AnElementsNameIsWhatItWasBesideTheValue`, `AQualityBesideAnotherPointsStateEndsNoHold`
+
+**Then.** A model as a tester found four regressions of that. One labelled element's status ended its neighbours' holds. An element's own status ended none if a mapping renamed it, or its label was part
+of the value's key. A quality beside an empty text or the values' null ended none. An old line under another measurement moved the present value's place.
+
+The place now has the element's name. A label is compared if its list had several, and only one for the sensor. A lone label may still be a message's id, so any unknown element's status ends its value.
+A value that is older than the present one leaves the place alone. Not mended: a known line carries no place, so a sensor that alternates between two measurements keeps the one that was learnt last.
+
+**Test.** `test_status_without_value.py`, `LabelsInOneListTellItsElementsApart`, `AnElementsStatusEndsTheValuesThatItBrought`, `AQualityBesideNoOtherPointEndsAllHolds`
