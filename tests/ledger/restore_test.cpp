@@ -329,6 +329,37 @@ TEST_F(LaterJournalFirst, AnEarlierEmptySeatLeavesItsSensorExpected) {
   EXPECT_TRUE(stand_ins.at(0).second->first_gap_in({5, 8}).empty());
 }
 
+TEST_F(RestoreTest, RowsWaitForASeatThatBeganBeforeItsEditWasAppliedAgain) {
+  // The restored log knows of no lease of the sensor's former id.
+  edit([](Campus& next) {
+    Sensor sensor = next.sensors[4];
+    sensor.name = "added";
+    sensor.added_in = next.version;
+    next.segments[1].sensors.push_back(next.sensors.size());
+    next.sensors.push_back(sensor);
+  });
+  ASSERT_TRUE(replay(upper, 1, {5, 20}));
+  backup = checkpoint();
+  move(6, 1);
+  PlainJournal later(*this, 3, 1);
+  later.serve(3, sensor_set({7}));
+  (later.lease(3).seats = {}).append(7, {{10, no_round}});
+
+  restore(backup);
+  pass(RollCall::duration / 2);
+  edit([](Campus& next) { testing::renumber(next, 6, 1); }, 8);
+  ASSERT_GT(ledger.effective_round(ledger.campus()->version), 10);
+  for (PlainJournal* const journal : {&upper, &lower, &later}) journal->tell();
+  pass(RollCall::duration);
+  retire_unheard();
+  later.tell();
+  const SeriesId series = ledger.campus()->sensors[7].series;
+  ASSERT_EQ(ledger.complete_below()[series], 10);
+  const Holder holder = later.attach(3);
+  EXPECT_EQ(ledger.complete_below()[series], 10);
+  EXPECT_TRUE(report(holder, {10, 11}));
+}
+
 TEST_F(RestoreTest, AnEarlyReadingsRoundStaysTakenWhenOnlyALaterSeatTellsOfIt) {
   finish(lower, 2, 5);
   lower.mark_delivered(2).tell();

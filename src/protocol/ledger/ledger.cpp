@@ -205,7 +205,10 @@ Round Ledger::first_round_of(SensorId sensor) const {
   // Any earlier seats have their own waits.
   const Round start = frontiers_.start_of(sensor);
   const Round added = service_of(campus()->sensors[sensor], effective_rounds_).first;
-  if (start < added && leases_.predecessor_of(sensor, *campus(), *namesakes_)) return added;
+  // Until the edit a sender's rows count in the former id's series. A seat's count in its own.
+  const Lease* const binder = leased(sensor) ? leases_.binder_of(sensor) : nullptr;
+  const bool is_seated = binder != nullptr && binder->seating;
+  if (start < added && !is_seated && leases_.predecessor_of(sensor, *campus(), *namesakes_)) return added;
   return leased(sensor) ? start : start < added && stand_ins_.stands_in(sensor, start) ? start : added;
 }
 
