@@ -46,3 +46,11 @@ The other seeds with this breach were not read: 213256, 214026, 223408, 225066, 
 | Intake resumes. | 221778, 286718 |
 | The edits have taken effect. | 256245 |
 | The gateways have left. | 287667 |
+
+Seeds 253423 and 280221 reported a missing reading, and were [the simulator's fault](bugs/simulator-missed-a-last-answer.md).
+
+## A stall on real processes, not traced
+
+In seed 25 of `bench/machine_loss`, a gateway lost all hosts three times, with two restores between. After the third `grove retire` had succeeded,
+its new hosts still stood by for a journal that did not answer, and the status asked for `grove retire` again. A guess: that journal had no lease
+in the restored log, and the command retires only journals that have one.
