@@ -27,5 +27,5 @@ def test_a_gateway_that_polls_goes_on_to_its_next_leases(
     site.run("retire", "--force", "--segment", "a", "--segment", "b")
     gateway.logged("this gateway has been retired")
     site.fault("start", "r-b")
-    gateway.logged("b: the lease was ended")
+    gateway.logged("(?s)has been retired.*b: the collector granted")
     serving(gateway)

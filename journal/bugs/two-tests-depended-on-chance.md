@@ -1,6 +1,0 @@
-# Two tests depended on chance
-
-- **Found by** a model, in a whole run of the end-to-end tests.
-- `test_a_crash_at_a_change_of_journal` delayed only `fsync`, to crash the gateway while it has no journal. Once the file `host` was overwritten in place,
-  only `fdatasync` was left there, and the test missed its moment in 6 of 8 runs. It now delays both.
-- `test_an_interrupted_send_binds_no_unsent_time` sends SIGINT, which a background job of a shell ignores. The tests now restore that signal.
