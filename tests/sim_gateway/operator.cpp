@@ -246,13 +246,16 @@ void Operator::retire(Gateway& gateway) {
 }
 
 bool Operator::finish_retiring(Gateway& gateway, ReplicaNode& leader) {
-  // Also while the command runs, since a last answer may have been on its way when it began.
+  if (!command_) retiring_ = &gateway;
+  if (retiring_ != &gateway) return false;
+  // Also while its command runs, since a last answer may have been on its way when that began.
   for (const GatewayMachine& machine : gateway.machines) scene_.contract.give_up(machine.disk.record.journal);
   if (command_) return false;
   bool is_done = true;
   for (const GatewayMachine& machine : gateway.machines)
     is_done &= try_to_retire(machine.disk.record.journal, leader);
   scene_.doubt_all_holds();
+  if (!command_) retiring_ = nullptr;
   if (!is_done) return false;
   tally(Sight::retirement);
   // Two copies that find each other serve without the collector, so at most one turns up again.

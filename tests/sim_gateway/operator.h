@@ -71,7 +71,8 @@ class Operator {
   std::shared_ptr<const Campus> directory_;  // As of the last restore.
   std::optional<Campus> reapplied_;
   std::vector<Gateway*> lost_;
-  std::set<JournalId> wiped_;  // A report of these may still be on its way, and earn an offer.
+  std::set<JournalId> wiped_;          // A report of these may still be on its way, and earn an offer.
+  const Gateway* retiring_ = nullptr;  // The one that the running command is for.
   std::optional<RetireCommand> command_;
   bool names_segment_ = false;
   Micros calm_since_ = never;
