@@ -6,8 +6,8 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Iterator
 
-from promises import breaches
-from tellings import SENDERS, TENANT, Absence, Access, Dropped, Message, Page, Record, Row
+from promises import breaches, tenants_rows
+from tellings import SENDERS, Absence, Access, Dropped, Message, Page, Record, Row
 
 Forgeries = Iterator[tuple[str, Record]]  # Each with the kind of breach that it must give.
 
@@ -40,7 +40,7 @@ def of_answers(record: Record) -> Forgeries:
     final = record.finals[0]
     row = next(row for row in final if row.device == "a1-punctual")
     rounds, more = range(row.round, row.end), row._replace(readings=row.readings + 1)
-    own = next(row for row in reversed(final) if row.shade == TENANT)
+    own = tenants_rows(record, final)[-1]
     for device in "a1-punctual", "a1-untimed", "a1-bacnet":
         refused = [Message(one.stamp, refusal="no") for one in record.messages[device]]
         yield "refused-but-counted", replace(record, messages={device: refused})
@@ -57,6 +57,7 @@ def of_answers(record: Record) -> Forgeries:
     yield "shown-to-tenant", replace(record, tenant_words={"secret"})
     yield "wrong-for-tenant", replace(record, tenant_pages=[Page(range(own.round, own.end), [])])
     yield "wrong-for-tenant", replace(record, tenant_totals=[Page(range(own.round, own.end), [more])])
+    yield "refused-to-tenant", replace(record, mixed={range(1)})
     for token, status in ("revoked", 200), ("suspended", 200), ("valid", 401):
         yield "wrong-access", replace(record, accesses=[Access(token, status, 0)])
 

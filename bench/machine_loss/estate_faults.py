@@ -248,6 +248,17 @@ class Faults:
         self.cluster.campus_file.write_text(json.dumps(self.estate.campus))
         self.insist("apply", self.cluster.campus_file)
 
+    def round_of_last_edit(self) -> int:
+        """The directory's record of an edit begins with it, as a varint."""
+        record = max((self.cluster.dir / "edits").iterdir(), key=lambda file: int(file.name)).read_bytes()
+        size = next(place for place, byte in enumerate(record) if byte < 128) + 1
+        return sum((byte & 127) << 7 * place for place, byte in enumerate(record[:size]))
+
+    def note_letting(self, device: str) -> None:
+        shades = {entry["tags"]["shade"] for segment in self.estate.campus["segments"]
+                  for entry in segment["sensors"] if entry["tags"]["device"] == device}
+        self.record.lettings.setdefault(device, []).append((self.round_of_last_edit(), TENANT in shades))
+
     def draw_edges(self, dice: random.Random) -> tuple[int, ...]:
         """Some equal values that are about to be sent."""
         levels = [level << LEVEL_SHIFT for level in dice.sample(range(1, LEVELS), dice.randrange(6))]
@@ -273,4 +284,6 @@ class Faults:
                 home["sensors"].append(device)
             self.estate.note(f"{device['name']} is in {home['name']}")
             self.apply()
+            if kind == "regroup":
+                self.note_letting(device["tags"]["device"])
         time.sleep(dice.choice([0, 1, 5, 10, 20, 30]))

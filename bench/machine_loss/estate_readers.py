@@ -15,6 +15,8 @@ from harness import GROVE, Json, wait_until
 from tellings import TOP, Access, Dropped, Page, Ranking, Record, Row
 
 UNDONE = r"drop those from round (\d+) on"
+MIXED = r"from round (\d+) (?:to before round (\d+)|until .*) a series added up this token's sensors"
+NO_END = 2**40
 QUESTIONS = ["latest", "sensors", "silent", "ages", "status", "zones", "results?last=20s&top=3",
              "results?last=2s&format=csv", "results?last=2s&group_by=shade", "rounds/{}/missing"]
 
@@ -47,17 +49,21 @@ class Reader:
     def page(self, port: int, query: str, timeout_s: float = TIMEOUT_S) -> Json:
         return json.loads(self.ask(port, f"results?{query}", timeout_s) or "null")
 
+    def first_readable(self, rounds: range) -> range:
+        return rounds
+
     def run(self, is_over: threading.Event) -> None:
         """Reads each final round once, from any replica."""
         while not is_over.wait(0.1):
             restores, port = self.estate.restores, random.choice(self.ports)
-            if not (page := self.page(port, f"status=final&from={self.read_below}")):
+            rounds = self.first_readable(range(self.read_below, NO_END))
+            if not (page := self.page(port, f"status=final&from={rounds.start}&to={rounds.stop}")):
                 continue
             if restores == self.estate.restores and restores % 2 == 0 and self.pages is self.record.pages:
                 self.record.progress.append((restores // 2, page["final_below"]))
-            end = min(page["next_from"] or page["final_below"], page["final_below"])
-            if end > self.read_below:
-                self.pages.append(Page(range(self.read_below, end), rows_of(page)))
+            end = min(page["next_from"] or rounds.stop, page["final_below"])
+            if end > rounds.start:
+                self.pages.append(Page(range(rounds.start, end), rows_of(page)))
                 self.read_below = end
             self.look_around(port, int(random.uniform(self.read_below, self.estate.now())))
 
@@ -147,12 +153,22 @@ class Tenant(Reader):
         suspensions = self.suspensions
         with suppress(*NO_ANSWER):
             status, text = exchange(port, f"/v1/{path}", timeout_s=timeout_s, token=self.token)
-            if "from=" not in path:
+            if mixed := re.search(MIXED, text):
+                self.record.mixed.add(range(int(mixed[1]), int(mixed[2] or int(mixed[1]) + 1)))
+            elif "from=" not in path:
                 self.record.tenant_words.update(re.findall("[a-z]+", text))
             elif suspensions == self.suspensions and suspensions % 2 == 0:
                 self.record.accesses.append(Access("valid", status, self.estate.now()))
             return text if status == 200 else None
         return None
+
+    def first_readable(self, rounds: range) -> range:
+        first = rounds.start
+        for mixed in sorted(self.record.mixed, key=lambda each: each.start):
+            if mixed.start > first:
+                return range(first, min(mixed.start, rounds.stop))
+            first = max(first, mixed.stop)
+        return range(first, rounds.stop)
 
     def look_around(self, port: int, number: int) -> None:
         self.ask(port, random.choice(QUESTIONS).format(number))
@@ -166,5 +182,13 @@ class Tenant(Reader):
 
     def read_totals(self, end: int) -> None:
         for port in self.ports * 3:
-            rounds = range(*sorted(random.sample(range(end), 2)))
-            self.record.tenant_totals.append(self.read_all(port, rounds, "window=all&group_by="))
+            wanted = range(*sorted(random.sample(range(end), 2)))
+
+            def read() -> bool:
+                if not (rounds := self.first_readable(wanted)):
+                    return True
+                if page := self.page(port, f"window=all&group_by=&from={rounds.start}&to={rounds.stop}", 60):
+                    self.record.tenant_totals.append(Page(rounds, rows_of(page)))
+                return bool(page)
+
+            wait_until(read, "the tenant's total")

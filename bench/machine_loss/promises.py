@@ -72,6 +72,15 @@ def is_given_up(record: Record, row: Row) -> bool:
                for loss in record.losses for restore in record.restores)
 
 
+def tenants_rows(record: Record, final: list[Row]) -> list[Row]:
+    """A gateway that lags a change of hands goes on in the former shade, with rows of another."""
+    def is_let(row: Row) -> bool:
+        edits = record.lettings.get(row.device, [])
+        return next((has_sensor for first, has_sensor in reversed(edits) if first <= row.round), True)
+
+    return [row for row in final if row.shade == TENANT and is_let(row)]
+
+
 def judge_finality(record: Record, final: list[Row]) -> Iterator[str]:
     def changed(kind: str, rows: Iterable[Row]) -> Iterator[str]:
         return (f"{kind}: {row}" for row in sorted(rows) if not is_given_up(record, row))
@@ -101,7 +110,7 @@ def judge_finality(record: Record, final: list[Row]) -> Iterator[str]:
         yield from changed(f"wrong-{kind}-stream", differences(page, due))
         if not differences(page, due):
             yield f"needless-end: no row of the {kind} stream has changed in {page.rounds}"
-    own = [row for row in final if row.shade == TENANT]
+    own = tenants_rows(record, final)
     for page in record.tenant_pages:
         yield from changed("wrong-for-tenant", differences(page, own))
     counts = Counter({row[:3]: row.readings for row in final})
@@ -110,7 +119,12 @@ def judge_finality(record: Record, final: list[Row]) -> Iterator[str]:
 
 
 def judge_tokens(record: Record, final: list[Row]) -> Iterator[str]:
-    own = [row for row in final if row.shade == TENANT]
+    own = tenants_rows(record, final)
+    # Only a controller's sensors change hands one by one.
+    first_split = min((edits[0][0] for device, edits in record.lettings.items() if "bacnet" in device),
+                      default=None)
+    yield from (f"refused-to-tenant: {rounds}" for rounds in record.mixed
+                if first_split is None or rounds.start < first_split)
     for page in record.tenant_pages:
         yield from (f"shown-to-tenant: {row}" for row in page.rows if row.shade != TENANT)
     for page in record.tenant_totals:

@@ -134,6 +134,9 @@ class Record:
     complete: set[Row] = field(default_factory=set)  # Provisional rows that were said not to change.
     tenant_pages: list[Page] = field(default_factory=list)  # Final rounds, as read with a limited token.
     tenant_totals: list[Page] = field(default_factory=list)  # Likewise, over all series and rounds.
+    # By device, for each edit of its shades: the first round, and whether the tenant then has a sensor of it.
+    lettings: dict[str, list[tuple[int, bool]]] = field(default_factory=dict)
+    mixed: set[range] = field(default_factory=set)  # Rounds that the tenant was refused.
     tenant_words: set[str] = field(default_factory=set)  # Of its other answers.
     accesses: list[Access] = field(default_factory=list)
     edges: list[tuple[int, ...]] = field(default_factory=lambda: [(LASTING_EDGE,)])  # As edits gave them.

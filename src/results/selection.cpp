@@ -181,9 +181,12 @@ std::string hint_for(const Filter& filter, const TagColumns& columns, const Visi
     }
   }
   if (visible.mixed.empty()) return "";
+  Round since = no_round;
+  for (const auto& [series, rounds] : visible.mixed) since = std::min(since, rounds.ranges().front().first);
   return fmt::format(
-      "Since round {}, a series is left out wherever it added up this token's sensors with others.",
-      visible.mixed.ranges().front().first);
+      "Since round {}, a series may add up this token's sensors with others. Such rounds lack it while they "
+      "are provisional, and are then refused.",
+      since);
 }
 
 // Metrics of the same name and unit share the id of the first of them.
@@ -254,6 +257,26 @@ void Selection::require_exact_from(Round first, Round end) const {
       fmt::format("before round {} the series did not keep the values of '{}' apart, so start there, or "
                   "leave that tag out",
                   mixed_.first, mixed_.second));
+}
+
+void Selection::require_whole(const View& view, RoundRange rounds,
+                              std::span<const std::uint32_t> places) const {
+  RoundSet mixed;
+  RoundSet met;
+  for (std::size_t i = 0; i < places.size() && !visible_.mixed.empty(); ++i) {
+    for (const SeriesId series : groups_[places[i]].series) {
+      const auto own = visible_.mixed.find(series);
+      if (own == visible_.mixed.end()) continue;
+      mixed.add_all(own->second);
+      met.add_all(intersection(own->second, RoundSet(intersection(rounds, {0, view.complete_end(series)}))));
+    }
+  }
+  if (met.empty()) return;
+  const Round first = met.ranges().front().first;
+  const Round end = mixed.first_missing(first);
+  throw UserError(fmt::format(
+      "from round {} {} a series added up this token's sensors with others, so ask for other rounds", first,
+      end >= unsettled_end ? "until a source has followed an edit" : fmt::format("to before round {}", end)));
 }
 
 void Selection::require_exact_now() const {

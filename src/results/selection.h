@@ -65,6 +65,9 @@ class Selection {
   // Throws UserError if the filter names a tag whose values a series has mixed in these rounds, or the limit
   // does.
   void require_exact_from(Round first, Round end = no_round) const;
+  // Throws UserError if the limit hides readings of the reader's own in complete rounds of these groups.
+  void require_whole(const View& view, RoundRange rounds, std::span<const std::uint32_t> places) const;
+  void require_whole(const View& view, RoundRange rounds) const { require_whole(view, rounds, places()); }
   // In order: the rounds at which edits have changed how the filter sorts earlier rounds.
   std::vector<Round> regroupings(const Filter& filter) const;
   // Throws like require_exact_from() for the sensors in service.

@@ -25,11 +25,14 @@ struct Tenure {
   RoundSet others_stood_in;
 };
 
-// The rounds in which an id counted in place of one that lacked the tags, as its gateway had yet to follow an
-// edit.
-RoundSet stood_in_for_others(const Timeline& timeline, SensorId id, const TagChoice& limit) {
+// The rounds in which ids counted in place of others, as their gateways had yet to follow an edit.
+struct StoodIn {
+  RoundSet for_own;  // The id in service had the tags.
+  RoundSet for_others;
+};
+
+void add_stand_in(const Timeline& timeline, SensorId id, const TagChoice& limit, StoodIn& found) {
   const Campus& campus = *timeline.campus;
-  RoundSet found;
   for (const RoundRange rounds : timeline.rounds_stood_in(id).ranges()) {
     for (auto version = timeline.version_of(rounds.first); version <= timeline.version_of(rounds.end - 1);
          ++version) {
@@ -38,12 +41,25 @@ RoundSet stood_in_for_others(const Timeline& timeline, SensorId id, const TagCho
           return has_in_any_form(
               tag.second, std::string(timeline.tag_history->value_in(version, campus, other, tag.first)));
         };
-        if (in_service(campus.sensors[other], version) && !std::ranges::all_of(limit, is_met))
-          found.add_all(intersection(RoundSet(rounds), RoundSet(timeline.rounds_of(version))));
+        if (!in_service(campus.sensors[other], version)) return;
+        (std::ranges::all_of(limit, is_met) ? found.for_own : found.for_others)
+            .add_all(intersection(RoundSet(rounds), RoundSet(timeline.rounds_of(version))));
       });
     }
   }
-  return found;
+}
+
+// Those of `rounds` in which the series had a sensor in service.
+RoundSet staffed_rounds(const Timeline& timeline, SeriesId series, const RoundSet& rounds) {
+  RoundSet found;
+  for (const RoundRange run : rounds.ranges()) {
+    for (auto version = timeline.version_of(run.first); version <= timeline.version_of(run.end - 1);
+         ++version) {
+      if ((*timeline.index->sensor_counts(*timeline.campus, version))[series] != 0)
+        found.add(timeline.rounds_of(version));
+    }
+  }
+  return intersection(found, rounds);
 }
 
 }  // namespace
@@ -54,26 +70,34 @@ VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
   const auto part = timeline.index->visible_part(timeline, *limit);
   if (part->intruder) throw SplitSeries();
   series = part->series;
+  std::map<SeriesId, RoundSet> own;
   for (const auto& [id, stretches] : part->shared) {
     const Tenure tenure(timeline, stretches);
     RoundSet& of_others = hidden[id] = tenure.others;
     of_others.add_all(tenure.others_stood_in);
-    mixed.add_all(intersection(tenure.own, of_others));
+    own[id] = tenure.own;
     // It could never read the rounds before a series first became its own, so refusing them takes nothing
     // away.
     if (const Round end = of_others.first_missing(); tenure.own.first_missing() > end)
       first = std::max(first, end);
   }
+  std::map<SeriesId, StoodIn> stood_in;
   for (const SensorId id : timeline.ids_that_stood_in()) {
-    const SeriesId own = timeline.campus->sensors[id].series;
-    if (!series[own]) continue;
-    const RoundSet rounds =
-        intersection(stood_in_for_others(timeline, id, *limit), RoundSet({0, unsettled_end}));
-    if (rounds.empty()) continue;
-    hidden[own].add_all(rounds);
-    if (timeline.campus->series[own].sensor_count != 0) mixed.add_all(rounds);
+    if (const SeriesId former = timeline.campus->sensors[id].series; series[former])
+      add_stand_in(timeline, id, *limit, stood_in[former]);
   }
-  mixed.drop_before(first);
+  for (const auto& [id, found] : stood_in) {
+    const RoundSet rounds = intersection(found.for_others, RoundSet({0, unsettled_end}));
+    if (rounds.empty()) continue;
+    hidden[id].add_all(rounds);
+    if (!own.contains(id)) own[id] = staffed_rounds(timeline, id, rounds);
+    own[id].add_all(found.for_own);
+  }
+  for (const auto& [id, rounds] : own) {
+    RoundSet both = intersection(rounds, hidden.at(id));
+    both.drop_before(first);
+    if (!both.empty()) mixed[id] = std::move(both);
+  }
 }
 
 void VisibleSeries::require(Round round) const {

@@ -33,7 +33,7 @@ struct VisibleSeries {
   std::vector<bool> series;
   Round first = 0;  // Earlier rounds of these series have readings of other sensors too.
   HiddenRounds hidden;
-  RoundSet mixed;  // Later rounds that are hidden in a series although the reader had sensors in it.
+  HiddenRounds mixed;  // Those from `first` on in which the reader had sensors in the series too.
 };
 
 // The rounds at which a series may pass from one limited reader to another, in no order.

@@ -1,14 +1,11 @@
 """Open faults of campuses that go by the clock."""
-from contextlib import ExitStack
-
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, final_below, now_ms, readable
-from harness import Json, wait_until
-from site_steps import apply, await_round, campus_of, put
+from gateway_harness import final_below, now_ms
+from harness import wait_until
+from site_steps import apply, await_round, campus_of
 from test_strays import send_dated
-from test_tenants_through_edits import bearer, totals
 
 
 @pytest.mark.xfail(reason="a source cannot tell the collector that it is a replay", strict=False)
@@ -30,20 +27,3 @@ def test_an_upload_from_before_a_new_unit_counts(clusters: Clusters) -> None:
     await_round(site, 2)
     apply(site, campus_of({"s": ["x"]}, 1000, {"unit": "degF"}))
     assert ",saved" in site.run("send", "-", stdin=rows).stdout
-
-
-@pytest.mark.xfail(reason="an added sensor joins its series in the round before the edit", strict=False)
-def test_a_new_tenants_added_sensor_hides_no_round_of_the_former(cleanup: ExitStack,
-                                                                 clusters: Clusters) -> None:
-    def let_to(tenant: str, *sensors: str) -> Json:
-        campus = campus_of({"s": list(sensors)}, 5000, group_by=[])
-        campus["segments"][0]["tags"] = {"tenant": tenant}
-        return campus
-
-    site = clusters.up(let_to("former", "x"), "--replicas", 1)
-    gateway, former = Gateway(cleanup, site, *HTTP, segment="s").ready(), bearer(site, "former")
-    await_round(site, 1)
-    put(gateway, x=7)
-    apply(site, let_to("next", "x", "added"))
-    wait_until(lambda: readable(site), "the reading")
-    assert sum(total for _, _, total in totals(site, former)) == 7

@@ -81,8 +81,9 @@ def test_a_tenants_figures_stay_through_a_stranger_and_a_new_metric(clusters: Cl
     apply(site, rooms(["floor"], a="acme", b="acme"))
     save(site, 2, a=16, b=32)
     for _ in range(2):
-        assert totals(site, acme) == [(2, 2, 3), (1, 1, 8), (2, 2, 48)]
-        assert "round 1" in ask(site, "results", acme)["hint"]
+        assert totals(site, acme, "to=1") + totals(site, acme, "from=2") == [(2, 2, 3), (2, 2, 48)]
+        assert totals(site, acme, "tag=floor=b") == [(1, 1, 2), (1, 1, 8), (1, 1, 32)]
+        assert "from round 1 to before round 2 " in ask(site, "results", acme)["error"]
         apply(site, rooms(["floor"], {"extremes": True}, a="acme", b="acme"))
 
 

@@ -51,6 +51,7 @@ void CompleteEvents::write_rows() {
       // An id can go back further than the query.
       if (!batch_.rounds.empty())
         rows_.selection().require_exact_from(batch_.rounds.first, batch_.rounds.end);
+      rows_.selection().require_whole(view_, batch_.rounds, batch_.places);
       pass_dropped_rounds();
       write_batch();
     }

@@ -162,7 +162,10 @@ bool EventWriter::wait(std::chrono::milliseconds patience) {
   flush();
   if (!stream_->wait(view_, patience)) throw Cancelled();
   query_.move_start_to_kept(view_);
-  if (view_.timeline.get() == &rows_.timeline()) return false;
+  if (view_.timeline.get() == &rows_.timeline()) {
+    rows_.selection().require_whole(view_, query_.rounds);
+    return false;
+  }
   view_.step();
   const bool is_edited = view_.timeline->campus != rows_.timeline().campus;
   keep_to_limit(view_, query_.filter.limit.get());

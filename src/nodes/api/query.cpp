@@ -364,6 +364,7 @@ Round Query::pinned_end(const View& view) const {
 Selection Query::selection(const View& view) const {
   Selection selection(view.timeline, filter);
   selection.require_exact_from(rounds.first, rounds.end);
+  selection.require_whole(view, rounds);
   return selection;
 }
 

@@ -194,6 +194,7 @@ void results(const Backend& backend, const Request& request, Response& response)
       reading, [&] { return Question(request, view, {"limit"}); },
       [&](const Question& question) { return page_size(question, view, limit); });
   selection.require_exact_from(query.rounds.first, query.rounds.end);
+  selection.require_whole(view, query.rounds);
   Listing listing = query.listing(&backend.room.spare_bytes);
   listing.choose(selection, selection.places(),
                  1 + (limit - 1) / std::max<std::size_t>(1, selection.groups().size()));
@@ -222,6 +223,7 @@ void latest(const Backend& backend, const Request& request, Response& response) 
   const auto add = [&](Round round) {
     if (round < page.selection().first_visible()) return;
     page.selection().require_exact_from(round, round + 1);
+    page.selection().require_whole(view, {round, round + 1});
     store::Table table;
     read_rounds(view, columns, RoundSet({round, round + 1}), table);
     page.add({&table, 0, round < view.final_below});

@@ -120,6 +120,8 @@ void StoredSeries::read_groups(std::span<const std::uint32_t> places) {
   store::Table table;
   for (std::size_t first = 0; first < steps_.count; first += steps_at_once) {
     find_windows(first);
+    if (!rounds_.empty())
+      selection_.require_whole(view_, {rounds_.front().first, rounds_.back().end}, places);
     read_windows(view_, columns, rounds_, table);
     for (std::size_t row = 0; row < windows_.size(); ++row) {
       view_.step();
