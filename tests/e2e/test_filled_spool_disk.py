@@ -8,7 +8,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, free_port, now_ms
 from harness import wait_until
-from site_steps import campus_of, pause, put
+from site_steps import campus_of, put
 from test_mqtt_sessions import values
 
 
@@ -60,7 +60,6 @@ def test_a_gateway_changes_its_address_meanwhile(cleanup: ExitStack, clusters: C
     put(gateway, x=1)
 
 
-@pytest.mark.xfail(reason="a new journal's files need free blocks", strict=False)
 def test_a_retired_gateway_waits_for_room_to_begin_anew(cleanup: ExitStack, clusters: Clusters,
                                                         tmp_path: Path) -> None:
     disk = small_disk(cleanup, tmp_path)
@@ -70,7 +69,7 @@ def test_a_retired_gateway_waits_for_room_to_begin_anew(cleanup: ExitStack, clus
     site.run("retire", "--segment", "s")
     fill(disk)
     gateway.start()
-    pause(5)
+    wait_until(lambda: gateway.process.poll() or "is full" in gateway.log_file.read_text(), "its refusal")
     assert gateway.process.poll() is None
     (disk / "filler").unlink()
     put(gateway, x=1)

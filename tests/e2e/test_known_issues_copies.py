@@ -9,7 +9,7 @@ from conftest import Clusters
 from gateway_harness import final_below
 from harness import wait_until
 from site_steps import campus_of, present, put, retire_unheard
-from test_last_copies import NAMES, SECOND_COPY, acknowledge_unsent, flip_bit, host, listed, pair
+from test_last_copies import SECOND_COPY, host
 
 
 @pytest.mark.xfail(reason="only the host that hears the refusal writes the list", strict=False)
@@ -39,21 +39,3 @@ def test_both_hosts_list_what_a_restored_collector_refuses(cleanup: ExitStack, c
 
     wait_until(count_lists, "the primary's list")
     wait_until(lambda: count_lists() == 2, "the standby's list", 10)
-
-
-@pytest.mark.xfail(reason="records behind a lost one cannot be folded", strict=False)
-def test_the_readings_behind_bytes_that_both_copies_lost_are_listed(cleanup: ExitStack,
-                                                                    clusters: Clusters) -> None:
-    site, first, second = pair(cleanup, clusters)
-    acknowledge_unsent(site, first)
-    first.crash()
-    second.crash()
-    files = [max(site.dir.with_name(name).glob("journal/*.records")) for name in ("first", "second")]
-    offset = files[0].stat().st_size * 6 // 10
-    for file in files:
-        flip_bit(file, (offset + 0.5) / file.stat().st_size)
-    site.fault("start", "r-s")
-    site.run("retire", "--segment", "s")
-    first.start()
-    second.start()
-    assert NAMES[-1] in listed(site, "first")

@@ -39,8 +39,10 @@ LogIndex last_snapshot_index(const journal::Copy& copy) {
   return first;
 }
 
-std::optional<Passage> PassageReader::read(const journal::Copy& copy) {
-  const Bytes content = copy.read(next_++).content;
+std::optional<Passage> PassageReader::read(const journal::Copy& copy) { return take(copy.read(next_).content); }
+
+std::optional<Passage> PassageReader::take(ByteView content) {
+  ++next_;
   read_bytes_ += content.size() + sizeof(journal::Record);
   if (content.empty()) return std::nullopt;
   ByteReader in(content);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "gateway/journal/copy.h"
 
@@ -28,6 +29,10 @@ class PassageReader {
   bool is_at_end(const journal::Copy& copy) const { return next_ > copy.last().index; }
   // Reads one record, and returns the passage that it ends, if any. Throws MalformedInput.
   std::optional<Passage> read(const journal::Copy& copy);
+  // The same for a record from elsewhere.
+  std::optional<Passage> take(ByteView content);
+  // What it has of a passage whose next record is lost.
+  std::optional<Passage> take_unfinished() { return std::exchange(begun_, std::nullopt); }
   // Of that passage's first record.
   LogIndex begun_at() const { return begun_at_; }
   std::size_t read_bytes() const { return read_bytes_; }

@@ -1,5 +1,6 @@
 #include "gateway/host/scribe.h"
 
+#include "gateway/host/behind_damage.h"
 #include "gateway/host/journal_campus.h"
 #include "gateway/host/salvage.h"
 #include "gateway/journal/timing.h"
@@ -46,7 +47,7 @@ void Scribe::follow_record() {
   if (journal_) return journal_->set_others(peers_of(record_), 0);
   const Peer self{Peer::Role::source, record_.name};
   journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_, is_reserve_, record_.journal,
-                                          [this] { before_overruling(); }},
+                                          [this] { before_overruling(); }, [this] { return list_behind_damage(); }},
                    transport_, disk_.copy(),
                    [this](const journal::RosterRequest& request) { request_ = request; });
 }
@@ -65,10 +66,7 @@ void Scribe::on_closed(ConnectionId connection, Micros now) {
 
 Micros Scribe::work(Micros now) {
   if (next_record_) {
-    if (next_record_->journal != record_.journal && journal_) {
-      if (leaves_retired_journal_ && !list_unsaved()) return now + listing_pause;
-      close_journal(now);
-    }
+    if (next_record_->journal != record_.journal && !leave_journal(now)) return now + listing_pause;
     is_first_journal_ &= next_record_->journal == record_.journal;
     disk_.save(record_ = *std::exchange(next_record_, std::nullopt));
     follow_record();
@@ -99,6 +97,18 @@ Micros Scribe::work(Micros now) {
   return has_more ? now : wake;
 }
 
+// False if it must wait for room.
+bool Scribe::leave_journal(Micros now) {
+  if (!disk_.has_room_for_journal()) {
+    salvages_again_at_ = exchanged_at_.steady + listing_pause;
+    return false;
+  }
+  if (!journal_) return true;
+  if (leaves_retired_journal_ && !(list_behind_damage() && list_unsaved())) return false;
+  close_journal(now);
+  return true;
+}
+
 // A primary keeps its spool from one of its terms to the next, since those commit all that it has written.
 void Scribe::review_office() {
   if (!office_ || (journal_ && journal_->followings() == followings_ && journal_->is_member())) return;
@@ -124,12 +134,30 @@ std::optional<std::size_t> Scribe::list_unsaved() {
   if (exchanged_at_.steady < salvages_again_at_) return std::nullopt;
   const Salvage found = unsaved_readings(journal_->copy(), record_.name, exchanged_at_);
   if (found.readings.size() == 0) return 0;
-  if (!disk_.has_room_for(found.readings, *found.campus)) {
+  return try_to_keep(found.readings, *found.campus) ? std::optional(found.readings.size()) : std::nullopt;
+}
+
+bool Scribe::try_to_keep(const UndeliveredReadings& readings, const Campus& campus) {
+  if (!disk_.has_room_for(readings, campus)) {
     salvages_again_at_ = exchanged_at_.steady + listing_pause;
-    return std::nullopt;
+    return false;
   }
-  disk_.keep(found.readings, *found.campus);
-  return found.readings.size();
+  disk_.keep(readings, campus);
+  return true;
+}
+
+// Even an empty list is kept, since the status then says that the lost bytes may have had readings. False if it
+// must wait for room.
+bool Scribe::list_behind_damage() {
+  const journal::Copy& copy = journal_->copy();
+  if (copy.last() >= copy.committed() || listed_behind_ == copy.last() || !disk_.copy().has_set_aside())
+    return true;
+  if (exchanged_at_.steady < salvages_again_at_) return false;
+  const Salvage found = readings_behind_damage(copy, disk_.copy());
+  if (!try_to_keep(found.readings, found.campus ? *found.campus : Campus())) return false;
+  listed_behind_ = copy.last();
+  was_overruled_ = true;
+  return true;
 }
 
 void Scribe::before_overruling() {
@@ -158,13 +186,15 @@ void Scribe::close_journal(Micros now) {
 void Scribe::mend_only_copy(Micros now) {
   const journal::Position committed = journal_->copy().committed();
   close_journal(now);
+  const bool is_mended = disk_.skip_damage(
+      [&](const journal::Copy& rest) { return rest.last() >= committed && has_all_undelivered(rest); });
+  gives_up_copy_ = !is_mended && is_retired_ && disk_.copy().has_set_aside();
   require_format(
-      disk_.skip_damage(
-          [&](const journal::Copy& rest) { return rest.last() >= committed && has_all_undelivered(rest); }),
+      is_mended || gives_up_copy_,
       "its journal lacks records that were acknowledged, and no other machine is sure to have them. Put back "
-      "the newest files, or give them up with `grove retire` and start with an empty folder. Start any other "
-      "host "
-      "first, so that its copy is used");
+      "the newest files, or give them up with `grove retire` and start again: with this folder if it is "
+      "damaged, which lists what is left, and otherwise with an empty one. Start any other host first, so that "
+      "its copy is used");
   follow_record();
 }
 
@@ -213,15 +243,18 @@ bool Scribe::exchange(Host& host, Instant now) {
   if (std::exchange(has_lost_office_, false)) host.step_down();
   Membership& membership = host.membership;
   exchanged_at_ = now;
+  if (std::exchange(gives_up_copy_, false) && membership.record().journal == record_.journal)
+    membership.forget_journal(now.steady);
   if (!next_record_) leaves_retired_journal_ = membership.has_left_retired();
-  // While its list waits for room, it must not ask for yet another journal.
+  // While it waits for room, it must not ask for yet another journal.
   if (next_record_ && now.steady < salvages_again_at_) host.set_role({.is_following = true}, now.steady);
   if (membership.record() != record_) next_record_ = membership.record();
   if (!journal_ || membership.record().journal != record_.journal)
     return next_record_ && now.steady >= salvages_again_at_;
 
   std::ranges::move(membership.take_answers(), std::back_inserter(answers_));
-  journal_->set_retired(membership.is_retired());
+  is_retired_ = membership.is_retired();
+  journal_->set_retired(is_retired_);
   journal_->set_intent(host.intent());
   if (host.has_fresh_copy() && is_first_journal_) journal_->trust_disk();
   host.set_role(role(), now.steady);

@@ -20,6 +20,8 @@ class HostDisk {
   virtual bool has_room_for(const UndeliveredReadings& /*readings*/, const Campus& /*campus*/) {
     return true;
   }
+  // For the first files of another journal.
+  virtual bool has_room_for_journal() { return true; }
   virtual void keep(const UndeliveredReadings& readings, const Campus& campus) = 0;
   // Whether it still has what it was given to keep. A person deletes that.
   virtual bool has_kept() { return true; }
@@ -66,6 +68,7 @@ class Scribe {
   };
 
   void follow_record();
+  bool leave_journal(Micros now);
   void close_journal(Micros now);
   void mend_only_copy(Micros now);
   void review_reach(Micros now);
@@ -77,6 +80,8 @@ class Scribe {
   void forget(Office& office, Host& host, const JournalLimits& limits, Micros now);
   void make_room(Office& office, Host& host, Micros now);
   std::optional<std::size_t> list_unsaved();
+  bool try_to_keep(const UndeliveredReadings& readings, const Campus& campus);
+  bool list_behind_damage();
   void before_overruling();
   void list_undelivered(Micros now);
 
@@ -94,7 +99,10 @@ class Scribe {
   std::vector<journal::RosterAnswer> answers_;
   bool is_first_journal_ = true;
   bool leaves_retired_journal_ = false;
+  bool is_retired_ = false;
+  bool gives_up_copy_ = false;  // It is the only one of a retired journal, and cannot be mended.
   bool was_overruled_ = false;
+  std::optional<journal::Position> listed_behind_;
   Instant exchanged_at_;
   Micros salvages_again_at_ = 0;
   Shortage shortage_;

@@ -14,6 +14,7 @@ Journal::Journal(const JournalConfig& config, Transport& transport, JournalDisk&
       transport_(transport),
       disk_(disk),
       ask_keeper_(std::move(ask_keeper)),
+      before_giving_up_(config.before_giving_up),
       copy_(disk, config.before_overruling),
       standing_(self_.name, copy_, others_) {
   set_others(config.others, 0);
@@ -124,6 +125,8 @@ Revision Journal::hear_from_reserve(const Roster& roster) {
 void Journal::learn(const Roster& roster, HistoryId history) {
   history_ = std::max(history_, history);
   if (roster.revision > copy_.roster().revision) {
+    if (roster.given_up_before > copy_.roster().given_up_before && before_giving_up_ && !before_giving_up_())
+      return;
     standing_.on_roster(roster);
     copy_.set_roster(roster);
     gives_way_to_.reset();

@@ -16,6 +16,8 @@ struct JournalConfig {
   bool is_reserve = false;  // It leads only while no other kind of member can.
   JournalId id = 0;
   std::function<void()> before_overruling;  // As for a Copy.
+  // A person has given up copies, and this one is about to forget that it may lack records. False puts that off.
+  std::function<bool()> before_giving_up;
 };
 
 // One host's part in a gateway's journal: docs/dev/journal.md. It chooses whether to lead or follow.
@@ -120,6 +122,7 @@ class Journal final : public Machine {
   Transport& transport_;
   JournalDisk& disk_;
   const AskKeeper ask_keeper_;
+  const std::function<bool()> before_giving_up_;
   Copy copy_;
   OtherHosts others_;
   Standing standing_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "gateway/journal/outline.h"
 
 namespace grove::journal {
@@ -43,6 +45,9 @@ class JournalDisk {
   // Some of the sound records that follow this one among those last set aside. None unless it is there
   // itself.
   virtual std::vector<Record> set_aside_after(const Position& /*position*/) { return {}; }
+  // All sound records that were set aside and come later than this one, in order. There may be gaps.
+  using Visitor = std::function<void(LogIndex, const Record&)>;
+  virtual void for_each_set_aside(const Position& /*after*/, const Visitor& /*visit*/) {}
   // The bytes that followed the copy's last record, among those last set aside.
   virtual Bytes debris() { return {}; }
   // The next record, if its own debris and another copy's have all of that between them.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
+
 #include "gateway/journal_files/set_aside.h"
 #include "gateway/journal_files/splice.h"
 #include "io/storage/format.h"
@@ -103,6 +105,10 @@ std::vector<Record> JournalFiles::set_aside_after(const Position& position) {
   return has_set_aside() ? records_after(position, last_aside_folder(files_.folder)) : std::vector<Record>();
 }
 
+void JournalFiles::for_each_set_aside(const Position& after, const Visitor& visit) {
+  for_each_record_after(after, files_.folder, visit);
+}
+
 // Mended records lie where they lay before.
 Bytes JournalFiles::debris() {
   if (!has_set_aside()) return {};
@@ -129,7 +135,14 @@ bool JournalFiles::skip_damage(const std::function<bool(const Copy&)>& suffices)
   const auto begin_there = [&](JournalFiles& files) {
     files.drop_from(1);
     files.save_first_index(firsts.front());
-    for (const LogIndex first : firsts) create_hard_link(aside.path(first), files.files_.path(first));
+    for (const LogIndex first : firsts) {
+      // Opening it cuts off all from any damage on, which must stay here.
+      if (first == firsts.back() && RecordFile(aside.path(first), first).has_debris()) {
+        copy_file(aside.path(first), files.files_.path(first));
+      } else {
+        create_hard_link(aside.path(first), files.files_.path(first));
+      }
+    }
   };
   const std::filesystem::path trial_folder = aside.folder / "trial";
   remove_all(trial_folder);
@@ -242,8 +255,11 @@ bool JournalFiles::sync() {
   return true;
 }
 
-void JournalFiles::mark_committed(const Position& position) {
+void JournalFiles::mark_committed(const Position& position) try {
   mark_.write_at(0, storage::seal(bytes_of(position)));
+} catch (const UserError&) {
+  // The first needs a block, and the mark may lag.
+  if (errno != ENOSPC) throw;
 }
 
 LogIndex JournalFiles::forget_before(LogIndex index) {

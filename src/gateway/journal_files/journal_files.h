@@ -27,6 +27,7 @@ class JournalFiles final : public JournalDisk {
   void scrub() override;
   bool has_set_aside() override;
   std::vector<Record> set_aside_after(const Position& position) override;
+  void for_each_set_aside(const Position& after, const Visitor& visit) override;
   Bytes debris() override;
   std::optional<Record> splice(ByteView other_debris) override;
   void save(const Promises& promises) override;

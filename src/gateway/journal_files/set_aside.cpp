@@ -74,6 +74,27 @@ std::vector<Record> records_after(const Position& position, const fs::path& asid
   return ends_file ? sound_records_from(*later, files.path(*later)) : records;
 }
 
+// A later folder has only what the copy had kept, so it has the earlier records.
+void for_each_record_after(Position position, const fs::path& folder, const JournalDisk::Visitor& visit) {
+  const auto take = [&](const storage::Record& stored, std::uint64_t /*offset*/) {
+    ByteReader in(stored.content);
+    const auto record = decoded<Record>(in);
+    if (record.term < position.term || stored.position.index <= position.index) return true;
+    position = {record.term, stored.position.index};
+    visit(position.index, record);
+    return true;
+  };
+  for (unsigned number = last_number(folder); number > 0; --number) {
+    const storage::NumberedFiles files{numbered(folder, number), ".records"};
+    if (!exists(files.folder)) continue;
+    for (const LogIndex first : files.list()) {
+      const fs::path path = files.path(first);
+      for (std::optional mark = storage::Mark{first, 0}; mark;)
+        mark = storage::next_sound_record(path, storage::scan_segment(path, *mark, no_round, take));
+    }
+  }
+}
+
 std::vector<LogIndex> files_past_damage(const fs::path& aside) {
   const storage::NumberedFiles files{aside, ".records"};
   std::vector<LogIndex> firsts;

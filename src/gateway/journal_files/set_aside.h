@@ -12,6 +12,9 @@ std::filesystem::path make_aside_folder(const std::filesystem::path& folder);
 std::filesystem::path last_aside_folder(const std::filesystem::path& folder);
 // As for a JournalDisk.
 std::vector<Record> records_after(const Position& position, const std::filesystem::path& aside);
+// Likewise, from all of them.
+void for_each_record_after(Position position, const std::filesystem::path& folder,
+                           const JournalDisk::Visitor& visit);
 // The first indexes of the files that follow the last damage there.
 std::vector<LogIndex> files_past_damage(const std::filesystem::path& aside);
 

@@ -24,6 +24,7 @@ using storage::File;
 constexpr std::uint64_t spool_format = 9;
 // Later formats have only added to it.
 constexpr std::uint64_t first_journal_format = 8;
+constexpr std::uint64_t slack_bytes = std::uint64_t{1} << 20;
 
 File locked(const fs::path& folder) {
   const bool is_new = fs::create_directories(folder);
@@ -170,7 +171,6 @@ bool SpoolFolder::skip_damage(const std::function<bool(const journal::Copy&)>& s
 }
 
 bool SpoolFolder::has_room_for(const UndeliveredReadings& readings, const Campus& campus) {
-  constexpr std::uint64_t slack_bytes = std::uint64_t{1} << 20;
   constexpr std::size_t numbers_bytes = 72;  // A round, a value and a time.
   fs::remove(folder_ / "undelivered.csv.new");
   std::uint64_t bytes = slack_bytes + (has_kept() ? fs::file_size(folder_ / "undelivered.csv") : 0);
@@ -185,6 +185,12 @@ bool SpoolFolder::has_room_for(const UndeliveredReadings& readings, const Campus
         readings.size(), folder_.string(), (bytes >> 20) + 1);
   }
   return !lacked_room_;
+}
+
+bool SpoolFolder::has_room_for_journal() {
+  if (!std::exchange(lacked_room_for_journal_, fs::space(folder_).available < slack_bytes) && lacked_room_for_journal_)
+    spdlog::error("{} is full, so this host begins its next journal once there is room", folder_.string());
+  return !lacked_room_for_journal_;
 }
 
 // In pieces, since the file may be far larger than the memory.
@@ -227,6 +233,7 @@ void SpoolFolder::append_undelivered(const UndeliveredReadings& readings, const 
 
 void SpoolFolder::keep(const UndeliveredReadings& readings, const Campus& campus) {
   append_undelivered(readings, campus);
+  if (readings.size() == 0) return;
   spdlog::error("{} acknowledged readings can no longer be delivered, and are kept in {}", readings.size(),
                 (folder_ / "undelivered.csv").string());
 }

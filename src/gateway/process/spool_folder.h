@@ -26,6 +26,7 @@ class SpoolFolder final : public HostDisk {
   journal::JournalDisk& copy() override;
   bool skip_damage(const std::function<bool(const journal::Copy&)>& suffices) override;
   bool has_room_for(const UndeliveredReadings& readings, const Campus& campus) override;
+  bool has_room_for_journal() override;
   bool has_kept() override { return exists(folder_ / "undelivered.csv"); }
   void keep(const UndeliveredReadings& readings, const Campus& campus) override;
   // The same, with no word in the log. Any thread may call these two.
@@ -41,6 +42,7 @@ class SpoolFolder final : public HostDisk {
   HostRecord record_;
   std::string address_;
   bool lacked_room_ = false;
+  bool lacked_room_for_journal_ = false;
   std::optional<journal::JournalFiles> copy_;
 };
 

@@ -152,7 +152,7 @@ void list_copies_left(Health& health) {
       "A copy is left of the gateway of {}, and waits for its other machine. Bring that back with its spool. "
       "If it "
       "is lost for good, `grove retire --segment {}` goes on with this copy. That loses nothing, unless this "
-      "copy was put back from an older disk.",
+      "copy is damaged or was put back from an older disk.",
       some_of(names_of(waiting, segments)), waiting.size() == 1 ? segments[waiting.front()].name : "NAME"));
 }
 
