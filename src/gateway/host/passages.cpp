@@ -39,7 +39,9 @@ LogIndex last_snapshot_index(const journal::Copy& copy) {
   return first;
 }
 
-std::optional<Passage> PassageReader::read(const journal::Copy& copy) { return take(copy.read(next_).content); }
+std::optional<Passage> PassageReader::read(const journal::Copy& copy) {
+  return take(copy.read(next_).content);
+}
 
 std::optional<Passage> PassageReader::take(ByteView content) {
   ++next_;

@@ -46,10 +46,10 @@ void Scribe::follow_record() {
   on_hosts_(record_);
   if (journal_) return journal_->set_others(peers_of(record_), 0);
   const Peer self{Peer::Role::source, record_.name};
-  journal_.emplace(journal::JournalConfig{self, peers_of(record_), run_, is_reserve_, record_.journal,
-                                          [this] { before_overruling(); }, [this] { return list_behind_damage(); }},
-                   transport_, disk_.copy(),
-                   [this](const journal::RosterRequest& request) { request_ = request; });
+  journal_.emplace(
+      journal::JournalConfig{self, peers_of(record_), run_, is_reserve_, record_.journal,
+                             [this] { before_overruling(); }, [this] { return list_behind_damage(); }},
+      transport_, disk_.copy(), [this](const journal::RosterRequest& request) { request_ = request; });
 }
 
 void Scribe::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
@@ -146,8 +146,8 @@ bool Scribe::try_to_keep(const UndeliveredReadings& readings, const Campus& camp
   return true;
 }
 
-// Even an empty list is kept, since the status then says that the lost bytes may have had readings. False if it
-// must wait for room.
+// Even an empty list is kept, since the status then says that the lost bytes may have had readings. False if
+// it must wait for room.
 bool Scribe::list_behind_damage() {
   const journal::Copy& copy = journal_->copy();
   if (copy.last() >= copy.committed() || listed_behind_ == copy.last() || !disk_.copy().has_set_aside())
@@ -193,7 +193,8 @@ void Scribe::mend_only_copy(Micros now) {
       is_mended || gives_up_copy_,
       "its journal lacks records that were acknowledged, and no other machine is sure to have them. Put back "
       "the newest files, or give them up with `grove retire` and start again: with this folder if it is "
-      "damaged, which lists what is left, and otherwise with an empty one. Start any other host first, so that "
+      "damaged, which lists what is left, and otherwise with an empty one. Start any other host first, so "
+      "that "
       "its copy is used");
   follow_record();
 }

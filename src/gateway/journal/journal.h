@@ -16,7 +16,8 @@ struct JournalConfig {
   bool is_reserve = false;  // It leads only while no other kind of member can.
   JournalId id = 0;
   std::function<void()> before_overruling;  // As for a Copy.
-  // A person has given up copies, and this one is about to forget that it may lack records. False puts that off.
+  // A person has given up copies, and this one is about to forget that it may lack records. False puts that
+  // off.
   std::function<bool()> before_giving_up;
 };
 

@@ -477,9 +477,10 @@ void Gateway::report_troubles() {
                         "runs on a reserve that lacks some inputs, so rounds wait for those until its own "
                         "machine is back or replaced"});
   if (intake_.with_host([](const Host& host) { return host.role().one_was_overruled; }))
-    troubles.push_back({"overruled_copy", 1,
-                        "went on from an old or damaged disk, so results may lack the readings in undelivered.csv "
-                        "on one of its hosts, and any in damaged bytes"});
+    troubles.push_back(
+        {"overruled_copy", 1,
+         "went on from an old or damaged disk, so results may lack the readings in undelivered.csv "
+         "on one of its hosts, and any in damaged bytes"});
   if (intake_.with_host([](const Host& host) { return host.role().one_has_unserved_sensors; }))
     troubles.push_back({"unequal_hosts", 1,
                         "does not serve all the sensors that its standby was given. Give its hosts the same "

@@ -188,7 +188,8 @@ bool SpoolFolder::has_room_for(const UndeliveredReadings& readings, const Campus
 }
 
 bool SpoolFolder::has_room_for_journal() {
-  if (!std::exchange(lacked_room_for_journal_, fs::space(folder_).available < slack_bytes) && lacked_room_for_journal_)
+  if (!std::exchange(lacked_room_for_journal_, fs::space(folder_).available < slack_bytes) &&
+      lacked_room_for_journal_)
     spdlog::error("{} is full, so this host begins its next journal once there is room", folder_.string());
   return !lacked_room_for_journal_;
 }
