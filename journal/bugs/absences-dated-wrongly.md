@@ -21,15 +21,7 @@ found the queue empty, and no sooner. The simulator allows 9 s more for storing 
 
 **What failed.** Dating an absence by the last PUBACK is too late: a broker whose PUBACKs are lost goes on delivering until its window is full, and then keeps a will back.
 
-**Open, for lack of time.** Any bridge's notice is taken for a gap, so a steady Sparkplug value loses its repeats back to its node's last message, within the lateness.
-`test_known_issues_absences.py` shows it. Taking the notice for an absence, whose repeats a birth with the same value confirms, was tried and undone.
-A model that tested it found three ways in which a wrong value then stayed held:
-
-- A death after the notice ended nothing, since the node was already buried. The next session's birth confirmed the rounds in which it was dead.
-- A gap after the notice likewise ended nothing, so a value that had changed and changed back was confirmed.
-- The doubt was only in memory, so a restart before the birth left the repeats.
-
-A missing repeat is the safe side. A fix must store the doubt, and give it up at a death, a gap or another `bdSeq`.
+For a bridge's notice, see `bridge-notice-erased-steady-sparkplug.md`.
 
 **Cost.** A device that dies late in a freeze loses its repeats from the start of that. A node that moves to another broker with a new value loses up to 5 s of the old one.
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
-from harness import wait_until
+from harness import Json, wait_until
 from journal_site import Link
 from payload_harness import Site
 from site_steps import await_round, end, final_rows, present
@@ -252,19 +252,28 @@ class BridgedSite:
         self.node = EdgeNode(cleanup, broker, folder)
         self.node.call("publishNodeBirth", payload(metric("t", 20)))
         self.first = await_value(self.site, "plant.edge.t", 20)
+        self.meanwhile_ms = now_ms()
         self.last = await_round(self.site.cluster, 5)
         link.works.set()
         self.node.await_request()
 
-    def be_reborn(self, value: int) -> None:
-        self.node.call("publishNodeBirth", payload(metric("t", value), metric("mark", 1)))
+    def be_reborn(self, *metrics: Json) -> None:
+        self.node.call("publishNodeBirth", payload(*metrics, metric("mark", 1)))
         await_value(self.site, "plant.edge.mark", 1)
 
     def earlier_rounds(self) -> list[int]:
         return [one for one in self.site.rounds("plant.edge.t") if one < self.last]
 
 
-@pytest.mark.parametrize("event", ["change", "death", "gap", "restart"])
+def test_a_bridge_that_connects_spares_a_value_that_the_rebirth_confirms(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    bridged = BridgedSite(cleanup, clusters, tmp_path)
+    bridged.be_reborn(metric("t", 20))
+    wait_until(lambda: bridged.earlier_rounds() == list(range(bridged.first, bridged.last)), "the repeats")
+
+
+@pytest.mark.parametrize("event", ["change", "change back", "session", "death", "gap", "restart"])
 def test_what_follows_a_bridges_notice_leaves_no_repeats_since_the_last_message(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path, event: str
 ) -> None:
@@ -281,5 +290,8 @@ def test_what_follows_a_bridges_notice_leaves_no_repeats_since_the_last_message(
         asked = len(node.commands())
         bridged.gateway.start()
         node.await_request(asked)
-    bridged.be_reborn(20 if event in ("death", "gap") else 80)
+    births = {"change": [metric("t", 80)], "restart": [metric("t", 80)],
+              "change back": [metric("t", 20, timestamp=bridged.meanwhile_ms)],
+              "session": [metric("t", 20), metric("bdSeq", 7, "UInt64")]}
+    bridged.be_reborn(*births.get(event, [metric("t", 20)]))
     wait_until(lambda: bridged.earlier_rounds() == [bridged.first], "the repeats to be taken back")

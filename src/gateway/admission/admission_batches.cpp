@@ -300,6 +300,9 @@ void Admission::end_hold(const Judging& judging, const Batch::HoldEnd& end) {
       ways_.note_end(sensor.name, session, end.arrival);
     if (end.kind == restart) end_value_of_former_broker(judging, end);
   }
+  if (const std::span next = std::span(judging.batch.offers).subspan(end.earlier_offers);
+      end.revokes != never && !next.empty() && next.front().sensor == end.sensor)
+    holds.revoke_end(sensor.id, end.revokes, next.front().value);
   let_wait(judging.batch, end);
   holds.end(spool.number_of(sensor.id), end, judging.horizon, judging.now, judging.batch.serial());
 }

@@ -141,6 +141,7 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
   follow_interruptions(now);
   if (sealer_.was_frozen(now)) end_at_next_poll(number, watched_time(number));
   watched_.insert(number);
+  revocable_.erase(number);
   HeldValue::Report held = HeldValue::report(moment_of(clock(), offer.unix_time), offer.value.steps,
                                              std::max<Micros>(hold, 1), clock().period);
   const Round round = held.at.round;
@@ -257,6 +258,7 @@ Round HoldKeeper::arrival_of(const Batch::HoldEnd& end, Round reports_end, Micro
 
 void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now,
                      std::uint64_t serial) {
+  if (!end.is_revocable) revocable_.erase(sensor);
   if (spool_.seats_of(sensor).empty()) return;
   // A time from a wrong clock says nothing.
   const bool is_unstamped = end.kind == End::Kind::stamped && end.unix_time > horizon;
@@ -270,12 +272,35 @@ void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros hori
       event.at < present->first && serial < chores_[sensor].present_serial)
     event.kind = End::Kind::past;
   const std::set<HoldTimeline::Moment> earlier = faults_passed_over(*timeline_of(sensor), event);
+  const Round values_end = timeline_of(sensor)->values_end();
   spool_.hold(sensor, event);
+  if (end.is_revocable && present)
+    revocable_[sensor] = {end.arrival, {timeline_of(sensor)->values_end(), values_end}};
   // Those before a birth have ended what they had to. A value that followed one may have its very time.
   const Round earliest = event.kind == End::Kind::restart ? no_round : 0;
   for (const HoldTimeline::Moment at : earlier)
     spool_.hold(sensor, End{.kind = End::Kind::past, .at = at, .earliest = earliest});
   note_change(sensor, std::min(event.at.round, event.arrival));
+}
+
+void HoldKeeper::revoke_end(SensorId sensor, Micros arrival, const ParsedValue& value) {
+  const SensorNumber number = spool_.number_of(sensor);
+  const auto end = revocable_.extract(number);
+  if (!end || end.mapped().arrival != arrival || timeline_of(number) == nullptr || value.refusal) return;
+  const RoundRange repeats = end.mapped().repeats;
+  const HeldSensor& own = spool_.holds().at(number);
+  const auto [at, held] = own.timeline.present();
+  const Campus& campus = *spool_.campus();
+  const MetricId metric = campus.series[campus.sensors[sensor].series].metric;
+  const bool has_own_report = at.round > 0 && own.timeline.last_report_before(at.round + 1) == at.round;
+  if (repeats.empty() || own.timeline.is_live() || !has_own_report ||
+      own.timeline.value_of(at.round) != held || HeldSensor::steps_of(held) != value.steps ||
+      own.metric_of(held) != metric)
+    return;
+  // The value is good again from the round of its end. That renews its hold, so it is given only the rest.
+  stop_at(number, repeats.first);
+  spool_.hold(number, End{End::Kind::before_current, {repeats.first, 0}, repeats.first});
+  spool_.hold(number, HeldSensor::Value{{at, value.steps, at.round + (repeats.end - repeats.first)}, metric});
 }
 
 std::optional<End::Kind> HoldKeeper::end_by_refused(SensorNumber sensor, Micros unix_time) const {
@@ -284,11 +309,13 @@ std::optional<End::Kind> HoldKeeper::end_by_refused(SensorNumber sensor, Micros 
 }
 
 void HoldKeeper::stop(SensorNumber sensor, Instant now) {
+  revocable_.erase(sensor);
   if (timeline_of(sensor)->is_live()) stop_at(sensor, clock().round_at(sealer_.present(now)));
 }
 
 void HoldKeeper::stop_at(SensorNumber sensor, Round round) {
   if (timeline_of(sensor) == nullptr) return;
+  revocable_.erase(sensor);
   // The device has not died, so a late value must not pass for its return with a clock that is behind.
   spool_.hold(sensor, End{.kind = End::Kind::stamped, .arrival = round});
   note_change(sensor, round);

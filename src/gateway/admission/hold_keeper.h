@@ -51,6 +51,8 @@ class HoldKeeper {
   Round held_from(SensorNumber sensor);
   // The sensor is dead or bad. `horizon` is the latest time that a reading may have.
   void end(SensorNumber sensor, const Batch::HoldEnd& end, Micros horizon, Instant now, std::uint64_t serial);
+  // Takes back the revocable end that arrived then, if it ended this value and nothing else has come since.
+  void revoke_end(SensorId sensor, Micros arrival, const ParsedValue& value);
   // How a value that is refused ends the hold of the one before it, if it does.
   std::optional<Batch::HoldEnd::Kind> end_by_refused(SensorNumber sensor, Micros unix_time) const;
   // Nothing more will be heard of the sensor's value, or it has no `hold_s` any more.
@@ -90,6 +92,11 @@ class HoldKeeper {
     HoldDelay delay;
   };
 
+  struct RevocableEnd {
+    Micros arrival = 0;
+    RoundRange repeats;  // Those that it has taken away.
+  };
+
   const RoundClock& clock() const { return spool_.collector()->clock; }
   const HoldTimeline& prepare(SensorNumber sensor);
   Micros present_time(SensorNumber sensor) const;
@@ -122,6 +129,7 @@ class HoldKeeper {
   std::set<std::pair<Round, SensorNumber>> due_;
   std::set<std::pair<Round, SensorNumber>> untold_;
   std::set<SensorNumber> behind_backlog_;
+  std::unordered_map<SensorNumber, RevocableEnd> revocable_;  // Not stored: after a restart the ends stand.
   bool lacks_room_ = false;
   std::uint64_t interruptions_ = 0;            // The sealer's, as far as they have been followed.
   std::unordered_set<SensorNumber> watched_;   // Their values have met no interruption yet.

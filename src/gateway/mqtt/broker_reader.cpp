@@ -128,9 +128,18 @@ void BrokerReader::follow_seats(const Admission& admission) {
   if (mark_ == EditMark::owed) mark_ = EditMark::set;
 }
 
+// A possible loss holds up only the rounds that were open at its time, so a bridge that flaps stops none for
+// good.
+void BrokerReader::await_births(Admission& admission, Instant now) const {
+  const Micros since = sparkplug_.host.suspended_since(now.steady);
+  const Micros open_from =
+      since == never ? never : admission.sealer.overdue_before(now) - (now.steady - since);
+  admission.sealer.await_outcome(this, sparkplug_.host.awaits_births() ? 0 : open_from, now);
+}
+
 void BrokerReader::follow_absences(Admission& admission, Instant now) {
+  await_births(admission, now);
   const bool awaits_births = sparkplug_.host.awaits_births();
-  admission.sealer.await_outcome(this, awaits_births ? 0 : never, now);
   if (subscriber_.has_emptied_queue()) admission.note_watch(note_key_, subscriber_.listened_until());
   // The nodes of another broker that is away may be born here.
   const bool is_away = awaits_births || admission.sealer.awaits_backlog(now);
@@ -343,7 +352,9 @@ void BrokerReader::Burst::follow_returns(const mqtt::Subscriber::Message& messag
   }
 }
 
-void BrokerReader::Burst::on_possible_loss() { reader_.sparkplug_.note_loss({table, batch, steady_now_}); }
+void BrokerReader::Burst::on_possible_loss() {
+  reader_.sparkplug_.note_possible_loss({table, batch, steady_now_});
+}
 
 // A field that names no sensor, such as a battery level, is no fault of a message that has readings.
 std::uint64_t BrokerReader::Burst::faults() const {

@@ -128,6 +128,8 @@ class BrokerReader {
   bool needs_tending() const { return sparkplug_.host.needs_tending(); }
   // Keeps the repeats of an absence open while a birth may take them back. Call it between each two bursts.
   void follow_absences(Admission& admission, Instant now);
+  // The part of that which must precede a burst with revocable ends.
+  void await_births(Admission& admission, Instant now) const;
 
   // The devices that it is in doubt about. Call it between two bursts.
   std::vector<Trouble> doubts(const Admission& admission, Micros now);

@@ -246,6 +246,9 @@ void MqttInput::store(Burst& burst) {
     const std::scoped_lock lock(troubles_mutex_);
     last_loss_ = {burst.loss, steady_now()};
   }
+  if (std::ranges::any_of(burst.batch.hold_ends, &Batch::HoldEnd::is_revocable))
+    context_.intake.with_admission(
+        [&](Admission& admission) { reader_.await_births(admission, Intake::now()); });
   if (burst.needs_storing())
     context_.intake.take(burst.batch, burst.batch.arrival(), std::bind_front(&Burst::take_notes, &burst),
                          reader_.term());

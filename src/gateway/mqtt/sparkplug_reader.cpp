@@ -8,6 +8,9 @@
 namespace grove::gateway {
 namespace {
 
+// A node that stamps a birth's metrics with the present may do so a little before it stamps the message.
+constexpr Micros stamp_jitter = 200 * millisecond;
+
 std::string with_dots(std::string_view path) {
   std::string name(path);
   std::ranges::replace(name, '/', '.');
@@ -84,6 +87,12 @@ void SparkplugReader::note_loss(const Target& target) {
   host.note_loss(*this);
 }
 
+void SparkplugReader::note_possible_loss(const Target& target) {
+  const std::size_t earlier_ends = target.batch.hold_ends.size();
+  host.note_possible_loss(aim_at(target), *this);
+  for (Batch::HoldEnd& end : std::span(batch_->hold_ends).subspan(earlier_ends)) end.is_revocable = true;
+}
+
 void SparkplugReader::ask_all(const Target& target) {
   aim_at(target);
   host.ask_all(*this);
@@ -129,6 +138,9 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
     const std::optional<Slot> sensor = origin.is_birth ? find_sensor() : std::nullopt;
     if (!unix_ms || (sensor && table_->sensors()[*sensor].hold > 0)) unix_ms = origin.sent_unix_ms;
     if (sensor) batch_->restart_hold(*sensor);
+    if (sensor && origin.suspension && batch_->hold_ends.size() > first_end &&
+        may_be_unchanged(origin, value, *sensor))
+      batch_->hold_ends.back().revokes = origin.suspension->noted_at;
   }
   if (unix_ms) {
     message_.time = time_of_line(static_cast<std::int64_t>(*unix_ms), any_precision, batch_->arrival());
@@ -164,6 +176,18 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
     const Micros sent = time_of(origin.sent_unix_ms, batch_->arrival()).value_or(batch_->arrival());
     batch_->announce(earlier_offers, value.is_historical ? before_history : before_current, sent);
   }
+}
+
+// Many nodes stamp a birth's metric with its last change, which shows a value that has changed and changed
+// back.
+bool SparkplugReader::may_be_unchanged(const sparkplug::Host::Origin& origin, const sparkplug::Value& value,
+                                       Slot sensor) const {
+  const std::optional<Micros> stamp = time_of(value.unix_ms, batch_->arrival());
+  const auto last = last_stamps_.find(table_->sensors()[sensor].name);
+  const Micros heard_until =
+      std::max(origin.suspension->heard_until, last == last_stamps_.end() ? 0 : last->second.time);
+  const Micros sent = time_of(origin.sent_unix_ms, batch_->arrival()).value_or(batch_->arrival());
+  return !stamp || *stamp <= heard_until || *stamp >= sent - origin.suspension->age - stamp_jitter;
 }
 
 // A birth with another value shows that a change was lost, at any time in the absence.

@@ -22,6 +22,8 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void pass_over(const sparkplug::Host::Message& message, const Target& target);
   // The broker has lost messages.
   void note_loss(const Target& target);
+  // It may have, and the next births are to show that.
+  void note_possible_loss(const Target& target);
   void ask_all(const Target& target);
   // For a connection that begins: the sensor has this held value, which was last known to be true then.
   void note_held(const std::string& sensor, std::uint64_t steps, Micros stamp, Micros unix_time) {
@@ -61,6 +63,8 @@ class SparkplugReader final : sparkplug::Host::Listener {
   sparkplug::Host::Now aim_at(const Target& target);
   void name_metric(std::string_view publisher, std::string_view metric);
   std::optional<Slot> find_sensor();
+  bool may_be_unchanged(const sparkplug::Host::Origin& origin, const sparkplug::Value& value,
+                        Slot sensor) const;
   void keep_in_order(const sparkplug::Host::Origin& origin);
   void check_absence(const sparkplug::Host::Origin& origin, std::size_t first_end, std::size_t first_offer);
 

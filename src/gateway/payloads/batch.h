@@ -61,6 +61,8 @@ class Batch {
     bool is_for_lost_session = false;   // It spares a value that has come another way.
     bool is_backdated = false;          // To the start of an absence, since it has no time of its own.
     StatusReach reach;
+    bool is_revocable = false;  // A birth with the same value may take it back.
+    Micros revokes = never;     // Of such a birth: the arrival of that end.
   };
 
   // What a message has said of a held sensor of another segment.

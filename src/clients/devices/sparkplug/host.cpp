@@ -86,6 +86,8 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   node.arrived_at = now.unix_time;
   if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
   if (is_of_node && topic->kind == birth) {
+    if (const Publisher* const own = own_of(entry); own == nullptr || own->session != session_of(payload))
+      give_up_suspensions(entry);
     // Devices that are still alive are born again right after it.
     bury_all(entry, time_of(payload.unix_ms, now.unix_time), listener);
     end_doubts(entry);
@@ -99,6 +101,7 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
 
   PublisherEntry& publisher = *node.publishers.try_emplace(name).first;
   if (topic->kind == birth) return on_birth(entry, publisher, message, payload, now, listener);
+  suspended_.erase(name);
   if (topic->kind == data) return on_data(entry, publisher, payload, now, listener);
   const Micros died_at = time_of(payload.unix_ms, now.unix_time);
   if (publisher.second.birth.empty()) listener.on_stranger_dead(name, died_at);
@@ -148,6 +151,7 @@ void Host::pass_over(const Message& message, Now now, Listener& listener) {
 // The topic of a message that is not read still tells what has ended.
 void Host::end_births(NodeEntry& entry, const Topic& topic, std::optional<Micros> unix_time,
                       Listener& listener) {
+  give_up_suspensions(entry);
   if (topic.kind == Topic::Kind::data) {
     if (listener.on_unread(publisher_of(topic), unix_time)) want_birth(entry);
     return;
@@ -229,6 +233,7 @@ void Host::check_sequence(NodeEntry& entry, const Payload& payload, std::optiona
                     sequence, *expected));
   }
   doubt_living(entry);
+  give_up_suspensions(entry);
   bury_after_gap(entry, gap_from, listener);
   want_birth(entry);
 }
@@ -271,7 +276,7 @@ void Host::on_birth(NodeEntry& node, PublisherEntry& entry, const Message& messa
     for (const auto& [former, metric] : peers_.left_behind(name))
       listener.on_dead(former, metric, time_of(payload.unix_ms, now.unix_time));
   }
-  pass_on(node, entry, payload, true, listener);
+  pass_on(node, entry, payload, true, now, listener);
 }
 
 void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payload, Now now,
@@ -286,12 +291,13 @@ void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payloa
     listener.on_unread(entry.first, time_of(payload.unix_ms, now.unix_time));
     throw MalformedInput("the birth that describes it is not known, so its node is asked for a rebirth");
   }
-  pass_on(node, entry, payload, false, listener);
+  pass_on(node, entry, payload, false, now, listener);
 }
 
 // A will is written at connection, so its time says nothing.
 void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session, Listener& listener) {
   Node& node = entry.second;
+  give_up_suspensions(entry);
   const Publisher* const own = own_of(entry);
   const bool is_known = session && own != nullptr && own->session && own->epoch == node.epoch;
   const bool is_of_another = is_known && own->session != session;
@@ -344,11 +350,16 @@ void Host::end_holds(const PublisherEntry& entry, std::optional<Micros> unix_tim
 }
 
 void Host::pass_on(NodeEntry& entry, PublisherEntry& publisher, const Payload& payload, bool is_birth,
-                   Listener& listener) {
+                   Now now, Listener& listener) {
   Origin origin{
       .publisher = publisher.first, .is_birth = is_birth, .born_unix_ms = publisher.second.born_unix_ms};
   doubted_.erase(publisher.first);
   origin.follows_deafness = is_birth && std::exchange(publisher.second.was_unheard, false);
+  // A device whose death was lost is born much later.
+  if (const auto own = suspended_.extract(publisher.first);
+      own && now.steady - own.mapped().since.steady < birth_patience)
+    origin.suspension = {own.mapped().since.unix_time, own.mapped().heard_until,
+                         now.steady - possible_loss_at_};
   const auto was_unheard = [](const PublisherEntry& other) { return other.second.was_unheard; };
   if (origin.follows_deafness && std::ranges::none_of(entry.second.publishers, was_unheard))
     entry.second.unheard_since.reset();
@@ -359,6 +370,10 @@ void Host::pass_on(NodeEntry& entry, PublisherEntry& publisher, const Payload& p
   };
   for (const auto& [metric, unit] : publisher.second.definitions.for_each_value(payload, visit))
     log(Change::unit, publisher.first, metric.size(), metric + unit);
+}
+
+void Host::give_up_suspensions(const NodeEntry& node) {
+  for (const auto& [name, publisher] : node.second.publishers) suspended_.erase(name);
 }
 
 void Host::want_birth(NodeEntry& node) {
@@ -397,6 +412,7 @@ std::vector<std::string> Host::doubted(Micros steady_now) {
 void Host::connect(Micros steady_now, bool are_losses_told) {
   are_losses_told_ = are_losses_told;
   connected_at_ = steady_now;
+  suspended_.clear();
   for (NodeEntry& entry : nodes_) {
     Node& node = entry.second;
     node.silent_since = steady_now;
@@ -416,6 +432,7 @@ void Host::note_clean_leave() {
 }
 
 void Host::note_loss(Listener& listener) {
+  suspended_.clear();
   for (NodeEntry& node : nodes_) {
     doubt_living(node);
     if (node.second.was_unwatched) {
@@ -425,6 +442,28 @@ void Host::note_loss(Listener& listener) {
                    listener);
     want_birth(node);
   }
+}
+
+void Host::note_possible_loss(Now now, Listener& listener) {
+  std::map<std::string, Suspended> suspended = std::exchange(suspended_, {});
+  for (const auto& [node_name, node] : nodes_) {
+    const std::optional<Micros> heard_until = just_after_last_message(node);
+    for (const auto& [name, publisher] : node.publishers) {
+      if (heard_until && !node.was_unwatched && publisher.epoch != 0) suspended[name] = {now, *heard_until};
+    }
+  }
+  note_loss(listener);
+  suspended_ = std::move(suspended);
+  possible_loss_at_ = now.steady;
+}
+
+Micros Host::suspended_since(Micros steady_now) const {
+  Micros earliest = never;
+  if (steady_now - possible_loss_at_ >= birth_patience) return earliest;
+  for (const auto& [name, each] : suspended_) {
+    if (steady_now - each.since.steady < birth_patience) earliest = std::min(earliest, each.since.steady);
+  }
+  return earliest;
 }
 
 void Host::ask_all(Listener& listener) {

@@ -30,12 +30,20 @@ class Host {
     bool is_live = false;       // It is known not to have been queued during an absence.
   };
 
+  // A possible loss has ended a publisher's holds, and nothing since has shown that a message was lost.
+  struct Suspension {
+    Micros noted_at = 0;     // In Unix time.
+    Micros heard_until = 0;  // By the node's clock.
+    Micros age = 0;          // Of the last sign of a possible loss, at the birth.
+  };
+
   struct Origin {
     std::string_view publisher;  // GROUP/NODE or GROUP/NODE/DEVICE
     std::optional<std::uint64_t> sent_unix_ms;
     bool is_birth = false;
     std::optional<std::uint64_t> born_unix_ms;  // When the birth that describes it was sent.
     bool follows_deafness = false;  // It is a birth, and changes in the last absence may have been lost.
+    std::optional<Suspension> suspension;  // Of a birth, which ends it.
   };
 
   class Listener {
@@ -91,6 +99,10 @@ class Host {
   void note_clean_leave();
   // The broker has lost messages, and any of them may have been a birth.
   void note_loss(Listener& listener);
+  // The same with no sign that any is lost, so the session's next birth may confirm what this ends.
+  void note_possible_loss(Now now, Listener& listener);
+  // The steady time of the earliest such call whose births are still awaited, or never.
+  Micros suspended_since(Micros steady_now) const;
   // Sensors have come from another gateway, and any node that has been heard may have them.
   void ask_all(Listener& listener);
   // Returns the nodes to ask for a rebirth.
@@ -140,6 +152,11 @@ class Host {
     Micros request_pause = 0;
   };
 
+  struct Suspended {
+    Now since;
+    Micros heard_until = 0;
+  };
+
   using NodeEntry = std::pair<const std::string, Node>;
   using PublisherEntry = std::pair<const std::string, Publisher>;
   // `waiting` is data that 0.3.0 kept for a later birth. The publisher's next `epoch` ends the wait.
@@ -164,12 +181,13 @@ class Host {
   void bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener);
   void bury(PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener);
   void end_holds(const PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener) const;
+  void give_up_suspensions(const NodeEntry& node);
   void want_birth(NodeEntry& node);
   void end_living_holds(const NodeEntry& node, Listener& listener);
   void note_doubt(const std::string& publisher) { doubted_[publisher] = never; }
   void doubt_living(const NodeEntry& node);
   void end_doubts(const NodeEntry& node);
-  void pass_on(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, bool is_birth,
+  void pass_on(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, bool is_birth, Now now,
                Listener& listener);
   static void set_birth(NodeEntry& node, PublisherEntry& publisher, std::string_view bytes,
                         const Payload& payload);
@@ -187,6 +205,9 @@ class Host {
   std::set<std::string> strangers_;        // Those that were heard, and had no sensor here.
   std::set<std::string> moved_;            // Those whose position is not yet in a note.
   std::map<std::string, Micros> doubted_;  // Each with the time at which doubted() first saw that.
+  // By publisher. It is not stored, so after a restart the holds stay ended.
+  std::map<std::string, Suspended> suspended_;
+  Micros possible_loss_at_ = 0;  // The last, by the steady clock.
   bool are_losses_told_ = false;
   Micros connected_at_ = 0;
   Bytes changes_;
