@@ -360,4 +360,19 @@ bool Store::install(const Manifest& manifest, std::span<const BlockInfo> lost) {
   return true;
 }
 
+bool Store::exchange(std::span<const BlockInfo> own, std::span<const BlockInfo> received) {
+  const std::lock_guard compaction_lock(compaction_mutex_);
+  const std::lock_guard flush_lock(flush_mutex_);
+  const auto set = blocks();
+  if (!std::ranges::all_of(own, [&](const BlockInfo& block) { return set->find(block) != nullptr; }) ||
+      !lacking({.blocks = {received.begin(), received.end()}}).empty())
+    return false;
+  commit([&](Manifest& manifest) {
+    for (const BlockInfo& block : own) std::erase(manifest.blocks, block);
+    manifest.blocks.insert(manifest.blocks.end(), received.begin(), received.end());
+  });
+  remove_unlisted_blocks();
+  return true;
+}
+
 }  // namespace grove::store

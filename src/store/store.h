@@ -85,6 +85,8 @@ class Store {
   // block, or if the manifest ends before flushed() or inside a tail: a newer one will do. It may lack the
   // blocks that are `lost`, which then count as damaged.
   [[nodiscard]] bool install(const Manifest& manifest, std::span<const BlockInfo> lost = {});
+  // Replaces some blocks with received ones that have the same cells. False if upkeep has taken any away.
+  [[nodiscard]] bool exchange(std::span<const BlockInfo> own, std::span<const BlockInfo> received);
 
  private:
   struct SealedTail {

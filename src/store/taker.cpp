@@ -17,6 +17,40 @@ bool covers(const BlockInfo& one, const BlockInfo& other) {
   return one.scope.level == other.scope.level && intersection(one.slots, other.slots) == other.slots;
 }
 
+bool overlap(const BlockScope& one, const BlockScope& other) {
+  return one.level == other.level && !intersection(one.partition, other.partition).empty() &&
+         one.after < other.through && other.after < one.through;
+}
+
+std::vector<BlockInfo> blocks_in(const BlockScope& scope, const Manifest& manifest) {
+  std::vector<BlockInfo> found;
+  std::ranges::copy_if(manifest.blocks, std::back_inserter(found),
+                       [&](const BlockInfo& block) { return overlap(block.scope, scope); });
+  return found;
+}
+
+// The least scope around this one that cuts through no block of either.
+BlockScope shared_scope(BlockScope scope, const Manifest& one, const Manifest& other) {
+  for (BlockScope before; std::exchange(before, scope) != scope;) {
+    for (const Manifest* manifest : {&one, &other}) {
+      for (const BlockInfo& block : blocks_in(scope, *manifest)) {
+        scope.partition = {std::min(scope.partition.first, block.scope.partition.first),
+                           std::max(scope.partition.end, block.scope.partition.end)};
+        scope.after = std::min(scope.after, block.scope.after);
+        scope.through = std::max(scope.through, block.scope.through);
+      }
+    }
+  }
+  return scope;
+}
+
+SlotRange slots_of(std::span<const BlockInfo> blocks) {
+  SlotRange slots{no_round, 0};
+  for (const BlockInfo& block : blocks)
+    slots = {std::min(slots.first, block.slots.first), std::max(slots.end, block.slots.end)};
+  return slots;
+}
+
 }  // namespace
 
 bool Taker::may_replace_with(PeerId giver, const Manifest& manifest, LogIndex index) {
@@ -69,9 +103,24 @@ bool Taker::mend(PeerId giver) {
     const auto is_lost_here = [&](const BlockInfo& block) {
       return std::ranges::any_of(damaged, [&](const BlockInfo& own) { return covers(own, block); });
     };
-    return lost.size() < damaged.size() && std::ranges::all_of(lost, is_lost_here) &&
-           store_.install(manifest, lost) && lost.empty();
+    if (lost.size() < damaged.size() && std::ranges::all_of(lost, is_lost_here))
+      return store_.install(manifest, lost) && lost.empty();
+    for (const BlockInfo& block : damaged) mend_part(giver, manifest, block);
+    return store_.damaged().empty();
   });
+}
+
+void Taker::mend_part(PeerId giver, const Manifest& manifest, const BlockInfo& damaged) {
+  const Manifest present = store_.snapshot().manifest();
+  const BlockScope scope = shared_scope(damaged.scope, present, manifest);
+  const std::vector<BlockInfo> own = blocks_in(scope, present);
+  const Manifest part{.blocks = blocks_in(scope, manifest)};
+  // Both must have flushed all those entries, and retention must have taken nothing of them.
+  const SlotRange slots = slots_of(own);
+  if (std::ranges::count(own, damaged) == 0 || scope.through > std::min(present.flushed, manifest.flushed) ||
+      slots != slots_of(part.blocks) || manifest.has_passed(scope.level, {slots.first, slots.first + 1}))
+    return;
+  if (fetch(giver, store_.lacking(part)).empty()) std::ignore = store_.exchange(own, part.blocks);
 }
 
 bool Taker::with_manifest(PeerId giver, Kind kind, absl::FunctionRef<bool(const Manifest&)> work) {

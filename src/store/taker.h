@@ -45,6 +45,8 @@ class Taker {
 
  private:
   bool may_replace_with(PeerId giver, const Manifest& manifest, LogIndex index);
+  // Takes only the giver's blocks around a damaged one.
+  void mend_part(PeerId giver, const Manifest& manifest, const BlockInfo& damaged);
   bool with_manifest(PeerId giver, PeerMessage::Kind kind, absl::FunctionRef<bool(const Manifest&)> work);
   // Returns those that are damaged at the giver.
   std::vector<BlockInfo> fetch(PeerId giver, const std::vector<BlockInfo>& blocks);

@@ -1,6 +1,5 @@
 #include "store/taker.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -143,22 +142,40 @@ TEST_F(TakerOfFlushed, MendsOtherBlocksBesideOneThatIsLostEverywhere) {
   EXPECT_EQ(damaged.store->damaged(), std::vector{lost});
 }
 
-// A known issue: with other files, a taker can only take all of the giver's, and would lose a sound block.
-TEST_F(TakerOfFlushed, IsNotMendedByAGiverWithOtherFilesAndOtherDamage) {
+TEST_F(TakerOfFlushed, IsMendedByAGiverWithOtherFilesAndOtherDamage) {
   Tuning tuning = model.tuning();
   tuning.chunk_cells = tuning.tail_bytes = 3;
   Replica damaged(model, model.last_index(), tuning);
   damaged.flush_all();
-  const std::vector<BlockInfo> own_blocks = damaged.store->snapshot().manifest().blocks;
   const std::vector<BlockInfo> givers = peers.replicas[0].store->snapshot().manifest().blocks;
-  ASSERT_NE(own_blocks.front().scope.level, givers.back().scope.level);
+  ASSERT_NE(damaged.store->snapshot().manifest().blocks.front().scope.level, givers.back().scope.level);
   flip_a_bit(damaged, 0);
   flip_a_bit(peers.replicas[0], givers.size() - 1);
   damaged.store->scrub();
-  const bool is_mended = Taker(*damaged.store, peers, 2, 1).mend(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_mended), "is_mended");
-  EXPECT_EQ(damaged.store->damaged(), std::vector{own_blocks.front()});
-  EXPECT_TRUE(Taker(*damaged.store, peers, 2, 1).mend(1));
+  EXPECT_TRUE(Taker(*damaged.store, peers, 2, 1).mend(0));
+  model.check_all(damaged.store->snapshot());
+}
+
+TEST_F(TakerOfFlushed, MendsAnyBlockRightOrNotAtAllFromADamagedGiver) {
+  Tuning tuning = model.tuning();
+  tuning.chunk_cells = tuning.tail_bytes = 3;
+  flip_a_bit(peers.replicas[0], 0);
+  const BlockInfo lost = peers.replicas[0].store->snapshot().manifest().blocks.front();
+  constexpr std::size_t tries = 8;
+  for (std::size_t part = 0; part < tries; ++part) {
+    Replica damaged(model, model.last_index(), tuning);
+    damaged.flush_all();
+    const std::vector<BlockInfo> blocks = damaged.store->snapshot().manifest().blocks;
+    const BlockInfo& block = blocks[blocks.size() * part / tries];
+    damaged.folder.content(block.name()).back() ^= 1;
+    damaged.store->scrub();
+    if (!Taker(*damaged.store, peers, 2, 1).mend(0)) {
+      EXPECT_EQ(block.scope.level, lost.scope.level);
+      EXPECT_EQ(damaged.store->damaged(), std::vector{block});
+      EXPECT_TRUE(Taker(*damaged.store, peers, 2, 1).mend(1));
+    }
+    model.check_all(damaged.store->snapshot());
+  }
 }
 
 TEST_F(TakerOfFlushed, KeepsItsBlocksFromAGiverThatLacksOlderResults) {
