@@ -32,6 +32,11 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
     ByteReader in(note);
     decode(in, followed_at_);
   }
+  first_followed_at_ = followed_at_;
+  if (spool.campus()) {
+    for (const Sensor& sensor : spool.campus()->sensors.stored())
+      first_followed_version_ = std::max(first_followed_version_, sensor.retired_in);
+  }
   std::optional<Micros> served_at;
   spool.for_each_lease([&](const SpooledLease& lease) {
     if (lease.terms().is_closed) return;
@@ -54,10 +59,12 @@ void Admission::serve(const std::shared_ptr<const Campus>& next, std::span<const
   renumber_waiting(*next, sensors);
   if (next != spool.campus()) {
     const HoldKeeper::PollPeriods former = holds.poll_periods();
+    const std::shared_ptr<const Campus> last = spool.campus();
     spool.set_campus(next);
+    note_edit(last.get(), now);
     InputNote note{followed_at_key, true};
     ByteWriter out(note.bytes);
-    encode(out, followed_at_ = sealer.present(now));
+    encode(out, followed_at_);
     spool.add_note(note);
     holds.follow_edit(former, sensors);
   }

@@ -155,6 +155,8 @@ class Admission {
 
   // These are in admission_edits.cpp.
   void date_edits(const SensorTable& table, Instant now) const;
+  void note_edit(const Campus* last, Instant now);
+  bool has_doubtful_meaning(const Batch& batch, const Reading& reading, SensorId seated) const;
   bool follows_edits(const Batch& batch, const Batch::Offer& offer) const;
   void read_by_own_round(const Batch& batch, Reading& reading) const;
   // A seat that has ended, or that an edit since that time will end once the collector has answered.
@@ -174,7 +176,11 @@ class Admission {
 
   std::optional<SegmentId> overfilled_by_broker_;
   IdTable<Micros> newest_plain_;  // By number: the time of this term's newest reading without a hold.
-  Micros followed_at_ = 0;        // The campus's last edit was before this time.
+  Micros followed_at_ = 0;        // The last edit that changed an id here was before this time.
+  Micros first_followed_at_ = 0;  // The same when this term began, and that edit's version.
+  std::uint32_t first_followed_version_ = 0;
+  // By number, for each edit of this term that changed what a sensor's values mean: when, and to which id's.
+  std::map<SensorNumber, std::map<Micros, SensorId>> meanings_;
   RecentReadings recent_;
   HoldWays ways_;
   SensorNotes places_{"places of held values"};

@@ -32,8 +32,60 @@ void Admission::date_edits(const SensorTable& table, Instant now) const {
   table.set_edited_until(clock().start_of(end));
 }
 
+// An edit must not move the time since which a sensor that it leaves alone has sent in a new unit.
+void Admission::note_edit(const Campus* last, Instant now) {
+  const Micros present = sealer.present(now);
+  if (last == nullptr || campus().version <= last->version) {
+    meanings_.clear();
+    first_followed_version_ = 0;
+    followed_at_ = first_followed_at_ = present;
+    return;
+  }
+  std::multimap<SensorNumber, SensorId> newly_retired;
+  campus().sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    const bool is_known = last->sensors.stores(id);
+    if (is_known && last->sensors[id].retired() == sensor.retired()) return;
+    const SensorNumber number = spool.number_of(id);
+    if (number == id && !sensor.retired()) return;
+    followed_at_ = present;
+    if (sensor.retired()) {
+      newly_retired.emplace(number, id);
+      return;
+    }
+    const auto [first, end] = newly_retired.equal_range(number);
+    const auto differs = [&](const auto& former) { return !mean_alike(campus(), id, former.second); };
+    if (first == end || std::any_of(first, end, differs)) meanings_[number][present] = id;
+  });
+}
+
 bool Admission::follows_edits(const Batch& batch, const Batch::Offer& offer) const {
-  return offer.unix_time >= followed_at_ || offer.unix_time == batch.arrival();
+  if (offer.unix_time >= followed_at_ || offer.unix_time == batch.arrival()) return true;
+  const SensorId id = batch.table().id_of(offer.sensor);
+  const auto means_alike = [&](SensorId former) { return mean_alike(campus(), id, former); };
+  if (campus().sensors[id].retired() ||
+      std::ranges::all_of(batch.table().sensors()[offer.sensor].former_ids, means_alike))
+    return false;
+  const auto own = meanings_.find(spool.number_of(id));
+  return offer.unix_time >= (own == meanings_.end() ? first_followed_at_ : own->second.rbegin()->first);
+}
+
+// It is from before the last edit, but may be from after an earlier one that ended its seat's meaning.
+bool Admission::has_doubtful_meaning(const Batch& batch, const Reading& reading, SensorId seated) const {
+  if (reading.sent.unix_time < first_followed_at_) {
+    // An earlier term has left only the time of its last edit.
+    const auto came_before_that = [&](SensorId id) {
+      return seated < id && campus().sensors[id].added_in < first_followed_version_ &&
+             !mean_alike(campus(), seated, id);
+    };
+    return came_before_that(reading.id) ||
+           std::ranges::any_of(batch.table().sensors()[reading.sent.sensor].former_ids, came_before_that);
+  }
+  const auto own = meanings_.find(spool.number_of(seated));
+  if (own == meanings_.end()) return false;
+  const auto next = own->second.upper_bound(reading.sent.unix_time);
+  if (next == own->second.begin() || next == own->second.end()) return false;
+  const SensorId sent_as = std::prev(next)->second;
+  return seated < sent_as && !mean_alike(campus(), seated, sent_as);
 }
 
 bool Admission::awaits_edit_round(const Batch& batch) const {
@@ -59,6 +111,10 @@ void Admission::read_by_own_round(const Batch& batch, Reading& reading) const {
   if (seat == nullptr) {
     // A held value would count in later rounds, and nothing says in which unit it is.
     if (!is_new && !std::ranges::all_of(ids, means_alike)) reading.offer.value.refusal = Verdict::late;
+    return;
+  }
+  if (!is_new && has_doubtful_meaning(batch, reading, seat->id())) {
+    reading.offer.value.refusal = Verdict::late;
     return;
   }
   const auto former =

@@ -71,6 +71,10 @@ std::string Host::describe(Instant now) {
     case Phase::serving:
       return role_.members > 1 ? "serving, with a second copy" : "serving";
     case Phase::handing_over:
+      if (leads_ && is_closing_ && admission_->seats.history() > 0U)
+        return "handing over: no more readings are taken. After a restore the collector may take the last "
+               "ones "
+               "only once `grove retire --unheard` has been run: see `grove status`";
       return "handing over: no more readings are taken";
     case Phase::retired:
       return "this gateway has been retired: it takes no more readings until it has new leases";

@@ -1,0 +1,23 @@
+"""A gateway that is stopped for good while a restore waits for a person."""
+import signal
+from contextlib import ExitStack
+from pathlib import Path
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway
+from site_steps import campus_of, open_gate, put
+from test_gateway_ownership import serving
+from test_restore_gate import restore
+
+
+def test_its_log_says_what_it_waits_for(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="s"))
+    site.run("backup", tmp_path / "backup")
+    put(gateway, x=1)
+    restore(site, tmp_path / "backup", loses_disk=True)
+    gateway.logged("the collector was restored")
+    gateway.process.send_signal(signal.SIGUSR1)
+    gateway.logged("handing over.*grove retire --unheard")
+    open_gate(site)
+    assert gateway.process.wait(60) == 0
