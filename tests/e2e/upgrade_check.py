@@ -25,7 +25,7 @@ from conftest import Clusters
 from fleet import Fleet
 from gateway_harness import ROUND_MS, Broker, final_below, free_port, now_ms, round_at, spawn
 from harness import GROVE, Cluster, Json, own_loopback, small_campus, wait_until
-from site_steps import open_gate, retire_unheard
+from site_steps import apply, open_gate, retire_unheard
 
 OLD_PACKAGE = Path(os.environ["OLD_PACKAGE"]).resolve()
 REPLICAS = [own_loopback(index) for index in range(3)]
@@ -90,9 +90,9 @@ class ByHand:
                 ["grove-collector", f"{self.folder}/{replica}/replicas/{number}/settings.json"]]
             self.commands[relay] = [["grove-relay", f"{self.folder}/{relay}/relays/f{number}/settings.json"]]
         for gateway in site.campus()["gateways"]:
-            self.commands.setdefault(gateway["host"], []).append(
-                ["grove", "gateway", *gateway["segments"], "--dir", self.folder / gateway["host"],
-                 *gateway["options"]])
+            host, = gateway.get("hosts") or [gateway["host"]]
+            self.commands.setdefault(host, []).append(
+                ["grove", "gateway", *gateway["segments"], "--dir", self.folder / host, *gateway["options"]])
         self.running: dict[str, list["subprocess.Popen[bytes]"]] = {host: [] for host in self.commands}
         self.interrupted: set[str] = set()
         self.verdicts = cleanup.enter_context((self.folder / "verdicts").open("a"))
@@ -271,11 +271,20 @@ def old(tmp_path: Path) -> Path:
     return tmp_path / "old/usr"
 
 
+def has_hosts(old: Path) -> bool:
+    """Whether that release is 0.8.0 or later."""
+    return any(old.rglob("grove-upgrade"))
+
+
 @pytest.mark.parametrize("way", ["systemd", "by_hand"])
 def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, package: Path, broker: Broker,
                                    tmp_path: Path, old: Path, way: str) -> None:
     ports = [free_port(), free_port()]
-    site = clusters.prepare(mixed_campus(ports, broker))
+    campus = mixed_campus(ports, broker)
+    if has_hosts(old):  # A reserve of 0.8.0 would compete for the port on loopback.
+        for gateway in campus["gateways"]:
+            gateway["hosts"] = [gateway.pop("host")]
+    site = clusters.prepare(campus)
     subprocess.run([old / "bin/grove", "init", site.campus_file, "--dir", site.dir], check=True)
     hosts: Union[WithSystemd, ByHand] = (
         WithSystemd(cleanup, site, package) if way == "systemd" else ByHand(cleanup, site, old / "bin"))
@@ -313,7 +322,7 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
 @pytest.mark.parametrize("first", [0, 1])
 def test_a_pair_of_hosts_is_upgraded_one_at_a_time(clusters: Clusters, cleanup: ExitStack, broker: Broker,
                                                    old: Path, first: int) -> None:
-    if not list(old.rglob("grove-upgrade")):
+    if not has_hosts(old):
         pytest.skip("that release has no hosts")
     ports = [free_port() for _ in range(3)]
     campus = mixed_campus(ports, broker)
@@ -387,6 +396,9 @@ def test_a_site_that_is_cut_off_throughout_loses_nothing(own_network: None, clus
         hosts.restart(host)
     await_failed_relays(0)
 
+    # The changelog's step, since that reserve is also the first relay of a segment with no gateway.
+    campus["gateways"][0]["hosts"] = [campus["gateways"][0].pop("host"), RELAYS[2]]
+    apply(site, campus)
     for command in ["rotate", "--token", "read"], ["install"], ["revoke"], ["install"]:
         print(site.run(*command).stdout)
     await_second_copies()
@@ -468,8 +480,10 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
     for host in [*RELAYS, GATEWAY_HOST]:
         hosts.restart(host)
     wait_until(lambda: is_ready(site), "the new release")
-    if trouble == "restore after":  # Until then a restarted gateway with one host takes nothing.
-        wait_until(lambda: "No gateway has reported for bus3." in site.run("status").stdout, "the reports")
+    # Until then a restarted gateway with one host takes nothing.
+    if trouble == "restore after" or ("restore" in trouble and has_hosts(old)):
+        both = re.compile("sensors of bus1, bus2.*(No gateway has reported for bus3|has reported for each)")
+        wait_until(lambda: both.search(site.run("status").stdout), "the reports")
         open_gate(site)
     send_for(8)
 
