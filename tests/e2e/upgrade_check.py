@@ -1,6 +1,7 @@
 """Upgrades a loaded deployment of 0.3.0 or later by the steps of docs/operations.md, with systemd and not.
 
-It needs that release's package and the libraries that it depends on, so it runs only when named:
+It needs that release's package and the libraries that it depends on, so it runs only when named, as
+scripts/test-upgrades does:
     OLD_PACKAGE=grove_0.7.0_amd64.deb python3 -m pytest -s tests/e2e/upgrade_check.py
 """
 import csv
