@@ -49,8 +49,8 @@ The other seeds with this breach were not read: 213256, 214026, 223408, 225066, 
 
 Seeds 253423 and 280221 reported a missing reading, and were [the simulator's fault](bugs/simulator-missed-a-last-answer.md).
 
-## A stall on real processes, not traced
+## A stall on real processes
 
 In seed 25 of `bench/machine_loss`, a gateway lost all hosts three times, with two restores between. After the third `grove retire` had succeeded,
-its new hosts still stood by for a journal that did not answer, and the status asked for `grove retire` again. A guess: that journal had no lease
-in the restored log, and the command retires only journals that have one.
+its new hosts still stood by for a journal that did not answer, and the status asked for `grove retire` again. A second run of that seed did not stall, and the first one's data is gone.
+[One cause of just these signs](bugs/a-retirement-spared-a-lost-successor.md) is known.

@@ -110,7 +110,9 @@ class Faults:
         loss = Loss(site, self.estate.now(), self.reader.await_final_below())
         self.record.losses.append(loss)
         with self.campus_lock:
-            self.insist("retire", "--segment", f"{site}1", "--segment", f"{site}2")
+            retire = "retire", "--segment", f"{site}1", "--segment", f"{site}2"
+            # A predecessor that a restore waits for goes first, and alone.
+            wait_until(lambda: "run this command again" not in self.insist(*retire), "its turn", PATIENCE_S)
             for host in hosts:
                 if host is hosts[-1] and self.draw(dice, host.name, "turns-up", "stays-lost") == "turns-up":
                     self.linger(dice)

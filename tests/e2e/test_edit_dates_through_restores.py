@@ -7,11 +7,12 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway, final_below, readable
 from grove_client import Sender
-from harness import Json, wait_until
-from site_steps import apply, await_round, campus_of, open_gate, pause, present, put
+from harness import Cluster, Json, wait_until
+from site_steps import apply, await_round, campus_of, open_gate, pause, present, put, retire_unheard
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host
 from test_known_issues_waits import restore_and_wait
+from test_restore_gate import restore
 from test_tenants_through_edits import bearer, totals
 
 
@@ -112,25 +113,27 @@ def test_a_removed_sensor_is_not_expected_again_after_a_restore(cleanup: ExitSta
     assert expected() == before
 
 
+def x_let_to(tenant: str, *group_by: str) -> Json:
+    campus = campus_of({"a": ["x"], "b": ["k"]}, 200, group_by=["id", *group_by])
+    for segment, name in zip(campus["segments"], (tenant, "other")):
+        segment["tags"] = {"tenant": name}
+    return campus
+
+
+def tenants_of(site: Cluster, sensor: str, number: int) -> list[str]:
+    rows = site.results("--tag", f"id={sensor}", "--from", number, "--to", number + 1)
+    return [row["group"]["tenant"] for row in rows if row["count"]]
+
+
 def test_a_sender_that_runs_on_takes_no_edits_date(clusters: Clusters, tmp_path: Path) -> None:
-    def let_to(tenant: str) -> Json:
-        campus = campus_of({"a": ["x"], "b": ["k"]}, 200, group_by=["id", "tenant"])
-        for segment, name in zip(campus["segments"], (tenant, "other")):
-            segment["tags"] = {"tenant": name}
-        return campus
-
-    def tenants_of(sensor: str, number: int) -> list[str]:
-        rows = site.results("--tag", f"id={sensor}", "--from", number, "--to", number + 1)
-        return [row["group"]["tenant"] for row in rows if row["count"]]
-
     def send(sensor: str, number: int) -> None:
         with Sender(site.dir, [sensor]) as sender:
             sender.send(number, [1])
 
-    site = clusters.up(let_to("former"), "--replicas", 1)
+    site = clusters.up(x_let_to("former", "tenant"), "--replicas", 1)
     send("x", present(site))
     site.run("backup", tmp_path / "backup")
-    apply(site, let_to("next"))
+    apply(site, x_let_to("next", "tenant"))
     own = await_round(site, 5)
     site.fault("kill", "collector-1")
     site.run("restore", tmp_path / "backup")
@@ -138,7 +141,53 @@ def test_a_sender_that_runs_on_takes_no_edits_date(clusters: Clusters, tmp_path:
     site.first_status()
     later = await_round(site, 10)
     send("k", later)
-    assert tenants_of("k", later) == ["other"]
-    apply(site, let_to("next"))
+    assert tenants_of(site, "k", later) == ["other"]
+    apply(site, x_let_to("next", "tenant"))
     send("x", own)
-    assert tenants_of("x", own) == ["next"]
+    assert tenants_of(site, "x", own) == ["next"]
+
+
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_nor_does_it_under_an_old_bundle(clusters: Clusters, tmp_path: Path, loses_disk: bool) -> None:
+    def let_to(tenant: str) -> Json:
+        """Rounds stay open for the idle sensor."""
+        campus = x_let_to(tenant, "tenant")
+        sensors = campus["segments"][1]["sensors"]
+        sensors.append({**sensors[0], "name": "idle", "tags": {"id": "idle"}})
+        return campus
+
+    site = clusters.up(let_to("former"), "--replicas", 1)
+    installed = site.dir / "replicas/1/campus.numbered"
+    old_campus = installed.read_bytes()
+    with Sender(site.dir, ["k"]) as sender:
+        first = present(site)
+        site.send([(first, "x", 1)])
+        sender.send(first, [1]).wait()
+        site.run("backup", tmp_path / "backup")
+        apply(site, let_to("next"))
+        own = await_round(site, 5)
+        installed.write_bytes(old_campus)
+        restore(site, tmp_path / "backup", loses_disk)
+        later = await_round(site, 10)
+        sender.send(later, [1])
+        wait_until(lambda: tenants_of(site, "k", later), "the reading")
+        site.run("apply", site.campus_file)
+        retire_unheard(site)
+    assert site.send([(own, "x", 1)]) == {(own, "x"): "saved"}
+    assert tenants_of(site, "x", own) == ["next"]
+
+
+def test_an_edit_from_before_a_bootstrap_keeps_no_round_number(clusters: Clusters) -> None:
+    site = clusters.up(x_let_to("former", "tenant"), "--replicas", 1)
+    installed = site.dir / "replicas/1/campus.numbered"
+    old_campus = installed.read_bytes()
+    site.send([(1000, "x", 1), (1000, "k", 1)], "--replay")
+    apply(site, x_let_to("next", "tenant"))
+    site.fault("wipe", "collector-1")
+    installed.write_bytes(old_campus)
+    site.run("bootstrap", "collector-1")
+    site.fault("start", "collector-1")
+    wait_until(lambda: site.run("apply", site.campus_file, check=False).returncode == 0, "the edit")
+    number = present(site) + 5
+    assert site.send([(number, "x", 1)]) == {(number, "x"): "saved"}
+    assert tenants_of(site, "x", number) == ["next"]

@@ -8,7 +8,8 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, free_port, readable
 from harness import Cluster, wait_until
-from site_steps import await_round, await_unheard, campus_of, end, open_gate, present, put, retire_unheard
+from site_steps import (apply, await_round, await_unheard, campus_of, end, open_gate, present, put,
+                        retire_unheard)
 from test_gateway_ownership import serving
 from test_mqtt_sessions import values
 
@@ -162,3 +163,39 @@ def test_two_members_that_restart_across_a_restore_need_no_spare(cleanup: ExitSt
     for gateway in hosts[:2]:
         gateway.start()
     wait_until(lambda: readable(site) == 1, "the reading")
+
+
+def test_an_earlier_edit_ends_no_wait_for_a_new_segments_gateway(cleanup: ExitStack, clusters: Clusters,
+                                                                 tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_of({"a": ["x"]}, grace_s=50))
+    apply(site, campus_of({"a": ["x"], "b": ["y"]}))
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="b"))
+    put(gateway, y=7)
+    gateway.crash()
+    restore(site, tmp_path / "backup", loses_disk=False)
+    site.run("apply", site.campus_file)
+    wait_until(lambda: "a gateway that served b" in problems(site), "the status to name it")
+    gateway.start()
+    wait_until(lambda: values(site, "y") == [7], "the reading to count again")
+
+
+def test_a_retirement_says_that_it_spares_a_later_gateway(cleanup: ExitStack, clusters: Clusters,
+                                                          tmp_path: Path) -> None:
+    def start(name: str) -> Gateway:
+        return serving(Gateway(cleanup, site, *HTTP, "--spool", tmp_path / name, name=name, segment="s"))
+
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    site.run("backup", tmp_path / "backup")
+    start("first").hand_over()
+    later = start("later")
+    put(later, x=1)
+    wait_until(lambda: values(site, "x") == [1], "the reading")
+    restore(site, tmp_path / "backup", loses_disk=False)
+    later.logged("They are sent again")
+    later.crash()
+    assert "run this command again" in site.run("retire", "--segment", "s").stdout
+    assert "run this command again" not in site.run("retire", "--segment", "s").stdout
+    new = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "new", name="new", segment="s")
+    new.logged("until it has heard the other gateways|granted")

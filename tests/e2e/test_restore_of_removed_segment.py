@@ -10,11 +10,11 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway
 from harness import Json, wait_until
-from site_steps import apply, campus_of, end, put
+from site_steps import apply, campus_of, end, open_gate, put
 from test_gateway_ownership import serving
 from test_gateway_restores import sums
 from test_mqtt_sessions import values
-from test_restore_gate import restore
+from test_restore_gate import problems, restore
 
 
 def with_b(sensors: list[str]) -> Json:
@@ -69,9 +69,9 @@ def test_so_do_those_of_a_segment_that_has_moved_and_has_a_new_key(cleanup: Exit
     wait_until(lambda: values(site, "y") == [7, 8], "both to count again", 60)
 
 
-@pytest.mark.xfail(reason="a gateway that has left gets no new key", strict=False)
-def test_so_do_those_of_a_gateway_that_has_left_before_a_new_key(cleanup: ExitStack, clusters: Clusters,
-                                                                 tmp_path: Path) -> None:
+def test_rounds_wait_until_a_gateway_that_has_left_is_given_its_new_key(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
     site = clusters.up(with_b(["y"]), "--replicas", 1)
     machine = replace(site, dir=shutil.copytree(site.dir, tmp_path / "machine",
                                                 ignore=shutil.ignore_patterns("data", "logs")))
@@ -84,7 +84,11 @@ def test_so_do_those_of_a_gateway_that_has_left_before_a_new_key(cleanup: ExitSt
     restore(site, tmp_path / "backup", loses_disk=False)
     site.run("apply", site.campus_file)
     gateway.start()
-    wait_until(lambda: values(site, "y") == [7], "the reading to count again", 15)
+    wait_until(lambda: "left b before its key was replaced" in problems(site), "the status to ask for it")
+    gateway.crash()
+    shutil.copytree(site.dir / "segments/b", machine.dir / "segments/b", dirs_exist_ok=True)
+    gateway.start()
+    wait_until(lambda: values(site, "y") == [7], "the reading to count again")
 
 
 def test_a_gateways_only_segment_stays_until_it_has_delivered_again(cleanup: ExitStack, clusters: Clusters,
@@ -103,16 +107,35 @@ def test_a_gateways_only_segment_stays_until_it_has_delivered_again(cleanup: Exi
     wait_until(lambda: values(site, "y") == [7], "the reading to count again", 60)
 
 
-@pytest.mark.parametrize("loses_disk", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="with no log, nothing knows that the segment had a gateway", strict=False))])
+@pytest.mark.parametrize("loses_disk, unrecorded", [(False, ""), (True, ""), (True, "23"), (True, "2")])
 def test_so_does_one_that_the_backup_lacks(cleanup: ExitStack, clusters: Clusters, tmp_path: Path,
-                                           loses_disk: bool) -> None:
-    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
+                                           loses_disk: bool, unrecorded: str) -> None:
+    without, with_it = campus_of({"a": ["x"]}), campus_of({"a": ["x"], "b": ["y"]})
+    site = clusters.up(without, "--replicas", 1)
     site.run("backup", tmp_path / "backup")
-    apply(site, with_b(["y"]))
+    apply(site, with_it)
     gateway = serving(Gateway(cleanup, site, *HTTP, segment="b"))
     put(gateway, y=7)
     gateway.hand_over()
-    apply(site, campus_of({"a": ["x"]}))
+    apply(site, without)
+    for version in unrecorded:
+        (site.dir / "edits" / version).unlink()
+
     restore(site, tmp_path / "backup", loses_disk)
     assert "keep the segment" in site.run("apply", site.campus_file, check=False).stderr
+    apply(site, with_it)
+    gateway.start()
+    gateway.logged("the collector was restored, and has lost readings")
+    if loses_disk:
+        open_gate(site)
+    wait_until(lambda: values(site, "y") == [7], "the reading to count again", 60)
+
+
+def test_a_segment_can_be_removed_once_no_gateway_is_missing(clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.up(with_b(["y"]), "--replicas", 1)
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_of({"a": ["x"]}))
+    restore(site, tmp_path / "backup", loses_disk=True)
+    assert "keep the segment" in site.run("apply", site.campus_file, check=False).stderr
+    open_gate(site)
+    site.run("apply", site.campus_file)

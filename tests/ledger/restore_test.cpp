@@ -1,7 +1,6 @@
 // A ledger whose log was restored, and the journals that know more than it does.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/ledger_rig.h"
@@ -176,13 +175,6 @@ TEST_F(RestoreTest, ALeadersLaterCampusHoldsTheRoundsUntilOneEdit) {
   EXPECT_FALSE(std::get<bool>(commit(AwaitEdit{9})));
   pass(RollCall::duration);
   EXPECT_FALSE(ledger.roll_call().holds_rounds());
-}
-
-// Only a leader's bundle tells of it.
-TEST_F(RestoreTest, KnownIssueNoRoundWaitsForAChangeOfHandsThatOnlyTheLostLogHad) {
-  move(0, 1);
-  restore_on_same_disks(backup);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.roll_call().awaits_edit()), "awaits_edit");
 }
 
 TEST_F(RestoreTest, ARetirementEndsNoWaitForAnEdit) {

@@ -25,6 +25,19 @@ std::optional<PastEdit> read_edit(const std::filesystem::path& file) try {
   return std::nullopt;
 }
 
+// Edits without a record may have added a segment and removed it, which `next` has again.
+void keep_ways_of_new_ids(Campus& version, const Campus& before, const Campus& next) {
+  for (SensorId id = before.sensors.size(); id < version.sensors.size(); ++id) {
+    const SegmentId segment = version.sensors[id].segment;
+    if (!version.segments[segment].relays.empty()) continue;
+    for (const NodeId relay : next.segments[segment].relays) {
+      if (relay >= version.nodes.size()) continue;
+      version.segments[segment].relays.push_back(relay);
+      version.nodes[relay].retired = false;
+    }
+  }
+}
+
 }  // namespace
 
 void note_edit(const Deployment& deployment, const Campus& campus, Round first_round) {
@@ -59,6 +72,7 @@ void make_harmless(Campus& version, const Campus& before, const Campus& next) {
   before.segments.for_each([&](SegmentId id, const Segment& segment) {
     if (version.segments[id].relays.empty()) version.segments[id].relays = segment.relays;
   });
+  keep_ways_of_new_ids(version, before, next);
   std::set<std::pair<NodeId, NodeId>> linked;
   for (const Link& link : version.links) linked.insert(std::minmax(link.a, link.b));
   for (const Link& link : before.links) {

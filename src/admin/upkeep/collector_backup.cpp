@@ -44,8 +44,7 @@ void move_contents(const fs::path& from, const fs::path& to, const fs::path& exc
 
 // A deployment has no name that outlasts the loss of its directory. So this goes by what no edit can change,
 // and by the sensors, which a campus remembers even when they are removed.
-void require_own_backup(const ReplicaSettings& replica, const fs::path& restored) {
-  const Campus ours = decode_numbered(read_text_file(replica.first_campus));
+void require_own_backup(const Campus& ours, const fs::path& restored) {
   std::set<std::string_view> names;
   for (const Sensor& sensor : ours.sensors) names.insert(sensor.name);
   const auto is_ours = [&](const Sensor& sensor) { return names.contains(sensor.name); };
@@ -91,9 +90,10 @@ std::vector<std::string> restore_replica(const ReplicaSettings& replica, const f
   std::vector<std::string> damaged;
   try {
     damaged = unpack_backup(backup, restored, term + 1);  // The first of a history would found a log.
-    require_own_backup(replica, restored);
+    const Campus installed = decode_numbered(read_text_file(replica.first_campus));
+    require_own_backup(installed, restored);
     for (const fs::path& run : logs_to_respect) require_no_closed_seats(restored, run);
-    replaced.leave_note_in(restored);
+    replaced.leave_note_in(restored, installed);
   } catch (const std::runtime_error&) {
     remove_all(restored);
     throw;

@@ -3,6 +3,7 @@
 #include "admin/upkeep/stored_ledger.h"
 #include "io/storage/backup.h"
 #include "nodes/replica/lost_log_file.h"
+#include "protocol/ledger/edit_kinds.h"
 
 namespace grove {
 namespace {
@@ -43,7 +44,7 @@ std::optional<ReplacedLog::Findings> ReplacedLog::read(const fs::path& data_dir)
     if (const Ledger ledger = stored_ledger(copy); ledger.campus()) {
       const std::optional<LostLog> note = read_lost_log(data_dir, ledger.roll_call().history());
       found = {note ? std::max(end, end_of_logs_put_aside(data_dir)) : end, ledger.founded_unix(),
-               note.value_or(ledger.as_lost())};
+               note.value_or(ledger.as_lost()), ledger.campus()};
     }
   } catch (const std::runtime_error&) {
     found.reset();  // A restore is the remedy for a log that cannot be read.
@@ -52,12 +53,15 @@ std::optional<ReplacedLog::Findings> ReplacedLog::read(const fs::path& data_dir)
   return found;
 }
 
-void ReplacedLog::leave_note_in(const fs::path& restored) const {
+void ReplacedLog::leave_note_in(const fs::path& restored, const Campus& installed) const {
   const Ledger backup = stored_ledger(restored);
   LostLog lost{.is_of_restore = true};
   if (newest_ && newest_->founded_unix == backup.founded_unix() && newest_->end >= end_of_log(restored))
     lost = newest_->lost;
   lost.is_whole &= has_every_replica_;
+  // Only a bundle makes rounds wait for such an edit. Without that they wait for a person.
+  if (lost.is_whole && has_changed_hands(*backup.campus(), *newest_->campus))
+    lost.is_whole = has_changed_hands(*backup.campus(), installed);
   write_lost_log(restored, backup.roll_call().history(), lost);
 }
 

@@ -299,8 +299,9 @@ void retire(const Backend& backend, const Request& request, Response& response) 
   auto [done, retired_before, restore_costs] =
       backend.on_loop([sensors, check](Collector& collector, const ReplicaStatus&) {
         const Retirement left = narrow_down(sensors, check, collector.signs_of_life(sensors));
-        return std::tuple(left, retired_among(check.meant, collector.ledger()),
-                          costs_of_ending_restore_waits(left.sensors, left.journals, collector.ledger()));
+        auto costs = costs_of_ending_restore_waits(left.sensors, left.journals, collector.ledger());
+        if (auto note = note_on_later_gateways(sensors, collector.ledger())) costs.push_back(*note);
+        return std::tuple(left, retired_among(check.meant, collector.ledger()), costs);
       });
   if (!is_dry_run) {
     const bool ends_gateway =

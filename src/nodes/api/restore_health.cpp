@@ -38,6 +38,26 @@ std::string wait_for_unheard(const SensorSet& unheard, const Ledger& ledger) {
                      some_of(names_of(segments, campus.segments)));
 }
 
+// Grove cannot tell a machine that merely missed a new key from one that the key was meant to shut out.
+std::optional<std::string> wait_for_keys(const SensorSet& unheard, const Ledger& ledger) {
+  const Campus& campus = *ledger.campus();
+  std::set<SegmentId> segments;
+  unheard.for_each([&](SensorId id) { segments.insert(campus.sensors[id].segment); });
+  for (const SeatBook::Key key : ledger.seats().awaited()) {
+    if (ledger.seats().accounts().at(key).heard_in != ledger.roll_call().history())
+      segments.insert(key.segment);
+  }
+  std::erase_if(segments, [&](SegmentId id) {
+    return id >= campus.segments.size() || campus.segments[id].key_generation == 0;
+  });
+  if (segments.empty()) return std::nullopt;
+  return fmt::format(
+      "Since a restore, a gateway that left {} before its key was replaced may be needed, and cannot report "
+      "without the new one. If you trust its machine, list it in the campus again, apply that and install "
+      "its bundle, or give it the segment's new folder.",
+      some_of(names_of(segments, campus.segments)));
+}
+
 }  // namespace
 
 std::vector<std::string> restore_waits(const Ledger& ledger) {
@@ -56,9 +76,29 @@ std::vector<std::string> restore_waits(const Ledger& ledger) {
         some_of(names_of(segments, campus.segments)),
         segments.size() == 1 ? campus.segments[*segments.begin()].name : "NAME"));
   }
-  if (const SensorSet unheard = ledger.seats().unheard_sensors(ledger.seat_view()); !unheard.empty())
-    waits.push_back(wait_for_unheard(unheard, ledger));
+  const SensorSet unheard = ledger.seats().unheard_sensors(ledger.seat_view());
+  if (!unheard.empty()) waits.push_back(wait_for_unheard(unheard, ledger));
+  if (std::optional<std::string> wait = wait_for_keys(unheard, ledger)) waits.push_back(std::move(*wait));
   return waits;
+}
+
+std::optional<std::string> note_on_later_gateways(const SensorSet& sensors, const Ledger& ledger) {
+  const SeatBook& seats = ledger.seats();
+  if (!seats.awaits_gateways()) return std::nullopt;
+  const std::vector<SeatBook::Key> meant = seats.accounts_for(sensors, ledger.seat_view());
+  const auto has_any = [&](std::uint64_t token) {
+    return ledger.leases().find(token)->sensors.overlaps(sensors);
+  };
+  std::set<SegmentId> segments;
+  for (const auto& [key, account] : seats.accounts()) {
+    if (std::ranges::any_of(account.leases, has_any) && !std::ranges::binary_search(meant, key))
+      segments.insert(key.segment);
+  }
+  if (segments.empty()) return std::nullopt;
+  return fmt::format(
+      "A gateway of {} has reported since the restore, and is left alone. If that is lost too, run this "
+      "command again.",
+      some_of(names_of(segments, ledger.campus()->segments)));
 }
 
 std::vector<std::string> costs_of_ending_restore_waits(const SensorSet& sensors,

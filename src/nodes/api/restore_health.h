@@ -13,5 +13,7 @@ std::vector<std::string> restore_waits(const Ledger& ledger);
 std::vector<std::string> costs_of_ending_restore_waits(const SensorSet& sensors,
                                                        const std::set<JournalId>& journals,
                                                        const Ledger& ledger);
+// Tells of the gateways that a retirement of these sensors spares, since it is meant for such a wait.
+std::optional<std::string> note_on_later_gateways(const SensorSet& sensors, const Ledger& ledger);
 
 }  // namespace grove

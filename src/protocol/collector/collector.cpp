@@ -11,12 +11,13 @@
 namespace grove {
 namespace {
 
+bool is_in(const Campus& campus, SegmentId id) {
+  return id < campus.segments.size() && !campus.segments[id].relays.empty();
+}
+
 // A gateway that is left with no segment could not deliver again what a restore has lost.
 void require_detours(const Campus& next, const Ledger& ledger) {
   const SeatBook& seats = ledger.seats();
-  const auto is_in = [](const Campus& campus, SegmentId id) {
-    return id < campus.segments.size() && !campus.segments[id].relays.empty();
-  };
   for (const auto& [key, account] : seats.accounts()) {
     const bool is_due =
         account.holds_rounds() || seats.awaited().contains(key) || seats.is_unsure(key.journal);
@@ -31,13 +32,22 @@ void require_detours(const Campus& next, const Ledger& ledger) {
   }
 }
 
-// An edit of ids gets its date again only while no later round is complete, and puts off each one after it.
-bool has_changed_hands(const Campus& restored, const Campus& later) {
-  const auto is_changed = [&](const Sensor& sensor) {
-    return sensor.added_in > restored.version || (sensor.retired() && sensor.retired_in > restored.version);
-  };
-  return keeps_ids(restored, later) && std::ranges::any_of(later.sensors.stored(), is_changed) &&
-         changes_tags(restored, later);
+// Without the lost log, any segment may have been the only one of a gateway that is away.
+void require_ways_for_unheard(const Campus& next, const Ledger& ledger, bool is_redone) {
+  if (ledger.seats().knows_lost_log()) return;
+  const Campus& present = *ledger.campus();
+  const Unheard& unheard = ledger.seats().unheard();
+  for (SensorId id = 0; id < next.sensors.size(); ++id) {
+    const SegmentId segment = next.sensors[id].segment;
+    if (is_in(next, segment)) continue;
+    const bool is_awaited =
+        is_in(present, segment) && unheard.awaits_person() && (is_redone || unheard.has(id));
+    if (!is_awaited && !(is_redone && id >= present.sensors.size())) continue;
+    throw UserError(fmt::format(
+        "the edit removes the segment \"{}\", through which a gateway may have to send its readings again: "
+        "keep the segment, with any gateway that it had, until you have run `grove retire --unheard`",
+        next.segments[segment].name));
+  }
 }
 
 }  // namespace
@@ -216,6 +226,7 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
     return lost_ids_end != 0 && order.history < leader_->ahead().roll_call().history();
   };
   if (lost_ids_end != 0) require_detours(*next_version, leader_->ahead());
+  require_ways_for_unheard(*next_version, leader_->ahead(), lost_ids_end != 0);
   const Leases& leases = leader_->ahead().leases();
   for (const Leases::ByToken* some : {&leases.active(), &leases.off_track()}) {
     for (const auto& [token, lease] : *some) {
@@ -228,6 +239,10 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
     if (account.offer && !is_restored(account.offer->order))
       require_segment_stays(*next_version, present.segments[key.segment].name);
   }
+  // A log that has lost nothing was begun after that edit, and may have numbered the rounds anew.
+  const bool is_first_history =
+      forks_.empty() && ledger_.roll_call().history() == history_of(leader_->term());
+  if (lost_round && is_first_history && !present.origin) lost_round = 0;
   if (replaces) leader_->drop_waiting_edits();
   leader_->submit(SetCampus{std::move(next_version), lost_ids_end, lost_round}, std::move(withdrawal));
   return true;

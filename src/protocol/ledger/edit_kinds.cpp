@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/campus/lookup.h"
+#include "model/campus/restored_ids.h"
 #include "protocol/ledger/namesakes.h"
 
 namespace grove {
@@ -29,6 +30,14 @@ bool changes_tags(const Campus& present, const Campus& next) {
     });
   });
   return changes;
+}
+
+bool has_changed_hands(const Campus& restored, const Campus& later) {
+  const auto is_changed = [&](const Sensor& sensor) {
+    return sensor.added_in > restored.version || (sensor.retired() && sensor.retired_in > restored.version);
+  };
+  return keeps_ids(restored, later) && std::ranges::any_of(later.sensors.stored(), is_changed) &&
+         changes_tags(restored, later);
 }
 
 }  // namespace grove

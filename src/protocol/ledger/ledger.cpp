@@ -440,6 +440,9 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
     if (next.sensors[id].retired_in == next.version && !(last != nullptr && last->seating && last->binds()))
       stand_ins_.follow_retired(id, effective_rounds_.back(), stand_in_context());
   });
+  // Undone edits come back one by one, and a later one may bring a gateway's segment.
+  command.lost_round ? seats_.await_later_edits(seat_context(unix_time))
+                     : seats_.stop_awaiting_removed(seat_view());
   seats_.follow_edit(seat_context(unix_time));
   if (command.lost_ids_end != 0) seats_.note_lost_campus(command.lost_ids_end, seat_view());
   plan_ = {};

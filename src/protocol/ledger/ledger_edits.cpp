@@ -38,9 +38,13 @@ Ledger::EditRounds Ledger::rounds_of(const SetCampus& edit, Micros unix_time) co
   if (!campus()) return {};
   const Round earliest = std::max(first_editable_round(), effective_rounds_.back());
   if (edit.lost_round) {
+    // Sources may have run on, but no row has become complete while rounds wait for a person.
+    Round open_from = std::max(final_below(), effective_rounds_.back());
+    for (const Round complete : complete_at_restore_) open_from = std::max(open_from, complete);
+    open_from = seats_.unheard().awaits_person() ? std::min(open_from, earliest) : earliest;
     // Tags alone change no row.
     const Round round =
-        std::max(*edit.lost_round, changes_ids(*edit.campus) ? earliest : effective_rounds_.back());
+        std::max(*edit.lost_round, changes_ids(*edit.campus) ? open_from : effective_rounds_.back());
     return {round, round, round};
   }
   // A restore has lost its own time, and senders must be able to send its rounds again.

@@ -87,6 +87,9 @@ class SeatBook {
   void recall(const LostLog& lost, const Context& context);
   // Adds what a restore would lose of this book.
   void describe(LostLog& lost) const;
+  // For an edit that is the last to be applied again, and for one that others will follow.
+  void stop_awaiting_removed(const View& view);
+  void await_later_edits(const Context& context) const;
   // The lost history may have had this campus. So may gateways that the log has never heard of.
   void note_lost_campus(SensorId ids_end, const View& view);
   // Whether a host was away during the restore. The lost log may then have retired its journal, or its copy.
@@ -177,7 +180,6 @@ class SeatBook {
   // Those of their segments in which a gateway can have no other sensor.
   static std::set<SegmentId> segments_named_by(const SensorSet& sensors, const View& view);
   bool has_reported(JournalId journal, const View& view) const;
-  void stop_awaiting_removed(const View& view);
   // False if the lease must wait.
   bool learn(Key key, const SeatedLease& terms, const Handovers& handovers, const Context& context);
   void follow_ends(Key key, const SeatReport& report, const Context& context);

@@ -346,7 +346,6 @@ void SeatBook::note_stand_in(SensorId id, Seat seat, const Lease& lease, const C
 
 void SeatBook::follow_edit(const Context& context) {
   const View& view = context.view;
-  stop_awaiting_removed(view);
   for (const auto& [id, used] : used_) {
     if (view.campus.sensors[id].retired_in != view.campus.version) continue;
     const RoundRange service = service_of(view.campus.sensors[id], view.version_starts);

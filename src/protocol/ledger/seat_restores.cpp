@@ -78,6 +78,13 @@ void SeatBook::stop_awaiting_removed(const View& view) {
                 [&](Key key) { return !in_use.contains(key.segment) && !accounts_.at(key).holds_rounds(); });
 }
 
+void SeatBook::await_later_edits(const Context& context) const {
+  if (awaited_.empty()) return;
+  const std::set<SegmentId> in_use = segments_in_use(context.view.campus);
+  if (std::ranges::any_of(awaited_, [&](Key key) { return !in_use.contains(key.segment); }))
+    context.roll_call.await_edit(context.of_leases.open_from);
+}
+
 void SeatBook::note_lost_campus(SensorId ids_end, const View& view) {
   ids_end = std::min<std::size_t>(ids_end, view.campus.sensors.size());
   if (ids_end > lost_ids_end_)
