@@ -159,9 +159,18 @@ class Feed {
   bool is_beyond_horizon(Round round) const;
   // Once attached: the clock's round, or a later one that replays have brought the campus or its sensors to.
   std::optional<Round> present_round() const;
-  // Once attached, for each sensor: the round after each stretch of rounds that were closed to this feed
-  // when it began, since they were final or an earlier feed had passed them. In order, and never empty.
-  std::vector<std::vector<Round>> ends_of_closed_rounds() const;
+  // The rounds of a sensor that were closed to this feed when it began, since they were final or an earlier
+  // feed had passed them.
+  struct ClosedRounds {
+    std::vector<Round> ends;  // The round after each stretch of them. In order, and never empty.
+    // These are at most the first of those, and equal to it if nothing is known.
+    Round passed_below = 0;        // No earlier feed has passed the rest of the first stretch.
+    Round last_feed_begun_by = 0;  // The last feed began no later, unless this is `passed_below`.
+  };
+  // For each sensor, once attached.
+  std::vector<ClosedRounds> closed_rounds() const;
+  // The collector has all that this feed has for the rounds before this.
+  Round settled_below() const;
   // Every reading has its verdict.
   bool settled() const;
 

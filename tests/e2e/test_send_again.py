@@ -177,3 +177,47 @@ def test_an_early_row_counts_after_another_sensor_has_closed_the_round_before(cl
     site.send([(number, "b", 1) for number in range(11, 15)])
     wait_until(lambda: final_below(site) == 15, "the rounds between to be final")
     assert "15,a,saved" in site.run("send", "-", stdin=export + early_rows(range(15, 16))).stdout
+
+
+def send_from_elsewhere(site: Cluster, tmp_path: Path, rows: str) -> None:
+    (site.dir / "senders").rename(tmp_path / "first")
+    site.run("send", "-", "--leeway", 0, stdin="time,a\n" + rows)
+    shutil.rmtree(site.dir / "senders")
+    (tmp_path / "first").rename(site.dir / "senders")
+
+
+def test_one_row_from_another_directory_counts_once(clusters: Clusters, tmp_path: Path) -> None:
+    site = by_minutes(clusters)
+    site.run("send", "-", stdin="time,a\n" + early_rows(range(1, 6)))
+    send_from_elsewhere(site, tmp_path, early_rows(range(7, 8)))
+    site.run("send", "-", stdin="time,a\n" + early_rows(range(7, 12)))
+    assert values(site, "a") == [*range(1, 6), *range(7, 12)]
+
+
+def test_a_killed_send_vouches_for_no_round_of_another_directory(cleanup: ExitStack, clusters: Clusters,
+                                                                 tmp_path: Path) -> None:
+    site = by_minutes(clusters)
+    sender = Running(cleanup, site, "send", "-", "--leeway", 5)
+    sender.write("time,a", *early_rows(range(1, 9)).split())
+    wait_until(lambda: sender.verdicts() == ["saved"] * 8, "the first rows")
+    sender.process.kill()
+    sender.process.wait()
+    send_from_elsewhere(site, tmp_path, early_rows(range(10, 12)))
+    site.run("send", "-", stdin="time,a\n" + early_rows(range(10, 21)))
+    assert values(site, "a") == [*range(1, 9), *range(10, 21)]
+
+
+@pytest.mark.parametrize("keeps_directory", [True, False])
+def test_a_round_that_no_source_has_passed_puts_no_row_in_doubt(clusters: Clusters,
+                                                                keeps_directory: bool) -> None:
+    campus = campus_of({"s": ["a"], "t": ["b"]}, 60_000, {"max": 999}, origin="2016-01-01T00:00:00Z")
+    site = clusters.up(campus, "--replicas", 1)
+    export = "time,a\n" + early_rows(range(1, 11))
+    site.run("send", "-", stdin=export)
+    site.send([(number, "b", 1) for number in range(11, 15)])
+    wait_until(lambda: final_below(site) == 15, "the rounds between to be final")
+    if keeps_directory:
+        site.run("send", "-", stdin=export)  # Its lease begins at round 15, and passes none.
+    else:
+        shutil.rmtree(site.dir / "senders")
+    assert "15,a,saved" in site.run("send", "-", stdin=export + early_rows(range(15, 16))).stdout

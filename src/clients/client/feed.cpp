@@ -501,22 +501,36 @@ bool Feed::is_beyond_horizon(Round round) const {
 
 std::optional<Round> Feed::present_round() const { return state_->present_round(); }
 
-std::vector<std::vector<Round>> Feed::ends_of_closed_rounds() const {
-  std::vector<std::vector<Round>> all(size(), {0});
+std::vector<Feed::ClosedRounds> Feed::closed_rounds() const {
+  std::vector<ClosedRounds> all(size(), {{0}});
   for (const SegmentFeed& segment : state_->segments) {
-    if (!segment.source().attached()) continue;
+    const Source& source = segment.source();
+    if (!source.attached()) continue;
+    const Round first_start = std::ranges::min(source.runs(), {}, &LeaseRun::start).start;
+    const std::optional<EarlierLeases> earlier = source.earlier_leases();
     auto place = segment.places().begin();
-    for (const LeaseRun& run : segment.source().runs()) {
-      RoundSet closed = segment.source().reported_by_others();
-      for (const RoundRange taken : run.taken.ranges()) closed.add(taken);
-      std::vector<Round> ends{run.start};
-      for (const RoundRange rounds : closed.ranges()) {
-        if (rounds.end > run.start) ends.push_back(rounds.end);
+    for (const LeaseRun& run : source.runs()) {
+      RoundSet others = source.reported_by_others();
+      for (const RoundRange taken : run.taken.ranges()) others.add(taken);
+      ClosedRounds closed{{run.start}, run.start, run.start};
+      for (const RoundRange rounds : others.ranges()) {
+        if (rounds.end > run.start) closed.ends.push_back(rounds.end);
       }
-      for (std::uint32_t count = 0; count < run.count; ++count) all[*place++] = ends;
+      if (earlier && run.start == first_start && earlier->end <= first_start) {
+        closed.passed_below = earlier->end;
+        closed.last_feed_begun_by = earlier->begun_by;
+      }
+      for (std::uint32_t count = 0; count < run.count; ++count) all[*place++] = closed;
     }
   }
   return all;
+}
+
+Round Feed::settled_below() const {
+  Round below = no_round;
+  for (const SegmentFeed& segment : state_->segments)
+    below = std::min(below, segment.source().settled_below());
+  return below;
 }
 
 bool Feed::held() const { return std::ranges::any_of(state_->segments, &Source::held, &SegmentFeed::source); }

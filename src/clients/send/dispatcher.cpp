@@ -135,16 +135,22 @@ void Dispatcher::remove(Lane& lane) {
   lanes_.remove_if([&](const Lane& other) { return &other == &lane; });
 }
 
-std::vector<std::pair<SensorId, std::vector<Round>>> Dispatcher::take_grants() {
-  std::vector<std::pair<SensorId, std::vector<Round>>> grants;
+std::vector<std::pair<SensorId, Feed::ClosedRounds>> Dispatcher::take_grants() {
+  std::vector<std::pair<SensorId, Feed::ClosedRounds>> grants;
   std::erase_if(ungranted_, [&](const Lane* lane) {
     if (!lane->feed().attached()) return false;
     auto sensor = lane->sensors().begin();
-    for (std::vector<Round>& ends : lane->feed().ends_of_closed_rounds())
-      grants.emplace_back(*sensor++, std::move(ends));
+    for (Feed::ClosedRounds& closed : lane->feed().closed_rounds())
+      grants.emplace_back(*sensor++, std::move(closed));
     return true;
   });
   return grants;
+}
+
+Round Dispatcher::settled_below() const {
+  Round below = open_round_ + 1;
+  for (const Lane& lane : lanes_) below = std::min(below, lane.started() ? lane.feed().settled_below() : 0);
+  return below;
 }
 
 bool Dispatcher::awaiting_attachments(Clock::time_point now) {

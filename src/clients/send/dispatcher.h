@@ -55,8 +55,10 @@ class Dispatcher {
   bool withdraw(SensorId sensor, Round round) {
     return places_[sensor].lane->withdraw(round, open_round_, places_[sensor].index);
   }
-  // Of the lanes that have been attached since the last call, each sensor's Feed::ends_of_closed_rounds().
-  std::vector<std::pair<SensorId, std::vector<Round>>> take_grants();
+  // Of the lanes that have been attached since the last call, each sensor's Feed::closed_rounds().
+  std::vector<std::pair<SensorId, Feed::ClosedRounds>> take_grants();
+  // The collector has all that the lanes have for the rounds before this.
+  Round settled_below() const;
   // Whether a lane is not attached yet, and may still be soon.
   bool awaiting_attachments(Clock::time_point now);
   // Whether to open another round before the next pump().

@@ -78,14 +78,8 @@ std::int64_t PastLeeways::round_of(const Entry& row) {
   return round;
 }
 
-void PastLeeways::note_sent(const Entry& row, Round round, Micros unix_time) {
-  if (!first_round_) first_round_ = round;
-  if (round >= end_) {
-    const Micros ahead =
-        std::min(static_cast<Micros>(round - *first_round_) * timeline_.interval, unix_time - row.moment);
-    end_ = round + 1 + std::max(ahead, least_reach) / timeline_.interval;
-    has_news_ = true;
-  }
+void PastLeeways::note_sent(const Entry& row, Micros unix_time) {
+  if (!std::exchange(has_rows_, true)) has_news_ = true;
   Own& own = own_[row.sensor];
   if (earlier_stretch(row) != nullptr) {
     own.latest_of_earlier = std::max(own.latest_of_earlier.value_or(row.moment), row.moment);
@@ -106,11 +100,13 @@ void PastLeeways::note_sent(const Entry& row, Round round, Micros unix_time) {
   has_news_ = true;
 }
 
-bool PastLeeways::note_grant(SensorId sensor, std::vector<Round> ends) {
+bool PastLeeways::note_grant(SensorId sensor, Feed::ClosedRounds granted) {
+  std::vector<Round>& ends = granted.ends;
+  latest_start_ = std::max(latest_start_, ends.front());
   Own& own = own_[sensor];
   if (own.start) return false;
   own.start = ends.front();
-  has_news_ = has_news_ || end_ > 0;
+  has_news_ = has_news_ || has_rows_;
   const std::string& name = campus_.sensors[sensor].name;
   // A run that was killed has reached ahead of what it sent, and this one has fenced it.
   if (const auto earlier = earlier_.stretches.find(name); earlier != earlier_.stretches.end()) {
@@ -121,7 +117,17 @@ bool PastLeeways::note_grant(SensorId sensor, std::vector<Round> ends) {
     }
     std::erase_if(earlier->second, [](const Stretch& stretch) { return stretch.last < stretch.first; });
   }
-  const RoundRange closed = closed_earlier(name);
+  RoundRange closed = closed_earlier(name);
+  if (const Round start = *own.start; closed.end < start) {
+    // A killed run has recorded only its first rounds. Nobody else can have begun in those.
+    const bool is_last_feed_own = granted.last_feed_begun_by < closed.end;
+    if (is_last_feed_own || granted.passed_below < start) {
+      // The next grant will no longer show this, even if this run sends nothing.
+      has_news_ = has_news_ || !closed.empty();
+      closed = {is_last_feed_own ? closed.first : granted.passed_below, start};
+    }
+  }
+  own.closed_before = closed;
   std::erase_if(ends, [&](Round end) { return end == 0 || (closed.first < end && end <= closed.end); });
   own.doubted_rounds = std::move(ends);
   return true;
@@ -137,11 +143,10 @@ std::span<const Round> PastLeeways::doubted_rounds(SensorId sensor) const {
   return own_.at(sensor).doubted_rounds;
 }
 
-bool PastLeeways::may_have_other_source(SensorId sensor, Round round) const {
-  if (closed_earlier(campus_.sensors[sensor].name).empty()) return true;
-  return std::ranges::any_of(own_.at(sensor).stretches, [&](const Stretch& stretch) {
-    return std::cmp_less(timeline_.round_of(stretch.first - timeline_.leeway + stretch.leeway), round);
-  });
+// One write past the starts lets the next run tell that the last leases were this directory's.
+void PastLeeways::note_settled(Round below) {
+  if (has_rows_ && end_ <= latest_start_ && below > latest_start_) has_news_ = true;
+  end_ = std::max(end_, below);
 }
 
 void PastLeeways::add_stretches(Record& record, const std::string& name, const Own& own) const {
@@ -159,8 +164,8 @@ void PastLeeways::add_stretches(Record& record, const std::string& name, const O
 }
 
 void PastLeeways::add_closed_rounds(Record& record, const std::string& name, const Own& own) const {
-  if (!own.start) return;
-  RoundRange closed = closed_earlier(name);
+  if (!own.start || (!has_rows_ && closed_earlier(name).empty())) return;
+  RoundRange closed = own.closed_before;
   if (end_ > *own.start) {
     const bool goes_on = closed.first <= *own.start && *own.start <= closed.end;
     closed = {goes_on ? closed.first : *own.start, end_};
@@ -198,8 +203,8 @@ void PastLeeways::finish(Round end) {
   for (auto& [sensor, own] : own_) {
     if (!own.stretches.empty()) own.stretches.back().last = own.latest;
   }
-  has_news_ = first_round_.has_value();
-  end_ = end;
+  has_news_ = has_rows_;
+  end_ = std::max(end_, end);
   save();
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "clients/send/timeline.h"
+#include "grove/client.h"
 #include "model/moments/round_set.h"
 
 namespace grove::send {
@@ -23,16 +24,15 @@ class PastLeeways {
   bool may_move(Micros time) const;
   std::int64_t round_of(const Entry& row);
   // For every row, since a later run may have any leeway.
-  void note_sent(const Entry& row, Round round, Micros unix_time);
-  // With Feed::ends_of_closed_rounds(). Only a sensor's first grant counts, and the others give false.
-  bool note_grant(SensorId sensor, std::vector<Round> ends);
+  void note_sent(const Entry& row, Micros unix_time);
+  // With Feed::closed_rounds(). Only a sensor's first grant counts, and the others give false.
+  bool note_grant(SensorId sensor, Feed::ClosedRounds granted);
   bool has_grant(SensorId sensor) const;
   // The rounds that follow one which a source from elsewhere may have closed. It may have counted there a row
   // that a leeway moves.
   std::span<const Round> doubted_rounds(SensorId sensor) const;
-  // Rounds also become final with no source. So a sensor that this directory has sent is taken to have no
-  // other, unless the input has a row before that round which no run from here has had.
-  bool may_have_other_source(SensorId sensor, Round round) const;
+  // This run has closed the rounds from its grants up to this one.
+  void note_settled(Round below);
   // Before rows go out.
   void save();
   // Once no more will.
@@ -52,7 +52,7 @@ class PastLeeways {
   // Both by sensor.
   struct Record {
     std::map<std::string, std::vector<Stretch>> stretches;  // The first that has a time counts.
-    Trailing<std::map<std::string, RoundRange>> closed;     // By the last runs that followed one another.
+    Trailing<std::map<std::string, RoundRange>> closed;     // The last rounds that no other source passed.
 
     GROVE_FIELDS(stretches, closed)
   };
@@ -62,6 +62,7 @@ class PastLeeways {
     Micros latest = 0;
     std::optional<Micros> latest_of_earlier;  // Of its rows that an earlier stretch has.
     std::optional<Round> start;               // Once granted.
+    RoundRange closed_before;
     std::vector<Round> doubted_rounds;
   };
 
@@ -77,8 +78,9 @@ class PastLeeways {
   Record earlier_;
   std::unordered_map<SensorId, Own> own_;
   Micros widest_ = 0;
-  Round end_ = 0;  // Of the rounds that this run closes. It reaches ahead too.
-  std::optional<Round> first_round_;
+  Round end_ = 0;           // Of the rounds that this run is known to have closed.
+  Round latest_start_ = 0;  // Of its grants.
+  bool has_rows_ = false;
   bool has_news_ = false;
   bool has_movable_rows_ = false;
   bool has_noted_use_ = false;

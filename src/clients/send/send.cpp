@@ -247,15 +247,15 @@ class Sender {
   }
 
   void follow_grants() {
-    for (auto& [sensor, ends] : dispatcher_.take_grants()) {
-      if (!past_leeways_->note_grant(sensor, std::move(ends))) continue;
+    for (auto& [sensor, closed] : dispatcher_.take_grants()) {
+      if (!past_leeways_->note_grant(sensor, std::move(closed))) continue;
       const auto moved = moved_before_grant_.extract(sensor);
       for (const Round round : past_leeways_->doubted_rounds(sensor)) {
-        if (moved && moved.mapped().contains(round) && past_leeways_->may_have_other_source(sensor, round) &&
-            dispatcher_.withdraw(sensor, round))
+        if (moved && moved.mapped().contains(round) && dispatcher_.withdraw(sensor, round))
           refuse_as_possible_copy(sensor, round);
       }
     }
+    past_leeways_->note_settled(dispatcher_.settled_below());
   }
 
   // Whether a source with another leeway may have counted this row in the round before. --leeway denies that,
@@ -264,10 +264,8 @@ class Sender {
     if (entry.refusal || options_.timeline.leeway || campus_.sensors[entry.sensor].hold > 0 ||
         std::cmp_equal(round, timeline_.round_of(entry.moment - timeline_.leeway)))
       return false;
-    if (past_leeways_->has_grant(entry.sensor)) {
-      return std::ranges::count(past_leeways_->doubted_rounds(entry.sensor), round) > 0 &&
-             past_leeways_->may_have_other_source(entry.sensor, round);
-    }
+    if (past_leeways_->has_grant(entry.sensor))
+      return std::ranges::count(past_leeways_->doubted_rounds(entry.sensor), round) > 0;
     moved_before_grant_[entry.sensor].add({round, round + 1});
     return false;
   }
@@ -329,7 +327,7 @@ class Sender {
         return false;
       } else {
         dispatcher_.enlist(entry.sensor);
-        if (past_leeways_) past_leeways_->note_sent(entry, round, now.unix_time);
+        if (past_leeways_) past_leeways_->note_sent(entry, now.unix_time);
         if (may_move && may_have_counted(entry, round)) {
           refuse_as_possible_copy(entry.sensor, round);
         } else if (!add(entry, round)) {

@@ -312,6 +312,7 @@ bool Questions::try_to_answer(Request& request, Micros now) {
       reply.held = committed_.frontiers().rounds_of(lease->second.first_starter);
     if (const Lease* const own = committed_.leases().find(token); own != nullptr && run != 0) {
       reply.stints = own->stints.told_to(run, first, own->passed(committed_.frontiers()));
+      if (own->earlier && own->stints.has_had_only(run)) reply.stints = own->earlier->as_stints();
     } else if (run != 0 && !reply.grant.runs.empty()) {
       // This very entry has forgotten the lease, and with it whose rows counted.
       reply.stints = {{0, RoundSet({0, reply.grant.frontier})}};

@@ -48,6 +48,7 @@ struct Lease {
   Round repeated_below = 0;   // As in a Supplement.
   Round supplements_end = 0;  // None has filled a cell from this round on.
   std::optional<Seating> seating;
+  std::optional<EarlierLeases> earlier;  // Not stored, so its source must do without it.
 
   bool binds() const { return binding && state == LeaseState::active; }
   bool has_track() const { return state == LeaseState::active && (!seating || seating->has_track); }

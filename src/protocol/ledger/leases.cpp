@@ -52,6 +52,34 @@ bool is_astray(SensorId sensor, const Leases::Context& context) {
          !context.campus.sensors[sensor].retired();
 }
 
+// For sensors that are about to be leased anew.
+EarlierLeases earlier_leases_of(const SensorSet& sensors, const Frontiers& frontiers, Round begun_by) {
+  Round lowest = no_round;
+  sensors.for_each([&](SensorId id) { lowest = std::min(lowest, frontiers.frontier(id)); });
+  const Round start = std::max(lowest, frontiers.final_below());
+  Round end = 0;
+  sensors.for_each([&](SensorId id) {
+    if (const Round own = frontiers.frontier(id); own <= start) end = std::max(end, own);
+  });
+  return {std::min(begun_by, end), end};
+}
+
+// The last round in which a last holder of these sensors began, or no_round if that is unknown.
+Round latest_start_of_holders(const SensorSet& sensors, const Leases& leases, const Namesakes& namesakes) {
+  Round latest = 0;
+  std::set<const Lease*> seen;
+  sensors.for_each([&](SensorId id) {
+    const Lease* const holder = leases.last_holder_of(id);
+    // A new id may have taken over the frontier of a former one.
+    if (holder == nullptr ? leases.was_ever_leased(id) || namesakes.has_any(id)
+                          : holder->seating || !holder->sensors.contains(id))
+      latest = no_round;
+    if (holder == nullptr || !seen.insert(holder).second) return;
+    for (const LeaseRun& run : holder->runs) latest = std::max(latest, run.start);
+  });
+  return latest;
+}
+
 Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& frontiers) {
   Grant grant{lease.state, lease.frontier(frontiers), {}, lease.runs, lease.incarnation};
   for (const RoundRange& late : lease.late) {
@@ -285,6 +313,7 @@ Lease& Leases::claim(const AttachSource& request, const Context& context) {
   Lease lease{attach.token, 0, request.segment, attach.sensors};
   lease.stints = Stints(request.dating.run);
   holder_.resize(context.campus.sensors.size());
+  const Round begun_by = latest_start_of_holders(attach.sensors, *this, context.namesakes);
   bool any_strayed = false;
   attach.sensors.for_each([&](SensorId id) {
     start_after_namesakes(id, context);
@@ -294,6 +323,8 @@ Lease& Leases::claim(const AttachSource& request, const Context& context) {
   });
   // A binding source takes no rounds as reported, and a lease at the present must not stand far ahead too.
   lease.reported = context.frontiers.pass_on_holes(attach.sensors, !request.binding && !any_strayed);
+  if (!any_strayed && !request.binding)
+    lease.earlier = earlier_leases_of(attach.sensors, context.frontiers, begun_by);
   Round first_start = ~Round{0};
   attach.sensors.for_each([&](SensorId id) {
     bring_back_if_astray(id, context);

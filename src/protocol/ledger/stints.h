@@ -19,6 +19,7 @@ class Stints {
 
   RunId run() const { return run_; }
   bool empty() const { return run_ == 0 && ended_.empty(); }
+  bool has_had_only(RunId run) const { return run_ == run && ended_.empty(); }
 
   // `passed` is all that the lease has reported or skipped so far.
   void begin(RunId run, RoundSet passed) {

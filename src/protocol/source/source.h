@@ -73,6 +73,10 @@ class Source final : public Machine {
     const std::optional<RunId> run = run_that_passed(stints_, round);
     return run == config_.run ? std::nullopt : run;
   }
+  // Only for a token's first run, and only if the collector has told it.
+  std::optional<EarlierLeases> earlier_leases() const {
+    return config_.token_was_granted ? std::nullopt : EarlierLeases::among(stints_);
+  }
   bool has_former_lease() const { return grant_ && config_.former_token != 0; }
   Round next_round() const { return next_round_; }
   // A Hello may skip what the lease lacks before this round.
