@@ -9,6 +9,8 @@
 **Fix.** A new id also records the calibration of the id that it replaces, and a metric's new definition the error codes, if the metric's name and unit stay.
 The first fix also took the id of a sensor that an earlier edit had removed, so a new meter's first reading went by the removed one's scale. Such ids are passed over.
 
-**Left.** A row from before that removal goes by the new meter's calibration. `test_a_removed_sensors_row_keeps_its_calibration_when_its_name_returns` is expected to fail.
+Then a row from before that removal went by the new meter's calibration, since nothing had the time of the removal. Now an edit that removes sensors records the calibration of one,
+which dates all that its version retired: an entry for each would double a large removal's size for a year. A name that returns with another calibration or unit gets the removed sensor's until that time.
+A removal by 0.8.0 has no time, like all of that release's edits.
 
 **Test.** `tests/e2e/test_former_settings_of_new_ids.py`.

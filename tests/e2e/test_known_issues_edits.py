@@ -9,8 +9,6 @@ from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, readable
 from harness import Json, wait_until
 from site_steps import apply, await_round, campus_of, end, open_gate, pause, present, put
-from test_former_settings import past_row
-from test_former_settings_of_new_ids import with_scale
 from test_gateway_ownership import serving
 from test_known_issues_hosts import host
 from test_restore_gate import restore
@@ -73,14 +71,3 @@ def test_another_directorys_change_of_hands_keeps_its_date(cleanup: ExitStack, c
     wait_until(lambda: readable(site), "the reading")
     site.run("token", "resume")
     assert sum(total for _, _, total in totals(site, former)) == 0
-
-
-@pytest.mark.xfail(reason="a removal records no calibration", strict=False)
-def test_a_removed_sensors_row_keeps_its_calibration_when_its_name_returns(clusters: Clusters) -> None:
-    site = clusters.up(with_scale(2), "--replicas", 1)
-    await_round(site, 6)
-    row = past_row(site, "x", 10)
-    apply(site, campus_of({"s": ["y"]}, 200))
-    apply(site, with_scale(5))
-    site.run("send", "-", "--calibration", "former", stdin=row, check=False)
-    assert [one["sum"] for one in site.results() if one["count"]] in ([], ["20.00"])

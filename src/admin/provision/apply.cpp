@@ -160,6 +160,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   std::vector<PastEdit> undone = edits_since(deployment, current, known);
   Campus wanted = apply_edit_knowing(undone.empty() ? current : undone.back().campus, known, input.campus);
   keep_keys_shut_out(wanted, known);
+  keep_time_of_removals(wanted);
   // A clock that is ahead would put the new settings off.
   if (has_undated_settings(wanted))
     date_former_settings(wanted, std::min(api.status().at("unix_us").get<Micros>(), EventLoop::unix_time()));

@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/bytes.h"
 
@@ -30,12 +31,24 @@ void date(std::map<std::uint32_t, Formers<Value>>& by_id, Micros unix_time) {
   std::erase_if(by_id, [](const auto& each) { return each.second.empty(); });
 }
 
-void pass_on_to_new_ids(Campus& campus, SensorId first_new) {
+// Any other former calibration differs from the one that followed it.
+std::optional<Micros> noted_removal_of(const Campus& campus, SensorId id) {
+  const auto formers = campus.former_calibrations.find(id);
+  if (formers == campus.former_calibrations.end() || !campus.sensors[id].retired()) return std::nullopt;
+  const auto& [until, last] = *formers->second.rbegin();
+  return last == calibration_of(campus.sensors[id]) ? std::optional(until) : std::nullopt;
+}
+
+void pass_on_to_new_ids(const Campus& current, Campus& campus) {
   std::map<std::string_view, SensorId> last_ids;
   for (const auto& [id, formers] : campus.former_calibrations) last_ids[campus.lasting_name(id)] = id;
-  for (SensorId id = first_new; id < campus.sensors.size(); ++id) {
+  for (SensorId id = current.sensors.size(); id < campus.sensors.size(); ++id) {
     const auto last = last_ids.find(campus.lasting_name(id));
-    if (last != last_ids.end()) campus.former_calibrations[id] = campus.former_calibrations.at(last->second);
+    if (last == last_ids.end()) continue;
+    Formers<Calibration> formers = campus.former_calibrations.at(last->second);
+    if (const std::optional<Micros> removal = noted_removal_of(current, last->second))
+      formers.erase(*removal);
+    if (!formers.empty()) campus.former_calibrations[id] = std::move(formers);
   }
 }
 
@@ -60,6 +73,31 @@ void keep_those_of_replaced_sensors(const Campus& current, Campus& next) {
     const std::vector<Decimal>& codes = current.metric_of(last->second).error_codes;
     if (metric >= current.metrics.size() && codes != next.metrics[metric].error_codes)
       next.former_error_codes[metric][undated] = codes;
+  }
+}
+
+// A row from before a removal was measured by the removed sensor, and not by the one that takes its name.
+void keep_those_of_removed_sensors(const Campus& current, Campus& next) {
+  std::map<std::uint32_t, Micros> removals;  // By campus version.
+  for (const auto& [id, formers] : current.former_calibrations) {
+    if (const std::optional<Micros> time = noted_removal_of(current, id)) {
+      Micros& latest = removals[current.sensors[id].retired_in];
+      latest = std::max(latest, *time);
+    }
+  }
+  if (removals.empty() || next.sensors.size() == current.sensors.size()) return;
+  std::unordered_map<std::string_view, SensorId> last_ids;
+  current.sensors.for_each([&](SensorId id, const Sensor&) { last_ids[current.lasting_name(id)] = id; });
+  for (SensorId id = current.sensors.size(); id < next.sensors.size(); ++id) {
+    const auto last = last_ids.find(next.lasting_name(id));
+    if (last == last_ids.end()) continue;
+    const Sensor& removed = current.sensors[last->second];
+    const auto removal = removals.find(removed.retired_in);
+    if (removal == removals.end() || removal->second == undated) continue;
+    Calibration former = calibration_of(removed);
+    const std::string& unit = current.metric_of(last->second).unit;
+    if (former.unit.empty() && unit != next.metric_of(id).unit) former.unit = unit;
+    if (former != calibration_of(next.sensors[id])) next.former_calibrations[id][removal->second] = former;
   }
 }
 
@@ -91,11 +129,25 @@ void keep_former_settings(const Campus& current, Campus& next) {
         calibration_of(sensor) != calibration_of(next.sensors[id]))
       next.former_calibrations[id][undated] = calibration_of(sensor);
   });
-  pass_on_to_new_ids(next, current.sensors.size());
+  pass_on_to_new_ids(current, next);
+  keep_those_of_removed_sensors(current, next);
   keep_those_of_replaced_sensors(current, next);
   for (MetricId id = 0; id < current.metrics.size(); ++id) {
     if (current.metrics[id].error_codes != next.metrics[id].error_codes)
       next.former_error_codes[id][undated] = current.metrics[id].error_codes;
+  }
+}
+
+void keep_time_of_removals(Campus& campus) {
+  std::unordered_set<std::string_view> later_names;
+  for (SensorId id = campus.sensors.size(); id-- > 0;) {
+    const Sensor& sensor = campus.sensors[id];
+    if (sensor.added_in == campus.version) {
+      later_names.insert(campus.lasting_name(id));
+    } else if (sensor.retired_in == campus.version && !later_names.contains(campus.lasting_name(id))) {
+      campus.former_calibrations[id][undated] = calibration_of(sensor);
+      return;
+    }
   }
 }
 

@@ -7,6 +7,8 @@ namespace grove {
 
 // Adds those that the edit overwrites. They apply to no reading until they are dated.
 void keep_former_settings(const Campus& current, Campus& next);
+// If the newest edit removes sensors, adds the calibration of one, whose time is then that of their removal.
+void keep_time_of_removals(Campus& campus);
 bool has_undated_settings(const Campus& campus);
 // Gives them the time of their edit, and drops those that no gateway's lateness reaches.
 void date_former_settings(Campus& campus, Micros unix_time);
