@@ -139,6 +139,9 @@ class Feed {
   void decline(Round round);
   // The same for several feeds, with one wait for the disk if they have one token.
   static void decline(std::span<Feed* const> feeds, Round round);
+  // Before a round is passed with no row, if the program has itself refused an error code in it. After a
+  // restart, that value is then `error_code` again.
+  void note_error_code(Round round);
   // Once attached: whether an earlier run has had this round. It may count, so submit it and do not decline
   // it.
   bool is_repeat(Round round) const;

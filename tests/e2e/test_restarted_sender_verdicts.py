@@ -23,13 +23,18 @@ using namespace std::chrono_literals;
 int main(int, char** arguments) {
   const std::string_view mode = arguments[2];
   grove::Client client(arguments[1]);
-  grove::FeedOptions options{.token = 77, .token_was_granted = mode == "again"};
+  grove::FeedOptions options{.token = 77, .token_was_granted = mode.ends_with("again")};
   options.on_verdict = [](auto, auto, grove::Verdict one) { std::cout << to_string(one) << ' '; };
   grove::Feed feed(client, {"x"}, options);
   client.run_until([&] { return feed.attached() || feed.stopped(); }, 30s);
   for (int round = 0; round < 5; ++round) {
-    feed.add(round, 0, mode == "again" ? 2.0 : 1.0);
+    const bool is_code = mode.starts_with("codes") && round % 2 == 1;
+    feed.add(round, 0, is_code ? 85.0 : mode == "again" ? 2.0 : 1.0);
     if (mode == "declining" && round == 0) feed.decline(round);
+  }
+  if (mode == "codes") {
+    feed.flush();
+    return client.run_until([&] { return feed.settled(); }, 20s) ? 0 : 1;
   }
   feed.say_goodbye();
   client.run_until([&] { return feed.stopped(); }, 20s);
@@ -109,7 +114,6 @@ def test_a_row_with_an_old_and_a_new_error_code(clusters: Clusters, cleanup: Exi
         edit_metric(site, error_codes=[85, 50])
 
 
-@pytest.mark.xfail(reason="no digest is written for a row with no reading", strict=False)
 def test_a_row_with_only_an_error_code(clusters: Clusters, cleanup: ExitStack) -> None:
     site = clusters.up(campus_of({"s": ["x"]}, metric={"error_codes": [85]}), "--replicas", 1)
     for is_first in True, False:
@@ -120,12 +124,17 @@ def test_a_row_with_only_an_error_code(clusters: Clusters, cleanup: ExitStack) -
         sender.abandon()
 
 
-@pytest.mark.xfail(reason="the restart does not know which value the earlier run left out", strict=False)
+def test_a_feeds_rounds_with_only_an_error_code(clusters: Clusters, job: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}, metric={"error_codes": [85]}), "--replicas", 1)
+    for mode in "codes", "codes again":
+        assert tally(job, site, mode) == {"saved": 3, "refused:error_code": 2}
+
+
 def test_a_value_that_is_no_error_code_any_more(clusters: Clusters, cleanup: ExitStack) -> None:
     site = clusters.up(campus_of({"s": ["x", "y"]}, metric={"error_codes": [85, 99]}), "--replicas", 1)
     for is_first in True, False:
         sender = run(cleanup, site, ["x", "y"], True, is_first=is_first)
-        assert sender.send(0, [20, 85]).wait(30).verdicts["x"] == Verdict.SAVED
+        assert sender.send(0, [20, 85]).wait(30).verdicts == {"x": Verdict.SAVED, "y": Verdict.ERROR_CODE}
         sender.abandon()
         edit_metric(site, error_codes=[99])
 

@@ -17,8 +17,10 @@ std::optional<std::vector<std::size_t>> CodedRow::earlier_codes(
     const std::function<bool(Row)>& was_offered) const {
   if (was_offered(whole)) return std::vector<std::size_t>();
   std::map<std::uint64_t, std::vector<std::size_t>> groups;
-  for (const std::size_t position : codes) {
-    const std::uint64_t key = codes.size() <= max_groups ? position : whole[position];
+  std::vector<std::size_t> suspects = codes;
+  suspects.insert(suspects.end(), former_codes.begin(), former_codes.end());
+  for (const std::size_t position : suspects) {
+    const std::uint64_t key = suspects.size() <= max_groups ? position : whole[position];
     (groups.size() < max_groups || groups.contains(key) ? groups[key] : groups.begin()->second)
         .push_back(position);
   }

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <random>
+#include <set>
 
 #include "clients/client/client_state.h"
 #include "clients/client/leap.h"
@@ -333,6 +334,24 @@ class Feed::State {
     parsers.push_back(&client.parsers[campus.series[campus.sensors[*sensor].series].metric]);
   }
 
+  void note_former_codes(SegmentFeed& segment, const std::vector<SensorId>& sensors) const {
+    const Campus& campus = client.campus;
+    std::map<MetricId, std::set<std::uint64_t>> steps_by_metric;
+    for (const auto& [metric, formers] : campus.former_error_codes) {
+      for (const auto& [until, codes] : formers) {
+        for (const Decimal code : codes) {
+          const ParsedValue value = client.parsers[metric].load()->parse(to_string(code));
+          if (!value.refusal) steps_by_metric[metric].insert(value.steps);
+        }
+      }
+    }
+    for (std::size_t position = 0; !steps_by_metric.empty() && position < sensors.size(); ++position) {
+      for (const std::uint64_t steps :
+           steps_by_metric[campus.series[campus.sensors[sensors[position]].series].metric])
+        segment.note_former_code(position, steps);
+    }
+  }
+
   void open_segment(SegmentId segment, const std::vector<SensorId>& sensors) {
     client.allow_connections(1);
     SourceConfig config = source_config(client.campus, sensors, segment_token(options.token, segment));
@@ -350,7 +369,10 @@ class Feed::State {
         segments.emplace_back(client.loop, client.campus.segments[segment].name, client.routes,
                               client.routes.first_route(client.campus, segment), std::move(config),
                               std::move(own_places), report, client.sent_rows.path());
-    if (options.token_was_granted) opened.keep_doubts();
+    if (options.token_was_granted) {
+      opened.keep_doubts();
+      note_former_codes(opened, sensors);
+    }
     if (std::ranges::any_of(sensors, [&](SensorId id) { return client.campus.sensors[id].retired(); }))
       opened.note_retired_ids();
     if (lease != LeaseKind::binding || options.token_was_granted) return;
@@ -402,8 +424,11 @@ void Feed::add(Round round, std::size_t sensor, const Reading& reading) {
   const auto refuse = [&](Verdict verdict) { state.report(round, {&sensor, 1}, verdict); };
   if (sensor >= size()) return refuse(Verdict::unknown_sensor);
   const auto may_have_counted = [&](const SegmentFeed& segment) { return segment.may_be_repeat(round); };
-  if (reading.refusal && !(is_coded(reading.steps) && std::ranges::any_of(state.segments, may_have_counted)))
+  if (reading.refusal &&
+      !(is_coded(reading.steps) && std::ranges::any_of(state.segments, may_have_counted))) {
+    if (is_coded(reading.steps)) note_error_code(round);
     return refuse(*reading.refusal);
+  }
   if (reading.steps == skip) return refuse(Verdict::out_of_range);
   if (round != state.open_round) {
     // Neither of these may close the open round on the other sensors.
@@ -469,6 +494,10 @@ void Feed::decline(std::span<Feed* const> feeds, Round round) {
     for (SegmentFeed& segment : feed->state_->segments) segment.decline(round);
   }
   for (const Feed* const feed : feeds) feed->state_->sync_refusals();
+}
+
+void Feed::note_error_code(Round round) {
+  for (SegmentFeed& segment : state_->segments) segment.note_code(round);
 }
 
 bool Feed::is_repeat(Round round) const {

@@ -97,10 +97,12 @@ std::vector<SegmentFeed::Limit> SegmentFeed::limits_of(const SourceConfig& confi
 }
 
 bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
+  record_coded_rounds(round);
+  coded_rounds_.drop_before(round + 1);
   std::span<const std::uint64_t> row = own_part(feed_row);
   const bool full = is_full(row);
   if (!full) row = without_bad_values(round, row);
-  const std::optional<CodedRow> coded_row = full ? std::nullopt : take_codes();
+  const std::optional<CodedRow> coded_row = take_codes(round, row, full);
   const std::span<const std::uint64_t> offered = coded_row ? coded_row->whole : row;
   const auto await_verdicts = [&] {
     full ? awaited_.add_full(round) : awaited_.add(round, offered);
@@ -192,12 +194,20 @@ std::span<const std::uint64_t> SegmentFeed::without_bad_values(Round round,
   return row_;
 }
 
-// Out of the row that without_bad_values() has returned.
-std::optional<CodedRow> SegmentFeed::take_codes() {
-  if (!is_restart_ || std::ranges::none_of(row_, is_coded)) return std::nullopt;
-  CodedRow found{row_};
-  for (std::size_t sensor = 0; sensor < row_.size(); ++sensor) {
-    if (!is_coded(row_[sensor])) continue;
+// A row that is not full is the one that without_bad_values() has returned, and loses its codes.
+std::optional<CodedRow> SegmentFeed::take_codes(Round round, std::span<const std::uint64_t> row,
+                                                bool is_full) {
+  if (!is_restart_) return std::nullopt;
+  CodedRow found;
+  if (!former_codes_.empty() && may_be_repeat(round)) {
+    for (const auto& [position, steps] : former_codes_) {
+      if (row[position] == steps) found.former_codes.push_back(position);
+    }
+  }
+  if (found.former_codes.empty() && (is_full || std::ranges::none_of(row, is_coded))) return std::nullopt;
+  found.whole.assign(row.begin(), row.end());
+  for (std::size_t sensor = 0; sensor < row.size(); ++sensor) {
+    if (!is_coded(row[sensor])) continue;
     found.whole[sensor] = std::exchange(row_[sensor], no_reading) - coded;
     found.codes.push_back(sensor);
   }
@@ -212,13 +222,29 @@ void SegmentFeed::refuse(Round round, std::span<const std::uint64_t> row, Verdic
   if (!refused.empty()) report_(round, refused, verdict);
 }
 
+void SegmentFeed::note_code(Round round) {
+  if (round >= source_.next_round() && round < no_round) coded_rounds_.add({round, round + 1});
+}
+
+// They are passed with no row, which a restart could not tell from a record that is lost.
+void SegmentFeed::record_coded_rounds(Round below) {
+  if (coded_rounds_.empty()) return;
+  for (const RoundRange rounds : coded_rounds_.ranges()) {
+    for (Round round = rounds.first; round < std::min(rounds.end, below); ++round)
+      sent_rows_.offer_empty(round, row_.size());
+  }
+  coded_rounds_.drop_before(below);
+}
+
 void SegmentFeed::skip_to(Round round) {
+  record_coded_rounds(round);
   source_.skip_to(round);
   leave_if_outdated(round);
   transport_.wake();
 }
 
 void SegmentFeed::leap_to(Round round) {
+  record_coded_rounds(round);
   source_.leap_to(round);
   transport_.wake();
 }

@@ -33,6 +33,10 @@ class SegmentFeed final : private Machine {
   // It is called once, if the segment is refused a lease.
   void on_refusal(std::function<void()> callback) { on_refusal_ = std::move(callback); }
   void keep_doubts() { source_.keep_doubts(); }
+  // An edit has taken this value off the error codes of the sensor at this position. In order of positions.
+  void note_former_code(std::size_t position, std::uint64_t steps) {
+    former_codes_.emplace_back(position, steps);
+  }
 
   // Takes this segment's part of the feed's row. Returns false if it refused all of it, unless an earlier run
   // did.
@@ -48,6 +52,8 @@ class SegmentFeed final : private Machine {
   bool lacks_record() const { return is_restart_ && !sent_rows_.knows_earlier_runs(); }
   // Refuses all of it.
   void refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict);
+  // An error code of this round was refused before it came into a row.
+  void note_code(Round round);
   void skip_to(Round round);
   void leap_to(Round round);
   void decline(Round round);
@@ -88,7 +94,8 @@ class SegmentFeed final : private Machine {
   std::span<const std::uint64_t> own_part(std::span<const std::uint64_t> feed_row);
   bool is_full(std::span<const std::uint64_t> row) const;
   std::span<const std::uint64_t> without_bad_values(Round round, std::span<const std::uint64_t> row);
-  std::optional<CodedRow> take_codes();
+  std::optional<CodedRow> take_codes(Round round, std::span<const std::uint64_t> row, bool is_full);
+  void record_coded_rounds(Round below);
   void refuse(Round round, std::span<const std::uint64_t> row, Verdict verdict);
   void note_refusal(Round round);
   void report(const VerdictRun& run);
@@ -103,6 +110,8 @@ class SegmentFeed final : private Machine {
   SentRows sent_rows_;
   std::vector<std::uint64_t> overloaded_;  // Its part of that row.
   std::map<Round, CodedRow> coded_rows_;
+  std::vector<std::pair<std::size_t, std::uint64_t>> former_codes_;
+  RoundSet coded_rounds_;  // By note_code(), until they are passed.
   bool is_restart_;
   std::string last_problem_;
   std::string name_;

@@ -83,6 +83,10 @@ void SentRows::offer(Round round, std::span<const std::uint64_t> row) {
   unwritten_.push_back(signed_by(run_, unsettled_.back()));
 }
 
+void SentRows::offer_empty(Round round, std::size_t sensor_count) {
+  unwritten_.push_back(signed_by(run_, {round, digest_of(round, std::vector(sensor_count, no_reading))}));
+}
+
 void SentRows::offer_again(Round round, std::span<const std::uint64_t> row) {
   unsettled_.push_back({round, digest_of(round, row)});
 }

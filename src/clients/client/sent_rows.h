@@ -34,6 +34,8 @@ class SentRows {
   // Rounds increase. The second is for a row that will not go out, since the lease has passed its round.
   void offer(Round round, std::span<const std::uint64_t> row);
   void offer_again(Round round, std::span<const std::uint64_t> row);
+  // For a round that this run passes with no reading, having left out error codes.
+  void offer_empty(Round round, std::size_t sensor_count);
   // Whether that run had the same row as this one has offered for the round.
   bool was_offered_by(RunId run, Round round) const;
   bool was_offered_by(RunId run, Round round, std::span<const std::uint64_t> row) const;

@@ -207,6 +207,7 @@ void BackgroundSender::submit(Network& network, Receipt& receipt, const std::vec
     if (std::ranges::binary_search(declined, index)) {
       declining.push_back(&feed);
     } else if (readings[index] == 0) {
+      if (receipt.has_error_code) feed.note_error_code(receipt.round);
       feed.pass_to(receipt.round + 1);
     } else {
       feed.submit(receipt.round,

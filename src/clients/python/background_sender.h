@@ -177,6 +177,7 @@ std::shared_ptr<Receipt> BackgroundSender::parse(Read read) const {
       // A restart's feed must first find out whether an earlier run has saved it.
       if (reading->refusal && !(is_restart_ && is_coded(reading->steps))) [[unlikely]] {
         *cell = static_cast<std::uint8_t>(*reading->refusal);
+        receipt->has_error_code |= is_coded(reading->steps);
         refusals.push_back({static_cast<std::size_t>(cell - receipt->cells.data()), *reading->refusal});
       } else {
         *cell = Receipt::awaited;

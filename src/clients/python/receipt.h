@@ -19,6 +19,7 @@ struct Receipt {
   std::vector<std::uint64_t> steps;     // Until the feeds have them.
   std::vector<std::uint32_t> readings;  // Likewise: how many each segment has to send.
   std::vector<std::uint8_t> cells;      // Dropped once every sensor is saved.
+  bool has_error_code = false;          // One that no feed gets.
   std::size_t saved_count = 0;
   std::atomic<std::size_t> awaited_count = 0;
 };
