@@ -28,6 +28,8 @@ TEST(Hints, ATitleThatLeavesNoDoubtGivesItsUnit) {
   for (const char* title : {"L1 kW", "Phase 2 kW", "Ch 1 kW (avg)"})
     EXPECT_THAT(column(title, "W", "0.02"), counts("20")) << title;
   EXPECT_THAT(column("Point F", "degC", "68"), stops_for("Point F"));
+  for (const char* title : {"Meter 2 kW (avg)", "Meter 2 kW [Max]"})
+    EXPECT_THAT(column(title, "W", "68"), stops_for(title));
   for (const char* title :
        {"CH 500 kW", "Single phase 3 kW", "Heater 3 phase 2 kW", "Phase 9 kW", "Boiler 80 l 2 kW"})
     EXPECT_THAT(column(title, "W", "68"), stops_for(title));

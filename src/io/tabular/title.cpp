@@ -10,6 +10,11 @@ constexpr std::size_t npos = std::string_view::npos;
 
 constexpr std::size_t max_title_bytes = 1024;
 
+bool is_remark(std::string_view bracketed) {
+  const std::string word = folded(bracketed);
+  return is_statistic(word) || word == "average" || word == "maximum" || word == "minimum";
+}
+
 }  // namespace
 
 Title split_title(std::string_view title) {
@@ -34,7 +39,8 @@ Title split_title(std::string_view title) {
       const std::string_view name = head.substr(0, gap);
       const std::string_view unit = trimmed(head.substr(gap + 1));
       const bool is_doubtful = may_be_label_or_rating(name, unit);
-      if (is_doubtful && !bracketed.unit.empty()) break;
+      // The brackets may hold a unit that is unknown.
+      if (is_doubtful && !bracketed.unit.empty() && !is_remark(bracketed.unit)) break;
       return {trimmed(name.substr(0, name.find_last_not_of("/ ") + 1)), unit, false, is_doubtful};
     }
   }

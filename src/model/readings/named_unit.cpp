@@ -24,10 +24,6 @@ constexpr std::pair<std::string_view, std::string_view> doubtful_words[] = {
 
 bool is_number(std::string_view word) { return std::ranges::all_of(word, absl::ascii_isdigit); }
 
-bool is_statistic(std::string_view word) {
-  return is_among({"avg", "mean", "min", "max", "tot", "total", "std"}, word);
-}
-
 // Of a path, the last key that is neither an index nor `value`.
 std::string_view last_key(std::string_view path) {
   while (true) {
@@ -273,6 +269,10 @@ bool is_plainly_wrong(const NamedUnit& named, const Unit* metric_unit) {
 }
 
 }  // namespace
+
+bool is_statistic(std::string_view word) {
+  return is_among({"avg", "mean", "min", "max", "tot", "total", "std"}, word);
+}
 
 bool is_electric(const Unit* unit) {
   return unit != nullptr && (unit->quantity.ends_with("power") || unit->quantity == "energy");

@@ -53,6 +53,9 @@ const Unit* sure_unit_in(std::string_view text);
 // that ends a phrase or follows "in", unless it is a size or a label: "2 m", "Type: K".
 std::vector<std::string_view> units_mentioned_in(std::string_view text);
 
+// Such as "avg", in lower case.
+bool is_statistic(std::string_view word);
+
 // Whether a unit's spelling may mean something else after that text: "Zone C", "Solar 5 kW".
 bool may_be_label_or_rating(std::string_view before, std::string_view unit);
 
