@@ -1,11 +1,11 @@
-"""A gateway that knows only its own site cannot tell a misspelt sensor from another site's."""
+"""Aliases whose sensors a gateway does not have."""
 from contextlib import ExitStack
 from pathlib import Path
 
 from bundle_steps import unpack
 from conftest import Clusters, Machines
 from gateway_harness import HTTP, Gateway
-from site_steps import put
+from site_steps import apply, campus_of, end, put
 from test_site_slices import estate, start
 
 
@@ -19,3 +19,16 @@ def test_a_reading_under_a_misspelt_row_gets_no_success(cleanup: ExitStack, clus
     for line, sensor in [("d a=1,b=2", "nort-y"), ("e value=1", "nort-z")] * 2:
         status, answer = gateway.request("/write", line)
         assert status == 400 and "--aliases" in answer and sensor in answer
+
+
+def test_a_removed_sensors_row_blocks_no_restart(cleanup: ExitStack, clusters: Clusters,
+                                                 tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
+    (tmp_path / "aliases.csv").write_text("name,sensor\na,x\nb,y\n")
+    gateway = Gateway(cleanup, site, *HTTP, "--aliases", tmp_path / "aliases.csv", segment="s")
+    put(gateway, a=1)
+    apply(site, campus_of({"s": ["x"]}))
+    end(gateway)
+    gateway.start()
+    put(gateway, a=2)
+    assert gateway.write("b value=1") == 400

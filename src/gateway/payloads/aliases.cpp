@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "io/tabular/cell_text.h"
 #include "io/tabular/table.h"
 #include "model/campus/lookup.h"
@@ -19,6 +21,10 @@ Aliases read_aliases(const std::filesystem::path& file, const Campus& campus) {
   };
   const Table table(file, check_header, std::nullopt);
   const SensorIndex sensors(campus);
+  std::set<std::string> retired;
+  for (const Sensor& sensor : campus.sensors.stored()) {
+    if (sensor.retired()) retired.insert(normalized(sensor.name));
+  }
   Aliases aliases;
   Aliases of_others;
   for (std::size_t row = 1; row < table.rows(); ++row) {
@@ -27,7 +33,8 @@ Aliases read_aliases(const std::filesystem::path& file, const Campus& campus) {
     if (name.empty() || spelling.empty()) table.fail(row, "a cell is missing");
     const auto id = sensors.find(spelling);
     // One file may serve many sites, so only a reading under this name shows that the row is wrong.
-    if (!id && campus.is_slice()) {
+    // Nor may the removal of a sensor keep the gateway from starting.
+    if (!id && (campus.is_slice() || retired.contains(normalized(spelling)))) {
       of_others.emplace(normalized(name), spelling);
       continue;
     }
