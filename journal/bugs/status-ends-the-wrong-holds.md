@@ -27,3 +27,7 @@ The place now has the element's name. A label is compared if its list had severa
 A value that is older than the present one leaves the place alone. Not mended: a known line carries no place, so a sensor that alternates between two measurements keeps the one that was learnt last.
 
 **Test.** `test_status_without_value.py`, `LabelsInOneListTellItsElementsApart`, `AnElementsStatusEndsTheValuesThatItBrought`, `AQualityBesideNoOtherPointEndsAllHolds`
+
+**Then.** A model found by reading that `link,sensor=hall online=false` had stopped ending holds, since a link is a usual part. A device has no other way to be reached, so that ends them again.
+
+**Test.** `test_a_device_whose_link_is_offline_holds_nothing`

@@ -66,3 +66,15 @@ def test_an_old_line_does_not_move_the_present_value(cleanup: ExitStack, cluster
     site.gateway.write(f"history,sensor=own temp=20 {now_ms() - 3_600_000}")
     site.gateway.write("pump,sensor=own fault=true")
     assert ended(site, ["own.temp"]) == ["own.temp"]
+
+
+def test_a_device_whose_link_is_offline_holds_nothing(cleanup: ExitStack, clusters: Clusters) -> None:
+    names = ["link.temp", "network.temp", "part.temp"]
+    site = held_site(cleanup, clusters, *names)
+    site.start(*HTTP)
+    lines = [f"air,sensor={device} temp=21" for device in ("link", "network", "part")]
+    wait_until(lambda: site.gateway.write(*lines) == 204, "the values to be taken")
+    await_value(site, "part.temp", 21)
+    site.gateway.write("link,sensor=link online=false", "network,sensor=network online=false",
+                       "pump,sensor=part online=false")
+    assert ended(site, names) == ["link.temp", "network.temp"]

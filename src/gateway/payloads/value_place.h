@@ -18,6 +18,7 @@ struct ValuePlace {
   std::string label;  // Its element's name, if that does not name the value.
 };
 
+std::string place_of_line(std::string_view measurement);
 std::string place_of_element(std::string_view name);
 
 // Which held values a status is about, by their places.
