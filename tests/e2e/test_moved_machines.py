@@ -85,3 +85,19 @@ def test_a_machine_with_a_new_address_can_lose_its_units(cleanup: ExitStack, clu
     apply(site, campus)
     machine.run("grove", "install", "-", stdin=json.dumps(bundle_of(site, "second")))
     wait_until(lambda: not machine.units(), "the gateway to end")
+
+
+def test_a_move_of_replicas_lends_no_date_to_an_edit_without_one(clusters: Clusters) -> None:
+    """A restore brings such an edit back with the date of the next record, and a move's is round 0."""
+    def records_after_move(place: int) -> list[str]:
+        campus["addresses"]["collector"] = own_loopback(place)
+        site.campus_file.write_text(json.dumps(campus))
+        site.run("init", site.campus_file)
+        return sorted(record.name for record in (site.dir / "edits").iterdir())
+
+    campus = campus_of({"a": ["x"]}, addresses={"collector": own_loopback(0), "r-a": own_loopback(1)})
+    site = clusters.prepare(campus)
+    site.run("init", site.campus_file, "--replicas", 1)
+    assert (records_after_move(2), records_after_move(3)) == (["2"], ["2", "3"])
+    (site.dir / "edits/3").unlink()
+    assert records_after_move(4) == ["2"]

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
 #include <optional>
 #include <thread>
 
@@ -38,6 +39,25 @@ TEST(Quota, LetsNobodyPassOneWhoWaits) {
   small.reset();
   large.join();
   EXPECT_TRUE(Quota::Share(quota).try_take(10));
+}
+
+TEST(Quota, ServesPartiesInTurn) {
+  Quota quota(1);
+  std::optional<Quota::Share> first(std::in_place, quota);
+  ASSERT_TRUE(first->try_take(1));
+  std::string served;
+  std::list<std::jthread> takers;
+  for (const char party : std::string("aaaabb")) {
+    takers.emplace_back([&, party] {
+      Quota::Share share(quota);
+      share.take(1, {}, std::string(1, party));
+      served += party;
+    });
+    while (quota.waiting() < takers.size()) std::this_thread::sleep_for(1ms);
+  }
+  first.reset();
+  takers.clear();
+  EXPECT_EQ(served, "aababa");
 }
 
 }  // namespace

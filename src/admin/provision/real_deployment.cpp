@@ -58,7 +58,10 @@ bool move_replicas(const Deployment& deployment, const std::filesystem::path& ca
   site.check(deployment, topology);
   issue_keys(deployment, topology);
   site.adopt(deployment, topology, NodeState::as_in_directory);
-  note_edit(deployment, topology.campus(), 0);  // It changes no round.
+  // It changes no round. But an edit before it that has no record would come back with this date.
+  if (const std::uint32_t before = current.campus().version;
+      before == 1 || has_noted_edit(deployment, before))
+    note_edit(deployment, topology.campus(), 0);
   deployment.write_campus(topology.campus(), input.text);
   return true;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <cstdint>
 #include <list>
 #include <map>
 #include <mutex>
@@ -44,12 +45,13 @@ class Quota {
       party_ = std::move(party);
       return true;
     }
-    // Waits for it. Throws Cancelled.
-    void take(std::size_t amount, const std::stop_token& cancellation) {
+    // Waits for it. Parties take turns, so one with many waiting delays another by one. Throws Cancelled.
+    void take(std::size_t amount, const std::stop_token& cancellation,
+              const std::optional<std::string>& party = {}) {
       std::unique_lock lock(quota_.mutex_);
-      const auto place = quota_.queue_.insert(quota_.queue_.end(), this);
+      const auto place = quota_.enqueue(party);
       quota_.freed_.wait(lock, cancellation,
-                         [&] { return quota_.queue_.front() == this && take_if_free(amount); });
+                         [&] { return quota_.queue_.begin() == place && take_if_free(amount); });
       quota_.queue_.erase(place);
       if (!quota_.queue_.empty()) quota_.freed_.notify_all();
       throw_if_cancelled(cancellation);
@@ -70,10 +72,24 @@ class Quota {
 
   explicit Quota(std::size_t amount) : free_(amount) {}
 
+  std::size_t waiting() {
+    const std::lock_guard lock(mutex_);
+    return queue_.size();
+  }
+
  private:
+  // Each waiter's party, by its turn.
+  using Queue = std::multimap<std::uint64_t, std::optional<std::string>>;
+
+  Queue::iterator enqueue(const std::optional<std::string>& party) {
+    std::uint64_t last = queue_.empty() ? 0 : queue_.begin()->first;
+    for (const auto& [turn, other] : queue_) last = other == party ? turn : last;
+    return queue_.emplace(last + 1, party);
+  }
+
   std::mutex mutex_;
   std::condition_variable_any freed_;
-  std::list<const Share*> queue_;
+  Queue queue_;
   std::size_t free_;
   std::map<std::string, std::size_t> held_by_;
 };

@@ -86,7 +86,7 @@ bool Reading::try_room(const Size& size) {
 void Reading::wait_for_room() {
   view_ = {};
   pace_.rest();
-  room_->take(bytes_, cancellation_);
+  room_->take(bytes_, cancellation_, token_);
   take_view();
 }
 
