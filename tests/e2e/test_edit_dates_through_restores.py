@@ -177,6 +177,34 @@ def test_nor_does_it_under_an_old_bundle(clusters: Clusters, tmp_path: Path, los
     assert tenants_of(site, "x", own) == ["next"]
 
 
+def test_no_tenant_reads_the_rounds_around_an_edit_that_has_no_date(cleanup: ExitStack, clusters: Clusters,
+                                                                    tmp_path: Path) -> None:
+    def sum_for(token: dict[str, str]) -> float:
+        return sum(total for _, _, total in totals(site, token))
+
+    def report(value: int, count: int) -> None:
+        await_round(site, 3)
+        put(gateway, x=value)
+        wait_until(lambda: readable(site) == count, "the reading")
+        await_round(site, 3)
+
+    site = clusters.up(x_let_to("former"), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="a"))
+    former = bearer(site, "former")
+    site.run("backup", tmp_path / "backup")
+    report(1, 1)
+    apply(site, x_let_to("next"))
+    (site.dir / "edits/2").unlink()
+    report(10, 2)
+    restore(site, tmp_path / "backup", loses_disk=True)
+    site.run("apply", site.campus_file)
+    gateway.logged("They are sent again")
+    open_gate(site)
+    report(100, 3)
+    site.run("token", "resume")
+    assert (sum_for(former), sum_for(bearer(site, "next"))) == (0, 100)
+
+
 def test_an_edit_from_before_a_bootstrap_keeps_no_round_number(clusters: Clusters) -> None:
     site = clusters.up(x_let_to("former", "tenant"), "--replicas", 1)
     installed = site.dir / "replicas/1/campus.numbered"

@@ -17,8 +17,9 @@ from test_tenants_through_edits import bearer, totals
 
 
 @pytest.mark.xfail(reason="only the directory that made an edit has its date", strict=False)
+@pytest.mark.parametrize("has_the_edit", [True, False])
 def test_an_undone_edit_from_another_directory_keeps_its_date(cleanup: ExitStack, clusters: Clusters,
-                                                              tmp_path: Path) -> None:
+                                                              tmp_path: Path, has_the_edit: bool) -> None:
     def let_to(tenant: str) -> Json:
         return {**rented_to(tenant), "group_by": ["id"]}
 
@@ -31,7 +32,8 @@ def test_an_undone_edit_from_another_directory_keeps_its_date(cleanup: ExitStack
     put(gateway, room=5)
     await_round(site, 2)
     apply(other, let_to("next"))
-    shutil.copy(other.dir / "campus.numbered", site.dir)
+    if has_the_edit:
+        shutil.copy(other.dir / "campus.numbered", site.dir)
     gateway.logged("version 2")
     await_round(site, 2)
     put(gateway, room=7)
