@@ -11,5 +11,3 @@ A model found these, as a tester. In each, acknowledged readings were missing fr
 | A sensor was out of the backup's campus, and had come back. | Its former id stood for it, though nobody awaited that. | Only an id that was in service does. | `GateTest.ASensorThatWasOutOfTheBackupsCampusIsAwaitedWhenItReturns` |
 | A segment was added at an existing relay, and `grove apply` came late. | The backup's sources opened the gate. | [Only a person does](a-restore-without-a-log-opened-its-gate-unasked.md), and the status asks for the edit first. | those of the gate |
 | One of three disks was left, and another replica led first. | The same, since only the first leader's note is logged. | The same. The survivor's note is still not used then, so the status cannot name that gateway. | those of the gate |
-
-A restore whose clock is behind an earlier one's gets a lower history, which running gateways ignore. They lose nothing, and go on after a restart. That is open.

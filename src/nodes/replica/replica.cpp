@@ -204,6 +204,10 @@ void Replica::keep_house() {
     log_line("the operator has overridden the restart rule");
     consensus_.override_restart_rule(term_above_any_earlier());
   }
+  if (const std::optional<HistoryId> known = collector_.history_to_outrank()) {
+    log_line("an earlier restore or override had a faster clock, so this one begins again after it");
+    consensus_.skip_to_term(first_term_of(*known + 1) + 1);  // The first of a history would found a log.
+  }
   scrubber_.set_applied(consensus_.applied_index());
   if (results_.seal_if_idle(now)) consensus_.request_checkpoint();
   cut_log(now);

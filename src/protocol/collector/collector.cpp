@@ -6,6 +6,7 @@
 
 #include "model/campus/removal.h"
 #include "model/campus/restored_ids.h"
+#include "protocol/collector/later_history.h"
 #include "protocol/ledger/edit_kinds.h"
 
 namespace grove {
@@ -297,6 +298,12 @@ std::vector<UseNews> Collector::link_use() const {
   if (!leads()) return {};
   const auto news = std::views::values(mesh_.link_use());
   return {news.begin(), news.end()};
+}
+
+std::optional<HistoryId> Collector::history_to_outrank() const {
+  if (!leads() || ledger_.roll_call().history() != history_of(leader_->term())) return std::nullopt;
+  const HistoryId known = std::max(leader_->later_history(), mesh_.later_history());
+  return must_outrank(known, ledger_) ? std::optional(known) : std::nullopt;
 }
 
 LeaderStatus Collector::leader_status() const {

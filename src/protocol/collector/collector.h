@@ -63,6 +63,8 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   const std::vector<Fork>& forks() const { return forks_; }
   const TokenList& tokens() const { return tokens_; }
   LeaderStatus leader_status() const;
+  // One that a relay or a gateway knows, and after which this leader must begin another.
+  std::optional<HistoryId> history_to_outrank() const;
   // Empty unless this replica leads.
   std::vector<UseNews> link_use() const;
   std::vector<NodeId> linked_relays(Micros now) { return mesh_.responsive_neighbours(now); }

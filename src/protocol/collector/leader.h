@@ -81,6 +81,7 @@ class Leader final : private Epochs::Listener {
   LeaderStatus status() const;
   const TroubleBoard& troubles() const { return troubles_; }
   const WaitingMembers& waiting_members() const { return questions_.waiting_members(); }
+  HistoryId later_history() const { return questions_.later_history(); }
   bool is_overloaded() const { return flow_.is_loaded(); }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/collector/later_history.h"
+
 namespace grove {
 namespace {
 
@@ -158,6 +160,11 @@ void Questions::answer_reports() {
 void Questions::answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer) {
   const Ledger& ahead = feed_.ahead();
   if (!ahead.campus()) return;
+  // This log would take its leases for forged.
+  if (const HistoryId known = history_known_to(report); must_outrank(known, ahead)) {
+    later_history_ = std::max(later_history_, known);
+    return;
+  }
   const std::optional<SegmentId> segment = ahead.segment_of(report);
   if (!segment) return;
   report.segment = *segment;

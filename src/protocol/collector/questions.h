@@ -53,6 +53,8 @@ class Questions {
 
   const std::deque<WaitingCommand>& commands() const { return commands_; }
   const WaitingMembers& waiting_members() const { return waiting_members_; }
+  // The newest that has kept a report from its answer, or 0.
+  HistoryId later_history() const { return later_history_; }
 
  private:
   struct WaitingInquiry {
@@ -87,6 +89,7 @@ class Questions {
   Grace& grace_;
   Barrier barrier_;
   WaitingMembers waiting_members_;
+  HistoryId later_history_ = 0;
   std::deque<WaitingCommand> commands_;
   std::deque<Request> requests_;
   std::set<std::uint64_t> with_gaps_;  // The tokens of those requests that name a gap.

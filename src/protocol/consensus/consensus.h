@@ -76,6 +76,8 @@ class Consensus final : public Machine, public ReplicatedLog {
   // The operator's override, while it waits for peers: see RestartRule::override. It loses whatever only an
   // absent or emptied replica held. `term` must be above any that such a replica can have reached.
   void override_restart_rule(Term term);
+  // For a leader: goes on in this later term, and loses nothing. It may have to be called again.
+  void skip_to_term(Term term);
 
   // Whether another replica would serve the campus better. This one then hands the lead on, and stands last.
   void set_outdone(bool is_outdone) { is_outdone_ = is_outdone; }

@@ -104,6 +104,15 @@ void Consensus::override_restart_rule(Term term) {
   restart_rule_.override();
 }
 
+void Consensus::skip_to_term(Term term) {
+  if (!leads() || term <= storage_.term()) return;
+  if (!members_.empty()) return adopt_term(term);
+  // A lone replica leads only from its core's start.
+  if (storage_.synced_index() != storage_.last().index) return;
+  storage_.save_term(term);
+  start_core(applier_->applied());
+}
+
 void Consensus::start_core(LogPosition committed) {
   RaftCore::Start start{.id = settings_.id,
                         .replica_count = settings_.replica_count,

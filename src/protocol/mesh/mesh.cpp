@@ -120,6 +120,11 @@ void Mesh::admit(MeshLink& link) {
 
 void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
   require_format(survey.version == mesh_version, "a neighbour speaks another version of the protocol");
+  const HistoryId history = history_of(survey.epoch.term);
+  if (self_ == collector_node && history > history_of(epoch().term)) {
+    later_history_ = std::max(later_history_, history);
+    return;
+  }
   const bool repeated = link.peer_epoch == survey.epoch;
   link.peer_epoch = survey.epoch;
   link.has_alarmed = false;
@@ -129,6 +134,8 @@ void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
     return moved_ == survey.epoch || link.id == parent_ ? begin_epoch(survey, link.id, now)
                                                         : decline_survey(link, survey, now);
   }
+  // It may have been restored under a slower clock.
+  if (link.to_collector() && history != 0 && history < history_of(epoch().term)) link.channel->send(survey_);
   if (survey.epoch != epoch()) return;
   routes_.forget(link.id);
 

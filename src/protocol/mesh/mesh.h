@@ -68,6 +68,8 @@ class Mesh {
   // As of the last survey that ended.
   const std::vector<OtherRelease>& other_releases() const { return other_releases_; }
   const std::optional<Alarm>& alarm() const { return alarm_; }
+  // The newest for which a relay has turned a survey down, or 0.
+  HistoryId later_history() const { return later_history_; }
 
   Epoch epoch() const { return survey_.epoch; }
   // The first epoch since the last restart.
@@ -157,6 +159,7 @@ class Mesh {
   UseMeter use_meter_;
   std::unordered_map<NodeId, UseNews> link_use_;
   std::vector<OtherRelease> other_releases_;
+  HistoryId later_history_ = 0;
 };
 
 }  // namespace grove

@@ -1,0 +1,25 @@
+#include "protocol/collector/later_history.h"
+
+namespace grove {
+namespace {
+
+// No clock has named a later one, and terms need room above it.
+constexpr HistoryId last_credible_history = HistoryId{1} << 40;
+
+}  // namespace
+
+HistoryId history_known_to(const GatewayReport& report) {
+  if (const auto* const of_host = std::get_if<HostReport>(&report.content)) return of_host->roster.history;
+  const auto& of_seats = std::get<SeatReport>(report.content);
+  HistoryId known = of_seats.pass.history;
+  for (const SeatedLease& lease : of_seats.leases) known = std::max(known, lease.order.history);
+  return known;
+}
+
+bool must_outrank(HistoryId known, const Ledger& ledger) {
+  const RollCall& roll_call = ledger.roll_call();
+  return roll_call.history() != 0 && known > roll_call.history() && known <= last_credible_history &&
+         (roll_call.is_open() || ledger.seats().awaits_gateways());
+}
+
+}  // namespace grove
