@@ -69,6 +69,7 @@ void Membership::change_journal(JournalId journal, Micros now) {
   request_ = {};
   founded_in_ = 0;
   answers_.clear();
+  leased_segments_.clear();
   doubt(now, never);
 }
 
@@ -94,6 +95,7 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   heard_at_ = now;
   is_retired_ = answer.is_retired;
   given_up_ = answer.given_up;
+  leased_segments_.insert(answer.leased_segments.begin(), answer.leased_segments.end());
   has_elder_ = answer.has_elder;
   is_unsure_ = answer.is_unsure;
   record_.others = answer.hosts;

@@ -37,6 +37,8 @@ class Membership {
   bool has_left_retired() const { return has_left_retired_; }
   // As in a HostAnswer.
   const std::set<SegmentId>& given_up() const { return given_up_; }
+  // Likewise, but a restore takes none away.
+  const std::set<SegmentId>& leased_segments() const { return leased_segments_; }
   // The last that it has heard of.
   HistoryId history() const { return history_; }
   void note_history(HistoryId history) { history_ = history; }
@@ -100,6 +102,7 @@ class Membership {
   bool has_partner_ = false;
   std::set<RetiredPart> predecessors_;
   std::set<SegmentId> given_up_;
+  std::set<SegmentId> leased_segments_;
   HistoryId history_ = 0;
   std::uint64_t goodbye_number_ = 0;
   std::optional<Doubt> doubt_;

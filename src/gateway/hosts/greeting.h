@@ -15,10 +15,11 @@ struct Greeting {
   journal::HostName to;
   Purpose purpose = Purpose::journal;
   Trailing<std::uint32_t> version{gateway_protocol_version};
+  Trailing<bool> asks_for_keys{false};  // The other end then sends its KeyProofs next.
   // From an envoy, one in which the host is alone. The answer has only the revision under which that leads.
   Trailing<journal::Roster> roster;
 
-  GROVE_FIELDS(journal, from, to, purpose, version, roster)
+  GROVE_FIELDS(journal, from, to, purpose, version, asks_for_keys, roster)
 };
 
 Bytes bytes_of(const Greeting& greeting);

@@ -81,8 +81,17 @@ std::string HostNetwork::address() const { return address_text({listening_.host,
 void HostNetwork::set_hosts(journal::JournalId journal, std::vector<HostEntry> others) {
   journal_ = journal;
   others_ = std::move(others);
+  if (!may_be_of_0_8_) {
+    may_be_of_0_8_.emplace();
+    for (const HostEntry& other : others_) may_be_of_0_8_->insert(other.name);
+  }
   next_knock_ = 0;
   wake();
+}
+
+void HostNetwork::demand_keys(KeyProofs proofs, std::vector<std::string> segments) {
+  proofs_.emplace(std::move(proofs));
+  guarded_ = std::move(segments);
 }
 
 void HostNetwork::reconfigure(NetworkSettings of_a_segment, const Campus& campus) {
@@ -145,8 +154,13 @@ void HostNetwork::end(ConnectionId connection, Micros now) {
 }
 
 void HostNetwork::greet(ConnectionId connection) {
-  const Link& link = links_.at(connection);
+  Link& link = links_.at(connection);
+  for (const std::string& segment : guarded_) {
+    if (link.purpose != Purpose::knock && segment != link.segment && proofs_->has_key(segment))
+      link.demanded.push_back(segment);
+  }
   Greeting greeting{journal_, self_, link.host, link.purpose};
+  greeting.asks_for_keys = !link.demanded.empty();
   if (link.leads_under) greeting.roster.emplace().revision = *link.leads_under;
   tls_.send(connection, bytes_of(greeting));
 }
@@ -165,7 +179,7 @@ Machine* HostNetwork::machine_of(const Link& link) const {
   return link.purpose == Purpose::journal ? machine_ : link.is_dialled ? request_dialler_ : request_acceptor_;
 }
 
-void HostNetwork::take_greeting(Link& link, const Greeting& greeting) {
+bool HostNetwork::take_greeting(Link& link, const Greeting& greeting) {
   require_format(greeting.to == self_, "it asks for another host");
   require_format(!link.is_dialled || greeting.from == link.host, "another host has its address");
   link.journal = greeting.journal;
@@ -175,13 +189,13 @@ void HostNetwork::take_greeting(Link& link, const Greeting& greeting) {
   if (greeting.purpose == Purpose::knock || !is_listed(link)) {
     if (!link.is_dialled) link.purpose = Purpose::knock;
     has_knock_ |= !link.is_dialled && journal_ != 0;
-    return;
+    return false;
   }
   if (greeting.purpose == Purpose::envoy) {
     require_format(!link.is_dialled && hear_envoy_, "this host takes no such calls");
     link.purpose = Purpose::knock;
     link.leads_under = hear_envoy_(greeting.roster.value_or(journal::Roster()));
-    return;
+    return false;
   }
   if (!link.is_dialled) link.purpose = greeting.purpose;
   require_format(machine_of(link) != nullptr, "this host takes no such calls");
@@ -192,8 +206,43 @@ void HostNetwork::take_greeting(Link& link, const Greeting& greeting) {
     }
     require_format(link.ends_with != 0, "it passes requests on, but takes no part in the journal");
   }
-  link.is_greeted = true;
-  link.greeting_due = never;
+  return true;
+}
+
+Bytes HostNetwork::proof_context(ConnectionId connection, bool is_of_dialler) const {
+  Bytes context = tls_.binding(connection);
+  require_format(!context.empty(), "its connection has ended");
+  context.push_back(is_of_dialler ? 1 : 0);
+  return context;
+}
+
+bool HostNetwork::take_opening(ConnectionId connection, ByteView& bytes, Micros now) {
+  Link& link = links_.at(connection);
+  if (!link.awaits_proofs) {
+    const std::optional<Greeting> greeting = gather_greeting(link.greeting, bytes);
+    if (!greeting) return false;
+    const bool goes_on = take_greeting(link, *greeting);
+    if (!link.is_dialled) greet(connection);
+    if (!goes_on) {
+      end(connection, now);
+      return false;
+    }
+    if (greeting->asks_for_keys.value_or(false)) {
+      require_format(proofs_.has_value(), "it asks for keys too early");
+      tls_.send(connection, proofs_->prove(proof_context(connection, link.is_dialled)));
+    }
+    if (greeting->version) may_be_of_0_8_->erase(link.host);
+    if (link.demanded.empty() || may_be_of_0_8_->contains(link.host)) return true;
+    require_format(greeting->version.has_value(), "it runs an earlier release: upgrade it");
+    link.awaits_proofs = true;
+  }
+  if (!gather_proofs(link.proofs, bytes)) return false;
+  const std::optional<std::string> unproved = proofs_->first_unproved(
+      link.demanded, std::exchange(link.proofs, {}), proof_context(connection, !link.is_dialled));
+  if (!unproved) return true;
+  throw MalformedInput(fmt::format(
+      "it lacks the key of segment {}, or has another than this host. Install the newest bundles on both",
+      *unproved));
 }
 
 void HostNetwork::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
@@ -205,11 +254,9 @@ void HostNetwork::on_connected(ConnectionId connection, const Peer& peer, Micros
 
 void HostNetwork::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   if (Link& link = links_.at(connection); !link.is_greeted) {
-    const std::optional<Greeting> greeting = gather_greeting(link.greeting, bytes);
-    if (!greeting) return;
-    take_greeting(link, *greeting);
-    if (!link.is_dialled) greet(connection);
-    if (!link.is_greeted) return end(connection, now);
+    if (!take_opening(connection, bytes, now)) return;
+    link.is_greeted = true;
+    link.greeting_due = never;
     machine_of(link)->on_connected(connection, {Peer::Role::source, link.host}, now);
   }
   const auto found = links_.find(connection);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "gateway/hosts/greeting.h"
+#include "gateway/hosts/key_proofs.h"
 #include "io/net/tls_transport.h"
 
 namespace grove {
@@ -13,6 +15,7 @@ namespace grove::gateway {
 
 // The connections among a journal's hosts. To the machine, a host is Peer{Peer::Role::source, its name}.
 // Each end proves its segment by TLS, and then names the journal and both hosts in a greeting.
+// Either may then ask for proofs of further segments' keys.
 // Use it on the loop's thread only.
 class HostNetwork final : public Transport, private Machine {
  public:
@@ -26,6 +29,8 @@ class HostNetwork final : public Transport, private Machine {
   std::string address() const;
   // Nobody else is let in, and nobody at all before the first call.
   void set_hosts(journal::JournalId journal, std::vector<journal::HostEntry> others);
+  // From now on a host is let in only with the keys of these segments, as far as this machine has them.
+  void demand_keys(KeyProofs proofs, std::vector<std::string> segments);
   // Whether a host of this journal has called since the last time, whose entry may be missing or old.
   bool take_knock() { return std::exchange(has_knock_, false); }
   // For the calls of a listed host's Envoy.
@@ -68,6 +73,9 @@ class HostNetwork final : public Transport, private Machine {
     journal::HostName host;  // Of an accepted one, only once it is greeted.
     std::string segment;
     Bytes greeting;
+    std::vector<std::string> demanded;  // The segments whose keys it has been asked to prove.
+    bool awaits_proofs = false;
+    Bytes proofs;
     Micros greeting_due = never;
     ConnectionId ends_with = 0;
     std::optional<Revision> leads_under;  // For an envoy.
@@ -85,7 +93,11 @@ class HostNetwork final : public Transport, private Machine {
   void knock(Micros now);
   void end(ConnectionId connection, Micros now);
   void greet(ConnectionId connection);
-  void take_greeting(Link& link, const Greeting& greeting);
+  // False if the call ends with the greetings.
+  bool take_greeting(Link& link, const Greeting& greeting);
+  // Takes what precedes the machine's bytes. True once that is all.
+  bool take_opening(ConnectionId connection, ByteView& bytes, Micros now);
+  Bytes proof_context(ConnectionId connection, bool is_of_dialler) const;
   bool is_listed(const Link& link) const;
   bool is_over(const Link& link, Micros now) const;
   Machine* machine_of(const Link& link) const;
@@ -100,6 +112,10 @@ class HostNetwork final : public Transport, private Machine {
   Machine* request_acceptor_ = nullptr;
   journal::JournalId journal_ = 0;
   std::vector<journal::HostEntry> others_;
+  std::optional<KeyProofs> proofs_;
+  std::vector<std::string> guarded_;
+  // The hosts that it knew at its start, and has not met since with this release. 0.8.0 can prove nothing.
+  std::optional<std::set<journal::HostName>> may_be_of_0_8_;
   std::map<ConnectionId, Link> links_;
   Micros next_knock_ = 0;
   bool has_knock_ = false;

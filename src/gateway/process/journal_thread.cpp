@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/host/guarded_segments.h"
+
 namespace grove::gateway {
 
 JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& writer,
@@ -9,6 +11,7 @@ JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& wr
                              journal::Run run, JournalLimits limits)
     : intake_(intake),
       folder_(folder),
+      proofs_(Deployment(settings.deployment)),
       network_(loop_, folder.record().name, of_a_segment, settings.copy_address, folder.address()),
       address_(network_.address()),
       scribe_(
@@ -81,11 +84,18 @@ void JournalThread::seek_missing_member(Micros now) {
   envoy_.seek(*member, std::move(greeting), now);
 }
 
+void JournalThread::review_guarded_segments(const Host& host) {
+  const std::tuple basis(host.campus(), host.membership.record().journal,
+                         host.membership.leased_segments().size());
+  if (std::exchange(guards_basis_, basis) != basis) network_.demand_keys(proofs_, guarded_segments(host));
+}
+
 bool JournalThread::exchange() {
   const std::uint64_t before = writes_ended_;
   const bool has_work = intake_.with_host([&](Host& host) {
     is_woken_ = false;
     if (network_.take_knock()) host.membership.ask_again();
+    review_guarded_segments(host);
     const bool has_more = scribe_.exchange(host, Intake::now());
     writes_ended_ = host.admission().spool.writes_ended();
     return has_more;

@@ -40,10 +40,14 @@ class JournalThread final : private Machine {
   void on_closed(ConnectionId connection, Micros now) override { scribe_.on_closed(connection, now); }
   Micros poll(Micros now) override;
   bool exchange();
+  void review_guarded_segments(const Host& host);
   void seek_missing_member(Micros now);
 
   Intake& intake_;
   const SpoolFolder& folder_;
+  const KeyProofs proofs_;
+  // What the guarded segments were last worked out from.
+  std::tuple<std::shared_ptr<const Campus>, journal::JournalId, std::size_t> guards_basis_;
   EventLoop loop_;
   HostNetwork network_;
   const std::string address_;

@@ -53,6 +53,7 @@ class Connection final : private EventLoop::Watcher {
   void close();
 
   Transit transit() const;
+  Bytes binding() const { return session_ ? session_->binding() : Bytes(); }
   ConnectionId id() const { return id_; }
   // The one dialled, or the one that authenticated.
   const Peer& peer() const { return peer_; }

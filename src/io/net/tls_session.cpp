@@ -70,6 +70,15 @@ std::uint32_t TlsSession::peer_key_generation() const {
   return read_key_generation(*SSL_get0_peer_certificate(ssl_.get()));
 }
 
+Bytes TlsSession::binding() const {
+  constexpr std::string_view label = "EXPORTER-Channel-Binding";  // RFC 9266.
+  constexpr std::size_t binding_bytes = 32;
+  Bytes secret(binding_bytes);
+  const int status = SSL_export_keying_material(ssl_.get(), secret.data(), secret.size(), label.data(),
+                                                label.size(), nullptr, 0, 0);
+  return status == 1 ? secret : Bytes();
+}
+
 bool TlsSession::is_peer_trusted_by(const TlsContext& context) const {
   if (SSL_get_SSL_CTX(ssl_.get()) == context.get()) return true;
   const OpensslHandle<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());

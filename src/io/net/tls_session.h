@@ -34,6 +34,8 @@ class TlsSession {
   std::uint32_t peer_key_generation() const;
   // Whether the authority of a context, which may be newer than its own, has signed that.
   bool is_peer_trusted_by(const TlsContext& context) const;
+  // After the handshake: a secret that only the two ends of this session have.
+  Bytes binding() const;
   // Returns the filled start of `room`, which must exceed `input` by max_record_bytes.
   ByteView decrypt(ByteView input, std::span<std::uint8_t> room, Bytes& output);
   // After decrypt(): it has nothing more to give before this many bytes have come.

@@ -92,6 +92,11 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     return connection != nullptr ? connection->transit() : Transit{};
   }
 
+  Bytes binding(ConnectionId id) {
+    const Connection* connection = find(id);
+    return connection != nullptr ? connection->binding() : Bytes();
+  }
+
   TransportLimits limits;
   Machine* machine = nullptr;
   Micros lag = 0;
@@ -293,6 +298,8 @@ void TlsTransport::note_protocol_error(ConnectionId connection, std::string_view
 void TlsTransport::doze(ConnectionId awaited, Micros until) { state_->doze(awaited, until); }
 
 Transit TlsTransport::transit(ConnectionId connection) const { return state_->transit(connection); }
+
+Bytes TlsTransport::binding(ConnectionId connection) const { return state_->binding(connection); }
 
 Micros TlsTransport::lag() const { return state_->lag; }
 

@@ -52,6 +52,8 @@ class TlsTransport final : public Transport {
   // The whole loop dozes.
   void doze(ConnectionId awaited, Micros until) override;
   Transit transit(ConnectionId connection) const override;
+  // A secret that only its two ends have. Empty unless it is open.
+  Bytes binding(ConnectionId connection) const;
   Micros lag() const override;
 
  private:

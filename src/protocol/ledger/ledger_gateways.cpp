@@ -128,6 +128,13 @@ GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micro
       if (seats_.is_given_up({segment, content.journal}, seat_view())) content.given_up.insert(segment);
     }
   }
+  if (content.journal != 0) {
+    for (const SegmentId segment : seats_.segments_of(content.journal)) {
+      const SeatBook::Account& account = seats_.accounts().at({segment, content.journal});
+      if (account.holds_rounds() || account.last_learned != Revision{})
+        content.leased_segments.insert(segment);
+    }
+  }
   content.is_unsure = seats_.is_unsure(content.journal);
   // After a restore, the elder may be one that is long gone.
   content.has_elder =

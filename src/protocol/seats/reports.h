@@ -169,9 +169,11 @@ struct HostAnswer {
   bool has_elder = false;
   std::set<RetiredPart> predecessors;  // Of the other journals of its segments.
   bool is_unsure = false;  // Since a restore, only a person can tell that it was not retired or outdated.
-  std::set<SegmentId> given_up;  // If it is retired: where the log takes nothing more of it.
+  std::set<SegmentId> given_up;         // If it is retired: where the log takes nothing more of it.
+  std::set<SegmentId> leased_segments;  // Where it has had a lease, or has an offer.
 
-  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder, predecessors, is_unsure, given_up)
+  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder, predecessors, is_unsure, given_up,
+               leased_segments)
 };
 
 struct SensorsFrom {

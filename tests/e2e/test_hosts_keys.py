@@ -1,0 +1,54 @@
+"""A host gets a copy only with the keys of all of its gateway's segments."""
+import shutil
+from contextlib import ExitStack
+from dataclasses import replace
+
+from conftest import Clusters
+from gateway_harness import Gateway
+from harness import Cluster, wait_until
+from site_steps import campus_of, put
+from test_known_issues_hosts import SECOND_COPY, host
+
+CAMPUS = campus_of({"s1": ["x"], "s2": ["y"]})
+REFUSAL = "lacks the key of segment s2"
+
+
+def without_second_key(site: Cluster) -> Cluster:
+    partial = replace(site, dir=site.dir.with_name("partial"))
+    shutil.copytree(site.dir, partial.dir, ignore=shutil.ignore_patterns("data", "logs", "*.sock"))
+    shutil.rmtree(partial.dir / "segments/s2")
+    return partial
+
+
+def is_refused(newcomer: Gateway, by: Gateway) -> bool:
+    wait_until(lambda: REFUSAL in by.log_file.read_text() or SECOND_COPY in newcomer.log_file.read_text(),
+               "the hosts to meet")
+    return SECOND_COPY not in newcomer.log_file.read_text()
+
+
+def test_a_host_gets_a_copy_once_it_has_all_keys(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(CAMPUS, "--replicas", 1)
+    partial = without_second_key(site)
+    first = host(cleanup, site, "first", "s*", "--name", "g").fully_ready()
+    put(first, y=1)
+    second = host(cleanup, partial, "second", "s1", "--name", "g")
+    assert is_refused(second, by=first)
+    put(first, y=2)
+    assert not list(site.dir.with_name("second").glob("journal/*.records"))
+    shutil.copytree(site.dir / "segments/s2", partial.dir / "segments/s2")
+    second.logged(SECOND_COPY)
+
+
+def test_another_key_under_the_segments_name_does_not_pass(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(CAMPUS, "--replicas", 1)
+    partial = without_second_key(site)
+    shutil.copytree(partial.dir / "segments/s1", partial.dir / "segments/s2")
+    first = host(cleanup, site, "first", "s*", "--name", "g").fully_ready()
+    assert is_refused(host(cleanup, partial, "second", "s1", "--name", "g"), by=first)
+
+
+def test_a_gateway_gains_a_segment_whose_key_has_reached_one_host(cleanup: ExitStack,
+                                                                  clusters: Clusters) -> None:
+    site = clusters.up(CAMPUS, "--replicas", 1)
+    put(host(cleanup, without_second_key(site), "first", "s1", "--name", "g").ready(), x=1)
+    put(host(cleanup, site, "second", "s*", "--name", "g").fully_ready(), y=1)
