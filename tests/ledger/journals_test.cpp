@@ -206,6 +206,15 @@ TEST_F(JournalsTest, ARestoreSendsNoOnlyMemberBackToOneThatItHasLeft) {
   EXPECT_NE(send(moved).journal, 1);
 }
 
+TEST_F(JournalsTest, AHostThatHasMissedAnAnswerIsNotAwaitedAsASpare) {
+  ASSERT_EQ(send({0, 7, "east", 1, {"b"}}).journal, 1);
+  ASSERT_EQ(send({0, 7, "east", 1, {"b"}}, 0).journal, 7);
+  PlainJournal(*this, 7, 1).tell();
+  const GatewayReport report{0, HostReport{7, 8, "east", 1, {"b"}}};
+  if (!ledger.peek(report, now)) commit(report);
+  EXPECT_EQ(send(primary).hosts.size(), 1);
+}
+
 TEST_F(JournalsTest, ASuccessorRemindsARestoredLogOfARetirement) {
   journal.serve(1, sensor_range(4, 6));
   const Bytes backup = checkpoint();

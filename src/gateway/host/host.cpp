@@ -413,10 +413,13 @@ void Host::review_question(Instant now) {
   const bool has_other_sensors = leads_ && reported_digest_ != sensors_digest_;
   const bool is_urgent = own.is_free || awaits_partner || says_goodbye || has_other_sensors ||
                          (leads_ && !is_in_touch(true, now.steady));
+  // The collector looks for its partner's journal only in a segment whose key it has shown.
+  const bool seeks_partner = leads_ && own.is_free && now.steady - asking_since_ >= Membership::asking_time;
   bool is_new = membership.review(std::move(own), is_urgent, now.steady);
   if (is_new) reported_digest_ = leads_ ? std::optional(sensors_digest_) : std::nullopt;
 
-  if (!segments_.empty() && now.steady - std::max(asking_since_, membership.unanswered_since()) >= second) {
+  const bool is_unanswered = now.steady - std::max(asking_since_, membership.unanswered_since()) >= second;
+  if (!segments_.empty() && (is_unanswered || (seeks_partner && is_new))) {
     around.wake_uplink(asking_segment_);
     const auto next = segments_.upper_bound(asking_segment_);
     asking_segment_ = next == segments_.end() ? *segments_.begin() : *next;
@@ -445,8 +448,9 @@ bool Host::has_finished(Instant now) const {
 }
 
 bool Host::has_left(Instant now) const {
-  // A spare may have been made a member unawares, and the other would then wait for it.
-  const Micros patience = !leads_ && role_.members > 0 ? journal::spare_memory : farewell_time;
+  // A spare may have been made a member unawares, and either of the two would then wait for the other.
+  const bool may_be_awaited = leads_ ? !membership.record().others.empty() : role_.members > 0;
+  const Micros patience = may_be_awaited ? journal::spare_memory : farewell_time;
   return finished_at_ != never && (now.steady - finished_at_ >= patience || membership.has_said_goodbye());
 }
 

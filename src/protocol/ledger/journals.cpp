@@ -67,6 +67,25 @@ bool is_of_gateway(const Journals::Entry& entry, const HostReport& report) {
          entry.sensors_digest == report.sensors_digest;
 }
 
+// The other journals of its segments that list the host as a spare, by an answer that it has missed. Their
+// only member would wait for it after a restart.
+std::set<JournalId> awaiting_in_vain(const HostReport& report, const Journals& journals,
+                                     const SeatBook& seats, HistoryId history) {
+  std::set<JournalId> found;
+  if (!journals.all().contains(report.journal)) return found;
+  for (const SegmentId segment : seats.segments_of(report.journal)) {
+    for (const auto& [key, account] : seats.accounts_in(segment)) {
+      const Journals::Entry& other = journals.all().at(key.journal);
+      const journal::Roster& roster = other.keeper.roster();
+      if (key.journal != report.journal && roster.revision.history == history &&
+          !roster.has(report.host.name) &&
+          std::ranges::count(other.hosts, report.host.name, &HostEntry::name) > 0)
+        found.insert(key.journal);
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 bool Journals::is_within_limits(const HostReport& report) {
@@ -179,7 +198,8 @@ std::optional<HostAnswer> Journals::peek(const HostReport& report, SegmentId seg
   if (journal == 0) return HostAnswer{};
   const auto found = entries_.find(journal);
   if (journal != report.journal || found == entries_.end() || !report.roster.wanted.empty() ||
-      departed_host(report, segment, seats, history))
+      departed_host(report, segment, seats, history) ||
+      !awaiting_in_vain(report, *this, seats, history).empty())
     return std::nullopt;
   // How far a journal has come is not worth an entry of the log, since its leases show that.
   HostReport calm = report;
@@ -203,6 +223,10 @@ HostAnswer Journals::take(const HostReport& report, SegmentId segment, SeatBook&
     if (report.journal != 0 || key.journal == journal) continue;
     Entry& other = entries_.at(key.journal);
     if (!other.keeper.roster().has(report.host.name)) strike_off(other, report.host.name, history);
+  }
+  if (journal == report.journal) {
+    for (const JournalId other : awaiting_in_vain(report, *this, seats, history))
+      strike_off(entries_.at(other), report.host.name, history);
   }
   // One that a restore has taken out of the log is of an earlier history.
   const journal::RosterKeeper keeper(journal == report.journal ? 0 : history);
