@@ -1,6 +1,7 @@
 #include "protocol/collector/retirement.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/ledger_rig.h"
 
@@ -92,6 +93,14 @@ TEST(LifeCheck, ALostGatewayIsRetiredThoughItsSuccessorHasAllItsSensors) {
   const Retirement left = narrow_down(sensor_range(0, 4), {{1, 2}}, signs);
   EXPECT_THAT(left.journals, ElementsAre(7));
   EXPECT_EQ(left.sensors, sensor_range(0, 2));
+}
+
+// Only the first holder of a sensor is meant, for as long as its lease is open.
+TEST_F(RetirementTest, KnownIssueALostSuccessorIsNotRetiredWhileItsPredecessorTakesLateReadings) {
+  first.want({}).end(1, 5).tell();
+  PlainJournal(*this, 2, 0).serve(2, sensor_range(0, 2), 5);
+  board.note_alive(1, second);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(objection()), "objection");
 }
 
 TEST_F(RetirementTest, APrimaryThatWaitsIsKept) {

@@ -34,6 +34,10 @@ class Contract {
   void place(Sensor sensor, const Place& place);
   // Its holds may end in any open round, since it may be changing gateways.
   void doubt_holds(Sensor sensor) { sensors_.at(sensor).doubt_holds(final_below_, true); }
+  // For a reading that no gateway holds. Its round may be final before its sender hears of that.
+  void doubt_holds_from(const Reading& reading) {
+    sensors_.at(reading.sensor).doubt_holds(std::min<Round>(final_below_, reading.time / period_), true);
+  }
   // The same, but a value that was sent early keeps its hold if its time comes after settle().
   void doubt_running_holds(Sensor sensor) { sensors_.at(sensor).doubt_holds(final_below_, false); }
   // As doubt_holds() for all sensors, and for those that are added before settle().

@@ -14,6 +14,7 @@ void SensorRecord::place(const Place& place) {
 
 void SensorRecord::doubt_holds(Round from, bool covers_early) {
   if (doubts_.empty() || doubts_.back().until != end_of_time) doubts_.push_back({from});
+  doubts_.back().first_round = std::min(doubts_.back().first_round, from);
   doubts_.back().covers_early |= covers_early;
 }
 

@@ -140,9 +140,10 @@ def test_the_journal_waits_for_new_hosts_if_all_its_own_are_dismissed(cleanup: E
     wait_until(lambda: any(one.process.poll() == 0 for one in former.values()), "one host to leave")
     pause(2)
     successor = run_bundle(cleanup, site, own_loopback(7))
+    # Until then a former host may answer for it, just before it hands over.
+    assert [one.process.wait(30) for one in former.values()] == [0, 0]
     wait_until(lambda: successor.request("/ready")[0] == 200, "the successor")
     assert successor.write(f"x value=2 {late_ms}") == 204
-    assert [one.process.wait(30) for one in former.values()] == [0, 0]
 
 
 def test_hosts_are_installed_replaced_rekeyed_and_removed(cleanup: ExitStack, clusters: Clusters,

@@ -30,6 +30,8 @@ class BrokerNode {
   std::optional<std::uint64_t> watcher() const {
     return line_ && emptied_by_ == line_count_ ? std::optional(line_count_) : std::nullopt;
   }
+  // Its gateway was away, though the connection has lasted.
+  void note_absence() { emptied_by_ = 0; }
   std::function<void(std::string_view topic)>& on_gateway_publish() { return session_.on_client_publish; }
 
   // For the hosts. Null while the broker is out of reach.

@@ -63,7 +63,7 @@ void DirectSender::on_verdicts(const VerdictRun& run) {
       const contract::Reading& reading = row->second[position];
       if (run.verdict == Verdict::saved) {
         tally(Sight::direct_reading);
-        scene_.contract.doubt_holds(reading.sensor);
+        scene_.contract.doubt_holds_from(reading);
         scene_.acknowledge(scene_.sensors.at(campus_->sensors[ids_[position]].name), reading, token_);
       } else {
         scene_.contract.refuse(reading);

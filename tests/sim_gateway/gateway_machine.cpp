@@ -119,8 +119,14 @@ bool Gateway::awaits_former_host(HistoryId history) {
       return other.runs() && other.disk.record.journal == machine.disk.record.journal &&
              other.process()->host().role().is_current;
     };
-    if (!machine.runs() || std::ranges::any_of(machines, could_tell)) return false;
+    if (!machine.runs()) return false;
     const gateway::Host::Role& role = machine.process()->host().role();
+    // A restored keeper cannot tell that a lost member has not gone on alone.
+    const auto is_lost = [&](const journal::HostName& host) { return find(host) == nullptr; };
+    if (role.is_member && role.roster.history != history &&
+        std::ranges::any_of(machine.disk.roster().names(), is_lost))
+      return true;
+    if (std::ranges::any_of(machines, could_tell)) return false;
     const bool has_restarted_alone =
         machine.disk.roster().names() == std::vector{machine.name()} && !machine.process()->has_served();
     return role.is_member && !role.is_current && (role.roster.history != history || has_restarted_alone) &&

@@ -77,6 +77,11 @@ void GatewayProcess::hang_up(bool peers_notice) {
 }
 
 void GatewayProcess::set_frozen(bool is_frozen) {
+  constexpr Micros shortest_absence = 3 * second;  // docs/mqtt.md
+  const Micros time = scene_.world.network.now();
+  if (!is_frozen_) frozen_at_ = time;
+  if (time - frozen_at_ >= shortest_absence && host_.leads() && machine_.gateway.broker)
+    machine_.gateway.broker->note_absence();
   is_frozen_ = is_frozen;
   machine_.among_hosts->set_paused(is_frozen);
   for (auto& [segment, link] : links_) link.cable.host.set_paused(is_frozen);

@@ -86,6 +86,7 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   const std::vector<std::string> segments_ = gateway_.settings.choice.segments;  // As it was started.
   bool has_ended_ = false;
   bool is_frozen_ = false;
+  Micros frozen_at_ = 0;
   bool has_served_ = false;
   std::vector<std::function<void()>> overdue_;  // What a freeze has put off.
   std::shared_ptr<const Campus> directory_;     // As it was last read.

@@ -204,7 +204,7 @@ void Site::ride_out_one_fault() {
     gateway::Host& host = machine.process()->host();
     // With long rounds, devices write too seldom to show it.
     if (scene_.clock.period > second) {
-      host.admission().spool.flush();
+      host.admission().spool.add_note({"a sign of life", true});
       host.request_write();
     }
     const std::uint64_t ended = host.admission().spool.writes_ended();

@@ -46,10 +46,17 @@ Operator::Operator(Scene& scene, Reader& reader, std::deque<Gateway>& gateways, 
 
 void Operator::tend() {
   world_.network.after(random_.between(1, 400) * millisecond, [this] { tend(); });
+  const auto has_seat = [](const GatewayMachine& machine) {
+    return machine.runs() && machine.process()->host().leads() &&
+           machine.process()->host().admission().seats.has_any_seat();
+  };
   for (Gateway& gateway : gateways_) {
+    // Hosts that have nothing to keep need not find each other.
+    const GatewayMachine* const primary = gateway.primary();
+    const bool has_nothing = !gateway.has_sensors() || (gateway.is_dismissed && primary != nullptr &&
+                                                        std::ranges::none_of(gateway.machines, has_seat));
     if (gateway.mending != Gateway::Mending::nothing &&
-        (gateway.has_two_copies(history_) ||
-         (is_calm() && !gateway.has_sensors() && !gateway.has_waiting_member())))
+        (gateway.has_two_copies(history_) || (is_calm() && has_nothing && !gateway.has_waiting_member())))
       gateway.mending = Gateway::Mending::nothing;
     for (GatewayMachine& machine : gateway.machines) supervise(machine);
   }
