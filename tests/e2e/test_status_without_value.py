@@ -78,3 +78,28 @@ def test_a_device_whose_link_is_offline_holds_nothing(cleanup: ExitStack, cluste
     site.gateway.write("link,sensor=link online=false", "network,sensor=network online=false",
                        "pump,sensor=part online=false")
     assert ended(site, names) == ["link.temp", "network.temp"]
+
+
+def test_a_parts_fault_ends_a_value_that_has_come_back_to_it(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = held_site(cleanup, clusters, "own.temp", "lead.temp")
+    site.start(*HTTP)
+    wait_until(lambda: site.gateway.write("pump,sensor=own temp=20") == 204, "the value to be taken")
+    await_value(site, "own.temp", 20)
+    for value, measurement in enumerate(["pump", "air", "pump"], 21):
+        lead = [f"air,sensor=lead temp={value}"] if measurement == "pump" else []  # A first line is parsed.
+        site.gateway.write(*lead, f"{measurement},sensor=own temp={value}")
+        await_value(site, "own.temp", value)
+    site.gateway.write("pump,sensor=own fault=true")
+    assert ended(site, ["own.temp"]) == ["own.temp"]
+
+
+def test_a_bad_text_node_of_opc_ua_ends_no_other_hold(cleanup: ExitStack, clusters: Clusters) -> None:
+    names = ["other.temp", "null.temp"]
+    site = held_site(cleanup, clusters, *names)
+    site.start(*HTTP)
+    lines = [f'opcua,sensor={device} temp=21,Quality="OK (0x0)"' for device in ("other", "null")]
+    wait_until(lambda: site.gateway.write(*lines) == 204, "the values to be taken")
+    await_value(site, "null.temp", 21)
+    bad = 'Quality="StatusBadNotConnected (0x808A0000)"'
+    site.gateway.write(f'opcua,sensor=other Batch="A17",{bad}', f'opcua,sensor=null {bad},DataType="Null"')
+    assert ended(site, names) == ["null.temp"]

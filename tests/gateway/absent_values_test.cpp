@@ -140,5 +140,44 @@ TEST(AbsentValues, AQualityBesideNoOtherPointEndsAllHolds) {
   EXPECT_EQ(ended_by(R"({"air": null, "quality": "bad"})", "air.rh", "air.t"), "air.rh air.t");
 }
 
+TEST(AbsentValues, ANamedElementsStatusEndsTheValueOfItsIndex) {
+  const std::string both = R"({"p": [{"name": "boiler", "t": 1}, {"name": "chiller", "t": 2}]})";
+  for (const char* const status : {R"("status": "fault")", R"("quality": "bad")", R"("error": "timeout")"}) {
+    const std::string payload =
+        fmt::format(R"({{"p": [{{"name": "boiler", "t": 1}}, {{"name": "chiller", {}}}]}})", status);
+    EXPECT_EQ(ended_after(both, payload, "p.0.t", "p.1.t"), "p.1.t") << status;
+    EXPECT_EQ(
+        ended_after(both, fmt::format(R"({{"p": [{{"name": "boiler", {}}}]}})", status), "p.0.t", "p.1.t"),
+        "p.0.t")
+        << status;
+  }
+}
+
+TEST(AbsentValues, AnElementThatIsOfflineSpeaksForItself) {
+  const std::string named = R"([{"name": "in", "value": 1}, {"name": "out", "value": 2}])";
+  EXPECT_EQ(ended_after(named, R"([{"name": "spare", "online": false}])"), "");
+  EXPECT_EQ(ended_after(named, R"([{"name": "out", "status": "offline"}])"), "out");
+  for (const char* const payload : {R"([{"online": false}])", R"([{"name": "d", "online": false}])",
+                                    R"([{"name": "online", "value": false}])"})
+    EXPECT_EQ(ended_after(named, payload), "in out") << payload;
+  EXPECT_EQ(ended_after(R"([{"id": "m1", "in": 1, "out": 2}])", R"([{"id": "m2", "online": false}])"),
+            "in out");
+}
+
+TEST(AbsentValues, AnElementsStatusSparesWhatItsListHasFromAnotherAddress) {
+  EXPECT_EQ(ended_by(R"([{"address": 1, "in": 1}, {"address": 2, "status": "fault"}])"), "out");
+  EXPECT_EQ(ended_by(R"([{"tagName": "b", "status": "fault"}, {"tagName": "a", "in": 1}])"), "out");
+  for (const char* const payload : {R"([{"address": 1, "in": 1}, {"address": 1, "status": "fault"}])",
+                                    R"([{"in": 1}, {"address": 2, "status": "fault"}])",
+                                    R"([{"seq": 1, "in": 1}, {"seq": 2, "status": "fault"}])"})
+    EXPECT_EQ(ended_by(payload), "in out") << payload;
+}
+
+TEST(AbsentValues, AQualityBesideAnotherPointsMissingNumberEndsNoHold) {
+  EXPECT_EQ(ended_by(R"({"spare": "NaN", "quality": "bad"})"), "");
+  EXPECT_EQ(ended_by(R"({"humidity": "", "quality": "bad"})"), "");
+  EXPECT_EQ(ended_by(R"({"metrics": null, "quality": "bad"})"), "in out");
+}
+
 }  // namespace
 }  // namespace grove::gateway

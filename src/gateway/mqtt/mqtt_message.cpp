@@ -4,6 +4,7 @@
 #include <set>
 
 #include "clients/devices/mqtt/topics.h"
+#include "gateway/payloads/element_origins.h"
 #include "gateway/payloads/json_message.h"
 #include "io/tabular/cell_text.h"
 
@@ -60,10 +61,20 @@ bool says_offline(const Message& message, const Mapping& mapping) {
   });
 }
 
+// An element that is offline speaks for itself, unless it is the device or its state.
+StatusReach reach_of_offline(const Message& message) {
+  const std::string_view name = message.objects[0].name;
+  if (name.empty() || message.device.find(name) != std::string_view::npos ||
+      std::ranges::count(message.fields, name, &Message::Field::path) > 0)
+    return {};
+  return {StatusReach::Kind::unless_named, "", {place_of_element(name)}};
+}
+
 void parse_json_payload(std::string_view topic, std::string_view device, std::string_view payload,
                         const Mapping& mapping, Batch& batch) {
   std::string storage;
   std::set<std::string> element_names;
+  ElementOrigins origins;
   const auto add = [&](Message& message) {
     if (!message.objects[0].name.empty() && element_names.size() < 2)
       element_names.emplace(message.objects[0].name);
@@ -71,17 +82,23 @@ void parse_json_payload(std::string_view topic, std::string_view device, std::st
     const std::size_t earlier_offers = batch.offers.size();
     const std::size_t earlier_ends = batch.hold_ends.size();
     add_message(message, mapping, batch);
+    const std::size_t own_ends = batch.hold_ends.size();
     // Beside a sensor's value, such a word is only about that value.
     if (batch.offers.size() == earlier_offers && batch.hold_ends.size() == earlier_ends &&
         says_offline(message, mapping)) {
-      batch.end_holds_by_message(subject_of(topic, message.device).value_or(message.device), mapping);
+      const std::optional<std::string_view> subject = subject_of(topic, message.device);
+      batch.end_holds_by_message(subject.value_or(message.device), mapping);
+      for (Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(earlier_ends))
+        end.reach = subject ? StatusReach() : reach_of_offline(message);
     } else {
       batch.end_holds_by_status(message, mapping);
     }
+    if (payload.starts_with('[')) origins.note(message, batch, earlier_offers, own_ends);
   };
   const std::size_t first_offer = batch.offers.size();
   const std::size_t first_end = batch.hold_ends.size();
   const char* const cause = read_json_messages(payload, std::cref(add));
+  origins.spare_others_values(batch);
   if (element_names.size() > 1) batch.trust_labels(first_offer);
   if (payload.starts_with('[')) batch.order_hold_ends_by_time(first_offer, first_end);
   if (cause != nullptr) refuse_unreadable(device, cause, batch);

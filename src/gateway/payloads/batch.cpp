@@ -53,7 +53,14 @@ bool is_of_heartbeat(std::string_view key) {
 
 // Other text may be a label, or describe the fault.
 bool is_like_value(std::string_view text) {
-  return NumberText::scan(text) || truth_of(text) || is_among({"open", "closed"}, text);
+  return NumberText::scan(text) || truth_of(text) ||
+         is_among({"open", "closed", "nan", "inf", "-inf", "+inf"}, text);
+}
+
+// Telegraf writes a line for each node of OPC UA, with a status such as "StatusBad (0x80000000)".
+bool is_value_of_opc_node(const Message::Field& field, const Message::Field& status, const Message& message) {
+  return !message.measurement.empty() && status.text.find(" (0x") != std::string_view::npos &&
+         field.key != "DataType";
 }
 
 }  // namespace
@@ -326,6 +333,13 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   derivations_.push_back({&reading.field, offer.sensor, reading.match.metric, measurement});
 }
 
+void Batch::note_line_of_offers(std::size_t first_offer, std::string_view measurement) {
+  places_.push_back({place_of_line(measurement), ""});
+  for (Offer& offer : std::span(offers).subspan(first_offer)) {
+    if (table_.is_held(offer.sensor)) offer.places_end = places_.size();
+  }
+}
+
 // A sensor that comes under several labels shows that those are the ids of messages.
 void Batch::trust_labels(std::size_t first_offer) {
   const std::span<const Offer> listed = std::span(offers).subspan(first_offer);
@@ -478,9 +492,12 @@ bool Batch::is_of_other_point(const Message::Field& field, std::string_view name
                               const Message& message) const {
   if (is_of_heartbeat(field.key)) return false;
   const bool is_null = field.text.data() == nullptr;
-  if (!is_null) return is_like_value(field.text);
+  const bool is_missing_number =
+      field.text.empty() && (is_quantity(field.key) || is_among({"hum", "rh"}, field.key));
+  if (!is_null) return is_like_value(field.text) || is_missing_number;
   const std::string prefix = fmt::format("{}.", name);
-  return !is_among({"value", "values", "val", "v", "data", "payload", "readings", "message", "msg"},
+  return !is_among({"value", "values", "val", "v", "data", "payload", "readings", "message", "msg", "metrics",
+                    "measurements", "fields", "points", "sensors", "result", "telemetry"},
                    field.key) &&
          std::ranges::none_of(table_.held_fields_of(message.device),
                               [&](const auto& held) { return held.second.starts_with(prefix); });
@@ -495,7 +512,8 @@ StatusReach::Kind Batch::reach_of(const Annotation& status, const Message& messa
     const Message::Field& field = *unmatched.first;
     if (field.object != status.field->object) return false;
     return (!item.empty() && field.key == item) ||
-           (status.role == Role::quality && is_of_other_point(field, unmatched.second, message));
+           (status.role == Role::quality && (is_of_other_point(field, unmatched.second, message) ||
+                                             is_value_of_opc_node(field, *status.field, message)));
   };
   if (const auto own = item.empty() ? std::nullopt : table_.match(device, message.device, item, name_))
     return table_.is_held(own->sensor) ? all : none;

@@ -138,10 +138,12 @@ class Batch {
   std::span<const ParsedValue> former_values(const Offer& offer) const;
   bool has_former_values() const { return !former_values_.empty(); }
 
-  // Null for a sensor without a hold, and for a known line.
+  // Null for a sensor without a hold.
   const ValuePlace* place_of(const Offer& offer) const {
     return offer.places_end == 0 ? nullptr : &places_[offer.places_end - 1];
   }
+  // The offers from this number on came in one known line.
+  void note_line_of_offers(std::size_t first_offer, std::string_view measurement);
   // The offers from this number on came in one list, whose elements have several names.
   void trust_labels(std::size_t first_offer);
 

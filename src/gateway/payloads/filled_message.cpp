@@ -8,16 +8,26 @@ namespace grove::gateway {
 
 FilledMessage::FilledMessage(Message sent, const Mapping& mapping)
     : message(std::move(sent)), mapping_(mapping) {
+  // An element's fields go by its name if it has a `value`, and otherwise by its index.
+  std::vector<std::string_view> paths{""};
+  std::vector<std::string_view> indexed_paths{""};
   for (std::uint32_t number = 1; number < message.objects.size(); ++number) {
     const auto& [parent, key, own_name, position] = message.objects[number];
-    std::string_view path = join(paths_[parent], own_name.empty() ? key : own_name);
+    std::string_view path = join(paths[parent], own_name.empty() ? key : own_name);
     if (own_name.empty() && position.count > 0) path = join(path, std::to_string(position.index));
-    paths_.push_back(path);
+    paths.push_back(path);
+    std::string_view indexed = join(indexed_paths[parent], key);
+    if (position.count > 0) indexed = join(indexed, std::to_string(position.index));
+    indexed_paths.push_back(indexed);
     if (matches(mapping.values, path)) {
-      objects_[""] = number;
+      objects_[""] = {number, path};
     } else if (const std::optional<std::string_view> name = mapping.field_name(path)) {
-      objects_.emplace(*name, number);
+      objects_.emplace(*name, Place{number, path});
     }
+  }
+  for (std::uint32_t number = 1; number < message.objects.size(); ++number) {
+    if (const std::optional<std::string_view> name = mapping.field_name(indexed_paths[number]))
+      objects_.emplace(*name, Place{number, indexed_paths[number]});
   }
 }
 
@@ -31,24 +41,24 @@ void FilledMessage::add_stand_in(std::string_view name) {
   if (renamed != mapping_.rules.end() && renamed->pattern.find('*') == std::string::npos)
     name = renamed->pattern;
   if (const auto own = objects_.find(name); own != objects_.end())
-    return message.fields.push_back({paths_[own->second], sole_field, "0", own->second});
-  std::uint32_t object = objects_.at("");
+    return message.fields.push_back({own->second.path, sole_field, "0", own->second.object});
+  Place place = objects_.at("");
   std::size_t start = 0;
   // A line has no objects, so the dots are part of its key. Some devices write JSON so too.
   const bool is_flat =
       !message.measurement.empty() || std::ranges::any_of(message.fields, [&](const Message::Field& field) {
-        return field.object == object && field.key.starts_with(name);
+        return field.object == place.object && field.key.starts_with(name);
       });
   for (std::size_t dot = 0; !is_flat && (dot = name.find('.', start)) != name.npos; start = dot + 1) {
     const std::string_view key = name.substr(start, dot - start);
-    const auto [inner, is_new] = objects_.emplace(name.substr(0, dot), message.objects.size());
+    const auto [inner, is_new] = objects_.try_emplace(name.substr(0, dot));
     if (is_new) {
-      message.objects.push_back({object, key});
-      paths_.push_back(join(paths_[object], key));
+      inner->second = {static_cast<std::uint32_t>(message.objects.size()), join(place.path, key)};
+      message.objects.push_back({place.object, key});
     }
-    object = inner->second;
+    place = inner->second;
   }
-  message.fields.push_back({join(paths_[object], name.substr(start)), name.substr(start), "0", object});
+  message.fields.push_back({join(place.path, name.substr(start)), name.substr(start), "0", place.object});
 }
 
 }  // namespace grove::gateway

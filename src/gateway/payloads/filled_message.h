@@ -21,13 +21,17 @@ class FilledMessage {
   Message message;
 
  private:
+  struct Place {
+    std::uint32_t object = 0;
+    std::string_view path;
+  };
+
   std::string_view join(std::string_view path, std::string_view key);
 
   const Mapping& mapping_;
   std::deque<std::string> texts_;
-  std::vector<std::string_view> paths_{""};  // By object.
   // By their names as readings. The one that has the readings is under "".
-  std::map<std::string_view, std::uint32_t> objects_{{"", 0}};
+  std::map<std::string_view, Place> objects_{{"", {}}};
 };
 
 }  // namespace grove::gateway

@@ -15,7 +15,8 @@ bool KnownLines::has_room(Slot sensor) const {
 }
 
 // Its parts are neighbours, so that one prefetch brings them all.
-const KnownLine* KnownLines::add(std::string_view text, std::span<const KnownLine::Blank> blanks) {
+const KnownLine* KnownLines::add(std::string_view text, std::string_view measurement,
+                                 std::span<const KnownLine::Blank> blanks) {
   const std::scoped_lock lock(mutex_);
   std::pmr::polymorphic_allocator<> allocator(&memory_);
   const auto copy = [&]<class Item>(std::span<const Item> items) {
@@ -29,6 +30,7 @@ const KnownLine* KnownLines::add(std::string_view text, std::span<const KnownLin
   auto* const line = allocator.new_object<KnownLine>();
   size_bytes_ += sizeof *line;
   line->text = copy_text(text);
+  line->measurement = copy_text(measurement);
   const std::span<KnownLine::Blank> copies = copy(blanks);
   for (KnownLine::Blank& blank : copies) {
     blank.measurement.text = {};

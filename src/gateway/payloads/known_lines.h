@@ -22,6 +22,7 @@ struct KnownLine {
 
   std::string_view text;  // Without the numbers and the timestamp.
   std::span<const Blank> blanks;
+  std::string_view measurement;           // Only if it has a held value.
   const KnownLine* other_form = nullptr;  // An earlier one with the same first sensor.
   // The line that last followed it. Senders repeat their order, so nothing needs to be looked up.
   mutable std::atomic<const KnownLine*> next = nullptr;
@@ -37,7 +38,8 @@ class KnownLines {
   // False once the sensor has had a few forms, or memory is used up. Its new forms are then read in full.
   bool has_room(Slot sensor) const;
   // Copies all that the arguments view.
-  const KnownLine* add(std::string_view text, std::span<const KnownLine::Blank> blanks);
+  const KnownLine* add(std::string_view text, std::string_view measurement,
+                       std::span<const KnownLine::Blank> blanks);
 
  private:
   std::vector<std::atomic<const KnownLine*>> by_sensor_;

@@ -221,6 +221,7 @@ class LineParser {
     }
     for (Batch::Offer& offer : std::span(offers).subspan(earlier_offers))
       offer.unix_time = message_.time.unix_time.value_or(batch_.arrival());
+    if (!line->measurement.empty()) batch_.note_line_of_offers(earlier_offers, line->measurement);
     last_known_ = line;
     return true;
   }
@@ -245,17 +246,19 @@ class LineParser {
     if (!batch_.can_reuse_derivations()) return nullptr;
     std::string text;
     std::vector<KnownLine::Blank> blanks;
+    bool has_held_value = false;
     for (const auto& [field, sensor, metric, measurement] : batch_.derivations()) {
       const char* const number = field->text.data();
       const bool is_in_line = std::less()(at, number) && std::less()(number, end);
       if (!is_in_line || number[-1] != '=') return nullptr;
       text.append(at, number);
+      has_held_value |= batch_.table().is_held(sensor);
       blanks.push_back(
           {static_cast<std::size_t>(number - at), sensor, metric, metric->simplified(measurement)});
       at = number;
       if (take_simple_number(at, end) != field->text) return nullptr;
     }
-    return known_->add(text.append(at, end), blanks);
+    return known_->add(text.append(at, end), has_held_value ? message_.measurement : "", blanks);
   }
 
   // A field takes some fifty times the memory of its text.
