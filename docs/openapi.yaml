@@ -697,6 +697,7 @@ components:
               problem: {type: boolean, description: False for what a healthy campus may have too.}
               text: {type: string}
         unix_us: {type: integer, description: The time by the leader's clock.}
+        doubted_leap_us: {type: integer, description: "Only while the replicas doubt a leap of their clocks: by how much `unix_us` may be ahead."}
         replica:
           type: object
           required: [number, role, leader, term, waiting, replicas]

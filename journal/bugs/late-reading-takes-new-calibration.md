@@ -7,7 +7,7 @@
 **Cause.** Both settings change in place, and the campus kept neither the old value nor a time.
 
 **Fix.** The campus keeps each overwritten value for a year, with the time of its edit, and a gateway reads a timed value by those of its time.
-`grove apply` takes the earlier of its own clock and the collector's. A new id inherits them, which a tester found missing.
+`grove apply` takes [the collector's time](slow-operator-clock-backdates-calibration.md). A new id inherits them, which a tester found missing.
 
 | option | verdict |
 | --- | --- |

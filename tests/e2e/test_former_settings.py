@@ -1,5 +1,6 @@
 """A late reading goes by the calibration and the error codes of its own time."""
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -7,6 +8,7 @@ from conftest import Clusters
 from gateway_harness import now_ms
 from harness import Cluster, Json
 from site_steps import apply, await_round, campus_of, end, put
+from test_clocks import with_clock
 from test_gateway_ownership import serving
 from test_strays import send_dated
 from test_untimed_retries import SENSORS, counted, serve
@@ -108,3 +110,20 @@ def test_a_restart_forgets_no_former_unit(cleanup: ExitStack, clusters: Clusters
     put(gateway, witness=3)
     assert gateway.write(f"x value=2 {unix_ms}") == 204
     assert counted(site, gateway)["x"][0] == 2
+
+
+@pytest.mark.parametrize("error", ["-3m", "+3m"])
+def test_the_operators_clock_does_not_date_a_calibration(cleanup: ExitStack, clusters: Clusters,
+                                                         tmp_path: Path, error: str) -> None:
+    campus = campus_of(SENSORS)
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = serve(cleanup, site)
+    await_round(site, 2)
+    line = f"x value=5 {now_ms()}"
+    await_round(site, 10)  # The status, which dates the edit, may be a little old.
+    campus["segments"][0]["sensors"][0]["scale"] = 10
+    apply(Cluster(site.dir, site.campus_file, with_clock(tmp_path / "clock", error)), campus)
+    gateway.logged("version 2")
+    put(gateway, x=6)
+    assert gateway.write(line) == 204
+    assert counted(site, gateway)["x"] == [5, 60]

@@ -111,6 +111,13 @@ Campus one_version_later(Campus edit) {
   return edit;
 }
 
+// The collector's. This machine's clock decides only within a leap that the replicas doubt.
+Micros time_of_edit(ApiClient& api) {
+  const auto status = api.status();
+  const auto latest = status.at("unix_us").get<Micros>();
+  return std::clamp(EventLoop::unix_time(), latest - status.value("doubted_leap_us", Micros{0}), latest);
+}
+
 // A fault in the file that is being read is the better message.
 Campus running_campus(ApiClient& api, std::future<CampusInput>& reading) try {
   return api.campus();
@@ -165,9 +172,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   Campus wanted = apply_edit_knowing(undone.empty() ? current : undone.back().campus, known, input.campus);
   keep_keys_shut_out(wanted, known);
   keep_time_of_removals(wanted);
-  // A clock that is ahead would put the new settings off.
-  if (has_undated_settings(wanted))
-    date_former_settings(wanted, std::min(api.status().at("unix_us").get<Micros>(), EventLoop::unix_time()));
+  if (has_undated_settings(wanted)) date_former_settings(wanted, time_of_edit(api));
   // The machine that a replica has left may still hold its key.
   const std::vector<Peer> moved = moved_replicas(deployment, current, wanted);
   for (const Peer& replica : moved) supersede_key(deployment, wanted, replica);

@@ -363,6 +363,7 @@ std::string status_json(const Health& health, bool with_map) {
                  {"problems", health.problems},
                  {"replica", replica_json(health)},
                  {"unix_us", health.now}};
+  if (health.clock_doubt.is_worth_telling()) status["doubted_leap_us"] = health.clock_doubt.leap;
   if (health.view.timeline) {
     const Campus& campus = health.view.campus();
     Json shares = Json::array();
