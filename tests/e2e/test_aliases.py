@@ -5,7 +5,7 @@ from pathlib import Path
 from bundle_steps import unpack
 from conftest import Clusters, Machines
 from gateway_harness import HTTP, Gateway
-from site_steps import apply, campus_of, end, put
+from site_steps import apply, await_round, campus_of, end, put
 from test_site_slices import estate, start
 
 
@@ -31,4 +31,5 @@ def test_a_removed_sensors_row_blocks_no_restart(cleanup: ExitStack, clusters: C
     end(gateway)
     gateway.start()
     put(gateway, a=2)
+    await_round(site, 2)  # The round of the edit is still the removed sensor's.
     assert gateway.write("b value=1") == 400
