@@ -45,5 +45,6 @@ A value that is older than the present one leaves the place alone. A known line 
 
 **Test.** `AbsentValues`, `test_a_parts_fault_ends_a_value_that_has_come_back_to_it`, `test_a_bad_text_node_of_opc_ua_ends_no_other_hold`
 
-**Open.** A model as a tester found that a list of one element replaces its value's place by `labelled`, so a neighbour's fault then ends it. `note_place` in `admission_batches.cpp` should keep a
-place that has the same name. That was not tried, for lack of time. `test_an_elements_lone_update_keeps_it_apart` is expected to fail.
+**Then.** A model as a tester found that a list of one element replaced its value's place by `labelled`, so a neighbour's fault ended it. A place that has the same name is now kept.
+
+**Test.** `test_an_elements_lone_update_keeps_it_apart`

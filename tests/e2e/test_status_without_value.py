@@ -103,3 +103,17 @@ def test_a_bad_text_node_of_opc_ua_ends_no_other_hold(cleanup: ExitStack, cluste
     bad = 'Quality="StatusBadNotConnected (0x808A0000)"'
     site.gateway.write(f'opcua,sensor=other Batch="A17",{bad}', f'opcua,sensor=null {bad},DataType="Null"')
     assert ended(site, names) == ["null.temp"]
+
+
+def test_an_elements_lone_update_keeps_it_apart(cleanup: ExitStack, clusters: Clusters,
+                                                broker: Broker) -> None:
+    names = ["plant.temp", "plant.other"]
+    site = held_site(cleanup, clusters, *names)
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    broker.publish("site/plant", '[{"name": "boiler", "temp": 21}, {"name": "chiller", "other": 5}]')
+    await_value(site, "plant.other", 5)
+    broker.publish("site/plant", '[{"name": "boiler", "temp": 22}]')
+    await_value(site, "plant.temp", 22)
+    broker.publish("site/plant", '[{"name": "chiller", "status": "fault"}]')
+    await_watch(site, broker)
+    assert ended(site, names) == ["plant.other"]

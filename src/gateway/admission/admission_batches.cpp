@@ -34,6 +34,8 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
       const std::optional<Batch::Offer> present = present_value(batch.table().id_of(offer.sensor));
       if (present && present->unix_time > offer.unix_time) return;
     }
+    // An earlier list has shown that this label is its element's, and no id of a message.
+    if (!place->label.empty() && places_.of(sensor.name) == place_of_element(place->label)) return;
     places_.set(sensor.name,
                 place->text.empty() ? std::nullopt : std::optional<std::string_view>(place->text));
   };
