@@ -13,6 +13,7 @@ from gateway_harness import HTTP, QUICK, ROUND_MS, Gateway, final_below
 from harness import Json, wait_until
 from site_steps import retire_unheard
 from test_clocks import with_clock
+from test_gateway_ownership import serving
 
 RESTORES = ["restore_to_its_lease", "restore_to_an_earlier_lease", "restore_that_took_its_lease"]
 
@@ -46,6 +47,15 @@ class Upgraded:
     def start_gateway(self) -> Gateway:
         return Gateway(self.cleanup, self.site, *HTTP, *QUICK, "--spool", self.sample / "spool",
                        "--moved-spool")
+
+    def start_gateway_in_time(self, folder: Path) -> tuple[Gateway, int, int]:
+        """Its clock is a minute after the round that it returns, with that round's time."""
+        origin_ms = self.site.status()["campus"]["origin_unix_us"] // 1000
+        number = min(number for _, number, _ in self.then["spooled"]) + 5
+        then_ms = origin_ms + number * ROUND_MS
+        prefix = with_clock(folder / "clock", f"{then_ms // 1000 + 60 - int(time.time()):+d}")
+        return Gateway(self.cleanup, self.site, *HTTP, "--lateness", 600, "--spool", self.sample / "spool",
+                       "--moved-spool", prefix=prefix), number, then_ms
 
     def final_rows(self) -> list[Json]:
         self.site.run("apply", self.site.campus_file)
@@ -111,12 +121,7 @@ def test_a_late_value_replaces_a_repeat_from_before_an_edit(clusters: Clusters, 
                                                             tmp_path: Path) -> None:
     upgraded = Upgraded(clusters, cleanup, "two_edits")
     site = upgraded.site
-    origin_ms = site.status()["campus"]["origin_unix_us"] // 1000
-    number = min(number for _, number, _ in upgraded.then["spooled"]) + 5
-    then_ms = origin_ms + number * ROUND_MS
-    prefix = with_clock(tmp_path / "clock", f"{then_ms // 1000 + 60 - int(time.time()):+d}")
-    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 600, "--spool", upgraded.sample / "spool",
-                      "--moved-spool", prefix=prefix)
+    gateway, number, then_ms = upgraded.start_gateway_in_time(tmp_path)
     sensors = {"held", "held-mover", "held-peak-mover"}
     for sensor in sensors:
         assert gateway.write(f"air,sensor={sensor} value=111 {then_ms}") == 204, sensor
@@ -130,3 +135,17 @@ def test_a_late_value_replaces_a_repeat_from_before_an_edit(clusters: Clusters, 
     cells_now = by_sensor(site.results("--from", number, "--to", number + 15))
     assert {cells_now[sensor, one][:2] for sensor in sensors for one in (number, number + 14)} == {(1, 111)}
     assert cells_now["held-peak-mover", number][2] == "111.00"
+
+
+def test_no_success_for_a_late_value_whose_repeat_is_not_known(clusters: Clusters, cleanup: ExitStack,
+                                                               tmp_path: Path) -> None:
+    def is_granted() -> bool:
+        retire_unheard(upgraded.site)
+        return "granted" in gateway.log_file.read_text()
+
+    upgraded = Upgraded(clusters, cleanup, "restore_to_an_earlier_lease")
+    gateway, _, then_ms = upgraded.start_gateway_in_time(tmp_path)
+    upgraded.site.run("apply", upgraded.site.campus_file)
+    wait_until(is_granted, "its lease", 60)
+    assert serving(gateway).write(f"air,sensor=held value=111 {then_ms}") == 204
+    assert gateway.write(f"air,sensor=held-mover value=111 {then_ms}") == 400

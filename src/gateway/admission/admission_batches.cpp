@@ -269,6 +269,7 @@ bool Admission::lacks_own_round(const Judging& judging, const Reading& reading) 
       round >= seat->lease->progress().sealed_below ||
       (round < spool.old_rounds_end(*seat->lease) && holds.timeline_of(number) != nullptr);
   if (may_lack_it && round < holds.open_from(number)) return true;
+  if (holds.timeline_of(number) != nullptr && seats.may_have_unknown_repeat(*seat, round)) return true;
   // Leases are sealed one by one, so a later seat may have repeated an older value for good.
   return std::ranges::any_of(spool.seats_of(number), [&](const Spool::SeatRef each) {
     const Round first = std::max(round, each.seat().rounds.first);

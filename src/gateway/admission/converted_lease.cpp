@@ -101,7 +101,6 @@ Round ConvertedLease::first_lost_round(SentBeforeUpgrade::Run run, SensorId sens
   return std::max(round, old->closed_below);
 }
 
-// From here on the log has the repeats that the lease knows of, once it has the converted additions.
 Round ConvertedLease::first_known_repeat(SensorId sensor) const {
   const OldLease* const old = logged_for(sensor);
   if (old == nullptr) return 0;

@@ -71,6 +71,8 @@ class ConvertedLease {
 
   // Before this round the log may have cells of the sensor that the lease knows nothing of.
   Round first_round(SensorId sensor) const;
+  // From here on the log has the repeats that the lease knows of, once it has the converted additions.
+  Round first_known_repeat(SensorId sensor) const;
   // No amendment may reach the log ahead of the rows before this.
   Round rows_end() const { return sent_.rows_end; }
   // What the log lacks of the addition with this number. Nothing if the log's cell is not known.
@@ -82,7 +84,6 @@ class ConvertedLease {
   std::optional<std::uint64_t> first_lost_number(const OldLease& old, SensorId sensor) const;
   std::optional<std::uint64_t> logged_steps(const SentBeforeUpgrade::Cell& cell, SensorId sensor,
                                             Round round) const;
-  Round first_known_repeat(SensorId sensor) const;
   Round first_lost_round(SentBeforeUpgrade::Run run, SensorId sensor, Round first) const;
 
   std::uint64_t token_;

@@ -104,6 +104,7 @@ bool SeatKeeper::hear(const CollectorNews& news) {
   if (history_ != news.history) {
     history_ = news.history;
     rewound_.clear();
+    converted_.clear();
     for (auto& [segment, heard] : heard_) {
       heard.serial = 0;
       heard.leases.clear();
@@ -237,6 +238,18 @@ void SeatKeeper::compare(SpooledLease& lease, const LeaseStanding& standing, Ins
   }
   // Later answers may be older than what has been delivered meanwhile.
   if (standing.state == State::open && !was_open) rewind(lease, standing);
+}
+
+bool SeatKeeper::may_have_unknown_repeat(Spool::SeatRef seat, Round round) {
+  const SpooledLease& lease = *seat.lease;
+  if (round >= spool_.old_rounds_end(lease) || history_.value_or(0) == 0) return false;
+  const auto& standings = heard_[lease.terms().segment].leases;
+  const auto known = standings.find(lease.token());
+  if (known == standings.end()) return false;
+  if (known->second.state != State::open) return true;
+  const auto [converted, is_new] =
+      converted_.try_emplace(lease.token(), lease, spool_, *history_, known->second.old_leases);
+  return round < converted->second.first_known_repeat(seat.id());
 }
 
 void SeatKeeper::rewind(SpooledLease& lease, const LeaseStanding& standing) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "gateway/admission/converted_lease.h"
 #include "gateway/admission/hold_keeper.h"
 #include "protocol/seats/reports.h"
 
@@ -63,6 +64,9 @@ class SeatKeeper {
   // Throws OldSpool if the log has more of the lease than the spool knows of.
   void check(const LeaseStanding& standing) const;
 
+  // Whether a restored log of an earlier release may have a repeat there, which no late value can replace.
+  bool may_have_unknown_repeat(Spool::SeatRef seat, Round round);
+
   // Closes the lease once it can get no more readings.
   void tend(SpooledLease& lease, Instant now);
   void mark_delivered(SpooledLease& lease);
@@ -109,6 +113,7 @@ class SeatKeeper {
   std::set<SegmentId> lacking_;
   std::set<std::uint64_t>
       rewound_;  // Retired leases, in this history. Their cargo may begin later than the log ends.
+  std::map<std::uint64_t, ConvertedLease> converted_;  // In this history, once needed.
   std::optional<HistoryId> history_;
   std::optional<CollectorNews> news_;
   Micros now_ = 0;
