@@ -1,4 +1,4 @@
-"""Open faults in the dating of edits, and of gateways that restart across a restore."""
+"""An open fault in the dating of edits."""
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
@@ -6,43 +6,12 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, final_below, readable
+from gateway_harness import HTTP, Gateway, readable
 from harness import Json, wait_until
-from site_steps import apply, await_round, campus_of, end, open_gate, pause, present, put
+from site_steps import apply, await_round, campus_of, open_gate, put
 from test_gateway_ownership import serving
-from test_known_issues_hosts import host
 from test_restore_gate import restore
 from test_tenants_through_edits import bearer, totals
-
-
-@pytest.mark.xfail(reason="no command reaches a journal with no sensor in the campus; this takes a minute",
-                   strict=False, run=False)
-def test_a_person_can_end_the_wait_for_a_gateway_whose_segment_is_lost(cleanup: ExitStack, clusters: Clusters,
-                                                                       tmp_path: Path) -> None:
-    campus = campus_of({"s": ["x"]})
-    site = clusters.up(campus, "--replicas", 1)
-    old = serving(host(cleanup, site, "old", "s"))
-    site.run("backup", tmp_path / "backup")
-    numbered = (site.dir / "campus.numbered").read_bytes()
-    added = {**campus_of({"u": ["y"]})["segments"][0], "relays": ["r-s"]}
-    apply(site, {**campus, "segments": [*campus["segments"], added]})
-    new = serving(host(cleanup, site, "new", "u"))
-    put(new, y=1)
-    site.fault("wipe", "collector-1")
-    for gateway in old, new:
-        end(gateway)
-    site.run("restore", tmp_path / "backup")
-    site.fault("start", "collector-1")
-    for gateway in old, new:
-        gateway.start()
-    pause(8)
-    end(new)
-    (site.dir / "campus.numbered").write_bytes(numbered)
-    campus["links"][0]["mbps"] = 90
-    apply(site, campus)
-    site.run("retire", "--unheard")
-    last = present(site)
-    wait_until(lambda: final_below(site) > last, "rounds to become final", 45)
 
 
 @pytest.mark.xfail(reason="only the lost log and the other directory knew its date", strict=False)

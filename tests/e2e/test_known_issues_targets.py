@@ -20,8 +20,6 @@ def known(reason: str) -> pytest.MarkDecorator:
     pytest.param("flow", 30, 10, marks=known("a backlog holds other sources up for too long")),
     pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
     pytest.param("locality", 2622, 1, marks=known("a source waits 1.6 s with no fault")),
-    pytest.param("gateway", 200053, 1, marks=known("a host stays in a journal of its own")),
-    pytest.param("gateway", 208055, 1, marks=known("a sensor gets no success after the faults")),
     pytest.param("lost-packets", 1, 13, marks=known("lost packets cause a needless repair"))])
 def test_simulated_targets(simulator: str, first_seed: int, count: int) -> None:
     command = [f"{GROVE.parent}/grove-sim-{simulator}", str(first_seed), str(count)]
