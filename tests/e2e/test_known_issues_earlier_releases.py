@@ -1,4 +1,4 @@
-"""An open fault in what 0.8.0 leaves behind. $GROVE_0_8 names that release's program."""
+"""Open faults in what earlier releases leave behind. $GROVE_0_7 and $GROVE_0_8 name their programs."""
 import os
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -8,7 +8,7 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway
-from harness import GROVE, wait_until
+from harness import GROVE, first_ports, wait_until
 from site_steps import campus_of, end, put, retire_unheard
 from test_gateway_ownership import serving
 from test_mqtt_sessions import values
@@ -52,5 +52,33 @@ def test_a_journal_that_0_8_0_put_aside_is_sent_again(cleanup: ExitStack, cluste
     site.up()
     for gateway in first, twin:
         serving(upgrade(gateway))
+    restore(site, tmp_path / "backup", loses_disk=False)
+    wait_until(has_both, "both readings", 60)
+
+
+@pytest.mark.xfail(reason="the restored collector refuses the retired journal's lease", strict=False,
+                   run="GROVE_0_7" in os.environ)
+def test_a_backup_of_0_7_0_gets_what_a_gateway_took_before_its_retirement(
+        cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    def has_both() -> bool:
+        retire_unheard(site)
+        return values(site, "x")[-2:] == [1, 2]
+
+    site = clusters.prepare(campus_of({"s": ["x"]}))
+    del first_ports[site.dir]  # That release chooses its own.
+    with release("GROVE_0_7"):
+        site.up("--replicas", 1)
+        gateway = Gateway(cleanup, site, *HTTP, segment="s").ready()
+        put(gateway, x=0)
+        site.run("backup", tmp_path / "backup")
+        site.down()
+    site.up()
+    put(serving(upgrade(gateway)), x=1)
+    wait_until(lambda: 1 in values(site, "x"), "the reading")
+    end(gateway)
+    site.run("retire", "--segment", "s")
+    gateway.start()
+    gateway.logged("has been retired")
+    put(serving(gateway), x=2)
     restore(site, tmp_path / "backup", loses_disk=False)
     wait_until(has_both, "both readings", 60)
