@@ -11,6 +11,6 @@ In another run, readings that a retirement had listed in `undelivered.csv` count
 
 **Cause.** Not traced. The log shows that the former journal offers its readings, and that the collector answers `refused:retired`.
 
-**Open.** No fix was tried. A guess: an earlier release's lease in the backup is not matched with the converted one that was retired.
+**Open.** No fix was tried. `SeatBook::revive` reopens no converted lease, which by a reading of the code explains the simple case. A further guess: an earlier release's lease in the backup is not matched with the converted one that was retired.
 
 **Test.** `test_a_backup_of_0_7_0_gets_what_a_gateway_took_before_its_retirement` is expected to fail. It has only the simple case.

@@ -7,11 +7,7 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
-from harness import wait_until
 from site_steps import apply, await_round, campus_of, end, present, put
-from test_gateway_ownership import serving
-from test_mqtt_sessions import values
-from test_restore_gate import restore
 from test_strays import send_dated
 from test_upgrade_after_changes import Upgraded
 
@@ -64,30 +60,3 @@ def test_an_old_sender_that_is_ahead_puts_off_no_edit(clusters: Clusters,
     apply(site, campus_of({"s": ["x", "y", "added"]}, 1000))
     number = present(site) + 5
     assert site.send([(number, "added", 1)]) == {(number, "added"): "saved"}
-
-
-@pytest.mark.xfail(reason="a converted lease of a retired journal is never reopened", strict=False,
-                   run="GROVE_0_7" in os.environ)
-def test_a_retired_gateway_sends_again_after_a_backup_of_0_7_0_is_restored(
-    clusters: Clusters, cleanup: ExitStack, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
-) -> None:
-    with monkeypatch.context() as earlier:
-        for module in "harness", "gateway_harness":
-            earlier.setattr(f"{module}.GROVE", Path(os.environ["GROVE_0_7"]))
-        site = clusters.prepare(campus_of({"s": ["x"]}, 200))
-        earlier.setattr("harness.first_ports", {})  # That release picks its own.
-        site.up("--replicas", 1)
-        gateway = Gateway(cleanup, site, *HTTP, segment="s").ready()
-        site.run("backup", tmp_path / "backup")
-        end(gateway)
-        site.down()
-    site.up()
-    gateway = serving(Gateway(cleanup, site, *HTTP, segment="s"))
-    put(gateway, x=7)
-    wait_until(lambda: values(site, "x") == [7], "the reading")
-    gateway.crash()
-    site.run("retire", "--segment", "s")
-    gateway.start()
-    serving(gateway)
-    restore(site, tmp_path / "backup", loses_disk=False)
-    wait_until(lambda: values(site, "x") == [7], "the reading to count again", 15)
