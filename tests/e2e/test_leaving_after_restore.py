@@ -19,5 +19,6 @@ def test_its_log_says_what_it_waits_for(cleanup: ExitStack, clusters: Clusters, 
     gateway.logged("the collector was restored")
     gateway.process.send_signal(signal.SIGUSR1)
     gateway.logged("handing over.*grove retire --unheard")
+    gateway.logged("They are sent again")  # Until it has reported, the status asks only about t.
     open_gate(site)
     assert gateway.process.wait(60) == 0
