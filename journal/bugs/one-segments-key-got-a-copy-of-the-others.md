@@ -5,8 +5,11 @@
 - **Cause.** A host showed one key, by TLS, and the collector lists whoever names the gateway through any of its segments.
 - **Fix.** Each end of a connection asks the other to prove the keys of the gateway's other segments. All hosts have the same key files, so a proof is an HMAC of the TLS session's
   exported secret under that file. A gateway of one segment exchanges nothing more.
-- **Not at the collector.** It would have to store which keys each host has shown, and several hosts share a key, so any could report under a member's name. For that reason members are not exempt either.
-- **Cost.** Hosts with different keys for any of the segments do not connect, as after a rotation until both are installed. The gateway then has one copy, or waits.
+- **Not at the collector.** It would have to store which keys each host has shown, and several hosts share a key, so any could report under a member's name.
+- **What failed.** At first members had to prove their keys too. Another model then restarted a gateway between two hosts' installs of a rotation, or of an added segment.
+  The reserve took the journal, and 0 of 60 rounds were taken. A host now exempts those that it has seen in a roster since its start, and all 60 are.
+  `test_a_member_returns_while_a_new_key_has_reached_only_the_other` failed before. A changed program can report under such a name.
+- **Cost.** Any other host with a different key for one of the segments cannot join until it is installed. So it is for a former member, if the other has restarted since.
 - **Left.**
   - A connection that is open when the gateway gains a segment stays open, and a key is demanded only once the journal has a lease there. Bundles arrive one by one, and a former host gets none.
     Cutting it would let the host without the key win the roster, or leave a reserve with no inputs alone, in each such edit.

@@ -47,6 +47,22 @@ def test_another_key_under_the_segments_name_does_not_pass(cleanup: ExitStack, c
     assert is_refused(host(cleanup, partial, "second", "s1", "--name", "g"), by=first)
 
 
+def test_a_member_returns_while_a_new_key_has_reached_only_the_other(cleanup: ExitStack,
+                                                                     clusters: Clusters) -> None:
+    site = clusters.up(CAMPUS, "--replicas", 1)
+    behind = without_second_key(site)
+    shutil.copytree(site.dir / "segments/s2", behind.dir / "segments/s2")
+    first = host(cleanup, site, "first", "s*", "--name", "g").fully_ready()
+    second = host(cleanup, behind, "second", "s*", "--name", "g")
+    second.logged(SECOND_COPY)
+    first.logged("with a second copy")
+    site.run("rotate", "s2")
+    second.crash()
+    first.logged("(?s)with a second copy.*serving\n")
+    second.start()
+    assert not is_refused(second, by=first)
+
+
 def test_a_gateway_gains_a_segment_whose_key_has_reached_one_host(cleanup: ExitStack,
                                                                   clusters: Clusters) -> None:
     site = clusters.up(CAMPUS, "--replicas", 1)

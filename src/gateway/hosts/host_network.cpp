@@ -79,7 +79,7 @@ void HostNetwork::listen_on(const Endpoint& endpoint, NetworkSettings settings) 
 std::string HostNetwork::address() const { return address_text({listening_.host, tls_.listening_port()}); }
 
 void HostNetwork::set_hosts(journal::JournalId journal, std::vector<HostEntry> others) {
-  journal_ = journal;
+  if (std::exchange(journal_, journal) != journal) known_members_.clear();
   others_ = std::move(others);
   if (!may_be_of_0_8_) {
     may_be_of_0_8_.emplace();
@@ -92,6 +92,10 @@ void HostNetwork::set_hosts(journal::JournalId journal, std::vector<HostEntry> o
 void HostNetwork::demand_keys(KeyProofs proofs, std::vector<std::string> segments) {
   proofs_.emplace(std::move(proofs));
   guarded_ = std::move(segments);
+}
+
+void HostNetwork::note_members(const journal::Roster& roster) {
+  for (const journal::Roster::Member& member : roster.members) known_members_.insert(member.host);
 }
 
 void HostNetwork::reconfigure(NetworkSettings of_a_segment, const Campus& campus) {
@@ -155,9 +159,9 @@ void HostNetwork::end(ConnectionId connection, Micros now) {
 
 void HostNetwork::greet(ConnectionId connection) {
   Link& link = links_.at(connection);
+  const bool must_prove = link.purpose != Purpose::knock && !known_members_.contains(link.host);
   for (const std::string& segment : guarded_) {
-    if (link.purpose != Purpose::knock && segment != link.segment && proofs_->has_key(segment))
-      link.demanded.push_back(segment);
+    if (must_prove && segment != link.segment && proofs_->has_key(segment)) link.demanded.push_back(segment);
   }
   Greeting greeting{journal_, self_, link.host, link.purpose};
   greeting.asks_for_keys = !link.demanded.empty();

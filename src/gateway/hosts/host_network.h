@@ -31,6 +31,8 @@ class HostNetwork final : public Transport, private Machine {
   void set_hosts(journal::JournalId journal, std::vector<journal::HostEntry> others);
   // From now on a host is let in only with the keys of these segments, as far as this machine has them.
   void demand_keys(KeyProofs proofs, std::vector<std::string> segments);
+  // They have a copy already, and must get back in while new keys have reached only some hosts.
+  void note_members(const journal::Roster& roster);
   // Whether a host of this journal has called since the last time, whose entry may be missing or old.
   bool take_knock() { return std::exchange(has_knock_, false); }
   // For the calls of a listed host's Envoy.
@@ -114,6 +116,7 @@ class HostNetwork final : public Transport, private Machine {
   std::vector<journal::HostEntry> others_;
   std::optional<KeyProofs> proofs_;
   std::vector<std::string> guarded_;
+  std::set<journal::HostName> known_members_;  // Of this journal, since this host's start.
   // The hosts that it knew at its start, and has not met since with this release. 0.8.0 can prove nothing.
   std::optional<std::set<journal::HostName>> may_be_of_0_8_;
   std::map<ConnectionId, Link> links_;

@@ -68,6 +68,7 @@ void JournalThread::reconfigure(NetworkSettings of_a_segment, std::shared_ptr<co
 Micros JournalThread::poll(Micros now) {
   exchange();
   const Micros wake = scribe_.work(now);
+  if (const journal::Journal* const own = scribe_.own_journal()) network_.note_members(own->copy().roster());
   seek_missing_member(now);
   return exchange() ? now : wake;
 }
