@@ -5,12 +5,17 @@ from pathlib import Path
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway
-from site_steps import campus_of, open_gate, put
+from harness import wait_until
+from site_steps import campus_of, put, retire_unheard
 from test_gateway_ownership import serving
 from test_restore_gate import restore
 
 
 def test_its_log_says_what_it_waits_for(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    def has_left() -> bool:
+        retire_unheard(site)  # Until the gateway has reported, the status asks only about t.
+        return gateway.process.poll() is not None
+
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
     gateway = serving(Gateway(cleanup, site, *HTTP, segment="s"))
     site.run("backup", tmp_path / "backup")
@@ -19,6 +24,5 @@ def test_its_log_says_what_it_waits_for(cleanup: ExitStack, clusters: Clusters, 
     gateway.logged("the collector was restored")
     gateway.process.send_signal(signal.SIGUSR1)
     gateway.logged("handing over.*grove retire --unheard")
-    gateway.logged("They are sent again")  # Until it has reported, the status asks only about t.
-    open_gate(site)
-    assert gateway.process.wait(60) == 0
+    wait_until(has_left, "the gateway to leave", 60)
+    assert gateway.process.returncode == 0
