@@ -11,6 +11,9 @@
   `test_a_member_returns_while_a_new_key_has_reached_only_the_other` failed before. A changed program can report under such a name.
 - **Cost.** Any other host with a different key for one of the segments cannot join until it is installed. So it is for a former member, if the other has restarted since.
 - **Left.**
+  - A third model showed what that cost can be: a lone member that restarts with no uplink waits for the spare that it refuses. This is new with the fix, which stays,
+    since the stall needs an unfinished install and three faults, and the leak needed none. A mend must store former members, or let a spare answer without joining.
+    `test_a_restarted_host_serves_beside_a_spare_that_lacks_a_new_key` is expected to fail.
   - A connection that is open when the gateway gains a segment stays open, and a key is demanded only once the journal has a lease there. Bundles arrive one by one, and a former host gets none.
     Cutting it would let the host without the key win the roster, or leave a reserve with no inputs alone, in each such edit.
   - 0.8.0 can prove no further key, and hosts may be upgraded one at a time. So a host that the spool listed at the start may claim that release, until it has been met with this one.
