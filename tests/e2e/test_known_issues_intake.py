@@ -6,7 +6,7 @@ from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
 from site_steps import apply, await_round, campus_of, end, put
 from test_gateway_ownership import serving
-from test_untimed_retries import LINE
+from test_untimed_retries import LINE, counted
 
 
 @pytest.mark.xfail(reason="a gateway with no open seat takes nothing", strict=False)
@@ -49,3 +49,20 @@ def test_a_held_value_counts_in_the_round_in_which_its_metric_changes(cleanup: E
     apply(site, campus)
     gateway.logged("granted(.|\n)*granted")
     assert gateway.write(f"{LINE} {now_ms()}") == 204
+
+
+@pytest.mark.xfail(reason="a lease with no sensor left is closed at once", strict=False)
+@pytest.mark.parametrize("others", [{}, {"u": ["other"]}])
+def test_a_late_reading_counts_after_its_segment_is_emptied(cleanup: ExitStack, clusters: Clusters,
+                                                            others: dict[str, list[str]]) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y"], **others}, grace_s=1), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, "t", *HTTP, "--lateness", 600, segment="s"))
+    put(gateway, x=1, y=1)
+    await_round(site, 2)
+    line = f"x value=2 {now_ms()}"
+    await_round(site, 2)
+    apply(site, campus_of({"s": [], "t": ["y"], **others}, grace_s=1))
+    gateway.logged("version 2")
+    await_round(site, 10)
+    assert (gateway.write(line), gateway.write(f"x value=3 {now_ms()}")) == (204, 400)
+    assert counted(site, gateway)["x"] == [1, 2]

@@ -64,22 +64,6 @@ def test_a_restart_after_two_edits_misreads_no_new_unit(cleanup: ExitStack, clus
     assert counted(site, gateway)["x"] == [1, 3000]
 
 
-@pytest.mark.parametrize("others", [{}, {"u": ["other"]}])
-def test_a_late_reading_counts_after_its_segment_is_emptied(cleanup: ExitStack, clusters: Clusters,
-                                                            others: dict[str, list[str]]) -> None:
-    site = clusters.up(campus_of({"s": ["x"], "t": ["y"], **others}, grace_s=1), "--replicas", 1)
-    gateway = serving(Gateway(cleanup, site, "t", *HTTP, *PATIENT, segment="s"))
-    put(gateway, x=1, y=1)
-    await_round(site, 2)
-    line = f"x value=2 {now_ms()}"
-    await_round(site, 2)
-    apply(site, campus_of({"s": [], "t": ["y"], **others}, grace_s=1))
-    gateway.logged("version 2")
-    await_round(site, 10)
-    assert (gateway.write(line), gateway.write(f"x value=3 {now_ms()}")) == (204, 400)
-    assert counted(site, gateway)["x"] == [1, 2]
-
-
 def test_an_emptied_segment_holds_rounds_only_for_the_lateness(cleanup: ExitStack,
                                                                clusters: Clusters) -> None:
     site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)

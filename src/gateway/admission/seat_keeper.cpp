@@ -468,18 +468,12 @@ void SeatKeeper::tend(SpooledLease& lease, Instant now) {
   const RoundClock& clock = spool_.collector()->clock;
   const RoundRange soon{clock.round_at(sealer_.present(now)),
                         clock.round_at(sealer_.present(now) + max_credible_lead) + 1};
-  // A sensor that an edit has taken away may have late readings, as long as the gateway takes any.
-  const auto wants_some = [](const auto& each) { return !each.second.wanted.empty(); };
-  const bool takes_readings = std::ranges::any_of(spool_.accounts(), wants_some) && !is_removed(segment);
-  const auto may_get_readings = [&](SensorId id) {
-    return is_wanted(spool_.number_of(id)) || (takes_readings && spool_.campus()->sensors[id].retired());
-  };
   for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
     // With no lease, the rounds before an early reading could become final ahead of the clock.
     const RoundRange open = lease.open_rounds(position);
     const bool is_early = lease.seats()[position].ahead.overlaps(soon) ||
                           (!open.empty() && open.end > soon.first + 1 && open.end <= soon.end);
-    if (!is_early && (open.empty() || !may_get_readings(lease.sensors()[position]))) continue;
+    if (!is_early && (open.empty() || !is_wanted(spool_.number_of(lease.sensors()[position])))) continue;
     if (lease.rows_end() == no_round) end_seats(lease, {}, next_row(lease, now));
     return;
   }

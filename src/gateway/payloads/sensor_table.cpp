@@ -43,8 +43,7 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
   }
   for (const auto& [name, ids] : retired_ids) {
     const auto last_here = std::ranges::find_if(ids | std::views::reverse, [&](SensorId id) {
-      const Segment& segment = campus.segments[campus.sensors[id].segment];
-      return segments.contains(segment.name) || (campus.is_slice() && !segment.is_foreign());
+      return segments.contains(campus.segments[campus.sensors[id].segment].name);
     });
     if (last_here != ids.rend()) add_sensor(campus, *last_here, ids);
   }
