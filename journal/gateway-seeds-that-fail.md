@@ -34,3 +34,9 @@ No fix was made. The same function picks what a retirement ends in the log, so a
 In seed 25 of `bench/machine_loss`, a gateway lost all hosts three times, with two restores between. After the third `grove retire` had succeeded,
 its new hosts still stood by for a journal that did not answer, and the status asked for `grove retire` again. A second run of that seed did not stall, and the first one's data is gone.
 [One cause of just these signs](bugs/a-retirement-spared-a-lost-successor.md) is known.
+
+## Seeds 300001 to 400000
+
+Ten failed. Six pass since [a fix was undone](bugs/emptied-segment-refuses-late-readings.md). The other four are not traced, and are expected to fail in `test_known_issues_targets.py`:
+341295 lacks an acknowledged reading after three restores, 359249 takes a complete row back, and 331688 and 393220 stall.
+Before the fixes of hosts and restores, that range had one missing reading, one missing repeat and 22 stalls.
