@@ -126,20 +126,16 @@ Campus running_campus(ApiClient& api, std::future<CampusInput>& reading) try {
   throw;
 }
 
-// The collector takes one version at a time.
-void commit_versions(const Committer& apply, const Campus& current, const Campus& next) {
-  for (std::uint32_t version = current.version + 1; version < next.version; ++version) {
-    Campus step = next;
-    step.version = version;
-    apply(step);
-  }
-  if (next.version > current.version) apply(next);
-}
-
 // Returns the campus that the collector then has, if that has only the faster links of `next`.
 std::optional<Campus> commit(const Committer& apply, const Campus& current, const Campus& next) {
   try {
-    commit_versions(apply, current, next);
+    // The collector takes one version at a time.
+    for (std::uint32_t version = current.version + 1; version < next.version; ++version) {
+      Campus step = next;
+      step.version = version;
+      apply(step);
+    }
+    if (next.version > current.version) apply(next);
     return std::nullopt;
   } catch (const ApiUnavailable&) {
     if (std::optional<Campus> faster = apply_faster_links(apply, current, next)) return faster;
@@ -208,17 +204,8 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   Committer apply{deployment, api, was_taken_back ? known.sensors.size() : 0};
   if (!undone.empty()) bring_back(undone, current, next.campus(), apply);
   NodeState state = in_step ? NodeState::as_in_directory : NodeState::unknown;
-  const Campus& last = undone.empty() ? current : undone.back().campus;
-  // An undone edit with no record may have changed a tag in any round since, so it has no value until now.
-  const auto undated = apply.lost_ids != 0 ? without_changed_tags(next.campus(), last) : std::nullopt;
-  if (undated) {
-    commit_versions(apply, last, *undated);
-    apply.lost_ids = 0;
-    Campus with_tags = next.campus();
-    ++with_tags.version;
-    next = Topology(std::move(with_tags), next.replica_count());
-  }
-  if (std::optional<Campus> faster = commit(apply, undated ? *undated : last, next.campus())) {
+  if (std::optional<Campus> faster =
+          commit(apply, undone.empty() ? current : undone.back().campus, next.campus())) {
     // A relay paces a link by its own settings.
     site.adopt(deployment, Topology(std::move(*faster), next.replica_count()),
                std::exchange(state, NodeState::unknown));

@@ -1,14 +1,10 @@
 #include "admin/provision/past_edits.h"
 
-#include <map>
 #include <set>
 
-#include "admin/import/point_columns.h"
 #include "base/bytes.h"
 #include "io/deploy/files.h"
-#include "model/campus/lookup.h"
 #include "model/campus/restored_ids.h"
-#include "protocol/ledger/namesakes.h"
 
 namespace grove::admin {
 namespace {
@@ -40,19 +36,6 @@ void keep_ways_of_new_ids(Campus& version, const Campus& before, const Campus& n
       version.nodes[relay].retired = false;
     }
   }
-}
-
-// Those that the sensor had in `before`, or would have had in its segment.
-Tags former_tags_of(SensorId id, const Campus& next, const Namesakes& namesakes, const Campus& before) {
-  const Sensor& sensor = next.sensors[id];
-  Tags tags = next.tag_sets[sensor.own_tags];
-  const Tags& inherited =
-      (sensor.segment < before.segments.size() ? before : next).segments[sensor.segment].tags;
-  tags.insert(inherited.begin(), inherited.end());
-  namesakes.for_all(id, [&](SensorId other) {
-    if (other < before.sensors.size() && !before.sensors[other].retired()) tags = sensor_tags(before, other);
-  });
-  return tags;
 }
 
 }  // namespace
@@ -104,26 +87,6 @@ void make_harmless(Campus& version, const Campus& before, const Campus& next) {
   version.retention = next.retention;
   version.minute_retention = next.minute_retention;
   version.hour_retention = next.hour_retention;
-}
-
-std::optional<Campus> without_changed_tags(const Campus& next, const Campus& before) {
-  const Namesakes namesakes(next);
-  Campus campus = next;
-  std::map<Tags, std::uint32_t> added;
-  for (SensorId id = 0; id < next.sensors.size(); ++id) {
-    if (next.sensors[id].retired()) continue;
-    Tags former = former_tags_of(id, next, namesakes, before);
-    Tags own = next.tag_sets[next.sensors[id].own_tags];
-    for (const auto& [tag, value] : sensor_tags(next, id)) {
-      // Gateways poll by a point's tags.
-      if (former[tag] != value && !is_poll_setting(tag)) own[tag] = "";
-    }
-    if (own == next.tag_sets[next.sensors[id].own_tags]) continue;
-    const auto [place, is_new] = added.try_emplace(own, campus.tag_sets.size());
-    if (is_new) campus.tag_sets.push_back(own);
-    campus.sensors[id].own_tags = place->second;
-  }
-  return added.empty() ? std::nullopt : std::optional(std::move(campus));
 }
 
 }  // namespace grove::admin

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "io/deploy/deployment.h"
@@ -23,8 +22,5 @@ std::vector<PastEdit> edits_since(const Deployment& deployment, const Campus& cu
 // Gives it the keys and the retentions of `next`, and keeps the segments, relays and links of the version
 // before. So on the way to `next` it revives, deletes and cuts off nothing.
 void make_harmless(Campus& version, const Campus& before, const Campus& next);
-// `next`, in which the tags that differ from `before` have no value, so that no token reads by them. Nothing
-// if there are none.
-std::optional<Campus> without_changed_tags(const Campus& next, const Campus& before);
 
 }  // namespace grove::admin
