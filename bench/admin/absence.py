@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Cuts one of two sites off for a week of rounds, and checks that only its own series wait.
 
-    PYTHONPATH=tests/e2e bench/admin/absence.py [--rounds 604800] [--round-ms 1] [--sensors 400]
+    PYTHONPATH=tests/e2e/support bench/admin/absence.py [--rounds 604800] [--round-ms 1] [--sensors 400]
 
 All processes are real, and the week passes quickly because its rounds are short. Each site's logger writes to
 its gateway as the rounds pass. Halfway, the connected site gets a new segment. Later the leader is killed.

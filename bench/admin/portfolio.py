@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times the administration of a made-up portfolio, from its lists to an added building.
 
-    PYTHONPATH=tests/e2e bench/admin/portfolio.py [--buildings 5000] [--sensors 1000000]
+    PYTHONPATH=tests/e2e/support bench/admin/portfolio.py [--buildings 5000] [--sensors 1000000]
 
 Each sensor has its own row and name. Each building has a gateway on a machine of its own, a relay, and
 one or two floors with a relay each. Only the replicas and the first building run, on loopback.

@@ -1,6 +1,6 @@
 """Times discovery, and one gateway as it polls BACnet devices of 100 points every second. Checks every sum.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/bacnet.py [DEVICES [DEAD]]
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/bacnet.py [DEVICES [DEAD]]
 """
 import json
 import random

@@ -1,6 +1,6 @@
 """Times one gateway as it polls 24,000 Modbus sensors, and as it drains a backlog of Sparkplug data.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/devices.py
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/devices.py
 """
 import asyncio
 import json
@@ -16,7 +16,7 @@ from pathlib import Path
 from gateway_harness import Broker, Gateway, now_ms
 from harness import Cluster, Json, small_campus, wait_until
 from mqtt_rate import cpu_seconds
-from test_sparkplug import AHU_DATA, EdgeNode, metric
+from sparkplug_nodes import AHU_DATA, EdgeNode, metric
 from throughput import start_fast_cluster
 
 SAVED = 'verdicts_total.*"saved"'

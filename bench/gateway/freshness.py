@@ -1,6 +1,6 @@
 """Times single readings from their round's end, or their arrival if later, until they are saved.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/freshness.py
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/freshness.py
 """
 import json
 import tempfile

@@ -1,6 +1,6 @@
 """Measures held values through one gateway, and checks every final row against the plain rule.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/held_values.py WORKLOAD...
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/held_values.py WORKLOAD...
 Set GROVE to measure another release on the same input.
 """
 import argparse

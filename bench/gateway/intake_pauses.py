@@ -1,5 +1,5 @@
 """How long a gateway's intake pauses when a member is lost, and when it returns. The promise is 10 s.
-Usage: PYTHONPATH=tests/e2e python3 bench/gateway/intake_pauses.py --help"""
+Usage: PYTHONPATH=tests/e2e/support python3 bench/gateway/intake_pauses.py --help"""
 import argparse
 import json
 import sys

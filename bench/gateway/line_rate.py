@@ -3,7 +3,7 @@
 The gateway syncs before each answer, and is timed until the collector has saved the last reading.
 VictoriaMetrics does not sync, and is timed until its last answer. Both have seen every sensor before.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/line_rate.py [--cores N] [--repeats N] [SHAPE ...]
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/line_rate.py [--cores N] [--repeats N] [SHAPE ...]
 """
 import argparse
 import gzip

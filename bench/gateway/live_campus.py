@@ -1,6 +1,6 @@
 """Feeds 24,000 sensors on 500 segments through one gateway at 40 rounds/s, with its default settings.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/live_campus.py [SECONDS [SHARE_SKIPPED]]
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/live_campus.py [SECONDS [SHARE_SKIPPED]]
 """
 import http.client
 import json

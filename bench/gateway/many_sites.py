@@ -1,6 +1,6 @@
 """A portfolio through real gateways: each site's loggers post line protocol to its own, and some are killed.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/many_sites.py CAMPUS [SECONDS]
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/many_sites.py CAMPUS [SECONDS]
 
 Segments need `x-gateway` and `x-loggers`. Every twentieth site has two hosts, and loses the one that serves.
 """

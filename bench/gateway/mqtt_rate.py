@@ -1,6 +1,6 @@
 """Times one gateway as it drains Mosquitto's backlog at QoS 1, up to the last reading's `saved`.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/mqtt_rate.py [FIELDSxBROKERS ...]
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/mqtt_rate.py [FIELDSxBROKERS ...]
 """
 import os
 import random

@@ -1,6 +1,7 @@
 """What a second copy costs a gateway's rate over HTTP, until the last answer. All hosts share one disk.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/second_copy.py [--ways WAY ...] [--repeats N] [SHAPE ...]
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/second_copy.py [--ways WAY ...] [--repeats N]
+     [SHAPE ...]
 """
 import argparse
 import json

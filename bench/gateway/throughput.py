@@ -1,6 +1,6 @@
 """Times the gateway's HTTP input on a one-relay cluster.
 
-Run: PYTHONPATH=tests/e2e python3 bench/gateway/throughput.py
+Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/throughput.py
 """
 import gzip
 import json

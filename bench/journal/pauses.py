@@ -1,5 +1,5 @@
 """How long a journal's intake pauses at each fault and at its end, on real processes. The promise is 10 s.
-Usage: PYTHONPATH=tests/e2e python3 bench/journal/pauses.py --help"""
+Usage: PYTHONPATH=tests/e2e/support python3 bench/journal/pauses.py --help"""
 import argparse
 import statistics
 import sys

@@ -1,5 +1,6 @@
 """Records what devices and a reader are told while machines are lost at random, and checks the promises.
-Usage, as root: PYTHONPATH=tests/e2e:clients/python/src python3 bench/machine_loss/machine_loss.py --help"""
+Usage, as root:
+    PYTHONPATH=tests/e2e/support:clients/python/src python3 bench/machine_loss/machine_loss.py --help"""
 import argparse
 import ctypes
 import json

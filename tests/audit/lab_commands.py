@@ -15,7 +15,7 @@ from typing import Any, Callable, Iterator, Optional
 
 from campus_model import Breach, Campus, Json, demand
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e/support"))
 from ports import free_port as free_port  # noqa: E402, F401
 
 ROOT = Path(__file__).resolve().parents[2]

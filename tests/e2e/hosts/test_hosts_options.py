@@ -1,0 +1,74 @@
+"""Hosts whose options or networks differ, and gateways that take each other's place."""
+import json
+import shutil
+import signal
+import socket
+from contextlib import ExitStack
+from dataclasses import replace
+
+from clusters import Clusters
+from gateway_harness import Broker, now_ms
+from gateway_steps import serving
+from harness import wait_until
+from mqtt_steps import launch, start, two_segments, values
+from second_hosts import SECOND_COPY, host, takes
+from site_steps import apply, campus_of, end, pause, put
+
+
+def test_gateways_can_swap_their_segments_one_after_the_other(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
+    first, second = serving(host(cleanup, site, "first", "s")), serving(host(cleanup, site, "second", "t"))
+    end(first)
+    first = host(cleanup, site, "first", "t")
+    first.logged(SECOND_COPY)
+    end(second)
+    second = host(cleanup, site, "second", "s")
+    wait_until(lambda: takes(first, "y") and takes(second, "x"), "both segments to be served", 20)
+    wait_until(lambda: values(site, "x") and values(site, "y"), "both readings")
+
+
+def test_hosts_with_different_sensors_serve_them_all(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
+    serving(host(cleanup, site, "first", "s", "--name", "g", "--sensors", "x"))
+    second = serving(host(cleanup, site, "second", "s", "--name", "g", "--sensors", "x", "y"))
+    wait_until(lambda: takes(second, "y"), "the second host's sensor to be served", 10)
+
+
+def test_a_merger_of_a_gateway_with_a_reserve_drops_no_timed_reading(cleanup: ExitStack, clusters: Clusters,
+                                                                     broker: Broker) -> None:
+    site = two_segments(clusters)
+    leaver = start(cleanup, site, broker, "leaver", "s1 --name old")
+    reserve = launch(cleanup, site, broker, "reserve", "s1 --name old --reserve")
+    reserve.logged(SECOND_COPY)
+    start(cleanup, site, broker, "heir", "s2 s1 --name new")
+    for value in range(24):
+        if value == 4:
+            for gateway in leaver, reserve:
+                gateway.process.send_signal(signal.SIGUSR1)
+        broker.publish("site/a", f"{value} {now_ms()}")
+        pause(0.5)
+    wait_until(lambda: 23 in values(site, "a"), "the heir to count")
+    assert values(site, "a") == list(range(24))
+
+
+def test_a_gateway_without_the_api_is_named_at_an_edit(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    walled = replace(site, dir=site.dir.with_name("walled"))
+    shutil.copytree(site.dir, walled.dir, ignore=shutil.ignore_patterns("data", "logs", "*.sock"))
+    closed = cleanup.enter_context(socket.socket())
+    closed.bind(("127.0.0.1", 0))
+    deployment = json.loads((site.dir / "deployment.json").read_text())
+    deployment["api"][0]["port"] = closed.getsockname()[1]
+    (walled.dir / "deployment.json").write_text(json.dumps(deployment))
+    gateway = serving(host(cleanup, walled, "gateway", "s"))
+    put(gateway, x=1)
+    apply(site, campus_of({"s": ["x", "new"]}))
+    wait_until(lambda: "cannot get version 2" in str(site.status()["problems"]), "word of the edit", 20)
+
+
+def test_the_status_names_hosts_of_which_neither_has_all_sensors(cleanup: ExitStack,
+                                                                 clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
+    serving(host(cleanup, site, "first", "s", "--name", "g", "--sensors", "x"))
+    host(cleanup, site, "second", "s", "--name", "g", "--sensors", "y").logged(SECOND_COPY)
+    wait_until(lambda: "the same segments and --sensors" in str(site.status()["problems"]), "the advice")

@@ -1,0 +1,50 @@
+"""Open faults of gateways that stop for good, or return after `grove retire`."""
+import signal
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from clusters import Clusters
+from gateway_harness import free_port, now_ms
+from gateway_steps import serving
+from harness import wait_until
+from mqtt_steps import values
+from second_hosts import SECOND_COPY, host, takes
+from site_steps import campus_of, final_rows, pause, present, put
+
+
+def test_what_a_retired_pair_acknowledges_without_an_uplink_counts(cleanup: ExitStack,
+                                                                   clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y", "z"]}), "--replicas", 1)
+    other = serving(host(cleanup, site, "other", "t"))
+    pair = [serving(host(cleanup, site, name, "s", "--copy-address", f"127.0.0.1:{free_port()}"))
+            for name in ("first", "second")]
+    pair[1].logged(SECOND_COPY)
+    pause(1)
+    for gateway in pair:
+        gateway.crash()
+    site.run("retire", "--segment", "s")
+    for node in "r-s", "collector-1":
+        site.fault("kill", node)
+    for gateway in pair:
+        gateway.start()
+    acknowledged, deadline = False, time.monotonic() + 15
+    while not acknowledged and time.monotonic() < deadline:
+        acknowledged = takes(pair[0], "x")
+        pause(0.2)
+    for node in "r-s", "collector-1":
+        site.fault("start", node)
+    wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
+    put(other, y=1, z=1)
+    final_rows(site, 0, present(site) + 1)
+    assert len(values(site, "x")) == acknowledged
+
+
+@pytest.mark.xfail(reason="it waits for the clock to reach its early readings")
+def test_an_early_reading_delays_no_final_stop(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    gateway = serving(host(cleanup, site, "gateway", "s"))
+    assert gateway.write(f"x value=1 {now_ms() + 55_000}") == 204
+    gateway.process.send_signal(signal.SIGUSR1)
+    assert gateway.process.wait(15) == 0

@@ -1,0 +1,26 @@
+"""A gateway that holds the values which it reads from a broker."""
+import signal
+from contextlib import ExitStack
+
+from clusters import Clusters
+from gateway_harness import Broker, Gateway
+from harness import wait_until
+from payload_harness import Site
+
+TAG = "plant.edge.t"
+
+
+def stop(gateway: Gateway) -> None:
+    gateway.process.send_signal(signal.SIGTERM)
+    assert gateway.process.wait(30) == 0
+
+
+def held_site(cleanup: ExitStack, clusters: Clusters, sensor: str) -> Site:
+    return Site(cleanup, clusters, {"temperature": [sensor, "witness"]}, hold_s=3600)
+
+
+def is_held(site: Site, broker: Broker, sensor: str, witness_topic: str = "site/witness") -> bool:
+    """Whether it counts a few rounds after all that was published so far."""
+    broker.publish(witness_topic, 1)
+    wait_until(lambda: len(site.rounds("witness")) > 6, "the witness to be held")
+    return sorted(site.rounds("witness"))[4] in site.rounds(sensor)

@@ -1,0 +1,71 @@
+"""All that each release stored opens whole: its log, checkpoint, index, backup, spool and numbered campus."""
+import json
+import shutil
+import tarfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from clusters import Clusters
+from gateway_harness import HTTP, QUICK, Gateway
+from harness import STORED_SAMPLES, Cluster, wait_until
+from site_steps import open_gate
+from stored_sample import SPOOLED, make_sample
+
+STORED = STORED_SAMPLES / "stored"
+
+
+@pytest.fixture(scope="module", params=[*sorted(path.name for path in STORED.iterdir()), "this build"])
+def archive(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    if (STORED / request.param).exists():
+        return Path(STORED / request.param)
+    folder = tmp_path_factory.mktemp("sample")
+    make_sample(folder / "sample.tar.xz", folder)
+    return folder / "sample.tar.xz"
+
+
+@pytest.fixture
+def stopped(archive: Path, clusters: Clusters, tmp_path: Path) -> Cluster:
+    """A lab with the sample's campus and no data. A sample holds no keys, so the lab has its own."""
+    with tarfile.open(archive) as sample:
+        sample.extractall(tmp_path)
+    site = clusters.up(json.loads((tmp_path / "campus.json").read_text()), "--replicas", 1)
+    site.down()
+    shutil.copy(tmp_path / "campus.numbered", site.dir)
+    shutil.rmtree(site.dir / "data/collector-1")
+    return site
+
+
+def check_results(site: Cluster, folder: Path) -> int:
+    """Returns the round after them."""
+    then = json.loads((folder / "results.json").read_text())
+    last: int = then[-1]["round"]
+    assert [{field: row[field] for field in then[0]} for row in site.final_results(last)] == then
+    assert site.results("--window", "all")[0]["count"] == sum(row["count"] for row in then)
+    return last + 1
+
+
+def test_a_replica_and_a_spool_open_whole(stopped: Cluster, tmp_path: Path, cleanup: ExitStack) -> None:
+    folders = {file.parent.name for file in tmp_path.glob("replica/*/*")}
+    assert folders >= {"log", "checkpoints"} and folders & {"results", "blocks"}
+    shutil.move(tmp_path / "replica", stopped.dir / "data/collector-1")
+    stopped.up()
+    check_results(stopped, tmp_path)
+    # If its index had to be made again, only the second start is from the checkpoint.
+    stopped.down()
+    stopped.up()
+    end = check_results(stopped, tmp_path)
+    gateway = Gateway(cleanup, stopped, *HTTP, *QUICK, "--spool", tmp_path / "spool", "--moved-spool")
+    assert gateway.tally(len(SPOOLED)) == {"saved": len(SPOOLED)}
+    rounds = ["--from", end, "--to", gateway.verdicts()[-1]["round"] + 1, "--final"]
+    wait_until(lambda: [row["mean"] for row in stopped.results(*rounds) if row["count"]] == SPOOLED,
+               "the spool")
+
+
+def test_a_backup_opens_whole(stopped: Cluster, tmp_path: Path) -> None:
+    stopped.run("restore", tmp_path / "backup")
+    stopped.up()
+    end = check_results(stopped, tmp_path)
+    open_gate(stopped)
+    stopped.send_and_check(range(end, end + 2))
