@@ -242,6 +242,29 @@ TEST_F(TwoSeatsTest, AValueGetsSuccessIfThatSeatIsSealedOnlyBecauseItIsFull) {
   EXPECT_EQ(post(45, "20"), "");
 }
 
+TEST_F(HeldAdmissionTest, AValueWithoutACellGetsNoSuccessThoughItsSensorHasNoOpenSeat) {
+  set_hold(600 * second);
+  admission.spool.set_collector({1, calendar});
+  // The sensor's only seat has ended, and is of another metric.
+  Campus edited = *campus;
+  Sensor successor = edited.sensors[0];
+  successor.series = edited.sensors[3].series;
+  edited.sensors[0].retired_in = successor.added_in = ++edited.version;
+  edited.sensors.push_back(successor);
+  ASSERT_NE(edited.metric_of(0).name, edited.metric_of(5).name);
+  LeaseTerms terms{0, {.token = 1}};
+  terms.lease.seats.append(0, {{0, 101}});
+  admission.spool.set_terms(terms);
+  campus = std::make_shared<const Campus>(std::move(edited));
+  const std::vector<SensorId> wanted = {5};
+  admission.serve(campus, wanted, now());
+
+  const SensorTable table(*campus, wanted);
+  Batch batch(table, now().unix_time + 1);
+  batch.add({"t.0", "value", "20", now().unix_time});
+  EXPECT_THAT(admission.admit(batch, now(), {}, Sender::broker).undecided, ElementsAre(0));
+}
+
 TEST_F(HeldAdmissionTest, AHoldEndsIfAnEditTakesItAway) {
   set_hold(800 * second);
   grant();
