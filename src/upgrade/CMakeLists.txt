@@ -1,5 +1,5 @@
 find_package(spdlog REQUIRED)
-grove_module(upgrade grove_collector grove_format_8 grove_gateway grove_old_log grove_old_spool grove_process grove_results
+grove_module(upgrade grove_format_8 grove_gateway grove_old_log grove_old_spool grove_process grove_results
              grove_storage grove_store spdlog::spdlog)
 
 add_executable(grove-upgrade main.cpp)

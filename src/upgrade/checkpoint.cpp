@@ -1,9 +1,19 @@
 #include "upgrade/checkpoint.h"
 
-#include "protocol/collector/collector.h"
-
 namespace grove::upgrade {
 namespace {
+
+using format_9::Frontiers;
+using format_9::Lease;
+using format_9::Leases;
+using format_9::LeaseState;
+using format_9::Ledger;
+using format_9::OldLease;
+using format_9::RollCall;
+using format_9::Seal;
+using format_9::StandIns;
+using format_9::Stints;
+using format_9::Strays;
 
 // The parts of the ledger have no other way in than their stored form.
 template <class Part, class... More>
@@ -115,21 +125,22 @@ Ledger converted(const old::Ledger& former) {
 
 }  // namespace
 
-void recall_uploads(Ledger& ledger, const Activity& activity) {
-  for (SensorId id = 0; id < ledger.campus()->sensors.size(); ++id) {
-    if (const std::optional<Micros> heard_at = activity.of(id, ledger.frontier(id)).heard_at)
-      ledger.recall_upload(id, *heard_at);
+void recall_uploads(format_9::Replay& state) {
+  for (SensorId id = 0; id < state.campus()->sensors.size(); ++id) {
+    if (const std::optional<Micros> heard_at = state.activity.of(id, state.ledger.frontier(id)).heard_at)
+      state.ledger.recall_upload(id, *heard_at);
   }
 }
 
-Bytes first_checkpoint(const old::Ledger& ledger, const Activity& activity) {
-  RepeatBook repeats;
+format_9::Replay as_format_9(const old::Ledger& ledger, const format_9::Activity& activity) {
+  format_9::Replay state;
   ledger.provisional_repeats().for_each([&](SensorId sensor, Round round, std::uint64_t steps) {
-    repeats.amend({sensor, {round, round + 1}, steps + Repeat::revocable}, *ledger.campus());
+    state.repeats.amend({sensor, {round, round + 1}, steps + format_9::Repeat::revocable}, *ledger.campus());
   });
-  Ledger next = converted(ledger);
-  recall_uploads(next, activity);
-  return Collector::checkpoint_of(next, activity, {}, {}, repeats);
+  state.ledger = converted(ledger);
+  state.activity = activity;
+  recall_uploads(state);
+  return state;
 }
 
 }  // namespace grove::upgrade

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "io/storage/disk_log.h"
-#include "protocol/collector/activity.h"
+#include "upgrade/format_9/activity.h"
 #include "upgrade/net_cells.h"
 #include "upgrade/old_log/replay.h"
 
@@ -35,7 +35,7 @@ struct LogSurvey {
 
   Round first_whole_round = 0;  // Retention may have cut readings of earlier ones.
   old::Replay end;
-  Activity activity;
+  format_9::Activity activity;
   NetCells cells;
 };
 

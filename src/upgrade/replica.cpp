@@ -5,20 +5,23 @@
 #include "io/deploy/files.h"
 #include "io/process/upgrade.h"
 #include "io/storage/content_format.h"
+#include "store/block_format.h"
 #include "upgrade/blocks.h"
 #include "upgrade/checkpoint.h"
-#include "upgrade/format_8_log.h"
+#include "upgrade/log_tail.h"
 #include "upgrade/old_archive.h"
 #include "upgrade/replacement.h"
+#include "upgrade/translation.h"
 
 namespace grove::upgrade {
 namespace {
 
 namespace fs = std::filesystem;
 
-static_assert(entry_format_version == last_converted_format + 1);
+static_assert(format_9::entry_format_version == last_converted_format);
 
-constexpr std::array<std::string_view, 8> old_names{"log",
+constexpr std::array<std::string_view, 9> old_names{"log",
+                                                    lost_log_name,
                                                     "checkpoints",
                                                     "blocks",
                                                     "results",
@@ -45,13 +48,29 @@ void write_log(const fs::path& folder, Term term, LogPosition once_reached, cons
   replace_file(folder / converted_mark_name, std::to_string(checkpoint.position.index));
 }
 
-Bytes fold_formats_1_to_7(const fs::path& source, DiskLog& disk, const ForGaps& for_gaps,
-                          const fs::path& blocks) {
+format_9::Replay fold_formats_1_to_7(const fs::path& source, DiskLog& disk, const ForGaps& for_gaps,
+                                     const fs::path& blocks) {
   const OldLog log(disk);
   LogSurvey survey(log);
   require_format(survey.end.ledger.campus() != nullptr, "its log has no campus");
   write_blocks(source, log, survey, blocks, for_gaps);
-  return first_checkpoint(survey.end.ledger, survey.activity);
+  return as_format_9(survey.end.ledger, survey.activity);
+}
+
+// A restore leaves this note for the first leader after it, so a log that has not run since depends on it.
+void translate_lost_log(const fs::path& source, const fs::path& draft) try {
+  if (!exists(source / lost_log_name)) return;
+  const std::string stored = read_text_file(source / lost_log_name);
+  ByteReader in(store::checked_content(as_bytes(stored), 0));
+  if (in.number() != format_9::entry_format_version) return;
+  Bytes bytes;
+  ByteWriter out(bytes);
+  encode_all(out, Translation::written_format, decoded<HistoryId>(in));
+  Translation::write(out, decoded<format_9::LostLog>(in));
+  store::append_checksum(bytes, 0);
+  replace_file(draft / lost_log_name, as_text(bytes));
+} catch (const MalformedInput&) {
+  spdlog::warn("Warning: {} is damaged, so it counts as empty", (source / lost_log_name).string());
 }
 
 void convert_log(const fs::path& source, const fs::path& data_dir, const ReplicaOptions& options) {
@@ -68,10 +87,13 @@ void convert_log(const fs::path& source, const fs::path& data_dir, const Replica
   replace_files(data_dir, old_names, [&](const fs::path& draft) {
     ForGaps for_gaps{options.accepts_gaps};
     if (source != data_dir) for_gaps.peers_blocks = blocks_in(data_dir);
-    Bytes state = *format <= old::entry_format_version
-                      ? fold_formats_1_to_7(source, disk, for_gaps, draft / "blocks")
-                      : fold_format_8(source, disk, options.has_peers, draft / "blocks");
-    write_log(draft, disk.term(), disk.once_reached(), {disk.last(), std::move(state)});
+    const fs::path blocks = draft / store::folder_name;
+    const format_9::Replay state = *format <= old::entry_format_version
+                                       ? fold_formats_1_to_7(source, disk, for_gaps, blocks)
+                                   : *format == 8 ? fold_format_8(source, disk, options.has_peers, blocks)
+                                                  : fold_format_9(source, disk, options.has_peers, blocks);
+    write_log(draft, disk.term(), disk.once_reached(), {disk.last(), Translation::checkpoint(state)});
+    translate_lost_log(source, draft);
   });
   spdlog::info("Converted {}", data_dir.string());
 }

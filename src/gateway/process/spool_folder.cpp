@@ -21,7 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 using storage::File;
 
-constexpr std::uint64_t spool_format = 9;
+constexpr std::uint64_t spool_format = 10;
 // Later formats have only added to it.
 constexpr std::uint64_t first_journal_format = 8;
 constexpr std::uint64_t slack_bytes = std::uint64_t{1} << 20;

@@ -7,12 +7,14 @@
 namespace grove {
 
 // Of log entries and checkpoints. Servers read only the next.
-inline constexpr std::uint64_t last_converted_format = 8;
+inline constexpr std::uint64_t last_converted_format = 9;
 
 // It is in a folder whose conversion has not ended.
 inline constexpr std::string_view upgrade_folder_name = "upgrading";
 // A file in a data directory, with the index of the last entry that was converted.
 inline constexpr std::string_view converted_mark_name = "converted";
+// A file in a data directory, with what a restore has read of the log that it replaced.
+inline constexpr std::string_view lost_log_name = "lost-log";
 // In a data directory: an old replica's files, which lack some minutes.
 inline constexpr std::string_view with_gaps_folder_name = "with-gaps";
 // A file beside that, until the converter has had the blocks of another replica.

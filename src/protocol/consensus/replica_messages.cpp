@@ -17,8 +17,9 @@ static void decode(ByteReader& in, StoredEntry& entry) {
 namespace grove::replica_message {
 namespace {
 
-// Replicas whose logs have different formats must refuse each other. Those up to format 8 began with 0.
-constexpr std::uint64_t first_type = 32;
+// Replicas whose logs have different formats must refuse each other. Those up to format 8 began with 0,
+// and those of format 9 with 32.
+constexpr std::uint64_t first_type = 64;
 
 template <std::size_t candidate = 0>
 Body parse_body(ByteReader& in, std::uint64_t type) {

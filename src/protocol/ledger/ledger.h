@@ -15,7 +15,7 @@
 
 namespace grove {
 
-inline constexpr std::uint64_t checkpoint_format_version = 9;
+inline constexpr std::uint64_t checkpoint_format_version = 10;
 
 // The replicated state: what each round holds, who is expected, and what is final. It is a pure function
 // of the log. It holds no sums: those stay in the log's accepted partials, so open rounds cost no memory.

@@ -17,7 +17,7 @@
 
 namespace grove {
 
-inline constexpr std::uint64_t entry_format_version = 9;
+inline constexpr std::uint64_t entry_format_version = 10;
 
 struct SetCampus {
   std::shared_ptr<const Campus> campus;

@@ -1,1 +1,1 @@
-grove_module(format_8 grove_collector)
+grove_module(format_8 grove_format_9)

@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "upgrade/format_8/completeness.h"
 #include "upgrade/format_8/frontiers.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

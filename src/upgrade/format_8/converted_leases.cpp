@@ -3,6 +3,15 @@
 #include "upgrade/format_8/leases.h"
 
 namespace grove::format_8 {
+namespace {
+
+// Whether it knows which cells the log's lease of its sensors has filled.
+bool is_converted_heir(const SeatedLease& lease) {
+  constexpr std::uint64_t first_token = std::uint64_t{0x68656972} << 32;
+  return lease.is_converted() && lease.token == first_token + lease.order.number;
+}
+
+}  // namespace
 
 bool Leases::awaits_seats(const SeatedLease& terms, SegmentId segment) const {
   const Lease* const lease = find(terms.token);
@@ -41,7 +50,7 @@ void Leases::end_converted_predecessors(const SeatedLease& terms, SegmentId segm
       const SensorSet sensors = lease->sensors;
       const Round open_from = std::max(lease->closed_below(frontiers), frontiers.final_below());
       end_holder_of(id, LeaseState::released, context);
-      if (!terms.is_converted_heir()) return;
+      if (!is_converted_heir(terms)) return;
       frontiers.pass_on_holes(sensors, false);
       sensors.for_each([&](SensorId own) {
         if (terms.seats.find(own) != nullptr) frontiers.bring_back(own, open_from);

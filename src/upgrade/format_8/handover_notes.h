@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "upgrade/format_8/namesakes.h"
 #include "upgrade/format_8/reports.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

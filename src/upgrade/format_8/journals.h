@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "upgrade/format_8/roster_keeper.h"
 #include "upgrade/format_8/seat_book.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

@@ -5,10 +5,8 @@
 #include <vector>
 
 #include "model/campus/campus.h"
-#include "model/moments/lease.h"
 #include "upgrade/format_8/frontiers.h"
-#include "upgrade/format_8/seats.h"
-#include "upgrade/format_8/stints.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

@@ -3,8 +3,7 @@
 #include <utility>
 
 #include "base/assert.h"
-#include "upgrade/format_8/declined_rounds.h"
-#include "upgrade/format_8/sensors_digest.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 namespace {

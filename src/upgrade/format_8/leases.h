@@ -7,8 +7,7 @@
 
 #include "upgrade/format_8/lease.h"
 #include "upgrade/format_8/log_entry.h"
-#include "upgrade/format_8/namesakes.h"
-#include "upgrade/format_8/strays.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

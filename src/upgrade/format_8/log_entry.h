@@ -6,12 +6,10 @@
 #include <vector>
 
 #include "model/campus/campus.h"
-#include "model/moments/lease.h"
 #include "model/moments/partial_codec.h"
-#include "model/moments/supplement.h"
 #include "planner/plan.h"
-#include "upgrade/format_8/change_token.h"
 #include "upgrade/format_8/reports.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

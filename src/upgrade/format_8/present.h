@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "upgrade/format_8/frontiers.h"
-#include "upgrade/format_8/strays.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

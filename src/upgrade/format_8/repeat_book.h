@@ -1,7 +1,7 @@
 #pragma once
 
 #include "upgrade/format_8/ledger.h"
-#include "upgrade/format_8/previews.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

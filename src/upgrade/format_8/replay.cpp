@@ -1,15 +1,14 @@
 #include "upgrade/format_8/replay.h"
 
-#include "protocol/collector/activity.h"
 #include "upgrade/format_8/repeat_book.h"
-#include "upgrade/format_8/token_list.h"
+#include "upgrade/format_9/activity.h"
 
 namespace grove::format_8 {
 
 struct Replay::State {
   Ledger ledger;
   EntryReader reader;
-  Activity activity;
+  format_9::Activity activity;
   TokenList tokens;
   RepeatBook repeats;
 };
@@ -25,6 +24,7 @@ Replay::Replay(ByteView checkpoint) : state_(std::make_unique<State>()) {
   repeats.load(in, ledger);
 }
 
+Replay::Replay(Replay&&) noexcept = default;
 Replay::~Replay() = default;
 
 Replay::Applied Replay::apply(ByteView bytes) {
@@ -44,7 +44,7 @@ Replay::Applied Replay::apply(ByteView bytes) {
   }
   for (const Partial& partial : applied.partials) activity.on_partial(partial);
   RepeatBook::News news = repeats.finish_entry(ledger);
-  activity.on_repeats(news.heard, news.changed);
+  activity.on_repeats(news.heard);
   applied.repeats = std::move(news.written);
   ledger.finish_entry(entry.opens_chapter, entry.unix_time);
   return applied;
@@ -54,7 +54,7 @@ const Campus* Replay::campus() const { return state_->ledger.campus().get(); }
 
 RoundClock Replay::clock() const { return state_->ledger.clock(); }
 
-Round Replay::present() const {
+Round Replay::present(Micros /*unix_time*/) const {
   const Ledger& ledger = state_->ledger;
   return std::max(ledger.final_below(), std::min(ledger.present(), ledger.readings_end()));
 }

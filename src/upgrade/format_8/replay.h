@@ -4,7 +4,7 @@
 
 #include "base/round_clock.h"
 #include "model/campus/campus.h"
-#include "model/moments/supplement.h"
+#include "upgrade/format_8/unchanged.h"
 
 // The rules by which 0.8.0 applied its log. They decide what counted, so they never change.
 namespace grove::format_8 {
@@ -21,6 +21,7 @@ class Replay {
 
   // With no checkpoint it begins at the log's start.
   explicit Replay(ByteView checkpoint = {});
+  Replay(Replay&&) noexcept;
   ~Replay();
 
   Applied apply(ByteView bytes);
@@ -29,7 +30,7 @@ class Replay {
   const Campus* campus() const;
   RoundClock clock() const;
   // As the store wants it.
-  Round present() const;
+  Round present(Micros unix_time) const;
 
   // The ledger, the activity, the tokens and the repeats, as a checkpoint has them. No entry may follow.
   Bytes conclude();

@@ -8,8 +8,7 @@
 #include <vector>
 
 #include "base/round_clock.h"
-#include "upgrade/format_8/roster.h"
-#include "upgrade/format_8/seats.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

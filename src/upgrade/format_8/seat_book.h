@@ -9,9 +9,8 @@
 #include "upgrade/format_8/handover_notes.h"
 #include "upgrade/format_8/leases.h"
 #include "upgrade/format_8/reports.h"
-#include "upgrade/format_8/roll_call.h"
-#include "upgrade/format_8/seat_waits.h"
 #include "upgrade/format_8/stand_ins.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "upgrade/format_8/leases.h"
-#include "upgrade/format_8/namesakes.h"
+#include "upgrade/format_8/unchanged.h"
 
 namespace grove::format_8 {
 

@@ -1,0 +1,1 @@
+grove_module(format_9 grove_campus grove_moments)

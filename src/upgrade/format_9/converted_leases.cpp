@@ -1,0 +1,119 @@
+// A log and a spool of an earlier release are converted apart. The log has the gateway's lease without seats,
+// until a journal shows that lease's token: docs/dev/upgrade.md.
+#include "upgrade/format_9/leases.h"
+
+namespace grove::format_9 {
+namespace {
+
+// A record's token has its segment and its first sensor, so that those of a segment follow one another.
+std::uint64_t record_token(SegmentId segment, SensorId first_sensor) {
+  return (std::uint64_t{0x6f} << 56) + (std::uint64_t{segment} << 32) + first_sensor;
+}
+
+OldLease from_record(const Lease& record, SensorSet sensors) {
+  return {record.supplements_end, record.repeated_below, record.incarnation, std::move(sensors),
+          record.reported,        record.supplements,    record.seal.below};
+}
+
+}  // namespace
+
+// Its token and its history are in two fields that only a seated lease needs.
+Lease Leases::record_of(const OldLease& lease, SegmentId segment) {
+  const SensorId first = lease.sensors.ranges().front().first;
+  return {.token = record_token(segment, first),
+          .incarnation = lease.incarnation,
+          .segment = segment,
+          .sensors = lease.sensors,
+          .first_starter = first,
+          .state = LeaseState::released,
+          .reported = lease.rows,
+          .seal = {lease.closed_below},
+          .supplements = lease.supplements,
+          .repeated_below = lease.history,
+          .supplements_end = lease.token};
+}
+
+bool Leases::is_record(const Lease& lease) {
+  // A source may choose any token, but none of its leases has been granted and has no runs.
+  return lease.token == record_token(lease.segment, lease.first_starter) && lease.incarnation != 0 &&
+         lease.runs.empty();
+}
+
+std::vector<OldLease> Leases::old_leases_of(const SensorSet& sensors, const Campus& campus,
+                                            const Namesakes& namesakes) const {
+  std::map<std::uint64_t, SensorSet> by_record;
+  sensors.for_each([&](SensorId sensor) {
+    const Lease* last = nullptr;
+    SensorId last_id = 0;
+    namesakes.for_all(sensor, [&](SensorId id) {
+      const SegmentId segment = campus.sensors[id].segment;
+      const auto end = ended_.upper_bound(record_token(segment, id));
+      for (auto next = ended_.lower_bound(record_token(segment, 0)); next != end; ++next) {
+        if (id >= last_id && is_record(next->second) && next->second.sensors.contains(id))
+          std::tie(last, last_id) = std::pair(&next->second, id);
+      }
+    });
+    if (last != nullptr) by_record[last->token].append(sensor);
+  });
+  std::vector<OldLease> found;
+  found.reserve(by_record.size());
+  for (auto& [token, own] : by_record) found.push_back(from_record(ended_.at(token), std::move(own)));
+  return found;
+}
+
+bool Leases::awaits_seats(const SeatedLease& terms, SegmentId segment) const {
+  const Lease* const lease = find(terms.token);
+  return terms.is_converted() && lease != nullptr && !lease->seating && lease->state <= LeaseState::lapsed &&
+         lease->segment == segment && lease->sensors == terms.seats.sensors();
+}
+
+const Lease& Leases::seat_converted(SeatedLease terms, JournalId journal, const Context& context) {
+  const Lease former = *find(terms.token);
+  const RoundSet rows = former.passed(context.frontiers);
+  // The first gateways had ordinary leases. They did not store where those began, and those could lapse.
+  Round first = former.binding ? 0 : std::ranges::min(former.runs, {}, &LeaseRun::start).start;
+  if (former.state == LeaseState::lapsed) first = std::max(rows.end(), context.frontiers.final_below());
+  std::exchange(terms.seats, {}).for_each([&](SensorId id, Seat seat) {
+    seat.rounds = {std::max(seat.rounds.first, first), std::max(seat.rounds.end, first)};
+    terms.seats.append(id, seat);
+  });
+  end(*find(terms.token), LeaseState::released, context);
+  ended_.erase(terms.token);
+  context.frontiers.pass_on_holes(former.sensors, false);
+
+  Lease& lease = *find(seat(terms, journal, former.segment, context).token);
+  lease.seating->rows.add_all(rows);
+  lease.supplements = former.supplements;
+  lease.seal = {std::max(lease.seal.below, former.seal.below), former.seal.trails, former.seal.lateness};
+  return lease;
+}
+
+void Leases::end_converted_predecessors(const SeatedLease& terms, SegmentId segment, const Context& context) {
+  terms.seats.for_each([&](SensorId sensor, const Seat&) {
+    context.namesakes.for_all(sensor, [&](SensorId id) {
+      const Lease* const lease = binder_of(id);
+      // Only a gateway's seal trails.
+      if (lease != nullptr && !lease->seating && lease->segment == segment && lease->seal.trails)
+        end_holder_of(id, LeaseState::released, context);
+    });
+  });
+}
+
+std::optional<Round> Leases::reopen_old_rounds(SensorId sensor, const Context& context) const {
+  SensorSet alone;
+  alone.append(sensor);
+  const std::vector<OldLease> found = old_leases_of(alone, context.campus, context.namesakes);
+  if (found.empty()) return std::nullopt;
+  const OldLease& old = found.front();
+  bool is_touched = false;
+  context.namesakes.for_all(sensor, [&](SensorId id) {
+    const Lease* const last = last_holder_of(id);
+    is_touched |= context.frontiers.leased(id) || (last != nullptr && last->incarnation > old.incarnation) ||
+                  (was_ever_leased(id) && spoken_end(id, context.frontiers) > old.rows.end());
+  });
+  if (is_touched) return std::nullopt;
+  context.frontiers.pass_on_holes(alone, false);
+  return old.closed_below;
+}
+
+}  // namespace grove::format_9

@@ -1,0 +1,156 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "upgrade/format_9/lease.h"
+#include "upgrade/format_9/log_entry.h"
+#include "upgrade/format_9/namesakes.h"
+#include "upgrade/format_9/reports.h"
+#include "upgrade/format_9/strays.h"
+
+namespace grove::upgrade {
+class Translation;
+}
+
+namespace grove::format_9 {
+
+// Who may speak for each sensor, and what became of those who once did. The SeatBook decides which leases
+// gateways get.
+class Leases {
+ public:
+  using ByToken = std::map<std::uint64_t, Lease>;
+
+  // What a change of leases reads and moves.
+  struct Context {
+    const Campus& campus;
+    const Namesakes& namesakes;
+    Frontiers& frontiers;
+    Strays& strays;
+    Micros unix_time = 0;
+    Round present_round = 0;
+    // A sensor that stands past `credible_until` begins its next lease at `open_from`.
+    Round credible_until = no_round;
+    Round open_from = 0;
+    std::span<const Round> version_starts;
+  };
+
+  // For a source that is no gateway. `is_seated` says that a gateway has one of its sensors.
+  Grant attach(const AttachSource& request, bool is_seated, const Context& context);
+  // False if the supplement is not the lease's next, or reaches outside what the lease may still fill.
+  bool take(const Supplement& supplement, Frontiers& frontiers);
+  // Ends the lease that holds this sensor, unless that is a gateway's.
+  void end_holder_of(SensorId sensor, LeaseState reason, const Context& context);
+  // Drops the records that no source can need any more.
+  void forget_old(const Context& context);
+
+  // These are in former_ids.cpp. The id that this one has replaced, if it may take that one's open rounds:
+  // they have one metric, and no binding lease has gone on under it.
+  std::optional<SensorId> predecessor_of(SensorId sensor, const Campus& campus,
+                                         const Namesakes& namesakes) const;
+  // Those of its predecessors, for the rounds from `first` on.
+  std::vector<FormerSeries> former_series_of(SensorId sensor, Round first, const Campus& campus,
+                                             const Namesakes& namesakes,
+                                             std::span<const Round> version_starts) const;
+
+  // These are for the SeatBook, and are in seated_leases.cpp.
+  // Takes this id from any ordinary source. Returns the first round that it has left free.
+  Round take_from_sender(SensorId sensor, const Context& context);
+  // The same. Returns the seat that a gateway could have, after all of the sensor's ids.
+  Seat make_way(SensorId sensor, const Context& context);
+  const Lease& seat(const SeatedLease& terms, JournalId journal, SegmentId segment, const Context& context);
+  void set_ends(const SeatedLease& terms);
+  void set_seats(std::uint64_t token, Seats seats) { find(token)->seating->seats = std::move(seats); }
+  // A retired one goes on from where it stood.
+  const Lease& reopen(const SeatedLease& terms);
+  // It gets the track of its sensors if it has rows left, so no earlier lease of theirs may have any.
+  Grant attach_seated(const Attach& attach, const Context& context);
+  void unseat(std::uint64_t token, LeaseState reason, const Context& context);
+
+  // These are for the leases of an earlier release's gateways, and are in converted_leases.cpp.
+  bool awaits_seats(const SeatedLease& terms, SegmentId segment) const;
+  // It goes on from the rows and supplements that the log has.
+  const Lease& seat_converted(SeatedLease terms, JournalId journal, const Context& context);
+  // A journal has these sensors under another lease, so no journal will show those leases' tokens.
+  void end_converted_predecessors(const SeatedLease& terms, SegmentId segment, const Context& context);
+  // The first round that an old lease has left open, unless another source has had the sensor since.
+  std::optional<Round> reopen_old_rounds(SensorId sensor, const Context& context) const;
+  // The converter adds this to the ended leases, and it is never forgotten.
+  static Lease record_of(const OldLease& lease, SegmentId segment);
+  static bool is_record(const Lease& lease);
+  // Those that had any of these sensors, each with the sensors that it had under whichever id.
+  std::vector<OldLease> old_leases_of(const SensorSet& sensors, const Campus& campus,
+                                      const Namesakes& namesakes) const;
+
+  // Those that have a track.
+  const ByToken& active() const { return active_; }
+  // Gateways' leases that wait for their track, or have sent all their rows.
+  const ByToken& off_track() const { return off_track_; }
+  const ByToken& ended() const { return ended_; }
+  const Lease* find(std::uint64_t token) const;
+  // The lease that has this sensor's track, or null. The second gives it only if it is binding.
+  const Lease* active_holder_of(SensorId sensor) const;
+  const Lease* binder_of(SensorId sensor) const;
+  // The same, or the one that had it last, unless it is forgotten.
+  const Lease* last_holder_of(SensorId sensor) const {
+    return was_ever_leased(sensor) ? find(holder_[sensor]) : nullptr;
+  }
+  // Whether a binding source that is no gateway has the sensor, under any of its ids.
+  bool is_bound_by_sender(SensorId sensor, const Namesakes& namesakes) const;
+  bool knows_binding_lease() const;
+  // The tokens of the leases that have any of these sensors' tracks.
+  std::set<std::uint64_t> holders_of(const SensorSet& sensors) const;
+  // Those that the request of a source that is no gateway would end, or take up from where the log stands.
+  std::set<std::uint64_t> disturbed_by(const AttachSource& request, const Campus& campus,
+                                       const Namesakes& namesakes) const;
+  // The first round that a supplement of a lease with a track may still reach, or no_round.
+  Round lowest_trailing_seal() const { return trailing_seals_.empty() ? no_round : *trailing_seals_.begin(); }
+
+  // The active leases again, in a form that is quick to walk hundreds of times a second.
+  struct Mover {
+    SensorId first_starter = 0;
+    std::uint32_t sensor_count = 0;
+  };
+  const std::vector<Mover>& movers() const;
+  bool was_ever_leased(SensorId sensor) const { return sensor < holder_.size() && holder_[sensor] != 0; }
+  // The end of the last round that its leases have reported or skipped.
+  Round spoken_end(SensorId sensor, const Frontiers& frontiers) const;
+
+  void save(ByteWriter& out) const;
+  void load(ByteReader& in, const Frontiers& frontiers);
+
+ private:
+  friend class upgrade::Translation;
+
+  Lease* find(std::uint64_t token) { return const_cast<Lease*>(std::as_const(*this).find(token)); }
+  void set_seal(Lease& lease, Seal seal);
+  bool any_bound(const SensorSet& sensors, const Namesakes& namesakes) const;
+  void start_after_namesakes(SensorId sensor, const Context& context);
+  void bar(const AttachSource& request, LeaseState reason, const Context& context);
+  Lease& claim(const AttachSource& request, const Context& context);
+  void go_on(Lease& lease, const AttachSource& request, const Context& context);
+  void begin_stint(Lease& lease, RunId run, Frontiers& frontiers);
+  void resume(Lease& lease, const Context& context);
+  void end(Lease& lease, LeaseState reason, const Context& context);
+  void take_track(Lease& lease, const Context& context);
+  void leave_track(Lease& lease, Frontiers& frontiers);
+
+  // Leases move between these by node, so references to them stay valid.
+  ByToken active_;
+  ByToken off_track_;
+  ByToken ended_;
+  std::vector<std::uint64_t> holder_;    // By sensor: the token that last claimed it.
+  std::multiset<Round> trailing_seals_;  // Of the active leases.
+  std::uint64_t last_incarnation_ = 0;
+  mutable std::vector<Mover> movers_;  // Emptied by any change.
+};
+
+// Whether these are sensors of the segment, and mean what their source takes them for.
+bool are_of_segment(const SensorSet& sensors, std::uint64_t digest, SegmentId segment, const Campus& campus);
+LeaseRun run_of(SensorId sensor, const Seat& seat, const Campus& campus);
+// If the sensor has no lease and has leapt too far ahead, it will speak from the present again.
+void bring_back_if_astray(SensorId sensor, const Leases::Context& context);
+
+}  // namespace grove::format_9

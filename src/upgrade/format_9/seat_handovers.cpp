@@ -1,0 +1,64 @@
+// A successor's journal remembers that the seats before its own were ended, for a log that has forgotten it:
+// journal/bugs/empty-rows-bar-a-successor.md.
+#include "upgrade/format_9/seat_book.h"
+
+namespace grove::format_9 {
+
+// A retirement ends a seat too, but past the cells that this log has, and another log may have more.
+bool SeatBook::has_ended_itself(const Lease& lease, SensorId sensor, const View& view) const {
+  const Seat* const seat = lease.seating->seats.find(sensor);
+  if (seat == nullptr || seat->is_open()) return false;
+  return !is_retired(lease.seating->journal) || (lease.seating->order.history == view.roll_call.history() &&
+                                                 seat->rounds.end < lease.seating->rows.end());
+}
+
+Handovers SeatBook::handovers_to(Key key, const View& view) const {
+  Handovers handovers;
+  const std::optional<SeatOffer>& offer = accounts_.at(key).offer;
+  if (!offer) return handovers;
+  offer->seats.for_each([&](SensorId sensor, const Seat&) {
+    std::set<std::uint64_t> tokens;
+    const auto consider = [&](const Lease* lease, SensorId id) {
+      if (lease != nullptr && lease->seating && lease->seating->journal != key.journal &&
+          has_ended_itself(*lease, id, view))
+        tokens.insert(lease->token);
+    };
+    for (const Holding& holding : holdings_of(sensor, view)) consider(holding.lease, holding.id);
+    view.namesakes.for_all(sensor, [&](SensorId id) { consider(view.leases.last_holder_of(id), id); });
+    for (const std::uint64_t token : tokens) handovers[token].append(sensor);
+  });
+  return handovers;
+}
+
+void SeatBook::recall_handovers(const SeatedLease& terms, const Handovers& handovers,
+                                const Context& context) {
+  const View& view = context.view;
+  for (const auto& [token, sensors] : handovers) {
+    const Lease* const giver = view.leases.find(token);
+    // Otherwise the log has the giver's own word, which is newer.
+    if (giver == nullptr || !giver->seating || giver->state == LeaseState::released ||
+        accounts_.at({giver->segment, giver->seating->journal}).heard_in > terms.order.history)
+      continue;
+    Seats seats;
+    giver->seating->seats.for_each([&, &handed_over = sensors](SensorId id, Seat seat) {
+      view.namesakes.for_all(id, [&](SensorId next_id) {
+        const Seat* const next = handed_over.contains(next_id) ? terms.seats.find(next_id) : nullptr;
+        if (next != nullptr) seat.rounds.end = shorten_seat(*giver, id, seat, next->rounds.first);
+      });
+      seats.append(id, seat);
+    });
+    context.leases.set_seats(token, std::move(seats));
+    note_stand_ins(*giver, context);
+  }
+}
+
+Round SeatBook::shorten_seat(const Lease& giver, SensorId sensor, const Seat& seat, Round end) {
+  // Its retirement has settled repeats that it would have withdrawn.
+  if (!giver.binds() && repeated_.contains(sensor)) end = std::max(end, giver.repeated_below);
+  end = std::clamp(end, seat.rounds.first, seat.rounds.end);
+  if (const auto used = used_.find(sensor); used != used_.end() && !giver.binds())
+    seat.taken.for_each_gap_in({end, seat.rounds.end}, [&](RoundRange empty) { used->second.remove(empty); });
+  return end;
+}
+
+}  // namespace grove::format_9

@@ -1,0 +1,61 @@
+#include "upgrade/format_9/tag_history.h"
+
+#include <tuple>
+
+#include "model/campus/lookup.h"
+
+namespace grove::format_9 {
+namespace {
+
+Tags overwritten(const Tags& before, const Tags& after) {
+  Tags former = before;
+  for (const auto& [tag, value] : after) {
+    if (former[tag] == value) former.erase(tag);
+  }
+  return former;
+}
+
+}  // namespace
+
+void TagHistory::add_edit(const Campus& before, const Campus& after) {
+  const auto sources_of = [&](SensorId id) {
+    return std::tuple(before.sensors[id].segment, before.sensors[id].own_tags, after.sensors[id].segment,
+                      after.sensors[id].own_tags);
+  };
+  Tags former;
+  for (SensorId id = 0; id < std::min(before.sensors.size(), after.sensors.size()); ++id) {
+    // Neighbours mostly have the same tags, and most edits change none.
+    if (id == 0 || sources_of(id) != sources_of(id - 1)) {
+      const auto [old_segment, old_own, segment, own] = sources_of(id);
+      const bool is_same = before.tag_sets[old_own] == after.tag_sets[own] &&
+                           before.segments[old_segment].tags == after.segments[segment].tags;
+      former = is_same ? Tags() : overwritten(sensor_tags(before, id), sensor_tags(after, id));
+    }
+    for (const auto& [tag, value] : former) {
+      std::vector<Change>& changes = by_tag_[tag];
+      if (changes.empty() || changes.back().version != after.version || changes.back().end != id ||
+          changes.back().former != value)
+        changes.push_back({after.version, id, id, value});
+      ++changes.back().end;
+    }
+  }
+}
+
+void TagHistory::save(ByteWriter& out) const {
+  out.number(by_tag_.size());
+  for (const auto& [tag, changes] : by_tag_) encode_all(out, tag, changes);
+}
+
+void TagHistory::load(ByteReader& in, const Campus* campus) {
+  for (std::size_t left = in.count(); left > 0; --left) {
+    std::vector<Change>& changes = by_tag_[in.text()];
+    decode(in, changes);
+    for (const Change& change : changes) {
+      require_format(campus != nullptr && change.version > 1 && change.version <= campus->version &&
+                         change.end <= campus->sensors.size(),
+                     "a checkpoint has a former tag of no sensor");
+    }
+  }
+}
+
+}  // namespace grove::format_9

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/codec.h"
+#include "model/campus/campus.h"
+
+namespace grove::format_9 {
+
+// The values that edits have overwritten in place. A campus has only the present ones.
+class TagHistory {
+ public:
+  // Until this version, these sensors had this value, which is empty if they had none.
+  struct Change {
+    std::uint32_t version = 0;
+    SensorId first = 0;
+    SensorId end = 0;
+    std::string former;
+
+    GROVE_FIELDS(version, first, end, former)
+  };
+
+  void add_edit(const Campus& before, const Campus& after);
+
+  void save(ByteWriter& out) const;
+  // Throws MalformedInput.
+  void load(ByteReader& in, const Campus* campus);
+
+ private:
+  std::map<std::string, std::vector<Change>> by_tag_;
+};
+
+}  // namespace grove::format_9

@@ -1,0 +1,38 @@
+#include "upgrade/translation.h"
+
+// Each function mirrors the `save` of the servers' class of that name. A part whose layout is still that of
+// format 9 saves itself.
+namespace grove::upgrade {
+
+Bytes Translation::checkpoint(const format_9::Replay& state) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.number(written_format);
+  write(out, state.ledger);
+  state.reader.save(out);
+  state.activity.save(out);
+  state.tokens.save(out);
+  state.tags.save(out);
+  encode(out, state.forks);
+  state.repeats.save(out);
+  return bytes;
+}
+
+void Translation::write(ByteWriter& out, const format_9::Ledger& ledger) {
+  constexpr bool has_campus = true;
+  encode_all(out, has_campus, ledger.campus_, ledger.effective_rounds_, ledger.clock_);
+  ledger.frontiers_.save(out);
+  ledger.leases_.save(out);
+  encode_all(out, ledger.plan_, ledger.present_, ledger.readings_end_, ledger.strays_, ledger.roll_call_,
+             ledger.founded_unix_, ledger.may_lack_edits_, ledger.journals_, ledger.editable_from_,
+             ledger.complete_at_restore_);
+  ledger.stand_ins_.save(out);
+  write(out, ledger.seats_);
+  encode_all(out, ledger.pace_, ledger.survivors_);
+}
+
+void Translation::write(ByteWriter& out, const format_9::SeatBook& seats) { seats.save(out); }
+
+void Translation::write(ByteWriter& out, const format_9::LostLog& lost) { encode(out, lost); }
+
+}  // namespace grove::upgrade

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "upgrade/format_9/replay.h"
+
+namespace grove::upgrade {
+
+// Writes the structures of format 9 in the present layouts. Every earlier log is brought to format 9 first,
+// so this is the only code that follows a change of the servers' checkpoint. It is a class so that the frozen
+// ones can name it as their friend.
+class Translation {
+ public:
+  static constexpr std::uint64_t written_format = 10;
+
+  static Bytes checkpoint(const format_9::Replay& state);
+  static void write(ByteWriter& out, const format_9::LostLog& lost);
+
+ private:
+  static void write(ByteWriter& out, const format_9::Ledger& ledger);
+  static void write(ByteWriter& out, const format_9::SeatBook& seats);
+};
+
+}  // namespace grove::upgrade
