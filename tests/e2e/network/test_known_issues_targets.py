@@ -20,10 +20,6 @@ def known(reason: str) -> pytest.MarkDecorator:
     pytest.param("flow", 30, 10, marks=known("a backlog holds other sources up for too long")),
     pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
     pytest.param("locality", 2622, 1, marks=known("a source waits 1.6 s with no fault")),
-    pytest.param("gateway", 341295, 1, marks=known("a reading is missing after three restores")),
-    pytest.param("gateway", 359249, 1, marks=known("a complete row is so no longer")),
-    pytest.param("gateway", 331688, 1, marks=known("the faults do not end")),
-    pytest.param("gateway", 393220, 1, marks=known("calm rounds do not become final")),
     pytest.param("lost-packets", 1, 13, marks=known("lost packets cause a needless repair"))])
 def test_simulated_targets(simulator: str, first_seed: int, count: int) -> None:
     command = [f"{GROVE.parent}/grove-sim-{simulator}", str(first_seed), str(count)]
