@@ -17,7 +17,6 @@
 #include "io/net/event_loop.h"
 #include "model/campus/former_settings.h"
 #include "model/campus/removal.h"
-#include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
 
 namespace grove::admin {
@@ -51,42 +50,20 @@ void check_removed_segments(ApiClient& api, const Campus& current, const Campus&
 
 // Commits a version, and keeps a record of it.
 struct Committer {
-  void operator()(const Campus& version, std::optional<Round> lost_round = {}) const {
-    const Round first_round = api.apply(version, lost_ids, lost_round);
-    note_edit(deployment, version, std::min(lost_round.value_or(first_round), first_round));
+  void operator()(const EditStep& step) const {
+    const Round effective = api.apply(step.campus, step.lost_ids, step.lost_round);
+    if (step.needs_record) note_edit(deployment, step.campus, step.first_round(effective));
   }
 
   const Deployment& deployment;
   ApiClient& api;
-  std::size_t lost_ids = 0;
 };
-
-void bring_back(std::span<PastEdit> undone, const Campus& current, const Campus& next, Committer& apply) {
-  const Campus* last = &current;
-  for (auto& [version, first_round] : undone) {
-    // The collector takes one version at a time. Those without a record change nothing.
-    for (std::uint32_t number = last->version + 1; number < version.version; ++number) {
-      Campus step = *last;
-      step.version = number;
-      make_harmless(step, *last, next);
-      apply.api.apply(step, apply.lost_ids, 0);
-    }
-    make_harmless(version, *std::exchange(last, &version), next);
-    apply(version, first_round);
-  }
-  if (last->version + 1 < next.version) return;
-  // What the file changes beyond those is an edit of now. But only a restore's edit may remove the segment of
-  // a gateway that has yet to deliver.
-  for (SegmentId id = 0; id < last->segments.size(); ++id) {
-    if (!last->segments[id].relays.empty() && next.segments[id].relays.empty()) return;
-  }
-  apply.lost_ids = 0;
-}
 
 // An edit that retires ids waits for their leases to be recalled, perhaps over the very link that it
 // corrects. Commits its higher rates as a version of their own. Nothing if it has none, or that fails too.
-std::optional<Campus> apply_faster_links(const Committer& apply, const Campus& current,
+std::optional<Campus> apply_faster_links(const Committer& apply, const EditSequence& edits,
                                          const Campus& next) try {
+  const Campus& current = edits.last_brought_back();
   if (next.version != current.version + 1 ||
       std::ranges::count(next.sensors, next.version, &Sensor::retired_in) == 0)
     return std::nullopt;
@@ -96,7 +73,7 @@ std::optional<Campus> apply_faster_links(const Committer& apply, const Campus& c
   for (Link& link : faster.links) link.mbps = std::max(link.mbps, rates[std::minmax(link.a, link.b)]);
   if (!differs_but_for_version(current, faster)) return std::nullopt;
   faster.version = next.version;
-  apply(faster);
+  apply(edits.step_to(faster));
   return faster;
 } catch (const UserError&) {
   return std::nullopt;
@@ -127,23 +104,17 @@ Campus running_campus(ApiClient& api, std::future<CampusInput>& reading) try {
 }
 
 // Returns the campus that the collector then has, if that has only the faster links of `next`.
-std::optional<Campus> commit(const Committer& apply, const Campus& current, const Campus& next) {
+std::optional<Campus> commit(const Committer& apply, const EditSequence& edits, const Campus& next) {
   try {
-    // The collector takes one version at a time.
-    for (std::uint32_t version = current.version + 1; version < next.version; ++version) {
-      Campus step = next;
-      step.version = version;
-      apply(step);
-    }
-    if (next.version > current.version) apply(next);
+    edits.go_on_to(next, apply);
     return std::nullopt;
   } catch (const ApiUnavailable&) {
-    if (std::optional<Campus> faster = apply_faster_links(apply, current, next)) return faster;
+    if (std::optional<Campus> faster = apply_faster_links(apply, edits, next)) return faster;
     throw;
   }
 }
 
-void commit_rest(const Committer& apply, const Campus& rest) try {
+void commit_rest(const Committer& apply, const EditStep& rest) try {
   apply(rest);
 } catch (const ApiUnavailable& error) {
   throw UserError(
@@ -162,20 +133,17 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
 
   // The collector's version is the true one: this directory may have missed an edit.
   const Campus current = running_campus(api, reading);
-  const bool in_step = encode_numbered(known) == encode_numbered(current);
   const CampusInput input = reading.get();
-  std::vector<PastEdit> undone = edits_since(deployment, current, known);
-  Campus wanted = apply_edit_knowing(undone.empty() ? current : undone.back().campus, known, input.campus);
-  keep_keys_shut_out(wanted, known);
+  EditSequence edits(current, known, [&](std::uint32_t version) { return noted_edit(deployment, version); });
+  const bool in_step = edits.is_in_step();
+  Campus wanted = edits.edit_to(input.campus);
   keep_time_of_removals(wanted);
   if (has_undated_settings(wanted)) date_former_settings(wanted, time_of_edit(api));
   // The machine that a replica has left may still hold its key.
   const std::vector<Peer> moved = moved_replicas(deployment, current, wanted);
   for (const Peer& replica : moved) supersede_key(deployment, wanted, replica);
-  // A restore has taken the collector's version back, and gateways follow only one that is above their own.
-  const bool was_taken_back = !in_step && known.version >= current.version;
-  if (was_taken_back) wanted.version = known.version + 1;
-  const bool edited = was_taken_back || differs_but_for_version(current, wanted);
+  edits.set_version(wanted);
+  const bool edited = edits.was_taken_back() || differs_but_for_version(current, wanted);
   Topology next(edited ? std::move(wanted) : Campus(current), deployment.replica_count());
   Applied applied{next.campus().version, edited || !in_step};
 
@@ -198,19 +166,18 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   if (!deployment.is_lab()) note_moved_segments(deployment, current, next.campus());
 
   // The answer to its edit was lost, or somebody else made that. Sent again, it only gets its date.
-  if (current.version > 1 && !was_taken_back && !has_noted_edit(deployment, current.version))
+  if (current.version > 1 && !edits.was_taken_back() && !has_noted_edit(deployment, current.version))
     note_edit(deployment, current, api.apply(current));
 
-  Committer apply{deployment, api, was_taken_back ? known.sensors.size() : 0};
-  if (!undone.empty()) bring_back(undone, current, next.campus(), apply);
+  const Committer apply{deployment, api};
+  edits.bring_back(next.campus(), apply);
   NodeState state = in_step ? NodeState::as_in_directory : NodeState::unknown;
-  if (std::optional<Campus> faster =
-          commit(apply, undone.empty() ? current : undone.back().campus, next.campus())) {
+  if (std::optional<Campus> faster = commit(apply, edits, next.campus())) {
     // A relay paces a link by its own settings.
     site.adopt(deployment, Topology(std::move(*faster), next.replica_count()),
                std::exchange(state, NodeState::unknown));
     next = Topology(one_version_later(next.campus()), next.replica_count());
-    commit_rest(apply, next.campus());
+    commit_rest(apply, edits.step_to(next.campus()));
   }
   applied.version = next.campus().version;
   applied.to_install = site.adopt(deployment, next, state);

@@ -1,0 +1,78 @@
+// What a restore learns from the logs that it replaces, and what the restored ledger makes of that.
+
+#include "protocol/ledger/replaced_logs.h"
+
+#include <gtest/gtest.h>
+
+#include "support/ledger_rig.h"
+
+namespace grove {
+namespace {
+
+using testing::PlainJournal;
+using testing::sensor_range;
+
+// The backup knows no gateway. The lost log knows one, which has the sensors 4 and 5.
+struct ReplacedLogsTest : ::testing::Test, testing::LedgerRig {
+  ReplacedLogsTest() {
+    report(claim(9, 0, 4), {0, 20});
+    backup.load(checkpoint());
+    gateway.emplace(*this, 1, 1).serve(1, downstairs);
+  }
+
+  LostLog note() const { return logs.note_for(backup.ledger, backup_end, *ledger.campus()); }
+
+  static constexpr LogPosition backup_end{1, 10};
+  static constexpr LogPosition lost_end{1, 20};
+  const SensorSet downstairs = sensor_range(4, 6);
+  testing::LedgerRig backup;
+  std::optional<PlainJournal> gateway;
+  ReplacedLogs logs{3};
+};
+
+TEST_F(ReplacedLogsTest, WithNoLogToReadNoSenderTakesTheRoundsOfAGatewayThatIsAway) {
+  const LostLog lost = note();
+  restore(backup.checkpoint());
+  commit(lost);
+  EXPECT_EQ(claim(8, 4, 6).grant.state, LeaseState::held);
+  EXPECT_EQ(gateway->tell().leases.at(0).first_round, 0);
+}
+
+TEST_F(ReplacedLogsTest, TheNewestSpeaksButOnlyAllOfThemRuleOutAFurtherGateway) {
+  logs.add(ledger, lost_end, {}, {});
+  logs.add(backup.ledger, backup_end, {}, {});
+  logs.add(Ledger(), log_origin, {}, {});
+  EXPECT_TRUE(note().journals.contains(1));
+  EXPECT_FALSE(note().is_whole);
+  logs.add(backup.ledger, backup_end, {}, {});
+  EXPECT_TRUE(note().is_whole);
+}
+
+TEST_F(ReplacedLogsTest, OneThatWasRestoredAndHasNotRunPassesItsNoteOn) {
+  for (int replica = 0; replica < 3; ++replica) logs.add(backup.ledger, {1, 5}, ledger.as_lost(), lost_end);
+  EXPECT_TRUE(note().journals.contains(1));
+  EXPECT_TRUE(note().is_whole);
+}
+
+TEST_F(ReplacedLogsTest, OneThatIsOlderThanTheBackupSaysNothing) {
+  for (int replica = 0; replica < 3; ++replica) logs.add(ledger, {1, 5}, {}, {});
+  EXPECT_TRUE(note().journals.empty());
+  EXPECT_FALSE(note().is_whole);
+}
+
+TEST_F(ReplacedLogsTest, AnOfferForASensorThatWasRegroupedMeanwhileReopensNoCompleteRow) {
+  restore(backup.checkpoint());
+  commit(note());
+  edit([](Campus& next) { testing::renumber(next, 4, 1); }, 7);
+  gateway->tell();
+  pass(RollCall::duration);
+  retire_unheard();
+  const SeriesId series = ledger.campus()->sensors[6].series;
+  const Round complete = ledger.complete_below().at(series);
+  ASSERT_GT(complete, 0);
+  ASSERT_TRUE(gateway->want(sensor_range(5, 7)).tell().offer);
+  EXPECT_GE(ledger.complete_below().at(series), complete);
+}
+
+}  // namespace
+}  // namespace grove
