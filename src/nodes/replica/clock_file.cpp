@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <boost/crc.hpp>
 #include <fstream>
+#include <sstream>
 
 #include "io/deploy/files.h"
 #include "io/net/descriptor.h"
@@ -19,6 +21,21 @@ bool overwrite(const std::filesystem::path& file, const std::string& line) {
   return out && ::write(out.get(), line.data(), line.size()) == std::ssize(line);
 }
 
+constexpr std::size_t times_bytes = 20 + 1 + 20;
+constexpr std::size_t fields_bytes = times_bytes + 1 + 36;
+
+// It covers the times. A damaged boot id only looks like a boot.
+std::string with_checksum(std::string_view fields) {
+  boost::crc_32_type checksum;
+  checksum.process_bytes(fields.data(), std::min(fields.size(), times_bytes));
+  return fmt::format("{} {:08x}", fields, checksum.checksum());
+}
+
+// A damaged time would pass for a leap of the clocks, and hold rounds up. Earlier releases wrote no checksum.
+bool is_sound(std::string_view line) {
+  return line.size() == fields_bytes || line == with_checksum(line.substr(0, fields_bytes));
+}
+
 }  // namespace
 
 ClockFile::ClockFile(const std::filesystem::path& data_dir)
@@ -27,7 +44,9 @@ ClockFile::ClockFile(const std::filesystem::path& data_dir)
 std::optional<SealingClock::Memory> ClockFile::load() const {
   SealingClock::Memory memory;
   std::string boot_id;
-  if (!(std::ifstream(file_) >> memory.unix_time >> memory.steady >> boot_id)) return std::nullopt;
+  std::string line;
+  if (std::ifstream in(file_); !std::getline(in, line) || !is_sound(line)) return std::nullopt;
+  if (!(std::istringstream(line) >> memory.unix_time >> memory.steady >> boot_id)) return std::nullopt;
   memory.is_of_this_boot = boot_id == boot_id_;
   return memory;
 }
@@ -38,7 +57,7 @@ void ClockFile::keep(Micros unix_time, Micros now) {
   due_at_ = now + write_interval;
   kept_offset_ = unix_time - now;
   writing_ = std::async(std::launch::async, overwrite, file_,
-                        fmt::format("{:20} {:20} {}\n", unix_time, now, boot_id_));
+                        with_checksum(fmt::format("{:20} {:20} {:36}", unix_time, now, boot_id_)) + '\n');
 }
 
 }  // namespace grove

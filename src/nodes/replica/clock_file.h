@@ -7,8 +7,8 @@
 
 namespace grove {
 
-// Keeps a replica's SealingClock across restarts. An old or missing file is only weaker evidence, so no
-// failure is an error, and nothing waits for the disk.
+// Keeps a replica's SealingClock across restarts. An old, damaged or missing file is only weaker evidence,
+// so no failure is an error, and nothing waits for the disk.
 class ClockFile {
  public:
   explicit ClockFile(const std::filesystem::path& data_dir);

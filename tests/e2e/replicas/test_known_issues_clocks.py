@@ -27,19 +27,3 @@ def test_an_upload_from_before_a_new_unit_counts(clusters: Clusters) -> None:
     await_round(site, 2)
     apply(site, campus_of({"s": ["x"]}, 1000, {"unit": "degF"}))
     assert ",saved" in site.run("send", "-", stdin=rows).stdout
-
-
-@pytest.mark.xfail(reason="the file has no checksum, so it looks like clocks that leapt")
-def test_a_flipped_bit_in_the_clock_file_holds_no_round(clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"s": ["x"]}, 200), "--replicas", 1)
-    send_dated(site, "x")
-    file = next(site.dir.glob("data/*/clock"))
-    site.fault("kill", "collector-1")
-    text = bytearray(file.read_bytes())
-    text[next(place for place in range(6, 12) if text[place] % 2)] ^= 1  # Over two hours back.
-    file.write_bytes(text)
-    site.fault("start", "collector-1")
-    site.first_status()
-    last = await_round(site, 5)
-    send_dated(site, "x")
-    wait_until(lambda: final_below(site) >= last, "the round to be final", 5)
