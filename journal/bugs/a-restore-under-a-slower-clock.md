@@ -8,5 +8,6 @@
   and a relay answers a survey of an earlier history with its own. The new history is like an override that loses nothing.
 - **Rejected.** Relays and gateways could follow a lower history, but all order of leases and rosters rests on that number. A leader could outrank at any time,
   but replicas whose disks had all gone back would then take final rounds back unasked, and any segment's key could suspend all tokens.
-- **Left.** A bootstrap has no wait, and only a relay with a link to the collector tells it. In those cases relays and gateways still need a restart.
+- **Later.** A bootstrap has no wait, so it was left out at first. Its log now outranks in the first 5 minutes after its founding. Replicas whose disks have all gone back are older than that.
+- **Left.** Only a relay with a link to the collector tells it. Others may still need a restart.
 - **Test.** `test_restores_under_wrong_clocks.py`, which failed before.

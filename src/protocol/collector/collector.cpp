@@ -303,7 +303,7 @@ std::vector<UseNews> Collector::link_use() const {
 std::optional<HistoryId> Collector::history_to_outrank() const {
   if (!leads() || ledger_.roll_call().history() != history_of(leader_->term())) return std::nullopt;
   const HistoryId known = std::max(leader_->later_history(), mesh_.later_history());
-  return must_outrank(known, ledger_) ? std::optional(known) : std::nullopt;
+  return must_outrank(known, ledger_, host_.unix_time()) ? std::optional(known) : std::nullopt;
 }
 
 LeaderStatus Collector::leader_status() const {

@@ -1,10 +1,15 @@
 #include "protocol/collector/later_history.h"
 
+#include <cstdlib>
+
 namespace grove {
 namespace {
 
 // No clock has named a later one, and terms need room above it.
 constexpr HistoryId last_credible_history = HistoryId{1} << 40;
+// A bootstrap has no roll call, so its log counts as new for this long. Relays and gateways that are running
+// have called by then.
+constexpr Micros bootstraps_wait = 300 * second;
 
 }  // namespace
 
@@ -16,10 +21,11 @@ HistoryId history_known_to(const GatewayReport& report) {
   return known;
 }
 
-bool must_outrank(HistoryId known, const Ledger& ledger) {
+bool must_outrank(HistoryId known, const Ledger& ledger, Micros unix_time) {
   const RollCall& roll_call = ledger.roll_call();
-  return roll_call.history() != 0 && known > roll_call.history() && known <= last_credible_history &&
-         (roll_call.is_open() || ledger.seats().awaits_gateways());
+  const bool is_new = roll_call.is_open() || ledger.seats().awaits_gateways() ||
+                      std::abs(unix_time - ledger.founded_unix()) < bootstraps_wait;
+  return roll_call.history() != 0 && known > roll_call.history() && known <= last_credible_history && is_new;
 }
 
 }  // namespace grove

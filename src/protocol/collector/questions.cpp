@@ -161,7 +161,7 @@ void Questions::answer(GatewayReport report, std::function<void(GatewayAnswer)> 
   const Ledger& ahead = feed_.ahead();
   if (!ahead.campus()) return;
   // This log would take its leases for forged.
-  if (const HistoryId known = history_known_to(report); must_outrank(known, ahead)) {
+  if (const HistoryId known = history_known_to(report); must_outrank(known, ahead, host_.unix_time())) {
     later_history_ = std::max(later_history_, known);
     return;
   }

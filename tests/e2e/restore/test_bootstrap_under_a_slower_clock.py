@@ -1,7 +1,5 @@
-"""An open fault of a bootstrap whose clock is behind an earlier restore's."""
+"""A bootstrap whose clock is behind an earlier restore's."""
 from pathlib import Path
-
-import pytest
 
 from clocked_restores import restore
 from clusters import Clusters
@@ -9,7 +7,6 @@ from harness import wait_until
 from site_steps import campus_of, present
 
 
-@pytest.mark.xfail(reason="the relay has seen a later term")
 def test_a_relay_that_runs_on_follows_a_bootstrap(clusters: Clusters, tmp_path: Path) -> None:
     def is_saved() -> bool:
         row = f"round,x\n{present(site)},1\n"
