@@ -30,6 +30,18 @@ bool has_relays(const Campus& campus, SegmentId id) {
          !campus.segments[id].relays.empty();
 }
 
+// A seat lasts until the clock has reached its early readings.
+bool awaits_clock(const Admission& admission, Instant now) {
+  bool awaits = false;
+  admission.spool.for_each_lease([&](const SpooledLease& lease) {
+    const Round soon =
+        admission.spool.collector()->clock.round_at(admission.sealer.present(now) + second) + 1;
+    for (const Seat& seat : lease.seats())
+      awaits |= !lease.terms().is_closed && !seat.is_open() && seat.cells().end() > soon;
+  });
+  return awaits;
+}
+
 std::string leave_key(SegmentId segment) { return fmt::format("leave of segment {}", segment); }
 
 }  // namespace
@@ -71,6 +83,10 @@ std::string Host::describe(Instant now) {
     case Phase::serving:
       return role_.members > 1 ? "serving, with a second copy" : "serving";
     case Phase::handing_over:
+      if (leads_ && is_closing_ && awaits_clock(*admission_, now))
+        return "handing over: no more readings are taken. It waits up to 60 s for the rounds of readings "
+               "that "
+               "are ahead of the clock";
       if (leads_ && is_closing_ && admission_->seats.history() > 0U)
         return "handing over: no more readings are taken. After a restore the collector may take the last "
                "ones "

@@ -1,9 +1,7 @@
-"""Open faults of gateways that stop for good, or return after `grove retire`."""
+"""Gateways that stop for good, or return after `grove retire`."""
 import signal
 import time
 from contextlib import ExitStack
-
-import pytest
 
 from clusters import Clusters
 from gateway_harness import free_port, now_ms
@@ -41,10 +39,15 @@ def test_what_a_retired_pair_acknowledges_without_an_uplink_counts(cleanup: Exit
     assert len(values(site, "x")) == acknowledged
 
 
-@pytest.mark.xfail(reason="it waits for the clock to reach its early readings")
-def test_an_early_reading_delays_no_final_stop(cleanup: ExitStack, clusters: Clusters) -> None:
+def test_a_final_stop_waits_in_plain_sight_for_an_early_reading(cleanup: ExitStack,
+                                                                clusters: Clusters) -> None:
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
     gateway = serving(host(cleanup, site, "gateway", "s"))
-    assert gateway.write(f"x value=1 {now_ms() + 55_000}") == 204
+    early_ms = now_ms() + 12_000
+    assert gateway.write(f"x value=1 {early_ms}") == 204
     gateway.process.send_signal(signal.SIGUSR1)
-    assert gateway.process.wait(15) == 0
+    gateway.logged("handing over: .* readings that are ahead of the clock")
+    assert gateway.process.wait(90) == 0
+    # Had it left sooner, the rounds before that reading could have become final ahead of the clock.
+    assert now_ms() >= early_ms - 1000
+    assert values(site, "x") == [1]
