@@ -4,6 +4,7 @@
 
 #include "gateway/host/journal_campus.h"
 #include "gateway/process/spool_folder.h"
+#include "gateway/process/undelivered_file.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
 #include "io/process/upgrade.h"
@@ -98,7 +99,7 @@ void convert_spool(const fs::path& folder, const fs::path& deployment_dir) {
     if (state.id != 0) write_journal(state, next);
     if (state.undelivered.size() == 0) return;
     if (exists(undelivered)) copy(undelivered, draft);
-    next.append_undelivered(state.undelivered, campus);
+    gateway::add_undelivered(draft, state.undelivered, campus);
   });
   spdlog::info("Converted the spool {}", folder.string());
   if (const std::size_t count = state.undelivered.size(); count > 0)

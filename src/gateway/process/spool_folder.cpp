@@ -9,11 +9,8 @@
 #include <fstream>
 
 #include "gateway/process/former_copies.h"
+#include "gateway/process/undelivered_file.h"
 #include "io/deploy/files.h"
-#include "io/tabular/cell_text.h"
-#include "io/tabular/time_parser.h"
-#include "io/tabular/title.h"
-#include "model/campus/value_parser.h"
 
 namespace grove::gateway {
 namespace {
@@ -171,13 +168,8 @@ bool SpoolFolder::skip_damage(const std::function<bool(const journal::Copy&)>& s
 }
 
 bool SpoolFolder::has_room_for(const UndeliveredReadings& readings, const Campus& campus) {
-  constexpr std::size_t numbers_bytes = 72;  // A round, a value and a time.
-  fs::remove(folder_ / "undelivered.csv.new");
-  std::uint64_t bytes = slack_bytes + (has_kept() ? fs::file_size(folder_ / "undelivered.csv") : 0);
-  readings.for_each([&](const Undelivered& reading) {
-    bytes += campus.sensors[reading.sensor].name.size() + campus.metric_of(reading.sensor).unit.size() +
-             numbers_bytes;
-  });
+  const std::scoped_lock lock(undelivered_mutex_);
+  const std::uint64_t bytes = slack_bytes + bytes_to_add_undelivered(folder_, readings, campus);
   if (!std::exchange(lacked_room_, fs::space(folder_).available < bytes) && lacked_room_) {
     spdlog::error(
         "{} acknowledged readings can no longer be delivered, and stay in the journal: {} needs {} MiB free "
@@ -194,49 +186,14 @@ bool SpoolFolder::has_room_for_journal() {
   return !lacked_room_for_journal_;
 }
 
-// In pieces, since the file may be far larger than the memory.
-void SpoolFolder::append_undelivered(const UndeliveredReadings& readings, const Campus& campus) {
-  constexpr std::size_t piece_bytes = std::size_t{1} << 20;
-  const std::scoped_lock lock(undelivered_mutex_);
-  const fs::path file = folder_ / "undelivered.csv";
-  const fs::path draft = folder_ / "undelivered.csv.new";
-  File out(draft, File::Mode::create_or_update);
-  out.resize(0);
-  std::string text;
-  const auto flush = [&] { out.write_at(out.size(), as_bytes(std::exchange(text, {}))); };
-  // The fourth title keeps `grove send` from calibrating again. A file of an earlier release lacks it.
-  const std::string title = fmt::format("round,sensor,value,{}", calibrated_unit_title);
-  bool has_times = true;  // A file of an earlier release goes on without.
-  if (fs::exists(file)) {
-    constexpr std::string_view former_title = "round,sensor,value\n";
-    const File earlier(file, File::Mode::read);
-    Bytes piece(piece_bytes);
-    for (std::uint64_t offset = 0; offset < earlier.size(); offset += piece_bytes) {
-      text = as_text(ByteView(piece).first(earlier.read_at(offset, piece)));
-      if (offset == 0 && text.starts_with(former_title)) text.replace(0, former_title.size(), title + '\n');
-      if (offset == 0) has_times = text.starts_with(title + ",time");
-      flush();
-    }
-  }
-  if (out.size() == 0) text = title + ",time\n";
-  readings.for_each([&](const Undelivered& reading) {
-    const Metric& metric = campus.metric_of(reading.sensor);
-    text += fmt::format("{},{},{},{}{}\n", reading.round, csv_cell(campus.sensors[reading.sensor].name),
-                        to_string(value_of(metric, reading.steps)), csv_cell(metric.unit),
-                        has_times ? "," + format_time(reading.unix_time) : "");
-    if (text.size() >= piece_bytes) flush();
-  });
-  flush();
-  out.sync();
-  fs::rename(draft, file);
-  storage::sync_folder(folder_);
-}
+bool SpoolFolder::has_kept() { return exists(undelivered_file(folder_)); }
 
 void SpoolFolder::keep(const UndeliveredReadings& readings, const Campus& campus) {
-  append_undelivered(readings, campus);
-  if (readings.size() == 0) return;
-  spdlog::error("{} acknowledged readings can no longer be delivered, and are kept in {}", readings.size(),
-                (folder_ / "undelivered.csv").string());
+  const std::scoped_lock lock(undelivered_mutex_);
+  if (const std::size_t added = add_undelivered(folder_, readings, campus); added > 0) {
+    spdlog::error("{} acknowledged readings can no longer be delivered, and are kept in {}", added,
+                  undelivered_file(folder_).string());
+  }
 }
 
 }  // namespace grove::gateway

@@ -27,10 +27,9 @@ class SpoolFolder final : public HostDisk {
   bool skip_damage(const std::function<bool(const journal::Copy&)>& suffices) override;
   bool has_room_for(const UndeliveredReadings& readings, const Campus& campus) override;
   bool has_room_for_journal() override;
-  bool has_kept() override { return exists(folder_ / "undelivered.csv"); }
+  bool has_kept() override;
+  // Any thread may call it.
   void keep(const UndeliveredReadings& readings, const Campus& campus) override;
-  // The same, with no word in the log. Any thread may call these two.
-  void append_undelivered(const UndeliveredReadings& readings, const Campus& campus);
 
  private:
   void write_record();
