@@ -35,6 +35,7 @@ class ModelBroker {
   using OnPuback = std::function<void(bool is_success)>;
 
   explicit ModelBroker(Habits habits) : habits_(habits) {}
+  void let_publish() { habits_.lets_publish = true; }
 
   void publish(const std::string& topic, const std::string& payload, bool retain = false,
                const OnPuback& on_puback = {});

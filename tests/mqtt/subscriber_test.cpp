@@ -277,31 +277,46 @@ TEST(Subscriber, AMarkerShowsTheEndOfASlowBacklogAndOfOneThatNeverRunsDry) {
   }
 }
 
-TEST(Subscriber, AMarkOvertakesNoBacklogThatIsStampedAsItIsSent) {
+// A broker that is slow to fetch its backlog looks just like one whose queue has run dry.
+TEST(Subscriber, WithoutAMarkerNoMarkIsPassedUntilTheBrokerAllowsOne) {
   for (const int absence_s : {0, 5, 600}) {
     for (const bool is_loaded : {false, true}) {
       Rig rig({.ids = restart, .window = 20, .stamps_as_it_sends = true, .lets_publish = false});
       std::size_t published = 0;
-      const auto tick = [&](bool publishes) {
-        rig.now += 100 * millisecond;
-        if (publishes) rig.broker.publish("site/a", std::to_string(published++));
-      };
-      const auto turn = [&] {
-        tick(is_loaded);
-        rig.run_broker();
-        rig.run_subscriber();
+      const auto run_for = [&](Micros time) {
+        for (const Micros end = rig.now + time; rig.now < end; rig.now += 100 * millisecond) {
+          if (is_loaded) rig.broker.publish("site/a", std::to_string(published++));
+          rig.run_broker();
+          rig.run_subscriber();
+        }
       };
       rig.broker.lose_connection();
-      for (int left = 10 * absence_s; left > 0; --left) tick(true);
-      rig.restart();
-      for (int left = absence_s / 20; left > 0; --left) turn();
+      while (std::cmp_less(published, 10 * absence_s))
+        rig.broker.publish("site/a", std::to_string(published++));
+      rig.now += absence_s * second;
       rig.restart();
       const std::size_t before = published;
       rig.subscriber->set_mark();
-      for (int left = 150 + 2 * absence_s; left > 0; --left) turn();
+      run_for(900 * second);
+      EXPECT_THAT(rig.taken_at_marks, IsEmpty()) << absence_s << ' ' << is_loaded;
+      EXPECT_TRUE(rig.subscriber->lacks_marker(rig.now));
+      rig.broker.let_publish();
+      run_for(Marker::retry_period + second);
       EXPECT_THAT(rig.taken_at_marks, ElementsAre(testing::Ge(before))) << absence_s << ' ' << is_loaded;
+      EXPECT_FALSE(rig.subscriber->lacks_marker(rig.now));
     }
   }
+}
+
+TEST(Marker, AfterTwoHangUpsItRestsAndThenTriesAgain) {
+  Marker marker(1);
+  for (int connection = 0; connection < 2; ++connection) {
+    marker.begin_connection("id", 0);
+    EXPECT_TRUE(marker.begin_step(0));
+  }
+  marker.begin_connection("id", 0);
+  EXPECT_FALSE(marker.begin_step(599 * second));
+  EXPECT_TRUE(marker.begin_step(600 * second));
 }
 
 TEST(Subscriber, NeverDoublesASteadyValueUnderReusedIds) {
@@ -549,24 +564,6 @@ TEST(Subscriber, CountsWhatAFullQueueDroppedThoughNothingFollows) {
   EXPECT_EQ(rig.taken.size(), 1000U);
   EXPECT_EQ(rig.subscriber->drop_count(), 2000U);
   EXPECT_THAT(rig.losses, ElementsAre(HasSubstr("dropped 2000")));
-}
-
-TEST(QueueProgress, AQueueOfUnknownAgeIsReadOnceItsBrokerKeepsPausingWithRoomToSpare) {
-  constexpr Micros start = 10 * QueueProgress::max_lag;
-  const auto is_read_after = [](Micros time, Micros pause, std::uint64_t burst = 2) {
-    QueueProgress progress;
-    std::uint64_t count = 0;
-    for (Micros now = start; now < start + time; now += pause + millisecond) {
-      progress.note_pause(pause);
-      count += burst;
-      progress.note_answer({now, count}, count, 10);
-    }
-    return progress.read_until() >= start;
-  };
-  EXPECT_TRUE(is_read_after(12 * second, 20 * millisecond));
-  EXPECT_FALSE(is_read_after(5 * second, 20 * millisecond));
-  EXPECT_FALSE(is_read_after(600 * second, 20 * millisecond, 10));
-  EXPECT_FALSE(is_read_after(600 * second, 2 * millisecond));
 }
 
 TEST(Subscriber, HonoursTheReceiptsOfFormat1Once) {

@@ -171,6 +171,14 @@ std::vector<Trouble> BrokerReader::doubts(const Admission& admission, Micros now
       ", and meanwhile counts no value that is in doubt; the node must answer requests for a rebirth");
   add("doubted_holds", ended_in_doubt_.review(now, is_ended), "counts nothing for",
       " until a new value comes, since it cannot tell whether the last one still holds");
+  if (subscriber_.lacks_marker(now)) {
+    troubles.push_back(
+        {"missing_mark", 1,
+         fmt::format("refuses untimed readings that another gateway may have counted, until its "
+                     "own message comes back from the broker {:.100}. Let it publish and "
+                     "subscribe to {}#",
+                     address_, mqtt::Marker::topic_prefix)});
+  }
   return troubles;
 }
 

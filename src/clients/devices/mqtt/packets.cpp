@@ -208,12 +208,6 @@ Reason read_suback_or_unsuback(ByteView body) {
   return {read_byte(in), explanation};
 }
 
-Reason read_puback(ByteView body) {
-  ByteReader in(body);
-  read_two_bytes(in);
-  return read_disconnect(in.rest());  // The rest is laid out alike.
-}
-
 Reason read_disconnect(ByteView body) {
   ByteReader in(body);
   Reason reason;

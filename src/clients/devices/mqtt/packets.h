@@ -80,7 +80,6 @@ Connack read_connack(ByteView body);
 // `body` may be only the start of a large packet. Reuses the memory of `publish`.
 void read_publish(const FixedHeader& header, ByteView body, Publish& publish);
 Reason read_suback_or_unsuback(ByteView body);
-Reason read_puback(ByteView body);
 Reason read_disconnect(ByteView body);
 
 // Asks for a session that never expires.

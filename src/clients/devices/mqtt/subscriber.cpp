@@ -27,7 +27,6 @@ constexpr int max_hang_ups_at_sys = 3;
 constexpr Micros renewal_period = second;
 // Mosquitto needs no marker, and has usually said its name by then.
 constexpr Micros marker_delay = 500 * millisecond;
-constexpr Micros seeking_period = 100 * millisecond;
 // Just under the ping period. An absence can seem longer by that.
 constexpr Micros noting_period = 4 * second;
 // One request is out at a time.
@@ -74,7 +73,7 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     has_others_backlog_ = !in.done() && in.number<bool>();
     subscriptions_.load_lags(in);
     listened_until_ = in.done() ? 0 : in.number<Micros>(never / 4);
-    progress_ = QueueProgress(in.done() ? 0 : in.number<Micros>(never / 4));
+    if (!in.done()) in.number();  // This field is unused.
     // 0.8.0 noted only its last ids.
     in.done() ? drained_.drain_below(subscriptions_.next_id() - subscriptions_.filter_count())
               : decode(in, drained_);
@@ -118,7 +117,7 @@ Subscriber::Note Subscriber::write_note(bool replaces) {
   out.number(has_others_backlog_);
   subscriptions_.save_lags(out);
   out.number(noted_until_ = listened_until_);
-  out.number(std::max<Micros>(progress_.read_until(), 0));
+  out.number(0);
   encode(out, drained_);
   if (note.replaces) whole_note_bytes_ = note.bytes.size();
   later_note_bytes_ = note.replaces ? 0 : later_note_bytes_ + note.bytes.size();
@@ -133,7 +132,7 @@ void Subscriber::connect(Micros now, Bytes& out, bool may_have_session) {
   link_ = {.heard_at = now,
            .pinged_at = now,
            .wary_until = may_have_session && had_session_ ? now + rival_patience : 0};
-  marker_.begin_connection(login_.client_id);
+  marker_.begin_connection(login_.client_id, now);
   write_connect(out, login_, keep_alive_s);
 }
 
@@ -192,7 +191,7 @@ std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now
       on_request_answered(read_suback_or_unsuback(body), listener);
       break;
     case PacketType::puback:
-      marker_.on_puback(read_puback(body));
+      marker_.on_puback();  // Only its return shows anything.
       break;
     case PacketType::pingresp:
       on_pingresp(listener);
@@ -221,8 +220,6 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
     format_1_receipts_.clear();
     is_told_of_starts_ = false;
   }
-  progress_ =
-      QueueProgress(connack.session_present ? progress_.read_until() : link_.heard_at + clock_offset_);
   is_assumed_told_ = false;
   link_.accepted = true;
   link_.has_subscription_ids = connack.has_subscription_ids;
@@ -286,7 +283,9 @@ bool Subscriber::survey_backlog(ByteView input) {
 void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
   require_format(link_.request_is_sent, "it answered a request that we did not make");
   const Subscriptions::Request& request = link_.requests.front();
-  if (reason.failed()) {
+  if (request.kind == Kind::marker) {
+    marker_.on_suback(reason);
+  } else if (reason.failed()) {
     const std::string refusal = std::string("it refused to ") +
                                 (request.kind == Kind::unsubscribe ? "end" : "start") +
                                 " the subscription to '" + request.filter + "': " + reason.text();
@@ -298,7 +297,6 @@ void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
     listener.on_warning("it grants only QoS 0 for '" + request.filter +
                         "', so messages are lost whenever the connection or the gateway is down");
   }
-  if (request.kind == Kind::marker) marker_.on_suback(reason);
   if (request.kind == Kind::probe) hang_ups_at_sys_ = 0;
   // Without a stand-in, messages would fall in the gap.
   if (reason.failed() && request.kind == Kind::stand_in) link_.requests.pop_front();
@@ -322,31 +320,26 @@ void Subscriber::set_mark() {
 }
 
 void Subscriber::pass_mark(Listener& listener) {
-  if (!link_.mark || !link_.has_read_backlog || needs_new_connection()) return;
-  if (!receipts_.is_mosquitto()) {
-    if (progress_.read_until() < link_.mark->set_at ||
-        marker_.is_awaited(link_.delivered_at, link_.pinged_at))
-      return;
-    listener.on_warning(
-        fmt::format("the end of its queue was estimated. Let this client publish and subscribe to {}#",
-                    Marker::topic_prefix));
-  }
+  if (!link_.mark || !receipts_.is_mosquitto() || !link_.has_read_backlog || needs_new_connection()) return;
   link_.mark.reset();
   listener.on_mark();
 }
 
+bool Subscriber::lacks_marker(Micros now) const {
+  return link_.mark && !receipts_.is_mosquitto() &&
+         now + clock_offset_ - Marker::retry_period > link_.mark->set_at;
+}
+
 void Subscriber::send_marker(Micros now, Bytes& out) {
-  if (!link_.mark || receipts_.is_mosquitto() || !marker_.is_allowed() || !subscribed() ||
-      now + clock_offset_ - marker_delay < link_.mark->set_at)
+  if (!link_.mark || receipts_.is_mosquitto() || !subscribed() ||
+      now + clock_offset_ - marker_delay < link_.mark->set_at || !marker_.begin_step(now))
     return;
-  if (marker_.begin_subscribing()) link_.requests.push_back({Kind::marker, marker_.topic()});
-  marker_.write(now, out);
+  marker_.has_subscription() ? marker_.write(out) : link_.requests.push_back({Kind::marker, marker_.topic()});
 }
 
 void Subscriber::on_marker(Listener& listener) {
   if (!link_.mark || !marker_.is(publish_) || receipts_.is_mosquitto()) return;
-  progress_ =
-      QueueProgress(std::max(progress_.read_until(), std::exchange(link_.mark, std::nullopt)->set_at));
+  link_.mark.reset();
   note_backlog_read();
   listener.on_mark();
 }
@@ -357,8 +350,6 @@ void Subscriber::on_pingresp(Listener& listener) {
   const Fence fence = link_.fences.front();
   link_.fences.pop_front();
   receipts_.confirm(fence.receipts);
-  progress_.note_answer({fence.sent_at + clock_offset_, fence.count_at_qos_1}, link_.count_at_qos_1,
-                        link_.most_in_flight);
   if (fence.follows_mark && fence.count_at_qos_1 == link_.count_at_qos_1) pass_mark(listener);
   // Under load no ping finds the queue empty. But a broker with a backlog would have used all its room.
   const std::uint64_t in_flight = link_.count_at_qos_1 - fence.count_at_qos_1;
@@ -400,7 +391,6 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   if (link_.is_leaving && publish_.packet_id != 0) return;
   if (!publish_.subscription_ids.empty()) link_.wary_until = 0;
   ++link_.delivery_count;
-  link_.delivered_at = now;
   link_.answers.push_back({publish_.packet_id});
   const Digest topic = digest_of(publish_.topic);
   const Digest content = digest_of(publish_.payload, topic + publish_.topic.size());
@@ -415,7 +405,6 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   link_.is_past_backlog = link_.is_past_backlog || subscriptions_.is_of_connection(publish_);
   if (publish_.packet_id != 0) {
     ++link_.count_at_qos_1;
-    progress_.note_pause(now - std::min(now, std::exchange(link_.idle_since, never)));
     const auto is_after_mark = [&](SubscriptionId id) {
       return link_.mark && !link_.mark->owes_renewal && id >= link_.mark->first_id &&
              subscriptions_.is_current(id);
@@ -634,7 +623,6 @@ void Subscriber::acknowledge(Micros now, Bytes& out) {
     }
   }
   ping(now, out);
-  link_.idle_since = link_.fences.empty() && !link_.awaits_room ? std::min(link_.idle_since, now) : never;
 }
 
 bool Subscriber::is_for_states(const std::string& filter) const {
@@ -658,9 +646,8 @@ void Subscriber::ping(Micros now, Bytes& out) {
   const bool is_due = now - link_.pinged_at >= link_.ping_period;
   const bool follows_stall = link_.stalled_since != never && link_.fences.empty();
   if (link_.mark) link_.mark->set_at = std::min(link_.mark->set_at, now + clock_offset_);
-  const bool seeks_mark = link_.mark && link_.fences.empty() && link_.requests.empty() &&
-                          !needs_new_connection() &&
-                          (receipts_.is_mosquitto() || now - link_.pinged_at >= seeking_period);
+  const bool seeks_mark = link_.mark && receipts_.is_mosquitto() && link_.fences.empty() &&
+                          link_.requests.empty() && !needs_new_connection();
   if (!has_acknowledged && !is_due && !seeks_mark && !follows_stall) return;
   write_pingreq(out);
   link_.fences.push_back({receipts_.position(), link_.delivery_count, !has_acknowledged && is_due, now,

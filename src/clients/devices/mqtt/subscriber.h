@@ -14,7 +14,6 @@
 #include "clients/devices/mqtt/last_messages.h"
 #include "clients/devices/mqtt/marker.h"
 #include "clients/devices/mqtt/packets.h"
-#include "clients/devices/mqtt/queue_progress.h"
 #include "clients/devices/mqtt/receipts.h"
 #include "clients/devices/mqtt/retained_values.h"
 #include "clients/devices/mqtt/subscriptions.h"
@@ -142,6 +141,8 @@ class Subscriber {
   // The same just after connect(). The connection's own subscriptions then serve as the mark.
   void mark_start() { link_.mark = Mark{false}; }
   bool awaits_mark() const { return link_.mark.has_value(); }
+  // Whether the mark's marker has stayed away for long, as at a broker that forbids its topic.
+  bool lacks_marker(Micros now) const;
   // Gives a message of this turn a PUBACK of failure, also if it comes again. Call it before take_note().
   void refuse(std::size_t number, Reply reply);
   bool has_note() const;
@@ -189,7 +190,7 @@ class Subscriber {
 
   // It is passed with a message under a later subscription id, or with a later ping that finds the queue
   // empty. Under load only the first comes, and at rest only the second. Only Mosquitto is known to keep both
-  // behind its queue, so at other brokers it takes a marker, or else the queue's progress must agree.
+  // behind its queue, so at other brokers nothing but a marker passes it.
   struct Mark {
     bool owes_renewal = true;
     SubscriptionId first_id = no_subscription_id;  // Of that renewal.
@@ -207,7 +208,6 @@ class Subscriber {
   struct Link {
     Micros heard_at = 0;
     Micros pinged_at = 0;
-    Micros delivered_at = 0;
     Micros ping_period = 5 * second;
     Micros read_at = never;        // The Unix time of the last turn that left no message waiting.
     Micros stalled_since = never;  // Likewise a Unix time.
@@ -247,7 +247,6 @@ class Subscriber {
     std::uint64_t backlog_count = 0;
     std::uint64_t count_at_qos_1 = 0;  // Of deliveries. Only those can wait at the broker for our PUBACKs.
     std::uint64_t most_in_flight = 1;  // Of those, when the broker answered a ping. It has room for 1.
-    Micros idle_since = never;         // The broker has read all PUBACKs, and we wait for it.
     std::optional<Mark> mark;
   };
 
@@ -287,7 +286,6 @@ class Subscriber {
   std::vector<std::string> state_filters_;
   Subscriptions subscriptions_;
   Receipts receipts_;
-  QueueProgress progress_;
   DrainedIds drained_;
   Marker marker_;
   RetainedValues retained_;
