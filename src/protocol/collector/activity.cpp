@@ -7,16 +7,6 @@ constexpr std::uint32_t rate_span_s = 3;
 
 }  // namespace
 
-void Activity::begin_entry(Micros unix_time, std::size_t sensor_count,
-                           const std::function<Round(SensorId)>& frontier) {
-  const auto entry_s = static_cast<std::uint32_t>(unix_time / second);
-  if (entry_s == present_s_) return;
-  std::vector<FrontierRun> frontiers(sensor_count);
-  for (SensorId sensor = 0; sensor < sensor_count; ++sensor)
-    frontiers[sensor] = {sensor + 1, frontier(sensor)};
-  begin_second(entry_s, frontiers);
-}
-
 void Activity::begin_entry(Micros unix_time, const Ledger& ledger) {
   const auto entry_s = static_cast<std::uint32_t>(unix_time / second);
   if (entry_s == present_s_) return;

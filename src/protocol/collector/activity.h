@@ -23,8 +23,6 @@ class Activity {
 
   // Before each entry is applied to `ledger`.
   void begin_entry(Micros unix_time, const Ledger& ledger);
-  void begin_entry(Micros unix_time, std::size_t sensor_count,
-                   const std::function<Round(SensorId)>& frontier);
   // For each partial that the ledger took. It costs a bit for each sensor. Where single skips were
   // dropped, a sensor that is not silent counts as heard: its reading is at most a second older.
   void on_partial(const Partial& partial);

@@ -113,91 +113,14 @@ void Collector::on_message(MeshLink& link, MessageType type, ByteReader& in, Mic
 }
 
 void Collector::apply(LogIndex index, ByteView bytes) {
-  const LogEntry entry = reader_.read(bytes);
-  AppliedEntry applied{index, entry.opens_chapter};
-  std::vector<Ledger::Outcome> outcomes;
-  activity_.begin_entry(entry.unix_time, ledger_);
-  activity_.note_term(entry.term, entry.unix_time);
-  if (const HistoryId last = ledger_.roll_call().history(); ledger_.campus() && last < history_of(entry.term))
-    forks_.push_back({last, ledger_.final_below(), static_cast<SeriesId>(ledger_.campus()->series.size())});
-  ledger_.enter_term(entry.term, entry.unix_time);
-  tokens_.enter_history(history_of(entry.term));
-  for (const Command& command : entry.commands) {
-    outcomes.push_back(apply_to_ledger(command, entry.unix_time));
-    repeats_.apply(command, outcomes.back(), ledger_);
-    if (std::holds_alternative<SetPlan>(command)) detours_.on_plan(ledger_.plan());
-    if (const auto* change = std::get_if<ChangeToken>(&command)) tokens_.apply(*change);
-    const auto position = static_cast<std::uint32_t>(outcomes.size() - 1);
-    for_each_partial(command, [&](const Partial& partial) {
-      if (std::get<bool>(outcomes.back())) activity_.on_partial(partial);
-      if (!std::get<bool>(outcomes.back())) {
-        if (applied.rejected.empty() || applied.rejected.back() != position)
-          applied.rejected.push_back(position);
-      } else if (applied.rounds.empty()) {
-        applied.rounds = partial.rounds;
-      } else {
-        applied.rounds = {std::min(applied.rounds.first, partial.rounds.first),
-                          std::max(applied.rounds.end, partial.rounds.end)};
-      }
-    });
-  }
-  finish_repeats(applied);
-  ledger_.finish_entry(entry.opens_chapter, entry.unix_time);
+  auto [entry, applied, outcomes] = apply_entry(index, bytes, [this] { detours_.on_plan(ledger_.plan()); });
   host_.on_applied(applied, entry, ledger_);
   if (leader_ && leader_->term() == entry.term) leader_->on_applied(std::move(outcomes));
 }
 
-Ledger::Outcome Collector::apply_to_ledger(const Command& command, Micros unix_time) {
-  const std::shared_ptr<const Campus> before =
-      std::holds_alternative<SetCampus>(command) ? ledger_.campus() : nullptr;
-  Ledger::Outcome outcome = ledger_.apply(command, unix_time);
-  if (before && before != ledger_.campus()) {
-    auto history = std::make_shared<TagHistory>(*tag_history_);
-    history->add_edit(*before, *ledger_.campus());
-    tag_history_ = std::move(history);
-  }
-  return outcome;
-}
-
-void Collector::finish_repeats(AppliedEntry& applied) {
-  RepeatBook::News news = repeats_.finish_entry(ledger_);
-  activity_.on_repeats(news.heard, news.changed);
-  applied.repeats = std::move(news.written);
-  applied.repeated = std::move(news.changed);
-  applied.previews = previews();
-}
-
-Bytes Collector::checkpoint_of(const Ledger& ledger, const Activity& activity, const EntryReader& reader,
-                               const TokenList& tokens, const RepeatBook& repeats, const TagHistory& tags,
-                               const std::vector<Fork>& forks) {
-  Bytes bytes;
-  ByteWriter out(bytes);
-  out.number(checkpoint_format_version);
-  ledger.save(out);
-  reader.save(out);
-  activity.save(out);
-  tokens.save(out);
-  tags.save(out);
-  encode(out, forks);
-  repeats.save(out);
-  return bytes;
-}
-
 void Collector::restore(LogIndex index, ByteView checkpoint) {
-  ByteReader in(checkpoint);
   leader_.reset();
-  ledger_.load_checkpoint(in);
-  reader_.load(in);
-  activity_.load(in);
-  tokens_.load(in);
-  auto tags = std::make_shared<TagHistory>();
-  forks_.clear();
-  if (ByteReader(checkpoint).number() > 8) {
-    tags->load(in, ledger_.campus().get());
-    decode(in, forks_);
-  }
-  tag_history_ = std::move(tags);
-  repeats_.load(in, ledger_);
+  load(checkpoint);
   detours_ = {};
   detours_.on_plan(ledger_.plan());
   host_.on_restored(index, ledger_);

@@ -2,20 +2,16 @@
 
 #include <optional>
 
-#include "model/campus/tag_history.h"
-#include "protocol/collector/activity.h"
+#include "protocol/collector/collector_state.h"
 #include "protocol/collector/detours.h"
-#include "protocol/collector/forks.h"
 #include "protocol/collector/leader.h"
 #include "protocol/collector/outlier_watch.h"
-#include "protocol/collector/repeat_book.h"
-#include "protocol/collector/token_list.h"
 
 namespace grove {
 
 // One replica's share of the collector. It applies the log, keeps its links to relays ready, and leads
 // when the log says so. Poll it after the consensus machine, and that again if this one proposed.
-class Collector final : public Machine, public LogApplication, private MeshListener {
+class Collector final : public Machine, public LogApplication, public CollectorState, private MeshListener {
  public:
   // `first_campus` is used until the log has one, and shows whether a restore has undone edits. The
   // constructor calls nothing that it is given.
@@ -28,12 +24,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   Micros poll(Micros now) override;
 
   void apply(LogIndex index, ByteView bytes) override;
-  Bytes checkpoint() const override {
-    return checkpoint_of(ledger_, activity_, reader_, tokens_, repeats_, *tag_history_, forks_);
-  }
-  static Bytes checkpoint_of(const Ledger& ledger, const Activity& activity, const EntryReader& reader = {},
-                             const TokenList& tokens = {}, const RepeatBook& repeats = RepeatBook(),
-                             const TagHistory& tags = {}, const std::vector<Fork>& forks = {});
+  Bytes checkpoint() const override { return save(); }
   void restore(LogIndex index, ByteView checkpoint) override;
   bool is_whole() const override { return host_.is_whole(); }
   bool can_apply() const override { return host_.can_apply(); }
@@ -56,12 +47,6 @@ class Collector final : public Machine, public LogApplication, private MeshListe
 
   std::vector<SignOfLife> signs_of_life(const SensorSet& sensors) const;
 
-  const Ledger& ledger() const { return ledger_; }
-  const Activity& activity() const { return activity_; }
-  const std::shared_ptr<const Previews>& previews() const { return repeats_.previews(); }
-  const std::shared_ptr<const TagHistory>& tag_history() const { return tag_history_; }
-  const std::vector<Fork>& forks() const { return forks_; }
-  const TokenList& tokens() const { return tokens_; }
   LeaderStatus leader_status() const;
   // One that a relay or a gateway knows, and after which this leader must begin another.
   std::optional<HistoryId> history_to_outrank() const;
@@ -80,25 +65,16 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   void on_surveyed(Micros /*now*/) override { ++epochs_started_; }
   void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) override;
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
-  Ledger::Outcome apply_to_ledger(const Command& command, Micros unix_time);
-  void finish_repeats(AppliedEntry& applied);
   void follow_campus(Micros now);
   bool leads() const { return leader_ && leader_->term() == log_.leading_term(); }
 
   std::shared_ptr<const Campus> first_campus_;
-  std::shared_ptr<const TagHistory> tag_history_ = std::make_shared<TagHistory>();
   std::shared_ptr<const Campus> linked_campus_;
   ReplicatedLog& log_;
   CollectorHost& host_;
-  Ledger ledger_;
-  Activity activity_;
-  TokenList tokens_;
-  std::vector<Fork> forks_;
-  RepeatBook repeats_;
   Detours detours_;
   SampleBoard samples_;
   OutlierWatch outlier_watch_;
-  EntryReader reader_;
   Mesh mesh_;
   PlanBook plans_;
   std::optional<Leader> leader_;

@@ -10,28 +10,13 @@ std::uint64_t record_token(SegmentId segment, SensorId first_sensor) {
   return (std::uint64_t{0x6f} << 56) + (std::uint64_t{segment} << 32) + first_sensor;
 }
 
+// The converter has put its token and its history in two fields that only a seated lease needs.
 OldLease from_record(const Lease& record, SensorSet sensors) {
   return {record.supplements_end, record.repeated_below, record.incarnation, std::move(sensors),
           record.reported,        record.supplements,    record.seal.below};
 }
 
 }  // namespace
-
-// Its token and its history are in two fields that only a seated lease needs.
-Lease Leases::record_of(const OldLease& lease, SegmentId segment) {
-  const SensorId first = lease.sensors.ranges().front().first;
-  return {.token = record_token(segment, first),
-          .incarnation = lease.incarnation,
-          .segment = segment,
-          .sensors = lease.sensors,
-          .first_starter = first,
-          .state = LeaseState::released,
-          .reported = lease.rows,
-          .seal = {lease.closed_below},
-          .supplements = lease.supplements,
-          .repeated_below = lease.history,
-          .supplements_end = lease.token};
-}
 
 bool Leases::is_record(const Lease& lease) {
   // A source may choose any token, but none of its leases has been granted and has no runs.

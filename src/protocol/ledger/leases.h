@@ -73,8 +73,7 @@ class Leases {
   void end_converted_predecessors(const SeatedLease& terms, SegmentId segment, const Context& context);
   // The first round that an old lease has left open, unless another source has had the sensor since.
   std::optional<Round> reopen_old_rounds(SensorId sensor, const Context& context) const;
-  // The converter adds this to the ended leases, and it is never forgotten.
-  static Lease record_of(const OldLease& lease, SegmentId segment);
+  // The converter adds a record of each old lease to the ended ones, and it is never forgotten.
   static bool is_record(const Lease& lease);
   // Those that had any of these sensors, each with the sensors that it had under whichever id.
   std::vector<OldLease> old_leases_of(const SensorSet& sensors, const Campus& campus,

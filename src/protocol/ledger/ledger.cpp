@@ -29,10 +29,6 @@ bool fits(const SetPlan& command, const Campus& campus) {
          std::ranges::all_of(command.plan.trees, spans);
 }
 
-SetCampus campus_of_format_8(ByteReader& in) {
-  return {std::make_shared<const Campus>(decode_numbered(as_text(in.blob()))), decoded<SensorId>(in)};
-}
-
 bool is_of_real_gateway(const Lease* lease, const Journals& journals) {
   if (lease == nullptr || !lease->seating) return false;
   const auto entry = journals.all().find(lease->seating->journal);
@@ -41,21 +37,6 @@ bool is_of_real_gateway(const Lease* lease, const Journals& journals) {
 }
 
 }  // namespace
-
-Ledger::Ledger(Parts parts)
-    : effective_rounds_(std::move(parts.effective_rounds)),
-      clock_(parts.clock),
-      founded_unix_(parts.founded_unix),
-      frontiers_(std::move(parts.frontiers)),
-      leases_(std::move(parts.leases)),
-      plan_(std::move(parts.plan)),
-      readings_end_(parts.readings_end),
-      strays_(std::move(parts.strays)),
-      roll_call_(parts.roll_call),
-      stand_ins_(std::move(parts.stand_ins)) {
-  adopt({parts.campus});
-  present_.trust(parts.credible_round);
-}
 
 void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   doubted_leap_ = 0;
@@ -504,16 +485,10 @@ void Ledger::save(ByteWriter& out) const {
   encode_all(out, pace_, survivors_);
 }
 
-void Ledger::load_checkpoint(ByteReader& in) {
-  require_format(in.number() == checkpoint_format_version,
-                 "a checkpoint was written by another release of Grove");
-  load(in);
-}
-
-void Ledger::load(ByteReader& in, std::uint64_t format) {
+void Ledger::load(ByteReader& in) {
   *this = {};
   if (!decoded<bool>(in)) return;
-  adopt(format > 8 ? decoded<SetCampus>(in) : campus_of_format_8(in));
+  adopt(decoded<SetCampus>(in));
   decode(in, effective_rounds_);
   decode(in, clock_);
   frontiers_.load(in);
@@ -527,8 +502,8 @@ void Ledger::load(ByteReader& in, std::uint64_t format) {
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
-  seats_.load(in, format, seat_view());
-  if (format > 8) decode_all(in, pace_, survivors_);
+  seats_.load(in, seat_view());
+  decode_all(in, pace_, survivors_);
   const auto has_account = [&](SeatBook::Key key) { return seats_.accounts().contains(key); };
   require_format(
       pace_.dated().end() <= frontiers_.size() && std::ranges::all_of(seats_.awaited(), has_account),

@@ -24,30 +24,6 @@ class Ledger {
   // A Grant or an answer for the commands that have one, and otherwise whether the command was taken.
   using Outcome = std::variant<bool, Grant, GatewayAnswer>;
 
-  // What a log of an earlier release has come to.
-  struct Parts {
-    std::shared_ptr<const Campus> campus;
-    std::vector<Round> effective_rounds;
-    RoundClock clock;
-    Micros founded_unix = 0;
-    SetPlan plan;
-    Round credible_round = 0;
-    Round readings_end = 0;
-    RollCall roll_call;
-    Frontiers frontiers;
-    Leases leases;
-    Strays strays;
-    StandIns stand_ins;
-  };
-
-  Ledger() = default;
-  explicit Ledger(Parts parts);
-  // For the converter too: when the sensor last had a reading.
-  void recall_upload(SensorId sensor, Micros unix_time) {
-    if (frontier(sensor) > 0)
-      pace_.recall_upload(clock_.start_of(frontier(sensor) - 1), unix_time, founded_unix_);
-  }
-
   // Call it first for each entry. A term of a later history opens a roll call.
   void enter_term(std::uint64_t term, Micros unix_time);
   Outcome apply(const Command& command, Micros unix_time);
@@ -131,10 +107,7 @@ class Ledger {
   const LinkRates& link_rates() const { return plan_.link_rates; }
 
   void save(ByteWriter& out) const;
-  // The converter gives format 8, which lacks the later fields.
-  void load(ByteReader& in, std::uint64_t format = checkpoint_format_version);
-  // From the start of a checkpoint, which gives its format.
-  void load_checkpoint(ByteReader& in);
+  void load(ByteReader& in);
 
  private:
   struct EditRounds {

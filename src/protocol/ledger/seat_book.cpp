@@ -297,21 +297,10 @@ void SeatBook::save(ByteWriter& out) const {
              notes_);
 }
 
-void SeatBook::load(ByteReader& in, std::uint64_t format, const View& view) {
-  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_);
-  if (format > 8) {
-    decode_all(in, unheard_, unsure_, trusted_, due_, once_final_below_, known_ids_end_, repeated_, returned_,
-               with_remnants_);
-  } else {
-    for (const auto& [segment, count] : decoded<std::map<SegmentId, std::uint32_t>>(in)) {
-      require_format(segment < view.campus.segments.size(),
-                     "a checkpoint awaits a segment outside its campus");
-      unheard_.await_segment(segment, view.campus);
-    }
-    known_ids_end_.reset();
-    repeated_.add({0, view.campus.sensors.size()});
-  }
-  decode(in, notes_);
+void SeatBook::load(ByteReader& in, const View& view) {
+  decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
+             unsure_, trusted_, due_, once_final_below_, known_ids_end_, repeated_, returned_, with_remnants_,
+             notes_);
   require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),
                  "a checkpoint has a seat outside its campus");
   require_format(unheard_.end_id() <= view.campus.sensors.size(),

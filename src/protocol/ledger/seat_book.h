@@ -144,7 +144,7 @@ class SeatBook {
   const std::vector<Round>& complete_below(const Campus& campus) const { return waits_.by_series(campus); }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in, std::uint64_t format, const View& view);
+  void load(ByteReader& in, const View& view);
 
  private:
   // A seat of a sensor, under any of its ids.

@@ -31,12 +31,6 @@ class SendersPace {
   }
   // Dated rounds from before the log began are an import's.
   void note_round_since_founding() { follows_clock_ |= !dated_.empty(); }
-  // For a log of an earlier release, which has only a sensor's last round, and when that came. A replay is
-  // ahead of the clock, or has not got far from the log's start.
-  void recall_upload(Micros round_start, Micros unix_time, Micros founded_unix) {
-    follows_clock_ |= round_start <= unix_time + 2 * second && round_start > founded_unix &&
-                      round_start - founded_unix >= unix_time - round_start;
-  }
 
   // Call it whenever the newest round has risen, with the end of that.
   void observe(Round present, RoundClock clock, Micros unix_time) {

@@ -33,11 +33,6 @@ void Unheard::await_lost_ids(SensorRange ids, const Campus& campus, const Namesa
   }
 }
 
-void Unheard::await_segment(SegmentId segment, const Campus& campus) {
-  for (const SensorId id : campus.segments[segment].sensors) ids_.add(only(id));
-  close_gate();
-}
-
 bool Unheard::awaits_person(SensorId sensor, const Namesakes& namesakes) const {
   bool found = false;
   if (awaits_person()) namesakes.for_all(sensor, [&](SensorId id) { found |= has(id); });

@@ -30,9 +30,6 @@ class Unheard {
   // Under any of its ids.
   bool awaits_person(SensorId sensor, const Namesakes& namesakes) const;
 
-  // Format 8 awaited only segments with a named gateway.
-  void await_segment(SegmentId segment, const Campus& campus);
-
  private:
   RoundSet ids_;
   std::set<SegmentId> given_up_;

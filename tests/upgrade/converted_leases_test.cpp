@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/collector/collector_state.h"
 #include "support/ledger_rig.h"
+#include "upgrade/translation.h"
 
 namespace grove {
 namespace {
@@ -11,25 +13,40 @@ using testing::PlainJournal;
 using testing::sensor_range;
 
 // The old lease 1 has the rows up to 20, and has sealed 5.
+Ledger converted_ledger(const std::shared_ptr<const Campus>& campus, const SensorSet& sensors, Micros now) {
+  format_9::Ledger old;
+  const auto commit = [&](const format_9::Command& command) {
+    format_9::Ledger::Outcome outcome = old.apply(command, now);
+    old.finish_entry(true, now);
+    return outcome;
+  };
+  commit(format_9::SetCampus{campus});
+  const format_9::AttachSource claim{0, {1, false, false, sensors, sensors_digest(*campus, sensors)}, true};
+  const std::uint64_t incarnation = std::get<format_9::Grant>(commit(claim)).incarnation;
+  commit(format_9::Supplement{.token = 1, .seal = {5, true}});
+  commit(testing::uniform_partial(sensors, {0, 20}, incarnation));
+
+  Bytes stored;
+  ByteWriter out(stored);
+  const auto record = format_9::Leases::record_of({1, 3, incarnation, sensors, RoundSet({0, 20}), 7, 5}, 0);
+  encode_all(out, std::vector{*old.leases().find(1), record}, std::vector<std::uint64_t>(4, 1), incarnation);
+  format_9::Ledger::Parts parts{.campus = campus,
+                                .effective_rounds = {0},
+                                .clock = old.clock(),
+                                .credible_round = 20,
+                                .frontiers = old.frontiers()};
+  ByteReader in(stored);
+  parts.leases.load(in, parts.frontiers);
+  format_9::Replay replay;
+  replay.ledger = format_9::Ledger(std::move(parts));
+  CollectorState state;
+  state.load(upgrade::Translation::checkpoint(replay));
+  return state.ledger();
+}
+
 struct ConvertedLeasesTest : ::testing::Test, testing::LedgerRig {
   ConvertedLeasesTest() {
-    const testing::Holder holder = claim(1, 0, 4, true);
-    supplement(holder, 0, {5, true});
-    report(holder, {0, 20});
-    Bytes stored;
-    ByteWriter out(stored);
-    const std::uint64_t incarnation = holder.grant.incarnation;
-    const Lease record = Leases::record_of({1, 3, incarnation, sensors, RoundSet({0, 20}), 7, 5}, 0);
-    encode_all(out, std::vector{*ledger.leases().find(1), record}, std::vector<std::uint64_t>(4, 1),
-               incarnation);
-    Ledger::Parts parts{.campus = ledger.campus(),
-                        .effective_rounds = {0},
-                        .clock = ledger.clock(),
-                        .credible_round = 20,
-                        .frontiers = ledger.frontiers()};
-    ByteReader in(stored);
-    parts.leases.load(in, parts.frontiers);
-    ledger = Ledger(std::move(parts));
+    ledger = converted_ledger(ledger.campus(), sensors, now);
     restore(checkpoint());
   }
 

@@ -1,0 +1,91 @@
+#include "protocol/collector/collector_state.h"
+
+namespace grove {
+
+CollectorState::Step CollectorState::apply_entry(LogIndex index, ByteView bytes,
+                                                 const std::function<void()>& on_plan) {
+  Step step{reader_.read(bytes), {index}};
+  const LogEntry& entry = step.entry;
+  AppliedEntry& applied = step.applied;
+  std::vector<Ledger::Outcome>& outcomes = step.outcomes;
+  applied.opens_chapter = entry.opens_chapter;
+  activity_.begin_entry(entry.unix_time, ledger_);
+  activity_.note_term(entry.term, entry.unix_time);
+  if (const HistoryId last = ledger_.roll_call().history(); ledger_.campus() && last < history_of(entry.term))
+    forks_.push_back({last, ledger_.final_below(), static_cast<SeriesId>(ledger_.campus()->series.size())});
+  ledger_.enter_term(entry.term, entry.unix_time);
+  tokens_.enter_history(history_of(entry.term));
+  for (const Command& command : entry.commands) {
+    outcomes.push_back(apply_to_ledger(command, entry.unix_time));
+    repeats_.apply(command, outcomes.back(), ledger_);
+    if (std::holds_alternative<SetPlan>(command)) on_plan();
+    if (const auto* change = std::get_if<ChangeToken>(&command)) tokens_.apply(*change);
+    const auto position = static_cast<std::uint32_t>(outcomes.size() - 1);
+    for_each_partial(command, [&](const Partial& partial) {
+      if (std::get<bool>(outcomes.back())) activity_.on_partial(partial);
+      if (!std::get<bool>(outcomes.back())) {
+        if (applied.rejected.empty() || applied.rejected.back() != position)
+          applied.rejected.push_back(position);
+      } else if (applied.rounds.empty()) {
+        applied.rounds = partial.rounds;
+      } else {
+        applied.rounds = {std::min(applied.rounds.first, partial.rounds.first),
+                          std::max(applied.rounds.end, partial.rounds.end)};
+      }
+    });
+  }
+  finish_repeats(applied);
+  ledger_.finish_entry(entry.opens_chapter, entry.unix_time);
+  return step;
+}
+
+Ledger::Outcome CollectorState::apply_to_ledger(const Command& command, Micros unix_time) {
+  const std::shared_ptr<const Campus> before =
+      std::holds_alternative<SetCampus>(command) ? ledger_.campus() : nullptr;
+  Ledger::Outcome outcome = ledger_.apply(command, unix_time);
+  if (before && before != ledger_.campus()) {
+    auto history = std::make_shared<TagHistory>(*tag_history_);
+    history->add_edit(*before, *ledger_.campus());
+    tag_history_ = std::move(history);
+  }
+  return outcome;
+}
+
+void CollectorState::finish_repeats(AppliedEntry& applied) {
+  RepeatBook::News news = repeats_.finish_entry(ledger_);
+  activity_.on_repeats(news.heard, news.changed);
+  applied.repeats = std::move(news.written);
+  applied.repeated = std::move(news.changed);
+  applied.previews = previews();
+}
+
+Bytes CollectorState::save() const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.number(checkpoint_format_version);
+  ledger_.save(out);
+  reader_.save(out);
+  activity_.save(out);
+  tokens_.save(out);
+  tag_history_->save(out);
+  encode(out, forks_);
+  repeats_.save(out);
+  return bytes;
+}
+
+void CollectorState::load(ByteView checkpoint) {
+  ByteReader in(checkpoint);
+  require_format(in.number() == checkpoint_format_version,
+                 "a checkpoint was written by another release of Grove");
+  ledger_.load(in);
+  reader_.load(in);
+  activity_.load(in);
+  tokens_.load(in);
+  auto tags = std::make_shared<TagHistory>();
+  tags->load(in, ledger_.campus().get());
+  tag_history_ = std::move(tags);
+  decode(in, forks_);
+  repeats_.load(in, ledger_);
+}
+
+}  // namespace grove
