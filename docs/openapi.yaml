@@ -36,7 +36,8 @@ paths:
           in: query
           description: >
             A page ends with the round or window in which it reaches this many rows, or sooner if it has
-            had to read very many results for them.
+            had to read very many results for them. Without it, the formats csv, jsonl and table give all
+            pages in one answer.
           schema: {type: integer, minimum: 1, maximum: 100000, default: 10000}
       responses:
         "200":
@@ -187,7 +188,7 @@ paths:
     get:
       summary: Health as this replica sees it, even while it cannot answer about results
       description: >
-        A token that is limited by tags gets only `limited_to`, `unix_us`, and of `campus`, `rounds` and `sensors` what
+        A token that is limited by tags gets only `limited_to`, `unix_us`, and of `problems`, `campus`, `rounds` and `sensors` what
         concerns its own sensors.
       parameters:
         - name: map
@@ -512,7 +513,7 @@ components:
     since:
       name: since
       in: query
-      description: Only rounds that start at or after this time, in RFC 3339 or Unix seconds. With `time_zone` it needs no zone of its own. A number that could be a date, such as 20300131, is refused.
+      description: Only rounds that start at or after this time, in RFC 3339 or as a Unix time in seconds, milliseconds, microseconds or nanoseconds. With `time_zone` it needs no zone of its own. A number that could be a date, such as 20300131, is refused.
       schema: {type: string}
     until: {name: until, in: query, description: Only rounds that start before this time., schema: {type: string}}
     last:

@@ -44,9 +44,9 @@ function spreadPainter(rows) {
 
 function warningsOf(total, age, period) {
   if (!age && !total?.count) return "";
-  if (age?.age_s === null) return "no reading yet";
+  if (age?.age_s === null && !total?.count) return "no reading yet";
   const missing = total?.missing ? `${whole(total.missing)} missing` : "";
-  const when = age && (lagText(total, period) || (holdsPresent(period) && `${lengthText(age.age_s)} ago`));
+  const when = age && (lagText(total, period) || (holdsPresent(period) && age.age_s !== null && `${lengthText(age.age_s)} ago`));
   return [when, statusText(total), missing, !age && "before an edit of the campus"].filter(Boolean).join(" · ");
 }
 

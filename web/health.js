@@ -103,7 +103,7 @@ function showSensors(sensors) {
 }
 
 // A token that is limited by tags is told nothing of the network.
-export function showOwnPart({ limited_to: limit, unix_us: now, campus, rounds, sensors }) {
+export function showOwnPart({ limited_to: limit, problems, unix_us: now, campus, rounds, sensors }) {
   answeredAt = performance.now();
   find("#login").hidden = !API_IS_OPEN;
   find("main").classList.add("limited");
@@ -113,9 +113,9 @@ export function showOwnPart({ limited_to: limit, unix_us: now, campus, rounds, s
   showSensors(sensors);
   const until = startOf(rounds.final_below);
   showFigure("#rounds", rounds.final_below ? timeFormat(until, until)(until) : "none yet", "");
-  if (sensors.total === 0) showState("No sensors", "warn", ["No sensor has this token's tags any more."]);
-  else if (sensors.silent.count === 0) showState("Healthy", "good", []);
-  else showState("Degraded", "warn", [`Silent sensors: ${whole(sensors.silent.count)} of ${whole(sensors.total)}.`]);
+  if (sensors.total === 0) showState("No sensors", "warn", problems);
+  else if (problems.length > 0) showState("Degraded", "warn", problems);
+  else showState("Healthy", "good", problems);
 }
 
 export function showHealth({ problems, unix_us: now, replica, campus, rounds, relays, links, sensors }) {

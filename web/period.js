@@ -2,7 +2,7 @@
 
 import { find, setOptions, setText } from "./display.js";
 import { showFailure } from "./problems.js";
-import { clock } from "./time.js";
+import { clock, lengthText } from "./time.js";
 import { view } from "./view.js";
 import { DAY_MS, hasUnknownZone, loadZone, parseTime, stampOf, timeOf, wallOf, wallText, zone, zoneNames } from "./zone.js";
 
@@ -42,6 +42,17 @@ function windowFor(lengthMs) {
   const round = Math.ceil(clock.period / 1000);
   if (secondsOf(name) < round) return { name: `${round}s`, seconds: round };
   return { name, seconds: secondsOf(name), label: OFFERED_WINDOWS.get(chosen) };
+}
+
+// A sentence for a reader who chose another window than `shown`, which the charts and their CSV have.
+export function otherWindowText(shown, { lengthMs }) {
+  const chosen = view.get("window");
+  if (!OFFERED_WINDOWS.has(chosen) || secondsOf(chosen) === secondsOf(shown)) return "";
+  const units = OFFERED_WINDOWS.get(chosen).toLowerCase();
+  const reason = 1000 * secondsOf(chosen) < clock.period ? `a round is longer than one ${units.slice(0, -1)}`
+    : lengthMs > 1000 * MAX_WINDOW_COUNT * secondsOf(chosen) ? `this period has over ${MAX_WINDOW_COUNT} ${units}`
+    : `single ${units} of this period are no longer kept`;
+  return `The charts and their CSV have windows of ${lengthText(secondsOf(shown))}, since ${reason}.`;
 }
 
 // `range` holds its parameters for the API. Only one that is not live has a `start` and an `end`.

@@ -4,7 +4,7 @@ import { downloadWithToken, get, urlOf } from "./api.js";
 import { showCharts } from "./charts.js";
 import { find, setOptions, setText, wholeText } from "./display.js";
 import { GroupTable } from "./groups.js";
-import { PERIOD_NAMES, settledPeriod, watchPeriod } from "./period.js";
+import { PERIOD_NAMES, otherWindowText, settledPeriod, watchPeriod } from "./period.js";
 import { poll } from "./poll.js";
 import { clock } from "./time.js";
 import { view } from "./view.js";
@@ -113,6 +113,9 @@ export function watchResults(latestStatus) {
       const chosen = trend.conditions.map((one) => partsOf(one, campus).join(" "));
       setText(find("#scope"), [...new Set(limit || !chosen.length ? [wholeText(latestStatus()), ...chosen] : chosen)].join(", "));
       find("#csv").href = urlOf("v1/results", [...trend.query, ["format", "csv"]]);
+      const note = otherWindowText(new Map(trend.query).get("window"), trend.period);
+      setText(find("#other-window"), note);
+      find("#other-window").hidden = note === "";
       if (limit) find("#csv").download = `grove-chart ${wholeText(latestStatus())}.csv`;
       showCharts(campus.metrics, trend);
     },

@@ -59,10 +59,10 @@ groups:
         annotations:
           summary: "The clocks have leapt ahead. If they are wrong, set them within {{ $value | humanizeDuration }}."
       - alert: GroveNoReadings
-        expr: grove_sensors_silent == grove_sensors and grove_leader == 1
+        expr: grove_campus_silent == 1 and grove_leader == 1
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: Every sensor is silent.}
+        annotations: {summary: No sensor reports any more.}
       - alert: GroveRelaysFailed
         expr: grove_relays_failed > 0 and grove_leader == 1
         for: 1m
@@ -92,12 +92,10 @@ groups:
         annotations: {summary: More than 5% of the sensors are silent.}
       - alert: GroveBuildingSilent
         # One building in sixty is far below 5%. If all are silent, GroveNoReadings says so once.
-        expr: >-
-          grove_tag_silent_ratio{tag=~"(?i)building|site"} == 1 and on (instance) grove_leader == 1
-          unless on (instance) grove_sensors_silent == grove_sensors
+        expr: grove_site_silent == 1 and on (instance) grove_leader == 1 unless on (instance) grove_campus_silent == 1
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "Every sensor of {{ $labels.tag }} {{ $labels.value }} is silent."}
+        annotations: {summary: "No sensor of {{ $labels.tag }} {{ $labels.value }} reports any more."}
       - alert: GroveReadingsRefused
         expr: grove_source_trouble{level="problem", kind=~"refused:.*"} > 0 and on (instance) grove_leader == 1
         for: 5m
@@ -123,13 +121,16 @@ groups:
             {{ range $name, $text := $labels }}{{ if match "^tag_" $name }}{{ reReplaceAll "^tag_" "" $name }}
             {{ $text }}, {{ end }}{{ end }}mean {{ $value | printf "%.1f" }} °C: too warm for 10 minutes.
       - alert: GroveFloorOutOfRange
-        # The range is from a metric's first edge to its last, or below its only one. A mean would hide single rooms.
+        # Bands do not say which of them are good, so this goes by the unit. Temperature and humidity are good between
+        # the first and the last edge, and pollutants below the last. A mean would hide single rooms.
         expr: >-
           max without (instance) (
             sum without (from, below) (
-              grove_band_readings{job!="", below="+Inf"}
-              or grove_band_readings{job!="", from="-Inf"}
-              and ignoring (from, below) grove_band_readings{job!="", from!="-Inf", below!="+Inf"})
+              (grove_band_readings{job!="", from="-Inf"} or grove_band_readings{job!="", below="+Inf"})
+              and ignoring (from, below) grove_band_readings{job!="", from!="-Inf", below!="+Inf"}
+              and on (metric) grove_metric_info{job!="", unit=~"(deg|°)?[CF]|% ?RH"}
+              or grove_band_readings{job!="", below="+Inf"}
+              and on (metric) grove_metric_info{job!="", unit=~"pp[mb]|[uµμ]g/m[3³]"})
             / grove_readings{job!=""}) > 0.2
         for: 30m
         labels: {severity: warning}

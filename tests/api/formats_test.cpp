@@ -61,6 +61,15 @@ TEST(Times, ADateWithoutDashesIsNotTakenForSeconds) {
   EXPECT_EQ(parse_time("2030013108", "since"), 2'030'013'108 * second);
 }
 
+TEST(Times, UnixTimesAreReadInTheirOwnUnitOrRefused) {
+  for (const char* text :
+       {"1896076800.25", "1896076800250", "1896076800250000", "1896076800250000000", "1.89607680025e12"})
+    EXPECT_EQ(parse_time(text, "since"), 1'896'076'800'250 * millisecond) << text;
+  EXPECT_EQ(parse_time("99999999999", "until"), 99'999'999'999 * second);
+  for (const char* text : {"189607680025", "18960768002500", "18960768002500000", "18960768002500000000"})
+    EXPECT_THROW(parse_time(text, "since"), UserError) << text;
+}
+
 TEST(Times, AreReadWithTheirZone) {
   constexpr Micros eight_utc = 1'896'076'800 * second;
   for (const char* text : {"1896076800", "2030-01-31T08:00:00Z", "2030-01-31T09:30:00+01:30",

@@ -32,8 +32,8 @@ class ApiServer::Routes {
 
   std::vector<HttpRoute> all_routes() {
     return {
-        open_to_limited(
-            {"GET", "/v1/results", handler(routes::results), Access::token, 0, /*is_query=*/true}),
+        open_to_limited({"GET", "/v1/results", handler(std::bind_front(&Streams::results, &streams_)),
+                         Access::token, 0, /*is_query=*/true}),
         open_to_limited({"GET", "/v1/latest", handler(routes::latest), Access::token, 0, /*is_query=*/true}),
         open_to_limited(
             {"GET", "/v1/rounds/*/missing", handler(routes::missing), Access::token, 0, /*is_query=*/true}),

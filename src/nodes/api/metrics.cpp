@@ -3,6 +3,7 @@
 #include "model/campus/lookup.h"
 #include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
+#include "nodes/api/pulse.h"
 
 namespace grove {
 namespace {
@@ -91,30 +92,50 @@ void add_network_metrics(const Health& health, PrometheusText& out) {
   }
 }
 
-// By tag and value.
-std::map<std::string, std::map<std::string, Freshness>> silence_by_tag(const Health& health) {
+struct Pulses {
+  Pulse of_campus;
+  std::map<std::string, std::map<std::string, Pulse>> by_tag;  // And then by value.
+};
+
+Pulses pulses_of(const Health& health) {
   const Campus& campus = health.view.campus();
   struct Alike {
     SensorId example = 0;
-    Freshness counts;
+    Pulse pulse;
   };
   std::map<std::pair<SegmentId, std::uint32_t>, Alike> alike;
   for (const Segment& segment : campus.segments) {
     for (const SensorId id : segment.sensors) {
-      Alike& same = alike[{campus.sensors[id].segment, campus.sensors[id].own_tags}];
+      const Sensor& sensor = campus.sensors[id];
+      const Activity::Record& record = health.sensors.records[id];
+      Alike& same = alike[{sensor.segment, sensor.own_tags}];
       same.example = id;
-      same.counts += {1, std::ranges::binary_search(health.sensors.silent, id) ? 1U : 0U};
+      same.pulse.add(record, sensor.hold, patience_with(record, false, health.view.timeline->period),
+                     std::ranges::binary_search(health.sensors.silent, id));
     }
   }
-  std::map<std::string, std::map<std::string, Freshness>> by_tag;
+  Pulses pulses;
   for (const auto& [key, same] : alike) {
-    for (const auto& [tag, value] : sensor_tags(campus, same.example)) by_tag[tag][value] += same.counts;
+    pulses.of_campus += same.pulse;
+    for (const auto& [tag, value] : sensor_tags(campus, same.example))
+      pulses.by_tag[tag][value] += same.pulse;
   }
-  return by_tag;
+  return pulses;
+}
+
+void add_stopped_places(const Pulses& pulses, PrometheusText& out) {
+  out.single("grove_campus_silent", "1 if readings are overdue, and none has come since they were due.",
+             pulses.of_campus.has_stopped() ? 1 : 0);
+  out.metric("grove_site_silent", "Likewise for one site or building.");
+  for (const auto& [tag, values] : pulses.by_tag) {
+    if (!is_site_tag(tag)) continue;
+    for (const auto& [value, pulse] : values)
+      out.sample(pulse.has_stopped() ? 1 : 0, {{"tag", tag}, {"value", value}});
+  }
 }
 
 // Of all tags, so that a building counts even where series are not by building.
-void add_silence_by_tag(const Health& health, PrometheusText& out) {
+void add_silence_by_tag(const Health& health, const Pulses& pulses, PrometheusText& out) {
   // A tag that only sensors have, such as a serial number, could have a million values.
   constexpr std::size_t max_values = 10'000;
   const Campus& campus = health.view.campus();
@@ -124,13 +145,13 @@ void add_silence_by_tag(const Health& health, PrometheusText& out) {
   }
   std::map<std::string, std::size_t> omitted;
   out.metric("grove_tag_silent_ratio", "The share that is silent of the sensors with one value of a tag.");
-  for (const auto& [tag, values] : silence_by_tag(health)) {
+  for (const auto& [tag, values] : pulses.by_tag) {
     if (values.size() > max_values && !places.contains(tag) && !is_site_tag(tag)) {
       omitted[tag] = values.size();
       continue;
     }
-    for (const auto& [value, counts] : values)
-      out.sample(static_cast<double>(counts.silent) / static_cast<double>(counts.sensors),
+    for (const auto& [value, pulse] : values)
+      out.sample(static_cast<double>(pulse.silent()) / static_cast<double>(pulse.sensors()),
                  {{"tag", tag}, {"value", value}});
   }
   out.metric("grove_tag_values_omitted", "The values of a tag that has too many for grove_tag_silent_ratio.");
@@ -147,7 +168,9 @@ void add_health_metrics(const Health& health, PrometheusText& out) {
   if (!health.view.timeline) return;
   add_round_metrics(health, out);
   add_network_metrics(health, out);
-  add_silence_by_tag(health, out);
+  const Pulses pulses = pulses_of(health);
+  add_silence_by_tag(health, pulses, out);
+  add_stopped_places(pulses, out);
 }
 
 }  // namespace grove

@@ -66,6 +66,27 @@ bool looks_like_date(const std::string& text) {
   return text.find_first_not_of("0123456789") == std::string::npos;
 }
 
+// Inputs take Unix times in seconds, milliseconds, microseconds and nanoseconds. Each has its own number of
+// digits from 2001 to 2286, and a number between those could be a mistake for either.
+std::optional<Micros> unix_time_of(const std::string& text, std::string_view what) {
+  constexpr std::uint32_t digits = 6;
+  const auto number = NumberText::scan(text);
+  const auto millionths = number ? number->floor_at(digits) : std::nullopt;
+  if (!millionths || millionths->units < 0) return std::nullopt;
+  const Int128 units = millionths->units;
+  if (units < power_of_ten(11 + digits)) return static_cast<Micros>(units);
+  for (const std::uint32_t fraction : {3U, 6U, 9U}) {
+    const Int128 time = units / power_of_ten(fraction);
+    if (time >= power_of_ten(9 + digits) && time < power_of_ten(10 + digits))
+      return static_cast<Micros>(time);
+  }
+  throw UserError(
+      fmt::format("{} is not a Unix time of this age in seconds, milliseconds, microseconds or nanoseconds: "
+                  "write '{}' like "
+                  "2030-01-31T08:00:00Z",
+                  what, text));
+}
+
 // The first round from this one on that starts a minute.
 Round next_minute(const Timeline& timeline, Round round) {
   const RoundRange minute = timeline.window_of(round, store::minute);
@@ -219,7 +240,7 @@ Micros parse_time(const std::string& text, std::string_view what, std::optional<
     throw UserError(fmt::format(
         "{0} could be a date or Unix seconds: write it like 2030-01-31, or as {1}.0, not '{1}'", what, text));
   }
-  if (const auto unix_time = scaled(text, second, never)) return *unix_time;
+  if (const auto unix_time = unix_time_of(text, what)) return *unix_time;
   std::string stamp = text;
   constexpr std::size_t date_size = std::string_view("2030-01-31").size();
   if (stamp.size() > date_size && stamp[date_size] == ' ') stamp[date_size] = 'T';
@@ -236,7 +257,7 @@ Micros parse_time(const std::string& text, std::string_view what, std::optional<
           fmt::format("{} has no zone: end '{}' with Z or an offset, or give a time zone", what, text));
   }
   throw UserError(fmt::format(
-      "{} must be Unix seconds, a date, or a time such as 2030-01-31T08:00:00Z, not '{}'", what, text));
+      "{} must be a Unix time, a date, or a time such as 2030-01-31T08:00:00Z, not '{}'", what, text));
 }
 
 std::optional<absl::TimeZone> zone_of(const HttpRequest& request) {

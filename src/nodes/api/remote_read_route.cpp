@@ -25,9 +25,13 @@ std::optional<Results> try_reading(std::span<const ReadQuery> queries, Micros lo
   for (const ReadQuery& query : queries)
     samples += answers.emplace_back(query, lookback, view, selection).sample_count();
   if (samples > max_samples) {
-    throw UserError(fmt::format(
-        "the answer could have {} samples, past the limit of {}: choose fewer series or a longer step",
-        samples, max_samples));
+    const std::string advice =
+        std::ranges::any_of(answers, &StoredSeries::is_by_round)
+            ? fmt::format("this function needs each round, so choose fewer series or a shorter time. {}",
+                          StoredSeries::other_ways)
+            : "choose fewer series or a longer step";
+    throw UserError(fmt::format("the answer could have {} samples, past the limit of {}: {}", samples,
+                                max_samples, advice));
   }
   const Reading::Size size{.series = selection.series(),
                            .page_rows = samples / samples_per_row,

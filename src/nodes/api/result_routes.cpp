@@ -24,7 +24,7 @@ constexpr std::size_t max_page_cells = 32'000'000;
 constexpr Micros arrival_spread = 100 * millisecond;
 constexpr const char* csv_type = "text/csv; charset=utf-8";
 
-std::string json_round(std::optional<Round> round) { return round ? std::to_string(*round) : "null"; }
+std::string json_round(Round round) { return round != no_round ? std::to_string(round) : "null"; }
 
 // About how many cells of each series a round or a window is added up from.
 std::size_t cells_per_item(const Query& query, const View& view) {
@@ -90,12 +90,12 @@ class Page {
     return has_room();
   }
 
+  const std::string& header() const { return writer_.header(); }
+
   // `rest` is what further pages would list.
   void send(RoundRange rest, std::optional<Round> newest, Response& response) {
-    const auto next_from = rest.empty() ? std::nullopt : std::optional(rest.first);
-    const auto next_to = rest.empty() || rest.end == no_round ? std::nullopt : std::optional(rest.end);
-    if (next_from) response.set_header("Grove-Next-From", std::to_string(*next_from));
-    if (next_to) response.set_header("Grove-Next-To", std::to_string(*next_to));
+    const Round next_from = rest.empty() ? no_round : rest.first;
+    const Round next_to = rest.empty() ? no_round : rest.end;
     const std::string hint = printable(selection().hint());
     if (!hint.empty()) response.set_header("Grove-Hint", hint);
     const char* type = "application/x-ndjson";
@@ -108,7 +108,7 @@ class Page {
       body_ += fmt::format(
           "\n], \"final_below\": {}, \"newest_round\": {}, \"newest_time\": {}, \"next_from\": {}, "
           "\"next_to\": {}{}}}\n",
-          view_.final_below, json_round(newest),
+          view_.final_below, json_round(newest.value_or(no_round)),
           newest ? json_string(time_text(view_.timeline->start_of(*newest))) : "null", json_round(next_from),
           json_round(next_to), hint.empty() ? "" : ", \"hint\": " + json_string(hint));
     }
@@ -182,7 +182,7 @@ Round steadiest_round(const View& view, Round newest) {
 
 }  // namespace
 
-void results(const Backend& backend, const Request& request, Response& response) {
+ResultsPage results_page(const Backend& backend, const Request& request, Response& response) {
   const std::size_t limit = number_parameter(request, "limit").value_or(default_page_rows);
   if (limit == 0 || limit > max_page_rows) {
     throw UserError(fmt::format("limit must be from 1 to {}", max_page_rows));
@@ -208,6 +208,7 @@ void results(const Backend& backend, const Request& request, Response& response)
       std::min(query.horizon, query.only_final ? view.final_below : view.open_rounds().end);
   rest.end = page.has_room() || rest.first >= listed_end ? rest.first : query.pinned_end(view);
   page.send(rest, query.as_array ? newest_round(view) : std::nullopt, response);
+  return {rest, page.header()};
 }
 
 void latest(const Backend& backend, const Request& request, Response& response) {

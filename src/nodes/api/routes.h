@@ -11,7 +11,13 @@ using Response = HttpResponse;
 inline constexpr const char* json_type = "application/json";
 inline constexpr const char* binary_type = "application/octet-stream";
 
-void results(const Backend& backend, const Request& request, Response& response);
+struct ResultsPage {
+  RoundRange rest;     // What further pages would list.
+  std::string header;  // The line with which the page begins, if its format has one.
+};
+
+// Streams::results answers with one or all of these.
+ResultsPage results_page(const Backend& backend, const Request& request, Response& response);
 void latest(const Backend& backend, const Request& request, Response& response);
 void missing(const Backend& backend, const Request& request, Response& response);
 void prometheus_read(const Backend& backend, const Request& request, Response& response);

@@ -34,6 +34,26 @@ Freshness freshness_of(const Activity::Record& record, bool silent, Micros now) 
   return one;
 }
 
+// An edit of a metric gives its sensors new ids, and their last readings stay with the former ones.
+void date_by_former_ids(const Campus& campus, const Activity& activity, Micros now,
+                        std::vector<Freshness>& series) {
+  std::map<std::pair<std::string_view, const Tags&>, std::vector<SeriesId>> unheard;
+  const auto key_of = [&](SeriesId id) {
+    return decltype(unheard)::key_type(campus.metrics[campus.series[id].metric].name,
+                                       campus.series[id].group);
+  };
+  for (SeriesId id = 0; id < series.size(); ++id) {
+    if (series[id].sensors != 0 && !series[id].age) unheard[key_of(id)].push_back(id);
+  }
+  for (SensorId id = 0; id < campus.sensors.size() && !unheard.empty(); ++id) {
+    if (!campus.sensors[id].retired()) continue;
+    const auto heirs = unheard.find(key_of(campus.sensors[id].series));
+    if (heirs == unheard.end()) continue;
+    const Freshness former{.age = freshness_of(activity.of(id, 0), true, now).age};
+    for (const SeriesId heir : heirs->second) series[heir] += former;
+  }
+}
+
 Micros stall_of(const View& view, const std::vector<SensorState>& states,
                 const std::vector<SensorId>& awaited, Micros now) {
   if (view.present_end <= view.final_below || view.waiting_since == 0) return 0;
@@ -100,12 +120,16 @@ Freshness& Freshness::operator+=(const Freshness& other) {
   return *this;
 }
 
-bool is_silent(const Activity::Record& record, bool leased, Micros round_period, Micros now) {
-  if (!record.heard_at && !leased) return true;
+Micros patience_with(const Activity::Record& record, bool leased, Micros round_period) {
   const Micros by_habit = record.usual_gap ? missed_readings * *record.usual_gap
                           : leased         ? patience_without_habit
                                            : 0;
-  return now - record.heard_at.value_or(record.added_at) > std::max(by_habit, least_patience(round_period));
+  return std::max(by_habit, least_patience(round_period));
+}
+
+bool is_silent(const Activity::Record& record, bool leased, Micros round_period, Micros now) {
+  if (!record.heard_at && !leased) return true;
+  return now - record.heard_at.value_or(record.added_at) > patience_with(record, leased, round_period);
 }
 
 SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& states, const Activity& activity,
@@ -151,6 +175,7 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
   std::ranges::copy_if(rates, std::back_inserter(uneven), [](const UnevenSeries& rate) {
     return rate.longest_gap / uneven_ratio >= rate.shortest_gap;
   });
+  date_by_former_ids(view.campus(), activity, now, series);
   stalled_for = stall_of(view, states, awaited, now);
   for (const Freshness& one : series) campus += one;
   for (const auto& [segment, absence] : absent) absences.push_back(absence);

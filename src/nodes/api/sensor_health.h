@@ -76,6 +76,8 @@ struct SensorHealth {
   std::map<SegmentId, Micros> unsealed;
 };
 
+// How long a sensor may go without a reading, by its own habit.
+Micros patience_with(const Activity::Record& record, bool leased, Micros round_period);
 // Whether a sensor has gone for longer without a reading than its own habit explains.
 bool is_silent(const Activity::Record& record, bool leased, Micros round_period, Micros now);
 

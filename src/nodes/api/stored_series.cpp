@@ -1,5 +1,7 @@
 #include "nodes/api/stored_series.h"
 
+#include <fmt/format.h>
+
 #include "model/moments/bands.h"
 #include "results/kept_rounds.h"
 
@@ -9,10 +11,22 @@ namespace {
 using remote_read::Labels;
 using remote_read::name_label;
 using remote_read::Sample;
+using remote_read::Steps;
 
 constexpr std::size_t steps_at_once = 512;
 constexpr std::size_t groups_at_once = 64;
 constexpr std::size_t samples_for_labels = 32;
+
+// Whether a function over a range gives the same for one point of several rounds as for a point of each.
+bool ignores_steps(std::string_view function, std::string_view name) {
+  static const std::set<std::pair<std::string_view, std::string_view>> exact{
+      {"sum_over_time", "grove_readings"},      {"sum_over_time", "grove_expected_readings"},
+      {"sum_over_time", "grove_band_readings"}, {"sum_over_time", "grove_window_seconds"},
+      {"max_over_time", "grove_max"},           {"max_over_time", "grove_provisional"},
+      {"min_over_time", "grove_min"},           {"min_over_time", "grove_complete"}};
+  return function == "present_over_time" || function == "absent_over_time" ||
+         exact.contains({function, name});
+}
 
 }  // namespace
 
@@ -28,13 +42,15 @@ StoredSeries::StoredSeries(const remote_read::ReadQuery& query, Micros lookback,
     : query_(query),
       view_(view),
       selection_(selection),
-      steps_(query, lookback),
+      steps_(remote_read::steps_of(query, lookback)),
       stored_{std::max(first_kept(view, store::hour), edge_from(view, selection.first_visible())),
               newest_end(view)},
       converters_(view.campus().metrics.begin(), view.campus().metrics.end()),
       wants_bands_(query.admits(name_label, SeriesFigures::bands_name)) {
-  steps_.narrow(view.timeline->start_of(std::min(stored_.first, stored_.end)),
-                view.timeline->start_of(stored_.end));
+  for (Steps& steps : steps_) {
+    steps.narrow(view.timeline->start_of(std::min(stored_.first, stored_.end)),
+                 view.timeline->start_of(stored_.end));
+  }
   for (const SeriesFigures::Kind& kind : SeriesFigures::kinds) {
     if (query.admits(name_label, kind.name)) kinds_.push_back(kind);
   }
@@ -42,6 +58,31 @@ StoredSeries::StoredSeries(const remote_read::ReadQuery& query, Micros lookback,
   for (const std::uint32_t place : selection.places()) {
     view.step();
     if (wants(selection.groups()[place])) places_.push_back(place);
+  }
+  is_by_round_ = needs_each_round();
+  if (is_by_round_ && !places_.empty()) require_single_rounds();
+}
+
+bool StoredSeries::needs_each_round() const {
+  const auto needs = [&](const char* name) {
+    return query_.admits(name_label, name) && !ignores_steps(query_.function, name);
+  };
+  return query_.range != 0 && (needs(SeriesFigures::bands_name) || needs(SeriesFigures::units_name) ||
+                               std::ranges::any_of(kinds_, needs, &SeriesFigures::Kind::name));
+}
+
+void StoredSeries::require_single_rounds() const {
+  const Timeline& timeline = *view_.timeline;
+  if (timeline.period < 2 * millisecond)
+    throw UserError(fmt::format("Prometheus cannot tell rounds of under 2 ms apart. {}", other_ways));
+  for (const Steps& steps : steps_) {
+    if (steps.count == 0 ||
+        std::max(stored_.first, timeline.first_round_at(steps.first_start)) >= first_kept(view_, 0))
+      continue;
+    throw UserError(
+        fmt::format("this function needs each round, and retention has left only minutes or hours "
+                    "of those before round {}. {}",
+                    first_kept(view_, 0), other_ways));
   }
 }
 
@@ -89,7 +130,12 @@ std::size_t StoredSeries::sample_count() const {
     for (const MetricId metric : selection_.groups()[place].definitions)
       lines += wants_bands_ ? band_count(campus.metrics[metric].band_edges) : 0;
   }
-  return lines * (std::min<std::size_t>(steps_.count, UINT32_MAX) + samples_for_labels);
+  Int128 points = 0;
+  for (const Steps& steps : steps_) {
+    const Round in_step = std::min<Round>((steps.length - 1) / view_.timeline->period + 1, stored_.size());
+    points += Int128{steps.count} * (is_by_round_ ? in_step : 1);
+  }
+  return lines * (static_cast<std::size_t>(std::min<Int128>(points, UINT32_MAX)) + samples_for_labels);
 }
 
 std::vector<remote_read::TimeSeries> StoredSeries::read() {
@@ -100,49 +146,69 @@ std::vector<remote_read::TimeSeries> StoredSeries::read() {
 }
 
 // Where retention has left only whole minutes or hours, a step has those that end in it.
-void StoredSeries::find_windows(std::size_t first) {
-  const auto edge_at = [&](std::size_t step) {
-    return edge_until(view_, view_.timeline->first_round_at(steps_.start_of(step)));
+RoundRange StoredSeries::rounds_of(const Steps& steps, std::size_t index) const {
+  const auto edge_at = [&](Micros time) { return edge_until(view_, view_.timeline->first_round_at(time)); };
+  return {edge_at(steps.start_of(index)), edge_at(steps.end_of(index))};
+}
+
+void StoredSeries::for_each_table(const std::function<void()>& read) {
+  const auto finish_table = [&] {
+    if (!rounds_.empty()) read();
+    rounds_.clear();
+    windows_.clear();
   };
-  rounds_.clear();
-  windows_.clear();
-  for (std::size_t step = first; step < std::min(steps_.count, first + steps_at_once); ++step) {
-    const RoundRange whole{edge_at(step), edge_at(step + 1)};
-    if (intersection(whole, stored_).empty()) continue;
-    rounds_.push_back(intersection(whole, stored_));
-    windows_.push_back({steps_.time_of_point(step), whole.end});
+  const auto add = [&](RoundRange rounds, Window window) {
+    rounds_.push_back(rounds);
+    windows_.push_back(window);
+    if (rounds_.size() == steps_at_once) finish_table();
+  };
+  // A range of Prometheus 2 includes both its ends, so the points of a range's steps lie strictly inside
+  // them.
+  const Micros lead = query_.range != 0 ? millisecond : 0;
+  for (const Steps& steps : steps_) {
+    for (std::size_t index = 0; index < steps.count; ++index) {
+      const RoundRange whole = rounds_of(steps, index);
+      const RoundRange kept = intersection(whole, stored_);
+      const Micros latest = steps.end_of(index) - lead;
+      if (!is_by_round_ && !kept.empty()) add(kept, {latest, whole.end});
+      for (Round round = kept.first; is_by_round_ && round < kept.end; ++round) {
+        const Micros start = view_.timeline->start_of(round) / millisecond * millisecond;
+        add({round, round + 1}, {std::min(start + lead, latest), round + 1});
+      }
+    }
+    finish_table();
+  }
+}
+
+void StoredSeries::read_table(std::span<const std::uint32_t> places, const store::Columns& columns,
+                              std::span<Lines> lines) {
+  selection_.require_whole(view_, {rounds_.front().first, rounds_.back().end}, places);
+  store::Table table;
+  read_windows(view_, columns, rounds_, table);
+  for (std::size_t row = 0; row < windows_.size(); ++row) {
+    view_.step();
+    const Item item{.table = &table, .row = row, .closes_at = windows_[row].closes_at};
+    const std::vector<std::uint64_t> expected = selection_.expected(item.rounds, places);
+    for (std::size_t i = 0, column = 0; i < places.size(); ++i) {
+      const Selection::Group& group = selection_.groups()[places[i]];
+      add_point(windows_[row].time,
+                {view_, group, item, add_up_group(selection_, group, item, column), expected[i], converters_},
+                lines[i]);
+      column += group.definitions.size();
+    }
   }
 }
 
 void StoredSeries::read_groups(std::span<const std::uint32_t> places) {
   const store::Columns columns = selection_.columns(places);
   std::vector<Lines> all(places.size(), {.of_kinds = std::vector<std::vector<Sample>>(kinds_.size())});
-  store::Table table;
-  for (std::size_t first = 0; first < steps_.count; first += steps_at_once) {
-    find_windows(first);
-    if (!rounds_.empty())
-      selection_.require_whole(view_, {rounds_.front().first, rounds_.back().end}, places);
-    read_windows(view_, columns, rounds_, table);
-    for (std::size_t row = 0; row < windows_.size(); ++row) {
-      view_.step();
-      const Item item{.table = &table, .row = row, .closes_at = windows_[row].closes_at};
-      const std::vector<std::uint64_t> expected = selection_.expected(item.rounds, places);
-      for (std::size_t i = 0, column = 0; i < places.size(); ++i) {
-        const Selection::Group& group = selection_.groups()[places[i]];
-        add_point(
-            windows_[row].time,
-            {view_, group, item, add_up_group(selection_, group, item, column), expected[i], converters_},
-            all[i]);
-        column += group.definitions.size();
-      }
-    }
-  }
+  for_each_table([&] { read_table(places, columns, all); });
   for (std::size_t i = 0; i < places.size(); ++i) {
     const Labels own = labels(selection_.groups()[places[i]]);
     for (std::size_t kind = 0; kind < kinds_.size(); ++kind)
-      offer(kinds_[kind].name, own, all[i].of_kinds[kind]);
-    for (const auto& [band, points] : all[i].of_bands)
-      offer(SeriesFigures::bands_name, with_band(own, band), points);
+      offer(kinds_[kind].name, own, std::move(all[i].of_kinds[kind]));
+    for (auto& [band, points] : all[i].of_bands)
+      offer(SeriesFigures::bands_name, with_band(own, band), std::move(points));
   }
 }
 
@@ -161,23 +227,31 @@ void StoredSeries::add_point(Micros time, const SeriesFigures& figures, Lines& l
 }
 
 void StoredSeries::add_units() {
-  for (const auto& [labels, rounds] : rounds_of_units_) {
+  for (const auto& unit : rounds_of_units_) {
     std::vector<Sample> points;
-    for (std::size_t step = 0; step < steps_.count; ++step) {
-      const Round end = view_.timeline->first_round_at(steps_.start_of(step + 1));
-      if (rounds.contains(end - std::min<Round>(end, 1))) points.push_back({steps_.time_of_point(step), 1});
-    }
-    offer(SeriesFigures::units_name, labels, points);
+    for_each_table([&] {
+      for (const Window& window : windows_) {
+        if (unit.second.contains(window.closes_at - 1)) points.push_back({window.time, 1});
+      }
+    });
+    offer(SeriesFigures::units_name, unit.first, std::move(points));
   }
 }
 
-void StoredSeries::offer(const char* name, Labels labels, std::span<const Sample> points) {
+void StoredSeries::offer(const char* name, Labels labels, std::vector<Sample> points) {
   labels.emplace_back(name_label, name);
   if (points.empty() || !query_.admits_apart_from({}, labels)) return;
+  std::ranges::sort(points, {}, &Sample::time);
   std::vector<Sample>& samples = found_.emplace_back(remote_read::TimeSeries{std::move(labels)}).samples;
+  if (query_.range != 0) {
+    samples = std::move(points);
+    return;
+  }
   samples.reserve(points.size() + 1);
   for (std::size_t i = 0; i < points.size(); ++i) {
-    const Micros next = samples.emplace_back(points[i]).time + steps_.length;
+    samples.push_back(points[i]);
+    Micros next = never;
+    for (const Steps& steps : steps_) next = std::min(next, steps.end_after(points[i].time));
     if (i + 1 < points.size() ? points[i + 1].time != next : next <= query_.end)
       samples.push_back({next, remote_read::stale});
   }

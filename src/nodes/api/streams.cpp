@@ -1,5 +1,6 @@
 #include "nodes/api/streams.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "io/http/access_check.h"
@@ -54,6 +55,25 @@ void write_sums(Stream& stream, Listing listing, View view, RoundRange rest) {
   } while (!rest.empty() && stream.wait(view));
 }
 
+// If a page fails, the reader sees a broken answer, and never a short one that looks whole.
+void write_pages(Stream& stream, const Backend& backend, HttpRequest request, routes::ResultsPage page) {
+  std::erase_if(request.headers,
+                [](const auto& one) { return absl::EqualsIgnoreCase(one.first, "Last-Event-ID"); });
+  const auto set = [&](const char* name, Round round) {
+    request.params.erase(name);
+    if (round != no_round) request.params.emplace(name, std::to_string(round));
+  };
+  const std::string header = page.header;
+  while (!page.rest.empty()) {
+    set("from", page.rest.first);
+    set("to", page.rest.end);
+    HttpResponse next;
+    page = routes::results_page(backend, request, next);
+    if (page.header != header) throw UserError("an edit has changed the columns");
+    if (!stream.send(std::string_view(next.body).substr(header.empty() ? 0 : header.size() + 1))) return;
+  }
+}
+
 }  // namespace
 
 void Stream::attend(View& view, std::function<void()> speak) {
@@ -91,12 +111,30 @@ void Streams::open(const Backend& backend, const HttpRequest& request, const cha
                                        : fmt::format("this replica already serves {} streams",
                                                      is_narrow ? max_narrow_streams : max_streams));
   }
-  response.set_header("Content-Type", content_type);
+  if (content_type != nullptr) response.set_header("Content-Type", content_type);
   response.stream = [&backend, place, cancellation = request.cancellation,
                      write = std::move(write)](const HttpResponse::Sink& sink) {
     Stream stream(backend, sink, cancellation);
     write(stream);
   };
+}
+
+void Streams::results(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
+  const routes::ResultsPage page = routes::results_page(backend, request, response);
+  if (page.rest.empty()) return;
+  const std::string_view format = request.param("format");
+  if (request.params.contains("limit") || format.empty() || format == "json" || format == "packed") {
+    response.set_header("Grove-Next-From", std::to_string(page.rest.first));
+    if (page.rest.end != no_round) response.set_header("Grove-Next-To", std::to_string(page.rest.end));
+    return;
+  }
+  const auto first_page = std::make_shared<std::string>(std::exchange(response.body, {}));
+  open(
+      backend, request, nullptr,
+      [=, &backend](Stream& stream) {
+        if (stream.send(std::exchange(*first_page, {}))) write_pages(stream, backend, request, page);
+      },
+      response);
 }
 
 void Streams::events(const Backend& backend, const HttpRequest& request, HttpResponse& response) {

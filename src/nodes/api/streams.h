@@ -49,10 +49,13 @@ class Streams {
   static constexpr std::size_t max_narrow_streams = 512;
   static constexpr std::size_t max_narrow_series = 256;
 
+  // A page of rows. A file cannot say that more follows, so without a `limit` it has all pages.
+  void results(const Backend& backend, const HttpRequest& request, HttpResponse& response);
   void events(const Backend& backend, const HttpRequest& request, HttpResponse& response);
   void sums(const Backend& backend, const HttpRequest& request, HttpResponse& response);
 
  private:
+  // `content_type` is null if the response has one.
   void open(const Backend& backend, const HttpRequest& request, const char* content_type,
             std::function<void(Stream&)> write, HttpResponse& response, bool is_narrow = false);
 

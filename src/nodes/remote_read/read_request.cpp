@@ -76,6 +76,9 @@ void read_hints(pbf_reader in, ReadQuery& query) {
       case number(1):
         query.step = length_in(in);
         break;
+      case bytes(2):
+        query.function = in.get_string();
+        break;
       case number(3):
         query.start = time_in(in);
         break;

@@ -21,9 +21,10 @@ struct Matcher {
 
 struct ReadQuery {
   Micros start = 0;
-  Micros end = 0;    // It is included.
-  Micros step = 0;   // Between the times at which Prometheus evaluates it. 0 if there is one.
-  Micros range = 0;  // That of a selector such as [1h].
+  Micros end = 0;        // It is included.
+  Micros step = 0;       // Between the times at which Prometheus evaluates it. 0 if there is one.
+  Micros range = 0;      // That of a selector such as [1h].
+  std::string function;  // The innermost that takes the selector, such as max_over_time.
   std::vector<Matcher> matchers;
 
   // A label that a series lacks is empty.

@@ -174,7 +174,7 @@ def test_the_binary_stream_is_as_documented(url: str) -> None:
     ("/v1/results?form=1", 400, "no parameter 'form'"), ("/v1/results?from=-1", 400, "whole number"),
     ("/v1/results?from=99999999999999999999", 400, "whole number"), ("/v1/results?limit=0", 400, "limit"),
     ("/v1/results?metric=%FF", 400, "humidity, temperature"), ("/v1/events?group_by=wing", 400, "wing"),
-    ("/v1/results?window=5", 400, "length of time"), ("/v1/results?since=today", 400, "Unix seconds"),
+    ("/v1/results?window=5", 400, "length of time"), ("/v1/results?since=today", 400, "Unix time"),
     (f"/v1/rounds/{2**62}/missing", 400, f"from 0 to {2**62 - 1},"),
     ("/v1/rounds/x/missing", 400, "whole number"), ("/v1/nothing", 404, "no such path")])
 def test_a_wrong_request_is_told_why(url: str, path: str, status: int, words: str) -> None:

@@ -2,14 +2,17 @@
 import itertools
 import json
 import re
+import select
+import socket
 import time
 from contextlib import ExitStack
 from datetime import datetime, timezone
 from pathlib import Path
-from statistics import fmean, pstdev, pvariance
+from statistics import fmean, median, pstdev, pvariance
 from typing import Callable, Iterator
 
 import pytest
+import yaml  # type: ignore[import]
 
 from api_calls import get_text, request
 from clusters import Clusters
@@ -76,6 +79,34 @@ def test_a_sum_over_a_range_has_each_reading_once(prometheus: Prometheus, step: 
         end: len(values_before(end - DAY, 7 * DAY)) for end in times}
     whole, = prometheus.ask("sum(sum_over_time(grove_readings[365d]))", time=ORIGIN + 366 * DAY)
     assert int(whole["value"][1]) == 6 * (365 * 24 - len(GAP))
+
+
+@pytest.mark.parametrize("step, length", [(2419, HOUR), (600, 615), (100_003, DAY + 7), (DAY, 5 * HOUR)])
+def test_a_range_has_its_own_rounds_whatever_the_step(prometheus: Prometheus, step: int, length: int) -> None:
+    times = range(ORIGIN + 10 * DAY + 17, ORIGIN + 17 * DAY, step)
+    ranges = {end: values for end in times if (values := values_before(end, length))}
+
+    def points(query: str) -> dict[float, float]:
+        return prometheus.points(query % f'{{tag_floor="1"}}[{length}s]', times[0], times[-1], step)
+
+    def means(end: int) -> list[float]:
+        return [fmean(ranges[end][first:first + 2]) for first in range(0, len(ranges[end]), 2)]
+
+    assert points("sum_over_time(grove_readings%s)") == {end: len(ranges[end]) for end in ranges}
+    assert points("max_over_time(grove_max%s)") == {end: max(ranges[end]) for end in ranges}
+    assert points("max_over_time(grove_mean%s)") == {end: max(means(end)) for end in ranges}
+    assert points("quantile_over_time(0.5, grove_mean%s)") == {end: median(means(end)) for end in ranges}
+    assert points("count_over_time(grove_readings%s)") == {end: len(means(end)) for end in ranges}
+
+
+@pytest.mark.parametrize("past_the_hour", [0, 100, 1234])
+def test_a_subquery_may_start_at_any_time(prometheus: Prometheus, past_the_hour: int) -> None:
+    now = ORIGIN + 20 * DAY + past_the_hour
+    ends = [end for end in range(ORIGIN, now + 1, 6 * HOUR) if end >= now - 2 * DAY]
+    for inner, length in ('grove_readings{tag_floor="1"}', 6 * HOUR), (
+            'sum_over_time(grove_readings{tag_floor="1"}[150m])', 9000):
+        series, = prometheus.ask(inner + "[2d:6h]", time=now)
+        assert series["values"] == [[end, str(len(values_before(end, length)))] for end in ends]
 
 
 def test_names_and_labels_are_those_of_a_scrape(prometheus: Prometheus, year: Cluster) -> None:
@@ -146,6 +177,7 @@ def test_past_the_retention_steps_and_hours_have_whole_minutes(
     prometheus = Prometheus(cleanup, tmp_path, remote_read(cluster))
     counts = prometheus.points('grove_band_readings{below="20"}', ORIGIN + 90, ORIGIN + 1800, 90)
     assert list(counts.values()) == [40, 80] * 10
+    assert "needs each round" in str(prometheus.answer("max_over_time(grove_mean[10m])", time=ORIGIN + 1200))
     row, = cluster.results("--window", "all", "--hours", "fri 00:07-00:10")
     assert (row["bands"], row["expected"]) == ([120, 240], 360)
 
@@ -156,3 +188,19 @@ def test_what_cannot_be_answered_is_refused(prometheus: Prometheus, year: Cluste
             assert answer.status == 400
     seconds = prometheus.answer("max_over_time(grove_mean[20d:1s])", time=ORIGIN + 301 * DAY)
     assert "choose fewer series or a longer step" in str(seconds)
+
+
+def test_a_hung_replica_delays_only_queries_of_the_history(cleanup: ExitStack, tmp_path: Path) -> None:
+    """The manual's settings, towards a port that takes connections and never answers."""
+    hung = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    block = re.search(r"```yaml\n(remote_read:.*?)```", (ROOT / "docs/monitoring.md").read_text(), re.S)
+    assert block
+    entry, = yaml.safe_load(block[1])["remote_read"]
+    del entry["authorization"], entry["tls_config"]
+    entry["url"] = f"http://127.0.0.1:{hung.getsockname()[1]}/api/v1/read"
+    prometheus = Prometheus(cleanup, tmp_path, {"remote_read": [entry]})
+    for group in yaml.safe_load((ROOT / "packaging/prometheus/alerts.yml").read_text())["groups"]:
+        for rule in group["rules"]:
+            prometheus.ask(rule["expr"])
+    assert select.select([hung], [], [], 0)[0] == []
+    assert prometheus.answer('grove_mean{job=""}')["warnings"]

@@ -15,6 +15,7 @@ tests:
       - {series: 'grove_filling_rounds_per_second{instance="a"}', values: 52x29}
       - {series: 'grove_sensors{instance="a"}', values: 100x29}
       - {series: 'grove_sensors_silent{instance="a"}', values: 5x9 6x14 100x4}
+      - {series: 'grove_campus_silent{instance="a"}', values: 0x24 1x4}
       - series: 'grove_source_trouble{instance="a", segment="bus1", kind="refused:stale", level="problem"}'
         values: _x10 3x19 stale
       - series: 'grove_source_trouble{instance="a", segment="bus1", kind="refused:duplicate", level="notice"}'
@@ -137,9 +138,20 @@ tests:
     alert_rule_test:
       - {alertname: GroveFloorTooWarm, eval_time: 20m, exp_alerts: []}
 
-  - name: floor 1 has cold and hot rooms, floor 2 for a moment, and CO2 is below its only edge
+  - name: floor 1 has cold and hot rooms, floor 2 for a moment, and only floor 3 has stale air
     interval: 1m
     input_series:
+      - {series: 'grove_metric_info{job="g", metric="t", unit="degC"}', values: 1x40}
+      - {series: 'grove_metric_info{job="g", metric="co2", unit="ppm"}', values: 1x40}
+      - {series: 'grove_metric_info{job="g", metric="light", unit="lx"}', values: 1x40}
+      - {series: 'grove_readings{job="g", instance="a", metric="light", tag_floor="1"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="light", tag_floor="1", from="500", below="+Inf"}', values: 20x40}
+      - {series: 'grove_readings{job="g", instance="a", metric="co2", tag_floor="2"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="co2", tag_floor="2", from="-Inf", below="800"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="co2", tag_floor="2", from="800", below="1400"}', values: 0x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="co2", tag_floor="2", from="1400", below="+Inf"}', values: 0x40}
+      - {series: 'grove_readings{job="g", instance="a", metric="co2", tag_floor="3"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="co2", tag_floor="3", from="1400", below="+Inf"}', values: 10x40}
       - {series: 'grove_readings{job="g", instance="a", metric="t", tag_floor="1"}', values: 20x40}
       - {series: 'grove_band_readings{job="g", instance="a", metric="t", tag_floor="1", from="-Inf", below="20"}', values: 2x40}
       - {series: 'grove_band_readings{job="g", instance="a", metric="t", tag_floor="1", from="20", below="24"}', values: 15x40}
@@ -157,6 +169,8 @@ tests:
         exp_alerts:
           - exp_labels: {job: g, metric: t, tag_floor: "1", severity: warning}
             exp_annotations: {summary: "floor 1, t: 25% of the readings are out of range."}
+          - exp_labels: {job: g, metric: co2, tag_floor: "3", severity: warning}
+            exp_annotations: {summary: "floor 3, co2: 50% of the readings are out of range."}
 
   - name: the variance of floor 1 jumps, and that of floor 2 was always high
     interval: 1m

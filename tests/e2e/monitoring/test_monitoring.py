@@ -114,7 +114,7 @@ def test_one_silent_building_in_sixty_fires_an_alert(clusters: Clusters, tmp_pat
     rules.write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": [{
         "interval": "1m",
         "input_series": [{"series": series, "values": f"{value}x15"} for series, _, value in scraped
-                         if re.match("grove_(tag|sensors|leader)", series)],
+                         if re.match("grove_(site|campus|sensors|leader)", series)],
         "promql_expr_test": [{
             "expr": 'count by (alertname, value) (ALERTS{alertstate="firing"})', "eval_time": "15m",
             "exp_samples": [{"labels": '{alertname="GroveBuildingSilent", value="b7"}', "value": 1}]}]}]}))

@@ -1,4 +1,5 @@
 """The page says whose figures it shows, and when they are old, provisional or short."""
+import json
 import re
 import time
 from contextlib import ExitStack
@@ -12,7 +13,7 @@ from harness import Cluster, Json, sensor_names, small_campus, wait_until
 from page_steps import begun
 from running_command import open_stream
 from site_steps import apply, campus_of, pause, present, put
-from tenants import add_token, tenants
+from tenants import add_token, ask, tenants
 from troubled_streams import is_dropped
 
 FIRST_MINUTE = {"since": "2016-01-01T00:00Z", "until": "2016-01-01T00:01Z"}
@@ -48,6 +49,45 @@ def test_a_tenants_mean_is_not_called_the_campuss(browser: Browser, cleanup: Exi
     sign_in(browser, cleanup, site, add_token(site))
     expect(browser, "#charts b", "21.00")
     assert "acme" in text_of(browser, "#scope")
+
+
+def test_a_tenant_whose_readings_are_refused_is_not_healthy(browser: Browser, cleanup: ExitStack,
+                                                            clusters: Clusters) -> None:
+    site = clusters.up(tenants("acme", "rival"), "--replicas", 1)
+    own = add_token(site)
+    other = site.run("token", "add", "rival", "--tag", "tenant=rival").stdout.split()[-1]
+    gateway = Gateway(cleanup, site, *HTTP, *QUICK).ready()
+
+    def problems(token: str) -> str:
+        return str(json.loads(ask(site.api_urls()[0] + "/v1/status", token)[1])["problems"])
+
+    def is_told() -> bool:
+        gateway.write("f1-t.0 value=20\nf1-t.1 value=9999")
+        return "refused" in problems(own)
+
+    wait_until(is_told, "word of the refusals")
+    assert "refused" not in problems(other) and "f1" not in problems(own)
+    sign_in(browser, cleanup, site, own)
+    expect(browser, "#problems", "may be refused")
+    assert text_of(browser, "#state") == "Degraded"
+
+
+def test_the_page_says_when_it_has_another_window(browser: Browser, clusters: Clusters) -> None:
+    site = filled(clusters, small_campus(floors=2))
+    visit(browser, site, last="30d", window="1m")
+    expect(browser, "#other-window", "windows of 12 h, since this period has over 2000 minutes")
+    visit(browser, site, last="1h", window="1m")
+    wait_until(lambda: not find(browser, "#other-window").is_displayed(), "the note to go")
+
+
+def test_readings_from_before_new_bands_are_not_denied(browser: Browser, clusters: Clusters) -> None:
+    site = filled(clusters, with_bands(22))
+    apply(site, with_bands(20, 23))
+    wait_until(lambda: site.status()["campus"]["version"] == 2, "the edit")
+    assert site.status()["sensors"]["age_s"] is not None
+    visit(browser, site)
+    expect(browser, "#groups tbody", "21.00")
+    assert "no reading yet" not in text_of(browser, "#groups") + text_of(browser, "#charts")
 
 
 def test_a_tenant_can_open_a_link_to_the_sites_away(browser: Browser, cleanup: ExitStack,
