@@ -74,8 +74,26 @@ void Contract::settle(Round round) {
   for (auto& [sensor, record] : sensors_) record.settle(round);
 }
 
-void Contract::give_up(Giver giver) {
-  for (auto& [sensor, record] : sensors_) record.give_up(giver);
+std::map<Sensor, std::set<Value>> Contract::readings_in(const std::map<Round, Totals>& saved) const {
+  std::map<Sensor, std::set<Value>> readings;
+  for (const auto& [round, totals] : saved) {
+    std::vector<Cell> cells;
+    cells.reserve(sensors_.size());
+    for (const auto& [sensor, record] : sensors_) cells.push_back({sensor, record.possible_values(round)});
+    Choice choice;
+    if (!explain(cells, totals, choice))
+      throw Breach(
+          fmt::format("{}, in round {}: {}", name_breach(cells, totals), round, describe(cells, totals)));
+    for (const auto& [value, sensor] : choice) {
+      if (!sensors_.at(sensor).is_repeat(value, round)) readings[sensor].insert(value);
+    }
+  }
+  return readings;
+}
+
+void Contract::give_up(const std::set<Giver>& givers, const std::map<Round, Totals>& saved) {
+  std::map<Sensor, std::set<Value>> readings = readings_in(saved);
+  for (auto& [sensor, record] : sensors_) record.give_up(givers, readings[sensor]);
 }
 
 void Contract::give_up_sent(const std::optional<std::map<Round, Totals>>& saved) {
@@ -83,15 +101,8 @@ void Contract::give_up_sent(const std::optional<std::map<Round, Totals>>& saved)
     if (!saved || !record.counts_only_in_own_rounds()) record.give_up_sent();
   }
   if (!saved) return;
-  for (const auto& [round, totals] : *saved) {
-    std::vector<Cell> cells;
-    cells.reserve(sensors_.size());
-    for (const auto& [sensor, record] : sensors_) cells.push_back({sensor, record.cell(round).values});
-    Choice choice;
-    if (!explain(cells, totals, choice))
-      throw Breach(
-          fmt::format("{}, in round {}: {}", name_breach(cells, totals), round, describe(cells, totals)));
-    for (const auto& [value, sensor] : choice) sensors_.at(sensor).give_up_sent(value);
+  for (const auto& [sensor, values] : readings_in(*saved)) {
+    for (const Value value : values) sensors_.at(sensor).give_up_sent(value);
   }
 }
 

@@ -44,9 +44,10 @@ class Contract {
   void doubt_all_holds();
   // All edits and changes of gateway are over before this round.
   void settle(Round round);
-  // The successes that this giver has given so far bind nobody any more.
-  void give_up(Giver giver);
-  // Nor does any for a reading that has been sent so far, since the success of a retry only repeats the
+  // The successes that these givers have given so far bind nobody any more, but for the readings that are
+  // saved. `saved` is what each round has over all series.
+  void give_up(const std::set<Giver>& givers, const std::map<Round, Totals>& saved = {});
+  // No success binds for a reading that has been sent so far, since the success of a retry only repeats the
   // first. If it is known what each round had saved over all series, the other timed readings still bind.
   void give_up_sent(const std::optional<std::map<Round, Totals>>& saved = std::nullopt);
   // Readers see the rounds from this one on anew. Every success still binds.
@@ -78,6 +79,8 @@ class Contract {
     Expected expected;
   };
 
+  // Of those that count as repeats, only the ones that are in their own rounds too.
+  std::map<Sensor, std::set<Value>> readings_in(const std::map<Round, Totals>& saved) const;
   void judge(Round round);
   void judge_row(Round round, Series series, const std::vector<Cell>& cells);
 

@@ -27,8 +27,11 @@ void SensorRecord::settle(Round round) {
     doubts_.back().early.insert(each->first.first);
 }
 
-void SensorRecord::give_up(Giver giver) {
-  for (auto& [reading, attempts] : sent_) attempts.givers.erase(giver);
+void SensorRecord::give_up(const std::set<Giver>& givers, const std::set<Value>& saved) {
+  for (auto& [reading, attempts] : sent_) {
+    if (!saved.contains(reading.second))
+      std::erase_if(attempts.givers, [&](Giver giver) { return givers.contains(giver); });
+  }
 }
 
 void SensorRecord::give_up_sent(std::optional<Value> only) {
@@ -84,6 +87,22 @@ Cell SensorRecord::cell(Round round) const {
     owed.values.clear();
   }
   return owed;
+}
+
+std::vector<Value> SensorRecord::possible_values(Round round) const {
+  if (!bears_times_) return untimed_cell(round).values;
+  std::vector<Value> values;
+  for (auto each = sent_.lower_bound({start_of(round) - longest_hold_, 0}), end = sent_from(round + 1);
+       each != end; ++each) {
+    if (each->second.unrefused > 0) values.push_back(each->first.second);
+  }
+  std::ranges::reverse(values);  // The newest is the likeliest.
+  return values;
+}
+
+bool SensorRecord::is_repeat(Value value, Round round) const {
+  return bears_times_ && std::none_of(sent_from(round), sent_from(round + 1),
+                                      [&](const auto& each) { return each.first.second == value; });
 }
 
 Cell SensorRecord::untimed_cell(Round round) const {

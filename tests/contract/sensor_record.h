@@ -50,7 +50,7 @@ class SensorRecord {
   void place(const Place& place);
   void doubt_holds(Round from, bool covers_early);
   void settle(Round round);
-  void give_up(Giver giver);
+  void give_up(const std::set<Giver>& givers, const std::set<Value>& saved);
   void give_up_sent(std::optional<Value> only = std::nullopt);
   void restore(Round final_below);
   void send(const Reading& reading);
@@ -65,6 +65,10 @@ class SensorRecord {
 
   bool counts_only_in_own_rounds() const { return bears_times_ && longest_hold_ == 0; }
   Cell cell(Round round) const;
+  // Whatever is owed. A retirement leaves a repeat in the place of a reading that it gives up.
+  std::vector<Value> possible_values(Round round) const;
+  // For one of those.
+  bool is_repeat(Value value, Round round) const;
   bool may_be_in(std::optional<Series> series, Round round) const {
     return find_place(series, round).has_value();
   }

@@ -123,12 +123,21 @@ TEST_F(ContractTest, ASuccessOutlastsARestoreUntilItsGiverIsGivenUp) {
   succeed({0, 0, 3}, 7);
   show(contract, 0, 3);
   contract.restore(0);
-  contract.give_up(8);
+  contract.give_up({8});
   EXPECT_FALSE(allows_run({}));
   EXPECT_FALSE(allows_run({0}));
-  contract.give_up(7);
+  contract.give_up({7});
   EXPECT_TRUE(allows_run({0}));
   EXPECT_TRUE(allows_run({3}));
+}
+
+TEST_F(ContractTest, GivingUpAGiverExcusesNothingThatIsSaved) {
+  succeed({0, 0, 3}, 7);
+  succeed({0, 10, 4}, 7);
+  contract.give_up({7}, {{0, {1, 3, 9}}});
+  contract.restore(0);
+  EXPECT_FALSE(allows_run({0, 0}));
+  EXPECT_TRUE(allows_run({3, 0}));
 }
 
 TEST_F(ContractTest, ARestoreThatNoJournalFillsGivesUpOnlyWhatWasSentBefore) {

@@ -7,6 +7,15 @@
 
 namespace grove::sim {
 
+void SpoolDisk::save(const gateway::HostRecord& next) {
+  if (next.journal != record.journal) {
+    const bool was_member = roster().has(record.name) && journal.synced_index() > 0;
+    if (record.journal != 0) former_copies.push_back({record.journal, std::move(journal), was_member});
+    journal = {};
+  }
+  record = next;
+}
+
 void SpoolDisk::keep(const gateway::UndeliveredReadings& readings, const Campus& /*campus*/) {
   tally(Sight::undelivered, readings.size());
 }
@@ -14,6 +23,11 @@ void SpoolDisk::keep(const gateway::UndeliveredReadings& readings, const Campus&
 GatewayMachine::GatewayMachine(Scene& scene, Gateway& gateway) : scene(scene), gateway(gateway) { replace(); }
 
 bool GatewayMachine::runs() const { return process_ && !process_->is_frozen(); }
+
+gateway::Instant GatewayMachine::now() const {
+  const Micros steady = scene.world.network.now();
+  return {steady, true_clock_offset + steady + clock_error};
+}
 
 bool GatewayMachine::has_lost_partner() const {
   const auto is_lost = [&](const journal::HostName& host) { return gateway.find(host) == nullptr; };
@@ -72,9 +86,18 @@ bool Gateway::keeps(JournalId journal) const {
     const auto other = std::ranges::find(machines, host, &GatewayMachine::name);
     return other != machines.end() && other->disk.record.journal != journal;
   };
-  return std::ranges::any_of(machines, [&](const GatewayMachine& machine) {
+  const auto has_copy = [&](const GatewayMachine& machine) {
     return machine.disk.record.journal == journal && machine.disk.journal.synced_index() > 0 &&
            !std::ranges::all_of(machine.disk.roster().names(), has_gone);
+  };
+  return std::ranges::any_of(machines, has_copy) || has_put_aside(journal);
+}
+
+bool Gateway::has_put_aside(JournalId journal) const {
+  return std::ranges::any_of(machines, [&](const GatewayMachine& machine) {
+    return std::ranges::any_of(machine.disk.former_copies, [&](const SpoolDisk::FormerCopy& former) {
+      return former.journal == journal && former.was_member;
+    });
   });
 }
 

@@ -12,12 +12,14 @@ struct Gateway;
 
 // A spool's folder. Copy it to have an old disk later.
 struct SpoolDisk final : gateway::HostDisk {
-  void save(const gateway::HostRecord& next) override {
-    if (next.journal != record.journal) {
-      journal = {};
-    }
-    record = next;
-  }
+  struct FormerCopy {
+    JournalId journal = 0;
+    MemoryDisk disk;
+    bool was_member = false;
+    HistoryId compared_with = 0;
+  };
+
+  void save(const gateway::HostRecord& next) override;
   journal::JournalDisk& copy() override { return journal; }
   void keep(const gateway::UndeliveredReadings& readings, const Campus&) override;
   const grove::journal::Roster& roster() const { return journal.promises().roster; }
@@ -27,6 +29,7 @@ struct SpoolDisk final : gateway::HostDisk {
 
   gateway::HostRecord record;
   MemoryDisk journal;
+  std::deque<FormerCopy> former_copies;
   std::shared_ptr<const Campus> fetched_campus;
   std::optional<Micros> served_at;  // By the machine's clock.
 };
@@ -41,6 +44,7 @@ class GatewayMachine {
   // Null while it is down.
   GatewayProcess* process() const { return process_.get(); }
   bool runs() const;
+  gateway::Instant now() const;
   // The roster on its disk makes it the partner of a machine that is lost.
   bool has_lost_partner() const;
   void log(std::string_view text) const { scene.world.log(name(), text); }
@@ -64,7 +68,7 @@ class GatewayMachine {
   SpoolDisk disk;
   Micros clock_error = 0;
   Micros away_until = 0;  // It is not started or thawed before this.
-  bool has_left = false;  // Its last process has handed over.
+  bool has_left = false;  // Its last process has handed over, and had heard of the last restore.
 
  private:
   void end(bool peers_notice);
@@ -83,6 +87,8 @@ struct Gateway {
   GatewayMachine* find(std::string_view name);
   // A spare's copy counts only until all of its members have gone to other journals.
   bool keeps(JournalId journal) const;
+  // A member has left it for another journal, and still has its copy.
+  bool has_put_aside(JournalId journal) const;
   // All machines run, and two are current members of a roster that the keeper could change.
   bool has_two_copies(HistoryId history);
   // If not, there is nothing to copy, and its hosts need not share a journal.
@@ -100,6 +106,7 @@ struct Gateway {
   std::deque<GatewayMachine> machines;
   std::set<std::string> used_names;
   Mending mending = Mending::nothing;
+  bool seems_lost = false;    // The person is retiring it.
   bool is_dismissed = false;  // Another gateway has its segments.
   // The rosters under which a member has asked to leave one copy, and until when that may reach the keeper.
   std::map<std::pair<JournalId, Revision>, Micros> shrinking;

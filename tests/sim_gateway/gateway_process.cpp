@@ -22,17 +22,6 @@ gateway::HostSettings settings_of(const GatewayMachine& machine) {
 
 }  // namespace
 
-GatewayProcess::Link::Link(GatewayProcess& process, SegmentId segment, Host& host)
-    : process(process), cable(host), uplink(segment, segment, *process.host_.campus(), process.host_, cable) {
-  cable.drive(*this);
-  cable.set_cut(process.machine_.is_uplink_cut());
-}
-
-Micros GatewayProcess::Link::poll(Micros now) {
-  const Micros wake = uplink.exchange(process.now());
-  return std::min(wake, uplink.transmit(now));
-}
-
 GatewayProcess::GatewayProcess(GatewayMachine& machine)
     : machine_(machine),
       directory_(scene_.world.campus),
@@ -48,15 +37,7 @@ gateway::Surroundings GatewayProcess::surroundings() {
       .verdict_lines = [this](std::string_view lines) { machine_.log(lines.substr(0, lines.size() - 1)); },
       .request_campus = [this] { is_campus_requested_ = true; },
       .wake_scribe = [this] { machine_.among_hosts->wake(); },
-      .wake_uplink =
-          [this](SegmentId segment) {
-            if (const auto link = links_.find(segment); link != links_.end()) link->second.cable.host.wake();
-          }};
-}
-
-gateway::Instant GatewayProcess::now() {
-  const Micros steady = scene_.world.network.now();
-  return {steady, true_clock_offset + steady + machine_.clock_error};
+      .wake_uplink = [this](SegmentId segment) { links_.wake(segment); }};
 }
 
 void GatewayProcess::start() {
@@ -73,7 +54,7 @@ void GatewayProcess::hang_up(bool peers_notice) {
   has_ended_ = true;
   if (input_) input_->hang_up(peers_notice);
   machine_.among_hosts->crash(peers_notice);
-  for (auto& [segment, link] : links_) link.cable.host.crash(peers_notice);
+  for_all_links([&](HostLinks& links) { links.hang_up(peers_notice); });
 }
 
 void GatewayProcess::set_frozen(bool is_frozen) {
@@ -84,15 +65,13 @@ void GatewayProcess::set_frozen(bool is_frozen) {
     machine_.gateway.broker->note_absence();
   is_frozen_ = is_frozen;
   machine_.among_hosts->set_paused(is_frozen);
-  for (auto& [segment, link] : links_) link.cable.host.set_paused(is_frozen);
+  for_all_links([&](HostLinks& links) { links.set_paused(is_frozen); });
   // Its threads wake in any order.
   for (std::function<void()>& action : std::exchange(overdue_, {}))
     later(scene_.random.between(0, millisecond), std::move(action));
 }
 
-void GatewayProcess::follow_cut() {
-  for (auto& [segment, link] : links_) link.cable.set_cut(machine_.is_uplink_cut());
-}
+void GatewayProcess::follow_cut() { for_all_links(&HostLinks::follow_cut); }
 
 void GatewayProcess::stop() {
   steward_.stop();
@@ -142,15 +121,7 @@ void GatewayProcess::follow_campus() {
                                                      std::map<std::string, std::string>(), gateway_.mappings);
   }
   open_term_ = host_.admission().term;
-  std::erase_if(links_, [&](const auto& each) {
-    if (!host_.segments().contains(each.first)) each.second.cable.host.crash(true);
-    return !each.second.cable.host.up();
-  });
-  for (const SegmentId id : host_.segments()) {
-    if (!links_.contains(id))
-      links_.try_emplace(id, *this, id,
-                         scene_.world.network.add_host({Peer::Role::source, campus_->segments[id].name}));
-  }
+  links_.follow_host();
 }
 
 void GatewayProcess::ask_api() {
@@ -168,10 +139,22 @@ void GatewayProcess::ask_api() {
     leader->answer({host_.asking_segment(), question->report}, on_answer);
 }
 
-void GatewayProcess::show_life() {
-  for (auto& [segment, link] : links_) {
-    if (link.uplink.tell_troubles({})) link.cable.host.wake();
+void GatewayProcess::for_all_links(const std::function<void(HostLinks&)>& visit) {
+  visit(links_);
+  for (Courier& courier : couriers_) visit(courier.links());
+}
+
+void GatewayProcess::review_couriers() {
+  if (const HistoryId history = host_.membership.history(); history > couriers_history_) {
+    couriers_history_ = history;
+    for (Courier& courier : couriers_) courier.links().hang_up(true);
+    couriers_.clear();
+    for (SpoolDisk::FormerCopy& former : machine_.disk.former_copies) {
+      if (former.compared_with != history && Courier::can_deliver(former))
+        couriers_.emplace_back(machine_, former, campus_);
+    }
   }
+  couriers_.remove_if([&](Courier& courier) { return !courier.poll(campus_); });
 }
 
 void GatewayProcess::review() {
@@ -216,8 +199,9 @@ void GatewayProcess::review() {
   if (steps.start_inputs && has_broker)
     input_.emplace(*this, *gateway_.broker, gateway_.mqtt, scene_.random.bits());
   poll_inputs();
-  if (steward_.order() == Order::stop || (steward_.order() == Order::hand_over && host_.has_left(now())))
-    exit_when_done();
+  review_couriers();
+  const bool has_left = host_.has_left(now()) && std::ranges::none_of(couriers_, &Courier::is_busy);
+  if (steward_.order() == Order::stop || (steward_.order() == Order::hand_over && has_left)) exit_when_done();
 }
 
 void GatewayProcess::stop_taking() {
@@ -232,8 +216,8 @@ void GatewayProcess::exit_when_done() {
   host_.request_write();
   later(3 * scene_.world.max_sync_time, [this] {
     machine_.log("exits");
-    machine_.has_left =
-        steward_.order() == Order::hand_over && scene_.world.network.now() > scene_.restored_at + 3 * second;
+    // After a restore the person starts every host, and sees that it reaches the collector.
+    machine_.has_left = steward_.order() == Order::hand_over && host_.membership.history() == scene_.history;
     machine_.kill();
   });
 }

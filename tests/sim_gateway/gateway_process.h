@@ -3,9 +3,8 @@
 #include <list>
 
 #include "gateway/host/steward.h"
-#include "gateway/host/uplink.h"
 #include "sim_gateway/broker_input.h"
-#include "sim_gateway/cable.h"
+#include "sim_gateway/courier.h"
 #include "sim_gateway/scribe_thread.h"
 
 namespace grove::sim {
@@ -34,7 +33,7 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   // For the story of a stall.
   void log_state();
 
-  gateway::Instant now() override;
+  gateway::Instant now() override { return machine_.now(); }
   gateway::Host& host() override { return host_; }
   bool has_room(std::optional<std::uint64_t> term) override;
   bool is_frozen() const { return is_frozen_; }
@@ -42,20 +41,6 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   bool is_ordered_away() const { return steward_.order() != gateway::Steward::Order::run; }
 
  private:
-  struct Link final : Machine {
-    Link(GatewayProcess& process, SegmentId segment, Host& host);
-
-    void on_connected(ConnectionId id, const Peer& peer, Micros now) override {
-      uplink.on_connected(id, peer, now);
-    }
-    void on_bytes(ConnectionId id, ByteView bytes, Micros now) override { uplink.on_bytes(id, bytes, now); }
-    void on_closed(ConnectionId id, Micros now) override { uplink.on_closed(id, now); }
-    Micros poll(Micros now) override;
-
-    GatewayProcess& process;
-    Cable cable;
-    gateway::Uplink uplink;
-  };
   struct Request {
     std::shared_ptr<const gateway::SensorTable> table;
     gateway::Batch batch;
@@ -74,7 +59,9 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   void look_for_campus();
   void follow_campus();
   void ask_api();
-  void show_life();
+  void show_life() { links_.show_life(); }
+  void for_all_links(const std::function<void(HostLinks&)>& visit);
+  void review_couriers();
   void review();
   void stop_taking();
   void exit_when_done();
@@ -91,10 +78,12 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   std::vector<std::function<void()>> overdue_;  // What a freeze has put off.
   std::shared_ptr<const Campus> directory_;     // As it was last read.
   bool is_campus_requested_ = false;
-  std::map<SegmentId, Link> links_;
+  HostLinks links_{machine_, host_};
   gateway::Host host_;
   ScribeThread scribe_;
   gateway::Steward steward_;
+  std::list<Courier> couriers_;
+  HistoryId couriers_history_ = 0;
 
   std::shared_ptr<const Campus> campus_;  // The table's.
   std::shared_ptr<const gateway::SensorTable> table_;

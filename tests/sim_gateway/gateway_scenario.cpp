@@ -18,7 +18,7 @@ constexpr Micros longest_awaited_lateness = 10 * second;
 // Devices, the gateways that they send to, and a campus around them.
 class Site {
  public:
-  Site(World& world, const SitePlan& plan, const CampusFile& file, bool is_plain);
+  Site(World& world, const SitePlan& plan, const CampusFile& file, std::uint64_t seed);
 
   void suffer();
   void recover();
@@ -45,8 +45,8 @@ class Site {
   std::optional<Devices> devices_;
 };
 
-Site::Site(World& world, const SitePlan& plan, const CampusFile& file, bool is_plain)
-    : world_(world), scene_(world, is_plain) {
+Site::Site(World& world, const SitePlan& plan, const CampusFile& file, std::uint64_t seed)
+    : world_(world), scene_(world, seed) {
   await("the rounds have a clock", [&] { return scene_.leader() != nullptr && scene_.now() > 0; });
   gateway::JournalLimits limits{.slack_bytes = random_.pick<std::uint64_t>({300, 20'000, 1'000'000})};
   if (random_.one_in(4)) limits.kept_bytes = 0;
@@ -187,7 +187,7 @@ void Site::ride_out_one_fault() {
   Gateway& gateway = gateways_.front();
   if (gateway.machines.size() == 1 || !gateway.has_sensors()) return;
   await("there are two copies", [&] {
-    return gateway.has_two_copies(operator_->history()) && gateway.mending == Gateway::Mending::nothing &&
+    return gateway.has_two_copies(scene_.history) && gateway.mending == Gateway::Mending::nothing &&
            operator_->is_idle();
   });
   if (!random_.one_in(4)) return;
@@ -215,7 +215,7 @@ void Site::ride_out_one_fault() {
       "intake resumes", [&] { return std::ranges::any_of(gateway.machines, goes_on); }, max_pause_of_intake);
   devices_->set_busy(false);
   tally(Sight::takeover);
-  await("the machine is back", [&] { return gateway.has_two_copies(operator_->history()); });
+  await("the machine is back", [&] { return gateway.has_two_copies(scene_.history); });
 }
 
 std::uint64_t Site::close_down() {
@@ -252,7 +252,7 @@ std::uint64_t run_gateway_scenario(std::uint64_t seed, bool verbose) {
     replica.set_clock_offset(true_clock_offset + random.between(-replica_clock_error, replica_clock_error) *
                                                      random.between(0, 1));
 
-  Site site(world, plan, file, is_plain);
+  Site site(world, plan, file, seed);
   site.suffer();
   site.recover();
   site.ride_out_one_fault();

@@ -13,9 +13,12 @@ int main(int argc, char** argv) {
   spdlog::set_pattern("%v");  // With the time of day, no two stories would be equal.
   const int status = grove::sim::run_command(grove::sim::run_gateway_scenario, argc, argv);
   if (status != 0 || !runs_many) return status;
-  const bool is_plain = std::strtoull(argv[1], nullptr, 10) >= grove::sim::first_plain_seed;
-  const auto last = is_plain ? grove::sim::Sight::last_of_plain_runs : grove::sim::Sight::last;
-  return grove::sim::print_tallies(last) || std::strtoul(argv[2], nullptr, 10) < seeds_that_reach_everything
+  using grove::sim::Sight;
+  const std::uint64_t seed = std::strtoull(argv[1], nullptr, 10);
+  const Sight first = seed >= grove::sim::first_restoring_seed ? Sight::courier : Sight::first_of_other_runs;
+  const Sight last = seed >= grove::sim::first_plain_seed ? Sight::last_of_plain_runs : Sight::last;
+  return grove::sim::print_tallies(first, last) ||
+                 std::strtoul(argv[2], nullptr, 10) < seeds_that_reach_everything
              ? 0
              : 1;
 }

@@ -2,9 +2,10 @@
 
 #include <list>
 
+#include "sim_gateway/apply_command.h"
+#include "sim_gateway/backups.h"
+#include "sim_gateway/consent.h"
 #include "sim_gateway/direct_sender.h"
-#include "sim_gateway/gateway_machine.h"
-#include "sim_gateway/reader.h"
 #include "sim_gateway/retire_command.h"
 #include "sim_gateway/site_plan.h"
 
@@ -24,7 +25,7 @@ class Operator {
   void merge_or_split();
   // For a while a program sends some of a gateway's sensors by itself.
   void start_rival(Micros duration);
-  void back_up();
+  void back_up() { backups_.take(); }
   void restore();
   // All of its machines seem lost. They return once it is retired, all but one with empty disks.
   void retire(Gateway& gateway);
@@ -33,44 +34,37 @@ class Operator {
   void close_down();
 
   bool is_idle() const;
-  HistoryId history() const { return history_; }
 
  private:
-  struct Backup {
-    testing::MemoryStorage disk;
-    Reader::Results results;
-  };
-
   void tend();
   void supervise(GatewayMachine& machine);
   void serve_direct_segments();
-  LostLog read_replaced_log();
+  CampusFile edited_file();
+  void interrupt_apply();
   void retire_unheard(ReplicaNode& leader);
   void apply_again(ReplicaNode& leader);
   void retire_the_lost(ReplicaNode& leader);
+  bool is_retiring() const { return std::ranges::any_of(gateways_, &Gateway::seems_lost); }
   bool finish_retiring(Gateway& gateway, ReplicaNode& leader);
   // True if the journal holds no round.
   bool try_to_retire(JournalId journal, ReplicaNode& leader);
   void run_retire(std::string_view whom, SegmentId segment, const std::function<bool(SensorId)>& has,
                   ReplicaNode& leader);
   void give_up_lost_machine(Gateway& gateway, ReplicaNode& leader);
-  bool is_given_up(JournalId journal) const;
   bool is_calm() const;
-  bool is_kept(contract::Giver journal) const;
 
   Scene& scene_;
   World& world_ = scene_.world;
   Random& random_ = scene_.random;
-  Reader& reader_;
   std::deque<Gateway>& gateways_;
   const SitePlan& plan_;
   std::map<std::string, CampusFile> files_;  // By the campus name, which each edit changes.
-  std::vector<Backup> backups_;
-  HistoryId history_ = 0;
+  EditRecords records_;
+  std::optional<ApplyCommand> apply_;
+  Backups backups_;
+  Consent consent_;
   std::optional<Micros> applies_again_at_;
-  std::shared_ptr<const Campus> directory_;  // As of the last restore.
-  std::optional<Campus> reapplied_;
-  std::vector<Gateway*> lost_;
+  std::optional<CampusFile> file_to_apply_again_;
   std::set<JournalId> wiped_;          // A report of these may still be on its way, and earn an offer.
   const Gateway* retiring_ = nullptr;  // The one that the running command is for.
   std::optional<RetireCommand> command_;

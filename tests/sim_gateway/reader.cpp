@@ -54,7 +54,6 @@ void Reader::restore(const Results& backup) {
   results_ = backup;
   results_.complete_below.clear();
   scene_.committed_index = backup.index;
-  scene_.restored_at = scene_.world.network.now();
   scene_.contract.restore(backup.final_below);
 }
 
@@ -74,8 +73,6 @@ void Reader::follow(const AppliedEntry& applied, const LogEntry& entry, const Le
     if (const auto* edit = std::get_if<SetCampus>(&command);
         edit != nullptr && edit->campus == ledger.campus()) {
       follow_edit(*edit->campus);
-      world.campus = edit->campus;
-      if (edit->campus->version > 1) world.network.after(0, world.on_campus_changed);
       world.log("the log", fmt::format("has version {} from round {}", edit->campus->version,
                                        ledger.effective_round(edit->campus->version)));
     }
@@ -87,6 +84,10 @@ void Reader::follow(const AppliedEntry& applied, const LogEntry& entry, const Le
     for (const RoundRange rounds : repeated.ranges()) {
       for (Round round = rounds.first; round < rounds.end; ++round) changed_.emplace(round, series);
     }
+  }
+  for (const Command& command : entry.commands) {
+    if (const auto* expiry = std::get_if<Expire>(&command); expiry != nullptr && expiry->by_operator)
+      on_retirement(*expiry, ledger);
   }
   if (world.verbose) tell_seats(ledger);
   show_complete(ledger);

@@ -35,6 +35,9 @@ class Reader {
   std::map<Round, contract::Totals> totals_by_round() const;
   void restore(const Results& backup);
 
+  // For each command of a person, with the results of its entry, before any of those is final.
+  std::function<void(const Expire&, const Ledger&)> on_retirement;
+
  private:
   void follow(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger);
   void follow_edit(const Campus& campus);

@@ -4,6 +4,7 @@
 
 #include "contract/contract.h"
 #include "sim/world.h"
+#include "sim_gateway/gateway_scenario.h"
 
 namespace grove::sim {
 
@@ -31,7 +32,8 @@ struct Scene {
     Micros newest_success = -1;
   };
 
-  Scene(World& world, bool is_plain) : world(world), is_plain(is_plain) {}
+  Scene(World& world, std::uint64_t seed)
+      : world(world), is_plain(seed >= first_plain_seed), always_restores(seed >= first_restoring_seed) {}
 
   Micros now() const { return true_clock_offset + world.network.now() - clock.origin_unix; }
   Round round() const { return std::max<Micros>(now(), 0) / clock.period; }
@@ -66,12 +68,13 @@ struct Scene {
   static constexpr std::uint64_t value_count = 500'000'000;
 
   World& world;
-  const bool is_plain;  // See first_plain_seed.
+  const bool is_plain;
+  const bool always_restores;
   Random& random = world.random;
   contract::Contract contract{world.campus->round_period};
   RoundClock clock;
   LogIndex committed_index = 0;
-  Micros restored_at = -never;
+  HistoryId history = 0;  // Of the last restore.
   std::map<std::string, SensorState, std::less<>> sensors;
   std::set<contract::Giver> givers;
   std::unordered_set<contract::Value> values;

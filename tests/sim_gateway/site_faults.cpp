@@ -98,7 +98,7 @@ std::vector<SiteFaults::Fault> SiteFaults::faults_of_campus() {
 std::vector<SiteFaults::Fault> SiteFaults::deeds() {
   std::vector<Fault> deeds(random_.between(1, 3), [this](GatewayMachine&, Micros) { operator_.edit(); });
   const auto add_to_one_in = [&](std::uint64_t runs, Fault deed) {
-    if (random_.one_in(runs)) deeds.push_back(std::move(deed));
+    if (random_.one_in(runs) || scene_.always_restores) deeds.push_back(std::move(deed));
   };
   add_to_one_in(3, [this](GatewayMachine&, Micros) { operator_.merge_or_split(); });
   add_to_one_in(3, [this](GatewayMachine&, Micros) { operator_.restore(); });
@@ -179,12 +179,13 @@ void SiteFaults::lose_disk(GatewayMachine& machine, Micros duration) {
   const auto old = old_disks_.find(machine.name());
   const bool gets_old = old != old_disks_.end() &&
                         old->second.record.journal == machine.disk.record.journal && !random_.one_in(3);
-  if (!machine.gateway.has_two_copies(operator_.history()) ||
+  if (!machine.gateway.has_two_copies(scene_.history) ||
       !keep_away(machine, duration, gets_old ? "gets an old disk" : "is lost"))
     return;
   tally(gets_old ? Sight::old_disk : Sight::lost_machine);
   machine.gateway.mending = gets_old ? Gateway::Mending::old_disk : Gateway::Mending::lost_machine;
   if (!gets_old) return machine.replace();
+  machine.cut_power();
   machine.disk = old->second;
   machine.cut_power();
 }

@@ -9,7 +9,8 @@
 namespace grove::sim {
 namespace {
 
-constexpr std::array names{"connections that lost PUBACKs",
+constexpr std::array names{"copies that a courier delivered",
+                           "connections that lost PUBACKs",
                            "redeliveries",
                            "takeovers within 10 s",
                            "lost machines",
@@ -18,6 +19,9 @@ constexpr std::array names{"connections that lost PUBACKs",
                            "copies that a retirement kept",
                            "undelivered readings",
                            "restores",
+                           "edits that came back with their dates",
+                           "edits that came back without",
+
                            "moves between gateways",
                            "merges",
                            "splits",
@@ -39,10 +43,11 @@ void tally(Sight sight, std::uint64_t count) {
   if (count > 0) counts.at(static_cast<std::size_t>(sight)) += count;
 }
 
-bool print_tallies(Sight last) {
+bool print_tallies(Sight first, Sight last) {
   for (std::size_t index = 0; index < names.size(); ++index)
     fmt::print("{:12} {}\n", counts.at(index).load(), names.at(index));
-  return std::all_of(counts.begin(), counts.begin() + static_cast<std::ptrdiff_t>(last) + 1,
+  return std::all_of(counts.begin() + static_cast<std::ptrdiff_t>(first),
+                     counts.begin() + static_cast<std::ptrdiff_t>(last) + 1,
                      [](const auto& count) { return count > 0; });
 }
 

@@ -6,6 +6,7 @@ namespace grove::sim {
 
 // What seeds must reach, or else they would pass without having tried it.
 enum class Sight : std::uint8_t {
+  courier,
   lost_puback,
   redelivery,
   takeover,
@@ -15,6 +16,8 @@ enum class Sight : std::uint8_t {
   kept_copy,
   undelivered,
   restore,
+  dated_edit_again,
+  undated_edit_again,
   move,
   merge,
   split,
@@ -26,13 +29,14 @@ enum class Sight : std::uint8_t {
   long_fault,
   full_disk,
   serving_reserve,
+  first_of_other_runs = lost_puback,
   last = serving_reserve,
   last_of_plain_runs = supplement
 };
 
 // Thread-safe.
 void tally(Sight sight, std::uint64_t count = 1);
-// Prints the counts of all seeds so far. False if one up to `last` is 0.
-bool print_tallies(Sight last);
+// Prints the counts of all seeds so far. False if one from `first` to `last` is 0.
+bool print_tallies(Sight first, Sight last);
 
 }  // namespace grove::sim

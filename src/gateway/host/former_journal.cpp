@@ -32,6 +32,13 @@ UndeliveredReadings FormerJournal::tend(Host& host) {
   return std::move(write.undelivered);
 }
 
+bool is_making_way(const Host& host, Micros now) {
+  constexpr Micros longest_silence = 30 * second;
+  return std::ranges::any_of(host.admission().seats.all_heard(), [&](const auto& each) {
+    return now - each.second.in_touch_at < longest_silence;
+  });
+}
+
 bool has_redelivered(Host& host) {
   Admission& admission = host.admission();
   const auto is_done = [&](const auto& each) {

@@ -25,6 +25,8 @@ class FormerJournal {
   Fold fold_;
 };
 
+// The collector has lately answered it.
+bool is_making_way(const Host& host, Micros now);
 // The log has all that it takes, and knows it.
 bool has_redelivered(Host& host);
 

@@ -9,13 +9,6 @@ namespace grove::gateway {
 namespace {
 
 constexpr Micros tick = 100 * millisecond;
-constexpr Micros longest_silence = 30 * second;
-
-bool is_making_way(const Host& host, Micros now) {
-  return std::ranges::any_of(host.admission().seats.all_heard(), [&](const auto& each) {
-    return now - each.second.in_touch_at < longest_silence;
-  });
-}
 
 // A host of its own for one former journal, with no inputs.
 class Courier {
