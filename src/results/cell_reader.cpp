@@ -25,63 +25,99 @@ void for_each_shown(const View& view, SeriesId series, RoundRange rounds, Visit 
   view.hidden->at(series).for_each_gap_in(rounds, visit);
 }
 
-void add_shown_rounds(const View& view, store::Columns::Member member, store::Table& out) {
+using Member = store::Columns::Member;
+
+// One edit mostly changes many series, so those that leave out the same rounds are read together.
+struct PartlyRead {
+  RoundSet left_out;
+  std::vector<Member> members;
+};
+
+void add_shown_rounds(const View& view, const PartlyRead& some, store::Table& out) {
   std::vector<RoundRange> pieces;
   std::vector<std::size_t> rows;
   for (std::size_t row = 0; row < out.rows.size(); ++row) {
-    for_each_shown(view, member.series, out.rows[row], [&](RoundRange shown) {
+    some.left_out.for_each_gap_in(out.rows[row], [&](RoundRange shown) {
       pieces.push_back(shown);
       rows.push_back(row);
     });
   }
-  const store::Columns alone = store::Columns::each_of({&member.series, 1});
+  std::map<std::uint32_t, std::uint32_t> own_columns;  // By the column in `out`.
+  std::vector<Member> members = some.members;
+  for (Member& member : members)
+    member.column = own_columns.try_emplace(member.column, own_columns.size()).first->second;
+  const store::Columns columns(std::move(members), own_columns.size());
   store::Table part;
   try {
-    store::read_windows(*view.snapshot, alone, pieces, part, [&] { view.step(); });
+    store::read_windows(*view.snapshot, columns, pieces, part, [&] { view.step(); });
   } catch (const store::RoundsDropped& dropped) {
     throw UserError(
         "a series changed hands within a minute or hour that is kept only whole, so ask for the times "
         "before and after it: " +
         std::string(dropped.what()));
   }
-  add_previews(view, alone, part);
-  for (std::size_t piece = 0; piece < rows.size(); ++piece)
-    out.cells.add(rows[piece] * out.column_count + member.column, part.at(piece, 0));
+  add_previews(view, columns, part);
+  for (std::size_t piece = 0; piece < rows.size(); ++piece) {
+    for (const auto [column, own] : own_columns)
+      out.cells.add(rows[piece] * out.column_count + column, part.at(piece, own));
+  }
 }
 
-// read(const Columns&) fills `out` from the store.
+// Of the rounds in `span`, those that the member does not add to its column.
+RoundSet left_out_of(const View& view, const ChosenColumns& columns, Member member, RoundRange span) {
+  RoundSet rounds;
+  const auto add = [&](const auto& sets, const auto& key) {
+    if (const auto found = sets.find(key); found != sets.end() && found->second.overlaps(span))
+      rounds.add_all(intersection(RoundSet(span), found->second));
+  };
+  add(columns.left_out, std::pair(member.series, member.column));
+  if (view.hidden) add(*view.hidden, member.series);
+  return rounds;
+}
+
+// read(const store::Columns&) fills `out` from the store with rows for these ranges.
 template <class Read>
-void read_shown(const View& view, const store::Columns& columns, store::Table& out, Read read) {
-  if (!view.hidden) {
-    read(columns);
-    return add_previews(view, columns, out);
+void read_shown(const View& view, const ChosenColumns& columns, std::span<const RoundRange> ranges,
+                store::Table& out, Read read) {
+  if (ranges.empty() || (!view.hidden && columns.left_out.empty())) {
+    read(columns.all);
+    return add_previews(view, columns.all, out);
   }
-  std::vector<store::Columns::Member> whole;
-  std::vector<store::Columns::Member> partly_hidden;
-  for (const store::Columns::Member member : columns.members())
-    (view.hidden->contains(member.series) ? partly_hidden : whole).push_back(member);
+  const RoundRange span{ranges.front().first, ranges.back().end};
+  std::vector<Member> whole;
+  std::vector<PartlyRead> partly;
+  for (const Member member : columns.members()) {
+    RoundSet left_out = left_out_of(view, columns, member, span);
+    if (left_out.empty()) {
+      whole.push_back(member);
+    } else if (!left_out.first_gap_in(span).empty()) {
+      auto same = std::ranges::find(partly, left_out, &PartlyRead::left_out);
+      if (same == partly.end()) same = partly.insert(same, {std::move(left_out)});
+      same->members.push_back(member);
+    }
+  }
   const store::Columns shown(std::move(whole), columns.count());
   read(shown);
   add_previews(view, shown, out);
-  for (const store::Columns::Member member : partly_hidden) add_shown_rounds(view, member, out);
+  for (const PartlyRead& some : partly) add_shown_rounds(view, some, out);
 }
 
 }  // namespace
 
-void read_rounds(const View& view, const store::Columns& columns, const RoundSet& rounds, store::Table& out) {
+void read_rounds(const View& view, const ChosenColumns& columns, const RoundSet& rounds, store::Table& out) {
   if (!rounds.empty()) require_kept(view, rounds.ranges().front().first);
-  read_shown(view, columns, out, [&](const store::Columns& shown) {
+  read_shown(view, columns, rounds.ranges(), out, [&](const store::Columns& shown) {
     store::read_rounds(*view.snapshot, shown, rounds.ranges(), out, [&] { view.step(); });
   });
 }
 
-void read_windows(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,
+void read_windows(const View& view, const ChosenColumns& columns, std::span<const RoundRange> windows,
                   store::Table& out) {
   for (const RoundRange window : windows) {
     require_edge(view, window.first);
     require_edge(view, window.end);
   }
-  read_shown(view, columns, out, [&](const store::Columns& shown) {
+  read_shown(view, columns, windows, out, [&](const store::Columns& shown) {
     store::read_windows(*view.snapshot, shown, windows, out, [&] { view.step(); });
   });
 }

@@ -9,9 +9,24 @@ namespace grove {
 
 using store::intersection;
 
+// The columns of a table. A series adds to its column only in the rounds that are not left out.
+struct ChosenColumns {
+  using LeftOut = std::map<std::pair<SeriesId, std::uint32_t>, RoundSet>;  // By series and column.
+
+  // NOLINTNEXTLINE(google-explicit-constructor): most readers leave nothing out.
+  ChosenColumns(store::Columns columns, LeftOut rounds = {})
+      : all(std::move(columns)), left_out(std::move(rounds)) {}
+
+  std::size_t count() const { return all.count(); }
+  std::span<const store::Columns::Member> members() const { return all.members(); }
+
+  store::Columns all;
+  LeftOut left_out;
+};
+
 // These replace `out` with a row for each round, or for each window. Windows are in order and do not overlap.
-void read_rounds(const View& view, const store::Columns& columns, const RoundSet& rounds, store::Table& out);
-void read_windows(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,
+void read_rounds(const View& view, const ChosenColumns& columns, const RoundSet& rounds, store::Table& out);
+void read_windows(const View& view, const ChosenColumns& columns, std::span<const RoundRange> windows,
                   store::Table& out);
 
 // For the calls below, the readings of these series are all that there are.

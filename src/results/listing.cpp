@@ -39,7 +39,7 @@ RoundRange until_newest(const View& view, RoundRange window, Round newest_end) {
 
 }  // namespace
 
-void Listing::choose(store::Columns columns, std::size_t likely_items) {
+void Listing::choose(ChosenColumns columns, std::size_t likely_items) {
   columns_ = std::move(columns);
   likely_items_ = likely_items;
 }
@@ -142,7 +142,7 @@ Round Listing::list_rounds(const View& view, RoundRange rounds, Round trail, con
 Round Listing::list_windows(const View& view, RoundRange rounds, Round horizon, Round counted_below,
                             const Visit& visit) {
   require_start(view, intersection(rounds, {0, horizon}));
-  const store::Columns all_readings = store::Columns::sum_of(occupying_series(view));
+  const ChosenColumns all_readings = store::Columns::sum_of(occupying_series(view));
   std::optional<Quota::Share> room;
   store::Table table;
   store::Table counts;

@@ -40,7 +40,7 @@ class Listing {
       : window_(window), calendar_(calendar), spare_bytes_(spare_bytes) {}
 
   // From now on, items have these columns. The caller will probably stop after `likely_items`.
-  void choose(store::Columns columns, std::size_t likely_items = SIZE_MAX);
+  void choose(ChosenColumns columns, std::size_t likely_items = SIZE_MAX);
   // Likewise for the groups at these places, in the selection's hours.
   void choose(const Selection& selection, std::span<const std::uint32_t> places,
               std::size_t likely_items = SIZE_MAX);
@@ -75,7 +75,7 @@ class Listing {
   Micros window_;
   Calendar calendar_;
   Quota* spare_bytes_;
-  store::Columns columns_{{}, 0};
+  ChosenColumns columns_{store::Columns({}, 0)};
   std::shared_ptr<const LocalHours> hours_;
   std::size_t likely_items_ = SIZE_MAX;
 };

@@ -4,8 +4,6 @@
 
 #include "io/tabular/time_zone.h"
 #include "results/calendar.h"
-#include "results/sensor_labels.h"
-#include "results/series_index.h"
 
 namespace grove {
 namespace {
@@ -16,37 +14,9 @@ using Member = store::Columns::Member;
 constexpr std::size_t stretches_at_once = 512;
 constexpr std::size_t series_at_once = 32;
 
-// A retired sensor may have been another tenant's.
-std::string name_in_error(const Sensor& sensor) { return sensor.retired() ? "a former sensor" : sensor.name; }
-
-// By series. Retired sensors speak only for a series that has no others.
-std::vector<std::string> zone_names(const Timeline& timeline, std::span<const SeriesId> series) {
-  const Campus& campus = *timeline.campus;
-  std::vector<bool> is_wanted(campus.series.size());
-  for (const SeriesId id : series) is_wanted[id] = true;
-  std::vector<const Sensor*> firsts(campus.series.size());
-  std::vector<std::string> names(campus.series.size());
-  // A selection refuses the rounds since an edit made them differ.
-  const auto column = timeline.index->column(timeline, LocalHours::zone_tag);
-  for (const TagColumn::PastSplit& split : column->past_splits) {
-    if (split.end_version != 0 || split.first_version == 1) continue;
-    is_wanted[split.series] = false;
-    if (const std::string* const agreed = column->values[split.series]) names[split.series] = *agreed;
-  }
-  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-    const Sensor& sensor = campus.sensors[id];
-    if (!is_wanted[sensor.series] || (sensor.retired() && campus.series[sensor.series].sensor_count != 0))
-      continue;
-    const std::string_view name = label_of(timeline, id, LocalHours::zone_tag);
-    if (const Sensor* first = firsts[sensor.series]; first != nullptr && name != names[sensor.series]) {
-      throw UserError(
-          fmt::format("local times need one zone for a series, but {} and {} differ in the tag '{}'",
-                      name_in_error(*first), name_in_error(sensor), LocalHours::zone_tag));
-    }
-    firsts[sensor.series] = &sensor;
-    names[sensor.series] = name;
-  }
-  return names;
+absl::TimeZone zone_named(const std::string& name) {
+  if (const std::optional<absl::TimeZone> zone = find_zone(name)) return *zone;
+  throw UserError(fmt::format("the tag {}={} must name a zone such as Europe/Brussels", zone_tag, name));
 }
 
 // Runs of rounds that count, and the row to which each is added.
@@ -55,13 +25,18 @@ struct Stretches {
   std::vector<std::size_t> rows;
 };
 
-void add_stretches(const View& view, std::span<const Member> members, const Stretches& stretches,
-                   store::Table& out) {
+void add_stretches(const View& view, std::span<const Member> members, const ChosenColumns::LeftOut& left_out,
+                   const Stretches& stretches, store::Table& out) {
   store::Table part;
   for (std::size_t first = 0; first < members.size(); first += series_at_once) {
     std::vector<SeriesId> series(std::min(series_at_once, members.size() - first));
-    for (std::size_t i = 0; i < series.size(); ++i) series[i] = members[first + i].series;
-    read_windows(view, store::Columns::each_of(series), stretches.rounds, part);
+    ChosenColumns::LeftOut own_left_out;
+    for (std::uint32_t i = 0; i < series.size(); ++i) {
+      series[i] = members[first + i].series;
+      if (const auto found = left_out.find({series[i], members[first + i].column}); found != left_out.end())
+        own_left_out[{series[i], i}] = found->second;
+    }
+    read_windows(view, {store::Columns::each_of(series), std::move(own_left_out)}, stretches.rounds, part);
     for (std::size_t stretch = 0; stretch < stretches.rows.size(); ++stretch) {
       for (std::size_t i = 0; i < series.size(); ++i)
         out.cells.add(stretches.rows[stretch] * out.column_count + members[first + i].column,
@@ -72,65 +47,58 @@ void add_stretches(const View& view, std::span<const Member> members, const Stre
 
 }  // namespace
 
-std::set<std::string> zones_of(const Timeline& timeline, std::span<const SeriesId> series) {
-  const Campus& campus = *timeline.campus;
-  const std::vector<std::string> names = zone_names(timeline, series);
-  std::set<std::string> zones;
+LocalHours::LocalHours(Hours hours, absl::TimeZone zone, const TagRounds& zones,
+                       std::span<const SeriesId> series)
+    : hours_(std::move(hours)), zones_{{{{0, no_round}, zone}}}, zone_of_(zones.column().values.size()) {
+  const auto clocks_of = [&](const std::string* name) {
+    return name == nullptr || name->empty() ? zone : zone_named(*name);
+  };
+  std::map<const std::string*, std::uint32_t> by_name{{nullptr, 0}};
   for (const SeriesId id : series) {
-    if (!names[id].empty()) {
-      zones.emplace(names[id]);
+    const TagRounds::ByValue* const changes = zones.changes_of(id);
+    if (changes == nullptr) {
+      const auto [place, is_new] = by_name.try_emplace(zones.value_in(0, id), zones_.size());
+      if (is_new) zones_.push_back({{{0, no_round}, clocks_of(place->first)}});
+      zone_of_[id] = place->second;
       continue;
     }
-    const auto speaks = [&](const Sensor& sensor) {
-      return sensor.series == id && (!sensor.retired() || campus.series[id].sensor_count == 0);
-    };
-    if (const auto sensor = std::ranges::find_if(campus.sensors, speaks); sensor != campus.sensors.end()) {
-      throw UserError(fmt::format("local times need the tag '{}' on every sensor, and {} has none",
-                                  LocalHours::zone_tag, name_in_error(*sensor)));
+    Zone own;
+    for (const auto& [name, rounds] : *changes) {
+      for (const RoundRange run : rounds.ranges()) own.emplace_back(run, clocks_of(name));
     }
-  }
-  return zones;
-}
-
-LocalHours::LocalHours(Hours hours, absl::TimeZone zone, const Timeline& timeline,
-                       std::span<const SeriesId> series)
-    : hours_(std::move(hours)), zones_{zone}, zone_of_(timeline.campus->series.size()) {
-  const std::vector<std::string> names = zone_names(timeline, series);
-  std::map<std::string_view, std::uint32_t> known{{"", 0}};
-  for (const SeriesId id : series) {
-    const auto [place, is_new] = known.try_emplace(names[id], zones_.size());
-    zone_of_[id] = place->second;
-    if (!is_new) continue;
-    const std::optional<absl::TimeZone> own = find_zone(names[id]);
-    if (!own)
-      throw UserError(
-          fmt::format("the tag {}={} must name a zone such as Europe/Brussels", zone_tag, names[id]));
-    zones_.push_back(*own);
+    zone_of_[id] = std::ranges::find(zones_, own) - zones_.begin();
+    if (zone_of_[id] == zones_.size()) zones_.push_back(std::move(own));
   }
 }
 
-RoundSet LocalHours::within(const Timeline& timeline, RoundRange rounds, absl::TimeZone zone) const {
+RoundSet LocalHours::within(const Timeline& timeline, RoundRange rounds, const Zone& zone) const {
   RoundSet found;
-  for (const auto& [first, end] :
-       hours_.between(timeline.start_of(rounds.first), timeline.start_of(rounds.end), zone))
-    found.add({timeline.first_round_at(first), timeline.first_round_at(end)});
+  for (const auto& [run, clocks] : zone) {
+    const RoundRange both = intersection(rounds, run);
+    if (both.empty()) continue;
+    for (const auto& [first, end] :
+         hours_.between(timeline.start_of(both.first), timeline.start_of(both.end), clocks))
+      found.add({timeline.first_round_at(first), timeline.first_round_at(end)});
+  }
   return found;
 }
 
 std::vector<RoundSet> LocalHours::within(const Timeline& timeline, RoundRange rounds) const {
   std::vector<RoundSet> found;
   found.reserve(zones_.size());
-  for (const absl::TimeZone zone : zones_) found.push_back(within(timeline, rounds, zone));
+  for (const Zone& zone : zones_) found.push_back(within(timeline, rounds, zone));
   return found;
 }
 
 Micros LocalHours::grain(const Timeline& timeline) const {
   Micros grain = hours_.grain();
-  for (const absl::TimeZone zone : zones_) grain = std::gcd(grain, grain_of_offsets(zone, timeline));
+  for (const Zone& zone : zones_) {
+    for (const auto& [run, clocks] : zone) grain = std::gcd(grain, grain_of_offsets(clocks, timeline));
+  }
   return grain;
 }
 
-void LocalHours::read(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,
+void LocalHours::read(const View& view, const ChosenColumns& columns, std::span<const RoundRange> windows,
                       store::Table& out) const {
   out = {{windows.begin(), windows.end()}, columns.count()};
   out.cells.resize(windows.size() * columns.count());
@@ -144,10 +112,10 @@ void LocalHours::read(const View& view, const store::Columns& columns, std::span
         stretches.rounds.push_back(rounds);
         stretches.rows.push_back(row);
         if (stretches.rows.size() == stretches_at_once)
-          add_stretches(view, members, std::exchange(stretches, {}), out);
+          add_stretches(view, members, columns.left_out, std::exchange(stretches, {}), out);
       }
     }
-    if (!stretches.rows.empty()) add_stretches(view, members, stretches, out);
+    if (!stretches.rows.empty()) add_stretches(view, members, columns.left_out, stretches, out);
   }
 }
 

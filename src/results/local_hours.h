@@ -1,22 +1,19 @@
 #pragma once
 
-#include <set>
-
 #include "model/hours/hours.h"
 #include "results/cell_reader.h"
+#include "results/tag_rounds.h"
 
 namespace grove {
 
 // The same hours for some series, each on the clocks of its own place.
 class LocalHours {
  public:
-  static constexpr const char* zone_tag = "time_zone";
+  // In each round, a series is in the zone that its sensors' tag named then, or else in `zone`. Throws
+  // UserError if the tag names no zone.
+  LocalHours(Hours hours, absl::TimeZone zone, const TagRounds& zones, std::span<const SeriesId> series);
 
-  // A series is in the zone that its sensors' tag names, or else in `zone`. Throws UserError if they differ,
-  // or name no zone.
-  LocalHours(Hours hours, absl::TimeZone zone, const Timeline& timeline, std::span<const SeriesId> series);
-
-  // Those of the rounds that count, for each zone.
+  // Those of the rounds that count, for each zone. A series whose zone has changed counts as one more.
   std::vector<RoundSet> within(const Timeline& timeline, RoundRange rounds) const;
   std::size_t zone_of(SeriesId series) const { return zone_of_[series]; }
 
@@ -24,19 +21,19 @@ class LocalHours {
   Micros grain(const Timeline& timeline) const;
 
   // Like read_windows, with only the rounds that count.
-  void read(const View& view, const store::Columns& columns, std::span<const RoundRange> windows,
+  void read(const View& view, const ChosenColumns& columns, std::span<const RoundRange> windows,
             store::Table& out) const;
 
  private:
+  // The clocks that a series follows in some rounds, and then in others.
+  using Zone = std::vector<std::pair<RoundRange, absl::TimeZone>>;
+
   // Those that start in the hours.
-  RoundSet within(const Timeline& timeline, RoundRange rounds, absl::TimeZone zone) const;
+  RoundSet within(const Timeline& timeline, RoundRange rounds, const Zone& zone) const;
 
   Hours hours_;
-  std::vector<absl::TimeZone> zones_;
+  std::vector<Zone> zones_;
   std::vector<std::uint32_t> zone_of_;  // By series.
 };
-
-// Those that their sensors' tags name. Throws UserError unless each series has one.
-std::set<std::string> zones_of(const Timeline& timeline, std::span<const SeriesId> series);
 
 }  // namespace grove

@@ -258,13 +258,12 @@ void RowWriter::write_bands(const GroupTotals& totals, std::string& out) const {
 }
 
 void RowWriter::choose_rows(const View& view, const Item& item) {
-  const auto is_complete = [&](SeriesId series) { return view.is_complete(series, item.closes_at); };
   rows_.clear();
   std::uint32_t column = 0;
   for (const std::uint32_t place : places_) {
     const Selection::Group& group = selection_.groups()[place];
     const bool complete =
-        item.final || (item.rounds.end == item.closes_at && std::ranges::all_of(group.series, is_complete));
+        item.final || (item.rounds.end == item.closes_at && item.closes_at <= group.complete_end(view));
     if (complete || !choice_.only_complete) rows_.push_back({place, column, complete});
     column += group.definitions.size();
   }

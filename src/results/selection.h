@@ -9,23 +9,9 @@
 #include <vector>
 
 #include "results/local_hours.h"
-#include "results/visible_series.h"
+#include "results/series_parts.h"
 
 namespace grove {
-
-// Which series a reader wants, and how they are added together.
-struct Filter {
-  std::set<std::string> metrics;  // Empty: all.
-  TagChoice tags;
-  std::optional<std::vector<std::string>> group_by;  // The tags to keep. Unset: each series by itself.
-  std::optional<Hours> hours;                        // Unset: all.
-  absl::TimeZone zone;                               // Of the hours, for a series without its own.
-  std::shared_ptr<const TagChoice> limit;  // Of the reader's token. To it, other series do not exist.
-
-  bool admits(const std::string& metric, const Tags& tagged) const;
-  // Throws UserError for a metric that the campus never had.
-  void check_metrics(const Campus& campus, const VisibleSeries& visible) const;
-};
 
 // A filter applied to a campus. All definitions of a metric that have the same unit add up in one group.
 class Selection {
@@ -35,20 +21,28 @@ class Selection {
     const Tags* tags = nullptr;  // They last as long as the selection.
     std::span<const SeriesId> series;
     std::span<const MetricId> definitions;  // Those of its series, in order. Each has a column.
+    // By series: the rounds in which it had other tags, or that the reader may not read. Mostly null.
+    const HiddenRounds* left_out = nullptr;
+
+    const RoundSet& left_out_of(SeriesId id) const;
+    // Whether the present sensors of one of its series belong to it.
+    bool has_now(SeriesId id) const { return !left_out_of(id).contains(no_round - 1); }
+    // No reading can still be added to it before this round.
+    Round complete_end(const View& view) const;
   };
 
-  // Throws UserError if the filter names a tag that does not sort whole series.
+  // Throws UserError if the filter names a metric or a tag that the campus has never had.
   Selection(std::shared_ptr<const Timeline> timeline, const Filter& filter);
 
   const Timeline& timeline() const { return *timeline_; }
   const std::vector<Group>& groups() const { return groups_; }
-  // Those of all groups.
+  // Those of all groups. A series whose tags have changed may be in several.
   std::span<const SeriesId> series() const { return contents_->series; }
   // The places of all groups: 0, 1, 2 and so on.
   std::span<const std::uint32_t> places() const { return contents_->places; }
   // What a table needs for the groups at these places: the columns of one after those of the other.
-  store::Columns columns(std::span<const std::uint32_t> places) const;
-  store::Columns columns() const { return columns(places()); }
+  ChosenColumns columns(std::span<const std::uint32_t> places) const;
+  ChosenColumns columns() const { return columns(places()); }
   // Null if all hours count.
   const std::shared_ptr<const LocalHours>& hours() const { return hours_; }
   bool has_extremes() const;  // In any group.
@@ -57,9 +51,7 @@ class Selection {
 
   // Says which values of the filter's tags no series has, or nothing. It is no error: an edit may bring them.
   const std::string& hint() const { return hint_; }
-  // Whether the limit allows the series' present sensors.
-  bool is_visible_now(SeriesId series) const { return visible_.has_now(series); }
-  bool is_visible_in(Round round, SeriesId series) const { return visible_.has_in(round, series); }
+  const VisibleSeries& visible() const { return visible_; }
   // The first round that the limit allows.
   Round first_visible() const { return visible_.first; }
   // Throws UserError if the filter names a tag whose values a series has mixed in these rounds, or the limit
@@ -68,7 +60,7 @@ class Selection {
   // Throws UserError if the limit hides readings of the reader's own in complete rounds of these groups.
   void require_whole(const View& view, RoundRange rounds, std::span<const std::uint32_t> places) const;
   void require_whole(const View& view, RoundRange rounds) const { require_whole(view, rounds, places()); }
-  // In order: the rounds at which edits have changed how the filter sorts earlier rounds.
+  // In order: the rounds at which edits have given first values, which also hold for earlier rounds.
   std::vector<Round> regroupings(const Filter& filter) const;
   // Throws like require_exact_from() for the sensors in service.
   void require_exact_now() const;
@@ -84,6 +76,7 @@ class Selection {
   // What the groups point into. Every reader has a selection, so it copies no tags that the campus has.
   struct Contents {
     std::deque<Tags> tags;
+    std::map<std::uint32_t, HiddenRounds> left_out;  // By place.
     std::vector<SeriesId> series;
     std::vector<MetricId> definitions;
     std::vector<std::uint32_t> places;
@@ -91,11 +84,13 @@ class Selection {
 
   // For each zone of the hours, or once without any: how many of these rounds count.
   std::vector<Round> counted_rounds(RoundRange rounds) const;
-  // How many of those the limit hides in the series.
-  Round hidden_rounds(SeriesId series, RoundRange rounds) const;
+  // How many of those the group leaves out of the series.
+  Round left_out_rounds(const Group& group, SeriesId series, RoundRange rounds) const;
   std::size_t zone_of(SeriesId series) const { return hours_ ? hours_->zone_of(series) : 0; }
+  void add_groups(const Filter& filter, SeriesParts& chosen);
   // Each member is a group's place and one of its series.
   void fill_groups(std::vector<std::pair<std::size_t, SeriesId>> members);
+  void choose_hours(const Filter& filter);
   // By series.
   const std::vector<std::uint32_t>& sensors_in(std::uint32_t version);
 
@@ -105,12 +100,13 @@ class Selection {
   std::vector<Group> groups_;
   std::shared_ptr<const LocalHours> hours_;
   std::string hint_;
-  std::pair<Round, std::string> mixed_;           // Before this round, a series mixed the values of this tag.
-  std::map<std::string, RoundSet> split_rounds_;  // Likewise in just these.
+  std::map<std::string, RoundSet> split_rounds_;  // By tag: a series mixed its values in these.
+  std::vector<SeriesId> only_mixed_;              // As in SeriesParts.
+  std::set<Round> edges_;                         // Where a group begins or ends to leave a series out.
   std::vector<std::string> tag_names_;
   std::uint32_t counted_version_ = 0;
   std::shared_ptr<const std::vector<std::uint32_t>> sensor_counts_;  // In that version.
-  std::uint32_t expected_version_ = 0;  // Unless it is 0, expected_ is for one round of it.
+  RoundRange expected_alike_;  // Each single round of these has the counts of expected_.
   RoundRange expected_rounds_;
   std::vector<std::uint64_t> expected_;
 };

@@ -1,50 +1,52 @@
 #pragma once
 
-#include "model/campus/lookup.h"
 #include "results/timeline.h"
 
-// The tags by which queries sort a sensor's rounds. Those outside group_by change in place.
 namespace grove {
 
-// The id that an edit of its metric or of group_by gave to a sensor that stayed where it was.
-inline std::optional<SensorId> next_id_in_place(const Timeline& timeline, SensorId id) {
-  const Campus& campus = *timeline.campus;
-  const Sensor& sensor = campus.sensors[id];
-  std::optional<SensorId> found;
-  if (!sensor.retired()) return found;
-  timeline.namesakes->for_each(id, [&](SensorId other) {
-    const Sensor& next = campus.sensors[other];
-    const Tags& group = campus.series[next.series].group;
-    const auto has_changed = [&](const auto& tag) {
-      return group.contains(tag.first) && group.at(tag.first) != tag.second;
-    };
-    if (other > id && next.added_in == sensor.retired_in && next.segment == sensor.segment &&
-        std::ranges::none_of(campus.series[sensor.series].group, has_changed))
-      found = other;
-  });
-  return found;
-}
+// It names the zone whose clocks a sensor's local hours follow.
+inline constexpr const char* zone_tag = "time_zone";
 
-// The id whose tags the rounds of this one follow.
-inline SensorId last_id_in_place(const Timeline& timeline, SensorId id) {
-  while (const std::optional<SensorId> next = next_id_in_place(timeline, id)) id = *next;
-  return id;
-}
+// The values that one tag has had on each sensor, through all edits. It may outlive the timeline.
+class SensorLabels {
+ public:
+  // It holds until the next one's version.
+  struct Label {
+    std::uint32_t first_version = 0;
+    std::string_view value;  // Empty if the sensor had none.
+    // A sensor's first value also stands for the time before it was given. For that time, these say in which
+    // version that was, and in which series the sensor was then. Otherwise the version is 0.
+    std::uint32_t given_in = 0;
+    SeriesId given_to = 0;
 
-// Empty if it has none.
-inline std::string_view label_of(const Timeline& timeline, SensorId id, const std::string& name) {
-  const Campus& campus = *timeline.campus;
-  for (std::string_view before;;) {
-    const Sensor& sensor = campus.sensors[id];
-    const Tags& group = campus.series[sensor.series].group;
-    // A tag that joins group_by no longer changes in place, even in the same edit.
-    if (const auto own = group.find(name); own != group.end())
-      return before.empty() ? std::string_view(own->second) : before;
-    const std::optional<SensorId> next = next_id_in_place(timeline, id);
-    if (!next) return tag_of(campus, sensor, name);
-    before = timeline.tag_history->value_in(sensor.retired_in - 1, campus, id, name);
-    id = *next;
-  }
-}
+    auto operator<=>(const Label&) const = default;
+  };
+
+  SensorLabels(const Timeline& timeline, std::string name);
+
+  // In order, from version 1 on, since an id may count outside the versions of its service. The ids that
+  // edits of the metric or of group_by have given to a sensor in one place share their labels.
+  std::vector<Label> of(SensorId id) const;
+  // If so, the two have the same series, service and labels. Neighbours mostly do.
+  bool is_like_the_one_before(SensorId id) const;
+
+ private:
+  // Before this version, the sensor had this value.
+  struct Change {
+    SensorId sensor = 0;
+    std::uint32_t version = 0;
+    std::string_view former;
+  };
+
+  std::span<const Change> changes_of(SensorId id) const;
+  std::optional<SensorId> former_id_in_place(SensorId id) const;
+  std::optional<SensorId> next_id_in_place(SensorId id) const;
+
+  std::shared_ptr<const Campus> campus_;
+  std::shared_ptr<const Namesakes> namesakes_;
+  std::shared_ptr<const TagHistory> history_;
+  std::string name_;
+  std::vector<Change> changes_;  // In order of sensor, and then of version.
+};
 
 }  // namespace grove

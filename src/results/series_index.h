@@ -4,50 +4,9 @@
 #include <mutex>
 
 #include "model/campus/tag_limit.h"
+#include "results/tag_column.h"
 
 namespace grove {
-
-struct Timeline;
-
-// One tag of every series: the value in its group, or else that on which its sensors agree. So a floor knows
-// its building.
-struct TagColumn {
-  TagColumn(const Timeline& timeline, const std::string& name);
-  TagColumn(const TagColumn&) = delete;
-
-  // Those with one of the values, in any Unicode form. In order.
-  std::vector<SeriesId> series_with(const std::set<std::string>& wanted) const;
-
-  std::map<std::string, std::vector<SeriesId>> series_by_value;
-  std::vector<const std::string*> values;  // By series: one of those keys, or null.
-
-  // If so, sensors have no say, and the lists below are empty.
-  bool is_in_every_group = false;
-  std::vector<SeriesId> tagged;  // A sensor of theirs has it, or had it.
-  std::vector<SeriesId> split;   // Their last sensors differ in it.
-  // Retired sensors whose series goes on with another value, and those whose series had several before it
-  // joined group_by.
-  std::vector<SensorId> mislabelled;
-  std::vector<SensorId> mixed;
-  // In these versions the sensors of a series differed. The end is 0 if they still do.
-  struct PastSplit {
-    SeriesId series = 0;
-    std::uint32_t first_version = 0;
-    std::uint32_t end_version = 0;
-    std::set<std::string> values;  // Those of then, and the present one.
-    std::vector<SensorId> joined;  // Of its last split: those that may count in other rounds too.
-  };
-  std::vector<PastSplit> past_splits;
-
- private:
-  // By series. Where its last sensors differ, the last on which they agreed.
-  std::vector<std::string_view> ask_sensors(const Timeline& timeline, const std::string& name);
-  std::map<SeriesId, std::uint32_t> date_splits(const Timeline& timeline, const std::string& name,
-                                                std::vector<std::string_view>& agreed);
-  void find_past_splits(const Timeline& timeline, const std::string& name);
-
-  std::multimap<std::string, const std::string*> values_by_normal_form_;  // Only those that are not ASCII.
-};
 
 // A check of the names of the first 0, 1, 2 and so on of these series.
 std::shared_ptr<const std::vector<std::uint32_t>> name_checks(const Campus& campus,

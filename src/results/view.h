@@ -23,6 +23,12 @@ using HiddenRounds = std::map<SeriesId, RoundSet>;
 // The end of those that are hidden only until a gateway has followed an edit, and may then be shown.
 inline constexpr Round unsettled_end = no_round - 1;
 
+// Where the run of left-out rounds ends that begins at `round`, unless it may yet get shorter.
+inline Round settled_end_of_gap(const RoundSet& left_out, Round round) {
+  const Round end = left_out.first_missing(round);
+  return end == unsettled_end ? round : end;
+}
+
 // The results as of one log entry. Reads through one view agree with each other.
 struct View {
   LogIndex applied = 0;
@@ -57,10 +63,8 @@ struct View {
   Round complete_end(SeriesId series) const {
     const Round end = std::max(
         final_below, complete_below && series < complete_below->size() ? (*complete_below)[series] : 0);
-    const Round shown = hidden && hidden->contains(series) ? hidden->at(series).first_missing(end) : end;
-    return shown == unsettled_end ? end : shown;
+    return hidden && hidden->contains(series) ? settled_end_of_gap(hidden->at(series), end) : end;
   }
-  bool is_complete(SeriesId series, Round end) const { return end <= complete_end(series); }
 };
 
 }  // namespace grove

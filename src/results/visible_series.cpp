@@ -1,5 +1,7 @@
 #include "results/visible_series.h"
 
+#include <fmt/format.h>
+
 #include "results/series_index.h"
 
 namespace grove {
@@ -100,10 +102,20 @@ VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
   }
 }
 
-void VisibleSeries::require(Round round) const {
-  if (round >= first) return;
+void VisibleSeries::require(RoundRange rounds) const {
+  if (rounds.first >= first) return;
   throw UserError("before round " + std::to_string(first) +
                   " a series added up this token's sensors with others, so start there");
+}
+
+std::string VisibleSeries::hint() const {
+  if (mixed.empty()) return "";
+  Round since = no_round;
+  for (const auto& [id, rounds] : mixed) since = std::min(since, rounds.ranges().front().first);
+  return fmt::format(
+      "Since round {}, a series may add up this token's sensors with others. Such rounds lack it while they "
+      "are provisional, and are then refused.",
+      since);
 }
 
 std::vector<Round> changes_of_hands(const View& view) {

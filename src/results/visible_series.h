@@ -26,8 +26,10 @@ struct VisibleSeries {
   }
   // Whether it may know the present state of the series' sensors.
   bool has_now(SeriesId id) const { return has_in(no_round - 1, id); }
-  // Throws UserError if it is before `first`.
-  void require(Round round) const;
+  // Throws UserError if they start before `first`.
+  void require(RoundRange rounds) const;
+  // Tells of rounds that answers lack. Mostly empty.
+  std::string hint() const;
 
   bool is_limited;
   std::vector<bool> series;
@@ -36,7 +38,7 @@ struct VisibleSeries {
   HiddenRounds mixed;  // Those from `first` on in which the reader had sensors in the series too.
 };
 
-// The rounds at which a series may pass from one limited reader to another, in no order.
+// The rounds at which a series may pass from one value of a tag to another, in no order.
 std::vector<Round> changes_of_hands(const View& view);
 
 // So that not even the times of others' readings show. Throws SplitSeries.

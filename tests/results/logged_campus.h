@@ -203,7 +203,13 @@ class LoggedCampus {
     AppliedEntry applied{.index = index, .opens_chapter = entry.opens_chapter};
     for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
       const Command& command = entry.commands[position];
+      const std::shared_ptr<const Campus> before = ledger_.campus();
       const Ledger::Outcome outcome = ledger_.apply(command, entry.unix_time);
+      if (before != ledger_.campus()) {
+        tags_ = before ? std::make_shared<TagHistory>(*tags_) : std::make_shared<TagHistory>();
+        if (before) tags_->add_edit(*before, *ledger_.campus());
+        store_->set_tag_history(tags_);
+      }
       if (const auto* grant = std::get_if<Grant>(&outcome)) {
         incarnations_[std::get<AttachSource>(command).segment] = grant->incarnation;
       } else if (const auto* is_taken = std::get_if<bool>(&outcome); is_taken != nullptr && !*is_taken) {
@@ -222,6 +228,7 @@ class LoggedCampus {
   EntryWriter writer_;
   EntryReader reader_;
   Ledger ledger_;
+  std::shared_ptr<TagHistory> tags_;  // A restart from a checkpoint does not take it back.
   std::map<SegmentId, std::uint64_t> incarnations_;
   std::map<SegmentId, std::optional<Pass>> passes_;
   Micros retained_from_ = 0;

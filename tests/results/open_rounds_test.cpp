@@ -101,10 +101,10 @@ TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
   EXPECT_TRUE(total({3, 4})[1] == totals_of(7, 4, false));
   EXPECT_THAT(missing_in(logged.view(), 3).named, ElementsAre(3));
   EXPECT_THAT(missing_in(logged.view(), 4).named, ElementsAre(3, 4));
-  EXPECT_FALSE(logged.view().is_complete(1, 4));
+  EXPECT_LT(logged.view().complete_end(1), 4);
   logged.commit({logged.supplement(1, 4, {})});
-  EXPECT_TRUE(logged.view().is_complete(1, 4));
-  EXPECT_FALSE(logged.view().is_complete(1, 5));
+  EXPECT_GE(logged.view().complete_end(1), 4);
+  EXPECT_LT(logged.view().complete_end(1), 5);
 }
 
 // Floor 2 trails far behind, and its sensor 4 comes only in supplements, in any order.

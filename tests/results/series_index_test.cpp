@@ -28,8 +28,8 @@ TEST(SeriesIndex, FindsSeriesByTheTagsOnWhichTheirSensorsAgreeInAnyUnicodeForm) 
   EXPECT_THAT(city.series_with({"Ko\u0308ln", "K\u00f6ln", "Bonn"}), ElementsAre(0, 1, 2));
   EXPECT_THAT(city.series_with({"Koln", ""}), IsEmpty());
   const TagColumn side(timeline, "side");
-  EXPECT_THAT(side.split, ElementsAre(2));
-  EXPECT_THAT(side.series_with({"north"}), IsEmpty());
+  EXPECT_THAT(side.pasts, ElementsAre(testing::Key(2)));
+  EXPECT_THAT(side.series_with({"north"}), ElementsAre(2));
 }
 
 TEST(SeriesIndex, KeepsAColumnButNotEveryOneThatReadersName) {

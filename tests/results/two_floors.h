@@ -111,7 +111,7 @@ struct Listed {
   Round closes_at = 0;
 };
 
-inline void list_all(const View& view, store::Columns columns, RoundRange rounds, Micros window,
+inline void list_all(const View& view, ChosenColumns columns, RoundRange rounds, Micros window,
                      const Listing::Visit& visit) {
   Listing listing(window);
   listing.choose(std::move(columns), 1);

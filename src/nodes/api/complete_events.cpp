@@ -73,11 +73,15 @@ std::vector<Round> CompleteEvents::complete_below() const {
   const Round end = query_.rounds.end;
   std::vector<Round> ends;
   RoundRange window;  // Neighbours mostly share it.
-  for (const Selection::Group& group : rows_.selection().groups()) {
+  const std::vector<Selection::Group>& groups = rows_.selection().groups();
+  for (auto group = groups.begin(); group != groups.end();) {
+    // The cursor knows a group by its first series. So groups that have had the same one go on together.
     Round below = end;
-    for (const SeriesId series : group.series) below = std::min(below, view_.complete_end(series));
+    for (const SeriesId first = group->series.front();
+         group != groups.end() && group->series.front() == first; ++group)
+      below = std::min(below, group->complete_end(view_));
     if (below < window.first || below >= window.end) window = listing_.window_of(view_, below, {0, end});
-    ends.push_back(below == end ? end : window.first);
+    ends.resize(group - groups.begin(), below == end ? end : window.first);
   }
   return ends;
 }

@@ -68,7 +68,7 @@ void EventWriter::begin_record() {
   set_borders();
 }
 
-// Rows from before a change of tags would be listed otherwise than they were sent.
+// Rows from before a tag's first value would be listed otherwise than they were sent.
 void EventWriter::set_borders() {
   std::vector<Round> rounds = rows_.selection().regroupings(query_.filter);
   for (Round& round : rounds) round = listing_.window_of(view_, round, {0, no_round}).first;
@@ -84,10 +84,9 @@ void EventWriter::check_sent(std::span<const CompleteCursor::Batch> sent) {
   Round end = 0;
   for (const CompleteCursor::Batch& batch : sent) {
     if (batch.rounds.end <= first_in_doubt()) continue;
-    const auto is_complete = [&](SeriesId series) { return view_.is_complete(series, batch.rounds.end); };
     if (batch.places.empty() && view_.final_below < batch.rounds.end) return;
     for (const std::uint32_t place : batch.places) {
-      if (!std::ranges::all_of(rows_.selection().groups()[place].series, is_complete)) return;
+      if (rows_.selection().groups()[place].complete_end(view_) < batch.rounds.end) return;
     }
     end = std::max(end, batch.rounds.end);
   }

@@ -4,14 +4,12 @@
 
 #include "io/net/event_loop.h"
 #include "model/campus/json_value.h"
-#include "model/campus/lookup.h"
 #include "model/moments/sensor_set.h"
 #include "nodes/api/query.h"
 #include "nodes/api/reading.h"
 #include "nodes/api/routes.h"
 #include "results/missing.h"
-#include "results/relabelled.h"
-#include "results/series_index.h"
+#include "results/zone_list.h"
 
 namespace grove::routes {
 namespace {
@@ -131,19 +129,17 @@ class Page {
 Missing missing_sensors(const View& view, Round round, const Filter& filter) {
   const Campus& campus = view.campus();
   const VisibleSeries visible(*view.timeline, filter.limit.get());
-  visible.require(round);
+  visible.require({round, round + 1});
   filter.check_metrics(campus, visible);
+  std::map<std::string, TagRounds> named;
+  for (const auto& [name, values] : filter.tags) named.try_emplace(name, *view.timeline, name, visible);
   const auto tags_of = [&](SensorId sensor) {
-    if (visible.has_now(campus.sensors[sensor].series) && !(filter.limit && campus.sensors[sensor].retired()))
-      return sensor_tags(campus, sensor);
-    // Its present tags may be the next tenant's.
-    Tags former;
-    for (const auto& [name, values] : filter.tags) {
-      const std::string_view value =
-          view.timeline->tag_history->value_in(view.timeline->version_of(round), campus, sensor, name);
-      if (!value.empty()) former.emplace(name, value);
+    Tags tags;
+    for (const auto& [name, tag] : named) {
+      if (const std::string_view value = tag.label_in(round, sensor); !value.empty())
+        tags.emplace(name, value);
     }
-    return former;
+    return tags;
   };
   const auto admits = [&](SensorId sensor) {
     return visible.has_in(round, campus.sensors[sensor].series) &&
@@ -220,7 +216,7 @@ void latest(const Backend& backend, const Request& request, Response& response) 
       reading, [&] { return Question(request, view, {}); },
       [](const Question& question) { return Reading::Size{.series = question.selection.series()}; });
   Page page(query, std::move(selection), reading, max_page_rows);
-  const store::Columns columns = page.selection().columns();
+  const ChosenColumns columns = page.selection().columns();
   const auto add = [&](Round round) {
     if (round < page.selection().first_visible()) return;
     page.selection().require_exact_from(round, round + 1);
@@ -291,21 +287,7 @@ void zones(const Backend& backend, const Request& request, Response& response) {
   backend.require_current();
   const Reading reading(backend, request, {.sensor_rows = max_sensor_ids});
   const View& view = reading.view();
-  const Timeline& timeline = *view.timeline;
-  const Selection selection(view.timeline, filter_of(request, view.campus()));
-  // The sensors of a series that has left a tenant are no longer theirs to hear of.
-  std::set<SeriesId> series;
-  std::ranges::copy_if(selection.series(), std::inserter(series, series.end()), [&](SeriesId id) {
-    return selection.is_visible_now(id) ||
-           timeline.index->column(timeline, LocalHours::zone_tag)->values[id] != nullptr;
-  });
-  std::set<std::string> found;
-  if (const TagChoice* const limit = request.limit.get()) {
-    for (const Relabelled& each : relabelled_in(timeline, *limit, LocalHours::zone_tag, {timeline, limit})) {
-      if (series.erase(each.series) > 0 && !each.label.empty()) found.emplace(each.label);
-    }
-  }
-  found.merge(zones_of(timeline, std::vector(series.begin(), series.end())));
+  const std::set<std::string> found = zones_of(Selection(view.timeline, filter_of(request, view.campus())));
   std::vector<std::string> names;
   std::ranges::transform(found, std::back_inserter(names), json_string);
   response.set_content(fmt::format("{{\"zones\": [{}]}}\n", fmt::join(names, ", ")), json_type);

@@ -66,10 +66,10 @@ SensorList::SensorList(const Health& health, const SampleBoard& board, Micros no
   selection.require_exact_now();
   for (const Selection::Group& group : selection.groups()) {
     for (const SeriesId series : group.series) {
-      if (!selection.is_visible_now(series)) continue;
+      if (!group.has_now(series)) continue;
       // A sample may be from a former tenant's time.
       const auto is_shown = [&](SensorId sensor) {
-        return selection.is_visible_in(board.of(sensor).round, series);
+        return selection.visible().has_in(board.of(sensor).round, series);
       };
       std::vector<SensorId> shown;
       std::ranges::copy_if(members[series], std::back_inserter(shown), is_shown);

@@ -22,8 +22,7 @@ SeriesFigures::SeriesFigures(const View& view, const Selection::Group& group, co
       count(totals.sums.count),
       expected(expected_count),
       provisional(item.closes_at > view.final_below),
-      complete(std::ranges::all_of(group.series,
-                                   [&](SeriesId id) { return view.is_complete(id, item.closes_at); })),
+      complete(item.closes_at <= group.complete_end(view)),
       bands(std::move(totals.bands)) {
   const Statistics statistics = totals.statistics(converters);
   mean = statistics.mean;

@@ -403,7 +403,7 @@ std::string ages_json(const Health& health, const Filter& filter) {
   for (const Selection::Group& group : selection.groups()) {
     Freshness sum;
     for (const SeriesId series : group.series) {
-      if (selection.is_visible_now(series)) sum += health.sensors.series[series];
+      if (group.has_now(series)) sum += health.sensors.series[series];
     }
     if (sum.sensors != 0) rows.emplace_back(&group, sum);
   }

@@ -200,7 +200,7 @@ void StoredSeries::read_table(std::span<const std::uint32_t> places, const store
 }
 
 void StoredSeries::read_groups(std::span<const std::uint32_t> places) {
-  const store::Columns columns = selection_.columns(places);
+  const ChosenColumns columns = selection_.columns(places);
   std::vector<Lines> all(places.size(), {.of_kinds = std::vector<std::vector<Sample>>(kinds_.size())});
   for_each_table([&] { read_table(places, columns, all); });
   for (std::size_t i = 0; i < places.size(); ++i) {
