@@ -228,6 +228,7 @@ class Faults:
         self.tenant.try_token(self.tenant.token, "suspended")
         for name in self.revoked.keys() & self.insist("token", "list").split():
             self.revoke(name)
+        self.insist("token", "vouch")  # Every edit has come back from the directory that made it.
         self.insist("token", "resume")
 
     def lend_token(self, dice: random.Random) -> None:

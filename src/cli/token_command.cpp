@@ -21,6 +21,7 @@ struct Options {
   std::string action;
   std::string name;
   QueryParameters tags;
+  QueryParameters rounds;
 };
 
 json call(const Options& options, QueryParameters query, std::optional<std::string> body) {
@@ -54,9 +55,28 @@ void revoke(const Options& options) {
   fmt::print("Revoked {}.\n", options.name);
 }
 
+// On the error stream, since programs read the list of tokens.
+void tell_unknown_rounds(const json& unknown) {
+  for (const json& rounds : unknown) {
+    const auto edge = [&](const char* round, const char* time) {
+      return fmt::format("round {} ({})", rounds.at(round).get<Round>(), rounds.at(time).get<std::string>());
+    };
+    const bool is_of_upgrade = rounds.at("cause") == "upgrade";
+    fmt::print(stderr, "{} are refused from {} {}, since {}.\n",
+               is_of_upgrade ? "Tokens with a tag outside group_by" : "All tokens", edge("from", "since"),
+               rounds.at("to").is_null() ? "on" : "to before " + edge("to", "until"),
+               is_of_upgrade ? "an earlier release did not record the changes of tags"
+                             : "a restore may have lost a change of tags, or its date");
+  }
+  if (unknown.empty()) return;
+  fmt::print(stderr,
+             "If the tags that Grove has for those rounds are right, run `grove token vouch`. "
+             "With --from and --to it covers only some.\n");
+}
+
 void list(const Options& options) {
-  const json tokens = tokens_of(options);
-  for (const json& token : tokens) {
+  const json answer = call(options, {}, std::nullopt);
+  for (const json& token : answer.at("tokens")) {
     std::string line = token.at("name");
     for (const auto& [tag, values] : token.at("tags").items()) {
       for (const std::string value : values) line += fmt::format("  {}={}", tag, value);
@@ -64,6 +84,7 @@ void list(const Options& options) {
     fmt::print("{}{}\n", printable(line),
                token.at("suspended") == true ? "  (suspended until `grove token resume`)" : "");
   }
+  tell_unknown_rounds(answer.at("unknown_rounds"));
 }
 
 void run_token(const Options& options) {
@@ -73,9 +94,11 @@ void run_token(const Options& options) {
         fmt::format("`grove token {}` {} name", options.action, needs_name ? "needs a" : "takes no"));
   if (options.action != "add" && !options.tags.empty())
     throw UserError("--tag is only for `grove token add`");
+  if (options.action != "vouch" && !options.rounds.empty())
+    throw UserError("--from and --to are only for `grove token vouch`");
   if (options.action == "add") return add(options);
   if (options.action == "revoke") return revoke(options);
-  if (options.action == "resume") change(options);
+  if (options.action != "list") change(options, options.rounds);
   list(options);
 }
 
@@ -85,14 +108,18 @@ const Command token([](CLI::App& grove) {
       grove.add_subcommand("token", "Add or revoke a token that reads only some sensors' series");
   command
       ->add_option("ACTION", options->action,
-                   "What to do. A restore suspends all tokens, and resume ends that")
+                   "What to do. A restore suspends all tokens, and resume ends that. With vouch, tokens may "
+                   "read the rounds whose owners Grove cannot tell")
       ->required()
-      ->check(CLI::IsMember({"add", "revoke", "list", "resume"}));
+      ->check(CLI::IsMember({"add", "revoke", "list", "resume", "vouch"}));
   command->add_option("NAME", options->name, "The token's name");
   QueryOptions(*command, options->tags)
       .add("--tag", "tag", "KEY=VALUE",
            "Its sensors have one of the values given for each key; repeat it for each")
       ->take_all();
+  QueryOptions rounds(*command, options->rounds);
+  rounds.add("--from", "from", "ROUND", "Vouch only for the rounds from this one on");
+  rounds.add("--to", "to", "ROUND", "Vouch only for the rounds before this one");
   options->cluster.add_to(*command);
   command->footer(
       "Examples:\n  grove token add acme --tag tenant=acme --dir run\n  grove token revoke acme --dir run");

@@ -25,7 +25,7 @@ constexpr std::size_t max_listed_rounds = 1 << 20;
 
 std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger,
                                             const std::shared_ptr<const TagHistory>& tags,
-                                            const std::vector<Fork>& forks,
+                                            const std::vector<Fork>& forks, const UnknownRounds& unknown,
                                             const Timeline* earlier = nullptr) {
   if (!ledger.campus()) return nullptr;
   Timeline timeline{ledger.campus(), {}, ledger.clock().origin_unix, ledger.clock().period};
@@ -36,6 +36,7 @@ std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger,
   if (tags) timeline.tag_history = tags;
   timeline.history = ledger.roll_call().history();
   timeline.forks = forks;
+  timeline.unknown = unknown;
   timeline.namesakes = ledger.namesakes();
   timeline.set_stand_ins(ledger.stand_ins().rounds());
   return std::make_shared<Timeline>(std::move(timeline));
@@ -98,8 +99,8 @@ struct ResultStore::Parts {
     const std::uint64_t revision = ledger.stand_ins().revision();
     if (std::exchange(stand_ins_revision, revision) != revision || !timeline ||
         timeline->campus != ledger.campus() || timeline->origin_unix != ledger.clock().origin_unix ||
-        timeline->history != ledger.roll_call().history())
-      timeline = timeline_of(ledger, tag_history, forks, timeline.get());
+        timeline->history != ledger.roll_call().history() || timeline->unknown != unknown)
+      timeline = timeline_of(ledger, tag_history, forks, unknown, timeline.get());
   }
 
   void note_changes(const AppliedEntry& outcome, const LogEntry& entry) {
@@ -144,6 +145,7 @@ struct ResultStore::Parts {
   std::shared_ptr<const Timeline> timeline;
   std::shared_ptr<const TagHistory> tag_history;
   std::vector<Fork> forks;
+  UnknownRounds unknown;
   std::optional<std::uint64_t> stand_ins_revision;  // That the timeline has.
   std::shared_ptr<RecentChanges> changes;
   bool completeness_is_stale = false;
@@ -168,6 +170,8 @@ void ResultStore::set_tag_history(const std::shared_ptr<const TagHistory>& histo
 
 void ResultStore::set_forks(const std::vector<Fork>& forks) { parts_->forks = forks; }
 
+void ResultStore::set_unknown_rounds(UnknownRounds rounds) { parts_->unknown = std::move(rounds); }
+
 void ResultStore::on_restored(LogIndex index, const Ledger& ledger,
                               std::shared_ptr<const Previews> previews) {
   Parts& parts = *parts_;
@@ -188,7 +192,7 @@ void ResultStore::on_restored(LogIndex index, const Ledger& ledger,
                   .present_end = ledger.present(),
                   .shared_end = ledger.shared_present(stored.manifest().flushed_unix),
                   .reached = ledger.readings_end(),
-                  .timeline = timeline_of(ledger, parts.tag_history, parts.forks),
+                  .timeline = timeline_of(ledger, parts.tag_history, parts.forks, parts.unknown),
                   .previews = std::move(previews)});
   parts.completeness_is_stale = true;
 }

@@ -21,6 +21,7 @@ class Turns;
 struct AppliedEntry;
 struct Fork;
 struct LogEntry;
+struct UnknownRounds;
 struct View;
 
 class ResultsAhead : public LogsDiverge {
@@ -46,6 +47,8 @@ class ResultStore {
   void set_tag_history(const std::shared_ptr<const TagHistory>& history);
   // Likewise, before the one that begins a history.
   void set_forks(const std::vector<Fork>& forks);
+  // Likewise, before any that changes them.
+  void set_unknown_rounds(UnknownRounds rounds);
 
   // For the event loop. None waits for the disk.
 

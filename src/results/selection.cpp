@@ -112,6 +112,7 @@ void Selection::require_exact_from(Round first, Round end) const {
 
 void Selection::require_whole(const View& view, RoundRange rounds,
                               std::span<const std::uint32_t> places) const {
+  visible_.require_known(rounds);
   RoundSet mixed;
   RoundSet met;
   const auto check = [&](SeriesId series) {

@@ -57,7 +57,8 @@ class Selection {
   // Throws UserError if the filter names a tag whose values a series has mixed in these rounds, or the limit
   // does.
   void require_exact_from(Round first, Round end = no_round) const;
-  // Throws UserError if the limit hides readings of the reader's own in complete rounds of these groups.
+  // Throws UserError if the limit hides readings of the reader's own in complete rounds of these groups, or
+  // if the owners of these rounds are unknown.
   void require_whole(const View& view, RoundRange rounds, std::span<const std::uint32_t> places) const;
   void require_whole(const View& view, RoundRange rounds) const { require_whole(view, rounds, places()); }
   // In order: the rounds at which edits have given first values, which also hold for earlier rounds.

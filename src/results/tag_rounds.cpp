@@ -31,7 +31,8 @@ TagRounds::TagRounds(const Timeline& timeline, const std::string& name, const Vi
 std::string_view TagRounds::shown_value(const SensorLabels::Label& label) const {
   if (label.given_in == 0 || !visible_.is_limited) return label.value;
   const bool is_own =
-      visible_.has_in(timeline_.rounds_of(label.given_in).first, label.given_to) &&
+      visible_.has_in(visible_.unknown.first_missing(timeline_.rounds_of(label.given_in).first),
+                      label.given_to) &&
       (*timeline_.index->sensor_counts(*timeline_.campus, label.given_in))[label.given_to] != 0;
   return is_own ? label.value : "";
 }

@@ -8,6 +8,7 @@
 #include "model/campus/tag_history.h"
 #include "model/moments/round_set.h"
 #include "protocol/collector/forks.h"
+#include "protocol/collector/unknown_rounds.h"
 #include "protocol/ledger/namesakes.h"
 
 namespace grove {
@@ -26,6 +27,7 @@ struct Timeline {
   std::shared_ptr<const TagHistory> tag_history = std::make_shared<TagHistory>();
   HistoryId history = 0;
   std::vector<Fork> forks;
+  UnknownRounds unknown;
 
   // In these rounds a series has so many sensors more than its version of the campus gives it.
   struct Correction {

@@ -20,8 +20,6 @@ class Snapshot;
 
 // By series: the rounds that a limited reader may not read. Most series have none.
 using HiddenRounds = std::map<SeriesId, RoundSet>;
-// The end of those that are hidden only until a gateway has followed an edit, and may then be shown.
-inline constexpr Round unsettled_end = no_round - 1;
 
 // Where the run of left-out rounds ends that begins at `round`, unless it may yet get shorter.
 inline Round settled_end_of_gap(const RoundSet& left_out, Round round) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "results/cell_reader.h"
 #include "results/series_index.h"
 
 namespace grove {
@@ -64,6 +65,11 @@ RoundSet staffed_rounds(const Timeline& timeline, SeriesId series, const RoundSe
   return intersection(found, rounds);
 }
 
+std::string doubt_about(RoundRange rounds) {
+  return fmt::format("Grove cannot tell whose the sensors were from round {} {}", rounds.first,
+                     rounds.end == unsettled_end ? "on" : fmt::format("to before round {}", rounds.end));
+}
+
 }  // namespace
 
 VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
@@ -100,15 +106,39 @@ VisibleSeries::VisibleSeries(const Timeline& timeline, const TagChoice* limit)
     both.drop_before(first);
     if (!both.empty()) mixed[id] = std::move(both);
   }
+  unknown = timeline.unknown.after_losses;
+  if (part->asks_sensors) unknown.add_all(timeline.unknown.before_tag_history);
+  for (SeriesId id = 0; id < series.size() && !unknown.empty(); ++id) {
+    if (series[id]) hidden[id].add_all(unknown);
+  }
+}
+
+void VisibleSeries::require_known(RoundRange rounds) const {
+  for (const RoundRange run : unknown.ranges()) {
+    if (intersection(run, rounds).empty()) continue;
+    throw UserError(
+        fmt::format("{}, so ask for other rounds, or ask the operator to vouch for these", doubt_about(run)));
+  }
+}
+
+Round VisibleSeries::first_unasked(const View& view) const {
+  Round start = first;
+  for (const RoundRange run : unknown.ranges()) {
+    if (run.end == unsettled_end || (start < run.first && first_occupied(view, {start, run.first}))) break;
+    start = std::max(start, run.end);
+  }
+  return start;
 }
 
 void VisibleSeries::require(RoundRange rounds) const {
+  require_known(rounds);
   if (rounds.first >= first) return;
   throw UserError("before round " + std::to_string(first) +
                   " a series added up this token's sensors with others, so start there");
 }
 
 std::string VisibleSeries::hint() const {
+  if (!unknown.empty()) return doubt_about(unknown.ranges().back()) + ", so no answer has those rounds.";
   if (mixed.empty()) return "";
   Round since = no_round;
   for (const auto& [id, rounds] : mixed) since = std::min(since, rounds.ranges().front().first);

@@ -26,8 +26,12 @@ struct VisibleSeries {
   }
   // Whether it may know the present state of the series' sensors.
   bool has_now(SeriesId id) const { return has_in(no_round - 1, id); }
-  // Throws UserError if they start before `first`.
+  // Throws UserError if the owners of any of them are unknown.
+  void require_known(RoundRange rounds) const;
+  // Likewise, and if they start before `first`.
   void require(RoundRange rounds) const;
+  // Where a query starts that names no rounds: after those of unknown owners, unless a reading comes first.
+  Round first_unasked(const View& view) const;
   // Tells of rounds that answers lack. Mostly empty.
   std::string hint() const;
 
@@ -36,6 +40,7 @@ struct VisibleSeries {
   Round first = 0;  // Earlier rounds of these series have readings of other sensors too.
   HiddenRounds hidden;
   HiddenRounds mixed;  // Those from `first` on in which the reader had sensors in the series too.
+  RoundSet unknown;    // Any series may have been the reader's in these, or another's. They are hidden.
 };
 
 // The rounds at which a series may pass from one value of a tag to another, in no order.

@@ -92,7 +92,9 @@ void convert_log(const fs::path& source, const fs::path& data_dir, const Replica
                                        ? fold_formats_1_to_7(source, disk, for_gaps, blocks)
                                    : *format == 8 ? fold_format_8(source, disk, options.has_peers, blocks)
                                                   : fold_format_9(source, disk, options.has_peers, blocks);
-    write_log(draft, disk.term(), disk.once_reached(), {disk.last(), Translation::checkpoint(state)});
+    const bool is_older = *format < last_converted_format || exists(source / converted_mark_name);
+    write_log(draft, disk.term(), disk.once_reached(),
+              {disk.last(), Translation::checkpoint(state, is_older)});
     translate_lost_log(source, draft);
   });
   spdlog::info("Converted {}", data_dir.string());

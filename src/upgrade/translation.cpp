@@ -1,10 +1,12 @@
 #include "upgrade/translation.h"
 
+#include "upgrade/former_owners.h"
+
 // Each function mirrors the `save` of the servers' class of that name. A part whose layout is still that of
 // format 9 saves itself.
 namespace grove::upgrade {
 
-Bytes Translation::checkpoint(const format_9::Replay& state) {
+Bytes Translation::checkpoint(const format_9::Replay& state, bool is_older) {
   Bytes bytes;
   ByteWriter out(bytes);
   out.number(written_format);
@@ -12,6 +14,7 @@ Bytes Translation::checkpoint(const format_9::Replay& state) {
   state.reader.save(out);
   state.activity.save(out);
   state.tokens.save(out);
+  write_unknown_owners(out, state, is_older);
   state.tags.save(out);
   encode(out, state.forks);
   state.repeats.save(out);
@@ -33,6 +36,9 @@ void Translation::write(ByteWriter& out, const format_9::Ledger& ledger) {
 
 void Translation::write(ByteWriter& out, const format_9::SeatBook& seats) { seats.save(out); }
 
-void Translation::write(ByteWriter& out, const format_9::LostLog& lost) { encode(out, lost); }
+void Translation::write(ByteWriter& out, const format_9::LostLog& lost) {
+  constexpr bool has_edits = false;
+  encode_all(out, lost, has_edits);
+}
 
 }  // namespace grove::upgrade

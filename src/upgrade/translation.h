@@ -11,7 +11,8 @@ class Translation {
  public:
   static constexpr std::uint64_t written_format = 10;
 
-  static Bytes checkpoint(const format_9::Replay& state);
+  // `is_older` says that the log was begun by a release before 0.9.0.
+  static Bytes checkpoint(const format_9::Replay& state, bool is_older = false);
   static void write(ByteWriter& out, const format_9::LostLog& lost);
 
  private:

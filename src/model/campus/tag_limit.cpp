@@ -89,7 +89,8 @@ VisiblePart::VisiblePart(const Campus& campus, const TagHistory& history, const 
     series[id] = admits(limit, campus.series[id].group);
     group_decides[id] = series[id] || rules_out(limit, campus.series[id].group);
   }
-  if (std::ranges::count(group_decides, false) == 0) return;
+  asks_sensors = std::ranges::count(group_decides, false) != 0;
+  if (!asks_sensors) return;
 
   const SensorPast past(campus, history, limit);
   std::vector<Stretch> stretches;

@@ -24,6 +24,8 @@ struct VisiblePart {
 
   // By series: whether a sensor of it has ever had the tags.
   std::vector<bool> series;
+  // If not, the groups of the series settle everything, and no change in place can matter.
+  bool asks_sensors = false;
   // A sensor in service that lacks the tags, in a series with one that has them.
   std::optional<SensorId> intruder;
   // Of each such series in which a sensor has ever lacked them. Sensors with the same past share a stretch.

@@ -347,7 +347,12 @@ void Query::choose_rounds(const HttpRequest& request, const View& view) {
   const Timeline& timeline = *view.timeline;
   const bool is_whole = window == Listing::whole_range;
   const bool has_first = first_round_given(request).has_value();
-  rounds = rounds_of(request, listing().kept_start(view, VisibleSeries(timeline, filter.limit.get()).first));
+  const VisibleSeries visible(timeline, filter.limit.get());
+  const bool names_rounds =
+      has_first || std::ranges::any_of(std::array{"to", "since", "until", "last"},
+                                       [&](const char* name) { return request.params.contains(name); });
+  rounds = rounds_of(request,
+                     listing().kept_start(view, names_rounds ? visible.first : visible.first_unasked(view)));
   // A stream of complete rows passes over what was dropped while it waited.
   if (has_first && cursor.empty()) listing().require_start(view, {rounds.first, no_round});
   const auto start_at = [&](Round round) {

@@ -72,7 +72,14 @@ std::size_t sensors_within(const Timeline& timeline, const TagChoice& limit) {
 }
 
 ChangeToken change_in(const Request& request, const TagChoice& limit) {
-  const std::string action = choice_parameter(request, "action", {"add", "revoke", "resume"});
+  const std::string action = choice_parameter(request, "action", {"add", "revoke", "resume", "vouch"});
+  const std::optional<Round> first = number_parameter(request, "from");
+  const std::optional<Round> end = number_parameter(request, "to");
+  if (action == "vouch") {
+    if (end.value_or(no_round) <= first.value_or(0)) throw UserError("to must be later than from");
+    return {.kind = Kind::vouch, .rounds = {first.value_or(0), end.value_or(no_round)}};
+  }
+  if (first || end) throw UserError("from and to are only for vouching");
   if (action == "resume") return {Kind::resume};
   ChangeToken change{action == "add" ? Kind::add : Kind::revoke, std::string(request.param("name")),
                      std::string(request.param("sha256"))};
@@ -88,11 +95,39 @@ ChangeToken change_in(const Request& request, const TagChoice& limit) {
   return change;
 }
 
+RoundSet all_of(UnknownRounds unknown) {
+  unknown.after_losses.add_all(unknown.before_tag_history);
+  return unknown.after_losses;
+}
+
+Json unknown_rounds_json(const Timeline& timeline) {
+  Json list = Json::array();
+  const auto add = [&](const RoundSet& set, const char* cause) {
+    for (const auto [first, end] : set.ranges()) {
+      const bool has_end = end != unsettled_end;
+      list.push_back({{"from", first},
+                      {"to", has_end ? Json(end) : Json()},
+                      {"since", time_text(timeline.start_of(first))},
+                      {"until", has_end ? Json(time_text(timeline.start_of(end))) : Json()},
+                      {"cause", cause}});
+    }
+  };
+  add(timeline.unknown.before_tag_history, "upgrade");
+  add(timeline.unknown.after_losses, "restore");
+  return list;
+}
+
 void commit(const Backend& backend, const Request& request, const ChangeToken& change) {
+  const auto is_vouched = [change](Collector& collector, const ReplicaStatus& replica) {
+    return collector.tokens().history() == history_of(replica.term) &&
+           !all_of(collector.unknown_owners().rounds()).overlaps(change.rounds);
+  };
   const auto is_made = [&] {
+    if (change.kind == Kind::vouch) return backend.on_loop(is_vouched);
     return ask_tokens(backend, [change](const TokenList& tokens) { return tokens.has_applied(change); });
   };
-  if (is_made()) return;
+  // A replica that has converted an earlier release's data may doubt rounds that this one does not.
+  if (change.kind != Kind::vouch && is_made()) return;
   require_leading(backend.on_loop(
       [change](Collector& collector, const ReplicaStatus&) { return collector.propose_token(change); }));
   wait_for_commit(request, is_made);
@@ -102,16 +137,18 @@ void commit(const Backend& backend, const Request& request, const ChangeToken& c
 
 void list_tokens(const Backend& backend, const Request& request, Response& response) {
   allow_only(request, {});
-  backend.require_current();
+  const View view = backend.current_view();
   const auto tokens = ask_tokens(backend, [](const TokenList& all) { return all.by_name(); });
   Json list = Json::array();
   for (const auto& [name, token] : tokens)
     list.push_back({{"name", name}, {"tags", token.tags}, {"suspended", token.is_suspended}});
-  response.set_content(answer_text({{"tokens", std::move(list)}}), json_type);
+  response.set_content(
+      answer_text({{"tokens", std::move(list)}, {"unknown_rounds", unknown_rounds_json(*view.timeline)}}),
+      json_type);
 }
 
 void change_tokens(const Backend& backend, const Request& request, Response& response) {
-  allow_only(request, {"action", "name", "sha256", "tag"});
+  allow_only(request, {"action", "name", "sha256", "tag", "from", "to"});
   const View view = backend.current_view();
   const TagChoice limit = filter_of(request, view.campus()).tags;
   const ChangeToken change = change_in(request, limit);

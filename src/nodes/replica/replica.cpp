@@ -132,6 +132,7 @@ void Replica::found_log() {
 void Replica::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
   results_.set_tag_history(collector_.tag_history());
   results_.set_forks(collector_.forks());
+  results_.set_unknown_rounds(collector_.unknown_owners().rounds());
   results_.on_applied(applied, entry, ledger);
   // A leader's log has every committed entry. The store would ignore its new ones.
   if (consensus_.leading_term() != 0 && results_.flushed() > log_.last().index) throw ResultsAhead();
@@ -179,6 +180,7 @@ Micros Replica::retention() const {
 void Replica::on_restored(LogIndex index, const Ledger& ledger) {
   results_.set_tag_history(collector_.tag_history());
   results_.set_forks(collector_.forks());
+  results_.set_unknown_rounds(collector_.unknown_owners().rounds());
   results_.on_restored(index, ledger, collector_.previews());
 }
 

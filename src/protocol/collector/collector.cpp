@@ -127,8 +127,13 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
 }
 
 bool Collector::propose_token(ChangeToken change) {
-  if (leads()) leader_->submit(std::move(change), {});
-  return leads();
+  if (!leads()) return false;
+  if (change.kind == ChangeToken::Kind::add || change.kind == ChangeToken::Kind::resume) {
+    if (ledger_.roll_call().history() != history_of(leader_->term())) return false;
+    unknown_owners().require_edits_back(*ledger_.campus(), *first_campus_);
+  }
+  leader_->submit(std::move(change), {});
+  return true;
 }
 
 bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal,

@@ -37,7 +37,7 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   bool propose_expiry(Expire command, std::stop_token withdrawal = {});
   bool propose_copy(KeepCopy command, std::stop_token withdrawal);
 
-  // Likewise, when tokens() shows it.
+  // Likewise, when tokens() or unknown_owners() shows it. Throws UserError if it comes too early.
   bool propose_token(ChangeToken change);
   // For a report that has not come through a relay. False unless this replica leads. The answer may never
   // come.

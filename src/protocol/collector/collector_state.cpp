@@ -11,15 +11,21 @@ CollectorState::Step CollectorState::apply_entry(LogIndex index, ByteView bytes,
   applied.opens_chapter = entry.opens_chapter;
   activity_.begin_entry(entry.unix_time, ledger_);
   activity_.note_term(entry.term, entry.unix_time);
-  if (const HistoryId last = ledger_.roll_call().history(); ledger_.campus() && last < history_of(entry.term))
+  if (const HistoryId last = ledger_.roll_call().history();
+      ledger_.campus() && last < history_of(entry.term)) {
     forks_.push_back({last, ledger_.final_below(), static_cast<SeriesId>(ledger_.campus()->series.size())});
+    unknown_owners_.on_new_history(ledger_, entry.unix_time);
+  }
   ledger_.enter_term(entry.term, entry.unix_time);
   tokens_.enter_history(history_of(entry.term));
   for (const Command& command : entry.commands) {
     outcomes.push_back(apply_to_ledger(command, entry.unix_time));
     repeats_.apply(command, outcomes.back(), ledger_);
     if (std::holds_alternative<SetPlan>(command)) on_plan();
-    if (const auto* change = std::get_if<ChangeToken>(&command)) tokens_.apply(*change);
+    if (const auto* change = std::get_if<ChangeToken>(&command)) {
+      tokens_.apply(*change);
+      unknown_owners_.on_token_change(*change, tokens_, ledger_, entry.unix_time);
+    }
     const auto position = static_cast<std::uint32_t>(outcomes.size() - 1);
     for_each_partial(command, [&](const Partial& partial) {
       if (std::get<bool>(outcomes.back())) activity_.on_partial(partial);
@@ -40,10 +46,13 @@ CollectorState::Step CollectorState::apply_entry(LogIndex index, ByteView bytes,
 }
 
 Ledger::Outcome CollectorState::apply_to_ledger(const Command& command, Micros unix_time) {
-  const std::shared_ptr<const Campus> before =
-      std::holds_alternative<SetCampus>(command) ? ledger_.campus() : nullptr;
+  const auto* const edit = std::get_if<SetCampus>(&command);
+  const std::shared_ptr<const Campus> before = edit != nullptr ? ledger_.campus() : nullptr;
   Ledger::Outcome outcome = ledger_.apply(command, unix_time);
-  if (before && before != ledger_.campus()) {
+  if (const auto* lost = std::get_if<LostLog>(&command)) unknown_owners_.on_lost_log(*lost, ledger_);
+  if (edit == nullptr || before == ledger_.campus()) return outcome;
+  unknown_owners_.on_edit(*edit, before.get(), ledger_, unix_time);
+  if (before) {
     auto history = std::make_shared<TagHistory>(*tag_history_);
     history->add_edit(*before, *ledger_.campus());
     tag_history_ = std::move(history);
@@ -67,6 +76,7 @@ Bytes CollectorState::save() const {
   reader_.save(out);
   activity_.save(out);
   tokens_.save(out);
+  encode(out, unknown_owners_);
   tag_history_->save(out);
   encode(out, forks_);
   repeats_.save(out);
@@ -81,6 +91,7 @@ void CollectorState::load(ByteView checkpoint) {
   reader_.load(in);
   activity_.load(in);
   tokens_.load(in);
+  decode(in, unknown_owners_);
   auto tags = std::make_shared<TagHistory>();
   tags->load(in, ledger_.campus().get());
   tag_history_ = std::move(tags);

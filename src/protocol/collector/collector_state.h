@@ -5,7 +5,7 @@
 #include "protocol/collector/collector_host.h"
 #include "protocol/collector/forks.h"
 #include "protocol/collector/repeat_book.h"
-#include "protocol/collector/token_list.h"
+#include "protocol/collector/unknown_owners.h"
 
 namespace grove {
 
@@ -31,6 +31,7 @@ class CollectorState {
   const std::shared_ptr<const TagHistory>& tag_history() const { return tag_history_; }
   const std::vector<Fork>& forks() const { return forks_; }
   const TokenList& tokens() const { return tokens_; }
+  const UnknownOwners& unknown_owners() const { return unknown_owners_; }
 
  protected:
   Ledger ledger_;
@@ -43,6 +44,7 @@ class CollectorState {
   EntryReader reader_;
   Activity activity_;
   TokenList tokens_;
+  UnknownOwners unknown_owners_;
   std::shared_ptr<const TagHistory> tag_history_ = std::make_shared<TagHistory>();
   RepeatBook repeats_;
 };

@@ -16,6 +16,7 @@ void TokenList::enter_history(HistoryId history) {
 }
 
 bool TokenList::has_applied(const ChangeToken& change) const {
+  if (change.kind == Kind::vouch) return true;
   if (change.kind == Kind::resume)
     return std::ranges::none_of(by_name_ | std::views::values, &LimitedToken::is_suspended);
   return by_name_.contains(change.name) == (change.kind == Kind::add);

@@ -10,7 +10,8 @@ struct ChangeToken {
     add,  // Unless the name is taken.
     revoke,
     resume,  // Every token that is suspended. It has no name.
-    last = resume,
+    vouch,   // The tags were right in these rounds. It has no name either.
+    last = vouch,
   };
   struct Tag {
     std::string name;
@@ -23,8 +24,16 @@ struct ChangeToken {
   std::string name;
   std::string digest;  // The log never has the token itself.
   std::vector<Tag> tags;
-
-  GROVE_FIELDS(kind, name, digest, tags)
+  RoundRange rounds;
 };
+
+inline void encode(ByteWriter& out, const ChangeToken& change) {
+  encode_all(out, change.kind, change.name, change.digest, change.tags);
+  if (change.kind == ChangeToken::Kind::vouch) encode(out, change.rounds);
+}
+inline void decode(ByteReader& in, ChangeToken& change) {
+  decode_all(in, change.kind, change.name, change.digest, change.tags);
+  if (change.kind == ChangeToken::Kind::vouch) decode(in, change.rounds);
+}
 
 }  // namespace grove

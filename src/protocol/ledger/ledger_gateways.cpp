@@ -214,6 +214,7 @@ bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
 LostLog Ledger::as_lost() const {
   LostLog lost{.is_of_restore = true, .final_below = final_below(), .journals = journals_.all()};
   lost.ids_end = campus()->sensors.size();
+  lost.edits = {roll_call_.history(), effective_rounds_};
   lost.binding_leases.emplace();
   for (const auto& [token, lease] : leases_.active()) {
     if (lease.binding) lost.binding_leases->insert(token);

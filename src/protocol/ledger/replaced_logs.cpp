@@ -18,6 +18,8 @@ LostLog ReplacedLogs::note_for(const Ledger& backup, LogPosition backup_end, con
   if (newest_ && newest_->founded_unix == backup.founded_unix() && newest_->end >= backup_end)
     lost = newest_->lost;
   lost.is_whole &= unread_ == 0;
+  // A log that was itself restored since the backup may lack edits too.
+  if (lost.edits && (unread_ != 0 || lost.edits->history != backup.roll_call().history())) lost.edits.reset();
   // Only a bundle makes rounds wait for such an edit. Without that they wait for a person.
   if (lost.is_whole && has_changed_hands(*backup.campus(), *newest_->campus))
     lost.is_whole = has_changed_hands(*backup.campus(), installed);
