@@ -180,7 +180,7 @@ void StoredSeries::for_each_table(const std::function<void()>& read) {
   }
 }
 
-void StoredSeries::read_table(std::span<const std::uint32_t> places, const store::Columns& columns,
+void StoredSeries::read_table(std::span<const std::uint32_t> places, const ChosenColumns& columns,
                               std::span<Lines> lines) {
   selection_.require_whole(view_, {rounds_.front().first, rounds_.back().end}, places);
   store::Table table;

@@ -48,7 +48,7 @@ class StoredSeries {
   // Calls `read` with rounds_ and windows_ filled, for one table at a time.
   void for_each_table(const std::function<void()>& read);
   void read_groups(std::span<const std::uint32_t> places);
-  void read_table(std::span<const std::uint32_t> places, const store::Columns& columns,
+  void read_table(std::span<const std::uint32_t> places, const ChosenColumns& columns,
                   std::span<Lines> lines);
   void add_point(Micros time, const SeriesFigures& figures, Lines& lines) const;
   void find_units();

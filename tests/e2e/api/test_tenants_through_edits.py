@@ -46,6 +46,34 @@ def test_each_tenant_of_a_floor_reads_their_own_time(clusters: Clusters, first: 
     assert "error" in by_tenant or [row["sum"] for row in by_tenant["results"]] == ["5.00"]
 
 
+def test_a_change_of_hands_leaves_the_owners_reports_as_they_were(clusters: Clusters) -> None:
+    def by_tenant(query: str) -> dict[str, tuple[int, float]]:
+        rows = ask(site, f"results?window=all&group_by=tenant&{query}")["results"]
+        return {row["group"]["tenant"]: (row["expected"], float(row["sum"])) for row in rows}
+
+    def missing(number: int) -> list[str]:
+        return [row["sensor"] for row in ask(site, f"rounds/{number}/missing?tag=tenant=x")["missing"]]
+
+    site = clusters.up(rooms(["floor"], a="x", b="x", c="y"), "--replicas", 1)
+    site.send([(0, "a", 1), (0, "b", 2), (0, "c", 4), (1, "b", 8), (1, "c", 16), (2, "a", 0)])
+    save(site, 2, b=0, c=0)
+    before = by_tenant("to=3"), by_tenant("to=3&top=1&by=mean"), missing(1)
+    assert before == ({"x": (6, 11), "y": (3, 20)}, {"y": (3, 20)}, ["a"])
+    apply(site, rooms(["floor"], a="y", b="x", c="y"))
+    save(site, 3, a=32, b=0, c=0)
+    assert (by_tenant("to=3"), by_tenant("to=3&top=1&by=mean"), missing(1)) == before
+    assert by_tenant("") == {"x": (7, 11), "y": (5, 52)}
+    assert [row["group"] for row in ask(site, "ages?tag=tenant=x")["ages"]] == [{"floor": "b"}]
+    assert [row["sensor"] for row in ask(site, "sensors?tag=tenant=x")["sensors"]] == ["b"]
+    for kind in "complete=true", "status=final":
+        sent = events(request(f"{site.api_urls()[0]}/v1/events?{kind}&group_by=tenant&to=4"))
+        rows = [row for event in sent if event["event"] in ("complete", "final")
+                for row in json.loads(event["data"])]
+        assert sorted((row["round"], row["group"]["tenant"], float(row["sum"])) for row in rows) == [
+            (0, "x", 3), (0, "y", 4), (1, "x", 8), (1, "y", 16), (2, "x", 0), (2, "y", 0), (3, "x", 0),
+            (3, "y", 32)]
+
+
 def test_a_tenants_figures_stay_through_a_stranger_and_a_new_metric(clusters: Clusters) -> None:
     site = clusters.up(rooms(["floor"], a="acme", b="acme"), "--replicas", 1)
     acme = bearer(site, "acme")

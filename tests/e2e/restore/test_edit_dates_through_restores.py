@@ -60,6 +60,7 @@ def test_each_tenant_reads_only_their_own_time_again(cleanup: ExitStack, cluster
     apply(site, let_to(tenants[-1]))
     gateway.logged("They are sent again")  # Until it has reported, the status asks only about idle sensors.
     open_gate(site)
+    site.run("token", "vouch")
     assert sums() == [10, 20, 30]
 
 
@@ -88,6 +89,7 @@ def test_a_restore_gives_no_rounds_to_the_past_tenant(cleanup: ExitStack, cluste
     open_gate(site)
     await_reading()
     site.run("token", "resume")
+    site.run("token", "vouch")
     assert (1, 1, 11) not in totals(site, acme)
 
 

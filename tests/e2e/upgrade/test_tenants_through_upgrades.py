@@ -1,0 +1,42 @@
+"""A floor changed hands under a release that kept no former tags: see tenant_sample.py."""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from clusters import Clusters
+from harness import STORED_SAMPLES, Cluster
+from tenant_rooms import ask, bearer, rooms, totals
+
+
+def upgraded(clusters: Clusters, folder: Path, sample: str) -> Cluster:
+    shutil.unpack_archive(STORED_SAMPLES / "tenants.tar.xz", folder / "samples")
+    site = clusters.up(rooms(["floor"], a="first"), "--replicas", 1)
+    site.down()
+    shutil.copy(folder / "samples" / sample / "campus.numbered", site.dir)
+    shutil.rmtree(site.dir / "data/collector-1")
+    shutil.move(folder / "samples" / sample / "replica", site.dir / "data/collector-1")
+    site.up()
+    return site
+
+
+@pytest.mark.parametrize("sample, tenant, own", [("0.8.0", "second", 10), ("converted", "third", 100)])
+def test_a_token_is_refused_the_rounds_before_the_last_unrecorded_edit(clusters: Clusters, tmp_path: Path,
+                                                                       sample: str, tenant: str,
+                                                                       own: int) -> None:
+    site = upgraded(clusters, tmp_path, sample)
+    token = bearer(site, tenant)
+    assert totals(site, token) == [(1, 1, own)]
+    assert "from round 0 to before round 1," in ask(site, "results?since=2024-01-01", token)["error"]
+    assert "outside group_by are refused from round 0 " in site.run("token", "list").stderr
+    of_floor = site.run("token", "add", "floor", "--tag", "floor=a").stdout.split()[-1]
+    assert totals(site, {"Authorization": f"Bearer {of_floor}"}, "to=2") == [(1, 1, 1), (1, 1, 10)]
+    assert site.run("token", "vouch").stderr == ""
+    assert "error" not in ask(site, "results?since=2024-01-01", token)
+
+
+def test_a_log_that_has_all_former_tags_refuses_nothing(clusters: Clusters, tmp_path: Path) -> None:
+    site = upgraded(clusters, tmp_path, "0.9.0")
+    assert totals(site, bearer(site, "third"), "from=0") == [(1, 1, 100)]
+    rows = site.results("--window", "all", "--group-by", "tenant")
+    assert {row["group"]["tenant"]: row["mean"] for row in rows} == {"first": 1, "second": 10, "third": 100}
