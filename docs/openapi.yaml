@@ -302,7 +302,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/zones:
     get:
-      summary: The time zones of some series, by their sensors' tag time_zone. It fails if a series has none.
+      summary: The time zones that some series have had, by their sensors' tag time_zone. It fails if a series had none in some rounds.
       parameters:
         - $ref: "#/components/parameters/metric"
         - $ref: "#/components/parameters/tag"
@@ -456,7 +456,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [tokens]
+                required: [tokens, unknown_rounds]
                 properties:
                   tokens:
                     type: array
@@ -466,12 +466,25 @@ paths:
                         name: {type: string}
                         tags: {type: object, additionalProperties: {type: array, items: {type: string}}}
                         suspended: {type: boolean}
+                  unknown_rounds:
+                    description: Grove cannot tell whose the sensors were in these, so tokens are refused them until somebody vouches.
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        from: {type: integer}
+                        to: {type: integer, nullable: true, description: The first round after them. Null until the tokens are resumed.}
+                        since: {type: string, description: The time of from.}
+                        until: {type: string, nullable: true, description: The time of to.}
+                        cause: {type: string, enum: [restore, upgrade], description: Those of an upgrade concern only tokens with a tag outside group_by.}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Add or revoke such a token, or resume those that a restore has suspended. It is safe to repeat.
+      summary: Add or revoke such a token, resume those that a restore has suspended, or vouch for rounds of unknown owners. It is safe to repeat.
       security: [{bearer: []}]
       parameters:
-        - {name: action, in: query, schema: {type: string, enum: [add, revoke, resume], default: add}}
+        - {name: action, in: query, schema: {type: string, enum: [add, revoke, resume, vouch], default: add}}
+        - {name: from, in: query, description: Vouch only from this round on., schema: {type: integer}}
+        - {name: to, in: query, description: Vouch only for the rounds before this one., schema: {type: integer}}
         - {name: name, in: query, schema: {type: string, maxLength: 64}}
         - {name: sha256, in: query, description: "In hex, of the new token: `limited.` and then a random text.", schema: {type: string}}
         - $ref: "#/components/parameters/tag"

@@ -20,6 +20,7 @@ class UnknownOwnersTest : public ::testing::Test {
     installed.round_period = second;
     installed.origin.reset();
     commit(SetCampus{std::make_shared<Campus>(installed)});
+    commit(GatewayReport{0, HostReport{.proposal = 1}});  // So the clock dates the edits.
     commit(ChangeToken{Kind::add, "former", "digest", {{"tenant", "former"}}});
     let_to(10, "former");
     backup = state.save();

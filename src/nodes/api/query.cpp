@@ -365,6 +365,7 @@ void Query::choose_rounds(const HttpRequest& request, const View& view) {
     const Round end = timeline.first_round_at(parse_time(*until, "until", zone_of(request)));
     rounds.end = std::min(rounds.end, edge_until(view, end));
   }
+  const Round asked_end = rounds.end;
   const auto last = text_parameter(request, "last");
   if (last) horizon = end_of_readings(view, only_final);
   if (is_whole && rounds.end == no_round) {
@@ -377,6 +378,8 @@ void Query::choose_rounds(const HttpRequest& request, const View& view) {
     start_at(horizon - std::min(count, horizon));
   }
   rounds.end = std::max(rounds.first, rounds.end);
+  // One window ends with the reader's newest reading, which may itself be in those rounds.
+  visible.require_known({rounds.first, std::max(rounds.first, asked_end)});
   if (!has_first) movable_start_ = rounds.first;
   // Said now, since a stream that fails later is tried again.
   if (request.params.contains("to") && !rounds.empty()) require_edge(view, rounds.end);

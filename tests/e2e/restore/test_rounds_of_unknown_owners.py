@@ -58,7 +58,8 @@ def test_tokens_are_refused_the_rounds_since_the_backup_until_the_operator_vouch
         wait_until(lambda: "undone an edit" in site.run("token", "resume", check=False).stderr, "a refusal")
     apply(site, let_to("next", group_by))
     gateway.logged("They are sent again")
-    open_gate(site)
+    if loses_disk:
+        open_gate(site)
     wait_until(lambda: readable(site) == 2, "the readings to count again", 60)
     report(100, 3)
 
