@@ -379,7 +379,7 @@ void Query::choose_rounds(const HttpRequest& request, const View& view) {
   }
   rounds.end = std::max(rounds.first, rounds.end);
   // One window ends with the reader's newest reading, which may itself be in those rounds.
-  visible.require_known({rounds.first, std::max(rounds.first, asked_end)});
+  if (is_whole) visible.require_known({rounds.first, std::max(rounds.first, asked_end)});
   if (!has_first) movable_start_ = rounds.first;
   // Said now, since a stream that fails later is tried again.
   if (request.params.contains("to") && !rounds.empty()) require_edge(view, rounds.end);

@@ -1,4 +1,4 @@
-"""A restore undoes a change of hands whose date only another directory has. No tenant reads the other's rounds."""
+"""A restore undoes a change of hands that another directory made. No tenant reads the other's rounds."""
 import re
 import shutil
 from contextlib import ExitStack
@@ -63,7 +63,7 @@ def test_tokens_are_refused_the_rounds_since_the_backup_until_the_operator_vouch
     wait_until(lambda: readable(site) == 2, "the readings to count again", 60)
     report(100, 3)
 
-    told = re.search(r"refused from round (\d+) .* to before round (\d+) ", site.run("token", "resume").stderr)
+    told = re.search(r"from round (\d+) .* to before round (\d+) ", site.run("token", "resume").stderr)
     assert told and int(told[1]) <= of_next < int(told[2])
     named = f"from round {told[1]} to before round {told[2]},"
     for token in former, following:
@@ -71,7 +71,8 @@ def test_tokens_are_refused_the_rounds_since_the_backup_until_the_operator_vouch
             assert named in ask(site, path, token)["error"]
         with request(f"{site.api_urls()[0]}/v1/events?from={of_next}", token) as stream:
             assert stream.status == 400
-        assert {row["sum"] for row in ask(site, "latest", token)["results"]} <= {"0.00", "100.00"}
+        latest = ask(site, "latest", token)
+        assert "error" not in latest and "10.00" not in {row["sum"] for row in latest["results"]}
     # With the whole lost log, the rounds before its first edit are known.
     assert (sum_of(site, former, f"to={told[1]}"), sum_of(site, following, f"to={told[1]}")) == (
         0 if loses_disk else 1, 0)

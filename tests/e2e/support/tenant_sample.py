@@ -3,8 +3,8 @@
 
     tenant_sample.py GROVE_OF_0_8_0 GROVE_OF_0_9_0 tests/e2e/samples/tenants.tar.xz
 
-Each tenant has one round. `0.8.0` has the first two, and `converted` is the same after 0.9.0 has converted it and
-added the third. `0.9.0` has all three, and was never converted.
+Each tenant has one round. `0.8.0` has the first two, and `converted` is the same after 0.9.0 has converted
+it and added the third. `0.9.0` has all three, and was never converted.
 """
 import json
 import shutil
@@ -20,7 +20,8 @@ TENANTS = "first", "second", "third"
 
 def go_on(grove: str, folder: Path, rounds: range, kept: Path) -> None:
     def run(*arguments: object, text: str = "") -> None:
-        subprocess.run([grove, *map(str, arguments), "--dir", folder / "run"], input=text, text=True, check=True)
+        command = [grove, *map(str, arguments), "--dir", str(folder / "run")]
+        subprocess.run(command, input=text, text=True, check=True)
 
     def write_campus(number: int) -> Path:
         (folder / "campus.json").write_text(json.dumps(rooms(["floor"], a=TENANTS[number])))
