@@ -9,13 +9,11 @@ struct AppliedEntry;
 struct Campus;
 struct LogEntry;
 
-// Adds what an entry adds to the results.
-// `final_below` is as of the entry before.
-void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry& entry, Round final_below);
+// Gives the store an entry that the ledger has applied. The store must have room. `final_below` is as of the
+// entry before. Returns what the store was told of it.
+store::Entry append_entry(store::Store& blocks, const AppliedEntry& applied, const LogEntry& entry,
+                          const Ledger& ledger, Round final_below);
 
 store::Retention retention_of(const Campus& campus);
-
-// What the store must know of an entry that the ledger has applied.
-store::Entry store_entry(LogIndex index, Micros unix_time, const Ledger& ledger);
 
 }  // namespace grove

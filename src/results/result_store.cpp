@@ -200,13 +200,9 @@ void ResultStore::on_restored(LogIndex index, const Ledger& ledger,
 void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
   Parts& parts = *parts_;
   if (!parts.changes) parts.start_at({});  // The log is being replayed from its start.
-  const store::Entry stored = store_entry(applied.index, entry.unix_time, ledger);
   const LogIndex sealed_before = sealed();
-  const bool is_taken = is_whole() && parts.blocks.append(stored, [&](store::Batch& batch) {
-    add_entry(batch, applied, entry, parts.final_below);
-    if (!applied.repeats.empty()) add_repeats(batch, applied.repeats, *ledger.campus());
-  });
-  GROVE_ASSERT(is_taken);
+  GROVE_ASSERT(is_whole());
+  const store::Entry stored = append_entry(parts.blocks, applied, entry, ledger, parts.final_below);
   parts.final_below = ledger.final_below();
   require_same_log(parts.blocks.snapshot().manifest(), std::exchange(parts.applied, applied.index), stored);
   if (sealed() != sealed_before) parts.upkeep.flush_soon();
@@ -291,6 +287,11 @@ std::uint64_t ResultStore::expiries_applied() const { return parts_->expiries_ap
 std::string ResultStore::trouble() const {
   const std::string first = parts_->exchange.trouble();
   return first.empty() ? parts_->upkeep.trouble() : first;
+}
+
+void ResultStore::flush() {
+  parts_->blocks.seal();
+  while (parts_->blocks.flush()) continue;
 }
 
 void ResultStore::keep_up() {

@@ -96,6 +96,9 @@ class ResultStore {
   // What keeps the results from being whole or kept up, or nothing.
   std::string trouble() const;
 
+  // Writes all that was applied into blocks, and waits for that. Throws UserError.
+  void flush();
+
   // For tests and benchmarks: flushes all that was applied, and does the merges and the retention that are
   // due.
   void keep_up();

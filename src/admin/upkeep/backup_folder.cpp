@@ -5,7 +5,9 @@
 #include "base/history_id.h"
 #include "io/process/upgrade.h"
 #include "io/storage/backup.h"
+#include "io/storage/content_format.h"
 #include "io/storage/disk_log.h"
+#include "nodes/replica/log_ending.h"
 #include "store/copy.h"
 
 namespace grove {
@@ -69,6 +71,13 @@ void require_continuation(const fs::path& backup, const fs::path& data_dir, cons
   if (last < earlier_last || manifest.flushed < earlier->applied()) refuse("later results than this replica");
 }
 
+// If it is damaged, the replicas replay those entries, which comes to the same.
+void join_sound_ending(const fs::path& from, const fs::path& data_dir) try {
+  join_ending(from, data_dir);
+} catch (const std::runtime_error&) {
+  return;
+}
+
 // Releases before the blocks kept old minutes there, which the converter needs.
 void copy_archive(const fs::path& from, const fs::path& to) {
   for (const char* name : {"archive.sqlite", "archive.sqlite-journal"}) {
@@ -92,8 +101,9 @@ BackupFolder::~BackupFolder() {
 
 void BackupFolder::finish_update() {
   const fs::path log = log_for(blocks_in(path_), path_);
+  if (exists(log / "log")) remove_ending(path_);
   for (const std::string_view name : std::initializer_list<std::string_view>{
-           "log", "checkpoints", storage::SyncedFile::name, storage::StateFile::name}) {
+           "log", "checkpoints", ending_name, storage::SyncedFile::name, storage::StateFile::name}) {
     if (!exists(log / name)) continue;
     remove_all(path_ / name);
     rename(log / name, path_ / name);
@@ -117,6 +127,8 @@ BackupFolder::Update BackupFolder::update_from(const fs::path& data_dir, std::sp
   if (!is_new())
     require_continuation(path_, data_dir, blocks ? blocks->manifest() : store::Manifest(), log.last);
   is_old ? copy_archive(data_dir, path_) : require_no_gap(data_dir, end_of(blocks), log);
+  if (blocks && storage::content_format(unnamed) == entry_format_version)
+    write_ending(unnamed, blocks->manifest());
   rename(unnamed, log_for(blocks, path_));
   storage::sync_folder(path_);
 
@@ -153,6 +165,8 @@ std::vector<std::string> unpack_backup(const fs::path& backup, const fs::path& d
   } else {
     copy_archive(backup, data_dir);
   }
+  if (blocks)
+    join_sound_ending(exists(log_for(blocks, backup) / "log") ? log_for(blocks, backup) : backup, data_dir);
   upgrade_replica(data_dir, false);
   require_no_gap(backup, end_of(blocks_in(data_dir)), log);
   return damaged;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/upkeep/stored_ledger.h"
+#include "io/process/upgrade.h"
 #include "io/storage/backup.h"
 #include "nodes/replica/lost_log_file.h"
 
@@ -29,9 +30,10 @@ void read_log(const fs::path& data_dir, ReplacedLogs& logs) {
   try {
     remove_all(copy);
     const LogPosition end = copy_log({&data_dir, 1}, copy).last;
+    // It is converted with the log, if that is of the last release.
+    if (exists(data_dir / lost_log_name)) copy_writable(data_dir / lost_log_name, copy / lost_log_name);
     const Ledger ledger = stored_ledger(copy);
-    logs.add(ledger, end, read_lost_log(data_dir, ledger.roll_call().history()),
-             end_of_logs_put_aside(data_dir));
+    logs.add(ledger, end, read_lost_log(copy, ledger.roll_call().history()), end_of_logs_put_aside(data_dir));
   } catch (const std::runtime_error& error) {
     // A restore is the remedy for a log that cannot be read.
     spdlog::debug("the log in {} cannot be read: {}", data_dir.string(), error.what());

@@ -75,6 +75,11 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     }
   }
 
+  void hang_up() {
+    listeners.clear();
+    while (!connections_.empty()) remove(*connections_.begin()->second);
+  }
+
   void note_protocol_error(ConnectionId id, std::string_view reason) {
     if (const Connection* connection = find(id))
       note(fmt::format("{} broke the protocol: {}", describe(connection->peer()), reason));
@@ -270,6 +275,8 @@ void TlsTransport::drive(Machine& machine) {
 void TlsTransport::wake() { state_->wake(); }
 
 void TlsTransport::reconfigure(NetworkSettings settings) { state_->configure(std::move(settings)); }
+
+void TlsTransport::hang_up() { state_->hang_up(); }
 
 void TlsTransport::set_limits(const TransportLimits& limits) { state_->limits = limits; }
 

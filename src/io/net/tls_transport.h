@@ -36,6 +36,8 @@ class TlsTransport final : public Transport {
 
   // Takes new peers, listeners and keys. Open connections stay. If it throws, nothing has changed.
   void reconfigure(NetworkSettings settings);
+  // Closes every connection and listener, so that peers need not wait for an owner that is about to end.
+  void hang_up();
   void set_limits(const TransportLimits& limits);
   // Lines for an operator, such as why a peer was turned away. At most a few a second.
   void on_note(std::function<void(std::string_view)> note);

@@ -187,6 +187,11 @@ void DiskLog::save_checkpoint(Checkpoint checkpoint) {
   start_chore([this, checkpoint = std::move(checkpoint)] { checkpoints_.save(checkpoint); });
 }
 
+void DiskLog::save_checkpoint_now(const Checkpoint& checkpoint) {
+  if (chore_.valid()) chore_.wait();
+  checkpoints_.save(checkpoint);
+}
+
 std::optional<Checkpoint> DiskLog::load_checkpoint(LogIndex index) {
   auto checkpoint = checkpoints_.newest(base().index, index);
   // If the base's own checkpoint is damaged, the next one is the best there is.

@@ -33,12 +33,16 @@ class DiskLog final : public LogStorage, public LogReader {
   // For a log that is to begin a history.
   void forget_loss();
   LogIndex synced_index() const override { return writer_->synced_index(); }
+  // Writes nothing more but what it has been given, and waits for that. Throws UserError.
+  void finish() { writer_->finish(); }
   std::size_t unsynced_bytes() const override { return writer_->unsynced_bytes(); }
   bool has_room() const override { return writer_->has_room(); }
   void append(StoredEntry entry) override;
   void truncate_after(LogIndex index) override;
   std::vector<StoredEntry> read(LogIndex first, std::size_t enough_bytes) override;
   void save_checkpoint(Checkpoint checkpoint) override;
+  // Unlike that, it waits for the disk, and is never passed over. Throws UserError.
+  void save_checkpoint_now(const Checkpoint& checkpoint);
   std::optional<Checkpoint> load_checkpoint(LogIndex index) override;
   void drop_before(LogIndex index) override;
   LogIndex newest_checkpoint_index() const { return checkpoints_.newest_index(); }

@@ -96,6 +96,11 @@ void LogWriter::write_batch() {
   synced_file_.raise(synced);
 }
 
+void LogWriter::finish() {
+  thread_ = {};
+  while (unsynced_bytes() != 0) write_batch();
+}
+
 void LogWriter::run(const std::stop_token& stop) {
   bool failing = false;
   while (!stop.stop_requested()) {

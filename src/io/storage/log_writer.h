@@ -34,6 +34,8 @@ class LogWriter {
   // These two wait for the batch in progress, and are durable on return.
   void truncate_after(LogPosition kept);
   void restart_after(LogIndex index, const std::function<void()>& while_empty);
+  // Ends the thread, and writes what is left. Nothing may be appended afterwards.
+  void finish();
 
  private:
   void run(const std::stop_token& stop);

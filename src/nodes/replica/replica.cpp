@@ -7,6 +7,7 @@
 #include "io/deploy/files.h"
 #include "io/net/time_server.h"
 #include "nodes/api/bulletin.h"
+#include "nodes/replica/log_ending.h"
 #include "nodes/replica/override.h"
 #include "planner/plan.h"
 #include "protocol/tuning.h"
@@ -57,6 +58,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       consensus_(consensus_settings(settings, *first_campus_), transport_, log_),
       collector_(first_campus_, transport_, consensus_, *this),
       housekeeping_(loop, [this] { keep_house(); }) {
+  remove_ending(data_dir_);
   consensus_.on_aside(std::bind_front(&ResultStore::on_peer_message, &results_));
   consensus_.start(collector_, results_.flushed());
   transport_.on_note(log_line);
@@ -118,6 +120,19 @@ void Replica::stop_reads() {
   reads_.changed.notify_all();
 }
 
+void Replica::finish() try {
+  transport_.hang_up();
+  log_.finish();
+  if (!results_.is_whole()) return;
+  results_.flush();
+  if (last_applied_) log_.save_checkpoint_now({*last_applied_, collector_.checkpoint()});
+  const store::Manifest blocks = read_manifest(*store::disk_folder(data_dir_ / store::folder_name));
+  write_ending(data_dir_, blocks, collector_, log_, consensus_.applied_index() + 1, log_.last().index);
+} catch (const std::runtime_error& error) {
+  log_line(
+      fmt::format("the next start will replay the end of the log, since this stop failed: {}", error.what()));
+}
+
 void Replica::post(std::function<void(Collector&, const ReplicaStatus&)> work) {
   loop_.post([this, work = std::move(work)] {
     work(collector_, consensus_.status());
@@ -136,6 +151,7 @@ void Replica::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   results_.on_applied(applied, entry, ledger);
   // A leader's log has every committed entry. The store would ignore its new ones.
   if (consensus_.leading_term() != 0 && results_.flushed() > log_.last().index) throw ResultsAhead();
+  last_applied_ = {entry.term, applied.index};
   checkpoint_at_seal(applied.index);
 }
 
@@ -178,6 +194,7 @@ Micros Replica::retention() const {
 }
 
 void Replica::on_restored(LogIndex index, const Ledger& ledger) {
+  last_applied_.reset();
   results_.set_tag_history(collector_.tag_history());
   results_.set_forks(collector_.forks());
   results_.set_unknown_rounds(collector_.unknown_owners().rounds());

@@ -41,6 +41,9 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   std::string backup_trouble() override;
   // Fails every read barrier from now on, so that the API's threads can end.
   void stop_reads();
+  // For a clean stop, once the loop has ended. It flushes the results, writes a checkpoint at the last
+  // applied entry, and an ending for any later ones. A kill or a failure meanwhile loses nothing.
+  void finish();
   // Takes new addresses and keys. Throws UserError, and then keeps the old ones.
   void reconfigure(NetworkSettings network) { transport_.reconfigure(std::move(network)); }
 
@@ -121,6 +124,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   Timer housekeeping_;
   LogMargin log_margin_;
   Micros checkpoint_due_ = 0;
+  std::optional<LogPosition> last_applied_;  // Nothing while the state is that of a checkpoint.
   std::string last_status_line_;
   std::map<PlanJob::Kind, std::future<void>> planning_;
 };

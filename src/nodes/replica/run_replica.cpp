@@ -41,7 +41,7 @@ bool serve(const std::filesystem::path& settings_file, Term resumed_term = 0) {
   const ReplicaSettings settings = read_replica_settings(settings_file);
   Replica replica(loop, settings);
   replica.resume_in(resumed_term);
-  ApiServer api(api_settings(settings), replica.results(), replica);
+  std::optional<ApiServer> api(std::in_place, api_settings(settings), replica.results(), replica);
   const auto take = [&](std::string_view part, const auto& adopt) {
     try {
       adopt(read_replica_settings(settings_file));
@@ -56,7 +56,7 @@ bool serve(const std::filesystem::path& settings_file, Term resumed_term = 0) {
     const bool has_network =
         take("the network", [&](const ReplicaSettings& changed) { replica.reconfigure(changed.network); });
     const bool has_api =
-        take("the API", [&](const ReplicaSettings& changed) { api.reload(api_settings(changed)); });
+        take("the API", [&](const ReplicaSettings& changed) { api->reload(api_settings(changed)); });
     if (has_network && has_api) spdlog::info("took the new settings");
   };
   spdlog::info("replica {} of {} started", settings.number, settings.count);
@@ -71,6 +71,8 @@ bool serve(const std::filesystem::path& settings_file, Term resumed_term = 0) {
   log_tick.set(EventLoop::now());
   loop.run();
   replica.stop_reads();
+  api.reset();
+  if (!has_minutes) replica.finish();
   return has_minutes;
 }
 
