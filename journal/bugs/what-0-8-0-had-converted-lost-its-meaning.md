@@ -10,4 +10,4 @@
 
 **Cost.** Some reading of old layouts stays in the gateway.
 
-**Test.** `test_upgrade_from_0_8.py`: `test_a_site_that_0_8_0_had_just_converted`. `OldNotes` in `tests/gateway`
+**Test.** `test_upgrade_with_blocks.py`: `test_a_site_that_0_8_0_had_just_converted`. `OldNotes` in `tests/gateway`

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Made the samples of test_upgrade.py, sites that releases 0.7.0 and 0.8.0 left in the middle of its work:
+"""Makes a sample of a site that a release left in the middle of its work, as a kill would:
 
     GROVE=RELEASE/grove tests/e2e/support/busy_sample.py tests/e2e/samples/busy-RELEASE.tar.xz
 """
@@ -59,10 +59,13 @@ class Story:
         self.site.campus_file.write_text(json.dumps(campus))
         self.site.run("apply", self.site.campus_file)
 
+    def copy_disk(self, name: str) -> None:
+        shutil.copytree(self.site.dir / "data/collector-1", self.folder / name,
+                        ignore=shutil.ignore_patterns("clock", "before-restore-*"))
+
     def keep_disk(self, name: str) -> None:
         self.site.fault("pause", "collector-1")
-        shutil.copytree(self.site.dir / "data/collector-1", self.folder / name,
-                        ignore=shutil.ignore_patterns("clock"))
+        self.copy_disk(name)
         self.site.fault("resume", "collector-1")
 
     def write(self, gateway: Gateway, *sensors_and_lags: tuple[str, int]) -> int:
@@ -91,6 +94,29 @@ class Story:
         time.sleep(3)
         last = self.write(gateway, ("held", 30), ("held-peak", 30), ("prompt", 0), ("late", 20), ("mover", 0))
         wait_until(lambda: final_below(self.site) > last, "final rounds")
+        gateway.crash()
+
+    def go_through_a_restore(self) -> None:
+        """Keeps the backup, and the disks as they are just before and just after `grove restore`."""
+        self.site.run("token", "add", "gone", "--tag", "floor=late")
+        self.site.run("token", "revoke", "gone")
+        token = self.site.run("token", "add", "tenant", "--tag", "floor=prompt").stdout
+        (self.folder / "tenant.token").write_text(token)
+        self.site.run("backup", self.folder / "backup")
+        gateway = Gateway(self.cleanup, self.site, *HTTP, "--lateness", 4, segment="bus2").ready()
+        last = self.write(gateway, ("prompt", 0), ("held", 0), ("mover", 0))
+        wait_until(lambda: final_below(self.site) > last, "final rounds")
+        gateway.crash()
+        self.site.fault("kill", "collector-1")
+        shutil.copytree(self.site.dir / "gateways/bus2", self.folder / "spool-at-restore")
+        (self.folder / "at-restore.json").write_text(json.dumps(self.acknowledged))
+        self.copy_disk("replaced")
+        self.site.run("restore", self.folder / "backup")
+        self.copy_disk("restored")
+        self.site.fault("start", "collector-1")
+        gateway.start()
+        wait_until(lambda: self.site.run("token", "resume", check=False).returncode == 0, "the replica")
+        wait_until(lambda: final_below(self.site) > last, "the end of the restore", 120)
         gateway.crash()
 
     def leave_readings_on_their_way(self) -> None:
@@ -130,18 +156,23 @@ def add_converted(sample: tarfile.TarFile, folder: Path) -> None:
 
 
 def make_sample(archive: Path, folder: Path) -> None:
+    series = int(grove("--version").stdout.split(".")[1])
+    names = ["campus.json", "answers.json", "behind", "replica", "ahead"]
     with ExitStack() as cleanup:
         story = Story(cleanup, folder)
         story.outlive_the_retention()
         story.keep_disk("behind")
         story.amend_repeats_through_an_edit()
+        if series >= 9:
+            story.go_through_a_restore()
+            names += ["tenant.token", "backup", "replaced", "restored", "spool-at-restore", "at-restore.json"]
         story.leave_readings_on_their_way()
     with tarfile.open(archive, "w:xz") as sample:
         sample.add(folder / "run/campus.numbered", "campus.numbered")
         sample.add(folder / "run/gateways/bus2", "spool")
-        for name in ("campus.json", "answers.json", "behind", "replica", "ahead"):
+        for name in names:
             sample.add(folder / name, name)
-        if (folder / "replica/blocks").exists():
+        if series >= 8:
             add_converted(sample, folder / "earlier")
 
 

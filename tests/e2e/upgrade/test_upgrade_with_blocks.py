@@ -1,5 +1,6 @@
-"""The conversion of a site that release 0.8.0 left in the middle of its work: see busy_sample.py."""
+"""The conversion of a site that 0.8.0 or 0.9.0 left in the middle of its work: see busy_sample.py."""
 import itertools
+import json
 import os
 import shutil
 import subprocess
@@ -8,14 +9,17 @@ from pathlib import Path
 
 import pytest
 
+from busy_sample import HOLD_ROUNDS
 from clusters import Clusters
+from gateway_harness import HTTP, QUICK, Gateway, final_below
 from harness import GROVE, wait_until
-from upgraded_samples import Sample, deliver_and_check, files_of, results_of
+from tenants import ask
+from upgraded_samples import Sample, check_cells, deliver_and_check, files_of, results_of
 
 
-@pytest.fixture
-def sample(clusters: Clusters) -> Sample:
-    return Sample(clusters, "0.8.0")
+@pytest.fixture(params=["0.8.0", "0.9.0"])
+def sample(clusters: Clusters, request: pytest.FixtureRequest) -> Sample:
+    return Sample(clusters, request.param)
 
 
 def test_all_results_stay_and_each_spooled_reading_counts_once(sample: Sample, cleanup: ExitStack) -> None:
@@ -24,7 +28,7 @@ def test_all_results_stay_and_each_spooled_reading_counts_once(sample: Sample, c
     sample.check_answers(site)
     site.down()
     deliver_and_check(sample, site, spool, cleanup)
-    assert (spool / "host").read_bytes()[0] > 8
+    assert (spool / "host").read_bytes()[0] > 9
 
 
 def test_replicas_that_were_behind_get_the_rest(sample: Sample) -> None:
@@ -71,17 +75,16 @@ def test_a_kill_at_any_step_changes_nothing(sample: Sample, tmp_path: Path, call
 
 
 @pytest.mark.parametrize("was_gateway_upgraded", [False, True])
-def test_a_site_that_0_8_0_had_just_converted(sample: Sample, clusters: Clusters, cleanup: ExitStack,
-                                              was_gateway_upgraded: bool) -> None:
+def test_a_site_that_the_release_had_just_converted(sample: Sample, clusters: Clusters, cleanup: ExitStack,
+                                                    was_gateway_upgraded: bool) -> None:
     earlier = Sample(clusters)
     site = earlier.stopped_lab(str(sample.folder / "replica-of-0.7.0"))
     spool = sample.folder / "spool-of-0.7.0" if was_gateway_upgraded else earlier.folder / "spool"
     deliver_and_check(earlier, site, spool, cleanup)
 
 
-def test_two_uncommitted_tails_need_no_override(clusters: Clusters) -> None:
+def test_two_uncommitted_tails_need_no_override(sample: Sample) -> None:
     """The sample has no log of a later term, so the first replica gets one by running."""
-    sample = Sample(clusters, "0.8.0")
     site = sample.stopped_lab("replica", "replica", "replica")
     site.up()
     wait_until(lambda: len({results_of(url) for url in site.api_urls()}) == 1, "a later term")
@@ -93,3 +96,31 @@ def test_two_uncommitted_tails_need_no_override(clusters: Clusters) -> None:
         site.fault("start", name)
     wait_until(lambda: site.run("results", check=False).returncode == 0, "results without an override")
     sample.check_answers(site)
+
+
+def test_the_tokens_of_0_9_0_stay_as_they_were(clusters: Clusters) -> None:
+    sample = Sample(clusters, "0.9.0")
+    site = sample.stopped_lab("replica")
+    site.up()
+    listed = site.run("token", "list").stdout
+    assert "tenant" in listed and "gone" not in listed and "suspended" not in listed
+    token = (sample.folder / "tenant.token").read_text().split()[-1]
+    status, answer = ask(f"{site.api_urls()[0]}/v1/results?from={sample.kept.start}&window=all", token)
+    assert status == 200, answer
+    assert [row["group"]["floor"] for row in json.loads(answer)["results"]] == ["prompt"]
+
+
+@pytest.mark.parametrize("disk, restores", [("restored", False), ("replaced", True), ("restored", True)])
+def test_a_restore_that_the_upgrade_interrupts_needs_no_person(clusters: Clusters, cleanup: ExitStack,
+                                                               disk: str, restores: bool) -> None:
+    """What 0.9.0 knew of its gateways, from the lost log or from its note, still ends the wait."""
+    sample = Sample(clusters, "0.9.0")
+    sample.then["acknowledged"] = json.loads((sample.folder / "at-restore.json").read_text())
+    site, spool = sample.stopped_lab(disk), sample.folder / "spool-at-restore"
+    if restores:
+        site.run("restore", sample.folder / "backup")
+    site.up()
+    Gateway(cleanup, site, *HTTP, *QUICK, "--spool", spool, "--moved-spool", segment="bus2")
+    end = max(number for _, number, _ in sample.then["acknowledged"]) + HOLD_ROUNDS
+    wait_until(lambda: final_below(site) > end, "final rounds", 120)
+    check_cells(sample, site, spool, [])
