@@ -66,25 +66,6 @@ bool Frontiers::take(const Partial& partial) {
   return true;
 }
 
-std::optional<RoundSet> Frontiers::held_of(const CoverRef& cover, const RoundSet& rounds) const {
-  const Resolution& resolution = resolve(cover);
-  if (rounds.empty() || rounds.ranges().front().first < resolution.valid.first ||
-      rounds.end() > resolution.valid.end)
-    return std::nullopt;
-  std::optional<RoundSet> missing;
-  for (const TrackId track : resolution.tracks) {
-    RoundSet own;
-    for (const RoundRange range : rounds.ranges())
-      tracks_[track].rounds.for_each_gap_in(range, [&](RoundRange gap) { own.add(gap); });
-    if (missing && own != *missing) return std::nullopt;
-    missing = std::move(own);
-  }
-  RoundSet held;
-  for (const RoundRange range : rounds.ranges())
-    missing->for_each_gap_in(range, [&](RoundRange run) { held.add(run); });
-  return held;
-}
-
 void Frontiers::add_rounds(TrackId track, RoundRange rounds) {
   tracks_[track].rounds.add(rounds);
   foremost_ = std::max(foremost_, rounds.end);

@@ -20,8 +20,6 @@ class Frontiers {
 
   // False, with nothing changed, if the partial conflicts.
   bool take(const Partial& partial);
-  // Which of `rounds` the log holds for the cover. Nothing if its sensors differ in that, or one is fenced.
-  std::optional<RoundSet> held_of(const CoverRef& cover, const RoundSet& rounds) const;
 
   // New sensors may speak from `first_round` on.
   void grow(std::size_t sensor_count, Round first_round, bool expected = true);

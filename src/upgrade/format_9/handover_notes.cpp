@@ -27,29 +27,6 @@ void HandoverNotes::take(const SeatReport& report, SegmentId segment, Micros uni
   }
 }
 
-void HandoverNotes::tell(SeatAnswer& answer, JournalId journal, SegmentId segment,
-                         const Namesakes& namesakes) const {
-  if (!answer.offer) return;
-  if (const auto known = queues_.find(segment); known != queues_.end()) {
-    for (const auto& [other, queue] : known->second) {
-      if (other != journal && queue.is_left) answer.left_queues.push_back(queue);
-    }
-  }
-  answer.offer->seats.for_each([&](SensorId sensor, const Seat&) {
-    namesakes.for_all(sensor, [&](SensorId id) {
-      for (const auto& [other, writes] : writes_) {
-        const auto found = writes.digests.find(id);
-        if (other == journal || found == writes.digests.end()) continue;
-        if (!found->second.empty()) {
-          answer.unanswered[sensor].insert(found->second.begin(), found->second.end());
-        } else if (answer.orphans.end_id() <= sensor) {
-          answer.orphans.append(sensor);
-        }
-      }
-    });
-  });
-}
-
 // The report that ended a seat had its digests.
 void HandoverNotes::note_orphans(JournalId journal, const Seats& seats) {
   seats.for_each([&](SensorId sensor, const Seat& seat) {

@@ -13,8 +13,6 @@ class HandoverNotes {
  public:
   bool is_news(const SeatReport& report, SegmentId segment) const;
   void take(const SeatReport& report, SegmentId segment, Micros unix_time);
-  // Adds what concerns the answer's offer.
-  void tell(SeatAnswer& answer, JournalId journal, SegmentId segment, const Namesakes& namesakes) const;
   void note_retired(JournalId journal, SegmentId segment);
   // Of a retired journal's lease.
   void note_orphans(JournalId journal, const Seats& seats);

@@ -10,13 +10,6 @@ using journal::HostEntry;
 // Hosts that start together must find each other before any has seats.
 constexpr Micros youth = 10 * second;
 
-Bytes bytes_of(const Journals::Entry& entry) {
-  Bytes bytes;
-  ByteWriter out(bytes);
-  encode(out, entry);
-  return bytes;
-}
-
 void list_host(Journals::Entry& entry, const HostReport& report) {
   std::vector<HostEntry>& hosts = entry.hosts;
   const auto own = std::ranges::find(hosts, report.host.name, &HostEntry::name);
@@ -93,18 +86,6 @@ bool Journals::is_within_limits(const HostReport& report) {
   return report.proposal != 0 && report.roster.wanted.size() <= Journals::max_hosts &&
          std::max({report.gateway.size(), host.name.size(), host.segment.size(), host.address.size(),
                    host.machine.size()}) <= max_report_text_bytes;
-}
-
-bool Journals::has_elder(const HostReport& report, const SeatBook& seats) const {
-  const auto age_of = [&](JournalId id) { return std::pair(entries_.at(id).begun_unix, id); };
-  for (const SegmentId segment : seats.segments_of(report.journal)) {
-    for (const auto& [key, account] : seats.accounts_in(segment)) {
-      if (age_of(key.journal) < age_of(report.journal) && is_of_gateway(entries_.at(key.journal), report) &&
-          !account.wanted.empty() && !seats.is_retired(key.journal) && seats.holds_rounds(key.journal))
-        return true;
-    }
-  }
-  return false;
 }
 
 JournalId Journals::journal_for(const HostReport& report, SegmentId segment, const SeatBook& seats,
@@ -190,23 +171,6 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
   list_host(entry, report);
   answer.hosts = entry.hosts;
   return answer;
-}
-
-std::optional<HostAnswer> Journals::peek(const HostReport& report, SegmentId segment, const SeatBook& seats,
-                                         HistoryId history, Micros unix_time) const {
-  const JournalId journal = journal_for(report, segment, seats, history, unix_time);
-  if (journal == 0) return HostAnswer{};
-  const auto found = entries_.find(journal);
-  if (journal != report.journal || found == entries_.end() || !report.roster.wanted.empty() ||
-      departed_host(report, segment, seats, history) ||
-      !awaiting_in_vain(report, *this, seats, history).empty())
-    return std::nullopt;
-  // How far a journal has come is not worth an entry of the log, since its leases show that.
-  HostReport calm = report;
-  calm.roster.committed = {};
-  Entry entry = found->second;
-  const HostAnswer answer = update(entry, journal, calm, seats, history);
-  return bytes_of(entry) == bytes_of(found->second) ? std::optional(answer) : std::nullopt;
 }
 
 HostAnswer Journals::take(const HostReport& report, SegmentId segment, SeatBook& seats, HistoryId history,

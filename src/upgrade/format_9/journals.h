@@ -18,9 +18,6 @@ class Journals {
 
   // If not, it is refused.
   static bool is_within_limits(const HostReport& report);
-  // Nothing if take() could change something.
-  std::optional<HostAnswer> peek(const HostReport& report, SegmentId segment, const SeatBook& seats,
-                                 HistoryId history, Micros unix_time) const;
   HostAnswer take(const HostReport& report, SegmentId segment, SeatBook& seats, HistoryId history,
                   Micros unix_time);
   // False unless the journal has those hosts.
@@ -29,8 +26,6 @@ class Journals {
   void recall(JournalId journal, const Entry& lost);
 
   const std::map<JournalId, Entry>& all() const { return entries_; }
-  // As in a HostAnswer. The report's journal must be known.
-  bool has_elder(const HostReport& report, const SeatBook& seats) const;
   // Whether a member is known to have its copy still, so that one which was put aside has no say.
   bool has_live_copy(JournalId journal, const SeatBook& seats, HistoryId history) const;
   // False if the pass is of a copy that a person has given up.

@@ -295,19 +295,6 @@ std::set<std::uint64_t> Leases::holders_of(const SensorSet& sensors) const {
   return tokens;
 }
 
-std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const Campus& campus,
-                                             const Namesakes& namesakes) const {
-  const Attach& attach = request.attach;
-  if (const Lease* lease = find(attach.token)) {
-    const bool is_own = lease->segment == request.segment && lease->state == LeaseState::active;
-    return is_own ? std::set{attach.token} : std::set<std::uint64_t>{};
-  }
-  if (attach.goodbye || attach.resuming || !may_claim(campus, request) ||
-      any_bound(attach.sensors, namesakes))
-    return {};
-  return holders_of(attach.sensors);
-}
-
 Lease& Leases::claim(const AttachSource& request, const Context& context) {
   const Attach& attach = request.attach;
   Lease lease{attach.token, 0, request.segment, attach.sensors};
@@ -395,13 +382,6 @@ void Leases::forget_old(const Context& context) {
     return age > min_lease_memory && (lease.state == LeaseState::released ||
                                       lease.state == LeaseState::held || (retention > 0 && age > retention));
   });
-}
-
-const std::vector<Leases::Mover>& Leases::movers() const {
-  if (!movers_.empty()) return movers_;
-  for (const auto& [token, lease] : active_) movers_.push_back({lease.first_starter, lease.sensors.size()});
-  std::ranges::sort(movers_, {}, &Mover::first_starter);
-  return movers_;
 }
 
 void Leases::save(ByteWriter& out) const {

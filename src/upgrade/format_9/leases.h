@@ -102,9 +102,6 @@ class Leases {
   bool knows_binding_lease() const;
   // The tokens of the leases that have any of these sensors' tracks.
   std::set<std::uint64_t> holders_of(const SensorSet& sensors) const;
-  // Those that the request of a source that is no gateway would end, or take up from where the log stands.
-  std::set<std::uint64_t> disturbed_by(const AttachSource& request, const Campus& campus,
-                                       const Namesakes& namesakes) const;
   // The first round that a supplement of a lease with a track may still reach, or no_round.
   Round lowest_trailing_seal() const { return trailing_seals_.empty() ? no_round : *trailing_seals_.begin(); }
 
@@ -113,7 +110,6 @@ class Leases {
     SensorId first_starter = 0;
     std::uint32_t sensor_count = 0;
   };
-  const std::vector<Mover>& movers() const;
   bool was_ever_leased(SensorId sensor) const { return sensor < holder_.size() && holder_[sensor] != 0; }
   // The end of the last round that its leases have reported or skipped.
   Round spoken_end(SensorId sensor, const Frontiers& frontiers) const;

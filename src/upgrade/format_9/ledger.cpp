@@ -94,14 +94,6 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   seats_.forget_below(final_below());
 }
 
-bool Ledger::has_overdue_finality(Micros unix_time, Micros doubted_leap) const {
-  Present next = present_;
-  const Round limit =
-      next.limit(closed_below_all(unix_time), frontiers_, strays_, outlook(unix_time - doubted_leap));
-  return roll_call_.is_due(unix_time) || limit > final_below() ||
-         std::min(next.round(), highest()) > present();
-}
-
 Round Ledger::closed_below_all(Micros unix_time) const {
   if (roll_call_.holds_rounds()) return final_below();
   return std::min(
@@ -265,25 +257,6 @@ void Ledger::keep_editable_round(const SensorSet& changing) {
     });
   });
   editable_from_ = std::min(round, latest);
-}
-
-Round Ledger::shared_present(Micros unix_time) const {
-  if (!campus()) return 0;
-  const Round timely = timely_below(unix_time);
-  if (present() <= timely || final_below() > timely) return present();
-  std::size_t on_time = 0;
-  bool has_gateway = false;
-  for_each_cohort([&](SensorRange cohort) {
-    const SensorId id = cohort.first;
-    const Lease* const binder = leases_.binder_of(id);
-    has_gateway |= binder != nullptr && binder->seating;
-    if (frontier(id) <= timely && frontier(id) >= final_below() && leases_.was_ever_leased(id) &&
-        !retired_.contains(id))
-      on_time += cohort.end - id;
-  });
-  if (has_gateway) return timely;
-  return on_time == 0 ? present()
-                      : std::clamp(frontiers_.reached_by(on_time + 1, retired_), timely, present());
 }
 
 Leases::Context Ledger::context(Micros unix_time) {

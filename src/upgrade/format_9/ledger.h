@@ -21,8 +21,8 @@ inline constexpr std::uint64_t checkpoint_format_version = 9;
 // of the log. It holds no sums: those stay in the log's accepted partials, so open rounds cost no memory.
 class Ledger {
  public:
-  // A Grant or an answer for the commands that have one, and otherwise whether the command was taken.
-  using Outcome = std::variant<bool, Grant, GatewayAnswer>;
+  // A Grant for a request of a lease, and otherwise whether the command was taken.
+  using Outcome = std::variant<bool, Grant>;
 
   // What a log of an earlier release has come to.
   struct Parts {
@@ -54,9 +54,6 @@ class Ledger {
   // Call after an entry's last command. Rounds become final only here.
   void finish_entry(bool opened_chapter, Micros unix_time);
 
-  // Whether the clock has reached a stray round or the end of a roll call, so that an empty entry is needed.
-  bool has_overdue_finality(Micros unix_time, Micros doubted_leap = 0) const;
-
   // Takes the partial unless it conflicts.
   bool offer(const Partial& partial, Micros unix_time = 0);
 
@@ -70,8 +67,6 @@ class Ledger {
   Round highest() const { return frontiers_.highest(); }
   // The same, without the stray rounds of a wrong clock.
   Round present() const { return std::max(final_below(), std::min(highest(), present_.round())); }
-  // The same, without the rounds by which some senders run ahead of a campus that goes by the clock.
-  Round shared_present(Micros unix_time) const;
   // It has had a gateway, or senders whose rounds are the clock's.
   bool goes_by_clock() const { return seats_.knows_gateway() || pace_.follows_clock(); }
   bool dates_edits_by_clock(Micros unix_time) const {
@@ -98,24 +93,8 @@ class Ledger {
     return {*campus(), *namesakes_, frontiers_, leases_, roll_call_, effective_rounds_};
   }
   const Journals& journals() const { return journals_; }
-  // The answer to a report that would change nothing, and so needs no place in the log.
-  std::optional<GatewayAnswer> peek(const GatewayReport& report, Micros unix_time) const;
-  // What a person's `grove retire` of these sensors means now.
-  Expire retirement_of(const SensorSet& sensors) const;
-  Standstill standstill_of(JournalId journal) const;
-  bool has_survivor(JournalId journal, const journal::HostName& host) const {
-    return survivors_.contains({journal, host, standstill_of(journal)});
-  }
-  // For the log that a restore puts in this one's place.
-  LostLog as_lost() const;
-  // After a restore a journal may deliver again, through a segment that it has, what it had in a former one.
-  // These give the segment that a report or a lease's request is about. Nothing if the report is not allowed.
-  std::optional<SegmentId> segment_of(const GatewayReport& report) const;
-  SegmentId segment_of(std::uint64_t token, SegmentId way) const;
   // For a request with a pass.
   bool may_deliver(const AttachSource& request) const;
-  // The leases whose readings must not be on their way when this request is applied.
-  std::set<std::uint64_t> disturbed_by(const AttachSource& request) const;
   const RollCall& roll_call() const { return roll_call_; }
   const Strays& strays() const { return strays_; }
   const StandIns& stand_ins() const { return stand_ins_; }
@@ -175,11 +154,8 @@ class Ledger {
   Grant dated(Grant grant, SegmentId segment, Micros unix_time) const;
   // These are in ledger_gateways.cpp.
   bool is_current(const SeatReport& report, SegmentId segment) const;
-  GatewayAnswer answer(HostAnswer content, const HostReport& report, Micros unix_time) const;
-  GatewayAnswer answer(const SeatReport& report, SegmentId segment, Micros unix_time) const;
   // For its first report. Its id is the token of one of its leases.
   bool is_converted_journal(JournalId journal) const;
-  CollectorNews news(Micros unix_time) const;
   void end_senders_but(const std::set<std::uint64_t>& tokens, Micros unix_time);
   void retire_gateways(const Expire& command, Micros unix_time);
   void note_taken(const Partial& partial, Micros unix_time);
@@ -198,7 +174,7 @@ class Ledger {
   bool run(const SetCampus& command, Micros unix_time);
   static bool run(const ChangeToken&, Micros) { return true; }  // It is for the TokenList.
   bool run(const SetPlan& command, Micros unix_time);
-  GatewayAnswer run(const GatewayReport& report, Micros unix_time);
+  bool run(const GatewayReport& report, Micros unix_time);
   bool run(const KeepCopy& command, Micros unix_time);
   bool run(const LostLog& lost, Micros unix_time);
   bool run(const Survivor& survivor, Micros unix_time);

@@ -56,32 +56,6 @@ bool is_outlived(const SeatReport& report, SegmentId segment, const Ledger& ledg
 
 }  // namespace
 
-std::optional<SegmentId> Ledger::segment_of(const GatewayReport& report) const {
-  const auto* const of_seats = std::get_if<SeatReport>(&report.content);
-  if (of_seats == nullptr || !of_seats->former_segment) return report.segment;
-  const SegmentId former = *of_seats->former_segment;
-  const auto has_account = [&](SegmentId segment) {
-    return seats_.accounts().contains({segment, of_seats->journal});
-  };
-  const auto is_earlier = [&](const SeatedLease& lease) {
-    return lease.order.history < roll_call_.history();
-  };
-  const bool is_in_use = former < campus()->segments.size() && !campus()->segments[former].relays.empty();
-  const bool is_allowed = roll_call_.history() != 0 && of_seats->wanted.empty() &&
-                          std::ranges::all_of(of_seats->leases, is_earlier) && has_account(report.segment) &&
-                          (has_account(former) || !is_in_use);
-  return is_allowed ? std::optional(former) : std::nullopt;
-}
-
-SegmentId Ledger::segment_of(std::uint64_t token, SegmentId way) const {
-  const Lease* const lease = leases_.find(token);
-  const bool is_former = lease != nullptr && lease->segment != way && lease->seating &&
-                         lease->seating->order.history < roll_call_.history() &&
-                         seats_.accounts().contains({way, lease->seating->journal}) &&
-                         seats_.accounts().at({lease->segment, lease->seating->journal}).wanted.empty();
-  return is_former ? lease->segment : way;
-}
-
 bool Ledger::may_deliver(const AttachSource& request) const {
   const Lease* const lease = leases_.find(request.attach.token);
   return request.pass && request.pass->history == roll_call_.history() && lease != nullptr &&
@@ -89,22 +63,6 @@ bool Ledger::may_deliver(const AttachSource& request) const {
          lease->sensors == request.attach.sensors &&
          (request.pass->is_of_former_copy() || journals_.admits(lease->seating->journal, *request.pass)) &&
          seats_.has_turn(*lease, seat_view());
-}
-
-std::set<std::uint64_t> Ledger::disturbed_by(const AttachSource& request) const {
-  const Lease* const lease = leases_.find(request.attach.token);
-  if (may_deliver(request)) {
-    const bool takes_track = !lease->has_track() && lease->has_rows_left(frontiers_);
-    return takes_track ? leases_.holders_of(lease->sensors) : std::set{lease->token};
-  }
-  const bool is_held = lease != nullptr ? lease->seating.has_value()
-                                        : seats_.has_any(request.attach.sensors, present(), seat_view());
-  return request.pass || is_held ? std::set<std::uint64_t>()
-                                 : leases_.disturbed_by(request, *campus(), *namesakes_);
-}
-
-CollectorNews Ledger::news(Micros unix_time) const {
-  return {roll_call_.history(), founded_unix_, clock_, campus()->version, unix_time, doubted_leap_};
 }
 
 bool Ledger::is_current(const SeatReport& report, SegmentId segment) const {
@@ -117,62 +75,11 @@ bool Ledger::is_current(const SeatReport& report, SegmentId segment) const {
          (account == seats_.accounts().end() || report.serial >= account->second.serial);
 }
 
-GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micros unix_time) const {
-  if (report.is_doubtful && content.roster)
-    content.open_leases = seats_.open_leases_of(content.journal, seat_view());
-  for (const SeatBook::Key key : neighbours_of(content.journal, seats_)) {
-    if (seats_.accounts().at(key).is_retired) content.predecessors.insert({key.segment, key.journal});
-  }
-  if (content.is_retired) {
-    for (const SegmentId segment : seats_.segments_of(content.journal)) {
-      if (seats_.is_given_up({segment, content.journal}, seat_view())) content.given_up.insert(segment);
-    }
-  }
-  if (content.journal != 0) {
-    for (const SegmentId segment : seats_.segments_of(content.journal)) {
-      const SeatBook::Account& account = seats_.accounts().at({segment, content.journal});
-      if (account.holds_rounds() || account.last_learned != Revision{})
-        content.leased_segments.insert(segment);
-    }
-  }
-  content.is_unsure = seats_.is_unsure(content.journal);
-  // After a restore, the elder may be one that is long gone.
-  content.has_elder =
-      report.is_primary && content.roster && seats_.awaited().empty() && journals_.has_elder(report, seats_);
-  return {news(unix_time), std::move(content)};
-}
-
-GatewayAnswer Ledger::answer(const SeatReport& report, SegmentId segment, Micros unix_time) const {
-  if (is_current(report, segment)) return {news(unix_time), seats_.answer(report, segment, seat_view())};
-  if (is_outlived(report, segment, *this)) {
-    SeatAnswer dismissal{report.serial, true};
-    for (const SeatedLease& lease : report.leases)
-      dismissal.leases.push_back({lease.token, LeaseStanding::State::delivered});
-    return {news(unix_time), std::move(dismissal)};
-  }
-  const auto account = seats_.accounts().find({segment, report.journal});
-  return {news(unix_time), SeatAnswer{account == seats_.accounts().end() ? 0 : account->second.serial}};
-}
-
 bool Ledger::is_converted_journal(JournalId journal) const {
   return !journals_.all().contains(journal) && leases_.find(journal) != nullptr;
 }
 
-std::optional<GatewayAnswer> Ledger::peek(const GatewayReport& report, Micros unix_time) const {
-  if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
-    if (is_converted_journal(of_host->journal) || prolongs_roll_call(*of_host, *this, unix_time) ||
-        !undone_retirements(*of_host, *this).empty() || seats_.shows_absence(*of_host, seat_view()))
-      return std::nullopt;
-    const auto content = journals_.peek(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
-    return content ? std::optional(answer(*content, *of_host, unix_time)) : std::nullopt;
-  }
-  const auto& of_seats = std::get<SeatReport>(report.content);
-  if (is_current(of_seats, report.segment) && seats_.is_news(of_seats, report.segment, seat_view()))
-    return std::nullopt;
-  return answer(of_seats, report.segment, unix_time);
-}
-
-GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
+bool Ledger::run(const GatewayReport& report, Micros unix_time) {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
     if (roll_call_.is_open() && !roll_call_.holds_rounds() && !journals_.all().contains(of_host->journal)) {
       complete_at_restore_ = complete_below();
@@ -181,14 +88,15 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
     if (prolongs_roll_call(*of_host, *this, unix_time)) roll_call_.begin(roll_call_.history(), unix_time);
     if (is_converted_journal(of_host->journal) && Journals::is_within_limits(*of_host))
       seats_.open_account({report.segment, of_host->journal});
-    HostAnswer content = journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
+    const HostAnswer content =
+        journals_.take(*of_host, report.segment, seats_, roll_call_.history(), unix_time);
     if (content.journal == of_host->journal && seats_.shows_absence(*of_host, seat_view()))
       seats_.note_absence(content.journal);
     for (const SeatBook::Key key : undone_retirements(*of_host, *this)) {
       keep_editable_round();
       seats_.retire_again(key, seat_context(unix_time));
     }
-    return answer(std::move(content), *of_host, unix_time);
+    return true;
   }
   const auto& of_seats = std::get<SeatReport>(report.content);
   if (is_current(of_seats, report.segment)) {
@@ -204,32 +112,11 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
       seats_.retire(key, seat_context(unix_time));
     seats_.take(of_seats, report.segment, seat_context(unix_time));
   }
-  return answer(of_seats, report.segment, unix_time);
+  return true;
 }
 
 bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
   return journals_.give_up_all_but(command.journal, command.hosts, roll_call_.history());
-}
-
-LostLog Ledger::as_lost() const {
-  LostLog lost{.is_of_restore = true, .final_below = final_below(), .journals = journals_.all()};
-  lost.ids_end = campus()->sensors.size();
-  lost.binding_leases.emplace();
-  for (const auto& [token, lease] : leases_.active()) {
-    if (lease.binding) lost.binding_leases->insert(token);
-  }
-  for (auto& [journal, entry] : lost.journals) {
-    // Only a copy that was put aside has spoken, so its hosts have left it.
-    const auto is_couriers = [&, &id = journal](SegmentId segment) {
-      const SeatBook::Account& account = seats_.accounts().at({segment, id});
-      return account.heard_in == roll_call_.history() && account.wanted.empty();
-    };
-    if (entry.keeper.roster().revision.history < roll_call_.history() &&
-        std::ranges::all_of(seats_.segments_of(journal), is_couriers))
-      entry.hosts.clear();
-  }
-  seats_.describe(lost);
-  return lost;
 }
 
 void Ledger::end_senders_but(const std::set<std::uint64_t>& tokens, Micros unix_time) {
@@ -256,13 +143,6 @@ std::vector<bool> Ledger::awaited_series() const {
   return awaited;
 }
 
-Standstill Ledger::standstill_of(JournalId journal) const {
-  Round progress = 0;
-  for (const LeaseStanding& lease : seats_.open_leases_of(journal, seat_view()))
-    progress += lease.rows.size() + lease.supplements + lease.closed_below;
-  return {journals_.all().at(journal).keeper.roster().revision, progress};
-}
-
 bool Ledger::run(const Survivor& survivor, Micros /*unix_time*/) {
   std::erase_if(survivors_, [&](const Survivor& other) {
     return other.journal == survivor.journal && other.standstill != survivor.standstill;
@@ -280,13 +160,6 @@ bool Ledger::run(const LostLog& lost, Micros unix_time) {
   seats_.recall(lost, seat_context(unix_time));
   if (lost.binding_leases) end_senders_but(*lost.binding_leases, unix_time);
   return true;
-}
-
-Expire Ledger::retirement_of(const SensorSet& sensors) const {
-  Expire command{sensors, true};
-  for (const SeatBook::Key key : seats_.accounts_for(sensors, seat_view()))
-    command.journals.insert(key.journal);
-  return command;
 }
 
 void Ledger::retire_gateways(const Expire& command, Micros unix_time) {

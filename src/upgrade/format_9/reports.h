@@ -27,16 +27,12 @@ struct RetiredPart {
   GROVE_FIELDS(segment, journal)
 };
 
-struct LeaseStanding;
-
 // How far a copy of a journal has one lease.
 struct LeaseReach {
   Round passed_below = 0;
   Round sealed_below = 0;
   std::uint64_t additions = 0;
 
-  // If not, the log has had more from a later copy.
-  bool covers(const LeaseStanding& standing) const;
   GROVE_FIELDS(passed_below, sealed_below, additions)
 };
 
@@ -129,98 +125,11 @@ struct OldLease {
   GROVE_FIELDS(token, history, incarnation, sensors, rows, supplements, closed_below)
 };
 
-// What the log has of a seated lease.
-struct LeaseStanding {
-  enum class State : std::uint8_t {
-    open,
-    delivered,
-    retired,
-    waiting,  // For an edit that a restore has undone, or for the gateway that had its sensors before.
-    last = waiting
-  };
-
-  std::uint64_t token = 0;
-  State state = State::waiting;
-  RoundSet rows;
-  std::uint64_t supplements = 0;
-  Round closed_below = 0;
-  Round first_round = 0;  // After a restore, the log may take none of its earlier rounds.
-  // If it is converted: those that had its sensors, which they name by its own ids.
-  std::vector<OldLease> old_leases;
-  Seats seats;  // If it is from before a restore, and has ended. The log takes no cell past these.
-  bool is_forgotten = false;  // It ended long ago, and the rest says nothing.
-
-  GROVE_FIELDS(token, state, rows, supplements, closed_below, first_round, old_leases, seats, is_forgotten)
-};
-
-inline bool LeaseReach::covers(const LeaseStanding& standing) const {
-  return standing.supplements <= additions &&
-         standing.rows.end() <= std::max(passed_below, standing.first_round) &&
-         standing.closed_below <= std::max({sealed_below, passed_below, standing.first_round});
-}
-
 struct HostAnswer {
   JournalId journal = 0;  // 0 if the host's journal is of another log.
   bool is_retired = false;
   std::vector<journal::HostEntry> hosts;
   std::optional<journal::RosterAnswer> roster;  // Unless it is sent to another journal.
-  std::vector<LeaseStanding> open_leases;       // If it was doubtful.
-  // Hosts of its gateway have begun an earlier journal through another segment. This one is to give way.
-  bool has_elder = false;
-  std::set<RetiredPart> predecessors;  // Of the other journals of its segments.
-  bool is_unsure = false;  // Since a restore, only a person can tell that it was not retired or outdated.
-  std::set<SegmentId> given_up;         // If it is retired: where the log takes nothing more of it.
-  std::set<SegmentId> leased_segments;  // Where it has had a lease, or has an offer.
-
-  GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder, predecessors, is_unsure, given_up,
-               leased_segments)
-};
-
-struct SensorsFrom {
-  SensorSet sensors;
-  Round round = 0;
-
-  GROVE_FIELDS(sensors, round)
-};
-
-struct SeatAnswer {
-  std::uint64_t serial = 0;  // The highest that the journal has reported.
-  bool is_taken = false;     // If not, the report was outdated, and the rest says nothing.
-  bool is_retired = false;
-  std::vector<LeaseStanding> leases;
-  // It stands until a report with a higher serial, and only a journal that is at this serial may adopt it.
-  std::optional<SeatOffer> offer;
-  std::vector<SensorsFrom> removals;  // The ids of its open seats that are out of service, and since when.
-  SensorSet held;                     // Those that it wants, and that another means to keep.
-  bool is_contested = false;          // Another gateway wants some of its sensors.
-  bool awaits_others = false;         // Since a restore. It gets no further sensors meanwhile.
-  // From the gateways that had the offer's sensors.
-  UnansweredDigests unanswered;
-  SensorSet orphans;  // Theirs was retired, so nobody knows which of its answers were lost.
-  std::vector<BrokerQueue> left_queues;
-  Handovers handovers;
-
-  GROVE_FIELDS(serial, is_taken, is_retired, leases, offer, removals, held, is_contested, awaits_others,
-               unanswered, orphans, left_queues, handovers)
-};
-
-// Part of every answer.
-struct CollectorNews {
-  HistoryId history = 0;
-  Micros founded_unix = 0;
-  RoundClock clock;
-  std::uint32_t campus_version = 0;
-  Micros unix_time = 0;
-  Micros unsettled_leap = 0;  // How much of that time the replicas cannot vouch for.
-
-  GROVE_FIELDS(history, founded_unix, clock, campus_version, unix_time, unsettled_leap)
-};
-
-struct GatewayAnswer {
-  CollectorNews news;
-  std::variant<HostAnswer, SeatAnswer> content;
-
-  GROVE_FIELDS(news, content)
 };
 
 }  // namespace grove::format_9

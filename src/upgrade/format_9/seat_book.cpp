@@ -5,41 +5,6 @@
 namespace grove::format_9 {
 namespace {
 
-LeaseStanding standing_of(const Lease& lease, const Frontiers& frontiers) {
-  using enum LeaseStanding::State;
-  const auto state = lease.binds() ? open : lease.state == LeaseState::retired ? retired : delivered;
-  return {lease.token,
-          state,
-          lease.passed(frontiers),
-          lease.supplements,
-          lease.closed_below(frontiers),
-          lease.seating->seats.find(lease.first_starter)->rounds.first};
-}
-
-// An edit has only given it another id.
-bool stays_in_segment(SensorId retired, const SeatBook::View& view) {
-  const Sensor* last = &view.campus.sensors[retired];
-  view.namesakes.for_each(retired, [&](SensorId id) {
-    const Sensor& next = view.campus.sensors[id];
-    if (next.added_in == last->retired_in && next.segment == last->segment) last = &next;
-  });
-  return !last->retired();
-}
-
-std::vector<SensorsFrom> removals_of(const SeatBook::Account& account, const SeatBook::View& view) {
-  std::vector<SensorsFrom> removals;
-  for (const std::uint64_t token : account.leases) {
-    std::map<Round, SensorSet> by_round;
-    view.leases.find(token)->seating->seats.for_each([&](SensorId id, const Seat& seat) {
-      const Sensor& sensor = view.campus.sensors[id];
-      if (seat.is_open() && sensor.retired() && !stays_in_segment(id, view))
-        by_round[service_of(sensor, view.version_starts).end].append(id);
-    });
-    for (auto& [round, sensors] : by_round) removals.push_back({std::move(sensors), round});
-  }
-  return removals;
-}
-
 // Whether its rows go on, for exactly these sensors.
 bool serves(const Lease& lease, const SensorSet& sensors) {
   bool all_are_open = lease.seating->rows_end == no_round && lease.sensors == sensors;
@@ -142,82 +107,6 @@ SensorSet SeatBook::sensors_to_offer(Key key, std::uint64_t wanted_digest, const
   });
   return !account.leases.empty() && serves(*view.leases.find(account.leases.back()), sensors) ? SensorSet()
                                                                                               : sensors;
-}
-
-bool SeatBook::is_news(const SeatReport& report, SegmentId segment, const View& view) const {
-  const auto found = accounts_.find({segment, report.journal});
-  if (found == accounts_.end()) return true;
-  const auto& [key, account] = *found;
-  const auto is_named = [&](std::uint64_t token) {
-    return std::ranges::count(report.leases, token, &SeatedLease::token) > 0;
-  };
-  // A former copy stores no serial.
-  const bool is_later = report.pass.is_of_former_copy() ? !std::ranges::all_of(account.leases, is_named)
-                                                        : report.serial > account.serial;
-  return is_later || report.wanted != account.wanted ||
-         (account.is_retired && !report.leases.empty() && !returned_.contains(key)) ||
-         account.heard_in != view.roll_call.history() || account.has_waiting_lease ||
-         notes_.is_news(report, segment) || !sensors_to_offer(key, report.wanted_digest, view).empty();
-}
-
-SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const View& view) const {
-  const Account& account = accounts_.at({segment, report.journal});
-  SeatAnswer answer{report.pass.is_of_former_copy() ? report.serial : account.serial,
-                    true,
-                    is_retired(report.journal),
-                    {},
-                    account.offer,
-                    removals_of(account, view)};
-  for (const SeatedLease& named : report.leases) {
-    using enum LeaseStanding::State;
-    const Lease* const lease = view.leases.find(named.token);
-    if (account.is_retired && account.has_waiting_lease && named.has_ended()) {
-      answer.leases.push_back({named.token, waiting});
-      continue;
-    }
-    if (lease == nullptr || !lease->seating || lease->seating->journal != report.journal) {
-      const auto state = account.is_retired                    ? retired
-                         : named.order <= account.last_learned ? delivered
-                                                               : waiting;
-      answer.leases.push_back(
-          {.token = named.token, .state = state, .is_forgotten = named.order <= account.last_learned});
-      continue;
-    }
-    answer.leases.push_back(standing_of(*lease, view.frontiers));
-    if (lease->binds() && named.has_ended() && !named.is_converted() &&
-        named.order.history < view.roll_call.history())
-      answer.leases.back().seats = lease->seating->seats;
-    if (named.is_converted())
-      answer.leases.back().old_leases =
-          view.leases.old_leases_of(lease->sensors, view.campus, view.namesakes);
-    lease->sensors.for_each([&](SensorId id) {
-      answer.is_contested = answer.is_contested || is_wanted_elsewhere(id, report.journal, view);
-    });
-  }
-  answer.handovers = handovers_to({segment, report.journal}, view);
-  notes_.tell(answer, report.journal, segment, view.namesakes);
-  if (report.wanted.end_id() > view.campus.sensors.size()) return answer;
-  report.wanted.for_each([&](SensorId id) {
-    const auto keeps_it = [&](const Holding& holding) {
-      return holding.key.journal != report.journal && holding.seat.is_open() &&
-             holding.account.wanted.contains(holding.id) && !view.campus.sensors[holding.id].retired();
-    };
-    if (view.campus.sensors[id].segment == segment && (std::ranges::any_of(holdings_of(id, view), keeps_it) ||
-                                                       view.leases.is_bound_by_sender(id, view.namesakes)))
-      answer.held.append(id);
-    answer.awaits_others |=
-        may_be_anothers({segment, report.journal}, id, view) && holdings_of(id, view).empty();
-  });
-  return answer;
-}
-
-std::vector<LeaseStanding> SeatBook::open_leases_of(JournalId journal, const View& view) const {
-  std::vector<LeaseStanding> standings;
-  for (const SegmentId segment : segments_of_.at(journal)) {
-    for (const std::uint64_t token : accounts_.at({segment, journal}).leases)
-      standings.push_back(standing_of(*view.leases.find(token), view.frontiers));
-  }
-  return standings;
 }
 
 bool SeatBook::holds_rounds(JournalId journal) const {

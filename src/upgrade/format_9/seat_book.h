@@ -35,7 +35,7 @@ class SeatBook {
     std::optional<SeatOffer> offer;
     std::vector<std::uint64_t> leases;  // The tokens of those that are open, in order.
     Revision last_learned;              // No lease up to this one is new, even if it has been forgotten.
-    bool has_waiting_lease = false;     // As in a LeaseStanding.
+    bool has_waiting_lease = false;
     bool is_retired = false;
 
     bool holds_rounds() const { return offer || !leases.empty() || has_waiting_lease; }
@@ -85,8 +85,6 @@ class SeatBook {
   // These are in seat_restores.cpp.
   void begin_history(Round clock_round, const View& view);
   void recall(const LostLog& lost, const Context& context);
-  // Adds what a restore would lose of this book.
-  void describe(LostLog& lost) const;
   // For an edit that is the last to be applied again, and for one that others will follow.
   void stop_awaiting_removed(const View& view);
   void await_later_edits(const Context& context) const;
@@ -100,20 +98,10 @@ class SeatBook {
   void give_up_unheard(const SensorSet& sensors, const Context& context);
   // A successor that a restore keeps from its offer loses no rounds by that.
   void prolong_vacancies(Micros unix_time, const View& view);
-  // What rounds wait for, apart from the gateways that are known to be missing.
-  SensorSet unheard_sensors(const View& view) const;
   bool knows_lost_log() const { return known_ids_end_.has_value(); }
-  bool has_heard_gateway_in(SegmentId segment, const View& view) const;
-  // Its gateway has been heard since a restore, and may not deliver yet.
-  bool keeps_waiting(const Lease& lease, const View& view) const;
   // Nothing if the gateways that rounds wait for may have had any sensor.
   std::optional<std::set<SegmentId>> awaited_segments(const Campus& campus) const;
   bool is_unsure(JournalId journal) const { return unsure_.contains(journal); }
-
-  // Whether take() could change anything.
-  bool is_news(const SeatReport& report, SegmentId segment, const View& view) const;
-  SeatAnswer answer(const SeatReport& report, SegmentId segment, const View& view) const;
-  std::vector<LeaseStanding> open_leases_of(JournalId journal, const View& view) const;
 
   const std::map<Key, Account>& accounts() const { return accounts_; }
   auto accounts_in(SegmentId segment) const {
@@ -177,8 +165,6 @@ class SeatBook {
   bool awaits_gateway_in(SegmentId segment) const;
   bool may_have(Key key, SensorId sensor, const View& view) const;
 
-  // A gateway that the log knows has yet to report there, and no other has.
-  bool is_away(SegmentId segment, const View& view) const;
   // Those of their segments in which a gateway can have no other sensor.
   static std::set<SegmentId> segments_named_by(const SensorSet& sensors, const View& view);
   bool has_reported(JournalId journal, const View& view) const;
@@ -199,8 +185,6 @@ class SeatBook {
   void note_stand_in(SensorId id, Seat seat, const Lease& lease, const Context& context) const;
 
   // These are in seat_handovers.cpp.
-  bool has_ended_itself(const Lease& lease, SensorId sensor, const View& view) const;
-  Handovers handovers_to(Key key, const View& view) const;
   void recall_handovers(const SeatedLease& terms, const Handovers& handovers, const Context& context);
   // Frees its rounds from `end` on, as far as they are known to be empty. Returns its new end.
   Round shorten_seat(const Lease& giver, SensorId sensor, const Seat& seat, Round end);

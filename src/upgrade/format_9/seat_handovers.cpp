@@ -4,32 +4,6 @@
 
 namespace grove::format_9 {
 
-// A retirement ends a seat too, but past the cells that this log has, and another log may have more.
-bool SeatBook::has_ended_itself(const Lease& lease, SensorId sensor, const View& view) const {
-  const Seat* const seat = lease.seating->seats.find(sensor);
-  if (seat == nullptr || seat->is_open()) return false;
-  return !is_retired(lease.seating->journal) || (lease.seating->order.history == view.roll_call.history() &&
-                                                 seat->rounds.end < lease.seating->rows.end());
-}
-
-Handovers SeatBook::handovers_to(Key key, const View& view) const {
-  Handovers handovers;
-  const std::optional<SeatOffer>& offer = accounts_.at(key).offer;
-  if (!offer) return handovers;
-  offer->seats.for_each([&](SensorId sensor, const Seat&) {
-    std::set<std::uint64_t> tokens;
-    const auto consider = [&](const Lease* lease, SensorId id) {
-      if (lease != nullptr && lease->seating && lease->seating->journal != key.journal &&
-          has_ended_itself(*lease, id, view))
-        tokens.insert(lease->token);
-    };
-    for (const Holding& holding : holdings_of(sensor, view)) consider(holding.lease, holding.id);
-    view.namesakes.for_all(sensor, [&](SensorId id) { consider(view.leases.last_holder_of(id), id); });
-    for (const std::uint64_t token : tokens) handovers[token].append(sensor);
-  });
-  return handovers;
-}
-
 void SeatBook::recall_handovers(const SeatedLease& terms, const Handovers& handovers,
                                 const Context& context) {
   const View& view = context.view;

@@ -25,19 +25,6 @@ void SeatBook::begin_history(Round clock_round, const View& view) {
   once_final_below_ = clock_round;
 }
 
-void SeatBook::describe(LostLog& lost) const {
-  lost.is_whole = unheard_.empty() && unsure_.empty();
-  lost.final_below = std::max(lost.final_below, once_final_below_);
-  if (awaits_gateways()) lost.ids_end = std::max(lost.ids_end, known_ids_end_.value_or(~SensorId{0}));
-  for (const auto& [key, account] : accounts_) {
-    if (!lost.journals.contains(key.journal)) continue;
-    lost.accounts.push_back(
-        {key.segment, key.journal, account.last_learned,
-         account.is_retired ? returned_.contains(key) : account.holds_rounds() || awaited_.contains(key),
-         account.is_retired});
-  }
-}
-
 void SeatBook::recall(const LostLog& lost, const Context& context) {
   if (lost.is_of_restore) unheard_.close_gate();
   if (lost.is_whole) {
@@ -107,27 +94,6 @@ bool SeatBook::has_reported(JournalId journal, const View& view) const {
   return segments_of_.contains(journal) && std::ranges::any_of(segments_of_.at(journal), is_heard);
 }
 
-bool SeatBook::has_heard_gateway_in(SegmentId segment, const View& view) const {
-  return std::ranges::any_of(accounts_in(segment), [&](const auto& each) {
-    return each.second.heard_in == view.roll_call.history() || is_unsure(each.first.journal);
-  });
-}
-
-bool SeatBook::is_away(SegmentId segment, const View& view) const {
-  // A new journal may be that of an emptied host, whose partner is away with the last copy.
-  const auto has_come = [&](const auto& each) {
-    const Account& account = each.second;
-    return account.heard_in == view.roll_call.history() && (!account.leases.empty() || account.is_retired);
-  };
-  return awaits_gateway_in(segment) && std::ranges::none_of(accounts_in(segment), has_come);
-}
-
-bool SeatBook::keeps_waiting(const Lease& lease, const View& view) const {
-  const JournalId journal = lease.seating->journal;
-  return is_unsure(journal) || (accounts_.at({lease.segment, journal}).heard_in == view.roll_call.history() &&
-                                may_have_successor(lease, view));
-}
-
 std::optional<std::set<SegmentId>> SeatBook::awaited_segments(const Campus& campus) const {
   if (!known_ids_end_ || *known_ids_end_ > campus.sensors.size() || !due_.empty()) return std::nullopt;
   std::set<SegmentId> segments;
@@ -168,22 +134,6 @@ void SeatBook::give_up_unheard(const SensorSet& sensors, const Context& context)
     context.roll_call.begin(view.roll_call.history(), context.of_leases.unix_time);
     context.roll_call.hold_rounds(context.of_leases.open_from);
   }
-}
-
-SensorSet SeatBook::unheard_sensors(const View& view) const {
-  std::set<JournalId> journals = unsure_;
-  if (!view.roll_call.is_open()) journals.insert(due_.begin(), due_.end());
-  SensorSet sensors;
-  // Without the newest campus, a successor may be unable to report.
-  if ((unheard_.empty() && journals.empty()) || view.roll_call.awaits_edit()) return sensors;
-  std::set<SegmentId> with_unsure;
-  for (const JournalId journal : journals)
-    with_unsure.insert(segments_of(journal).begin(), segments_of(journal).end());
-  for (SensorId id = 0; id < view.campus.sensors.size(); ++id) {
-    const SegmentId segment = view.campus.sensors[id].segment;
-    if (with_unsure.contains(segment) || (unheard_.has(id) && !is_away(segment, view))) sensors.append(id);
-  }
-  return sensors;
 }
 
 void SeatBook::prolong_vacancies(Micros unix_time, const View& view) {

@@ -97,16 +97,6 @@ void StandIns::remove(SensorId sensor, RoundRange rounds) {
   ++revision_;
 }
 
-StandInsBySensor StandIns::rounds() const {
-  StandInsBySensor copies;
-  copies.reserve(rounds_.size());
-  for (const auto& [sensor, own] : rounds_) {
-    if (!own.copy) own.copy = std::make_shared<RoundSet>(own.rounds);
-    copies.emplace_back(sensor, own.copy);
-  }
-  return copies;
-}
-
 void StandIns::save(ByteWriter& out) const {
   out.number(rounds_.size());
   for (const auto& [sensor, own] : rounds_) {

@@ -38,9 +38,6 @@ class StandIns {
     const auto own = rounds_.find(sensor);
     return own != rounds_.end() && own->second.rounds.contains(round);
   }
-  // A copy that other threads may keep. Each late reading may add a range, so sensors that have not changed
-  // share theirs with the last copy.
-  StandInsBySensor rounds() const;
   // It rises with each change, and is not stored.
   std::uint64_t revision() const { return revision_; }
 

@@ -37,14 +37,6 @@ std::uint64_t Supplement::reading_count() const {
   return count;
 }
 
-void encode(ByteWriter& out, const Supplement& supplement) {
-  encode_all(out, supplement.segment, supplement.token, supplement.first, supplement.end - supplement.first,
-             supplement.seal, supplement.repeats, supplement.repeated_below, supplement.has_gap);
-  out.number(supplement.partials.size());
-  PartialEncoder encoder;
-  for (const Partial& partial : supplement.partials) encoder.encode(out, partial);
-}
-
 void decode(ByteReader& in, Supplement& supplement) {
   decode_all(in, supplement.segment, supplement.token, supplement.first, supplement.end, supplement.seal,
              supplement.repeats, supplement.repeated_below, supplement.has_gap);

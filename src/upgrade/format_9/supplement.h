@@ -51,7 +51,6 @@ struct Supplement {
   std::uint64_t reading_count() const;
 };
 
-void encode(ByteWriter& out, const Supplement& supplement);
 void decode(ByteReader& in, Supplement& supplement);
 
 }  // namespace grove::format_9

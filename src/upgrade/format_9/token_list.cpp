@@ -36,13 +36,6 @@ void TokenList::apply(const ChangeToken& change) {
   }
 }
 
-const LimitedToken* TokenList::find(const std::string& digest) const {
-  const auto name = names_by_digest_.find(digest);
-  if (name == names_by_digest_.end()) return nullptr;
-  const LimitedToken& token = by_name_.at(name->second);
-  return token.is_suspended ? nullptr : &token;
-}
-
 void TokenList::save(ByteWriter& out) const {
   encode(out, history_);
   out.number(by_name_.size());

@@ -26,8 +26,6 @@ class TokenList {
   // Whether applying it would change nothing.
   bool has_applied(const ChangeToken& change) const;
 
-  // Null unless it is in force.
-  const LimitedToken* find(const std::string& digest) const;
   const std::map<std::string, LimitedToken>& by_name() const { return by_name_; }
 
   void save(ByteWriter& out) const;
