@@ -72,14 +72,17 @@ void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& 
   if (earlier) {
     if (!listed.fields.contains("collector")) options.collector = before.collector;
     // A deployment may be running with it.
+    options.keeps_earlier_rounds = !options.round_period || options.round_period == before.round_period;
     if (!options.round_period) options.round_period = before.round_period.value_or(Campus().round_period);
   }
+  options.origin = before.origin;
+  if (app.count("--origin") > 0) options.origin = parse_origin(app["--origin"]->as<std::string>());
+  if (app.count("--hold-amounts") > 0) options.holds_amounts = app["--hold-amounts"]->as<bool>();
   CampusFile file = import_campus(options, listed);
   // The merge would keep these too, but move them to the end of the file.
   if (before.round_period) file.round_period = before.round_period;
   if (before.grace) file.grace = before.grace;
-  file.origin = before.origin;
-  if (app.count("--origin") > 0) file.origin = parse_origin(app["--origin"]->as<std::string>());
+  file.origin = options.origin;
   note_likely_typos(file, listed.notes);
   const std::string imported = output.text_of(std::move(file));
   if (earlier && !nlohmann::json::accept(*earlier)) {
@@ -96,10 +99,11 @@ const Command command([](CLI::App& grove) {
   const auto output = std::make_shared<CampusOutput>();
   CLI::App& app = *grove.add_subcommand(
       "import", "Make or update a campus file from lists of points, links and machines in CSV");
-  app.add_option("points,--points", options->points_file,
-                 "A row for each sensor: sensor, metric, relay, and for each metric min, max, resolution. "
-                 "Optional: period, unit, scale, offset, error_codes, bands, count, segment, backup, mbps. "
-                 "Other columns become tags")
+  app.add_option(
+         "points,--points", options->points_file,
+         "A row for each sensor: sensor, metric, relay, and for each metric min, max, resolution. "
+         "Optional: period, hold_s, unit, scale, offset, error_codes, bands, count, segment, backup, mbps. "
+         "Other columns become tags")
       ->required();
   app.add_option("links,--links", options->links_file,
                  "A row for each link: a, b, mbps. Optional: a_address, b_address")
@@ -118,6 +122,11 @@ const Command command([](CLI::App& grove) {
                  "How often sensors report, such as 60 or 15min, where the column period does not say. The "
                  "shortest period is the length of a round, unless --round-ms is given")
       ->type_name("TIME");
+  app.add_option(
+         "--hold-amounts",
+         "Whether a value in a unit such as kWh or m3 stands until the next, as a meter's count does. "
+         "Say no if it is the amount of one interval")
+      ->check(CLI::IsMember({"yes", "no"}));
   app.add_option("--origin", "When round 0 starts, such as 2016-01-01. History from then on keeps its dates")
       ->type_name("DATE");
   add_decimal_mark(app, options->decimal_mark);

@@ -21,6 +21,9 @@ struct ImportOptions {
   std::optional<char> decimal_mark;
   std::optional<Micros> period;        // For sensors whose rows give none.
   std::optional<Micros> round_period;  // If the user or an earlier campus file has settled it.
+  bool keeps_earlier_rounds = false;   // That was the campus file, with which a deployment may be running.
+  std::optional<Micros> origin;
+  std::optional<bool> holds_amounts;  // Whether values in a unit such as kWh stand until the next.
 };
 
 // What the lists can speak of beyond their required columns. A new import leaves the rest of a campus file

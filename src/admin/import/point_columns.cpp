@@ -17,15 +17,15 @@ bool is_titled(std::string_view title, const std::string& pattern) {
   return letters.size() <= longest_known_title && std::regex_match(letters, std::regex(pattern));
 }
 
-PointColumns::Column find_period(Cells header) {
-  const auto found = std::ranges::find_if(header, [](std::string_view title) {
-    return is_titled(without_period_unit(title),
-                     "((report|poll|update|scan|publish|transmit|uplink)(ing)?|sampl(e|ing)|log(ging)?)?"
-                     "(period|interval)");
-  });
+// The title of a length of time may end in its unit.
+PointColumns::Column find_length(Cells header, const char* pattern) {
+  const auto found = std::ranges::find_if(
+      header, [&](std::string_view title) { return is_titled(without_period_unit(title), pattern); });
   return found == header.end() ? PointColumns::Column() : found - header.begin();
 }
 
+constexpr const char* period_titles =
+    "((report|poll|update|scan|publish|transmit|uplink)(ing)?|sampl(e|ing)|log(ging)?)?(period|interval)";
 constexpr const char* slave_titles = "(modbus)?(slave(id|addr|address)?|unitid)";
 
 }  // namespace
@@ -44,7 +44,8 @@ PointColumns::PointColumns(Cells header)
       max(find_column(header, {"max", "maximum"})),
       resolution(find_column(header, {"resolution", "step"})),
       error_codes(find_column(header, {"error_codes", "error_code"})),
-      period(missing().empty() ? find_period(header) : std::nullopt),
+      period(missing().empty() ? find_length(header, period_titles) : std::nullopt),
+      hold(missing().empty() ? find_length(header, "hold(time)?") : std::nullopt),
       sensor_unit(find_column(header, {"sensor_unit", "device_unit"})),
       scale(find_column(header, {"scale", "multiplier"})),
       offset(find_column(header, {"offset"})),
@@ -56,8 +57,8 @@ std::string PointColumns::missing() const {
 }
 
 bool PointColumns::has(Column column) const {
-  const std::array all{sensor, metric,     relay,       count,  segment,     backup, rate,   unit, min,
-                       max,    resolution, error_codes, period, sensor_unit, scale,  offset, bands};
+  const std::array all{sensor, metric,     relay,       count,  segment,     backup, rate,   unit,  min,
+                       max,    resolution, error_codes, period, sensor_unit, scale,  offset, bands, hold};
   return std::ranges::find(all, column) != all.end();
 }
 
@@ -74,6 +75,7 @@ std::string_view setting_resembling(std::string_view tag) {
       {".*offset.*|bias|intercept|correction|calibration", "offset"},
       {"uom|.+units|(eng|engineering|raw|source|native)unit|unitofmeasure(ment)?", "unit"},
       {".*(period|interval|frequency|every|(poll|scan|sample|sampling|update|report)rate).*", "period"},
+      {"h[oe]ld(s|for|value)?", "hold_s"},
       {slave_titles, "modbus_unit_id"},
       {"reg|register(addr|address|no|number)?|functioncode", "modbus_register"},
       {"datatype|registertype", "modbus_type"},

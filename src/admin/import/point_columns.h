@@ -17,7 +17,7 @@ struct PointColumns {
   bool has(Column column) const;
 
   Column sensor, metric, relay, count, segment, backup, rate, unit, min, max, resolution, error_codes, period;
-  Column sensor_unit, scale, offset, bands;
+  Column hold, sensor_unit, scale, offset, bands;
   Column modbus_register;  // It stays a tag.
 };
 

@@ -101,7 +101,7 @@ class PointList {
     if (table_.rows() - 1 > max_sensors)
       table_.fail(max_sensors + 1, fmt::format("the limit is {} sensors", max_sensors));
     for (const Column column : {columns_.min, columns_.max, columns_.resolution, columns_.period,
-                                columns_.rate, columns_.scale, columns_.offset})
+                                columns_.hold, columns_.rate, columns_.scale, columns_.offset})
       table_.study_numbers(column);
     find_tags(file, listed);
     for (const auto& [name, tag] : tags_) {
@@ -114,8 +114,9 @@ class PointList {
       for (std::size_t index = 0; index < segment.rows.size(); ++index) {
         row_ = segment.rows[index];
         CampusFile::SensorEntry& sensor = segment.sensors[index];
-        read_calibration(sensor, file.metrics[metrics_.index.at(folded(sensor.metric))], listed);
-        reporting.push_back(read_reporting(sensor));
+        const CampusFile::MetricEntry& metric = file.metrics[metrics_.index.at(folded(sensor.metric))];
+        read_calibration(sensor, metric, listed);
+        reporting.push_back(read_reporting(sensor, metric));
       }
     }
     suit_timing(reporting, options_, file, listed);
@@ -141,6 +142,7 @@ class PointList {
                                         {"segments.mbps", columns_.rate},
                                         {"sensors.count", columns_.count},
                                         {"sensors.hold_s", columns_.period},
+                                        {"sensors.hold_s", columns_.hold},
                                         {"sensors.scale", columns_.scale},
                                         {"sensors.offset", columns_.offset},
                                         {"sensors.unit", columns_.sensor_unit},
@@ -240,13 +242,22 @@ class PointList {
                                   shown(unit), shown(table_.cell(0, column))));
   }
 
-  Reporting read_reporting(CampusFile::SensorEntry& sensor) {
-    if (!cell(columns_.period).empty()) return {&sensor, read_period(table_, row_, *columns_.period)};
-    if (const std::optional<ModbusPoint> point = modbus_point_of(sensor.tags))
-      return {&sensor, point->period, true};
-    if (const std::optional<bacnet::Point> point = bacnet::point_of(sensor.tags))
-      return {&sensor, point->period, !point->subscribes};
-    return {&sensor, options_.period};
+  Reporting read_reporting(CampusFile::SensorEntry& sensor, const CampusFile::MetricEntry& metric) {
+    Reporting reporting{.sensor = &sensor, .period = options_.period, .unit = metric.unit};
+    if (const std::optional<ModbusPoint> point = modbus_point_of(sensor.tags)) {
+      reporting.period = point->period;
+      reporting.is_polled = reporting.is_read_from_device = true;
+    } else if (const std::optional<bacnet::Point> object = bacnet::point_of(sensor.tags)) {
+      reporting.period = object->period;
+      reporting.is_polled = !object->subscribes;
+      reporting.is_read_from_device = true;
+    }
+    if (!cell(columns_.period).empty()) {
+      reporting.period = read_period(table_, row_, *columns_.period);
+      reporting.is_polled = false;
+    }
+    if (!cell(columns_.hold).empty()) reporting.hold = read_period(table_, row_, *columns_.hold);
+    return reporting;
   }
 
   Decimal number_in(std::size_t column) { return table_.number(row_, column, cell(column)); }

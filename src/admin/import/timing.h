@@ -10,7 +10,10 @@ namespace grove {
 struct Reporting {
   CampusFile::SensorEntry* sensor = nullptr;
   std::optional<Micros> period;
-  bool is_polled = false;  // A poll in every round needs no hold.
+  bool is_polled = false;            // A poll in every round needs no hold.
+  bool is_read_from_device = false;  // By Modbus or BACnet.
+  std::optional<Micros> hold;        // If the row states it.
+  std::string_view unit;             // Of its metric.
 };
 
 // Sets round_ms, unless it is settled, and the grace and the holds, so that each sensor counts once a round.

@@ -194,3 +194,44 @@ def test_a_column_updates_its_tag_in_any_letter_case(tmp_path: Path) -> None:
     assert run_import(tmp_path, POINTS.replace("f1,1", "f1,7"), LINKS) == ""
     assert campus_in(tmp_path)["group_by"] == ["Floor"]
     assert [one["tags"] for one in campus_in(tmp_path)["segments"]] == [{"Floor": "7"}, {"Floor": "2"}]
+
+
+def meter_list(unit: str, period: str = "15 min", more: tuple[str, str, str] = ("", "", "")) -> str:
+    rows = ("sensor,metric,relay,unit,min,max,resolution,period", f"main,used,f1,{unit},0,1000,1,{period}",
+            "hall,t,f2,degC,0,50,1,1 min")
+    return "".join(row + end + "\n" for row, end in zip(rows, more))
+
+
+def holds_in(folder: Path) -> list[int]:
+    return [sensor["hold_s"] for sensor in sensors_in(folder).values()]
+
+
+@pytest.mark.parametrize("unit", ["kWh", "m3", "gal", "kg", "mm", "kvarh", "pulses"])
+def test_what_may_be_an_amount_is_held_only_on_the_users_word(tmp_path: Path, unit: str) -> None:
+    assert "--hold-amounts no" in run_import(tmp_path, meter_list(unit), LINKS, options="--collector hq")
+    assert not (tmp_path / "campus.json").exists()
+    for answer, hold in ("yes", 2700), ("no", 0):
+        run_import(tmp_path, meter_list(unit), LINKS, options=f"--collector hq --hold-amounts {answer}")
+        assert holds_in(tmp_path) == [hold, 180]
+    run_import(tmp_path, meter_list(unit, more=(",Hold (min)", ",20", ",0")), LINKS)
+    assert holds_in(tmp_path) == [1200, 0]
+    assert "counts once" in run_import(tmp_path, meter_list(unit, "1 min"), LINKS)
+    assert holds_in(tmp_path) == [0, 180]
+
+
+def test_a_level_is_held_and_the_import_says_so(tmp_path: Path) -> None:
+    assert "are held" in run_import(tmp_path, meter_list("kW"), LINKS, options="--collector hq")
+    assert holds_in(tmp_path) == [2700, 180]
+
+
+@pytest.mark.parametrize("zone", ["Australia/Adelaide", "Asia/Kolkata", "Asia/Kathmandu", "Asia/Tokyo"])
+def test_midnight_counts_in_its_own_day(clusters: Clusters, tmp_path: Path, zone: str) -> None:
+    points = f"sensor,metric,relay,min,max,resolution,period,hold_s,time_zone\nm,e,f1,0,999,1,1 h,0,{zone}\n"
+    said = run_import(tmp_path, points, LINKS, options="--collector hq --round-ms 3600000")
+    assert (zone in said) == (zone != "Asia/Tokyo") != (tmp_path / "campus.json").exists()
+    run_import(tmp_path, points, LINKS, options="--collector hq --origin 2024-06-01")
+    site = clusters.up(campus_in(tmp_path), "--replicas", 1)
+    rows = [f"2024-06-0{day} {hour:02}:00,m,{1 if hour else 100 * day}\n"
+            for day in (3, 4) for hour in range(24)]
+    site.run("send", "-", "--time-zone", zone, stdin="time,sensor,value\n" + "".join(rows))
+    assert [row["sum"] for row in site.results("--window", "1d", "--time-zone", zone)] == ["323", "423"]
