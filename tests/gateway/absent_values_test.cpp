@@ -10,18 +10,19 @@ namespace {
 
 // The device d has two held sensors, with these fields. Returns those whose holds the payload ends.
 std::string ended_after(std::string_view values, std::string_view payload, const std::string& first = "in",
-                        const std::string& other = "out", const std::string& mapping = "{}") {
+                        const std::string& other = "out", const std::string& mapping = "{}",
+                        const std::string& device = "d") {
   Campus campus = parse_campus(two_floors);
-  campus.sensors[0].name = "d." + first;
-  campus.sensors[1].name = "d." + other;
-  campus.sensors[2].name = "d.plain";
+  campus.sensors[0].name = device + "." + first;
+  campus.sensors[1].name = device + "." + other;
+  campus.sensors[2].name = device + ".plain";
   campus.sensors[0].hold = campus.sensors[1].hold = 60 * second;
   Mappings mappings;
   mappings.add(mapping);
   const SensorTable table(campus, std::vector<SensorId>{0, 1, 2}, {}, mappings);
   Batch batch(table, second);
-  if (!values.empty()) parse_payload("site/d", "d", values, batch);
-  parse_payload("site/d", "d", payload, batch);
+  if (!values.empty()) parse_payload("site/d", device, values, batch);
+  parse_payload("site/d", device, payload, batch);
   std::map<Slot, std::string> places;
   for (const Batch::Offer& offer : batch.offers) {
     if (const ValuePlace* const place = batch.place_of(offer)) places[offer.sensor] = place->text;
@@ -29,7 +30,7 @@ std::string ended_after(std::string_view values, std::string_view payload, const
   std::string ended;
   for (const Batch::HoldEnd& end : batch.hold_ends) {
     if (end.reach.covers(places[end.sensor]))
-      ended += (ended.empty() ? "" : " ") + table.sensors()[end.sensor].name.substr(2);
+      ended += (ended.empty() ? "" : " ") + table.sensors()[end.sensor].name.substr(device.size() + 1);
   }
   return ended;
 }
@@ -162,6 +163,23 @@ TEST(AbsentValues, AnElementThatIsOfflineSpeaksForItself) {
     EXPECT_EQ(ended_after(named, payload), "in out") << payload;
   EXPECT_EQ(ended_after(R"([{"id": "m1", "in": 1, "out": 2}])", R"([{"id": "m2", "online": false}])"),
             "in out");
+}
+
+TEST(AbsentValues, AnElementIsNotItsDeviceForBeingInItsName) {
+  const std::string values = R"([{"name": "1", "value": 1}, {"name": "2", "value": 2}])";
+  for (const char* const device : {"floor1", "site.1", "1st"}) {
+    for (const char* const status : {R"("online": false)", R"("status": "fault")"})
+      EXPECT_EQ(ended_after(values, fmt::format(R"([{{"name": "1", {}}}])", status), "1", "2", "{}", device),
+                "1")
+          << device;
+  }
+  EXPECT_EQ(ended_after(values, R"([{"name": "oil", "status": "fault"}])", "1", "2", "{}", "boiler"), "");
+  EXPECT_EQ(ended_after(values, R"([{"name": "boiler", "status": "fault"}])", "1", "2", "{}", "site.boiler"),
+            "1 2");
+}
+
+TEST(AbsentValues, ANumberThatNamesAnElementIsNoValue) {
+  EXPECT_EQ(ended_after(R"([{"name": "7", "in": 1}])", R"([{"name": "8", "quality": "bad"}])"), "in");
 }
 
 TEST(AbsentValues, AnElementsStatusSparesWhatItsListHasFromAnotherAddress) {

@@ -96,8 +96,8 @@ void suit_timing(const std::vector<Reporting>& rows, const ImportOptions& option
   const Campus defaults;
   const std::optional<Micros> shortest = suitable_round(rows);
   const LocalDays days(rows, options.origin);
-  const auto suitable = shortest ? std::optional(days.fitting(*shortest)) : std::nullopt;
-  const Micros round = options.round_period.value_or(suitable.value_or(defaults.round_period));
+  const Micros suitable = days.fitting(shortest.value_or(defaults.round_period));
+  const Micros round = options.round_period.value_or(suitable);
   require_whole_days(days, round, options, listed);
   std::string about_rounds = fmt::format("rounds last {} ms", in_ms(round));
   if (!options.round_period && shortest) {
@@ -111,10 +111,10 @@ void suit_timing(const std::vector<Reporting>& rows, const ImportOptions& option
         "nothing says how often the sensors report, so rounds last {} ms and no value is held. That length "
         "cannot change once the deployment has started: give a column \"period\", --period or --round-ms",
         in_ms(round)));
-  } else if (suitable > round && !listed.fields.contains("round_ms")) {
+  } else if (shortest && suitable > round && !listed.fields.contains("round_ms")) {
     listed.notes.push_back(fmt::format(
         "the campus file keeps its rounds of {} ms. If no deployment has started with it, give --round-ms {}",
-        in_ms(round), in_ms(*suitable)));
+        in_ms(round), in_ms(suitable)));
   } else if (shortest && *shortest < round) {
     listed.notes.push_back(fmt::format(
         "rounds last {} ms, so a sensor that reports every {} ms counts with its newest value in each",

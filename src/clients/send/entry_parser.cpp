@@ -427,8 +427,12 @@ UnitEvidence::Ruling EntryParser::rule_on_unit(const Measurement& measurement, S
 void EntryParser::add_mentions(UnitEvidence& evidence, SensorId sensor, const Columns::Values& values) const {
   for (const auto& [column, unit] : stray_units_) {
     const std::string& title = columns_.titles[column];
-    evidence.mention(
-        {spelling_of(unit), title, distance_of_row, title.empty() ? "a column with no title" : "the column"});
+    const UnitEvidence::Claim claim{spelling_of(unit), title, distance_of_row,
+                                    title.empty() ? "a column with no title" : "the column"};
+    evidence.mention(claim);
+    if (columns_.values.size() == 1 &&
+        ends_in_other_unit(cell(column), recall<find_unit>(campus_.metric_of(sensor).unit)))
+      evidence.mention_other_quantity(claim);
   }
   if (!units_in_rows_.empty() && units_in_rows_[sensor] != nullptr &&
       (!values.unit_column || cell(*values.unit_column).empty()))

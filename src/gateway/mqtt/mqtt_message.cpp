@@ -62,9 +62,11 @@ bool says_offline(const Message& message, const Mapping& mapping) {
 }
 
 // An element that is offline speaks for itself, unless it is the device or its state.
-StatusReach reach_of_offline(const Message& message) {
+StatusReach reach_of_offline(const Message& message, const SensorTable& table) {
   const std::string_view name = message.objects[0].name;
-  if (name.empty() || message.device.find(name) != std::string_view::npos ||
+  std::string storage;
+  if (name.empty() ||
+      (is_part_of(name, message.device) && !table.match(nullptr, message.device, name, storage)) ||
       std::ranges::count(message.fields, name, &Message::Field::path) > 0)
     return {};
   return {StatusReach::Kind::unless_named, "", {place_of_element(name)}};
@@ -89,7 +91,7 @@ void parse_json_payload(std::string_view topic, std::string_view device, std::st
       const std::optional<std::string_view> subject = subject_of(topic, message.device);
       batch.end_holds_by_message(subject.value_or(message.device), mapping);
       for (Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(earlier_ends))
-        end.reach = subject ? StatusReach() : reach_of_offline(message);
+        end.reach = subject ? StatusReach() : reach_of_offline(message, batch.table());
     } else {
       batch.end_holds_by_status(message, mapping);
     }

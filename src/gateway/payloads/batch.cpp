@@ -114,6 +114,7 @@ void Batch::add(const Message& message, const Mapping& mapping) {
     }
   }
   if (has_former_settings) derivations_.clear();  // It is no model for others.
+  if (has_ignored) refuse_passed_over(message, mapping, earlier_offers);
   note_unused(message, mapping, names_a_sensor);
   if (offers.size() > earlier_offers || loss_count > earlier_losses) return;
   if (!has_refused_in_message_) {
@@ -121,6 +122,31 @@ void Batch::add(const Message& message, const Mapping& mapping) {
   } else if (loss_count++ == 0) {
     first_loss = fmt::format("{}: {}", telling_refusal_.name, telling_refusal_.verdict);
     if (!telling_refusal_.cause.empty()) first_loss += ": " + telling_refusal_.cause;
+  }
+}
+
+// The campus says that such a field is a reading, and the mapping that it is none. Only the user's own
+// `ignore` settles that. A guessed mapping's caller refuses these itself.
+void Batch::refuse_passed_over(const Message& message, const Mapping& mapping, std::size_t first_offer) {
+  if (mapping.is_guess) return;
+  for (const Message::Field& field : message.fields) {
+    const bool is_ignored = matches(mapping.ignore, field.path);
+    if (field.is_tag || (is_ignored ? !mapping.is_ready : mapping.field_name(field.path).has_value()))
+      continue;
+    const bool is_attribute = !is_ignored && message.objects[field.object].key == "attributes";
+    const std::string_view name =
+        is_attribute ? field.key : mapping.field_name(field.path).value_or(field.path);
+    const std::optional<SensorTable::Match> match = table_.match(nullptr, message.device, name, name_);
+    if (!match || name == sole_field ||
+        std::ranges::count(std::span(offers).subspan(first_offer), match->sensor, &Offer::sensor) > 0)
+      continue;
+    const std::string& sensor = table_.sensors()[match->sensor].name;
+    std::string cause = fmt::format(
+        R"(its mapping passes over the field {}; use a mapping that reads it, or that has it in "ignore")",
+        shown(field.path));
+    if (loss_count++ == 0)
+      first_loss = fmt::format("{}: {}: {}", sensor, to_string(Verdict::unknown_sensor), cause);
+    refuse(sensor, {Verdict::unknown_sensor, std::move(cause)});
   }
 }
 
@@ -510,7 +536,9 @@ StatusReach::Kind Batch::reach_of(const Annotation& status, const Message& messa
   const std::string_view item = message.objects[status.field->object].name;
   const auto is_other_value = [&](const auto& unmatched) {
     const Message::Field& field = *unmatched.first;
-    if (field.object != status.field->object) return false;
+    // The field that names an element is no value, even if the name is a number.
+    if (field.object != status.field->object || (!item.empty() && field.text.data() == item.data()))
+      return false;
     return (!item.empty() && field.key == item) ||
            (status.role == Role::quality && (is_of_other_point(field, unmatched.second, message) ||
                                              is_value_of_opc_node(field, *status.field, message)));
@@ -519,12 +547,10 @@ StatusReach::Kind Batch::reach_of(const Annotation& status, const Message& messa
     return table_.is_held(own->sensor) ? all : none;
   if (status.subject.empty() && std::ranges::any_of(unmatched_, is_other_value)) return none;
   const std::string_view name = status.field->object != 0 && item.empty() ? status.subject : item;
-  if (name.empty() || message.device.find(name) != std::string_view::npos) return all;
+  if (name.empty() || is_part_of(name, message.device)) return all;
   if (const auto match = table_.match(device, message.device, name, name_))
     return table_.is_held(match->sensor) ? all : none;
-  const auto is_under_item = [&](const auto& held) {
-    return fmt::format(".{}.", held.second).find(fmt::format(".{}.", item)) != std::string::npos;
-  };
+  const auto is_under_item = [&](const auto& held) { return is_part_of(item, held.second); };
   if (item.empty() || std::ranges::any_of(table_.held_fields_of(message.device), is_under_item)) return all;
   return status.role == Role::quality ? if_labelled : unless_named;
 }

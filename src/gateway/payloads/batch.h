@@ -206,6 +206,7 @@ class Batch {
   void end_absent_holds(const Message& message, const Mapping& mapping,
                         std::span<const StatusReach::Kind> reaches, StatusReach::Kind least,
                         std::vector<std::pair<Slot, std::string_view>>& absent);
+  void refuse_passed_over(const Message& message, const Mapping& mapping, std::size_t first_offer);
   void note_unused(const Message& message, const Mapping& mapping, bool names_a_sensor);
   std::string_view name_for(const Message& message, std::string_view field);
   const std::vector<NamedUnit>& units_of_measurement(const Message& message, const Mapping& mapping);

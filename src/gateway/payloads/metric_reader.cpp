@@ -8,7 +8,8 @@ MetricReader::MetricReader(const Metric& metric)
     : name_(metric.name),
       unit_spelling_(metric.unit),
       unit_(find_unit(metric.unit)),
-      takes_truth_(metric.min.units == 0 && (metric.unit.empty() || metric.max == Decimal{1, 0})),
+      is_switch_(metric.min.units == 0 && metric.max == Decimal{1, 0}),
+      takes_truth_(is_switch_ || (metric.min.units == 0 && metric.unit.empty())),
       plain_(metric),
       converting_(metric) {}
 

@@ -23,6 +23,8 @@ class MetricReader {
   bool is_in(const Unit* unit) const { return unit == unit_; }
   // Whether true and false may stand for 1 and 0. For a temperature they would be a misreading.
   bool takes_truth() const { return takes_truth_; }
+  // Whether it runs from 0 to 1.
+  bool is_switch() const { return is_switch_; }
 
  private:
   bool needs_no_conversion(const Measurement& measurement) const;
@@ -30,6 +32,7 @@ class MetricReader {
   const std::string name_;
   const std::string unit_spelling_;
   const Unit* const unit_;
+  const bool is_switch_;
   const bool takes_truth_;
   const ValueParser plain_;
   mutable std::mutex mutex_;

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "gateway/payloads/text.h"
+#include "gateway/payloads/value_place.h"
 #include "model/campus/json_value.h"
 #include "model/readings/stated_factor.h"
 #include "model/readings/unit_evidence.h"
@@ -85,6 +86,30 @@ StatedTime stated_time(const ReadingContext& reading, Micros arrival) {
 
 // Quantity
 
+// As in "hall_co" and "hallCo", and unlike "corridor".
+bool has_as_word(std::string_view name, std::string_view word) {
+  const auto starts_word = [&](std::size_t at) {
+    return at == 0 || at == name.size() || !absl::ascii_isalpha(name[at - 1]) ||
+           !absl::ascii_islower(name[at]);
+  };
+  for (std::size_t at = name.find(word); at != name.npos; at = name.find(word, at + 1)) {
+    if (starts_word(at) && starts_word(at + word.size())) return true;
+  }
+  return false;
+}
+
+// If it has none, only the fields beside it can say what it measures. Its sensor may be named by a place in a
+// list, which the next message fills with something else.
+bool has_telling_key(const ReadingContext& reading) {
+  const Message::Field& field = reading.field;
+  if (is_value_key(field.key) || field.key == "v") return false;
+  if (reading.annotations.empty() && field.object == 0) return true;
+  if (recall<is_general_key_of_value>(field.key)) return false;
+  const Message::Object& object = reading.message.objects[field.object];
+  return object.position.count == 0 || field.key == object.name || recall<names_any_quantity>(field.key) ||
+         !recall<units_in_name>(field.key).empty() || reading.annotations.has_other_number(field);
+}
+
 // As in "humidity,sensor=hall value=45". A measurement that the sensor's name has is only that name.
 bool measures_another_quantity(const ReadingContext& reading) {
   const std::string_view measurement = reading.message.measurement;
@@ -93,7 +118,7 @@ bool measures_another_quantity(const ReadingContext& reading) {
   if (measurement.empty() || (reading.mapping.unit && reading.mapping.unit->empty()) ||
       !is_name_of_another_quantity(measurement, metric.name(), metric.unit()))
     return false;
-  if (device.find(measurement) != device.npos || measurement.substr(measurement.find('.') + 1) == device)
+  if (has_as_word(device, measurement) || measurement.substr(measurement.find('.') + 1) == device)
     return false;
   // A tag such as type=voltage knows better.
   return std::ranges::none_of(reading.annotations.all(), [](const Annotation& one) {
@@ -119,6 +144,12 @@ Quality judge(const Annotation& annotation, Scope scope, const ReadingContext& r
   // BACnet's flags are in alarm, fault, overridden and out of service.
   if (annotation.role == Role::flags && starts_like(field.key, "status") &&
       (field.path.ends_with(".0") || field.path.ends_with(".2")))
+    return Quality::good;
+  // Zigbee2MQTT writes a switch so, whatever the switch is called. It tells of presence in a topic of its
+  // own.
+  if (annotation.role == Role::valid && (field.text == "ON" || field.text == "OFF") &&
+      ((reading.mapping.is_for_zigbee2mqtt() && !reading.mapping.is_guess) ||
+       reading.annotations.has_link_quality()))
     return Quality::good;
   if (field.key == "q" && field.text == "false") return Quality::bad;
   if (annotation.basis == Annotation::Basis::text) {
@@ -239,6 +270,29 @@ std::string_view unit_of_zigbee_voltage(const ReadingContext& reading) {
   return !is_zigbee || !number ? "" : to_double(*number) > max_mains_volts ? "mV" : "V";
 }
 
+bool is_state_of_home_assistant(const ReadingContext& reading) {
+  // Tags come first, and the search is short, since each field of a long line may ask.
+  const auto has_tag = [&](std::string_view key) {
+    return std::ranges::count(reading.message.fields | std::views::take(32), key, &Message::Field::key) > 0;
+  };
+  return !reading.message.measurement.empty() && reading.field.key == sole_field && has_tag("entity_id") &&
+         has_tag("domain");
+}
+
+// Beside a state such as "off" or "open", Home Assistant writes the value 0 or 1, which measures nothing.
+std::optional<Objection> check_state_word(const ReadingContext& reading) {
+  if (!is_state_of_home_assistant(reading)) return std::nullopt;
+  const Scope all = reading.annotations.all();
+  const auto found = std::ranges::find(all, "state", [](const Annotation& one) { return one.field->key; });
+  if (found == all.end() || found->field->is_tag || NumberText::scan(found->text())) return std::nullopt;
+  const Message::Field* const state = found->field;
+  const MetricReader& metric = *reading.match.metric;
+  if (metric.is_switch() || (metric.takes_truth() && truth_of(state->text))) return std::nullopt;
+  return Objection{Verdict::not_a_number,
+                   fmt::format("its value only stands for the state {}, which suits a metric from 0 to 1",
+                               shown(state->text))};
+}
+
 // Home Assistant names a line after its entity's unit, whatever that is. Only an entity with none gets a
 // name.
 bool is_measured_in_unknown_unit(const ReadingContext& reading) {
@@ -246,13 +300,8 @@ bool is_measured_in_unknown_unit(const ReadingContext& reading) {
   const auto is_of_name = [](char letter) {
     return absl::ascii_isalnum(letter) || letter == '_' || letter == '.' || letter == '-';
   };
-  const auto has_tag = [&](std::string_view key) {
-    return std::ranges::count(reading.message.fields | std::views::take(32), key, &Message::Field::key) > 0;
-  };
-  if (measurement.empty() || reading.field.key != sole_field ||
-      (reading.mapping.unit && reading.mapping.unit->empty()))
-    return false;
-  return has_tag("entity_id") && has_tag("domain") &&
+  if (reading.mapping.unit && reading.mapping.unit->empty()) return false;
+  return is_state_of_home_assistant(reading) &&
          (measurement.size() <= 3 ||
           !std::ranges::all_of(measurement.substr(0, max_key_bytes), is_of_name)) &&
          recall<find_unit>(measurement) == nullptr;
@@ -307,6 +356,10 @@ class UnitSearch {
     UnitEvidence::Claim claim{unit_of(annotation), annotation.field->path, distance + unkeyed};
     const Unit* const unit = recall<find_unit>(claim.unit);
     const bool fits = measure_the_same(unit, metric_.unit());
+    if (annotation.basis != Annotation::Basis::key && annotation.field->object == reading_.field.object &&
+        !reading_.annotations.has_other_number(reading_.field) &&
+        ends_in_other_unit(annotation.text(), metric_.unit()))
+      return evidence_.mention_other_quantity(claim);
     if (bearing == Bearing::possible || annotation.basis == Annotation::Basis::phrase ||
         may_be_for_display(annotation, reading_)) {
       // A lone "unit" may be a flat or a Modbus address.
@@ -463,7 +516,14 @@ std::optional<Micros> time_of_message(const Annotations& annotations, const Mapp
 }
 
 std::optional<Objection> ReadingContext::check_quantity() const {
-  if (!is_value_key(field.key) && field.key != "v") return std::nullopt;
+  if (has_telling_key(*this)) return std::nullopt;
+  if (const Message::Object& element = message.objects[field.object];
+      element.position.count > 0 && !element.name.empty() && !is_part_of(element.name, field.path) &&
+      is_name_of_another_quantity(element.name, match.metric->name(), match.metric->unit())) {
+    return Objection{Verdict::unknown_sensor,
+                     fmt::format("its place in the list has {}, but the sensor measures {}",
+                                 shown(element.name), shown(match.metric->name()))};
+  }
   if (field.key == sole_field && measures_another_quantity(*this)) {
     return Objection{
         Verdict::unknown_sensor,
@@ -525,6 +585,7 @@ std::optional<Objection> ReadingContext::check_quality() const {
 std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, Measurement& measurement,
                                                     std::uint64_t& steps) const {
   if (!annotations.empty()) {
+    if (auto objection = check_state_word(*this)) return objection;
     if (auto objection = check_factors(*this, rule)) return objection;
   }
   const MetricReader& metric = *match.metric;

@@ -21,6 +21,15 @@ bool tells_of_presence(const Message& message) {
 
 }  // namespace
 
+bool is_part_of(std::string_view name, std::string_view dotted) {
+  while (!dotted.starts_with(name) || (dotted.size() > name.size() && dotted[name.size()] != '.')) {
+    const std::size_t dot = dotted.find('.');
+    if (dot == std::string_view::npos) return false;
+    dotted.remove_prefix(dot + 1);
+  }
+  return true;
+}
+
 std::string place_of_line(std::string_view measurement) {
   return std::string(line_prefix).append(measurement.substr(0, max_key_bytes));
 }
@@ -35,7 +44,7 @@ ValuePlace ValuePlace::of(const Message::Field& field, const Message& message) {
   while (object != 0 && message.objects[object].name.empty()) object = message.objects[object].parent;
   const std::string_view name = message.objects[object].name;
   if (name.empty()) return {};
-  if (field.path.find(name) != std::string_view::npos) return {place_of_element(name), ""};
+  if (is_part_of(name, field.path)) return {place_of_element(name), ""};
   return {std::string(labelled), std::string(name.substr(0, max_key_bytes))};
 }
 

@@ -18,6 +18,9 @@ struct ValuePlace {
   std::string label;  // Its element's name, if that does not name the value.
 };
 
+// Whether `name` is the whole of a name with dots, or some of its parts in a row. "1" is no part of "floor1".
+bool is_part_of(std::string_view name, std::string_view dotted);
+
 std::string place_of_line(std::string_view measurement);
 std::string place_of_element(std::string_view name);
 

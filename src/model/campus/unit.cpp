@@ -89,6 +89,7 @@ constexpr Unit units[] = {
     {"pressure", "mmH2O millimetersofwater", 980'665, 100 * kilo},
     {"pressure", "cmH2O centimetersofwater", 980'665, 10 * kilo},
     {"illuminance", "lx lux luxes"},
+    {"illuminance", "klx klux kilolux", kilo},
     {"illuminance", "fc footcandles lum/ft2", 100 * mega, 9'290'304},
     {"irradiance", "W/m2"},
     {"irradiance", "kW/m2", kilo},
@@ -229,13 +230,8 @@ struct Spellings {
   }
 };
 
-}  // namespace
-
-const Unit* find_unit(std::string_view spelling) {
-  constexpr std::size_t max_spelling_bytes = 48;
-  if (spelling.size() > max_spelling_bytes) return nullptr;
+const Unit* find_plain(const std::string& plain) {
   static const Spellings known;
-  const std::string plain = plain_spelling(without_label(spelling));
   if (const auto found = known.exact.find(plain); found != known.exact.end()) return found->second;
   // MV is not mV.
   if (plain.starts_with('M') && plain.size() == 2) return nullptr;
@@ -247,6 +243,18 @@ const Unit* find_unit(std::string_view spelling) {
   const bool is_unit =
       spelt_out != known.exact.end() && spelt_out->first.size() > 1 && spelt_out->first != "min";
   return is_unit ? spelt_out->second : nullptr;
+}
+
+}  // namespace
+
+const Unit* find_unit(std::string_view spelling) {
+  constexpr std::size_t max_spelling_bytes = 48;
+  if (spelling.size() > max_spelling_bytes) return nullptr;
+  if (const Unit* const unit = find_plain(plain_spelling(without_label(spelling)))) return unit;
+  // As in "(in kWh)" and "(en kW)". It comes second, since "in Hg" is a unit as a whole.
+  const std::string first_word = absl::AsciiStrToLower(std::string(spelling.substr(0, 3)));
+  const bool has_preposition = first_word == "in " || first_word == "en " || first_word == "em ";
+  return has_preposition ? find_plain(plain_spelling(spelling.substr(3))) : nullptr;
 }
 
 bool measure_the_same(const Unit* one, const Unit* other) {

@@ -1,6 +1,7 @@
 #include "model/readings/named_unit.h"
 
 #include <algorithm>
+#include <ranges>
 #include <string>
 
 #include "model/readings/recall.h"
@@ -196,6 +197,11 @@ std::vector<UnitWord> unit_words_of(std::string_view text) {
       const std::string_view phrase(words[first].begin(), words[last].end());
       const Unit* unit = unit_after("", phrase).unit;
       if (unit == nullptr) unit = recall<find_unit>(phrase);
+      // The "in" of "in °F" is no part of the unit.
+      if (last > first && unit != nullptr &&
+          unit == recall<find_unit>(std::string_view(words[first + 1].begin(), words[last].end())) &&
+          is_among({"in", "en", "em"}, words[first]))
+        continue;
       const std::string_view word_after = last + 1 < words.size() ? words[last + 1] : "";
       for (const auto& [word, spelling] : doubtful_words) {
         if (phrase[0] == word[0] && same_but_for_case(phrase, word) && recall<find_unit>(spelling) != unit)
@@ -250,6 +256,50 @@ Certainty certainty_of_factor(std::string_view key) {
       return names_any_quantity(key) ? Certainty::doubtful : Certainty::initial;
   }
   return Certainty::none;
+}
+
+// The last word of a key that is no statistic, if it follows another.
+std::string_view closing_word(std::vector<std::string_view> words) {
+  if (!words.empty() && is_statistic(words.back())) words.pop_back();
+  return words.size() > 1 ? words.back() : "";
+}
+
+// A known unit behind a prefix that Grove does not know it with, as in flow_klph or current_uA. Before a
+// single letter, most prefixes make common initials: hw, cw, hv, uf.
+NamedUnit unit_behind_prefix(std::string_view word) {
+  if (recall<find_unit>(word) != nullptr || is_among({"uv", "uf", "uk", "uc"}, word)) return {};
+  for (const std::string_view prefix : {"kilo", "milli", "micro", "mega", "centi", "deci", "hecto", "da", "k",
+                                        "K", "m", "M", "u", "µ", "G", "c", "d", "h"}) {
+    if (!word.starts_with(prefix) || word.size() == prefix.size()) continue;
+    const std::string_view rest = word.substr(prefix.size());
+    if (rest.size() == 1 && (is_among({"da", "c", "d", "h"}, prefix) || (prefix == "G" && rest != "W")))
+      continue;
+    if (const Unit* const unit = recall<find_unit>(rest))
+      return {
+          .unit = unit, .certainty = Certainty::doubtful, .has_factor = true, .is_for_its_quantity = true};
+  }
+  return {};
+}
+
+// Pressures are given as the height of a column, and rain as a height in an hour, with the rest left out.
+void add_shortened_units(std::string_view word, std::vector<NamedUnit>& named) {
+  static constexpr std::pair<std::string_view, std::string_view> shortened[] = {
+      {"in", "inHg"}, {"inch", "inHg"}, {"inches", "inHg"}, {"hg", "inHg"},
+      {"mm", "mmHg"}, {"in", "in"},     {"in", "in/h"},     {"inches", "in/h"}};
+  for (const auto& [letters, spelling] : shortened) {
+    if (same_but_for_case(word, letters))
+      named.push_back({.unit = recall<find_unit>(spelling),
+                       .certainty = Certainty::doubtful,
+                       .is_for_its_quantity = true});
+  }
+}
+
+// Nobody gives a pressure of several bars in inches, nor a wind in inches an hour. There, "in" is an inlet.
+bool is_of_like_size(const Unit& one, const Unit& other) {
+  const auto size = [](const Unit& unit) {
+    return static_cast<double>(unit.multiplier) / static_cast<double>(unit.divisor);
+  };
+  return one.quantity == "length" || size(other) <= 2 * size(one);
 }
 
 bool is_divided(const UnitWord& word) {
@@ -311,6 +361,16 @@ std::vector<NamedUnit> units_in_name(std::string_view name) {
     if (certainty != Certainty::none && word.unit != ending.unit)
       named.push_back({word.unit, certainty, false, is_divided(word)});
   }
+  if (!may_end_a_name(ending.unit) && std::ranges::none_of(words, &UnitWord::is_sure))
+    add_shortened_units(closing_word(words_of(key)), named);
+  // The words of a key would part the da of daPa from its unit.
+  std::vector<std::string_view> parts;
+  for (const auto part : std::views::split(key, '_')) parts.emplace_back(part.begin(), part.end());
+  for (const std::string_view word : {closing_word(parts), closing_word(words_of(key))}) {
+    if (std::ranges::count(words, word, &UnitWord::text) > 0) continue;
+    if (const NamedUnit prefixed = unit_behind_prefix(word); prefixed.unit != nullptr)
+      named.push_back(prefixed);
+  }
   if (const Certainty certainty = certainty_of_factor(key); certainty != Certainty::none)
     named.push_back({.certainty = certainty, .has_factor = true});
   return named;
@@ -327,6 +387,12 @@ NamedUnit unit_for(const Unit* metric_unit, const std::vector<NamedUnit>& named)
   NamedUnit fitting;
   NamedUnit wrong;
   for (const NamedUnit& one : named) {
+    if (one.is_for_its_quantity) {
+      if (!measure_the_same(one.unit, metric_unit)) continue;
+      if (one.has_factor) return one;
+      if (is_of_like_size(*one.unit, *metric_unit) && one.certainty > fitting.certainty) fitting = one;
+      continue;
+    }
     if (one.has_factor || differ_only_by_country(one.unit, metric_unit)) continue;
     if (metric_unit != nullptr && one.unit->quantity == metric_unit->quantity) {
       if (one.certainty > fitting.certainty) fitting = one;
@@ -335,7 +401,8 @@ NamedUnit unit_for(const Unit* metric_unit, const std::vector<NamedUnit>& named)
     }
   }
   NamedUnit found = fitting.is_sure() || wrong.unit == nullptr ? fitting : wrong;
-  if (metric_unit == nullptr || named.empty() || !named.back().has_factor) return found;
+  if (metric_unit == nullptr || named.empty() || !named.back().has_factor || named.back().is_for_its_quantity)
+    return found;
   if (found.unit == nullptr) found = {metric_unit, named.back().certainty};
   found.has_factor = true;
   return found;
@@ -367,6 +434,17 @@ const Unit* sure_unit_in(std::string_view text) {
     if (word.is_sure && !is_rating && (!may_be_initials || text.ends_with(')'))) last = word.unit;
   }
   return last;
+}
+
+bool ends_in_other_unit(std::string_view text, const Unit* metric_unit) {
+  const Unit* const unit = recall<sure_unit_in>(text);
+  if (unit == nullptr || metric_unit == nullptr || measure_the_same(unit, metric_unit)) return false;
+  if (text.ends_with(')') || text.ends_with(']')) {
+    const std::size_t start = text.find_last_of("([") + 1;
+    return recall<find_unit>(text.substr(start, text.size() - start - 1)) == unit;
+  }
+  return is_electric(unit) && is_electric(metric_unit) &&
+         recall<find_unit>(text.substr(text.rfind(' ') + 1)) == unit;
 }
 
 std::vector<std::string_view> units_mentioned_in(std::string_view text) {

@@ -22,9 +22,10 @@ struct NamedUnit {
   const Unit* unit = nullptr;
   Certainty certainty = Certainty::none;
   bool is_last = true;
-  bool is_divided = false;     // The cm of speed_cm_per_s.
-  bool has_factor = false;     // temp_x10, which does not say whether to multiply or to divide.
-  bool may_be_rating = false;  // solar_5_kw
+  bool is_divided = false;           // The cm of speed_cm_per_s.
+  bool has_factor = false;           // temp_x10, which does not say whether to multiply or to divide.
+  bool is_for_its_quantity = false;  // It says nothing to a metric of another.
+  bool may_be_rating = false;        // solar_5_kw
 
   bool is_sure() const { return certainty >= Certainty::letter && !may_be_rating; }
   std::string_view spelling() const { return unit->spellings.substr(0, unit->spellings.find(' ')); }
@@ -48,6 +49,10 @@ std::string_view unit_within(std::string_view text);
 
 // What a name or a description surely says its values are in, or null. Unlike "500 kW chiller".
 const Unit* sure_unit_in(std::string_view text);
+
+// Whether a description ends in a unit of another quantity than the metric's: "Delivered (kWh)" for a power.
+// A "kWh meter" has a power too.
+bool ends_in_other_unit(std::string_view text, const Unit* metric_unit);
 
 // Every word of a remark that may give values their unit. That is one which can only be a unit, and any other
 // that ends a phrase or follows "in", unless it is a size or a label: "2 m", "Type: K".

@@ -40,6 +40,8 @@ class UnitEvidence {
   void state(const Claim& claim);
   // One that Grove does not know, such as "imperial", may be about any quantity.
   void mention(const Claim& claim);
+  // For a description of this value alone, whose unit does not measure what the metric does.
+  void mention_other_quantity(const Claim& claim) { mentions_.push_back(claim); }
   // It yields to a nearer statement, and must agree with any other.
   void name(NamedUnit unit, std::string_view name, std::uint32_t distance = 0);
   // By an option or a mapping. It takes the place of the name and of mentions, and yields to a statement.

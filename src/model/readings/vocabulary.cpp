@@ -285,6 +285,12 @@ bool is_value_key(std::string_view key) {
   return is_among({"value", "val", "curval", "presentvalue", "present_value", "present-value"}, key);
 }
 
+bool is_general_key_of_value(std::string_view key) {
+  const std::vector<std::string_view> all = words_of_key(key);
+  return !all.empty() && is_among({"value", "val", "reading", "measurement", "data", "result"}, all.back()) &&
+         without_general_words(key).empty();
+}
+
 bool has_own_status(std::string_view subject) {
   return std::ranges::any_of(words_of_key(subject.substr(0, max_key_bytes)), [](std::string_view word) {
     return absl::ascii_isdigit(word[0]) || is_listed(word, other_things);

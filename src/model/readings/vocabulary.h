@@ -75,6 +75,8 @@ std::string_view without_general_words(std::string_view subject);
 
 // Such as `value` and `presentValue`: the key of what its object is about.
 bool is_value_key(std::string_view key);
+// Such as measurementValue or sensor_reading, which say nothing of what is measured.
+bool is_general_key_of_value(std::string_view key);
 
 // Such as the air, a radio link or a pump, whose status says nothing against a reading beside it.
 bool has_own_status(std::string_view subject);
