@@ -1,6 +1,8 @@
-grove_module(sim_gateway grove_sim grove_contract grove_gateway_mqtt grove_model_broker)
+grove_module(sim_gateway grove_sim grove_contract grove_gateway_mqtt grove_model_broker grove_tabular)
 target_sources(grove_sim_gateway PRIVATE ${PROJECT_SOURCE_DIR}/src/results/timeline.cpp
-                                         ${PROJECT_SOURCE_DIR}/src/results/series_index.cpp)
+                                         ${PROJECT_SOURCE_DIR}/src/results/series_index.cpp
+                                         ${PROJECT_SOURCE_DIR}/src/results/sensor_labels.cpp
+                                         ${PROJECT_SOURCE_DIR}/src/results/tag_column.cpp)
 link_libraries(grove_sim_gateway)
 
 add_executable(grove-sim-gateway main.cpp)
