@@ -104,7 +104,7 @@ class Feed {
   // throws if the token was granted.
   Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options);
   Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options, LeaseKind lease);
-  // Says no goodbye: the collector waits out its grace for these sensors, as suits a restart.
+  // Says no goodbye, as suits a restart: it keeps its lease until its grace is over.
   ~Feed();
 
   // Replaces options.on_verdict, under the same rules, and is much faster: a segment's readings of one round
@@ -149,6 +149,9 @@ class Feed {
   Verdict overflow_verdict() const;
   // Says that its rounds follow a clock, so that no leap passes for a replay's. round_at() says so too.
   void set_live();
+  // Says that it is a replay: its rounds become final even ahead of the clock, so that live readings are late
+  // until the clock has passed them. Call it before the first poll.
+  void set_replay();
   // Before the first poll: the times of its first and last reading. If the campus has no origin, and the
   // deployment began after both and has had no source, round 0 moves back to the first.
   void ask_for_history(std::chrono::system_clock::time_point first,
@@ -162,6 +165,11 @@ class Feed {
   bool is_beyond_horizon(Round round) const;
   // Once attached: the clock's round, or a later one that replays have brought the campus or its sensors to.
   std::optional<Round> present_round() const;
+  // Once attached: the rounds before this are older than the deployment. They wait for every sensor's history
+  // until a source gets past them.
+  Round history_end() const;
+  // Once attached: whether rounds that are ahead of the clock stay provisional, except in a stated replay.
+  bool campus_goes_by_clock() const;
   // The rounds of a sensor that were closed to this feed when it began, since they were final or an earlier
   // feed had passed them.
   struct ClosedRounds {
@@ -188,7 +196,8 @@ class Feed {
   std::optional<Round> round_at(std::chrono::system_clock::time_point time) const;
   std::optional<std::chrono::system_clock::time_point> start_of(Round round) const;
 
-  // Flushes, and once settled tells the collector not to wait for these sensors. Then stopped() holds.
+  // Flushes, and once settled gives up its sensors. Then stopped() holds. On a campus that goes by the clock,
+  // rounds wait one grace for the next feed of these sensors, unless this one is a replay.
   void say_goodbye();
   // Every segment's connection has ended for good.
   bool stopped() const;

@@ -32,6 +32,9 @@ void Translation::write(ByteWriter& out, const format_9::Ledger& ledger) {
   ledger.stand_ins_.save(out);
   write(out, ledger.seats_);
   encode_all(out, ledger.pace_, ledger.survivors_);
+  // No source could state a replay, and the last two rounds with readings were not kept.
+  encode_all(out, RoundSet(), Round{0});
+  encode_all(out, Round{0}, Round{0});
 }
 
 void Translation::write(ByteWriter& out, const format_9::SeatBook& seats) { seats.save(out); }

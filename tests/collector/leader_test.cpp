@@ -315,7 +315,7 @@ struct OutageTest : LeaderTest {
       RoundSet reached;
       if (time >= most_return) reached.add({relay, relay + 1});
       if (time >= few_return) reached.add({relay_of_the_few, relay_of_the_few + 1});
-      if (!judge.overdue(ledger, {}, reached, {}, time).empty()) return time;
+      if (!judge.overdue(ledger, {}, reached, {}, time, time).expired.empty()) return time;
     }
     return never;
   }

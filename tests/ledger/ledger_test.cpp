@@ -209,15 +209,6 @@ TEST_F(StraysTest, ASupplementInARoundThatWasLeaptOverStaysTaken) {
   EXPECT_THAT(claim(3, 4, 5).grant.runs, ElementsAre(is_run(9, far_round)));
 }
 
-TEST_F(StraysTest, AnOlderSourceStartsAfterEveryCellThatMayBeTaken) {
-  leap(2, 4, far);
-  Holder skipper = claim(3, 5, 6);
-  ask(skipper, {far / 2, far / 2});
-  const SensorSet sensors = sensor_range(4, 6);
-  Holder older{{1, {4, false, false, sensors, sensors_digest(*ledger.campus(), sensors)}, false, false}};
-  EXPECT_THAT(ask(older).runs, ElementsAre(is_run(far + 1), is_run(9)));
-}
-
 TEST_F(LedgerTest, AReplayOfMostSensorsLeapsAheadOfTheClock) {
   commit(Expire{sensor_range(4, 6)});
   Holder replay = claim(1, 0, 4);

@@ -14,9 +14,14 @@ using testing::sensor_range;
 using testing::sensor_set;
 using State = LeaseStanding::State;
 
-// Two journals share the segment of the sensors 4 and 5. The other sensors have reported 50 rounds.
+// Two journals share the segment of the sensors 4 and 5. The other sensors have replayed 50 rounds.
 struct SeatsTest : ::testing::Test, testing::LedgerRig {
-  SeatsTest() { report(claim(100, 0, 4), {0, 50}); }
+  SeatsTest() {
+    Holder replay = holder_of(100, sensor_range(0, 4), false);
+    replay.request.dating.is_replay = true;
+    ask(replay);
+    report(replay, {0, 50});
+  }
 
   // Lease 1 has both sensors, with rows below 9 and a seal at 2.
   Holder serve_both() {

@@ -64,6 +64,7 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   clock_round_ = ledger.clock().round_at(entry.unix_time);
 
   const Micros proposed_at = entry.unix_time - term.clock_offset;
+  const bool went_by_clock = roll_.goes_by_clock();
   roll_.begin_entry(entry.term, entry.unix_time);
   for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
     if (std::ranges::count(applied.rejected, position) == 0)
@@ -71,10 +72,13 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   }
   roll_.finish_entry();
   note_majority(proposed_at);
+  roll_.set_by_clock(ledger.goes_by_clock());
   check_finality(ledger.final_below());
   if (ledger.campus()) check_completeness(ledger);
   if (ledger.campus() && ledger.present() > 0)
     lags_.push_back({entry.unix_time, entry.unix_time - ledger.clock().start_of(ledger.present())});
+  if (roll_.goes_by_clock() && !went_by_clock)
+    demand(may_have_kept_pace(), "a campus goes by the clock for no reason", final_below_);
   if (ledger.campus() && applied.index % entries_per_reload == 0)
     demand(reloaded(ledger).complete_below() == ledger.complete_below(),
            "a restart would change what is complete", final_below_);
@@ -106,6 +110,12 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
   } else if (const auto* expire = std::get_if<Expire>(&command)) {
     if (!expire->by_operator) check_expiry(*expire);
     roll_.follow(*expire);
+  } else if (const auto* excuse = std::get_if<Excuse>(&command)) {
+    excuse->sensors.for_each([&](SensorId id) {
+      demand(roll_.has_left(id) && was_due(first_passed_, excuse->below - 1), "a round stops waiting early",
+             excuse->below, id);
+    });
+    roll_.follow(*excuse);
   } else if (const auto* supplement = std::get_if<Supplement>(&command)) {
     take(*supplement);
   } else if (std::holds_alternative<AwaitEdit>(command)) {
@@ -303,6 +313,12 @@ void Auditor::note_majority(Micros time) {
   const Round reached = roll_.reached_by_most(final_below_);
   if (majority_passed_.empty() || majority_passed_.rbegin()->first < reached)
     majority_passed_[reached] = time;
+  first_passed_.try_emplace(std::max(taken_end_, final_below_), time);
+}
+
+bool Auditor::was_due(const std::map<Round, Micros>& passed_at, Round round) const {
+  const auto passed = passed_at.upper_bound(round);
+  return passed != passed_at.end() && passed->second <= network_->now() - campus_->grace;
 }
 
 void Auditor::check_expiry(const Expire& expire) const {
@@ -310,8 +326,7 @@ void Auditor::check_expiry(const Expire& expire) const {
   expire.sensors.for_each([&](SensorId id) {
     const Roll::Seat& seat = roll_.seats()[id];
     demand(!roll_.is_bound(id), "a binding lease lapses", seat.spoken_until, id);
-    const auto passed = majority_passed_.upper_bound(seat.spoken_until);
-    demand(passed != majority_passed_.end() && passed->second <= latest_start,
+    demand(was_due(roll_.has_left(id) ? first_passed_ : majority_passed_, seat.spoken_until),
            "a sensor loses its grace early", seat.spoken_until, id);
     const bool is_active = seat.holder != 0 && roll_.tenure_of(seat.holder)->state == LeaseState::active;
     demand(!is_active || reported_at_[id] <= latest_start, "a source that is catching up loses its grace",
@@ -334,8 +349,10 @@ void Auditor::check_finality(Round final_below) {
   demand(final_below >= final_below_, "a final round opens again", final_below);
   demand(final_below <= due, "a round is final before an expected sensor has spoken", due);
   // Only a leap that a minority has made may stay open: it could be a wrong clock's.
-  demand(final_below >= std::min(due, std::max(unbroken_end_, reached_by_most_in_service())),
-         "a round stays open though nobody is awaited", final_below);
+  // No source here says that it is a replay, so the clock may be the limit too.
+  const Round credible = roll_.goes_by_clock() ? std::min(clock_round_, unbroken_end_)
+                                               : std::max(unbroken_end_, reached_by_most_in_service());
+  demand(final_below >= std::min(due, credible), "a round stays open though nobody is awaited", final_below);
   credible_ = std::max(credible_, reached_by_most_in_service());
   note_credible({due, due});
   final_below_ = final_below;

@@ -85,6 +85,8 @@ class Auditor {
   void check_names(const Partial& partial) const;
   void add_sums(const Partial& partial);
   void note_majority(Micros time);
+  // Whether the round had been passed a whole grace ago.
+  bool was_due(const std::map<Round, Micros>& passed_at, Round round) const;
   void check_expiry(const Expire& expire) const;
   void check_completeness(const Ledger& ledger);
   void check_finality(Round final_below);
@@ -100,6 +102,7 @@ class Auditor {
   std::vector<Lag> lags_;                    // After each entry.
   std::vector<Micros> reported_at_;          // By sensor.
   std::map<Round, Micros> majority_passed_;  // When most sensors first stood at each round, in this term.
+  std::map<Round, Micros> first_passed_;     // Likewise for any sensor, in any term.
   Round final_below_ = 0;
   Round taken_end_ = 0;
   Round unbroken_end_ = 0;  // Of the rounds from 0 that each hold something or are final.

@@ -146,7 +146,18 @@ bool Roll::must_wait(const SensorSet& sensors, const Campus& campus) const {
 
 void Roll::release(std::uint64_t token, LeaseState reason) {
   end(token, reason);
-  tenures_.at(token).sensors.for_each([&](SensorId id) { seats_[id].expected = false; });
+  const bool may_return = reason == LeaseState::released && goes_by_clock_;
+  tenures_.at(token).sensors.for_each(
+      [&](SensorId id) { seats_[id].expected &= may_return && !seats_[id].is_retired; });
+}
+
+bool Roll::has_left(SensorId sensor) const {
+  const Tenure* const tenure = tenure_of(seats_[sensor].holder);
+  return tenure != nullptr && tenure->state == LeaseState::released;
+}
+
+void Roll::follow(const Excuse& excuse) {
+  excuse.sensors.for_each([&](SensorId id) { seats_[id].skip_to(excuse.below); });
 }
 
 void Roll::follow(const Expire& expire) {
@@ -232,7 +243,8 @@ Round Roll::reached_by_most(Round final_below) const {
   std::vector<Round> rounds;
   for (const Seat& seat : seats_) {
     const Tenure* const tenure = tenure_of(seat.holder);
-    const bool is_leased = seat.expected && tenure != nullptr && !tenure->is_end_known;
+    const bool is_leased =
+        seat.expected && tenure != nullptr && !tenure->is_end_known && tenure->state != LeaseState::released;
     if (seat.holder != 0 && (is_leased || (seat.spoken_until > final_below && !seat.is_retired)))
       rounds.push_back(seat.spoken_until);
   }

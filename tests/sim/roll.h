@@ -11,8 +11,8 @@
 namespace grove::sim {
 
 // Who is expected, who holds each sensor and how far each has spoken. It follows the log by the rules in
-// docs/guarantees.md and reads nothing from the ledger but how far back a sensor is brought, which the
-// Auditor judges.
+// docs/guarantees.md and reads nothing from the ledger but how far back a sensor is brought and whether the
+// campus goes by the clock, which the Auditor judges.
 class Roll {
  public:
   struct Seat {
@@ -43,6 +43,9 @@ class Roll {
   void begin_entry(std::uint64_t term, Micros unix_time);
   void finish_entry();
   void follow(const Campus& campus, Round first_round, Round final_below);
+  void follow(const Excuse& excuse);
+  // If so, a goodbye leaves its sensors expected.
+  void set_by_clock(bool is_so) { goes_by_clock_ = is_so; }
   // `starts` are those that a new lease was granted. A sensor that stood further on has been brought back.
   void follow(const AttachSource& request, const Campus& campus, Round final_below,
               const std::map<SensorId, Round>& starts);
@@ -57,6 +60,8 @@ class Roll {
   const Tenure* tenure_of(std::uint64_t token) const;
   // The highest round that more than half of the sensors that have been reporting have reached.
   Round reached_by_most(Round final_below) const;
+  bool goes_by_clock() const { return goes_by_clock_; }
+  bool has_left(SensorId sensor) const;
   bool is_bound(SensorId sensor) const;
   bool has_been_bound() const {
     return std::ranges::any_of(tenures_, [](const auto& each) { return each.second.binding; });
@@ -79,6 +84,7 @@ class Roll {
                                                                const Campus& campus);
 
   RollCall roll_call_;
+  bool goes_by_clock_ = false;
   bool operator_has_spoken_ = false;  // Since the restore.
   Micros unix_time_ = 0;
   std::vector<Seat> seats_;

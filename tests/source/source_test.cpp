@@ -88,13 +88,23 @@ struct SourceTest : ::testing::Test {
                 [this](const VerdictRun& run) { record(run); }};
 };
 
+TEST_F(SourceTest, KeepsItsReadingsWhileItsRelayIsOfAnotherRelease) {
+  submit({0, 1});
+  hear(WrongVersion{"of another release"});
+  EXPECT_FALSE(source.stopped());
+  EXPECT_THAT(verdicts[0], IsEmpty());
+  connect();
+  welcome(grant(LeaseState::active, 0));
+  EXPECT_THAT(sent_rounds(), ElementsAre(RoundRange{0, 2}));
+}
+
 TEST_F(SourceTest, TellsOfRefusalsOnlyAfterAWelcomeAndNotTooOften) {
   const auto told_within = [&](Micros time) {
     source.poll(now += time);
     return transport.take(connection, MessageType::refusing).size();
   };
   source.decline(0);
-  EXPECT_EQ(told_within(millisecond), 0) << "the relay may be of an earlier release";
+  EXPECT_EQ(told_within(millisecond), 0);
   welcome(grant(LeaseState::active, 0));
   EXPECT_EQ(told_within(millisecond), 1);
   source.decline(1);

@@ -52,11 +52,14 @@ class RecordingTransport final : public Transport {
     std::size_t& taken_bytes = taken_bytes_[{connection, type}];
     std::vector<Bytes> bodies;
     for (ByteReader in(ByteView(sent[connection]).subspan(taken_bytes)); !in.done();) {
+      // The pacer may have written only the start of the last.
+      ByteReader ahead = in;
+      if (const std::uint64_t length = ahead.number(); length > ahead.remaining()) break;
       const ByteView whole = in.blob();
+      taken_bytes = sent[connection].size() - in.remaining();
       if (whole.front() == static_cast<std::uint8_t>(type))
         bodies.emplace_back(whole.begin() + 1, whole.end());
     }
-    taken_bytes = sent[connection].size();
     return bodies;
   }
   template <class Message>

@@ -138,6 +138,7 @@ class Feed::State {
   void come_to(Round round) {
     const Round from = std::max(passed, skipped_to);
     if (round < from) return;
+    if (is_replay) return vouch_for_earlier_runs(round);
     if (!is_live && leaps.is_sure_of_replay()) return vouch_for_earlier_runs(round);
     Round present = 0;
     if (round > from || leaps.in_doubt()) {
@@ -148,10 +149,10 @@ class Feed::State {
       leaps.doubt({from, round}, present);
       for (SegmentFeed& segment : segments) segment.leap_to(round);
     }
-    const bool is_replay =
+    const bool seems_replay =
         !is_live && leaps.shows_replay(round, round_at(std::chrono::system_clock::now()).value_or(0));
-    vouch_for(is_replay ? round : present);
-    if (is_replay) vouch_for_earlier_runs(round);
+    vouch_for(seems_replay ? round : present);
+    if (seems_replay) vouch_for_earlier_runs(round);
   }
 
   void vouch_for_earlier_runs(Round round) {
@@ -175,10 +176,25 @@ class Feed::State {
     for (SegmentFeed& segment : segments) segment.date_by_clock(dated ? EventLoop::unix_time() : 0);
   }
 
-  // To skip to the present by its own clock is no sign of a replay, however wrong that clock is.
-  bool is_own_present(Round round) const {
+  bool is_near_own_clock(Round round) const {
     const auto lead = std::chrono::microseconds(max_credible_lead);
-    return is_live && round <= round_at(std::chrono::system_clock::now() + lead).value_or(0) + 1;
+    return round <= round_at(std::chrono::system_clock::now() + lead).value_or(0) + 1;
+  }
+
+  // To skip to the present by its own clock is no sign of a replay, however wrong that clock is.
+  bool is_own_present(Round round) const { return is_live && !is_replay && is_near_own_clock(round); }
+
+  bool campus_goes_by_clock() const {
+    return std::ranges::any_of(segments, &Source::campus_goes_by_clock, &SegmentFeed::source);
+  }
+
+  // A program that skips most of the campus far ahead says that it is a replay. Only a campus that goes by
+  // the clock needs to be told.
+  void state_replay_by_skip(Round round) {
+    if (!(is_dated.has_value() || campus_goes_by_clock()) || is_near_own_clock(round) ||
+        !feeds_most_sensors())
+      return;
+    for (SegmentFeed& segment : segments) segment.state_replay();
   }
 
   void skip_to(Round round) {
@@ -198,7 +214,7 @@ class Feed::State {
   // the campus may be a replay, whose gaps are of any length.
   bool is_stray(Round round) {
     const Round own = std::max({passed, skipped_to, open_round.value_or(0)});
-    if (round <= own) return false;
+    if (round <= own || is_replay) return false;
     const Micros period = client.campus.round_period;
     const Round allowed = is_live ? max_time_ahead / period + 1 : longest_leap(period);
     if (round <= own + allowed) return false;
@@ -316,7 +332,8 @@ class Feed::State {
   LeapJudge leaps;
   bool doubts_earlier_runs = options.token_was_granted;
   bool is_live = false;
-  std::optional<bool> is_dated;  // From the first round_at(), until it says that it is a replay.
+  bool is_replay = false;        // Its program has said so.
+  std::optional<bool> is_dated;  // From the first round_at(), until a skip_to() far ahead.
   bool is_leaving = false;
   std::optional<Round> open_round;
   std::vector<std::uint64_t> open_row;
@@ -471,6 +488,7 @@ void Feed::skip_to(Round round) {
   if (state_->is_own_present(round)) return pass_to(round);
   if (state_->is_beyond_own_horizon(round)) return;
   if (state_->is_dated == true) state_->set_dated(false);
+  state_->state_replay_by_skip(round);
   state_->skip_to(round);
   state_->vouch_for(std::min(round, state_->skipped_to));
   state_->vouch_for_earlier_runs(std::min(round, state_->skipped_to));
@@ -512,6 +530,12 @@ Verdict Feed::overflow_verdict() const {
 
 void Feed::set_live() { state_->is_live = true; }
 
+void Feed::set_replay() {
+  state_->is_replay = true;
+  state_->vouch_for(no_round);
+  for (SegmentFeed& segment : state_->segments) segment.state_replay();
+}
+
 void Feed::ask_for_history(SystemTime first, SystemTime last) {
   for (SegmentFeed& segment : state_->segments)
     segment.ask_for_history(unix_time_of(first), unix_time_of(last));
@@ -529,6 +553,14 @@ bool Feed::is_beyond_horizon(Round round) const {
 }
 
 std::optional<Round> Feed::present_round() const { return state_->present_round(); }
+
+Round Feed::history_end() const {
+  Round end = 0;
+  for (const SegmentFeed& segment : state_->segments) end = std::max(end, segment.source().history_end());
+  return end;
+}
+
+bool Feed::campus_goes_by_clock() const { return state_->campus_goes_by_clock(); }
 
 std::vector<Feed::ClosedRounds> Feed::closed_rounds() const {
   std::vector<ClosedRounds> all(size(), {{0}});

@@ -59,6 +59,7 @@ class SegmentFeed final : private Machine {
   void decline(Round round);
   void vouch();
   void date_by_clock(Micros unix_time) { source_.date_by_clock(unix_time); }
+  void state_replay() { source_.state_replay(); }
   void ask_for_history(Micros first, Micros last) { source_.ask_for_history(first, last); }
   void say_goodbye();
   // False if it has no way to the collector now.

@@ -63,6 +63,7 @@ void BackgroundSender::open_segment(const std::string& name, const std::vector<s
                                  .token_was_granted = options.token != 0 && options.token_was_granted,
                                  .max_buffer_bytes = SIZE_MAX};
   Feed& feed = network_->feeds.emplace_back(network_->client, sensors, feed_options, options.lease);
+  if (options.is_replay) feed.set_replay();
   feed.on_verdicts([this, &segment](Round round, std::span<const std::size_t> answered, Verdict verdict) {
     hear(segment, round, answered, verdict);
   });

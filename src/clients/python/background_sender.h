@@ -20,6 +20,7 @@ struct SenderOptions {
   std::uint64_t token = 0;
   bool token_was_granted = false;
   std::chrono::microseconds patience{};  // For the collector, in the search for a lease from before an edit.
+  bool is_replay = false;
 };
 
 struct SegmentStatus {

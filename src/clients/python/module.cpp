@@ -112,10 +112,11 @@ void define_sender(py::module_& module) {
   py::class_<Sender, std::unique_ptr<Sender, UnlessInherited>>(module, "Sender")
       .def(py::init([](const std::string& directory, const std::vector<std::string>& sensors,
                        std::size_t max_buffer_bytes, bool binding, std::uint64_t token,
-                       bool token_was_granted, std::chrono::microseconds patience) {
+                       bool token_was_granted, std::chrono::microseconds patience, bool replay) {
         const py::gil_scoped_release without_gil;
         const LeaseKind lease = binding ? LeaseKind::binding : LeaseKind::ordinary;
-        return new Sender(directory, sensors, {max_buffer_bytes, lease, token, token_was_granted, patience});
+        return new Sender(directory, sensors,
+                          {max_buffer_bytes, lease, token, token_was_granted, patience, replay});
       }))
       .def_property_readonly("token", &Sender::token)
       .def("parse_values", parse_values)

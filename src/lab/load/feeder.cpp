@@ -48,6 +48,7 @@ Feeder::Feeder(Workbench& bench, const Lane& lane, NetworkSettings network, unsi
               [this](const VerdictRun& run) { on_verdicts(run); }),
       book_(std::make_unique<VerdictBook>(lane, bench.options, life, bench.board, bench.record,
                                           bench.tallies[lane.segment])) {
+  source_.state_replay();
   transport_.drive(*this);
 }
 

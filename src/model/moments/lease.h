@@ -41,15 +41,18 @@ struct Dating {
   // It has refused readings in the rounds that it now skips, which a later run with its token must hear too.
   bool has_declined = false;
   RunId run = 0;
+  // Its rounds may become final ahead of the clock, and its goodbye ends the wait for its sensors at once.
+  bool is_replay = false;
 
-  // Whether the clock numbers its rounds, so that it is no replay.
-  bool is_dated() const { return history_last != 0; }
+  // Whether the clock numbers its rounds.
+  bool is_dated() const { return history_last != 0 && !is_replay; }
   bool operator==(const Dating&) const = default;
 };
 
-// The flags share a number, of which version 4 knew only the lowest bit.
+// The flags share a number.
 inline void encode(ByteWriter& out, const Dating& dating) {
-  out.number((dating.doubts_leap ? 1 : 0) | (dating.has_declined ? 2 : 0) | (dating.run != 0 ? 4 : 0));
+  out.number((dating.doubts_leap ? 1 : 0) | (dating.has_declined ? 2 : 0) | (dating.run != 0 ? 4 : 0) |
+             (dating.is_replay ? 8 : 0));
   encode(out, dating.history_first);
   encode(out, dating.history_last);
   if (dating.run != 0) encode(out, dating.run);
@@ -57,9 +60,10 @@ inline void encode(ByteWriter& out, const Dating& dating) {
 
 inline void decode(ByteReader& in, Dating& dating) {
   const std::uint64_t flags = in.number();
-  require_format(flags < 8, "a dating with an unknown flag");
+  require_format(flags < 16, "a dating with an unknown flag");
   dating.doubts_leap = (flags & 1) != 0;
   dating.has_declined = (flags & 2) != 0;
+  dating.is_replay = (flags & 8) != 0;
   decode(in, dating.history_first);
   decode(in, dating.history_last);
   dating.run = (flags & 4) != 0 ? decoded<RunId>(in) : 0;
@@ -176,13 +180,15 @@ struct Grant {
   RoundClock clock;
   Round present_round = 0;
   std::uint32_t home = 0;  // Which of its segment's relays the plan expects the source at.
+  Round history_end = 0;   // The rounds before it are older than the deployment, and can only be imported.
+  bool goes_by_clock = false;  // No round becomes final ahead of the clock, except in a stated replay.
   // Rounds past the starts that an earlier source spoke for, having left holes before them.
   Trailing<RoundSet> reported;
   Trailing<BindingState> binding;
   Trailing<bool> has_all_rows;  // A gateway's lease is left with only supplements to send.
 
-  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, reported, binding,
-               has_all_rows)
+  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, history_end,
+               goes_by_clock, reported, binding, has_all_rows)
 };
 
 }  // namespace grove

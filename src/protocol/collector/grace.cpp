@@ -5,10 +5,15 @@
 namespace grove {
 namespace {
 
-// A source that has heard of its lease's end says no goodbye, so its silence shows no outage.
+// Its source has said goodbye, and no other has come since.
+bool has_left(const Lease* last_holder) {
+  return last_holder != nullptr && last_holder->state == LeaseState::released;
+}
+
+// The silence of a source that has left, or has heard of its lease's end, shows no outage.
 bool is_awaited_under_lease(const Ledger& ledger, SensorId sensor) {
   const Lease* const lease = ledger.leases().last_holder_of(sensor);
-  return ledger.expected(sensor) && lease != nullptr && !lease->is_end_known;
+  return ledger.expected(sensor) && lease != nullptr && !lease->is_end_known && !has_left(lease);
 }
 
 // The leased, and those that left after going further than the rest.
@@ -34,7 +39,26 @@ bool most_are_awaited(std::vector<std::size_t> attended, const Ledger& ledger) {
   return 2 * awaited > reporting;
 }
 
+// Nobody is overdue for the rounds that a wrong clock or a mistyped number has leapt over.
+Round credible_end(const Ledger& ledger, Micros unix_time) {
+  Round end =
+      ledger.goes_by_clock() || !ledger.strays().doubted_leaps().empty() ? ledger.present() : no_round;
+  if (!ledger.goes_by_clock())
+    end = std::min(end, ledger.last_readings().undoubted_end(ledger.timely_below(unix_time)));
+  return std::max(end, ledger.replays().end());
+}
+
 }  // namespace
+
+void Grace::Milestones::note(Round reached, Micros memory, Micros now) {
+  if (all_.empty() || all_.back().reached != reached) all_.push_back({now, reached});
+  while (all_.size() > 1 && now - all_[1].time >= memory) all_.pop_front();
+}
+
+Round Grace::Milestones::reached_at(Micros time) const {
+  const auto later = std::ranges::upper_bound(all_, time, {}, &Milestone::time);
+  return later == all_.begin() ? 0 : std::prev(later)->reached;
+}
 
 // A lease that resumes where it stood earns a new grace, or it would lapse again at once.
 Grace::Motion& Grace::observe(const Ledger& ledger, const Lease& lease, Micros now) {
@@ -55,7 +79,8 @@ void Grace::on_attach(const Ledger& ledger, const Attach& attach, Micros now) {
 
 void Grace::restart(Micros now) {
   started_ = now;
-  milestones_.clear();
+  of_most_.clear();
+  of_present_.clear();
 }
 
 Round Grace::reached_by_most(const Ledger& ledger) {
@@ -69,14 +94,12 @@ Round Grace::reached_by_most(const Ledger& ledger) {
   return weighted_median(frontiers);
 }
 
-// What most sensors had reached this long ago.
-Round Grace::due_after(Micros wait, Micros now) const {
-  const auto later = std::ranges::upper_bound(milestones_, now - wait, {}, &Milestone::time);
-  return later == milestones_.begin() || now - started_ < wait ? 0 : std::prev(later)->reached;
+Round Grace::due_after(const Milestones& milestones, Micros wait, Micros now) const {
+  return now - started_ < wait ? 0 : milestones.reached_at(now - wait);
 }
 
-SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached,
-                         const SegmentBoard& board, Micros now) {
+Grace::Overdue Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached,
+                              const SegmentBoard& board, Micros now, Micros unix_time) {
   const Campus& campus = *ledger.campus();
   // One source may send a round as it begins and another as it ends, and either may take a window to arrive.
   const Micros grace = campus.grace + campus.round_period + tempo.window_time();
@@ -92,18 +115,18 @@ SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSe
   const Round slowest = ledger.spoken_below();
   const bool waits_for_nobody = std::exchange(spoken_below_seen_, slowest) < slowest &&
                                 ledger.frontiers().foremost() <= slowest + tempo.window_rounds / 32;
-  // Nobody is overdue for the rounds that a wrong clock has leapt over.
-  const Round credible =
-      ledger.goes_by_clock() || !ledger.strays().doubted_leaps().empty() ? ledger.present() : no_round;
+  const Round credible = credible_end(ledger, unix_time);
   const Round most = std::min(waits_for_nobody ? slowest : reached_by_most(ledger), credible);
-  if (milestones_.empty() || milestones_.back().reached != most) milestones_.push_back({now, most});
-  while (milestones_.size() > 1 && now - milestones_[1].time >= outage) milestones_.pop_front();
+  // History has no deadline: its files may be sent one by one, until a source gets to the live rounds.
+  if (ledger.imports_history() && most <= ledger.history_end()) restart(now);
+  of_most_.note(most, outage, now);
+  of_present_.note(std::min(ledger.present(), credible), outage, now);
   // Whoever was a round behind when it began would lose its whole backlog to those that return first.
   is_paused_ = !waits_for_nobody && most_are_awaited(std::move(attended), ledger);
   if (is_paused_) started_ = now;
   if (waits_for_nobody || is_paused_) return {};
   // A short grace must not end before word of such a cut could have come.
-  const Micros standstill = now - milestones_.back().time;
+  const Micros standstill = now - of_most_.last_change();
   if (standstill >= grace / 2 && standstill < cut_notice_time &&
       most_are_awaited(std::vector<std::size_t>(campus.segments.size()), ledger))
     return {};
@@ -113,17 +136,30 @@ SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSe
   for (const auto& [token, lease] : ledger.leases().active()) {
     if (!lease.binding && now - observe(ledger, lease, now).moved_at >= grace) idle.push_back(token);
   }
-  const Round due_with_path = due_after(grace, now);
-  const Round due_without = due_after(outage, now);
-  SensorSet sensors;
+  const auto dues_by = [&](const Milestones& milestones) {
+    return std::pair(due_after(milestones, grace, now), due_after(milestones, outage, now));
+  };
+  const std::pair dues = dues_by(of_most_);
+  const std::pair dues_after_goodbye = dues_by(of_present_);
+  // A replay that is ahead of the clock has given up the live rounds, so it waits for no further upload.
+  const Round replayed = ledger.replays().end() > ledger.timely_below(unix_time) ? ledger.replays().end() : 0;
+  Overdue overdue{.excused = {.below = dues_after_goodbye.first}};
   ledger.for_each_cohort([&](SensorRange cohort) {
     const SensorId first = cohort.first;
-    const Round due = now - cut_off_at_[campus.sensors[first].segment] >= grace ? due_with_path : due_without;
-    if (!ledger.expected(first) || ledger.frontier(first) >= due) return;
+    if (!ledger.expected(first)) return;
+    const Round frontier = ledger.frontier(first);
+    const bool has_path = now - cut_off_at_[campus.sensors[first].segment] >= grace;
+    const Lease* const last = ledger.leases().last_holder_of(first);
+    const auto [due_with_path, due_without] = has_left(last) ? dues_after_goodbye : dues;
+    if (has_left(last) && frontier < replayed) return overdue.expired.append(cohort);
+    if (frontier >= (has_path ? due_with_path : due_without)) return;
+    // If it were no longer awaited, whoever uploads first next time would close all of its rounds.
+    if (has_left(last) && ledger.leases().active().empty() && unix_time - last->changed_unix <= 2 * grace)
+      return overdue.excused.sensors.append(cohort);
     const Lease* const lease = ledger.leases().active_holder_of(first);
-    if (lease == nullptr || std::ranges::binary_search(idle, lease->token)) sensors.append(cohort);
+    if (lease == nullptr || std::ranges::binary_search(idle, lease->token)) overdue.expired.append(cohort);
   });
-  return sensors;
+  return overdue;
 }
 
 }  // namespace grove

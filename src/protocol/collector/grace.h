@@ -15,10 +15,16 @@ class Grace {
  public:
   explicit Grace(Micros now) : started_(now) {}
 
-  // The expected sensors that have used up their grace, or the outage time while none of their relays was
-  // among those `reached`. Call it regularly.
-  SensorSet overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached,
-                    const SegmentBoard& board, Micros now);
+  struct Overdue {
+    // The expected sensors that have used up their grace, or the outage time while none of their relays was
+    // reached.
+    SensorSet expired;
+    // Those that took part in the last uploads and merely ended a little before the others.
+    Excuse excused;
+  };
+  // Call it regularly.
+  Overdue overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached,
+                  const SegmentBoard& board, Micros now, Micros unix_time);
   // Whether most sensors were cut off at the last call, so that no grace runs.
   bool is_paused() const { return is_paused_; }
   // Time in which no source could move is not held against any.
@@ -33,13 +39,25 @@ class Grace {
     Round rounds = 0;  // How many it has in the log.
     Micros moved_at = 0;
   };
-  struct Milestone {
-    Micros time = 0;
-    Round reached = 0;
+  // When each round was reached.
+  class Milestones {
+   public:
+    // It forgets what is older than `memory`.
+    void note(Round reached, Micros memory, Micros now);
+    void clear() { all_.clear(); }
+    Round reached_at(Micros time) const;
+    Micros last_change() const { return all_.back().time; }
+
+   private:
+    struct Milestone {
+      Micros time = 0;
+      Round reached = 0;
+    };
+    std::deque<Milestone> all_;
   };
 
   Motion& observe(const Ledger& ledger, const Lease& lease, Micros now);
-  Round due_after(Micros wait, Micros now) const;
+  Round due_after(const Milestones& milestones, Micros wait, Micros now) const;
   static Round reached_by_most(const Ledger& ledger);
 
   Micros started_;
@@ -47,7 +65,9 @@ class Grace {
   Round spoken_below_seen_ = 0;
   std::vector<Micros> cut_off_at_;  // By segment: when it last had no path.
   std::vector<Motion> motions_;
-  std::deque<Milestone> milestones_;
+  Milestones of_most_;
+  // For the sensors that have said goodbye. They would otherwise be the majority that sets their own grace.
+  Milestones of_present_;
 };
 
 }  // namespace grove

@@ -163,7 +163,9 @@ Micros Leader::feed_log(Micros now) {
 void Leader::check_grace(Micros now) {
   const Micros grace = ahead().campus()->grace;
   reached_ = around_.mesh.findings().members;
-  const SensorSet overdue = grace_.overdue(ahead(), epochs_.tempo(), reached_, segments_, now);
+  const auto [overdue, excused] =
+      grace_.overdue(ahead(), epochs_.tempo(), reached_, segments_, now, around_.host.unix_time());
+  if (!excused.sensors.empty()) feed_.add(excused);
   troubles_.expire(now);
   slow_sources_.observe(ahead(), flow_.front(), now);
   const bool is_done = overdue.empty() || questions_.expire(overdue, now);

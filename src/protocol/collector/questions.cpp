@@ -124,10 +124,7 @@ void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token) {
   SupplementReply reply{ticket};
   if (const Lease* lease = committed_.leases().find(token)) {
     reply.answer = {lease->binds(), lease->binding_state(*committed_.campus(), host_.unix_time())};
-    if (has_retired(lease->sensors, *committed_.campus())) {
-      reply.answer.unused = false;
-      reply.answer.is_outdated = true;
-    }
+    reply.answer.is_outdated = has_retired(lease->sensors, *committed_.campus());
   }
   send(reply);
 }
@@ -293,12 +290,7 @@ bool Questions::try_to_answer(Request& request, Micros now) {
     return false;
   }
 
-  const AttachSource command{request.segment,
-                             request.attach,
-                             request.binding,
-
-                             request.knows_taken_rounds,
-                             request.dating,
+  const AttachSource command{request.segment, request.attach, request.binding, request.dating,
                              request.binding ? std::optional<Pass>(request.pass) : std::nullopt};
   const std::set<std::uint64_t> disturbed = ahead.disturbed_by(command);
   if (disturbed.contains(token) ? !barrier_.has_passed(token, relay, now) : !have_passed(disturbed, now))

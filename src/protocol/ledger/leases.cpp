@@ -34,13 +34,9 @@ Round horizon_of(const Attach& attach, const Leases::Context& context) {
 }
 
 // For a sensor that is about to be leased anew.
-LeaseRun first_run_of(SensorId sensor, const AttachSource& request, const Leases& leases,
-                      const Leases::Context& context) {
-  Frontiers& frontiers = context.frontiers;
-  const auto start = [&] { return std::max(frontiers.frontier(sensor), frontiers.final_below()); };
-  RoundSet taken = context.strays.taken_for(sensor, start());
-  if (!request.knows_taken_rounds) frontiers.postpone(sensor, std::exchange(taken, {}).end());
-  LeaseRun run = run_of(sensor, {{start(), no_round}, std::move(taken)}, context.campus);
+LeaseRun first_run_of(SensorId sensor, const Leases& leases, const Leases::Context& context) {
+  const Round start = std::max(context.frontiers.frontier(sensor), context.frontiers.final_below());
+  LeaseRun run = run_of(sensor, {{start, no_round}, context.strays.taken_for(sensor, start)}, context.campus);
   run.formers =
       leases.former_series_of(sensor, run.start, context.campus, context.namesakes, context.version_starts);
   return run;
@@ -53,7 +49,8 @@ bool is_astray(SensorId sensor, const Leases::Context& context) {
 }
 
 // For sensors that are about to be leased anew.
-EarlierLeases earlier_leases_of(const SensorSet& sensors, const Frontiers& frontiers, Round begun_by) {
+EarlierLeases earlier_leases_of(const SensorSet& sensors, const Frontiers& frontiers, Round begun_by,
+                                Round left_by) {
   Round lowest = no_round;
   sensors.for_each([&](SensorId id) { lowest = std::min(lowest, frontiers.frontier(id)); });
   const Round start = std::max(lowest, frontiers.final_below());
@@ -61,6 +58,7 @@ EarlierLeases earlier_leases_of(const SensorSet& sensors, const Frontiers& front
   sensors.for_each([&](SensorId id) {
     if (const Round own = frontiers.frontier(id); own <= start) end = std::max(end, own);
   });
+  end = std::min(end, std::max(begun_by, left_by));
   return {std::min(begun_by, end), end};
 }
 
@@ -76,6 +74,19 @@ Round latest_start_of_holders(const SensorSet& sensors, const Leases& leases, co
       latest = no_round;
     if (holder == nullptr || !seen.insert(holder).second) return;
     for (const LeaseRun& run : holder->runs) latest = std::max(latest, run.start);
+  });
+  return latest;
+}
+
+// The last round in which a last holder of these sensors said goodbye, or no_round if one did not. An Excuse
+// may since have moved them further, over rounds that no source has passed.
+Round latest_goodbye_of_holders(const SensorSet& sensors, const Leases& leases, const Namesakes& namesakes) {
+  Round latest = 0;
+  sensors.for_each([&](SensorId id) {
+    const Lease* const holder = leases.last_holder_of(id);
+    const bool has_left =
+        holder != nullptr && holder->state == LeaseState::released && !namesakes.has_any(id);
+    latest = std::max(latest, has_left ? holder->end_frontier : no_round);
   });
   return latest;
 }
@@ -172,7 +183,11 @@ void Leases::go_on(Lease& lease, const AttachSource& request, const Context& con
       add_skipped(lease.late, frontiers.rounds_of(lease.first_starter), attach.offered.first);
     frontiers.skip_to(lease.first_starter, attach.offered.first);
   }
-  if (attach.goodbye) end(lease, LeaseState::released, context);
+  if (!attach.goodbye) return;
+  // The next upload of these sensors must not be late just because another's has come first.
+  const Dating& dating = request.dating;
+  const bool may_return = !dating.is_replay && (dating.is_dated() || context.goes_by_clock);
+  end(lease, LeaseState::released, context, may_return);
 }
 
 bool Leases::is_bound_by_sender(SensorId sensor, const Namesakes& namesakes) const {
@@ -314,6 +329,7 @@ Lease& Leases::claim(const AttachSource& request, const Context& context) {
   lease.stints = Stints(request.dating.run);
   holder_.resize(context.campus.sensors.size());
   const Round begun_by = latest_start_of_holders(attach.sensors, *this, context.namesakes);
+  const Round left_by = latest_goodbye_of_holders(attach.sensors, *this, context.namesakes);
   bool any_strayed = false;
   attach.sensors.for_each([&](SensorId id) {
     start_after_namesakes(id, context);
@@ -324,11 +340,11 @@ Lease& Leases::claim(const AttachSource& request, const Context& context) {
   // A binding source takes no rounds as reported, and a lease at the present must not stand far ahead too.
   lease.reported = context.frontiers.pass_on_holes(attach.sensors, !request.binding && !any_strayed);
   if (!any_strayed && !request.binding)
-    lease.earlier = earlier_leases_of(attach.sensors, context.frontiers, begun_by);
+    lease.earlier = earlier_leases_of(attach.sensors, context.frontiers, begun_by, left_by);
   Round first_start = ~Round{0};
   attach.sensors.for_each([&](SensorId id) {
     bring_back_if_astray(id, context);
-    lease.append(id, first_run_of(id, request, *this, context), first_start);
+    lease.append(id, first_run_of(id, *this, context), first_start);
   });
   // A new lease is one that lapsed before round 0.
   Lease& stored = ended_[attach.token] = std::move(lease);
@@ -363,7 +379,7 @@ void Leases::end_holder_of(SensorId sensor, LeaseState reason, const Context& co
   if (lease != nullptr && !lease->seating && lease->sensors.contains(sensor)) end(*lease, reason, context);
 }
 
-void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
+void Leases::end(Lease& lease, LeaseState reason, const Context& context, bool may_return) {
   if (lease.state > LeaseState::lapsed) return;
   GROVE_ASSERT(!lease.binding || reason == LeaseState::released || reason == LeaseState::retired);
   set_seal(lease, {lease.seal.below});
@@ -377,7 +393,9 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
   }
   // Only a goodbye or a retirement speaks for all its sensors. Otherwise each keeps its own grace.
   if (reason == LeaseState::released || lease.binding) {
-    lease.sensors.for_each([&](SensorId id) { context.frontiers.set_expected(id, false); });
+    lease.sensors.for_each([&](SensorId id) {
+      if (!may_return || context.campus.sensors[id].retired()) context.frontiers.set_expected(id, false);
+    });
   }
   lease.state = reason;
   lease.changed_unix = context.unix_time;

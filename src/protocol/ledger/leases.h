@@ -31,6 +31,7 @@ class Leases {
     Round credible_until = no_round;
     Round open_from = 0;
     std::span<const Round> version_starts;
+    bool goes_by_clock = false;
   };
 
   // For a source that is no gateway. `is_seated` says that a gateway has one of its sensors.
@@ -126,7 +127,8 @@ class Leases {
   void go_on(Lease& lease, const AttachSource& request, const Context& context);
   void begin_stint(Lease& lease, RunId run, Frontiers& frontiers);
   void resume(Lease& lease, const Context& context);
-  void end(Lease& lease, LeaseState reason, const Context& context);
+  // With `may_return`, its sensors stay expected after a goodbye.
+  void end(Lease& lease, LeaseState reason, const Context& context, bool may_return = false);
   void take_track(Lease& lease, const Context& context);
   void leave_track(Lease& lease, Frontiers& frontiers);
 

@@ -93,7 +93,13 @@ Present::Outlook Ledger::outlook(Micros unix_time) const {
   const Round slack = static_cast<Round>(std::min(campus()->grace, max_credible_lead) / clock_.period) + 1;
   const std::size_t in_service = campus()->sensors.size() - retired_.size();
   const auto timely_end = goes_by_clock() ? std::optional(timely_below(unix_time)) : std::nullopt;
-  return {clock_.round_at(unix_time), slack, timely_end, in_service / 2 + 1, retired_, pace_.dated()};
+  return {clock_.round_at(unix_time),
+          slack,
+          timely_end,
+          in_service / 2 + 1,
+          retired_,
+          pace_.dated(),
+          replays_.end()};
 }
 
 bool Ledger::has_series_of(const Partial& partial) const {
@@ -118,6 +124,11 @@ bool Ledger::offer(const Partial& partial, Micros unix_time) {
 void Ledger::note_taken(const Partial& partial, Micros unix_time) {
   note_taken(partial.cover->sensors, partial.rounds, unix_time);
   // Looking for a reading costs time, and matters only at the front.
+  if (last_readings_.may_change_in(partial.rounds) && partial.rounds.end > replays_.end() &&
+      !goes_by_clock()) {
+    const RoundSet filled = rounds_with_readings(partial);
+    for (const RoundRange rounds : filled.ranges()) last_readings_.note(rounds);
+  }
   if (partial.rounds.end > present()) {
     const RoundSet filled = rounds_with_readings(partial);
     for (const RoundRange rounds : filled.ranges()) note_readings(rounds);
@@ -144,6 +155,7 @@ bool Ledger::doubt_leap_of_gateways(const SensorSet& sensors, Round to, const Pr
 
 void Ledger::note_taken(const SensorSet& sensors, RoundRange rounds, Micros unix_time) {
   if (rounds.end > clock_.round_at(founded_unix_)) pace_.note_round_since_founding();
+  replays_.on_taken(sensors, rounds);
   const Present::Outlook settled = outlook(unix_time - doubted_leap_);
   has_advanced_ |= rounds.end > present_.round();
   if (rounds.end > present_.round() && !doubt_leap_of_gateways(sensors, rounds.end, settled))
@@ -271,8 +283,9 @@ Leases::Context Ledger::context(Micros unix_time) {
   // Rounds before the present may have been published as complete.
   const Round credible_until =
       std::max(present_.credible_until(outlook(unix_time - doubted_leap_)), present());
-  return {*campus(),      *namesakes_, frontiers_,       strays_, unix_time, clock_.round_at(unix_time),
-          credible_until, present(),   effective_rounds_};
+  return {
+      *campus(),      *namesakes_, frontiers_,        strays_,        unix_time, clock_.round_at(unix_time),
+      credible_until, present(),   effective_rounds_, goes_by_clock()};
 }
 
 SensorId Ledger::counting_id(SensorId sensor, Round round) const {
@@ -332,6 +345,9 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   if (request.pass || (before != nullptr && before->seating)) {
     if (!may_deliver(request)) return dated({LeaseState::held}, request.segment, unix_time);
     Grant grant = seats_.attach(attach, seat_context(unix_time));
+    if (const Lease* const lease = leases().find(attach.token);
+        lease != nullptr && lease->seating && lease->has_track())
+      replays_.hear(lease->sensors, !is_of_real_gateway(lease, journals_), frontiers_);
     doubt_leap_of_gateways(attach.sensors, grant.frontier, outlook(unix_time - doubted_leap_));
     return dated(std::move(grant), request.segment, unix_time);
   }
@@ -349,6 +365,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
     seats_.hear_sender(attach.sensors, seat_view());
     pace_.hear(attach.sensors, request.dating.is_dated());
+    replays_.hear(attach.sensors, request.dating.is_replay, frontiers_);
     if (!is_new && highest() > clock_.round_at(founded_unix_)) pace_.note_round_since_founding();
     if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);
     if (request.dating.doubts_leap && skips &&
@@ -360,6 +377,8 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
 
 Grant Ledger::dated(Grant grant, SegmentId segment, Micros unix_time) const {
   grant.clock = clock_;
+  grant.history_end = history_end();
+  grant.goes_by_clock = goes_by_clock();
   // Sources measure their horizon from it, and that must reach the clocks, which may be right.
   const Round clock_round = clock_.round_at(unix_time);
   const Round least = clock_round - std::min(clock_round, horizon_rounds / 2);
@@ -388,6 +407,14 @@ bool Ledger::run(const Expire& command, Micros unix_time) {
   return true;
 }
 
+bool Ledger::run(const Excuse& command, Micros /*unix_time*/) {
+  if (command.sensors.end_id() > frontiers_.size()) return false;
+  command.sensors.for_each([&](SensorId sensor) {
+    if (!leased(sensor)) frontiers_.postpone(sensor, std::min(command.below, present()));
+  });
+  return true;
+}
+
 bool Ledger::run(const SetCampus& command, Micros unix_time) {
   const Campus& next = *command.campus;
   if (!campus()) {
@@ -403,9 +430,12 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   const EditRounds rounds = rounds_of(command, unix_time);
   adopt(command);
   effective_rounds_.resize(next.version, rounds.effective);
-  // A floor is often added long before its gateway runs, and no result should wait for that.
+  // A floor is often added long before its gateway runs, and no result should wait for that. But its history
+  // may be among the files of an import.
   const auto first_new_id = static_cast<SensorId>(frontiers_.size());
-  frontiers_.grow(next.sensors.size(), rounds.effective, /*expected=*/first_new_id == 0);
+  frontiers_.grow(
+      next.sensors.size(), rounds.effective,
+      /*expected=*/first_new_id == 0 || (is_before_live_rounds() && rounds.effective < history_end()));
   SensorSet ended;
   retired_.for_each([&](SensorId id) {
     // Under a binding lease it counts until the holder has heard of the edit and said goodbye.
@@ -482,7 +512,7 @@ void Ledger::save(ByteWriter& out) const {
              journals_, editable_from_, complete_at_restore_);
   stand_ins_.save(out);
   seats_.save(out);
-  encode_all(out, pace_, survivors_);
+  encode_all(out, pace_, survivors_, replays_, last_readings_);
 }
 
 void Ledger::load(ByteReader& in) {
@@ -503,11 +533,11 @@ void Ledger::load(ByteReader& in) {
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
   seats_.load(in, seat_view());
-  decode_all(in, pace_, survivors_);
+  decode_all(in, pace_, survivors_, replays_, last_readings_);
   const auto has_account = [&](SeatBook::Key key) { return seats_.accounts().contains(key); };
-  require_format(
-      pace_.dated().end() <= frontiers_.size() && std::ranges::all_of(seats_.awaited(), has_account),
-      "a checkpoint names a sensor or an account that it lacks");
+  require_format(pace_.dated().end() <= frontiers_.size() && replays_.fits(frontiers_.size()) &&
+                     std::ranges::all_of(seats_.awaited(), has_account),
+                 "a checkpoint names a sensor or an account that it lacks");
   std::set<JournalId> with_accounts;
   for (const auto& [key, account] : seats_.accounts()) {
     if (account.holds_rounds() || journals_.all().contains(key.journal)) with_accounts.insert(key.journal);

@@ -7,9 +7,11 @@
 
 #include "protocol/ledger/cohorts.h"
 #include "protocol/ledger/journals.h"
+#include "protocol/ledger/last_readings.h"
 #include "protocol/ledger/leases.h"
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/present.h"
+#include "protocol/ledger/replays.h"
 #include "protocol/ledger/senders_pace.h"
 #include "protocol/ledger/stand_ins.h"
 
@@ -53,6 +55,19 @@ class Ledger {
   bool dates_edits_by_clock(Micros unix_time) const {
     return seats_.knows_gateway() || pace_.keeps_pace(clock_, unix_time);
   }
+  // The end of the rounds whose time has come.
+  Round timely_below(Micros unix_time) const { return clock_.round_at(unix_time + second) + 1; }
+  // The rounds before this are older than the deployment, whose campus has made room for them with an origin.
+  Round history_end() const { return campus()->origin ? clock_.round_at(founded_unix_) : 0; }
+  // Such rounds are open, and no source has got past them or said that it is a replay.
+  bool is_before_live_rounds() const {
+    return history_end() > 0 && present() <= history_end() && replays_.end() == 0;
+  }
+  // The same, and rows with times are being sent for them.
+  bool imports_history() const { return is_before_live_rounds() && !pace_.dated().empty(); }
+  const Replays& replays() const { return replays_; }
+  // It is kept up only where a replay may be inferred.
+  const LastReadings& last_readings() const { return last_readings_; }
   // No round from here on has a reading. Skips may lie far past it.
   Round readings_end() const { return readings_end_; }
   // Every expected sensor has reported or skipped the rounds before this.
@@ -116,7 +131,6 @@ class Ledger {
     Round editable = 0;    // No row from here on has been complete.
   };
 
-  Round timely_below(Micros unix_time) const { return clock_.round_at(unix_time + second) + 1; }
   Leases::Context context(Micros unix_time);
   SeatBook::Context seat_context(Micros unix_time) {
     return {seat_view(), leases_, context(unix_time), stand_ins_, roll_call_};
@@ -166,6 +180,7 @@ class Ledger {
   bool run(const Partial& partial, Micros unix_time) { return offer(partial, unix_time); }
   Grant run(const AttachSource& request, Micros unix_time);
   bool run(const Expire& command, Micros unix_time);
+  bool run(const Excuse& command, Micros unix_time);
   bool run(const SetCampus& command, Micros unix_time);
   static bool run(const ChangeToken&, Micros) { return true; }  // It is for the TokenList.
   bool run(const SetPlan& command, Micros unix_time);
@@ -196,6 +211,8 @@ class Ledger {
   std::set<Survivor> survivors_;
   bool may_lack_edits_ = false;  // The operator has applied no campus since the last restore.
   SendersPace pace_;
+  Replays replays_;
+  LastReadings last_readings_;
 
   // Not stored.
   bool has_advanced_ = false;  // The present, in this entry.

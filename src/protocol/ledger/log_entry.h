@@ -35,11 +35,10 @@ struct AttachSource {
   SegmentId segment = 0;  // From the source's certificate, not from the source.
   Attach attach;
   bool binding = false;
-  bool knows_taken_rounds = true;  // Those of a LeaseRun. An older source starts after them.
   Dating dating;
   std::optional<Pass> pass;  // From a gateway.
 
-  GROVE_FIELDS(segment, attach, binding, knows_taken_rounds, dating, pass)
+  GROVE_FIELDS(segment, attach, binding, dating, pass)
 };
 
 // These sensors are no longer expected until they return.
@@ -54,6 +53,14 @@ struct Expire {
   static Expire of_unheard(SensorSet sensors) { return {std::move(sensors), true, {}, true}; }
 
   GROVE_FIELDS(sensors, by_operator, journals, only_unheard)
+};
+
+// These sensors have no lease, and the rounds before `below` stop waiting for them. Later rounds wait again.
+struct Excuse {
+  SensorSet sensors;
+  Round below = 0;
+
+  GROVE_FIELDS(sensors, below)
 };
 
 // A person's decision that a journal goes on with these hosts' copies, whatever those lack.
@@ -81,7 +88,7 @@ struct DoubtClock {
 
 // The order is part of the stored format.
 using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, GatewayReport,
-                             AwaitEdit, DoubtClock, ChangeToken, KeepCopy, LostLog, Survivor>;
+                             AwaitEdit, DoubtClock, ChangeToken, KeepCopy, LostLog, Survivor, Excuse>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>

@@ -10,9 +10,10 @@
 namespace grove {
 
 // How far rounds have credibly come. On a campus that goes by the clock, a round is credible once its time
-// has come. Replays run faster, so there it is also credible close after another credible one. Anywhere it is
-// if most of the campus has reached it, with no dates and no leap that is in doubt. Others are strays from a
-// wrong clock: they are saved, but neither finality nor an edit leaps to them.
+// has come, or a stated replay has passed it along with most sensors or all that are awaited. Any other
+// campus may be in a replay that nobody has stated. There a round is also credible close after another
+// credible one, or if most of the campus has reached it, with no dates and no leap that is in doubt. Other
+// rounds are strays from a wrong clock: they are saved, but neither finality nor an edit leaps to them.
 class Present {
  public:
   struct Outlook {
@@ -22,6 +23,7 @@ class Present {
     std::size_t majority = 0;         // Of the sensors in service.
     const SensorSet& retired;         // These have no say, or an edit would give a sensor a second one.
     const RoundSet& dated;            // Nor have these ids, which are in no replay.
+    Round replay_end = 0;             // How far stated replays have come.
   };
 
   Round round() const { return round_; }
@@ -32,8 +34,11 @@ class Present {
   // How far rounds may become final, if all who are waited for have closed those before `closed_below`.
   Round limit(Round closed_below, const Frontiers& frontiers, const Strays& strays, const Outlook& outlook) {
     trust(strays.end_before(outlook.clock_round + 1));
-    if (!is_credible(std::max(closed_below, frontiers.highest()), outlook))
-      trust(reached_by_most(frontiers, strays, outlook));
+    if (!is_credible(std::max(closed_below, frontiers.highest()), outlook)) {
+      const Round furthest = is_by_clock(outlook) ? outlook.replay_end : no_round;
+      if (furthest > round_) trust(std::min(furthest, reached_by_most(frontiers, strays, outlook)));
+    }
+    if (outlook.timely_end) trust(std::min(closed_below, outlook.replay_end));
     if (is_credible(closed_below, outlook)) trust(closed_below);
     return std::min(closed_below, round_);
   }

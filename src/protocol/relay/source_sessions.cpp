@@ -6,8 +6,10 @@
 namespace grove {
 namespace {
 
-constexpr auto old_gateway =
-    "a gateway is of an earlier release, and keeps its readings until it is upgraded";
+constexpr auto wrong_version =
+    "the source and its relay are of different releases of Grove. The source keeps its readings, and can "
+    "send "
+    "them once both have the same release";
 constexpr Micros hello_time = 10 * second;
 // Every sensor may have a connection of its own, and an old one that has not been noticed dead yet.
 constexpr std::size_t sessions_per_sensor = 2;
@@ -22,13 +24,10 @@ constexpr std::size_t spare_hello_ranges = 4096;
 // No credit covers a gateway's reports, so each costs its line this time, and it may be in debt for a second.
 constexpr Micros report_cost = 50 * millisecond;
 
-// What it has no word for becomes a refusal that it knows.
-void reword_for_first_version(Grant& grant) {
-  if (grant.state == LeaseState::held) grant.state = LeaseState::fenced;
-  if (!grant.reported) return;
-  RoundSet refused = *std::exchange(grant.reported, std::nullopt);
-  for (const RoundRange late : grant.late) refused.add(late);
-  grant.late.assign(refused.ranges().begin(), refused.ranges().end());
+bool has_other_version(MessageType type, ByteReader in) {
+  if (type == MessageType::hello) return in.number() != protocol_version;
+  if (type == MessageType::gateway_request) return in.number() != gateway_protocol_version;
+  return type == MessageType::wrong_version;  // Gateways of version 6 gave that number to their requests.
 }
 
 std::size_t max_sessions(const ServedSegment& segment) {
@@ -72,6 +71,11 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
   try {
     CodedItems readings;
     session.channel.receive(bytes, now, [&](MessageType type, ByteReader& in) {
+      if (has_other_version(type, in)) {
+        session.channel.send(WrongVersion{wrong_version});
+        session.channel.flush(now);
+        throw MalformedInput(wrong_version);
+      }
       if (type == MessageType::readings || type == MessageType::coded_readings ||
           type == MessageType::wave_readings) {
         readings.bytes += in.remaining();
@@ -89,7 +93,6 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
       if (type == MessageType::trouble_news) return on_trouble_news(session, decoded<TroubleNews>(in), now);
       if (type == MessageType::refusing) return reporter_.on_refusing(session.segment, now);
       if (type == MessageType::gateway_request) return on_report(session, decoded<GatewayRequest>(in), now);
-      require_format(type != MessageType::gateway_request_of_version_6, old_gateway);
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
@@ -112,12 +115,9 @@ bool SourceSessions::close(ConnectionId connection) {
 }
 
 void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello hello) {
-  require_format(hello.version >= first_protocol_version && hello.version <= gateway_protocol_version,
-                 "a source speaks another version of the protocol");
   require_format(
       hello.attach.sensors.ranges().size() <= segment_of(session).sensor_count + spare_hello_ranges,
       "a source names far more sensors than its segment has");
-  require_format(hello.pass.has_value() == (hello.version == gateway_protocol_version), old_gateway);
   // Readings that crossed a restart were dropped, and the leader would wait for them for ever.
   if (!hello.gap || !session.stream || !session.stream->has_all_before(hello.gap->first)) hello.gap.emplace();
   // The source has come back before its old connection was missed, which is now due to close.
@@ -191,12 +191,7 @@ void SourceSessions::on_reply(const SupplementReply& reply) {
     if (!session.supplement || session.supplement->ticket.serial != reply.ticket.serial) continue;
 
     session.supplement.reset();
-    LateAnswer answer = reply.answer;
-    if (session.hello->version < outdated_protocol_version) {
-      answer.is_outdated.reset();
-      answer.unused.reset();
-    }
-    session.channel.send(answer);
+    session.channel.send(reply.answer);
   }
 }
 
@@ -306,15 +301,12 @@ void SourceSessions::on_reply(Reply reply) {
   if (session == nullptr) return;
   Grant& grant = reply.grant;
   require_format(grant.frontier < no_round, "a grant out of range");
-  const bool is_first_version = session->hello->version == first_protocol_version;
-  if (is_first_version) reword_for_first_version(grant);
 
   Attach& attach = session->hello->attach;
   attach.resuming |= !grant.runs.empty();
   if (grant.state == LeaseState::active) {
     if (!session->stream) ++stream_counts_[session->segment];
-    session->stream.emplace(session->input(), attach.sensors, reply, session->hello->version)
-        .on_welcome(forwarder_->window());
+    session->stream.emplace(session->input(), attach.sensors, reply).on_welcome(forwarder_->window());
     session->standing = Standing::granted;
     session->mark = 0;
     session->has_all_rows = grant.has_all_rows.value_or(false);
@@ -326,7 +318,7 @@ void SourceSessions::on_reply(Reply reply) {
   session->told = {grant.frontier, credit_end(*session)};
   if (!reply.stints.empty()) {
     session->channel.send(LeaseRounds{std::move(reply.held), std::move(reply.stints)});
-  } else if (reply.held.end() > grant.frontier && session->hello->version >= lease_rounds_protocol_version) {
+  } else if (reply.held.end() > grant.frontier) {
     session->channel.send(LeaseRounds{std::move(reply.held)});
   }
   for (LeaseRun& run : grant.runs) run.formers.clear();
@@ -408,11 +400,10 @@ Micros SourceSessions::poll(Micros now) {
   Micros wake = never;
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     auto& [connection, session] = *next++;
-    const bool has_spoken = session.hello || session.report_serial != 0;
-    if (has_spoken ? session.channel.dead(now) : now >= session.hello_due) {
+    if (session.has_spoken() ? session.channel.dead(now) : now >= session.hello_due) {
       close(connection);
       wake = now;  // The forwarder may have been waiting for it.
-    } else if (has_spoken) {
+    } else if (session.has_spoken()) {
       wake = std::min(wake, speak(session, no_route_at, now));
       wake = std::min(wake, session.channel.flush(now));
       set_attending(session, session.stream && !session.has_all_rows && !session.channel.silent(now));
@@ -448,10 +439,10 @@ void SourceSessions::request_grant(Session& session, Micros now) {
       unanswered_.weight_of(session.segment) >= max_sessions(segment_of(session)))
     return;
   unanswered_.add(session.serial, session.segment, hello.attach);
-  mesh_.send_up(Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
-                        hello.binding.value_or(false), hello.version >= taken_rounds_protocol_version,
-                        hello.dating.value_or(Dating{}), hello.pass, session.challenge},
-                now);
+  mesh_.send_up(
+      Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
+              hello.binding.value_or(false), hello.dating.value_or(Dating{}), hello.pass, session.challenge},
+      now);
   session.standing = Standing::asked;
 }
 

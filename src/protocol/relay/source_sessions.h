@@ -75,6 +75,7 @@ class SourceSessions {
     std::uint64_t report_serial = 0;
     Micros reports_paid_until = 0;
 
+    bool has_spoken() const { return hello || report_serial != 0; }
     InputId input() const { return first_source_input + serial; }
   };
 

@@ -4,13 +4,11 @@
 
 namespace grove {
 
-SourceStream::SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, std::uint32_t version)
+SourceStream::SourceStream(InputId input, const SensorSet& sensors, const Reply& reply)
     : input_(input),
       adder_(sensors, reply.grant),
       sampler_(sensors, reply.grant),
       seal_(reply.grant.binding ? reply.grant.binding->seal : Seal{}),
-      may_leap_(version > first_protocol_version),
-      knows_framing_(version >= framing_protocol_version),
       saved_(reply.held),
       received_({0, reply.grant.frontier}),
       next_round_(reply.grant.frontier) {
@@ -56,7 +54,7 @@ std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& fo
   if (rounds.first > next_round_) {
     std::erase_if(open_leaps_, [&](Round to) { return to <= saved_below(); });
     open_leaps_.push_back(rounds.first);
-    require_format(may_leap_ && open_leaps_.size() <= max_open_leaps && rounds.first <= highest_credit_,
+    require_format(open_leaps_.size() <= max_open_leaps && rounds.first <= highest_credit_,
                    "readings are out of order");
     leapt_to_ = next_round_ = rounds.first;
   }
@@ -97,16 +95,14 @@ Framing SourceStream::framing(const Forwarder& forwarder) const {
 
 bool SourceStream::has_news(const Progress& told, const Forwarder& forwarder) const {
   return saved_below() != told.saved_below || has_new_framing(forwarder) ||
-         (may_leap_ &&
-          (live_lead() != (told.live ? told.live->past_saved : 0) || forwarder.window() != told_window_));
+         live_lead() != (told.live ? told.live->past_saved : 0) || forwarder.window() != told_window_;
 }
 
 Progress SourceStream::progress(const Forwarder& forwarder, Round credit_end) {
   Progress progress{saved_below(), credit_end};
   highest_credit_ = std::max(highest_credit_, credit_end);
   const Round front = is_lagging(forwarder) ? forwarder.credit().front() : 0;
-  if (may_leap_ &&
-      (live_lead() > 0 || front > 0 || forwarder.window() != told_window_ || has_new_framing(forwarder))) {
+  if (live_lead() > 0 || front > 0 || forwarder.window() != told_window_ || has_new_framing(forwarder)) {
     if (has_new_framing(forwarder)) progress.framing = told_framing_ = framing(forwarder);
     progress.live = LiveProgress{live_lead(), told_window_ = forwarder.window(), front};
     longest_window_ = std::max(longest_window_, told_window_);

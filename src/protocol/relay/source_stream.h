@@ -12,7 +12,7 @@ namespace grove {
 class SourceStream {
  public:
   // Throws MalformedInput if the grant is not for these sensors.
-  SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, std::uint32_t version);
+  SourceStream(InputId input, const SensorSet& sensors, const Reply& reply);
 
   // Reads a frame of readings from after its generation, and gives the forwarder the sums of those rounds
   // that the log lacks. Returns its rounds times its sensors. A frame of a wave waits for the rows that carry
@@ -34,11 +34,9 @@ class SourceStream {
   bool has_all_before(Round round) const { return received_ == RoundSet({0, round}); }
   Round unanswered_rounds() const { return next_round_ - live_saved_below(); }
   bool is_lagging(const Forwarder& forwarder) const {
-    return may_leap_ && next_round_ + forwarder.credit().window / lagging < forwarder.credit().front();
+    return next_round_ + forwarder.credit().window / lagging < forwarder.credit().front();
   }
-  bool has_new_framing(const Forwarder& forwarder) const {
-    return knows_framing_ && framing(forwarder) != told_framing_;
-  }
+  bool has_new_framing(const Forwarder& forwarder) const { return framing(forwarder) != told_framing_; }
 
  private:
   void take_wave(ByteReader& in);
@@ -60,8 +58,6 @@ class SourceStream {
   std::size_t wave_cells_ = 0;
   Seal seal_;
   SkipNamer namer_;
-  bool may_leap_;
-  bool knows_framing_;
   Framing told_framing_;
   Micros frame_gap_ = 0;
   std::vector<Round> open_leaps_;  // Where each went to, until all before that is saved.

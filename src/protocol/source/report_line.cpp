@@ -28,6 +28,7 @@ void ReportLine::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
 }
 
 void ReportLine::handle(MessageType type, ByteReader& in, Micros now) {
+  if (type == MessageType::wrong_version) throw MalformedInput(decoded<WrongVersion>(in).text);
   if (type == MessageType::no_route) return connection_.on_no_route(now);
   require_format(type == MessageType::gateway_reply, "a message that is no answer to a report");
   auto reply = decoded<GatewayReply>(in);

@@ -53,8 +53,8 @@ void Source::skip_to(Round round) {
 
 // It can wait for the next Hello, unless a round would take the collector ahead of its clock.
 void Source::tell_dating_before(Round round) {
-  if (dating_.is_dated() == tells_dated_ || !grant_ || round <= collector_present() + 1) return;
-  tells_dated_ = dating_.is_dated();
+  if (timing() == told_timing_ || !grant_ || round <= collector_present() + 1) return;
+  told_timing_ = timing();
   leaps_.stop_at(next_round_);
 }
 
@@ -141,6 +141,7 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
     if (told.stints) stints_ = std::move(*told.stints);
     return;
   }
+  if (type == MessageType::wrong_version) throw MalformedInput(decoded<WrongVersion>(in).text);
   if (type == MessageType::no_route) return connection_.on_no_route(now);
   require_format(type == MessageType::progress || type == MessageType::late_answer,
                  "a message that is not for a source");
@@ -153,7 +154,7 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
     require_format(supplements_ && supplements_->awaits_answer(), "an answer to nothing");
     if (!answer.active) return send_hello(Purpose::greeting);
     supplements_->on_state(answer.state, true, now);
-    is_outdated_ |= answer.is_outdated.value_or(false);
+    is_outdated_ |= answer.is_outdated;
   }
   if (grant_) settle();
 }
@@ -287,7 +288,6 @@ Micros Source::speak(Channel& channel, Micros now) {
   return never;
 }
 
-// Call it only after a Welcome, which a relay gives only to a version that it knows.
 void Source::tell_of_refusals(Channel& channel, Micros now) {
   if (!refused_at_ || now < next_refusing_) return;
   if (now - *std::exchange(refused_at_, std::nullopt) > refusing_memory) return;
@@ -314,18 +314,12 @@ void Source::send_hello(Purpose purpose, RoundRange gap_ahead) {
   // Skipping a round is sending it.
   attach.offered = {std::min(backlog_.next_row(0), skip_end()), next_round_};
   dating_.run = config_.run;
-  tells_dated_ = dating_.is_dated();
+  told_timing_ = timing();
   dating_.has_declined = first_declined() < attach.offered.first;
   Hello hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead, config_.binding.has_value()};
   const bool has_pass = config_.binding && config_.binding->pass;
-  if (has_pass || dating_ != Dating{}) {
-    hello.unused.emplace();
-    hello.dating = dating_;
-  }
-  if (has_pass) {
-    hello.version = gateway_protocol_version;
-    hello.pass = *config_.binding->pass;
-  }
+  if (has_pass || dating_ != Dating{}) hello.dating = dating_;
+  if (has_pass) hello.pass = *config_.binding->pass;
   connection_.channel()->send(hello);
   state_ = State::asking;
 }

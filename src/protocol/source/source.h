@@ -45,12 +45,16 @@ class Source final : public Machine {
   // Before its first poll. The leaps that an earlier run has not vouched for stay in doubt.
   void keep_doubts() { leaps_.doubt(); }
   // Before its first poll. See Dating.
-  void ask_for_history(Micros first, Micros last) { dating_ = {false, first, last}; }
+  void ask_for_history(Micros first, Micros last) {
+    std::tie(dating_.history_first, dating_.history_last) = std::pair(first, last);
+  }
+  // See Dating.
+  void state_replay() { dating_.is_replay = true; }
   // The clock numbers its rounds, and has shown this time. With 0 it no longer does.
   void date_by_clock(Micros unix_time) {
     if (dating_.history_first == 0) dating_.history_last = unix_time;
   }
-  // Once all is settled, tells the collector not to wait for these sensors, and stops.
+  // Once all is settled, gives up its lease and stops.
   void say_goodbye() { leaving_ = true; }
 
   // After an edit of its segment.
@@ -147,6 +151,9 @@ class Source final : public Machine {
   bool has_route() const { return connection_.has_route(); }
   // A relay that turns it away lets it connect first, but never answers.
   bool is_served() const { return has_route() && state_ != State::asking; }
+  // These two are as in a Grant.
+  Round history_end() const { return grant_ ? grant_->history_end : 0; }
+  bool campus_goes_by_clock() const { return grant_ && grant_->goes_by_clock; }
   std::optional<RoundClock> clock() const { return grant_ ? std::optional(grant_->clock) : std::nullopt; }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
@@ -167,6 +174,10 @@ class Source final : public Machine {
   void on_welcome(Welcome welcome, Micros now);
   Micros speak(Channel& channel, Micros now);
   enum class Purpose : std::uint8_t { greeting, request, goodbye };
+  enum class Timing : std::uint8_t { unsaid, dated, replay };
+  Timing timing() const {
+    return dating_.is_replay ? Timing::replay : dating_.is_dated() ? Timing::dated : Timing::unsaid;
+  }
   void tell_dating_before(Round round);
   void send_hello(Purpose purpose, RoundRange gap_ahead = {});
   void tell_of_refusals(Channel& channel, Micros now);
@@ -202,7 +213,7 @@ class Source final : public Machine {
   std::optional<Micros> refused_at_;  // If the relay has yet to hear of it.
   Micros next_refusing_ = 0;
   Dating dating_;
-  bool tells_dated_ = false;  // Its last Hello has, or one that is due will.
+  Timing told_timing_ = Timing::unsaid;  // By its last Hello, or by one that is due.
   RelayConnection connection_;
 
   State state_ = State::asking;

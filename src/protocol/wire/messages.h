@@ -11,17 +11,12 @@
 
 namespace grove {
 
-inline constexpr std::uint32_t protocol_version = 6;
+// A relay serves only the sources and the gateways that have its own versions.
+inline constexpr std::uint32_t protocol_version = 8;
 // A gateway's. It covers reports, their answers, and the messages between hosts.
-inline constexpr std::uint32_t gateway_protocol_version = 7;
+inline constexpr std::uint32_t gateway_protocol_version = 8;
 // Of the messages between nodes, which must all have the same.
-inline constexpr std::uint32_t mesh_version = 8;
-// Relays still serve sources that were written for this one.
-inline constexpr std::uint32_t first_protocol_version = 1;
-inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
-inline constexpr std::uint32_t framing_protocol_version = 3;
-inline constexpr std::uint32_t outdated_protocol_version = 5;
-inline constexpr std::uint32_t lease_rounds_protocol_version = 5;
+inline constexpr std::uint32_t mesh_version = 9;
 
 // A frame is its length, one of these, and the message's fields. docs/dev/protocol.md describes them all.
 enum class MessageType : std::uint8_t {
@@ -75,8 +70,8 @@ enum class MessageType : std::uint8_t {
   segment_news = 37,
   // From a relay to its source.
   lease_rounds = 38,
+  wrong_version = 39,
   // Between a gateway and the leader, through its relay.
-  gateway_request_of_version_6 = 39,
   gateway_reply = 40,
   gateway_request = 41,
   last = gateway_request,
@@ -100,13 +95,21 @@ struct Hello {
   std::uint32_t version = protocol_version;
   std::uint64_t serial = 0;
   Attach attach;
-  Trailing<RoundRange> gap;     // Rounds that it skips, after readings that have no verdict yet.
-  Trailing<bool> binding;       // Only after a gap, which may be empty.
-  Trailing<RoundRange> unused;  // Two zeros, which released libraries send.
+  Trailing<RoundRange> gap;  // Rounds that it skips, after readings that have no verdict yet.
+  Trailing<bool> binding;    // Only after a gap, which may be empty.
   Trailing<Dating> dating;
   Trailing<Pass> pass;  // From a gateway, after a dating.
 
-  GROVE_FIELDS(version, serial, attach, gap, binding, unused, dating, pass)
+  GROVE_FIELDS(version, serial, attach, gap, binding, dating, pass)
+};
+
+// The answer to a source of another release, before its connection is closed. Nothing becomes of its lease,
+// so it keeps its readings. No release may change this, or that a source's first message begins with its
+// version.
+struct WrongVersion {
+  static constexpr auto type = MessageType::wrong_version;
+  std::string text;  // For the source's user.
+  GROVE_FIELDS(text)
 };
 
 // Before a Welcome, if the lease has reported or skipped rounds past the grant's frontier, or another run
@@ -151,8 +154,8 @@ struct Progress {
   static constexpr auto type = MessageType::progress;
   Round saved_below = 0;
   Round credit_end = 0;
-  Trailing<LiveProgress> live;  // Only when it says something, and never to a source of version 1.
-  Trailing<Framing> framing;    // When it has changed, and only to a source of version 3.
+  Trailing<LiveProgress> live;  // Only when it says something.
+  Trailing<Framing> framing;    // Only when it has changed.
   GROVE_FIELDS(saved_below, credit_end, live, framing)
 };
 
@@ -161,9 +164,8 @@ struct LateAnswer {
   static constexpr auto type = MessageType::late_answer;
   bool active = false;  // If not, a Hello will tell what became of the lease.
   BindingState state;
-  Trailing<bool> unused;       // False, for released libraries.
-  Trailing<bool> is_outdated;  // An edit has retired some of the lease's ids.
-  GROVE_FIELDS(active, state, unused, is_outdated)
+  bool is_outdated = false;  // An edit has retired some of the lease's ids.
+  GROVE_FIELDS(active, state, is_outdated)
 };
 
 // The relay has no way to the collector, so the source should try another.
@@ -444,12 +446,11 @@ struct Request {
   Attach attach;
   RoundRange gap;
   bool binding = false;
-  bool knows_taken_rounds = true;
   Dating dating;
   Trailing<Pass> pass;
   std::uint64_t challenge = 0;  // The last, if the source has been heard since.
 
-  GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, challenge, dating, pass)
+  GROVE_FIELDS(ticket, segment, attach, gap, binding, challenge, dating, pass)
 };
 
 // In place of a Reply that would take a sensor from another source or run. The relay asks again, with this
@@ -510,8 +511,9 @@ struct GatewayRequest {
   Ticket ticket;
   std::uint64_t number = 0;
   GatewayReport report;
+  std::uint32_t version = gateway_protocol_version;
 
-  GROVE_FIELDS(ticket, number, report)
+  GROVE_FIELDS(version, ticket, number, report)
 };
 
 struct GatewayReply {

@@ -13,8 +13,10 @@ from typing import Optional
 import pytest
 
 from clusters import Clusters
-from first_protocol import ACTIVE, RELEASED, FirstSource
+from gateway_harness import final_below
 from harness import Cluster, small_campus, wait_until
+from minimal_source import ACTIVE, RELEASED, VERSION, MinimalSource, WrongVersion
+from site_steps import await_round, campus_of
 
 
 @pytest.fixture(scope="module")
@@ -66,7 +68,7 @@ def is_refused(cluster: Cluster, node: str, context: ssl.SSLContext) -> bool:
 def is_granted(cluster: Cluster, connection: socket.socket, segment: str) -> bool:
     """Whether a Hello for the segment's sensors gets a lease, rather than a closed connection."""
     with suppress(ssl.SSLError, ConnectionError):
-        return FirstSource(cluster.dir, segment, connection).hello(range(0)).state == ACTIVE
+        return MinimalSource(cluster.dir, segment, connection).hello(range(0)).state == ACTIVE
     return False
 
 
@@ -155,14 +157,34 @@ def test_bad_frames_are_closed_and_stop_no_node(cluster: Cluster, node: str, ide
     assert all(Path(f"/proc/{node['pid']}/exe").exists() for node in cluster.nodes().values())
 
 
-def test_a_source_of_the_first_protocol_is_still_served(cluster: Cluster) -> None:
+def test_a_source_that_follows_the_protocols_page_is_served(cluster: Cluster) -> None:
     with connect(cluster, "relays/f1", "segments/bus1") as connection:
-        source = FirstSource(cluster.dir, "bus1", connection)
+        source = MinimalSource(cluster.dir, "bus1", connection)
         generation = source.hello(range(0)).generation
         for number in range(3):
             source.save(generation, number, ["21.5", str(number)])
         assert source.hello(range(3, 3), goodbye=True).state == RELEASED
     assert [row["sum"] for row in cluster.results() if row["count"]] == ["21.50", "22.50", "23.50"]
+
+
+def test_rounds_wait_for_a_binding_source_while_it_is_of_another_release(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}, grace_s=1), "--replicas", 1)
+    with connect(site, "relays/r-a", "segments/a") as connection:
+        source = MinimalSource(site.dir, "a", connection, binding=True)
+        assert source.hello(range(0)).state == ACTIVE
+    for version in (1, 5, 6, 7, VERSION + 1):
+        with connect(site, "relays/r-a", "segments/a") as connection:
+            source.reconnect(connection, version)
+            with pytest.raises(WrongVersion, match="different releases.*keeps its readings"):
+                source.hello(range(1))
+    assert "different releases" in (site.dir / "logs/r-a.log").read_text()
+    assert site.send([(0, "y", 2), (1, "y", 2)]) == {(0, "y"): "saved", (1, "y"): "saved"}
+    await_round(site, 30)  # Three graces.
+    assert final_below(site) == 0
+    with connect(site, "relays/r-a", "segments/a") as connection:
+        source.reconnect(connection)
+        source.save(source.hello(range(1)).generation, 0, ["7"])
+    assert sorted(row["sum"] for row in site.final_results(0)) == ["2.00", "7.00"]
 
 
 def test_a_sources_bad_frame_leaves_other_connections_open(site: Cluster) -> None:

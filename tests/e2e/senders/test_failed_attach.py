@@ -7,9 +7,10 @@ import pytest
 
 from binding_senders import end_while_cut_off
 from clusters import Clusters
+from gateway_harness import final_below
 from grove_client import GroveError, Sender, Unavailable
 from harness import wait_until
-from site_steps import apply, campus_of
+from site_steps import apply, await_round, campus_of, present
 
 
 @pytest.mark.parametrize("binding", [False, True])
@@ -66,3 +67,16 @@ def test_its_segment_is_free_after_an_edit_has_removed_its_other_sensor(clusters
     site.fault("start", "r-b")
     apply(site, campus_of({"a": ["x"], "b": ["z"]}))
     Sender(site.dir, ["x"], binding=True, attach_timeout_s=30).close(30)
+
+
+def test_until_then_the_status_names_the_segment_that_rounds_wait_for(clusters: Clusters) -> None:
+    """The collector cannot tell this sender from one that has acknowledged readings."""
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y", "z"]}, grace_s=1), "--replicas", 1)
+    end_while_cut_off(site)
+    last = present(site) + 10
+    assert set(site.send((last, name, 1) for name in "yz").values()) == {"saved"}
+    await_round(site, 40)
+    wait_until(lambda: "grove retire --segment a" in site.run("status", check=False).stdout, "the status")
+    assert final_below(site) <= last
+    Sender(site.dir, ["x"]).close(30)
+    wait_until(lambda: final_below(site) > last, "the round to be final")

@@ -170,6 +170,7 @@ def test_an_early_row_counts_after_another_sensor_has_closed_the_round_before(cl
     export = "time,a\n" + early_rows(range(1, 11))
     site.run("send", "-", stdin=export)
     site.send([(number, "b", 1) for number in range(11, 15)])
+    site.run("retire", "--segment", "s")  # Or those rounds would wait for its history.
     wait_until(lambda: final_below(site) == 15, "the rounds between to be final")
     assert "15,a,saved" in site.run("send", "-", stdin=export + early_rows(range(15, 16))).stdout
 
@@ -210,6 +211,7 @@ def test_a_round_that_no_source_has_passed_puts_no_row_in_doubt(clusters: Cluste
     export = "time,a\n" + early_rows(range(1, 11))
     site.run("send", "-", stdin=export)
     site.send([(number, "b", 1) for number in range(11, 15)])
+    site.run("retire", "--segment", "s")  # Or those rounds would wait for its history.
     wait_until(lambda: final_below(site) == 15, "the rounds between to be final")
     if keeps_directory:
         site.run("send", "-", stdin=export)  # Its lease begins at round 15, and passes none.

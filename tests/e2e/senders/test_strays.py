@@ -1,6 +1,8 @@
 """One reading that is dated ahead of the clock gets no timely one refused."""
 from contextlib import ExitStack
 
+import pytest
+
 from clusters import Clusters
 from dated_senders import SEGMENTS, attach, flush, send_dated
 from gateway_harness import HTTP, Gateway, now_ms
@@ -28,10 +30,12 @@ def test_a_source_that_starts_shortly_before_a_stray_takes_the_present(cleanup: 
     assert gateway.write(f"z value=7 {now_ms()}") == 204
 
 
-def test_a_stray_of_most_sensors_uses_up_no_others_grace(cleanup: ExitStack, clusters: Clusters) -> None:
+@pytest.mark.parametrize("is_dated", [True, False])
+def test_a_stray_of_most_sensors_uses_up_no_others_grace(cleanup: ExitStack, clusters: Clusters,
+                                                         is_dated: bool) -> None:
     site = clusters.up(campus_of({**SEGMENTS, "c": ["v"]}, 1000, grace_s=6), "--replicas", 1)
     largest, second, third = senders = [attach(cleanup, site, names) for names in ("wxy", "z", "v")]
-    first = largest.round_at()  # Bare round numbers with such a gap are a replay.
+    first = largest.round_at() if is_dated else present(site)
     for sender in senders:
         assert flush(sender, range(first, first + 1)) == {"saved"}
     assert flush(largest, range(first + 300, first + 301)) == {"saved"}

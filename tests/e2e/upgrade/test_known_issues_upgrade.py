@@ -6,9 +6,8 @@ from pathlib import Path
 import pytest
 
 from clusters import Clusters
-from dated_senders import send_dated
 from gateway_harness import HTTP, Gateway, now_ms
-from site_steps import apply, await_round, campus_of, end, present, put
+from site_steps import apply, await_round, campus_of, end, put
 from upgraded_samples import Upgraded
 
 
@@ -44,19 +43,3 @@ def test_a_late_held_value_from_before_a_new_scale_counts(clusters: Clusters, cl
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="s").ready()
     put(gateway, y=1)
     assert gateway.write(line) == 204
-
-
-@pytest.mark.xfail(reason="it does not say that its rows are dated, so they pass for a replay",
-                   run="GROVE_0_8" in os.environ)
-def test_an_old_sender_that_is_ahead_puts_off_no_edit(clusters: Clusters,
-                                                      monkeypatch: pytest.MonkeyPatch) -> None:
-    site = clusters.up(campus_of({"s": ["x", "y"]}, 1000), "--replicas", 1)
-    await_round(site, 1)
-    send_dated(site, "xy")
-    with monkeypatch.context() as earlier:
-        earlier.setattr("harness.GROVE", Path(os.environ["GROVE_0_8"]))
-        rows = "".join(f"{now_ms() // 1000 + ahead_s},7,7\n" for ahead_s in range(1, 120))
-        site.run("send", "-", stdin="time,x,y\n" + rows)
-    apply(site, campus_of({"s": ["x", "y", "added"]}, 1000))
-    number = present(site) + 5
-    assert site.send([(number, "added", 1)]) == {(number, "added"): "saved"}

@@ -34,11 +34,13 @@ class Sender:
 
     def __init__(self, deployment: Union[Deployment, PathLike], sensors: Iterable[str], *,
                  attach_timeout_s: Optional[float] = 30, max_buffer_bytes: int = 64 << 20,
-                 binding: bool = False, token: Optional[int] = None, token_was_granted: bool = False) -> None:
+                 binding: bool = False, token: Optional[int] = None, token_was_granted: bool = False,
+                 replay: bool = False) -> None:
         """Returns once the collector has granted every sensor. Each segment gets a share of the buffer.
 
         Rounds wait for a `binding` sender however long it is away, and nothing fences it. A sender with the
-        `token` of an earlier one carries on as that one.
+        `token` of an earlier one carries on as that one. The rounds of a `replay` become final even ahead of
+        the clock, so live readings are late until the clock has passed them.
         """
         deployment = deployment if isinstance(deployment, Deployment) else Deployment(deployment)
         self.sensors = tuple(sensors)
@@ -64,7 +66,7 @@ class Sender:
             for note in unclaimed.left_behind(deployment.directory, self.sensors):
                 goodbyes.enter_context(_ending_leases(deployment, note, deadline))
             self._native = _start(deployment, self.sensors, int(max_buffer_bytes), binding, token or 0,
-                                  token_was_granted, deadline)
+                                  token_was_granted, deadline, replay)
             atexit.register(self.abandon)  # The thread must end before the libraries that it uses do.
             try:
                 if binding and token is None:
@@ -151,7 +153,7 @@ class Sender:
             raise TimeoutError("some readings still have no verdict")
 
     def close(self, timeout_s: Optional[float] = None) -> None:
-        """Waits for every verdict, then says goodbye, so that no round waits for these sensors."""
+        """Waits for every verdict, then says goodbye, which gives up its sensors."""
         try:
             self._native.say_goodbye()
             if not wait_for(self._native, lambda standing: standing.stopped, timeout_s):
@@ -243,12 +245,12 @@ class Sender:
 
 
 def _start(deployment: Deployment, sensors: tuple[str, ...], max_buffer_bytes: int, binding: bool, token: int,
-           token_was_granted: bool, deadline: float) -> _native.Sender:
+           token_was_granted: bool, deadline: float, replay: bool = False) -> _native.Sender:
     while True:
         try:
             return _native.Sender(
                 os.fsencode(deployment.directory), sensors, max_buffer_bytes, binding, token,
-                token_was_granted, float(min(deadline - time.monotonic(), SEARCH_S)))
+                token_was_granted, float(min(deadline - time.monotonic(), SEARCH_S)), replay)
         except Unavailable:
             if time.monotonic() >= deadline:
                 raise

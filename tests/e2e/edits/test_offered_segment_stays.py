@@ -1,18 +1,15 @@
-"""Open faults after restores and half-made leases, most of which make rounds or writers wait."""
+"""An edit keeps a segment through which a gateway has yet to deliver."""
 import json
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import pytest
-
 from api_calls import DIRECT
-from binding_senders import end_while_cut_off
 from clusters import Clusters
-from gateway_harness import HTTP, Gateway, final_below, now_ms
+from gateway_harness import HTTP, Gateway, now_ms
 from gateway_steps import serving
 from harness import wait_until
 from mqtt_steps import values
-from site_steps import campus_of, inject, pause, present, put
+from site_steps import campus_of, inject, pause, put
 
 
 def test_a_segment_whose_offer_has_undelivered_readings_is_not_removed(cleanup: ExitStack, clusters: Clusters,
@@ -43,12 +40,3 @@ def test_a_segment_whose_offer_has_undelivered_readings_is_not_removed(cleanup: 
     site.run("apply", site.campus_file, check=False)
     site.run("start", "r-s2", check=False)
     wait_until(lambda: values(site, "x") == [7], "the acknowledged reading", 15)
-
-
-@pytest.mark.xfail(reason="only its directory knows that it never acknowledged a reading")
-def test_no_round_waits_for_a_binding_sender_that_ended_while_it_attached(clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"a": ["x"], "b": ["y", "z"]}, grace_s=1), "--replicas", 1)
-    end_while_cut_off(site)
-    last = present(site) + 10
-    assert set(site.send((last, name, 1) for name in "yz").values()) == {"saved"}
-    wait_until(lambda: final_below(site) > last, "the round to be final", 15)

@@ -1,4 +1,4 @@
-"""A minimal source of version 1, as the protocol page of release 0.2.0 describes it. Devices are like it."""
+"""A minimal source, written from docs/dev/protocol.md alone. A small device would be like it."""
 import io
 import random
 import socket
@@ -10,7 +10,9 @@ from typing import Callable, NamedTuple, Sequence, TypeVar
 Item = TypeVar("Item")
 
 PING, RECEIVED, PADDING, HELLO, WELCOME, READINGS, PROGRESS = range(7)
+WRONG_VERSION = 39
 ACTIVE, LAPSED, RELEASED = range(3)
+VERSION = 8
 
 
 def encode(*numbers: int) -> bytes:
@@ -91,13 +93,21 @@ class Welcome(NamedTuple):
     frontier: int
 
 
-class FirstSource:
+class WrongVersion(Exception):
+    """Has the relay's words."""
+
+
+class MinimalSource:
     """Speaks for a whole segment on an open connection, and waits for the answer to each frame."""
 
-    def __init__(self, directory: Path, segment: str, connection: socket.socket) -> None:
+    def __init__(self, directory: Path, segment: str, connection: socket.socket,
+                 binding: bool = False) -> None:
         self.sensors = read_sensors((directory / "campus.numbered").read_bytes(), segment)
-        self._connection = connection
+        self._connection, self._binding, self._version = connection, binding, VERSION
         self._token, self._serial, self._unreported = random.getrandbits(62) + 1, 0, 0
+
+    def reconnect(self, connection: socket.socket, version: int = VERSION) -> None:
+        self._connection, self._version, self._unreported = connection, version, 0
 
     def hello(self, offered: range, goodbye: bool = False) -> Welcome:
         self._serial += 1
@@ -105,8 +115,8 @@ class FirstSource:
         assert self.sensors[-1].id == first + count - 1
         digest = zlib.crc32("".join(f"{one.name} {one.min} {one.resolution} {one.steps}\n"
                                     for one in self.sensors).encode())
-        self._send(encode(HELLO, 1, self._serial, self._token, self._serial > 1, goodbye, 1, first, count,
-                          digest, offered.start, len(offered)))
+        self._send(encode(HELLO, self._version, self._serial, self._token, self._serial > 1, goodbye, 1,
+                          first, count, digest, offered.start, len(offered), 0, 0, self._binding))
         while (welcome := Welcome(*self._receive(WELCOME).numbers(6))).serial != self._serial:
             pass
         return welcome
@@ -137,6 +147,8 @@ class FirstSource:
             frame = Fields(io.BytesIO(stream.take(stream.number())).read)
             if (kind := frame.number()) == wanted:
                 return frame
+            if kind == WRONG_VERSION:
+                raise WrongVersion(frame.text())
             assert kind <= PROGRESS, f"a message of type {kind}"
             if kind == PING:
                 self._send(encode(RECEIVED, self._unreported))
