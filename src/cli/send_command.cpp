@@ -26,7 +26,7 @@ void run(const Arguments& arguments) {
       throw UserError("--origin must be a time such as 2024-01-31T17:30:00Z");
     options.timeline.origin = origin->unix_time;
   }
-  send::send_file(options);
+  send::send_files(options);
 }
 
 void add_column_options(CLI::App& app, send::Dialect& dialect) {
@@ -54,10 +54,10 @@ void add_column_options(CLI::App& app, send::Dialect& dialect) {
 const Command command([](CLI::App& grove) {
   const auto arguments = std::make_shared<Arguments>();
   send::Options& options = arguments->options;
-  CLI::App& app =
-      *grove.add_subcommand("send", "Send readings from a CSV file, and print each one's verdict");
-  app.add_option("file", options.file,
-                 "Rows of round,sensor,value, or a time and a column for each sensor; - for standard input")
+  CLI::App& app = *grove.add_subcommand("send", "Send readings from CSV files, and print each one's verdict");
+  app.add_option("files", options.files,
+                 "Rows of round,sensor,value, or a time and a column for each sensor; - for standard input. "
+                 "Several files are merged by time")
       ->required();
   app.add_option("--dir", options.dir, "The deployment's directory")->required();
   app.add_option("--rate", options.rounds_per_s,
@@ -74,6 +74,8 @@ const Command command([](CLI::App& grove) {
       ->check(CLI::Range(0.0, 1e9));
   app.add_flag("--replay", options.timeline.replay,
                "Move history to round 0, and take rounds that are far ahead. Live readings are then late");
+  app.add_flag("--close-history", options.may_close_history,
+               "Go on from history to live rounds, though other sensors' history can then no longer be sent");
   add_decimal_mark(app, options.dialect.decimal_mark);
   add_choice<DateOrder>(app, "--dates", options.dialect.date_order,
                         {{"day-first", DateOrder::day_first},

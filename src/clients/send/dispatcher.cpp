@@ -43,6 +43,7 @@ void Dispatcher::start_lanes(Round first_round) {
   for (const auto& [segment, lane] : std::exchange(new_lanes_, {})) {
     lane->start(client_, campus_, report_, std::min(first_round, vouched_), history_);
     if (is_dated_) lane->feed().round_at(std::chrono::system_clock::now());  // That is how a feed says so.
+    if (is_replay_) lane->state_replay();
     attaching_.push_back(lane);
     ungranted_.push_back(lane);
     last_attachment_ = Clock::now();

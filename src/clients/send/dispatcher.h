@@ -24,6 +24,7 @@ class Dispatcher {
   void enlist(SensorId sensor) {
     if (places_[sensor].lane == nullptr) place(sensor, new_lane_of(campus_.sensors[sensor].segment));
   }
+  bool is_enlisted(SensorId sensor) const { return places_[sensor].lane != nullptr; }
   // Starts the lanes of the sensors enlisted since the last call. No lane submits until they are attached,
   // or it would make rounds final without them.
   void start_lanes(Round first_round);
@@ -31,6 +32,11 @@ class Dispatcher {
   void ask_for(Span history) { history_ = history; }
   // Before any lane starts. The rounds are those of the rows' own times.
   void date_by_clock() { is_dated_ = true; }
+  // Before any lane starts. All gaps are a replay's, and the collector is told so.
+  void state_replay() {
+    is_replay_ = true;
+    vouched_ = no_round;
+  }
   // The deployment's clock, once any lane has heard it.
   std::optional<Timeline> clock() const;
 
@@ -101,6 +107,7 @@ class Dispatcher {
   Clock::time_point last_attachment_;
   std::optional<Span> history_;
   bool is_dated_ = false;
+  bool is_replay_ = false;
   Round open_round_ = 0;
   Round vouched_ = 0;
   std::int64_t room_ = max_moving_backlog;

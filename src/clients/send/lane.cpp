@@ -53,6 +53,8 @@ void Lane::close_row(Round round) {
 }
 
 void Lane::come_to(Round round, Round vouched) {
+  // There skip_to() would state a replay, which only the user may do.
+  if (!is_replay_ && feed_->campus_goes_by_clock()) vouched = 0;
   vouched = std::min(vouched, round);
   if (vouched > offered_below_ || vouched >= unvouched_) {
     feed_->skip_to(vouched);

@@ -27,6 +27,11 @@ class Lane {
   std::uint32_t add_sensor(SensorId sensor);
   void start(Client& client, const Campus& campus, Report& report, Round first_round,
              const std::optional<Span>& history);
+  // Right after start().
+  void state_replay() {
+    is_replay_ = true;
+    feed_->set_replay();
+  }
   bool started() const { return feed_.has_value(); }
   const Feed& feed() const { return *feed_; }
 
@@ -72,6 +77,7 @@ class Lane {
   std::size_t head_ = 0;
   bool heard_verdict_ = false;
   bool leaving_ = false;
+  bool is_replay_ = false;
   Clock::time_point last_progress_ = Clock::now();
   std::optional<Feed> feed_;
 };

@@ -40,8 +40,21 @@ void Leaps::on_round(Round round, Round clock_round) {
   if (!judge_.in_doubt()) dispatcher_.vouch_for(round);
 }
 
-void Leaps::note_doubt() const {
-  if (!judge_.in_doubt()) return;
+void Leaps::note_doubt(Round clock_round) const {
+  const auto goes_by_clock = [](const Lane& lane) {
+    return lane.started() && lane.feed().campus_goes_by_clock();
+  };
+  if (!judge_.in_doubt()) {
+    if (passed_ > std::max(clock_round, present()) + 2 &&
+        std::ranges::any_of(dispatcher_.lanes(), goes_by_clock)) {
+      Report::note(
+          fmt::format("round {} is ahead of the clock, which this campus goes by, so it stays provisional "
+                      "until its time. "
+                      "For a replay, give --replay",
+                      passed_ - 1));
+    }
+    return;
+  }
   Report::note(fmt::format(
       "round {} is far ahead of the clock and of the rows before it, so the rounds before it stay open for "
       "live readings. For a replay of the campus, --replay lets them become final",

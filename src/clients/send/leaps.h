@@ -17,8 +17,8 @@ class Leaps {
   bool refuses(Round round) { return round > dispatcher_.open_round() + longest_ && is_stray(round); }
   // For each round that is opened. It tells the dispatcher which gaps are a replay's.
   void on_round(Round round, Round clock_round);
-  // At the end, if a leap is still in doubt.
-  void note_doubt() const;
+  // At the end, if a leap is still in doubt or the campus takes no rounds for a replay's unasked.
+  void note_doubt(Round clock_round) const;
 
  private:
   bool is_stray(Round round);

@@ -12,7 +12,9 @@
 #include "clients/send/early_rows.h"
 #include "clients/send/holds.h"
 #include "clients/send/leaps.h"
+#include "clients/send/others_history.h"
 #include "clients/send/past_leeways.h"
+#include "clients/send/several_files.h"
 #include "clients/send/trouble_notes.h"
 #include "io/deploy/deployment.h"
 #include "io/net/event_loop.h"
@@ -24,10 +26,7 @@ namespace {
 using namespace std::chrono_literals;
 using Then = Batch::Then;
 
-constexpr std::size_t max_unsorted_entries = 50'000'000;
-// A pipe that ends within this and the gathering time is a file.
-constexpr std::size_t max_short_pipe_bytes = std::size_t{128} << 20;
-// A stream is held back this far at its start.
+// A stream is held back this far at its start. A short pipe that ends within that time is a file.
 constexpr std::size_t max_gathered_entries = 4'000'000;
 constexpr auto max_gathering_time = 300ms;
 constexpr auto goodbye_patience = 5s;
@@ -44,32 +43,17 @@ class Sender {
  public:
   explicit Sender(const Options& options)
       : options_(options),
-        input_(options.file),
+        input_(options.files.size() == 1 ? std::make_unique<InputFile>(options.files.front()) : nullptr),
         watch_(Deployment(options.dir)),
         campus_(open_client()),
-        parser_(campus_, input_, options.dialect, watch_, sensors_in_service()),
         client_(*opened_),
         dispatcher_(client_, campus_, report_),
         trouble_(campus_, dispatcher_) {}
 
   void run() {
-    std::optional<Survey> survey;
-    input_.await_end(max_gathering_time, max_short_pipe_bytes);
-    if (input_.can_rewind()) survey = checked_survey();
-    reader_.emplace(parser_, input_, [this] { client_.post([] {}); });
-    if (!survey || !survey->sorted) gather(survey.has_value());
-    // Unlike the rows before a broken one, these may have been misread.
-    if (!batch_.failure.empty() && parser_.doubts_earlier_rows()) fail(batch_.failure);
-    const bool whole = survey || batch_.then == Then::end;
-    is_stream_ = !whole;
-    if (!survey) survey.emplace(campus_, future()).add(batch_);
-    if (batch_.then == Then::end && batch_.first_line_out_of_order) {
-      if (batch_.timed && has_holds_)
-        mark_ends_of_holds(batch_.entries, campus_, {first_set_time(*survey), future()});
-      batch_.sort();
-      was_sorted_here_ = true;
-    }
-    attach(*survey, whole);
+    const Survey survey = input_ ? begin_input() : merge_inputs();
+    attach(survey, !is_stream_);
+    guard_others_history(survey);
     send_all();
     // Then another source has closed the last rounds.
     const auto is_fenced = [](const Lane& lane) { return lane.feed().stop_reason() == Verdict::fenced; };
@@ -77,7 +61,8 @@ class Sender {
       past_leeways_->finish(std::ranges::any_of(dispatcher_.lanes(), is_fenced) ? 0
                                                                                 : dispatcher_.open_round());
     client_.run_until([&] { return dispatcher_.stopped(); }, goodbye_patience);
-    if (leaps_) leaps_->note_doubt();
+    if (leaps_) leaps_->note_doubt(present_round());
+    if (others_history_ && batch_.failure.empty()) others_history_->note_wait();
     timeline_.finish();
     note_overturned_rows();
     report_.note_summary();
@@ -86,6 +71,55 @@ class Sender {
   }
 
  private:
+  std::unique_ptr<EntryParser> parser_for(InputFile& input) {
+    return std::make_unique<EntryParser>(campus_, input, options_.dialect, watch_, sensors_in_service());
+  }
+
+  // The survey is of all of a file, or of the start of a stream.
+  Survey begin_input() {
+    parser_ = parser_for(*input_);
+    std::optional<Survey> survey;
+    input_->await_end(max_gathering_time, max_short_pipe_bytes);
+    if (input_->can_rewind()) survey = checked_survey();
+    reader_.emplace(*parser_, *input_, [this] { client_.post([] {}); });
+    if (!survey || !survey->sorted) gather(survey.has_value());
+    // Unlike the rows before a broken one, these may have been misread.
+    if (!batch_.failure.empty() && parser_->doubts_earlier_rows()) fail(batch_.failure);
+    is_stream_ = !survey && batch_.then != Then::end;
+    if (!survey) survey.emplace(campus_, future()).add(batch_);
+    if (batch_.then == Then::end && batch_.first_line_out_of_order) {
+      if (batch_.timed && has_holds_)
+        mark_ends_of_holds(batch_.entries, campus_, {first_set_time(*survey), future()});
+      batch_.sort();
+      was_sorted_here_ = true;
+    }
+    return std::move(*survey);
+  }
+
+  Survey merge_inputs() {
+    batch_ = merge_files(options_.files, campus_, std::bind_front(&Sender::parser_for, this), future());
+    was_sorted_here_ = true;
+    Survey survey(campus_, future());
+    survey.add(batch_);
+    return survey;
+  }
+
+  // A file is stopped before any of its rows. The run then ends as one with no rows does, which closes
+  // nothing.
+  void guard_others_history(const Survey& survey) {
+    if (!survey.timed || is_replay(survey) || options_.may_close_history || !dispatcher_.clock()) return;
+    others_history_.emplace(campus_, dispatcher_, clock_);
+    if (is_stream_) return;
+    if (const std::optional<std::string> reason = others_history_->reason_to_stop(survey))
+      end_input("nothing was sent: " + *reason);
+  }
+
+  void end_input(std::string failure) {
+    reader_.reset();
+    batch_ = {.timed = true, .then = Then::end, .failure = std::move(failure)};
+    position_ = 0;
+  }
+
   // The client reads the campus by itself, and steps would mean other values under an edit's ids.
   Campus open_client() {
     std::optional<Campus> campus = Deployment(options_.dir).campus();
@@ -107,14 +141,14 @@ class Sender {
   }
 
   [[noreturn]] void fail(std::string_view cause) const {
-    throw UserError(fmt::format("{}: {}", input_.name(), cause));
+    throw UserError(input_ ? fmt::format("{}: {}", input_->name(), cause) : std::string(cause));
   }
 
   Moment future() const { return options_.timeline.origin ? never : unix_time() + max_time_ahead; }
 
   Survey checked_survey() {
     try {
-      Survey survey = survey_file(campus_, parser_, future());
+      Survey survey = survey_file(campus_, *parser_, future());
       if (survey.sorted || survey.entries <= max_unsorted_entries) return survey;
     } catch (const UserError& error) {
       fail(error.what());
@@ -155,6 +189,14 @@ class Sender {
     batch_.unknown_names.clear();
   }
 
+  // Options that only repeat the campus's settings make no replay.
+  bool is_replay(const Survey& survey) const {
+    const TimelineOptions& wanted = options_.timeline;
+    const bool has_other_dates = (wanted.origin && wanted.origin != campus_.origin) ||
+                                 (wanted.interval && wanted.interval != campus_.round_period);
+    return wanted.replay || (survey.timed && has_other_dates);
+  }
+
   void attach(const Survey& survey, bool whole) {
     for (const SensorId sensor : survey.sensors) dispatcher_.enlist(sensor);
     const TimelineOptions& wanted = options_.timeline;
@@ -163,8 +205,11 @@ class Sender {
     if (whole && follows_clock && !campus_.origin && Deployment(options_.dir).is_lab()) {
       if (const std::optional<Span> sample = span_of_sample(survey)) dispatcher_.ask_for(*sample);
     }
-    if (survey.timed && follows_clock && !wanted.interval) dispatcher_.date_by_clock();
-    if (survey.timed ? !follows_clock || wanted.interval : wanted.replay) dispatcher_.vouch_for(no_round);
+    if (is_replay(survey)) {
+      dispatcher_.state_replay();
+    } else if (survey.timed) {
+      dispatcher_.date_by_clock();
+    }
     dispatcher_.start_lanes(0);
     const Clock::time_point deadline = Clock::now() + seconds(options_.connect_timeout_s);
     while (!dispatcher_.clock() && !dispatcher_.stopped()) {
@@ -284,7 +329,7 @@ class Sender {
   bool deal() {
     for (std::size_t taken = 0;; ++taken) {
       if ((!deal_batch() && !awaits_rows_) || taken > BatchReader::max_queued_batches) return false;
-      auto next = reader_->take();
+      auto next = reader_ ? reader_->take() : std::nullopt;
       if (!next) return !awaits_rows_;
       if (awaits_rows_) {
         batch_.append(std::move(*next));
@@ -323,6 +368,8 @@ class Sender {
                  (leaps_ && leaps_->refuses(round))) {
         if (!was_sorted_here_) end_hold(entry);
         refuse(entry, round, Verdict::beyond_horizon);
+      } else if (stops_before(round)) {
+        return true;
       } else if (!enter(round, present)) {
         return false;
       } else {
@@ -338,6 +385,14 @@ class Sender {
       }
     }
     return true;
+  }
+
+  // Ends the input here, if this round would close the history of other sensors.
+  bool stops_before(Round round) {
+    std::optional<std::string> reason =
+        others_history_ ? others_history_->reason_to_stop(round) : std::nullopt;
+    if (reason) end_input(std::move(*reason));
+    return reason.has_value();
   }
 
   // False if the present entry must wait.
@@ -415,11 +470,11 @@ class Sender {
   }
 
   const Options& options_;
-  InputFile input_;
+  std::unique_ptr<InputFile> input_;  // Unless there are several.
   CampusWatch watch_;
   std::optional<Client> opened_;
   Campus campus_;
-  EntryParser parser_;
+  std::unique_ptr<EntryParser> parser_;
   Report report_;
   Client& client_;
   Dispatcher dispatcher_;
@@ -436,6 +491,7 @@ class Sender {
   std::map<SegmentId, Verdict> kept_out_;            // If all the segments of a file of times are.
   std::map<SensorId, RoundSet> moved_before_grant_;  // The rounds to which a leeway has moved rows.
   std::optional<Leaps> leaps_;
+  std::optional<OthersHistory> others_history_;
   Batch batch_;
   std::size_t position_ = 0;
   std::optional<Round> entered_;
@@ -452,6 +508,6 @@ class Sender {
 
 }  // namespace
 
-void send_file(const Options& options) { Sender(options).run(); }
+void send_files(const Options& options) { Sender(options).run(); }
 
 }  // namespace grove::send

@@ -15,9 +15,6 @@ namespace {
 // With more empty rounds than this between any two rows, the deployment's rounds were not meant for the file.
 constexpr Moment max_rounds_between_rows = 100;
 
-// An unfinished input that begins just before the deployment did is live, and not history.
-constexpr Micros min_age_of_history = 3600 * second;
-
 constexpr std::size_t max_sample_times = 10;
 
 constexpr Micros minute = 60 * second;

@@ -8,6 +8,9 @@
 
 namespace grove::send {
 
+// An input that begins just before the deployment did and goes on is live, and not history.
+inline constexpr Micros min_age_of_history = 3600 * second;
+
 struct TimelineOptions {
   std::optional<Micros> origin;    // The time of round 0.
   std::optional<Micros> interval;  // The time from one round to the next.

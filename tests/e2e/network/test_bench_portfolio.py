@@ -77,7 +77,7 @@ def test_one_reading_planted_in_an_open_round_is_caught(tmp_path: Path) -> None:
                                    "tags": {"floor": "site0-1"},
                                    "sensors": [{"name": "stranger", "metric": "heat"}]})
         grove("apply", "--dir", folder, saved(campus, tmp_path))
-        grove("send", "--dir", folder, "-", stdin="round,sensor,value\n55,stranger,20\n")
+        grove("send", "--dir", folder, "-", "--replay", stdin="round,sensor,value\n55,stranger,20\n")
         figures = json.loads(run.communicate(timeout=120)[0])
     sensors = SITES * SENSORS_PER_SITE
     assert run.returncode == 1 and figures["problems"] == [
