@@ -3,8 +3,7 @@ import pytest
 
 from clusters import Clusters
 from dated_senders import send_dated
-from gateway_harness import final_below, now_ms
-from harness import wait_until
+from gateway_harness import now_ms
 from site_steps import apply, await_round, campus_of
 
 

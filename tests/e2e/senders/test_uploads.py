@@ -109,8 +109,8 @@ def test_history_that_goes_on_to_the_present_stops_before_it_closes_others(clust
     await_round(site, 1)
     times = [*hours, int(time.time())]
     stopped = site.run("send", "-", stdin=rows_of("x", times), check=False)
-    assert stopped.returncode == 1 and 'history of "y"' in stopped.stderr and "--close-history" in stopped.stderr
-    assert counted(site) == final_below(site) == 0
+    assert stopped.returncode == 1 and 'history of "y"' in stopped.stderr
+    assert "--close-history" in stopped.stderr and counted(site) == final_below(site) == 0
     assert upload(site, "x", times, "--close-history") == {"saved"}
     wait_until(lambda: final_below(site) > times[-1] - hours[0], "the history to be final")
     site.run("send", "-", stdin=rows_of("x", times))  # A growing export is not asked about again.
