@@ -188,9 +188,11 @@ Figures figures_of(const History& history, double bound) {
                       rounded(ratio(finals.readings, seconds * bound * load.readings_per_round), 4)},
                      {"saved_mean_ms", in_ms(load.on_time_waits.mean())},
                      {"saved_p50_ms", wait_ms(load.on_time_waits, 0.5)},
+                     {"saved_p90_ms", wait_ms(load.on_time_waits, 0.9)},
                      {"saved_p99_ms", wait_ms(load.on_time_waits, 0.99)},
                      {"saved_max_ms", wait_ms(load.on_time_waits, 1)},
                      {"final_p50_ms", wait_ms(to_final, 0.5)},
+                     {"final_p90_ms", wait_ms(to_final, 0.9)},
                      {"final_p99_ms", wait_ms(to_final, 0.99)}};
   if (terms.late_share > 0) figures["late_saved_p99_ms"] = wait_ms(load.late_waits, 0.99);
   if (terms.rounds_per_s > 0) figures["offer_delay_p99_ms"] = wait_ms(load.offer_delays, 0.99);
