@@ -53,3 +53,9 @@ An ending stops at the last entry that has content. The converter's way, which t
 take its own blocks for another log's.
 
 The stop closes its sockets first. Otherwise followers would wait for an election timeout while the leader flushes.
+
+## The old layouts of notes
+
+The gateway still reads the notes of 0.3.0 to 0.6.0, in a few branches each. I meant to move those into the converter, and did not. The converters of 0.8.0 and 0.9.0
+copied such notes into journals as they were. A journal's records must be equal on all its hosts, which are converted one by one, so no converter may rewrite them.
+The branches can go once a primary rewrites every note that it finds in an old layout, and one further release has passed.

@@ -25,7 +25,7 @@ import pytest
 from clusters import Clusters
 from fleet import Fleet
 from gateway_harness import ROUND_MS, Broker, final_below, free_port, now_ms, round_at, spawn
-from harness import GROVE, Cluster, Json, own_loopback, small_campus, wait_until
+from harness import GROVE, ROOT, Cluster, Json, own_loopback, small_campus, wait_until
 from site_steps import apply, open_gate, retire_unheard
 
 OLD_PACKAGE = Path(os.environ["OLD_PACKAGE"]).resolve()
@@ -182,8 +182,9 @@ def mixed_campus(ports: list[int], broker: Broker) -> Json:
 
 
 def is_ready(site: Cluster) -> bool:
-    for old in site.dir.parent.glob("old/usr/bin/grove"):  # The status of 0.8.0 founds its log.
-        subprocess.run([old, "status", "--dir", site.dir], capture_output=True)
+    for old in site.dir.parent.glob("old/usr/bin/grove"):
+        for command in "status", "found":  # The first founds the log of 0.8.0, and the second that of 0.9.0.
+            subprocess.run([old, command, "--dir", site.dir], capture_output=True)
     answer = site.run("status", "--json", check=False).stdout
     return bool(answer and json.loads(answer)["ready"])
 
@@ -195,7 +196,7 @@ def failed_relays(site: Cluster) -> Optional[int]:
 
 
 class Load:
-    """Feeds both gateways and the old release's sender, and keeps what was acknowledged."""
+    """Feeds both gateways and a sender, and keeps what was acknowledged."""
 
     def __init__(self, cleanup: ExitStack, site: Cluster, old: Path, broker: Broker,
                  gateways: list[list[str]]) -> None:
@@ -223,10 +224,19 @@ class Load:
         time.sleep(2)  # The broker keeps nothing for a gateway that has not subscribed yet.
         self.feeds = {f"{kind}{floor}": pool.submit(feed, self.stop, lag_ms, deliverer(kind, floor))
                       for kind, lag_ms in [("prompt", 0), ("late", 3000), ("mqtt", 0)] for floor in (1, 2)}
-        with (self.folder / "rounds").open("w") as rounds:
-            python = ["env", f"PYTHONPATH={old}/lib/python3/dist-packages", sys.executable, "-c"]
-            self.sender = spawn(cleanup, [*python, SENDER, site.dir, SENSORS, self.folder / "stop"], rounds)
+        self.cleanup = cleanup
+        self.start_sender(old / "lib/python3/dist-packages")
         self.old_results = wait_until(old_final_results, "final results", timeout_s=90)
+
+    def start_sender(self, library: Path = ROOT / "clients/python/src") -> None:
+        (self.folder / "stop").unlink(missing_ok=True)
+        with (self.folder / "rounds").open("a") as rounds:
+            self.sender = spawn(self.cleanup, ["env", f"PYTHONPATH={library}", sys.executable, "-c", SENDER,
+                                               self.site.dir, SENSORS, self.folder / "stop"], rounds)
+
+    def stop_sender(self) -> None:
+        (self.folder / "stop").touch()
+        assert self.sender.wait(60) == 0
 
     def has_the_old_results(self) -> bool:
         both = zip(self.site.results("--final", "--to", self.old_results[-1]["round"] + 1), self.old_results)
@@ -235,14 +245,15 @@ class Load:
     def end_and_check(self) -> int:
         """Returns how many readings count."""
         self.stop.set()
-        (self.folder / "stop").touch()
-        assert self.sender.wait(60) == 0
+        self.stop_sender()
         campus = self.site.status()["campus"]
         # By series and round: the count and the sum.
         wanted = {series: {(at * 1000 - campus["origin_unix_us"]) // campus["round_us"]: (1, value)
                            for at, value in values.result().items()} for series, values in self.feeds.items()}
-        wanted["3"] = dict.fromkeys(range(*map(int, (self.folder / "rounds").read_text().split())),
-                                    (SENSORS, 3 * SENSORS))
+        runs = (self.folder / "rounds").read_text().splitlines()
+        old, new = (range(*map(int, run.split())) for run in runs)
+        assert old and new
+        wanted["3"] = dict.fromkeys([*old, *new], (SENSORS, 3 * SENSORS))
         end = max(max(by_round) for by_round in wanted.values()) + 1
         for series, at in self.held_from.items():
             wanted[series] = dict.fromkeys(range(round_at(self.site, at), end), (1, 7))
@@ -295,6 +306,7 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
 
     hosts.back_up()
     hosts.install_programs()
+    load.stop_sender()
     stopped_at = time.monotonic()
     for host in REPLICAS:
         hosts.stop(host)
@@ -303,6 +315,7 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
     for host in RELAYS + REPLICAS:
         hosts.restart(host)
     wait_until(lambda: is_ready(site), "the new release")
+    load.start_sender()
     print(f"\nsaving paused for {time.monotonic() - stopped_at:.1f} s")
     in_spools.append(wait_until(lambda: spooled(f"127.0.0.1:{ports[1]}"), "readings in the old spool"))
     hosts.restart(GATEWAY_HOST)
@@ -339,10 +352,12 @@ def test_a_pair_of_hosts_is_upgraded_one_at_a_time(clusters: Clusters, cleanup: 
                                              for some in (ports[:1], ports[1:])])
 
     hosts.install_programs()
+    load.stop_sender()
     for host in [*REPLICAS, *RELAYS, pair[first], pair[1 - first]]:
         hosts.restart(host)
         time.sleep(2)  # Beside those of the old release.
     wait_until(lambda: is_ready(site) and site.status()["gateway_copies"]["one"]["count"] == 1, "the pair")
+    load.start_sender()
     time.sleep(5)
     print(f"\n{load.end_and_check()} readings count once")
 
@@ -379,11 +394,13 @@ def test_a_site_that_is_cut_off_throughout_loses_nothing(own_network: None, clus
         hosts.back_up()
         others = [host for host in RELAYS + REPLICAS if host not in away]
         hosts.install_programs(*others)
+        load.stop_sender()
         for host in REPLICAS:
             hosts.stop(host)
         for host in others:
             hosts.restart(host)
         await_failed_relays(1)
+        load.start_sender()
         waiting_at = final_below(site)
         time.sleep(70)  # Longer than any grace.
         print("\n" + site.run("status").stdout)
