@@ -10,8 +10,7 @@ TEST(Overload, IsAProblemOnAnyReplicaThoughNoLinkIsFull) {
   for (const bool is_overloaded : {false, true}) {
     Bytes sent;
     ByteWriter out(sent);
-    encode(out,
-           Bulletin{.findings = {.gateways = std::vector<TroubleNews>(), .is_overloaded = is_overloaded}});
+    encode(out, Bulletin{.findings = {.is_overloaded = is_overloaded}});
     ByteReader in(sent);
     LoopState state{.leader = {.findings = decoded<Bulletin>(in).findings},
                     .now = logged.unix_time,

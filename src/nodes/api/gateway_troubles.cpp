@@ -29,11 +29,10 @@ std::string SegmentTrouble::sentence() const {
 }
 
 std::vector<SegmentTrouble> gateway_troubles(const Health& health) {
-  if (!health.leader.findings.gateways) return {};
   const std::vector<Segment>& segments = health.view.campus().segments;
   std::vector<SegmentTrouble> all;
   std::map<std::pair<SegmentId, std::string>, std::size_t> places;
-  for (const TroubleNews& news : *health.leader.findings.gateways) {
+  for (const TroubleNews& news : health.leader.findings.gateways) {
     if (news.segment >= segments.size()) continue;  // This replica has yet to apply an edit.
     for (const Trouble& told : news.troubles) {
       if (!is_utf8(told.kind)) continue;  // It would spoil a whole scrape.
@@ -69,9 +68,8 @@ std::vector<std::string> trouble_problems(const Health& health) {
 }
 
 std::set<SegmentId> segments_heard_from(const Health& health) {
-  if (!health.leader.findings.gateways) return {};
   std::map<SegmentId, std::size_t> reports;
-  for (const TroubleNews& news : *health.leader.findings.gateways)
+  for (const TroubleNews& news : health.leader.findings.gateways)
     reports[news.segment] += std::ranges::none_of(news.troubles, &Trouble::is_of_sender) ? 1 : 0;
   std::map<SegmentId, std::size_t> leases;
   for (const auto& [number, segment] : health.binding_leases()) ++leases[segment];

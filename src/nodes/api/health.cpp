@@ -281,8 +281,7 @@ void list_full_links(Health& health) {
   };
   list(health.network.links, "link", [&](std::size_t i) { return name_of(campus, campus.links[i]); });
   list(health.network.segments, "segment", [&](std::size_t i) { return campus.segments[i].name; });
-  if (health.problems.size() > problems_before || !health.leader.findings.is_overloaded.value_or(false))
-    return;
+  if (health.problems.size() > problems_before || !health.leader.findings.is_overloaded) return;
   health.problems.emplace_back(
       "More is offered than the campus can carry, so sources are slowed or refused.");
 }

@@ -34,7 +34,7 @@ std::vector<std::string> own_problems(const Health& health, const VisibleSeries&
     if (holds) problems.push_back(std::move(text));
   };
   note(health.replica.leader == 0, "Nothing is being saved, since the collector has no leader.");
-  note(std::ranges::any_of(findings.refusing_segments, is_own) || findings.is_overloaded.value_or(false),
+  note(std::ranges::any_of(findings.refusing_segments, is_own) || findings.is_overloaded,
        "Readings are slowed or refused, since more are offered than can be carried.");
   note(std::ranges::any_of(
            gateway_troubles(health),

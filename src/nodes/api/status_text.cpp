@@ -30,8 +30,7 @@ std::string replica_line(const ReplicaReport& report) {
   if (report.status.is_null()) return report.url + "  does not answer";
   const json& replica = report.status["replica"];
   return fmt::format("{}  replica {}, {} in term {}, release {}{}", report.url, text_of(replica["number"]),
-                     text_of(replica["role"]), text_of(replica["term"]),
-                     replica.value("release", "before 0.3.0"),
+                     text_of(replica["role"]), text_of(replica["term"]), text_of(replica["release"]),
                      replica["waiting"].is_null() ? "" : ": " + text_of(replica["waiting"]));
 }
 
@@ -231,11 +230,13 @@ const json& best_status(const std::vector<ReplicaReport>& reports) {
 
 std::string status_text(const std::vector<ReplicaReport>& reports,
                         const std::vector<std::string>& tied_gateways) {
+  for (const ReplicaReport& report : reports) {
+    if (!report.status.is_null() && !report.status.contains("/replica/release"_json_pointer))
+      throw UserError(fmt::format("{} is of a release before 0.3.0: upgrade it first", report.url));
+  }
   const json& status = best_status(reports);
   std::string out;
-  // Replicas before 0.3.0 name no release, and lack some of these figures. Their lines still guide an
-  // upgrade.
-  if (status.contains("campus") && status["replica"].contains("release")) add_campus(out, status);
+  if (status.contains("campus")) add_campus(out, status);
   add_section(out, "Reserves", tied_gateways);
   std::vector<std::string> replicas;
   std::ranges::transform(reports, std::back_inserter(replicas), replica_line);

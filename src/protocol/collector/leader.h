@@ -21,8 +21,8 @@ struct LeaderFindings {
   std::vector<OtherRelease> other_releases;
   std::vector<SegmentId> segments_with_survivor;  // In order. As in a SignOfLife.
   std::vector<AwaitedSpare> awaited_spares;
-  Trailing<std::vector<TroubleNews>> gateways;  // Replicas of 0.3.0 do not send it.
-  Trailing<bool> is_overloaded;                 // Nor this.
+  std::vector<TroubleNews> gateways;
+  bool is_overloaded = false;
 
   GROVE_FIELDS(twins, slow_segments, refusing_segments, grace_is_paused, release, other_releases,
                segments_with_survivor, awaited_spares, gateways, is_overloaded)
