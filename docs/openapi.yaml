@@ -317,6 +317,48 @@ paths:
                 properties:
                   zones: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/edit-progress:
+    post:
+      summary: How far the gateways of some segments have followed the edits. `grove apply` asks this. It needs the API token.
+      security: [{bearer: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [segments]
+              properties:
+                segments: {type: array, description: The segments' ids., items: {type: integer}}
+      responses:
+        "200":
+          description: The gateways that are running in those segments, or that rounds wait for there.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [gateways]
+                properties:
+                  gateways:
+                    type: array
+                    items:
+                      type: object
+                      required: [gateway, segments, running, campus_version, unseated]
+                      properties:
+                        gateway: {type: string}
+                        segments: {type: array, items: {type: integer}}
+                        running: {type: boolean, description: Whether the leader has just heard it through a relay.}
+                        campus_version: {type: integer, description: The version that it uses. It is 0 until it has told this leader.}
+                        unseated:
+                          type: array
+                          description: The sensors that it has yet to be granted under their present ids.
+                          items:
+                            type: object
+                            required: [sensor, seated_as]
+                            properties:
+                              sensor: {type: integer}
+                              seated_as: {type: integer, nullable: true, description: The earlier id under which its readings count meanwhile.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/hosts:
     get:
       summary: The gateways' journals that a segment's rounds wait for, and their hosts. It needs the API token.

@@ -16,6 +16,7 @@ void run_apply(const Deployment& deployment, const admin::ApplyOptions& options)
   }
   for (const std::string& change : applied.changes) fmt::print("  {}\n", change);
   for (const std::string& note : applied.gateway_notes) fmt::print("The {}.\n", note);
+  for (const std::string& sentence : applied.gateways_behind) fmt::print("{}\n", sentence);
   print_bundles(applied.to_install);
 }
 
@@ -28,6 +29,8 @@ void add_apply(CLI::App& grove) {
   apply->add_flag("--dry-run", options->dry_run, "Check the edit and list its changes, but make none");
   apply->add_flag("--delete-results", options->may_delete_results,
                   "Confirm an edit that deletes results: a new or shorter retention_s");
+  apply->add_flag("--force", options->force,
+                  "Change a sensor again though its gateway has yet to take up its last edit");
   apply->footer("Example:\n  grove apply campus.json --dir run --dry-run");
   apply->callback([options, dir] { run_apply(Deployment(*dir), *options); });
 }

@@ -10,6 +10,7 @@
 #include "admin/provision/campus_input.h"
 #include "admin/provision/edit_summary.h"
 #include "admin/provision/gateway_plan.h"
+#include "admin/provision/gateway_uptake.h"
 #include "admin/provision/moved_segments.h"
 #include "admin/provision/past_edits.h"
 #include "admin/provision/provision.h"
@@ -151,16 +152,25 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   site.check(deployment, next);
   if (edited && !deployment.is_lab()) applied.gateway_notes = GatewayPlan(next.campus()).notes();
   const std::optional<std::string> loss = results_deleted_by(current, next.campus());
+  // The edits that a restore has undone come back with their own dates.
+  const std::optional<std::string> given_up = edits.was_taken_back() || options.force
+                                                  ? std::nullopt
+                                                  : readings_given_up_by(api, current, next.campus());
   if (options.dry_run) {
     check_removed_segments(api, current, next.campus());
     applied.changes = describe_edit(current, next.campus());
     if (!in_step) applied.changes.emplace_back("this directory catches up with the collector's campus");
     if (loss) applied.changes.push_back(*loss + ". That needs --delete-results");
+    if (given_up) applied.changes.push_back(*given_up + ". That needs --force");
     return applied;
   }
   if (loss && !options.may_delete_results) {
     throw UserError(
         fmt::format("{}. Nothing was changed: take a backup, then confirm with --delete-results", *loss));
+  }
+  if (given_up) {
+    throw UserError(fmt::format(
+        "{}. Nothing was changed: apply it once that gateway is back in touch, or give --force", *given_up));
   }
   issue_keys(deployment, next);
   if (!deployment.is_lab()) note_moved_segments(deployment, current, next.campus());
@@ -183,6 +193,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   applied.to_install = site.adopt(deployment, next, state);
   // Last, so that a repeat can tell that this run did not finish.
   deployment.write_campus(next.campus(), input.text);
+  applied.gateways_behind = await_gateways(api, current, next.campus());
   return applied;
 }
 

@@ -38,6 +38,7 @@ struct ApplyOptions {
   std::filesystem::path campus_file;
   bool dry_run = false;
   bool may_delete_results = false;
+  bool force = false;  // It may give up readings that a gateway has yet to take.
 };
 
 struct Applied {
@@ -46,10 +47,12 @@ struct Applied {
   std::vector<std::string> changes;  // Only in a dry run.
   std::vector<ChangedBundle> to_install;
   std::vector<std::string> gateway_notes;
+  std::vector<std::string> gateways_behind;  // Sentences that name those that do not use the edit yet.
 };
 
 // `grove apply`. Commits an edited campus file to the running collector, then brings the directory and the
-// site into line. It is safe to repeat after a failure, and on each of many hosts.
+// site into line, and waits for the gateways that it affects. It is safe to repeat after a failure, and on
+// each of many hosts.
 Applied apply_campus(const Deployment& deployment, const Site& site, const ApplyOptions& options);
 
 }  // namespace grove::admin

@@ -1,19 +1,7 @@
 #include "gateway/admission/admission.h"
+#include "gateway/admission/scales.h"
 
 namespace grove::gateway {
-namespace {
-
-// Whether a number that a device sends stands for the same value under both ids.
-bool mean_alike(const Campus& campus, SensorId one, SensorId other) {
-  const auto meaning_of = [&](SensorId id) {
-    Calibration meaning = campus.sensors[id].calibration ? *campus.sensors[id].calibration : Calibration();
-    if (meaning.unit.empty()) meaning.unit = campus.metric_of(id).unit;
-    return meaning;
-  };
-  return meaning_of(one) == meaning_of(other);
-}
-
-}  // namespace
 
 void Admission::date_edits(const SensorTable& table, Instant now) const {
   if (table.edited_until() != never || !spool.collector()) return;

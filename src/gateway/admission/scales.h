@@ -20,4 +20,14 @@ inline ParsedValue rescaled(std::uint64_t steps, const Metric& from, const Metri
   return from.unit == to.unit ? ValueParser(to).parse(text) : MeasurementParser(to).parse({text, from.unit});
 }
 
+// Whether a number that a device sends stands for the same value under both ids.
+inline bool mean_alike(const Campus& campus, SensorId one, SensorId other) {
+  const auto meaning_of = [&](SensorId id) {
+    Calibration meaning = campus.sensors[id].calibration ? *campus.sensors[id].calibration : Calibration();
+    if (meaning.unit.empty()) meaning.unit = campus.metric_of(id).unit;
+    return meaning;
+  };
+  return meaning_of(one) == meaning_of(other);
+}
+
 }  // namespace grove::gateway

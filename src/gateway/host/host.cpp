@@ -301,6 +301,40 @@ void Host::note_campus_version(std::uint32_t version) {
     around.request_campus();
 }
 
+void Host::miss_campus() {
+  missed_version_ = told_version_;
+  if (missed_campus() == 0) return;
+  std::set<SegmentId> in_reach = segments_;
+  std::erase_if(in_reach, [&](SegmentId id) { return detours_.contains(id); });
+  enquiry.fetch(std::move(in_reach));
+}
+
+void Host::note_inputs_version(std::uint32_t version, Micros now) {
+  if (!leads_) return;
+  const bool is_new_term = std::exchange(enquiry_term_, admission_->term) != admission_->term;
+  if (is_new_term || version != enquiry.version_in_use()) enquiry.note_version_in_use(version, now);
+}
+
+SegmentId Host::segment_of_enquiry() const {
+  return enquiry.question() && enquiry.question()->piece ? enquiry.question()->piece->first : asking_segment_;
+}
+
+std::optional<CampusRequest> Host::campus_request(SegmentId segment) const {
+  const std::optional<CampusEnquiry::Question>& question = enquiry.question();
+  if (!question || segment != segment_of_enquiry()) return std::nullopt;
+  return CampusRequest{.number = question->number,
+                       .journal = leads_ ? membership.record().journal : 0,
+                       .version_in_use = enquiry.version_in_use(),
+                       .offset = question->piece ? std::optional(question->piece->second) : std::nullopt};
+}
+
+void Host::hear(const CampusReply& reply, Micros now) {
+  if (std::vector<std::string> slices = enquiry.hear(reply); !slices.empty())
+    around.offer_slices(std::move(slices));
+  if (reply.version > campus_->version) note_campus_version(reply.version);
+  review_enquiry(now);
+}
+
 bool Host::hear(const CollectorNews& news, Instant now) {
   if (leads_) {
     const std::optional<HistoryId> history = admission_->seats.history();
@@ -370,6 +404,11 @@ void Host::review(Instant now) {
   if (leads_) review_primary(now);
   finished_at_ = has_finished(now) ? std::min(finished_at_, now.steady) : never;
   review_question(now);
+  review_enquiry(now.steady);
+}
+
+void Host::review_enquiry(Micros now) {
+  if (enquiry.review(now)) around.wake_uplink(segment_of_enquiry());
 }
 
 void Host::review_primary(Instant now) {
@@ -434,7 +473,8 @@ void Host::review_question(Instant now) {
   bool is_new = membership.review(std::move(own), is_urgent, now.steady);
   if (is_new) reported_digest_ = leads_ ? std::optional(sensors_digest_) : std::nullopt;
 
-  const bool is_unanswered = now.steady - std::max(asking_since_, membership.unanswered_since()) >= second;
+  const Micros unanswered_since = std::min(membership.unanswered_since(), enquiry.unanswered_since());
+  const bool is_unanswered = now.steady - std::max(asking_since_, unanswered_since) >= second;
   if (!segments_.empty() && (is_unanswered || (seeks_partner && is_new))) {
     around.wake_uplink(asking_segment_);
     const auto next = segments_.upper_bound(asking_segment_);

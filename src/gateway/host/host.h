@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "gateway/admission/admission.h"
+#include "gateway/host/campus_enquiry.h"
 #include "gateway/host/membership.h"
 #include "gateway/host/task.h"
 #include "gateway/journal/intent.h"
@@ -34,6 +35,8 @@ struct Surroundings {
   std::function<void()> wake_scribe;
   std::function<void(SegmentId)> wake_uplink;
   std::function<bool(const std::string& segment)> has_key = [](const std::string&) { return true; };
+  // The relays have brought these coded slices of one version, one for each segment.
+  std::function<void(std::vector<std::string>)> offer_slices = [](const std::vector<std::string>&) {};
 };
 
 // One `grove gateway` process: where its inputs, its uplinks and its scribe meet. It has a live admission
@@ -86,8 +89,10 @@ class Host {
   const std::shared_ptr<const Campus>& campus() const { return campus_; }
   // Throws UserError if that numbers the journal's sensors differently.
   void follow(std::shared_ptr<const Campus> campus, Instant now);
-  // The newest cannot be had just now, so nobody need wait for it.
-  void miss_campus() { missed_version_ = told_version_; }
+  // The API does not give the newest just now, so it asks its relays.
+  void miss_campus();
+  // Its inputs now know the sensors of this version. Call it often.
+  void note_inputs_version(std::uint32_t version, Micros now);
   // The version that it has failed to get, or 0.
   std::uint32_t missed_campus() const {
     return missed_version_ == told_version_ && told_version_ > campus_->version ? told_version_ : 0;
@@ -133,6 +138,9 @@ class Host {
   // These throw OldSpool.
   void hear(std::uint64_t number, const GatewayAnswer& answer, Instant now);
   void hear_seats(SegmentId segment, const GatewayAnswer& answer, Instant now);
+  // What to ask the leader about the campus through this segment, if anything.
+  std::optional<CampusRequest> campus_request(SegmentId segment) const;
+  void hear(const CampusReply& reply, Micros now);
   void note_campus_version(std::uint32_t version);
   void request_write() const;
   // That same uplink tends the held values.
@@ -142,6 +150,7 @@ class Host {
   const Surroundings around;
   VerdictReport report;
   Membership membership;
+  CampusEnquiry enquiry;
   std::uint64_t undelivered_count = 0;
   // It ends no seat until it has one, even if the host that it took for one has left too.
   bool awaits_successor = false;
@@ -161,6 +170,8 @@ class Host {
   void list_detours();
   void review_primary(Instant now);
   void review_question(Instant now);
+  void review_enquiry(Micros now);
+  SegmentId segment_of_enquiry() const;
   bool is_free(Instant now) const;
   bool is_in_touch(bool everywhere, Micros now) const;
   bool has_finished(Instant now) const;
@@ -188,6 +199,7 @@ class Host {
   bool meets_other_log_ = false;
   std::uint32_t told_version_ = 0;
   std::uint32_t missed_version_ = 0;
+  std::uint64_t enquiry_term_ = 0;  // In which it has last told the leader its version.
   Micros lacks_edit_since_ = never;
   SegmentId asking_segment_ = 0;
   Micros asking_since_ = 0;

@@ -90,6 +90,10 @@ Micros Uplink::exchange(Instant now) {
   } else if (std::exchange(host_question_, question->number) != question->number) {
     line_.ask(question->number, {segment_, question->report});
   }
+  const std::optional<CampusRequest> request = host_.campus_request(segment_);
+  if (const std::uint64_t number = request ? request->number : 0;
+      std::exchange(campus_question_, number) != number)
+    line_.ask_about_campus(request);
   if (!host_.leads() || !host_.admission().spool.accounts().contains(segment_)) return never;
 
   Micros wake = host_.admission().holds.tend(now);
@@ -112,6 +116,7 @@ void Uplink::drop_session(std::uint64_t token, Micros now) {
 }
 
 void Uplink::take_replies(Instant now) {
+  for (const CampusReply& reply : line_.take_campus_replies()) host_.hear(reply, now.steady);
   for (const ReportLine::Reply& reply : line_.take_replies()) {
     if (std::holds_alternative<HostAnswer>(reply.answer.content)) {
       host_.hear(reply.number, reply.answer, now);

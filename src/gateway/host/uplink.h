@@ -55,6 +55,7 @@ class Uplink {
   Transport& transport_;
   ReportLine line_;
   std::uint64_t host_question_ = 0;
+  std::uint64_t campus_question_ = 0;
 
   // These are of one term and one history.
   std::pair<std::uint64_t, std::optional<HistoryId>> era_;

@@ -90,10 +90,17 @@ void CampusWatcher::request() {
   requested_.notify_one();
 }
 
-// Brokers' messages wait for the answer, so the first request in a while goes at once. False at a stop.
+void CampusWatcher::offer(std::vector<std::string> coded_slices) {
+  const std::scoped_lock lock(mutex_);
+  offered_ = std::move(coded_slices);
+  requested_.notify_one();
+}
+
+// `grove apply` waits for the answer, so the first request in a while goes at once. False at a stop.
 bool CampusWatcher::await_turn(bool may_hurry, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  requested_.wait_for(lock, stop, look_period, [&] { return may_hurry && is_requested_; });
+  requested_.wait_for(lock, stop, look_period,
+                      [&] { return (may_hurry && is_requested_) || !offered_.empty(); });
   return !stop.stop_requested();
 }
 
@@ -104,6 +111,7 @@ void CampusWatcher::watch(const std::stop_token& stop) {
     may_hurry = !is_requested_ && !is_owed_;
     const Micros began = EventLoop::now();
     try {
+      take_offered();
       // A new bundle may have the addresses that end the failures.
       if (!rest.lasts(began) || fs::last_write_time(deployment_.numbered_campus_file()) != written_at_) {
         look();
@@ -143,12 +151,29 @@ void CampusWatcher::look() {
   const auto next = std::make_shared<const Campus>(
       cut(ApiClient(api_addresses(deployment_), api_patience).campus(), own.get()));
   is_owed_ = false;
-  const std::string stored = encode_numbered(*next);
-  if (!supersedes(*next, *own) && !(follows_restore(*next, *own) && stored == installed_)) return;
+  if (supersedes(*next, *own) || (follows_restore(*next, *own) && encode_numbered(*next) == installed_))
+    follow_fetched(next);
+}
+
+void CampusWatcher::take_offered() {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> slices = std::exchange(offered_, {});
+  lock.unlock();
+  std::shared_ptr<const Campus> joined;
+  for (const std::string& coded : slices) {
+    auto slice = std::make_shared<const Campus>(decode_numbered(coded));
+    joined = joined ? with_segments_of(*joined, *slice) : std::move(slice);
+  }
+  const std::shared_ptr<const Campus> own = joined ? gateway_.campus() : nullptr;
+  if (joined && joined->version > own->version)
+    follow_fetched(std::make_shared<const Campus>(cut(*joined, own.get())));
+}
+
+void CampusWatcher::follow_fetched(const std::shared_ptr<const Campus>& next) {
   gateway_.follow(next);
   installed_.clear();
   // A restart needs it to find its relays.
-  store(fetched_file_, stored);
+  store(fetched_file_, encode_numbered(*next));
 }
 
 }  // namespace grove::gateway

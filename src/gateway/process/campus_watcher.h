@@ -11,7 +11,8 @@
 namespace grove::gateway {
 
 // Finds later versions of the campus, on a thread of its own: in the deployment's directory, where
-// `grove apply` writes them, and on request at the collector's API. It offers the gateway's slice of each.
+// `grove apply` writes them, on request at the collector's API, and in what the relays bring when that is out
+// of reach. It offers the gateway's slice of each.
 class CampusWatcher {
  public:
   // All are called on the watcher's thread. The second may throw UserError.
@@ -34,11 +35,15 @@ class CampusWatcher {
   void stop() { thread_ = {}; }
   // Thread-safe.
   void request();
+  // Thread-safe. They are of one version, and there is one for each of the gateway's segments.
+  void offer(std::vector<std::string> coded_slices);
 
  private:
   bool await_turn(bool may_hurry, const std::stop_token& stop);
   void watch(const std::stop_token& stop);
   void look();
+  void take_offered();
+  void follow_fetched(const std::shared_ptr<const Campus>& next);
 
   Deployment deployment_;
   std::filesystem::path fetched_file_;
@@ -51,6 +56,7 @@ class CampusWatcher {
   std::atomic<bool> is_requested_ = false;
   std::mutex mutex_;
   std::condition_variable_any requested_;
+  std::vector<std::string> offered_;  // Under the mutex.
   bool is_owed_ = false;
   std::jthread thread_;
 };

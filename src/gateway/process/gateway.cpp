@@ -245,7 +245,8 @@ Surroundings Gateway::surroundings() {
                 if (woken_.empty()) loop_.post([this] { wake_links(); });
                 woken_.insert(segment);
               },
-          .has_key = [this](const std::string& segment) { return has_key_of(segment, deployment_); }};
+          .has_key = [this](const std::string& segment) { return has_key_of(segment, deployment_); },
+          .offer_slices = std::bind_front(&CampusWatcher::offer, &watcher_)};
 }
 
 void Gateway::wake_links() {
@@ -299,6 +300,7 @@ void Gateway::follow_campus() {
     needs_links = true;
   }
   intake_.open(term);
+  intake_.with_host([&](Host& host) { host.note_inputs_version(campus->version, EventLoop::now()); });
   if (needs_links) renew_links();
 }
 
@@ -488,7 +490,7 @@ void Gateway::report_troubles() {
   if (const std::uint32_t version = intake_.with_host(std::mem_fn(&Host::missed_campus)); version != 0)
     troubles.push_back({"missed_edit", version,
                         fmt::format("cannot get version {} of the campus, so it does not follow that edit. "
-                                    "Its hosts must reach the replicas' API, and its log has the cause",
+                                    "Its log has the cause",
                                     version)});
   links_.tell_troubles(troubles);
   trouble_tick_.set(EventLoop::now() + Trouble::repeat_period);

@@ -141,6 +141,11 @@ Round ApiClient::apply(const Campus& next_version, std::size_t lost_ids, std::op
       .at("effective_round");
 }
 
+json ApiClient::edit_progress(const std::set<SegmentId>& segments) {
+  const json body = {{"segments", segments}};
+  return json::parse(caller_->fetch({"/v1/edit-progress", {}, body.dump()})).at("gateways");
+}
+
 json ApiClient::leases_of(const std::vector<std::string>& sensors, const std::vector<std::string>& segments) {
   const json body = {{"sensors", sensors}, {"segments", segments}};
   prefer_leader();

@@ -54,6 +54,8 @@ class ApiClient {
   // Returns the first round of `next_version`, from apply_edit, once that is committed. After a restore,
   // `lost_ids` is how many sensor ids the undone edits had, and `lost_round` where this version had begun.
   Round apply(const Campus& next_version, std::size_t lost_ids = 0, std::optional<Round> lost_round = {});
+  // POST /v1/edit-progress. Returns its list of gateways.
+  nlohmann::json edit_progress(const std::set<SegmentId>& segments);
   // Stops waiting for the named sensors and for those of the named segments.
   // Returns the answer of /v1/retire. A dry run changes nothing. `force` ends even a live gateway's lease.
   nlohmann::json retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,

@@ -58,6 +58,7 @@ class ApiServer::Routes {
         {"POST", "/v1/hosts", handler(std::bind_front(&SiteRoutes::hosts, &sites_)), Access::gateway,
          SiteRoutes::max_report_bytes},
         {"POST", "/v1/campus", handler(routes::apply), Access::admin, max_entry_bytes},
+        {"POST", "/v1/edit-progress", handler(routes::edit_progress), Access::admin, max_names_bytes},
         {"POST", "/v1/found", handler(routes::found), Access::admin},
         {"POST", "/v1/retire", handler(routes::retire), Access::admin, max_names_bytes},
         // The page holds no data, and asks for the token itself.

@@ -26,6 +26,7 @@ void zones(const Backend& backend, const Request& request, Response& response);
 
 void found(const Backend& backend, const Request& request, Response& response);
 void apply(const Backend& backend, const Request& request, Response& response);
+void edit_progress(const Backend& backend, const Request& request, Response& response);
 void retire(const Backend& backend, const Request& request, Response& response);
 
 }  // namespace grove::routes

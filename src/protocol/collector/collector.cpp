@@ -217,6 +217,11 @@ bool Collector::answer(GatewayReport report, std::function<void(GatewayAnswer)> 
   return can;
 }
 
+std::optional<std::vector<EditProgress>> Collector::edit_progress(const SegmentIds& segments,
+                                                                  Micros now) const {
+  return leads() ? std::optional(leader_->edit_progress(segments, now)) : std::nullopt;
+}
+
 bool Collector::note_other_release(SegmentId segment, JournalId journal, Micros now) {
   if (leads()) leader_->post(news_of_other_release(segment, journal), now);
   return leads();

@@ -46,6 +46,8 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   bool note_other_release(SegmentId segment, JournalId journal, Micros now);
 
   std::vector<SignOfLife> signs_of_life(const SensorSet& sensors) const;
+  // Nothing unless this replica leads.
+  std::optional<std::vector<EditProgress>> edit_progress(const SegmentIds& segments, Micros now) const;
 
   LeaderStatus leader_status() const;
   // One that a relay or a gateway knows, and after which this leader must begin another.

@@ -21,7 +21,8 @@ Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
       epochs_(term, around_.mesh, around_.plans, around_.host, flow_, *this),
       feedback_(around_.mesh),
       grace_(now),
-      questions_(around_.committed, feed_, around_.mesh, around_.host, grace_) {}
+      questions_(around_.committed, feed_, around_.mesh, around_.host, grace_),
+      campus_desk_(now) {}
 
 void Leader::submit(Command command, std::stop_token withdrawal) {
   // A revocation waits for no lease.
@@ -56,18 +57,40 @@ void Leader::on_message(LinkId link, MessageType type, ByteReader& in, Micros no
     if (const auto request = decoded<Request>(copy); request.binding)
       troubles_.note_alive(request.attach.token, now);
   }
-  // One that a restore keeps waiting only reports its leases.
-  if (ByteReader copy = in; type == MessageType::gateway_request && ahead().seats().awaits_gateways()) {
-    const GatewayReport report = decoded<GatewayRequest>(copy).report;
-    if (const auto* const of_seats = std::get_if<SeatReport>(&report.content)) {
-      for (const SeatedLease& lease : of_seats->leases) troubles_.note_alive(lease.token, now);
-    }
-  }
+  if (ByteReader copy = in; type == MessageType::gateway_request)
+    note_report(decoded<GatewayRequest>(copy).report, now);
+  if (type == MessageType::campus_request) return answer(decoded<CampusRequest>(in), now);
   if (type == MessageType::segment_news) {
     if (ahead().campus()) segments_.post(decoded<SegmentNews>(in), *ahead().campus());
     return;
   }
   questions_.on_message(type, in, now);
+}
+
+void Leader::note_report(const GatewayReport& report, Micros now) {
+  campus_desk_.note_report(std::visit([](const auto& content) { return content.journal; }, report.content),
+                           ahead(), now);
+  // A gateway that a restore keeps waiting only reports its leases.
+  const auto* const of_seats = std::get_if<SeatReport>(&report.content);
+  if (of_seats == nullptr || !ahead().seats().awaits_gateways()) return;
+  for (const SeatedLease& lease : of_seats->leases) troubles_.note_alive(lease.token, now);
+}
+
+void Leader::answer(const CampusRequest& request, Micros now) {
+  Channel* const channel = around_.mesh.channel_down_to(request.ticket.relay);
+  if (channel != nullptr && around_.committed.campus())
+    channel->send(campus_desk_.answer(request, around_.committed, now));
+}
+
+std::vector<EditProgress> Leader::edit_progress(const SegmentIds& segments, Micros now) const {
+  const Ledger& ledger = around_.committed;
+  if (!ledger.campus()) return {};
+  const auto is_attended = [&](SegmentId segment) {
+    return segment < ledger.campus()->segments.size() &&
+           (!around_.mesh.surveyed() ||
+            segments_.most_attended(segment, *ledger.campus(), around_.mesh.findings().members) > 0);
+  };
+  return campus_desk_.progress_in(segments, ledger, troubles_, is_attended, now);
 }
 
 void Leader::on_applied(std::vector<Ledger::Outcome> outcomes) {

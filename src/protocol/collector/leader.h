@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "protocol/collector/campus_desk.h"
 #include "protocol/collector/epochs.h"
 #include "protocol/collector/flow_control.h"
 #include "protocol/collector/questions.h"
@@ -80,6 +81,7 @@ class Leader final : private Epochs::Listener {
   const Campus& newest_campus() const;
   LeaderStatus status() const;
   const TroubleBoard& troubles() const { return troubles_; }
+  std::vector<EditProgress> edit_progress(const SegmentIds& segments, Micros now) const;
   const WaitingMembers& waiting_members() const { return questions_.waiting_members(); }
   HistoryId later_history() const { return questions_.later_history(); }
   bool is_overloaded() const { return flow_.is_loaded(); }
@@ -94,6 +96,8 @@ class Leader final : private Epochs::Listener {
   void on_survey(Survey& survey, bool restarts) override;
   void on_plan(SetPlan plan) override { feed_.add(std::move(plan)); }
   Credit on_orders(const Orders& own, Micros now) override;
+  void note_report(const GatewayReport& report, Micros now);
+  void answer(const CampusRequest& request, Micros now);
   void update_credit(Micros now);
   void refuse(const Feedback::Origin& origin);
   void feed_arrivals(Micros now);
@@ -113,6 +117,7 @@ class Leader final : private Epochs::Listener {
   SlowSources slow_sources_;
   TroubleBoard troubles_;
   SegmentBoard segments_;
+  CampusDesk campus_desk_;
   RoundSet reached_;  // The relays, as of a survey that has ended.
 
   std::deque<Arrival> arrivals_;

@@ -102,6 +102,8 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
       return mesh_.send_up(decoded<SupplementRequest>(in), now);
     case MessageType::gateway_request:
       return mesh_.send_up(decoded<GatewayRequest>(in), now);
+    case MessageType::campus_request:
+      return mesh_.send_up(decoded<CampusRequest>(in), now);
     case MessageType::trouble_news:
       return mesh_.send_up(decoded<TroubleNews>(in), now);
     case MessageType::segment_news:
@@ -140,6 +142,7 @@ void Relay::on_word_from_leader(MessageType type, ByteReader& in, Micros now) {
   if (type == MessageType::challenge) return sources_.on_challenge(decoded<Challenge>(in), now);
   if (type == MessageType::supplement_reply) return sources_.on_reply(decoded<SupplementReply>(in));
   if (type == MessageType::gateway_reply) return sources_.on_reply(decoded<GatewayReply>(in));
+  if (type == MessageType::campus_reply) return sources_.on_reply(decoded<CampusReply>(in));
   require_format(type == MessageType::finding, "a message that is not for a relay");
   forwarder_->on_finding(decoded<Finding>(in), now);
 }

@@ -93,6 +93,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
       if (type == MessageType::trouble_news) return on_trouble_news(session, decoded<TroubleNews>(in), now);
       if (type == MessageType::refusing) return reporter_.on_refusing(session.segment, now);
       if (type == MessageType::gateway_request) return on_report(session, decoded<GatewayRequest>(in), now);
+      if (type == MessageType::campus_request) return on_report(session, decoded<CampusRequest>(in), now);
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
@@ -157,20 +158,39 @@ void SourceSessions::on_late_readings(Session& session, const LateReadings& late
   mesh_.send_up(*session.supplement, now);
 }
 
-void SourceSessions::on_report(Session& session, GatewayRequest request, Micros now) {
+std::optional<Ticket> SourceSessions::ticket_for_report(Session& session, Micros now) {
   if (session.report_serial == 0) session.report_serial = tickets_.next_serial();
-  if (session.reports_paid_until > now + second) return;
+  if (session.reports_paid_until > now + second) return std::nullopt;
   session.reports_paid_until = std::max(session.reports_paid_until, now) + report_cost;
-  request.ticket = tickets_.ticket(session.report_serial);
+  return tickets_.ticket(session.report_serial);
+}
+
+void SourceSessions::on_report(Session& session, GatewayRequest request, Micros now) {
+  const std::optional<Ticket> ticket = ticket_for_report(session, now);
+  if (!ticket) return;
+  request.ticket = *ticket;
   request.report.segment = session.segment;
   mesh_.send_up(request, now);
 }
 
-void SourceSessions::on_reply(const GatewayReply& reply) {
+void SourceSessions::on_report(Session& session, CampusRequest request, Micros now) {
+  const std::optional<Ticket> ticket = ticket_for_report(session, now);
+  if (!ticket) return;
+  request.ticket = *ticket;
+  request.segment = session.segment;
+  mesh_.send_up(request, now);
+}
+
+template <class Answer>
+void SourceSessions::answer_report(const Answer& answer) {
   for (auto& [connection, session] : sessions_) {
-    if (session.report_serial == reply.ticket.serial) session.channel.send(reply);
+    if (session.report_serial == answer.ticket.serial) session.channel.send(answer);
   }
 }
+
+void SourceSessions::on_reply(const GatewayReply& reply) { answer_report(reply); }
+
+void SourceSessions::on_reply(const CampusReply& reply) { answer_report(reply); }
 
 // No credit covers it, so its size and its rate are bounded here.
 void SourceSessions::on_trouble_news(Session& session, TroubleNews news, Micros now) {

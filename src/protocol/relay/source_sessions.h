@@ -39,6 +39,7 @@ class SourceSessions {
   void on_reply(Reply reply);
   void on_reply(const SupplementReply& reply);
   void on_reply(const GatewayReply& reply);
+  void on_reply(const CampusReply& reply);
   void on_challenge(const Challenge& challenge, Micros now);
   void on_recall(std::uint64_t token);
   void on_saved(InputId input, RoundRange rounds);
@@ -83,7 +84,12 @@ class SourceSessions {
   void on_mark(Session& session, const Mark& mark, Micros now);
   void on_late_readings(Session& session, const LateReadings& late, Micros now);
   void on_trouble_news(Session& session, TroubleNews news, Micros now);
+  // Nothing if the gateway has sent too many of late.
+  std::optional<Ticket> ticket_for_report(Session& session, Micros now);
   void on_report(Session& session, GatewayRequest request, Micros now);
+  void on_report(Session& session, CampusRequest request, Micros now);
+  template <class Answer>
+  void answer_report(const Answer& answer);
   void renew_ticket(ConnectionId connection, Session& session);
   void drop_ticket(Session& session);
   void dismiss(Session& session);

@@ -13,7 +13,7 @@ constexpr Micros longest_pause = 2 * second;
 }  // namespace
 
 void ReportLine::ask(std::uint64_t number, GatewayReport report) {
-  Question& question = questions_.at(report.content.index());
+  auto& question = questions_.at(report.content.index());
   question = {GatewayRequest{{}, number, std::move(report)}};
 }
 
@@ -30,20 +30,25 @@ void ReportLine::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
 void ReportLine::handle(MessageType type, ByteReader& in, Micros now) {
   if (type == MessageType::wrong_version) throw MalformedInput(decoded<WrongVersion>(in).text);
   if (type == MessageType::no_route) return connection_.on_no_route(now);
+  if (type == MessageType::campus_reply) {
+    const CampusReply& reply = campus_replies_.emplace_back(decoded<CampusReply>(in));
+    if (campus_question_.request && campus_question_.request->number == reply.number) campus_question_ = {};
+    return connection_.on_route();
+  }
   require_format(type == MessageType::gateway_reply, "a message that is no answer to a report");
   auto reply = decoded<GatewayReply>(in);
   connection_.on_route();
   unanswered_since_ = never;
-  Question& question = questions_.at(reply.answer.content.index());
+  auto& question = questions_.at(reply.answer.content.index());
   if (question.request && question.request->number == reply.number) question = {};
   replies_.push_back({reply.number, std::move(reply.answer)});
 }
 
 Micros ReportLine::poll(Micros now) {
   const bool has_question =
-      std::ranges::any_of(questions_, [](const Question& each) { return each.request.has_value(); });
+      std::ranges::any_of(questions_, [](const auto& each) { return each.request.has_value(); });
   unanswered_since_ = has_question ? std::min(unanswered_since_, now) : never;
-  if (!has_question && !stays_) {
+  if (!has_question && !campus_question_.request && !stays_) {
     connection_.close(now);
     return never;
   }
@@ -51,8 +56,8 @@ Micros ReportLine::poll(Micros now) {
   Channel* const channel = connection_.channel();
   Micros wake = connection_.next_due();
   if (channel == nullptr) return wake;
-  for (Question& question : questions_) {
-    if (!question.request) continue;
+  const auto repeat = [&](auto& question) {
+    if (!question.request) return;
     if (is_new || now >= question.due) {
       if (!channel->window_is_full()) channel->send(*question.request);
       channel->expect_traffic(now);
@@ -60,7 +65,9 @@ Micros ReportLine::poll(Micros now) {
       question.due = now + question.pause;
     }
     wake = std::min(wake, question.due);
-  }
+  };
+  std::ranges::for_each(questions_, repeat);
+  repeat(campus_question_);
   return std::min(wake, channel->flush(now));
 }
 

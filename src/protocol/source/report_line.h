@@ -27,6 +27,10 @@ class ReportLine final : public Machine {
   }
   std::vector<Reply> take_replies() { return std::exchange(replies_, {}); }
 
+  // It takes the place of an unanswered one, and an empty one withdraws it.
+  void ask_about_campus(std::optional<CampusRequest> request) { campus_question_ = {request}; }
+  std::vector<CampusReply> take_campus_replies() { return std::exchange(campus_replies_, {}); }
+
   // For the line that a host uses every few seconds.
   void stay_connected(bool stays) { stays_ = stays; }
   // Since when it has had to wait for an answer, or `never`.
@@ -38,8 +42,9 @@ class ReportLine final : public Machine {
   Micros poll(Micros now) override;
 
  private:
+  template <class Request>
   struct Question {
-    std::optional<GatewayRequest> request;
+    std::optional<Request> request;
     Micros due = 0;
     Micros pause = 0;
   };
@@ -47,8 +52,10 @@ class ReportLine final : public Machine {
   void handle(MessageType type, ByteReader& in, Micros now);
 
   RelayConnection connection_;
-  std::array<Question, 2> questions_;  // By kind.
+  std::array<Question<GatewayRequest>, 2> questions_;  // By kind.
   std::vector<Reply> replies_;
+  Question<CampusRequest> campus_question_;
+  std::vector<CampusReply> campus_replies_;
   bool stays_ = false;
   Micros unanswered_since_ = never;
 };

@@ -74,7 +74,9 @@ enum class MessageType : std::uint8_t {
   // Between a gateway and the leader, through its relay.
   gateway_reply = 40,
   gateway_request = 41,
-  last = gateway_request,
+  campus_request = 42,
+  campus_reply = 43,
+  last = campus_reply,
 };
 
 // Asks for a Received at once.
@@ -523,6 +525,34 @@ struct GatewayReply {
   GatewayAnswer answer;
 
   GROVE_FIELDS(ticket, number, answer)
+};
+
+// A gateway says which version of the campus it uses, and asks which is the newest. It repeats that until it
+// is answered. Its relay fills in the ticket and the segment. Nothing of it goes into the log.
+struct CampusRequest {
+  static constexpr auto type = MessageType::campus_request;
+  Ticket ticket;
+  SegmentId segment = 0;
+  std::uint64_t number = 0;
+  JournalId journal = 0;  // 0 unless it is its journal's primary.
+  std::uint32_t version_in_use = 0;
+  // A host that cannot reach the API also asks for the segment's slice of the campus, from this byte on.
+  std::optional<std::uint64_t> offset;
+
+  GROVE_FIELDS(ticket, segment, number, journal, version_in_use, offset)
+};
+
+struct CampusReply {
+  static constexpr auto type = MessageType::campus_reply;
+  // No credit covers a piece, so it must not hold up the thinnest link for long.
+  static constexpr std::size_t max_piece_bytes = 4096;
+  Ticket ticket;
+  std::uint64_t number = 0;
+  std::uint32_t version = 0;
+  std::uint64_t slice_bytes = 0;  // These two are empty unless the request has an offset.
+  std::string piece;
+
+  GROVE_FIELDS(ticket, number, version, slice_bytes, piece)
 };
 
 struct CoverRounds {

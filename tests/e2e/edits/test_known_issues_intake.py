@@ -6,7 +6,7 @@ import pytest
 from clusters import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
 from gateway_steps import serving
-from site_steps import apply, await_round, campus_of, end, put
+from site_steps import apply, await_round, campus_of, put
 from untimed_writes import LINE, counted
 
 
@@ -20,22 +20,6 @@ def test_a_late_reading_counts_after_its_gateway_is_emptied(cleanup: ExitStack, 
     apply(site, campus_of({"s": [], "t": ["y"]}))
     gateway.logged("version 2")
     await_round(site, 10)
-    assert gateway.write(line) == 204
-
-
-@pytest.mark.xfail(reason="the collector offers no seat for an id that it has retired")
-def test_a_reading_counts_between_two_edits_that_its_gateway_missed(cleanup: ExitStack,
-                                                                    clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"s": ["y"]}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="s").fully_ready()
-    end(gateway)
-    apply(site, campus_of({"s": ["y", "x"]}))
-    await_round(site, 2)
-    line = f"{LINE} {now_ms()}"
-    await_round(site, 2)
-    apply(site, campus_of({"s": ["y", "x"]}, metric={"extremes": True}))
-    gateway.start()
-    put(serving(gateway), y=1)
     assert gateway.write(line) == 204
 
 

@@ -1,10 +1,6 @@
 """Hosts whose options or networks differ, and gateways that take each other's place."""
-import json
-import shutil
 import signal
-import socket
 from contextlib import ExitStack
-from dataclasses import replace
 
 from clusters import Clusters
 from gateway_harness import Broker, now_ms
@@ -12,7 +8,7 @@ from gateway_steps import serving
 from harness import wait_until
 from mqtt_steps import launch, start, two_segments, values
 from second_hosts import SECOND_COPY, host, takes
-from site_steps import apply, campus_of, end, pause, put
+from site_steps import campus_of, end, pause
 
 
 def test_gateways_can_swap_their_segments_one_after_the_other(cleanup: ExitStack, clusters: Clusters) -> None:
@@ -49,21 +45,6 @@ def test_a_merger_of_a_gateway_with_a_reserve_drops_no_timed_reading(cleanup: Ex
         pause(0.5)
     wait_until(lambda: 23 in values(site, "a"), "the heir to count")
     assert values(site, "a") == list(range(24))
-
-
-def test_a_gateway_without_the_api_is_named_at_an_edit(cleanup: ExitStack, clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
-    walled = replace(site, dir=site.dir.with_name("walled"))
-    shutil.copytree(site.dir, walled.dir, ignore=shutil.ignore_patterns("data", "logs", "*.sock"))
-    closed = cleanup.enter_context(socket.socket())
-    closed.bind(("127.0.0.1", 0))
-    deployment = json.loads((site.dir / "deployment.json").read_text())
-    deployment["api"][0]["port"] = closed.getsockname()[1]
-    (walled.dir / "deployment.json").write_text(json.dumps(deployment))
-    gateway = serving(host(cleanup, walled, "gateway", "s"))
-    put(gateway, x=1)
-    apply(site, campus_of({"s": ["x", "new"]}))
-    wait_until(lambda: "cannot get version 2" in str(site.status()["problems"]), "word of the edit", 20)
 
 
 def test_the_status_names_hosts_of_which_neither_has_all_sensors(cleanup: ExitStack,
