@@ -8,7 +8,8 @@ namespace {
 class CampusEnquiryTest : public ::testing::Test {
  protected:
   // Answers the open question as a leader with these slices would, two bytes at a time.
-  std::vector<std::string> answer(std::uint32_t version, const std::map<SegmentId, std::string>& slices = {}) {
+  std::vector<std::string> answer(std::uint32_t version,
+                                  const std::map<SegmentId, std::string>& slices = {}) {
     const CampusEnquiry::Question question = enquiry.question().value();
     CampusReply reply{.number = question.number, .version = version};
     if (question.piece) {

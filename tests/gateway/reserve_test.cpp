@@ -85,11 +85,9 @@ TEST_F(ReserveTest, AHostWhoseWriteHangsIsNotReady) {
   EXPECT_TRUE(host->has_room(now()));
 }
 
-TEST_F(ReserveTest, BrokersWaitForAnEditOnlyWhileItCanBeHad) {
+TEST_F(ReserveTest, BrokersDoNotWaitForAnEdit) {
   settle(0);
   host->note_campus_version(host->campus()->version + 1);
-  EXPECT_FALSE(host->has_room(now(), admission().term));
-  host->miss_campus();
   EXPECT_TRUE(host->has_room(now(), admission().term));
 }
 

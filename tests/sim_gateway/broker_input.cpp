@@ -48,7 +48,18 @@ bool BrokerInput::take_step() {
     case Step::dial:
       return dial();
     case Step::read:
-      read();
+      if (!reader_.must_read_again(process_.table())) {
+        read();
+      } else if (!has_room()) {
+        return false;
+      } else {
+        new_burst();
+        store();
+        step_ = Step::read_again;
+      }
+      return true;
+    case Step::read_again:
+      read_again();
       return true;
     case Step::tend:
       step_ = Step::answer;
@@ -98,9 +109,28 @@ void BrokerInput::read() {
   store();
 }
 
+// An MqttInput would wait for its turn, which this cannot. What is dropped for that has had no success.
+void BrokerInput::read_again() {
+  step_ = Step::read;
+  reader_.read_again(burst_->table, [&](Burst& burst) {
+    gateway::Errand(process_.host(), burst.batch, process_.now().unix_time,
+                    std::bind_front(&Burst::take_notes, &burst), reader_.term())
+        .advance(process_.now());
+  });
+}
+
+void BrokerInput::tend_kept_messages() {
+  gateway::Host& host = process_.host();
+  host.note_inputs_version(process_.table()->served().campus_version, process_.now().steady);
+  if (!reader_.kept().owes_verdicts()) return;
+  const Micros checked_at = reader_.kept().await_word(host, process_.now());
+  if (!reader_.must_read_again(process_.table())) reader_.kept().refuse_before(checked_at, host.report);
+}
+
 bool BrokerInput::answer() try {
   const Micros now = process_.now().steady;
   reader_.follow_seats(process_.host().admission());
+  tend_kept_messages();
   reader_.acknowledge(now, unsent_);
   broker_.send(line_, std::exchange(unsent_, {}), process_.answer());
   caught_up_at_ = std::min(now, reader_.subscriber().waits_since());

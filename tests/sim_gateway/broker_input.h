@@ -35,13 +35,15 @@ class BrokerInput {
   bool is_caught_up();
 
  private:
-  enum class Step : std::uint8_t { dial, read, tend, answer, fail, left };
+  enum class Step : std::uint8_t { dial, read, read_again, tend, answer, fail, left };
 
   // These are false if it must wait.
   bool finish_errand();
   bool take_step();
   bool dial();
   void read();
+  void read_again();
+  void tend_kept_messages();
   bool answer();
   void fail();
   bool has_room();

@@ -5,11 +5,6 @@
 #include "gateway/admission/scales.h"
 
 namespace grove::gateway {
-namespace {
-
-constexpr auto followed_at_key = "edit followed at";
-
-}  // namespace
 
 Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts, std::uint64_t own_term,
                      Instant now)
@@ -26,17 +21,7 @@ Admission::Admission(IntakeSettings given, Spool folded, VerdictReport& verdicts
   recent_.restore(spool.notes(RecentReadings::note_key));
   waiting_.restore(spool.notes(WaitingReadings::note_key));
   unanswered->restore(spool.notes(unanswered_writes_key), now.steady);
-  // Earlier releases kept no such note.
-  followed_at_ = now.unix_time;
-  for (const Bytes& note : spool.notes(followed_at_key)) {
-    ByteReader in(note);
-    decode(in, followed_at_);
-  }
-  first_followed_at_ = followed_at_;
-  if (spool.campus()) {
-    for (const Sensor& sensor : spool.campus()->sensors.stored())
-      first_followed_version_ = std::max(first_followed_version_, sensor.retired_in);
-  }
+  restore_edit_times(now);
   std::optional<Micros> served_at;
   spool.for_each_lease([&](const SpooledLease& lease) {
     if (lease.terms().is_closed) return;
@@ -62,10 +47,7 @@ void Admission::serve(const std::shared_ptr<const Campus>& next, std::span<const
     const std::shared_ptr<const Campus> last = spool.campus();
     spool.set_campus(next);
     note_edit(last.get(), now);
-    InputNote note{followed_at_key, true};
-    ByteWriter out(note.bytes);
-    encode(out, followed_at_);
-    spool.add_note(note);
+    store_edit_times();
     holds.follow_edit(former, sensors);
   }
   report.set_campus(next);
@@ -127,9 +109,11 @@ bool Admission::is_awaited(SensorId sensor, bool is_from_broker, Instant now) co
   if (campus().sensors[sensor].retired() || seats.has_seat(sensor)) return false;
   const auto found = seats.all_heard().find(campus().sensors[sensor].segment);
   if (found == seats.all_heard().end() || found->second.lacks_seats_since == never) return false;
-  // Under its former id it counts all the same, and a broker's reading can wait without its batch.
-  const Micros patience =
-      is_from_broker || seats.has_open_seat(spool.number_of(sensor)) ? stall_time / 5 : stall_time;
+  // A broker's reading can wait without its batch, which would hold up all others of its session.
+  const bool has_former_seat = seats.has_open_seat(spool.number_of(sensor));
+  if (is_from_broker && !has_former_seat) return false;
+  // Under its former id it counts all the same.
+  const Micros patience = has_former_seat ? stall_time / 5 : stall_time;
   return now.steady - found->second.lacks_seats_since < patience && !found->second.held.contains(sensor);
 }
 

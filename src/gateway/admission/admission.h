@@ -25,7 +25,7 @@ struct Refusals {
   std::uint64_t count = 0;  // Proven retries are left out.
   std::string first;
   std::vector<std::size_t> offers;  // Their places in the batch.
-  std::uint64_t kept_count = 0;     // Of those, held values that may yet count. Their verdicts come later.
+  std::uint64_t kept_count = 0;     // Of those, the ones that may yet count. Their verdicts come later.
   // The places of those, and of a broker's readings that await a seat, or may lose all rounds to a newer one.
   std::vector<std::size_t> undecided;
 };
@@ -156,6 +156,8 @@ class Admission {
   // These are in admission_edits.cpp.
   void date_edits(const SensorTable& table, Instant now) const;
   void note_edit(const Campus* last, Instant now);
+  void restore_edit_times(Instant now);
+  void store_edit_times();
   bool has_doubtful_meaning(const Batch& batch, const Reading& reading, SensorId seated) const;
   bool follows_edits(const Batch& batch, const Batch::Offer& offer) const;
   void read_by_own_round(const Batch& batch, Reading& reading) const;
@@ -167,6 +169,7 @@ class Admission {
   SensorId wanted_id_of(SensorId sensor) const;
   void let_wait(const Batch& batch, const Batch::HoldEnd& end);
   bool lets_wait(Judging& judging, std::uint32_t place);
+  bool has_room_to_wait(const Batch& batch, const Batch::Offer& offer);
   void renumber_waiting(const Campus& next, std::span<const SensorId> sensors);
   void admit_waiting(const SensorTable& table, Slot sensor, std::span<const WaitingReadings::Entry> entries,
                      Instant now);
@@ -177,9 +180,9 @@ class Admission {
   std::optional<SegmentId> overfilled_by_broker_;
   IdTable<Micros> newest_plain_;  // By number: the time of this term's newest reading without a hold.
   Micros followed_at_ = 0;        // The last edit that changed an id here was before this time.
-  Micros first_followed_at_ = 0;  // The same when this term began, and that edit's version.
+  Micros first_followed_at_ = 0;  // The same when `meanings_` began, and that edit's version.
   std::uint32_t first_followed_version_ = 0;
-  // By number, for each edit of this term that changed what a sensor's values mean: when, and to which id's.
+  // By number, for each edit since then that changed what a sensor's values mean: when, and to which id's.
   std::map<SensorNumber, std::map<Micros, SensorId>> meanings_;
   RecentReadings recent_;
   HoldWays ways_;

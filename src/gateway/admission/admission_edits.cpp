@@ -3,6 +3,34 @@
 
 namespace grove::gateway {
 
+namespace {
+
+constexpr auto followed_at_key = "edit followed at";
+
+}  // namespace
+
+// Some releases kept only the time of the last edit, and earlier ones not even that.
+void Admission::restore_edit_times(Instant now) {
+  first_followed_at_ = followed_at_ = now.unix_time;
+  if (spool.campus()) {
+    for (const Sensor& sensor : spool.campus()->sensors.stored())
+      first_followed_version_ = std::max(first_followed_version_, sensor.retired_in);
+  }
+  for (const Bytes& note : spool.notes(followed_at_key)) {
+    ByteReader in(note);
+    decode(in, followed_at_);
+    first_followed_at_ = followed_at_;
+    if (!in.done()) decode_all(in, first_followed_at_, first_followed_version_, meanings_);
+  }
+}
+
+void Admission::store_edit_times() {
+  InputNote note{followed_at_key, true};
+  ByteWriter out(note.bytes);
+  encode_all(out, followed_at_, first_followed_at_, first_followed_version_, meanings_);
+  spool.add_note(note);
+}
+
 void Admission::date_edits(const SensorTable& table, Instant now) const {
   if (table.edited_until() != never || !spool.collector()) return;
   Round end = 0;
@@ -60,7 +88,7 @@ bool Admission::follows_edits(const Batch& batch, const Batch::Offer& offer) con
 // It is from before the last edit, but may be from after an earlier one that ended its seat's meaning.
 bool Admission::has_doubtful_meaning(const Batch& batch, const Reading& reading, SensorId seated) const {
   if (reading.sent.unix_time < first_followed_at_) {
-    // An earlier term has left only the time of its last edit.
+    // An earlier release has left only the time of its last edit.
     const auto came_before_that = [&](SensorId id) {
       return seated < id && campus().sensors[id].added_in < first_followed_version_ &&
              !mean_alike(campus(), seated, id);

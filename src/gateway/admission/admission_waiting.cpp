@@ -21,7 +21,9 @@ SensorId Admission::wanted_id_of(SensorId sensor) const {
 
 void Admission::let_wait(const Batch& batch, const Batch::HoldEnd& end) {
   if (waiting_.size() == 0) return;
-  if (const SensorId sensor = wanted_id_of(batch.table().id_of(end.sensor)); waiting_.has(sensor))
+  if (const SensorId sensor = wanted_id_of(batch.table().id_of(end.sensor));
+      waiting_.size() < max_waiting / 2 || !batch.session.empty() ? waiting_.has(sensor)
+                                                                  : waiting_.ends_with_value(sensor))
     waiting_.add(sensor, {place_of_session(batch), end.unix_time, end.arrival, {}, end.kind});
 }
 
@@ -33,15 +35,29 @@ bool Admission::lets_wait(Judging& judging, std::uint32_t place) {
   if (seats.has_open_seat(number) || !seats.is_wanted(number) || offer.unix_time > judging.horizon ||
       has_former_seat_for(number, offer.unix_time))
     return false;
-  Reading reading{offer, sensor, offer};
-  read_by_own_round(batch, reading);
   const SensorId wanted = wanted_id_of(sensor);
   WaitingReadings::Entry entry{place_of_session(batch), offer.unix_time, batch.arrival()};
+  const bool is_from_broker = judging.sender == Sender::broker;
+  if (!is_from_broker && !has_room_to_wait(batch, offer)) {
+    // It is refused, and has still shown that a value which waits is no longer true.
+    if (waiting_.ends_with_value(wanted) && batch.table().is_held(offer.sensor)) waiting_.add(wanted, entry);
+    return false;
+  }
+  Reading reading{offer, sensor, offer};
+  read_by_own_round(batch, reading);
   if (!reading.offer.value.refusal) entry.steps = reading.offer.value.steps;
   waiting_.add(wanted, in_scale(reading.id, entry, campus().metric_of(wanted)));
   if (reading.offer.value.refusal) return false;
-  judging.undecided.push_back(place);
+  is_from_broker ? judging.undecided.push_back(place) : reject(judging, reading, Verdict::overloaded, true);
   return true;
+}
+
+// These senders cannot be made to pause, so they get half of the room. A polled value is held only while its
+// device is watched, which a value that waits cannot show.
+bool Admission::has_room_to_wait(const Batch& batch, const Batch::Offer& offer) {
+  const SensorId sensor = batch.table().id_of(offer.sensor);
+  return waiting_.size() < max_waiting / 2 && !(batch.is_polled && batch.table().is_held(offer.sensor)) &&
+         !seats.heard(campus().sensors[sensor].segment).held.contains(sensor);
 }
 
 void Admission::refuse_waiting(SensorId sensor, std::span<const WaitingReadings::Entry> entries,

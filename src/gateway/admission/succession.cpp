@@ -7,9 +7,19 @@ namespace {
 
 constexpr auto left_queues_key = "left queues";
 
-void note_left_queue(Spool& spool, const LeftQueue& queue) {
-  if (std::ranges::count(left_queues(spool), queue.client_id, &LeftQueue::client_id) > 0) return;
-  InputNote note{left_queues_key, false, {}};
+std::string key_of(const std::string& session) { return std::string(left_queues_key) + ' ' + session; }
+
+std::vector<LeftQueue> noted_queues(const Spool& spool, const std::string& key) {
+  std::vector<LeftQueue> queues;
+  for (const Bytes& note : spool.notes(key)) {
+    if (ByteReader in(note); !note.empty()) queues.push_back(decoded<LeftQueue>(in));
+  }
+  return queues;
+}
+
+void note_left_queue(Spool& spool, const std::string& key, const LeftQueue& queue) {
+  if (std::ranges::count(noted_queues(spool, key), queue.client_id, &LeftQueue::client_id) > 0) return;
+  InputNote note{key, false, {}};
   ByteWriter out(note.bytes);
   encode(out, queue);
   spool.add_note(note);
@@ -42,19 +52,31 @@ void inherit(const SeatAnswer& answer, Admission& admission, std::uint64_t senso
   if (auto note = admission.unanswered->take_note())
     admission.spool.add_note({unanswered_writes_key, note->replaces, std::move(note->bytes)});
   for (const BrokerQueue& queue : answer.left_queues)
-    note_left_queue(admission.spool, {queue.client_id, queue.sensors_digest == sensors_digest});
+    note_left_queue(admission.spool, left_queues_key,
+                    {queue.client_id, queue.sensors_digest == sensors_digest});
 }
 
-std::vector<LeftQueue> left_queues(const Spool& spool) {
-  std::vector<LeftQueue> queues;
-  for (const Bytes& note : spool.notes(left_queues_key)) {
-    if (ByteReader in(note); !note.empty()) queues.push_back(decoded<LeftQueue>(in));
+std::vector<LeftQueue> left_queues(const Spool& spool) { return noted_queues(spool, left_queues_key); }
+
+void pass_on_left_queues(Admission& admission) {
+  const std::vector<LeftQueue> queues = left_queues(admission.spool);
+  if (queues.empty()) return;
+  for (const std::string& session : admission.settings.sessions) {
+    for (const LeftQueue& queue : queues) note_left_queue(admission.spool, key_of(session), queue);
   }
-  return queues;
+  admission.spool.add_note({left_queues_key, true, {}});
 }
 
-void forget_left_queues(Spool& spool) {
-  if (has_content(spool.notes(left_queues_key))) spool.add_note({left_queues_key, true, {}});
+std::vector<LeftQueue> left_queues(const Spool& spool, const std::string& session) {
+  return noted_queues(spool, key_of(session));
+}
+
+void forget_left_queue(Spool& spool, const std::string& session, const std::string& client_id) {
+  const std::vector<LeftQueue> queues = left_queues(spool, session);
+  spool.add_note({key_of(session), true, {}});
+  for (const LeftQueue& queue : queues) {
+    if (queue.client_id != client_id) note_left_queue(spool, key_of(session), queue);
+  }
 }
 
 }  // namespace grove::gateway

@@ -17,8 +17,12 @@ struct LeftQueue {
 
   GROVE_FIELDS(client_id, had_same_sensors)
 };
-// Throws MalformedInput.
+// Those that it has heard of, and has yet to pass on to its sessions. Throws MalformedInput.
 std::vector<LeftQueue> left_queues(const Spool& spool);
-void forget_left_queues(Spool& spool);
+// From then on each session knows which are left to read at its own broker.
+void pass_on_left_queues(Admission& admission);
+// Throws MalformedInput.
+std::vector<LeftQueue> left_queues(const Spool& spool, const std::string& session);
+void forget_left_queue(Spool& spool, const std::string& session, const std::string& client_id);
 
 }  // namespace grove::gateway

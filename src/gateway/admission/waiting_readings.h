@@ -7,7 +7,7 @@
 
 namespace grove::gateway {
 
-// What brokers have brought for sensors that lack seats. A broker drops what is refused, and to leave it
+// What has come for sensors that lack seats. A broker or a writer drops what is refused, and to leave it
 // unread would hold up all other sensors. So it waits in the journal: see journal/readings-without-seats.md.
 class WaitingReadings {
  public:
@@ -31,6 +31,10 @@ class WaitingReadings {
 
   std::size_t size() const { return size_; }
   bool has(SensorId sensor) const { return lines_.contains(sensor); }
+  // Whether the last of its entries is a value, which an end could still change.
+  bool ends_with_value(SensorId sensor) const {
+    return has(sensor) && lines_.at(sensor).entries.back().steps;
+  }
   // In increasing order.
   std::vector<SensorId> sensors() const;
 

@@ -22,7 +22,6 @@ constexpr Micros touch_time = enquiry_gap + second;
 constexpr Micros notice_time = second;
 // For a standby that is dismissed too to leave. Its takeover would leave the brokers unread for seconds.
 constexpr Micros standbys_leave = 6 * second;
-constexpr Micros edit_patience = 2 * second;
 constexpr Micros farewell_time = 2 * second;
 
 bool has_relays(const Campus& campus, SegmentId id) {
@@ -119,10 +118,6 @@ std::string Host::describe(Instant now) {
 
 bool Host::has_room(Instant now, std::optional<std::uint64_t> term) {
   if (phase(now) != Phase::serving || (term && term != admission_->term)) return false;
-  // A broker would drop what the edit has made right, such as a new sensor's readings.
-  const bool awaits_edit = told_version_ > campus_->version && told_version_ != missed_version_;
-  lacks_edit_since_ = awaits_edit ? std::min(lacks_edit_since_, now.steady) : never;
-  if (term && lacks_edit_since_ != never && now.steady - lacks_edit_since_ < edit_patience) return false;
   if (!role_.has_room) admission_->await_senders(now);
   return role_.has_room && admission_->has_room(now, term ? Sender::broker : Sender::hears_refusals);
 }
@@ -313,6 +308,11 @@ void Host::note_inputs_version(std::uint32_t version, Micros now) {
   if (!leads_) return;
   const bool is_new_term = std::exchange(enquiry_term_, admission_->term) != admission_->term;
   if (is_new_term || version != enquiry.version_in_use()) enquiry.note_version_in_use(version, now);
+}
+
+void Host::check_campus_after(Micros time, Micros now) {
+  enquiry.check_after(time);
+  review_enquiry(now);
 }
 
 SegmentId Host::segment_of_enquiry() const {

@@ -93,6 +93,10 @@ class Host {
   void miss_campus();
   // Its inputs now know the sensors of this version. Call it often.
   void note_inputs_version(std::uint32_t version, Micros now);
+  // It has heard of a newer one, which is on its way.
+  bool expects_campus() const { return told_version_ > enquiry.version_in_use() && missed_campus() == 0; }
+  // Asks the leader soon whether it had a newer one at that time. `enquiry` has the answer.
+  void check_campus_after(Micros time, Micros now);
   // The version that it has failed to get, or 0.
   std::uint32_t missed_campus() const {
     return missed_version_ == told_version_ && told_version_ > campus_->version ? told_version_ : 0;
@@ -200,7 +204,6 @@ class Host {
   std::uint32_t told_version_ = 0;
   std::uint32_t missed_version_ = 0;
   std::uint64_t enquiry_term_ = 0;  // In which it has last told the leader its version.
-  Micros lacks_edit_since_ = never;
   SegmentId asking_segment_ = 0;
   Micros asking_since_ = 0;
   Micros polls_seats_until_ = 0;

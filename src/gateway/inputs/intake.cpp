@@ -23,15 +23,24 @@ Refusals Intake::take(const Batch& batch, Micros unix_time, const Errand::MakeNo
                       std::optional<std::uint64_t> term, const std::stop_token& stop,
                       const Errand::Screen& screen) {
   Errand errand(host_, batch, unix_time, make_notes, term, screen);
+  advance_until(Errand::Need::nothing, errand, stop);
+  return errand.refusals();
+}
+
+void Intake::offer(const Batch& batch, std::uint64_t term, const Errand::MakeNotes& make_notes,
+                   const std::stop_token& stop, const Errand::Screen& screen) {
+  Errand errand(host_, batch, EventLoop::unix_time(), make_notes, term, screen);
+  advance_until(Errand::Need::write, errand, stop);
+}
+
+void Intake::advance_until(Errand::Need enough, Errand& errand, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   Micros stopped_at = never;
-  for (Errand::Need need{}; (need = errand.advance(now())) != Errand::Need::nothing;
-       written_.wait_for(lock, room_poll)) {
+  for (Errand::Need need{}; (need = errand.advance(now())) < enough; written_.wait_for(lock, room_poll)) {
     if (!is_stopped_ && !stop.stop_requested()) continue;
     stopped_at = std::min(stopped_at, EventLoop::now());
     if (need == Errand::Need::turn || EventLoop::now() - stopped_at > last_write_patience) throw NotServing();
   }
-  return errand.refusals();
 }
 
 void Intake::doubt() {

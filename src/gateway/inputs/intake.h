@@ -24,6 +24,9 @@ class Intake {
   Refusals take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes = {},
                 std::optional<std::uint64_t> term = {}, const std::stop_token& stop = {},
                 const Errand::Screen& screen = {});
+  // The same for a broker's batch that nobody awaits an answer to. It returns before the write has ended.
+  void offer(const Batch& batch, std::uint64_t term, const Errand::MakeNotes& make_notes = {},
+             const std::stop_token& stop = {}, const Errand::Screen& screen = {});
   // Another gateway may have taken over, so take nothing more until the collector has denied that.
   void doubt();
 
@@ -64,6 +67,8 @@ class Intake {
     std::scoped_lock<std::mutex> lock_;
     std::uint64_t needed_;
   };
+
+  void advance_until(Errand::Need enough, Errand& errand, const std::stop_token& stop);
 
   Host& host_;
   std::mutex mutex_;

@@ -221,8 +221,11 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
   }
   const std::size_t earlier_ends = batch.hold_ends.size();
   const std::size_t earlier_offers = batch.offers.size();
+  bool is_kept = false;
   if (!message.topic.starts_with(sparkplug::topic_prefix)) {
-    parse(message);
+    const std::size_t earlier_refusals = batch.refusals.size();
+    parse(message, is_in_backlog(message));
+    is_kept = keep(message, earlier_refusals, batch.offers.size() > earlier_offers);
     for (const Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(earlier_ends)) {
       has_buried_offer_ =
           has_buried_offer_ ||
@@ -252,8 +255,53 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
   note_signs_of_life(earlier_offers, since.has_value());
   if (since) date_queued_ends(message, earlier_ends, *since);
   if (message.doubt.ends_repetition && first_doubted_end_) batch.hold_ends.resize(*first_doubted_end_);
-  messages_.push_back({message.number, batch.offers.size(),
-                       faults() > earlier_faults ? mqtt::Reply::refused : mqtt::Reply::success});
+  const mqtt::Reply failure = is_kept ? mqtt::Reply::undecided : mqtt::Reply::refused;
+  messages_.push_back(
+      {message.number, batch.offers.size(), faults() > earlier_faults ? failure : mqtt::Reply::success});
+}
+
+bool BrokerReader::Burst::keep(const mqtt::Subscriber::Message& message, std::size_t first_refusal,
+                               bool has_offers) {
+  std::vector<Batch::Refusal> unknown = KeptMessages::withhold_unknown(batch, first_refusal);
+  const bool has_unknown = !unknown.empty();
+  if (!has_unknown && !reader_.kept_.has_unknown()) return false;
+  reader_.kept_.add({.arrival = {steady_now_, batch.arrival()},
+                     .filter = std::string(message.filter),
+                     .topic = std::string(message.topic),
+                     .payload = std::string(message.payload),
+                     .doubt = std::string(message.doubt.cause),
+                     .is_too_large = message.is_too_large,
+                     .may_have_waited = is_in_backlog(message),
+                     .has_offers = has_offers,
+                     .unknown = std::move(unknown)},
+                    table);
+  return has_unknown;
+}
+
+void BrokerReader::read_again(const std::shared_ptr<const SensorTable>& table,
+                              const std::function<void(Burst&)>& admit) {
+  const std::shared_ptr<const SensorTable> earlier = kept_.table();
+  std::deque<KeptMessages::Message> messages = kept_.take_all();
+  std::set<Slot> placed;
+  for (; !messages.empty(); messages.pop_front()) {
+    Burst burst(*this, table, messages.front().arrival);
+    burst.read_again(std::move(messages.front()), *earlier, placed);
+    const Batch& batch = burst.batch;
+    if (!batch.offers.empty() || !batch.hold_ends.empty() || !batch.refusals.empty()) admit(burst);
+  }
+}
+
+void BrokerReader::Burst::read_again(KeptMessages::Message message, const SensorTable& earlier,
+                                     std::set<Slot>& placed) {
+  const TopicNames names = reader_.settings_.names_in(message.filter, message.topic);
+  parse({.filter = message.filter,
+         .topic = message.topic,
+         .payload = message.payload,
+         .is_too_large = message.is_too_large,
+         .doubt = {message.doubt, !message.doubt.empty()}},
+        message.may_have_waited);
+  keep_only_news(batch, message, earlier, names.segment, placed);
+  reader_.kept_.add(std::move(message), table);
 }
 
 std::optional<Micros> BrokerReader::Burst::waited_since(const mqtt::Subscriber::Message& message) const {
@@ -318,6 +366,8 @@ void BrokerReader::Burst::on_new_session() {
 }
 
 void BrokerReader::Burst::on_old_state(std::string_view topic, std::string_view payload, Micros absence) {
+  // The device may have died again, after a value that is kept.
+  keep({.filter = topic, .topic = topic, .payload = payload}, batch.refusals.size(), false);
   Batch if_new(*table, batch.arrival());
   reader_.wills_.take(topic, trim_payload(payload), if_new);
   const std::size_t first_end = batch.hold_ends.size();
@@ -370,7 +420,7 @@ std::uint64_t BrokerReader::Burst::faults() const {
          batch.refused_counts[static_cast<std::size_t>(Verdict::unknown_sensor)];
 }
 
-void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
+void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message, bool is_of_backlog) {
   const TopicNames names = reader_.settings_.names_in(message.filter, message.topic);
   const std::string& device = names.device;
   const std::string_view payload = trim_payload(message.payload);
@@ -382,8 +432,7 @@ void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
   batch.provenance.detours = detours_for(message);
   const std::size_t first_offer = batch.offers.size();
   if (reader_.served_ && reader_.mark_ != EditMark::passed) batch.provenance.before_edit = &*reader_.served_;
-  if (reader_.served_ && !message.is_live && !reader_.subscriber_.has_read_backlog())
-    batch.provenance.served = &*reader_.served_;
+  if (reader_.served_ && is_of_backlog) batch.provenance.served = &*reader_.served_;
   if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload)) ||
       matches(batch.mappings().for_topic(message.topic).ignore_topics, message.topic)) {
     const auto earlier_ends = std::ssize(batch.hold_ends);
@@ -472,6 +521,10 @@ bool BrokerReader::Burst::has_new_sensors() const {
   return has_room_ && reader_.subscriber_.has_read_backlog() && reader_.mark_ == EditMark::passed &&
          (reader_.served_ != table->served() ||
           !std::ranges::equal(reader_.noted_newcomers_, reader_.newcomers_.names()));
+}
+
+bool BrokerReader::Burst::is_in_backlog(const mqtt::Subscriber::Message& message) const {
+  return !message.is_live && !reader_.subscriber_.has_read_backlog();
 }
 
 bool BrokerReader::Burst::may_have_waited(const mqtt::Subscriber::Message& message) const {

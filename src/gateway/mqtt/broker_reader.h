@@ -6,6 +6,7 @@
 #include "gateway/mqtt/broker_connection.h"
 #include "gateway/mqtt/detours.h"
 #include "gateway/mqtt/doubted_holds.h"
+#include "gateway/mqtt/kept_messages.h"
 #include "gateway/mqtt/kept_session.h"
 #include "gateway/mqtt/newcomers.h"
 #include "gateway/mqtt/returns.h"
@@ -43,6 +44,8 @@ class BrokerReader {
 
     // As Subscriber::receive(). If it throws, the burst must still be stored.
     std::size_t receive(ByteView input, bool has_room);
+    // For a burst of its own, at the message's time of arrival. See keep_only_news().
+    void read_again(KeptMessages::Message message, const SensorTable& earlier, std::set<Slot>& placed);
     // Buries Sparkplug nodes that stay silent, and asks for the rebirths that are due.
     void tend(Bytes& out);
 
@@ -78,7 +81,10 @@ class BrokerReader {
     const std::set<std::string>* detours_for(const mqtt::Subscriber::Message& message) const;
     bool ends_detours() const;
     Micros unnoted_watch() const;
-    void parse(const mqtt::Subscriber::Message& message);
+    void parse(const mqtt::Subscriber::Message& message, bool is_of_backlog);
+    bool is_in_backlog(const mqtt::Subscriber::Message& message) const;
+    // True if some of it awaits an edit.
+    bool keep(const mqtt::Subscriber::Message& message, std::size_t first_refusal, bool has_offers);
     void mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
                          std::size_t first_offer);
     void follow_returns(const mqtt::Subscriber::Message& message, bool is_faulty, std::size_t first_end,
@@ -134,6 +140,14 @@ class BrokerReader {
   // The devices that it is in doubt about. Call it between two bursts.
   std::vector<Trouble> doubts(const Admission& admission, Micros now);
 
+  // Whether kept messages must be read by this table before it reads any other. Each burst that does so is
+  // given to `admit`.
+  bool must_read_again(const std::shared_ptr<const SensorTable>& table) const {
+    return kept_.has_unknown() && kept_.table() != table;
+  }
+  void read_again(const std::shared_ptr<const SensorTable>& table, const std::function<void(Burst&)>& admit);
+  KeptMessages& kept() { return kept_; }
+
   std::uint64_t term() const { return term_; }
   const mqtt::Subscriber& subscriber() const { return subscriber_; }
   const MqttSettings& settings() const { return settings_; }
@@ -153,6 +167,7 @@ class BrokerReader {
   Wills wills_;
   Wills orphans_;  // Held sensors whose queue this gateway does not read.
   Strays strays_;
+  KeptMessages kept_;
   Returns returns_;
   absl::flat_hash_map<std::string, Micros> held_at_connection_;  // With the times of their values.
   // No end of a held value that is yet to come from this broker was published before that time.

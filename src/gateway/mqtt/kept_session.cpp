@@ -11,13 +11,17 @@
 namespace grove::gateway {
 namespace {
 
+// The names and patterns in a default id.
+std::vector<std::string> words_in(const std::string& id) {
+  if (!id.starts_with(default_client_id_prefix)) return {};
+  return absl::StrSplit(id.substr(default_client_id_prefix.size()), ',');
+}
+
 // The segments that a default id names. A word that names none, such as a pattern of sensors, stands for
 // itself.
 std::set<std::string> names_in(const std::string& id, const Campus& campus) {
   std::set<std::string> names;
-  if (!id.starts_with(default_client_id_prefix)) return names;
-  const std::vector<std::string> words = absl::StrSplit(id.substr(default_client_id_prefix.size()), ',');
-  for (const std::string& word : words) {
+  for (const std::string& word : words_in(id)) {
     bool names_one = false;
     for (const Segment& segment : campus.segments) {
       if (word != segment.name && ::fnmatch(word.c_str(), segment.name.c_str(), 0) != 0) continue;
@@ -130,8 +134,13 @@ void take_former_session(Admission& admission, const BrokerSettings& broker, std
 
 // Whether the default id names all of the other's sensors.
 bool covers(const std::string& id, const std::string& other, const Campus& campus) {
-  // This campus may be a slice, which lacks segments that the other id names or matches.
-  if (other.find_first_of("*?[") != std::string::npos) return false;
+  // This campus may be a slice, which lacks segments that the other id names or matches. So a pattern is
+  // covered only by itself.
+  const std::vector<std::string> own_words = words_in(id);
+  const auto is_other_pattern = [&](const std::string& word) {
+    return word.find_first_of("*?[") != std::string::npos && std::ranges::count(own_words, word) == 0;
+  };
+  if (std::ranges::any_of(words_in(other), is_other_pattern)) return false;
   std::set<std::string> ours = names_in(id, campus);
   std::set<std::string> theirs = names_in(other, campus);
   for (const Segment& segment : campus.segments) {
@@ -141,20 +150,26 @@ bool covers(const std::string& id, const std::string& other, const Campus& campu
   return theirs.empty() ? ours.empty() : std::ranges::includes(ours, theirs);
 }
 
-// For a session that is new to the spool. Returns what a queue that it cannot take on has cost, or "".
+// Whether no other gateway can come for that queue. An id that a person has chosen may have been given to
+// another client since.
+bool is_ours_to_read(const LeftQueue& queue, const BrokerSettings& broker, const Campus& campus) {
+  return (queue.had_same_sensors || covers(broker.client_id, queue.client_id, campus)) &&
+         queue.client_id.starts_with(default_client_id_prefix);
+}
+
+// For a session that is new to the spool. It takes on one queue, and a SideReader reads the others. Returns
+// what a queue that is not its to read has cost, or "".
 std::string take_left_queue(Spool& spool, const BrokerSettings& broker) {
   std::vector<LeftQueue> queues = left_queues(spool);
   const bool has_own =
       std::erase_if(queues, [&](const LeftQueue& queue) { return queue.client_id == broker.client_id; }) > 0;
-  // An id that a person has chosen may have been given to another client since.
-  const auto heir = std::ranges::find_if(queues, [&](const LeftQueue& queue) {
-    return (queue.had_same_sensors || covers(broker.client_id, queue.client_id, *spool.campus())) &&
-           queue.client_id.starts_with(default_client_id_prefix);
-  });
-  if (!has_own && broker.has_default_client_id && heir != queues.end()) {
+  const auto is_ours = [&](const LeftQueue& queue) {
+    return is_ours_to_read(queue, broker, *spool.campus());
+  };
+  const auto heir = std::ranges::find_if(queues, is_ours);
+  if (!has_own && broker.has_default_client_id && heir != queues.end())
     spool.add_note(KeptClientId{broker.client_id, heir->client_id}.note_for(session_name(broker)));
-    queues.erase(heir);
-  }
+  std::erase_if(queues, is_ours);
   return queues.empty() ? "" : loss_of_queue(queues.front().client_id);
 }
 
@@ -168,7 +183,7 @@ std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   if (!known_sessions(spool).contains(session)) take_former_id(admission, broker);
   std::string loss = known_sessions(spool).contains(session) ? "" : take_left_queue(spool, broker);
   if (!admission.settings.sessions.empty() && session == admission.settings.sessions.back())
-    forget_left_queues(spool);
+    pass_on_left_queues(admission);
   take_former_notes(admission, session);
   KeptClientId id = noted_client_id(spool, session);
   const bool is_inherited = std::exchange(id.given, broker.client_id) != broker.client_id;
@@ -180,6 +195,17 @@ std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   spool.add_note({session, true, {}});
   spool.add_note(KeptClientId{broker.client_id, broker.client_id, true}.note_for(session));
   return loss_of_queue(id.used);
+}
+
+std::string next_left_queue(Admission& admission, const BrokerSettings& broker) {
+  const std::string session = session_name(broker);
+  for (const LeftQueue& queue : left_queues(admission.spool, session)) {
+    if (queue.client_id != noted_client_id(admission.spool, session).used &&
+        is_ours_to_read(queue, broker, admission.campus()))
+      return queue.client_id;
+    forget_left_queue(admission.spool, session, queue.client_id);
+  }
+  return "";
 }
 
 AbsentSessions absent_sessions_of(const Admission& admission) {

@@ -11,6 +11,9 @@ namespace grove::gateway {
 // Files the notes of a former default id under the present one, and takes on another host's id
 // or drops its receipts. Returns how that has cost a queue, or "". Throws MalformedInput.
 std::string keep_session(Admission& admission, const BrokerSettings& broker);
+// The client id of a queue that an earlier gateway has left at this broker, and that this one is to read. It
+// forgets those that are not its to read. Empty if there is none. Throws MalformedInput.
+std::string next_left_queue(Admission& admission, const BrokerSettings& broker);
 // The spool's sessions that are not in use now. They may be queueing the same messages.
 struct AbsentSessions {
   // Those that were read beside all present ones, and so are none of them. Their receipts stay true.

@@ -57,6 +57,7 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
     } catch (...) {
       context_.fail(std::current_exception());
     }
+    refuse_kept_before(never);
     connected_ = false;
     has_left_ = true;
   });
@@ -112,11 +113,14 @@ void MqttInput::stop_all(std::list<MqttInput>& inputs) {
     std::this_thread::sleep_for(BrokerConnection::tick / 10);
 }
 
-// A sensor that gets its seat during a connection has its untimed readings refused until a mark.
+// A sensor that gets its seat during a connection has its untimed readings refused until a mark. And a
+// backlog is better read by the newest campus, since it may be larger than what can be kept.
 void MqttInput::await_seats(const std::stop_token& stop) const {
-  const auto expects_seats = [](const Admission& admission) { return admission.seats.expects_seats(); };
+  const auto expects_news = [](const Host& host) {
+    return host.admission().seats.expects_seats() || host.expects_campus();
+  };
   const Micros deadline = steady_now() + seat_patience;
-  while (goes_on(stop) && steady_now() < deadline && context_.intake.with_admission(expects_seats))
+  while (goes_on(stop) && steady_now() < deadline && context_.intake.with_host(expects_news))
     std::this_thread::sleep_for(BrokerConnection::tick / 10);
 }
 
@@ -147,6 +151,7 @@ void MqttInput::keep_connected(const std::stop_token& stop) {
     connected_ = false;
     for (int ticks = 0; ticks < ticks_between_connections && goes_on(stop); ++ticks) {
       std::this_thread::sleep_for(BrokerConnection::tick);
+      tend_kept_messages();
     }
   }
 }
@@ -185,8 +190,10 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
     });
     reader_.acknowledge(steady_now(), unsent.tail());
     caught_up_at_ = std::min(steady_now(), reader_.subscriber().waits_since());
+    has_read_queue_ = reader_.subscriber().has_emptied_queue();
     if (!connected_ && reader_.subscriber().subscribed()) note_subscribed();
     review_doubts();
+    tend_kept_messages();
     if (reader_.subscriber().needs_new_connection() && steady_now() >= next_reconnection_) {
       spdlog::info("connecting to the broker {} anew, since it may hold back part of a long backlog",
                    reader_.address());
@@ -225,7 +232,37 @@ void MqttInput::disconnect(BrokerConnection& broker, ByteQueue& unsent, std::spa
   }
 }
 
-MqttInput::Burst MqttInput::new_burst() { return {reader_, context_.table(), {steady_now(), unix_now()}}; }
+// Kept messages go first, since later ones may end or replace their values.
+std::shared_ptr<const SensorTable> MqttInput::current_table() {
+  std::shared_ptr<const SensorTable> table = context_.table();
+  if (!reader_.must_read_again(table)) return table;
+  // This one has what the edit itself ends, at the present time.
+  Burst first(reader_, table, {steady_now(), unix_now()});
+  store(first);
+  reader_.read_again(table, [&](Burst& burst) {
+    context_.intake.offer(burst.batch, reader_.term(), std::bind_front(&Burst::take_notes, &burst));
+  });
+  return table;
+}
+
+MqttInput::Burst MqttInput::new_burst() {
+  std::shared_ptr<const SensorTable> table = current_table();
+  return {reader_, std::move(table), {steady_now(), unix_now()}};
+}
+
+// The collector's word is about a table that was in use when it was asked, so that is read first.
+void MqttInput::tend_kept_messages() {
+  KeptMessages& kept = reader_.kept();
+  if (!kept.owes_verdicts()) return;
+  const Micros checked_at =
+      context_.intake.with_host([&](Host& host) { return kept.await_word(host, Intake::now()); });
+  if (reader_.must_read_again(context_.table()) && !context_.intake.has_room(reader_.term())) return;
+  if (kept.table() == current_table() || !kept.has_unknown()) refuse_kept_before(checked_at);
+}
+
+void MqttInput::refuse_kept_before(Micros time) {
+  context_.intake.with_host([&](Host& host) { reader_.kept().refuse_before(time, host.report); });
+}
 
 // Returns how much of the input is dealt with, durably.
 std::size_t MqttInput::take_burst(ByteView input, bool has_room) {

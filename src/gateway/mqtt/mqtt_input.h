@@ -38,6 +38,8 @@ class MqttInput {
   bool connected() const { return connected_; }
   // Connected, and the broker answers promptly, so it holds no backlog.
   bool is_caught_up() const;
+  // Connected, and it has read what was queued before.
+  bool has_read_queue() const { return connected_ && has_read_queue_; }
   std::uint64_t redelivered() const { return redelivered_; }
   // For the status: a broker that cannot be read, its losses of the last hour, and doubts about its devices.
   std::vector<Trouble> troubles() const;
@@ -64,7 +66,10 @@ class MqttInput {
   void serve(BrokerConnection& broker, const std::stop_token& stop);
   void disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> buffer,
                   std::size_t filled);
+  std::shared_ptr<const SensorTable> current_table();
   Burst new_burst();
+  void tend_kept_messages();
+  void refuse_kept_before(Micros time);
   std::size_t take_burst(ByteView input, bool has_room);
   void store(Burst& burst);
   void tend_sparkplug(Bytes& out);
@@ -77,6 +82,7 @@ class MqttInput {
   Micros next_review_ = 0;
   Micros next_reconnection_ = 0;
   std::atomic<bool> connected_ = false;
+  std::atomic<bool> has_read_queue_ = false;
   std::atomic<bool> has_left_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<Micros> caught_up_at_ = 0;

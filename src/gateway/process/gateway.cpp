@@ -11,8 +11,10 @@
 
 #include "gateway/admission/arrears.h"
 #include "gateway/admission/recent_refusals.h"
+#include "gateway/admission/succession.h"
 #include "gateway/host/steward.h"
 #include "gateway/modbus/modbus_input.h"
+#include "gateway/mqtt/side_reader.h"
 #include "gateway/payloads/aliases.h"
 #include "gateway/process/api_asker.h"
 #include "gateway/process/campus_watcher.h"
@@ -79,6 +81,7 @@ class Gateway {
   bool are_brokers_connected() const {
     return !brokers_.empty() && std::ranges::all_of(brokers_, &MqttInput::connected);
   }
+  bool follow_side_readers();
   void review();
   void start_inputs();
   void retry_inputs();
@@ -138,6 +141,7 @@ class Gateway {
   std::optional<ModbusInput> modbus_;
   std::optional<BacnetInput> bacnet_;
   std::optional<HttpInput> http_;
+  std::list<SideReader> side_readers_;  // One for each broker, in their order. They outlast the terms.
 };
 
 std::uint64_t random_id() {
@@ -205,6 +209,7 @@ Gateway::Gateway(const GatewaySettings& settings)
   follow_campus();
   check_inputs();
   journal_->start(context_.fail);
+  for (const MqttSettings& broker : settings_.brokers) side_readers_.emplace_back(broker, context_);
   api_asker_.emplace(deployment_, intake_, context_.fail);
   watcher_.start({[this] { return intake_.with_host([](const Host& host) { return host.campus(); }); },
                   [this](const std::shared_ptr<const Campus>& campus) {
@@ -318,11 +323,27 @@ void Gateway::renew_links() try {
   link_retry_.set(EventLoop::now() + link_retry_pause);
 }
 
+// True while one of them may yet bring readings.
+bool Gateway::follow_side_readers() {
+  if (side_readers_.empty()) return false;
+  const bool all_run = brokers_.size() == side_readers_.size();
+  return intake_.with_host([&](Host& host) {
+    // A session that is yet to start may take one on as its own.
+    if (all_run && host.leads()) pass_on_left_queues(host.admission());
+    bool is_busy = false;
+    auto own = brokers_.begin();
+    for (SideReader& reader : side_readers_)
+      is_busy |= reader.follow(host, all_run && (own++)->has_read_queue(), Intake::now());
+    return is_busy;
+  });
+}
+
 void Gateway::review() {
   tick_.set(EventLoop::now() + tick);
   printer_.catch_up();
   catch_up_log();
-  const Steward::Brokers brokers{.one_is_away = brokers_.size() < settings_.brokers.size() ||
+  const Steward::Brokers brokers{.one_is_away = follow_side_readers() ||
+                                                brokers_.size() < settings_.brokers.size() ||
                                                 !std::ranges::all_of(brokers_, &MqttInput::is_caught_up),
                                  .all_are_left = std::ranges::all_of(brokers_, &MqttInput::has_left)};
   follow_campus();
@@ -392,6 +413,7 @@ void Gateway::stop_taking() {
   intake_.stop_taking();
   journal_->forwarder().give_up_at(EventLoop::now() + Forwarder::time_to_take_over);
   http_.reset();
+  side_readers_.clear();
   stop_inputs();
 }
 
@@ -468,6 +490,9 @@ void Gateway::report_troubles() {
     return found;
   });
   for (const MqttInput& broker : brokers_) std::ranges::move(broker.troubles(), std::back_inserter(troubles));
+  for (const SideReader& reader : side_readers_) {
+    if (std::optional<Trouble> trouble = reader.trouble()) troubles.push_back(std::move(*trouble));
+  }
   if (!starts_.failure().empty())
     troubles.push_back({"failed_input", 1, "has an input that does not start: " + starts_.failure()});
   if (!settings_.has_input())

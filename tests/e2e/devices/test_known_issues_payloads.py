@@ -4,10 +4,9 @@ from contextlib import ExitStack
 import pytest
 
 from clusters import Clusters
-from gateway_harness import HTTP, Broker, Gateway, now_ms, round_at
+from gateway_harness import HTTP, Gateway, now_ms, round_at
 from gateway_steps import serving
 from harness import wait_until
-from mqtt_steps import start, two_segments, values
 from site_steps import campus_of, present
 
 
@@ -29,15 +28,3 @@ def test_a_timely_value_replaces_a_repeat_behind_thousands_of_others(cleanup: Ex
     wait_until(lambda: present(site) > first + 6500 and means(first + 6001) == [2], "the repeats")
     gateway.write(f"x value=9 {start_ms + 2}")
     wait_until(lambda: means(first + 1) == [9], "the true value", 8)
-
-
-@known("a gateway has one session at a broker")
-def test_a_new_spool_reads_the_queues_of_two_predecessors(cleanup: ExitStack, clusters: Clusters,
-                                                          broker: Broker) -> None:
-    site = two_segments(clusters)
-    for name in "s1", "s2":
-        start(cleanup, site, broker, name, f"{name} --topic {name}/+").hand_over()
-    for topic in "s1/a", "s2/b":
-        broker.publish(topic, f"1 {now_ms() + 3000}")
-    start(cleanup, site, broker, "new", "s1 s2 --topic s1/+ s2/+")
-    wait_until(lambda: values(site, "a") and values(site, "b"), "both queues", 12)

@@ -23,7 +23,8 @@ def in_units(of_x: str, of_y: str) -> Json:
     return campus
 
 
-def late_line_between(cleanup: ExitStack, clusters: Clusters, last: Json) -> tuple[Cluster, Gateway, str]:
+def late_line_between(cleanup: ExitStack, clusters: Clusters, last: Json,
+                      *options: str) -> tuple[Cluster, Gateway, str]:
     """It says 2 kW, in a round that still counts in W, since the relay of x was down at both edits."""
     site = clusters.up(in_units("W", "W"), "--replicas", 1)
     gateway = serving(Gateway(cleanup, site, "t", *HTTP, *PATIENT, segment="s"))
@@ -35,7 +36,7 @@ def late_line_between(cleanup: ExitStack, clusters: Clusters, last: Json) -> tup
     line = f"x value=2 {now_ms()}"
     await_round(site, 2)
     put(gateway, x=3)
-    apply(site, last)
+    apply(site, last, *options)
     gateway.logged("version 3")
     site.fault("start", "r-s")
     return site, gateway, line
@@ -51,17 +52,17 @@ def test_an_edit_of_something_else_takes_no_new_unit_back(cleanup: ExitStack, cl
 
 def test_a_reading_in_a_unit_that_came_and_went_is_not_misread(cleanup: ExitStack,
                                                                clusters: Clusters) -> None:
-    site, gateway, line = late_line_between(cleanup, clusters, in_units("W", "W"))
+    site, gateway, line = late_line_between(cleanup, clusters, in_units("W", "W"), "--force")
     assert gateway.write(line) == 400
     assert counted(site, gateway)["x"] == [1, 3000]
 
 
-def test_a_restart_after_two_edits_misreads_no_new_unit(cleanup: ExitStack, clusters: Clusters) -> None:
+def test_a_restart_after_two_edits_keeps_each_new_unit(cleanup: ExitStack, clusters: Clusters) -> None:
     site, gateway, line = late_line_between(cleanup, clusters, in_units("kW", "kW"))
     end(gateway)
     gateway.start()
-    assert serving(gateway).write(line) == 400
-    assert counted(site, gateway)["x"] == [1, 3000]
+    assert serving(gateway).write(line) == 204
+    assert counted(site, gateway)["x"] == [1, 2000, 3000]
 
 
 def test_an_emptied_segment_holds_rounds_only_for_the_lateness(cleanup: ExitStack,

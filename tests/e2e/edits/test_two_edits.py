@@ -52,8 +52,7 @@ def finish(site: Cluster, gateway: Gateway) -> None:
     wait_until(lambda: final_below(site) >= last, "the rounds to be final")
 
 
-@pytest.mark.parametrize("changes_added", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="a sensor's first seat begins no earlier than its newest id"))])
+@pytest.mark.parametrize("changes_added", [False, True])
 def test_readings_between_two_edits_count_or_get_no_success(cleanup: ExitStack, clusters: Clusters,
                                                             changes_added: bool) -> None:
     site = clusters.up(campus_with(widened={}, rebuilt={}), "--replicas", 1)
@@ -64,12 +63,18 @@ def test_readings_between_two_edits_count_or_get_no_success(cleanup: ExitStack, 
     number = round_at(site, unix_ms := now_ms())
     lines = [f"{name} value=7 {unix_ms}" for name in names]
     status, answer = gateway.request("/write?precision=ms", "\n".join(lines))
-    assert status == 400 and "added: refused:overloaded" in answer and "dropped=3" in answer
+    assert status == 400 and "added: it is not granted" in answer and "dropped=0" in answer
     assert gateway.write(*lines[2:]) == 503
     elsewhere = {"tags": {"id": "elsewhere"}}
-    retagged, rescaled = (elsewhere, {"max": 200}) if changes_added else ({}, {})
-    edit(site, campus_with(widened={"max": 200}, rebuilt={"max": 200, **elsewhere}, added={},
-                           retagged=retagged, rescaled=rescaled), gateway)
+    last = campus_with(widened={"max": 200}, rebuilt={"max": 200, **elsewhere}, added={}, retagged={},
+                       rescaled={})
+    edit(site, last, gateway)
+    if changes_added:
+        site.campus_file.write_text(json.dumps(campus_with(
+            widened={"max": 200}, rebuilt={"max": 200, **elsewhere}, added={}, retagged=elsewhere,
+            rescaled={"max": 200})))
+        refused = site.run("apply", site.campus_file, check=False)
+        assert refused.returncode == 1 and "the last edit of retagged, rescaled." in refused.stderr
 
     def own_rows() -> list[Json]:
         return [row for row in site.results("--from", number, "--to", number + 1) if row["metric"] != "t"]
@@ -77,6 +82,8 @@ def test_readings_between_two_edits_count_or_get_no_success(cleanup: ExitStack, 
     assert not any(row["complete"] and row["expected"] for row in own_rows())
     site.fault("start", "r-a")
     gateway.logged("granted 6 sensors")
+    if changes_added:
+        site.run("apply", site.campus_file)
     assert gateway.write(*lines[2:]) == 204
     finish(site, gateway)
     rows = [row for row in own_rows() if row["count"] or row["expected"]]

@@ -117,8 +117,8 @@ def test_a_message_waits_for_its_moving_sensors_seat(cleanup: ExitStack, cluster
         apply(site, MOVED)
         second.logged("version 2")
         broker.publish(1, "grove/s2/moved", f"1 {now_ms()}")
+        assert broker.expect(PUBACK)[2:] == b"\x80"  # It holds up no other message.
         await_round(site, 2)
-    assert broker.expect(PUBACK)[2:] == b""
     wait_until(lambda: values(site, "moved"), "the reading")
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from clusters import Clusters
 from gated_restores import problems, restore
-from gateway_harness import HTTP, Gateway, final_below, free_port, readable
+from gateway_harness import HTTP, Gateway, final_below, free_port, now_ms, readable
 from gateway_steps import serving
 from harness import wait_until
 from mqtt_steps import values
@@ -185,3 +185,20 @@ def test_a_retirement_says_that_it_spares_a_later_gateway(cleanup: ExitStack, cl
     assert "run this command again" not in site.run("retire", "--segment", "s").stdout
     new = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "new", name="new", segment="s")
     new.logged("until it has heard the other gateways|granted")
+
+
+def test_a_sensor_that_is_added_while_a_restore_waits_loses_no_reading(cleanup: ExitStack, clusters: Clusters,
+                                                                       tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "away": ["y", "moved"]}), "--replicas", 1)
+    gateway, away = (serving(Gateway(cleanup, site, *HTTP, name=name, segment=name))
+                     for name in ("s", "away"))
+    site.run("backup", tmp_path / "backup")
+    end(away)
+    restore(site, tmp_path / "backup", loses_disk=False)
+    apply(site, campus_of({"s": ["x", "moved", "new"], "away": ["y"]}))
+    gateway.logged("version 2")
+    await_round(site, 2)
+    # A writer sends nothing again that got 400.
+    gateway.write(*(f"{name} value=1 {now_ms()}" for name in ("x", "moved", "new")))
+    away.start()
+    wait_until(lambda: [values(site, name) for name in ("x", "moved", "new")] == [[1]] * 3, "all three", 60)

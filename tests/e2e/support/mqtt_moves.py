@@ -60,7 +60,7 @@ def stop_for_split(cleanup: ExitStack, site: Cluster, broker: Broker) -> tuple[G
                        "--name", name, "--lateness", 300, name=name, segment=first)
     old = gateway("old", "s2", "s1").fully_ready()
     new = gateway("new", "s1")
-    new.logged("standing by")
+    new.logged("listening ahead")
     end(old)
     old.command.remove("s1")
     return old, new

@@ -224,8 +224,10 @@ void write_connect(Bytes& out, const Login& login, std::uint16_t keep_alive_s) {
   body.push_back((login.user.empty() ? 0 : 0x80) | (login.password.empty() ? 0 : 0x40));
   write_two_bytes(body, keep_alive_s);
   // No Maximum Packet Size: the broker would drop a larger message, and nobody would get a verdict.
-  Bytes properties = {static_cast<std::uint8_t>(Property::session_expiry), 0xff, 0xff, 0xff, 0xff,
-                      static_cast<std::uint8_t>(Property::receive_maximum)};
+  Bytes properties = {static_cast<std::uint8_t>(Property::session_expiry)};
+  write_two_bytes(properties, login.session_expiry_s >> 16);
+  write_two_bytes(properties, login.session_expiry_s & 0xffff);
+  properties.push_back(static_cast<std::uint8_t>(Property::receive_maximum));
   write_two_bytes(properties, receive_maximum);
   ByteWriter(body).blob(properties);
   write_text(body, login.client_id);

@@ -72,6 +72,8 @@ struct Login {
   std::string client_id;
   std::string user;
   std::string password;
+  // How long the broker keeps the session after the connection. The largest number means for ever.
+  std::uint32_t session_expiry_s = 0xffff'ffff;
 };
 
 // Nothing until all of the header is there.
@@ -82,7 +84,7 @@ void read_publish(const FixedHeader& header, ByteView body, Publish& publish);
 Reason read_suback_or_unsuback(ByteView body);
 Reason read_disconnect(ByteView body);
 
-// Asks for a session that never expires.
+// Goes on with the session of that client id, if there is one.
 void write_connect(Bytes& out, const Login& login, std::uint16_t keep_alive_s);
 // At QoS 1, and by default with the publishers' retain flags.
 void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, SubscriptionId id,
