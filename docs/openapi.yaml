@@ -535,7 +535,11 @@ paths:
           description: Committed.
           content:
             application/json:
-              schema: {type: object, properties: {sensors: {type: integer, description: How many a new token reads.}}}
+              schema:
+                type: object
+                properties:
+                  sensors: {type: integer, description: How many a new token reads.}
+                  unknown_rounds: {type: array, items: {type: object}, description: "For a new token, as in the list of tokens."}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:

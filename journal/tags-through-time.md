@@ -20,8 +20,8 @@ which I did not measure.
 A floor gets its first `tenant` tag. Either the tenant has always been there, or has just moved in. The safe side is that the token gains nothing. So a campus that is
 tagged late gives tenants no earlier history, unless their tokens name tags that were always there, such as the floor.
 
-Queries without a limit take the other side, as the manual has always said: a new value of a whole series holds for all its rounds.
+Queries without a limit took the other side: a new value of a whole series held for all its rounds. That rewrote final reports, so [now only a first value does](queries-by-each-rounds-tags.md).
 
 ## What is left
 
-Edits before 0.9.0 left no trace, so their rounds go by the tags at the upgrade.
+Edits before 0.9.0 left no trace, so their rounds went by the tags at the upgrade. Tokens are [now refused them](rounds-of-unknown-owners.md).

@@ -1,6 +1,6 @@
 # Dates of edits that nothing keeps
 
-Both are open, and have expected failures in `test_known_issues_edits.py` and `test_known_issues_upgrade.py`.
+The cases of tenants have since [ended by another rule](../rounds-of-unknown-owners.md), which also removed the version with no values.
 
 **Another directory's edit, undone by a restore.** With the log lost, a directory that never saw the edit has the same bytes as one that makes it for the first time.
 The edit then takes effect now, and the former tenant reads the next one's rounds since its true date. To give the rounds since the backup to neither would take a tenant's own rounds at each true

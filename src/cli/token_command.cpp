@@ -36,25 +36,6 @@ json change(const Options& options, QueryParameters query = {}) {
   return call(options, std::move(query), "");
 }
 
-void add(const Options& options) {
-  const std::string token = make_limited_token();
-  QueryParameters query = options.tags;
-  query.emplace_back("sha256", digest_of_token(token));
-  const json answer = change(options, query);
-  fmt::print(stderr, "This token reads the series of {}. Grove cannot show it again.\n",
-             counted(answer.at("sensors"), "sensor"));
-  fmt::print("{}\n", token);
-}
-
-// The request may be sent twice, so it cannot tell a misspelt name.
-void revoke(const Options& options) {
-  const json tokens = tokens_of(options);
-  if (std::ranges::none_of(tokens, [&](const json& token) { return token.at("name") == options.name; }))
-    throw UserError(fmt::format("there is no token '{}'; `grove token list` shows them", options.name));
-  change(options);
-  fmt::print("Revoked {}.\n", options.name);
-}
-
 // On the error stream, since programs read the list of tokens.
 void tell_unknown_rounds(const json& unknown) {
   for (const json& rounds : unknown) {
@@ -72,6 +53,26 @@ void tell_unknown_rounds(const json& unknown) {
   fmt::print(stderr,
              "If the tags that Grove has for those rounds are right, run `grove token vouch`. "
              "With --from and --to it covers only some.\n");
+}
+
+void add(const Options& options) {
+  const std::string token = make_limited_token();
+  QueryParameters query = options.tags;
+  query.emplace_back("sha256", digest_of_token(token));
+  const json answer = change(options, query);
+  fmt::print(stderr, "This token reads the series of {}. Grove cannot show it again.\n",
+             counted(answer.at("sensors"), "sensor"));
+  tell_unknown_rounds(answer.at("unknown_rounds"));
+  fmt::print("{}\n", token);
+}
+
+// The request may be sent twice, so it cannot tell a misspelt name.
+void revoke(const Options& options) {
+  const json tokens = tokens_of(options);
+  if (std::ranges::none_of(tokens, [&](const json& token) { return token.at("name") == options.name; }))
+    throw UserError(fmt::format("there is no token '{}'; `grove token list` shows them", options.name));
+  change(options);
+  fmt::print("Revoked {}.\n", options.name);
 }
 
 void list(const Options& options) {

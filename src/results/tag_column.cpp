@@ -6,6 +6,14 @@
 #include "model/campus/names.h"
 
 namespace grove {
+namespace {
+
+void sort_distinct(std::vector<SeriesId>& series) {
+  std::ranges::sort(series);
+  series.erase(std::ranges::unique(series).begin(), series.end());
+}
+
+}  // namespace
 
 TagColumn::TagColumn(const Timeline& timeline, const std::string& name)
     : labels(timeline, name), values(timeline.campus->series.size()) {
@@ -45,6 +53,7 @@ void TagColumn::ask_sensors(const Campus& campus, const std::string& name) {
       values[series] = value;
     }
   }
+  for (std::vector<SeriesId>& series : std::views::values(series_by_value)) sort_distinct(series);
 }
 
 void TagColumn::add_stretches(const Campus& campus) {
@@ -78,8 +87,7 @@ std::vector<SeriesId> TagColumn::series_with(const std::set<std::string>& wanted
     if (const auto found = series_by_value.find(value); found != series_by_value.end())
       series.insert(series.end(), found->second.begin(), found->second.end());
   }
-  std::ranges::sort(series);
-  series.erase(std::ranges::unique(series).begin(), series.end());
+  sort_distinct(series);
   return series;
 }
 

@@ -159,6 +159,7 @@ void change_tokens(const Backend& backend, const Request& request, Response& res
     const std::optional<LimitedToken> token = token_with(backend, change.digest);
     if (!token || token->tags != limit)
       throw HttpError(409, fmt::format("there is a token '{}' already: revoke it first", change.name));
+    answer["unknown_rounds"] = unknown_rounds_json(*backend.current_view().timeline);
   }
   response.set_content(answer_text(answer), json_type);
 }

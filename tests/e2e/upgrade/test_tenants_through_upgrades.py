@@ -40,3 +40,12 @@ def test_a_log_that_has_all_former_tags_refuses_nothing(clusters: Clusters, tmp_
     assert totals(site, bearer(site, "third"), "from=0") == [(1, 1, 100)]
     rows = site.results("--window", "all", "--group-by", "tenant")
     assert {row["group"]["tenant"]: row["mean"] for row in rows} == {"first": 1, "second": 10, "third": 100}
+
+
+def test_a_restore_by_an_earlier_release_leaves_unknown_rounds(clusters: Clusters, tmp_path: Path) -> None:
+    site = upgraded(clusters, tmp_path, "restored")
+    added = site.run("token", "add", "floor", "--tag", "floor=a")
+    assert "All tokens are refused from round 3 " in added.stderr
+    token = {"Authorization": f"Bearer {added.stdout.split()[-1]}"}
+    assert len(totals(site, token, "to=3")) == 3
+    assert "from round 3 " in ask(site, "results", token)["error"]
