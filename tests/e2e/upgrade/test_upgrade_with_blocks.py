@@ -105,7 +105,10 @@ def test_the_tokens_of_0_9_0_stay_as_they_were(clusters: Clusters) -> None:
     listed = site.run("token", "list").stdout
     assert "tenant" in listed and "gone" not in listed and "suspended" not in listed
     token = (sample.folder / "tenant.token").read_text().split()[-1]
-    status, answer = ask(f"{site.api_urls()[0]}/v1/results?from={sample.kept.start}&window=all", token)
+    url = f"{site.api_urls()[0]}/v1/results?from={sample.kept.start}&window=all"
+    assert "vouch" in ask(url, token)[1]  # 0.9.0 did not note whose the sensors were during its restore.
+    site.run("token", "vouch")
+    status, answer = ask(url, token)
     assert status == 200, answer
     assert [row["group"]["floor"] for row in json.loads(answer)["results"]] == ["prompt"]
 
