@@ -78,7 +78,8 @@ class ForwardingTest : public HostsTest {
   std::vector<Outcome> outcomes;
   RecordingHost backup = host("backup", "east");
   RecordingHost primary = host("primary", "east");
-  Forwarder forwarder{backup.network.for_requests(), [] { return "primary"; }, waker(backup)};
+  Forwarder forwarder{backup.network.for_requests(), [] { return Forwarder::Primary{"primary"}; },
+                      waker(backup)};
   ForwardedRequests requests{primary.network.for_requests(), std::bind_front(&ForwardingTest::handle, this),
                              waker(primary)};
 };

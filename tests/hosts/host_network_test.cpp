@@ -19,8 +19,8 @@ class HostNetworkTest : public HostsTest {
 
   bool a_reaches(const std::string& name) {
     const ConnectionId connection = a.network.dial({Peer::Role::source, name});
-    a.network.send(connection, as_bytes("to " + name));
     EXPECT_TRUE(run_until([&] { return a.peers.contains(connection) || a.closed.contains(connection); }));
+    if (a.peers.contains(connection)) a.network.send(connection, as_bytes("to " + name));
     return a.peers.contains(connection);
   }
 
@@ -31,6 +31,7 @@ class HostNetworkTest : public HostsTest {
 
 TEST_F(HostNetworkTest, TellsApartHostsWithOneKey) {
   ASSERT_TRUE(a_reaches("b") && a_reaches("c"));
+  ASSERT_TRUE(run_until([&] { return !b.received.empty() && !c.received.empty(); }));
   c.network.send(c.peers.begin()->first, as_bytes("back"));
   ASSERT_TRUE(run_until([&] { return !a.received.empty(); }));
   EXPECT_EQ(b.received["a"], "to b");

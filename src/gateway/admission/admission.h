@@ -70,6 +70,9 @@ class Admission {
                  Sender sender = Sender::hears_refusals);
   // Call it once the seats have heard the answer. Readings that have waited for those get their verdicts.
   void decide_waiting(const SeatAnswer& answer, Instant now);
+  // What waits for seats in these segments of that campus is not stored, since a host with a copy lacks their
+  // keys.
+  void keep_out_of_journal(const Campus& campus, const std::set<SegmentId>& segments);
   // Senders have been turned away until now, so their rounds stay open.
   void await_senders(Instant now);
 

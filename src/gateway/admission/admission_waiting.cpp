@@ -77,6 +77,13 @@ WaitingReadings::Entry Admission::in_scale(SensorId sensor, WaitingReadings::Ent
   return entry;
 }
 
+void Admission::keep_out_of_journal(const Campus& campus, const std::set<SegmentId>& segments) {
+  std::set<SensorId> sensors;
+  for (const SegmentId segment : segments)
+    sensors.insert(campus.segments[segment].sensors.begin(), campus.segments[segment].sensors.end());
+  waiting_.keep_out_of_notes(std::move(sensors));
+}
+
 void Admission::note_waiting() {
   if (const std::optional<InputNote> note = waiting_.take_note()) spool.add_note(*note);
   report.flush();

@@ -20,8 +20,8 @@ void WaitingReadings::restore(std::span<const Bytes> notes) {
 }
 
 std::optional<InputNote> WaitingReadings::take_note() {
-  if (changes_.empty()) return std::nullopt;
-  const bool replaces = noted_count_ > 2 * size_;
+  if (changes_.empty() && !owes_whole_note_) return std::nullopt;
+  const bool replaces = std::exchange(owes_whole_note_, false) || noted_count_ > 2 * size_;
   if (replaces) {
     changes_.clear();
     noted_count_ = 0;
@@ -30,6 +30,11 @@ std::optional<InputNote> WaitingReadings::take_note() {
     }
   }
   return InputNote{note_key, replaces, std::exchange(changes_, {})};
+}
+
+void WaitingReadings::keep_out_of_notes(std::set<SensorId> sensors) {
+  owes_whole_note_ |= size_ > 0 && sensors != unnoted_;
+  unnoted_ = std::move(sensors);
 }
 
 std::vector<SensorId> WaitingReadings::sensors() const {
@@ -63,6 +68,7 @@ std::vector<WaitingReadings::Entry> WaitingReadings::take(SensorId sensor, std::
 }
 
 void WaitingReadings::log(SensorId sensor, const std::variant<Entry, std::size_t>& change) {
+  if (unnoted_.contains(sensor)) return;
   ByteWriter out(changes_);
   encode_all(out, sensor, change);
   ++noted_count_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "gateway/payloads/batch.h"
 #include "gateway/spool/spool.h"
@@ -28,6 +29,8 @@ class WaitingReadings {
   void restore(std::span<const Bytes> notes);
   // Nothing if the stored ones are up to date.
   std::optional<InputNote> take_note();
+  // These sensors' readings wait in memory alone.
+  void keep_out_of_notes(std::set<SensorId> sensors);
 
   std::size_t size() const { return size_; }
   bool has(SensorId sensor) const { return lines_.contains(sensor); }
@@ -55,6 +58,8 @@ class WaitingReadings {
 
   std::map<SensorId, Line> lines_;
   std::size_t size_ = 0;
+  std::set<SensorId> unnoted_;
+  bool owes_whole_note_ = false;
   Bytes changes_;
   std::size_t noted_count_ = 0;
 };

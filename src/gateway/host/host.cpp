@@ -157,6 +157,7 @@ void Host::serve(Instant now) {
   task_ = {settings.gateway, settings.choice, campus_->version, sensors.size()};
   fit_ = {task_, role_.tasks, *campus_};
   gives_way_ = membership.has_elder();
+  list_withheld();
   if (leads_) admission_->serve(campus_, wants_sensors() ? sensors : std::span<const SensorId>(), now);
   review_queue();
   list_segments();
@@ -212,6 +213,26 @@ void Host::list_segments() {
   std::erase_if(segments_, [&](SegmentId id) { return !has_relays(*campus_, id) && !detours_.contains(id); });
   if (!segments_.empty() && !segments_.contains(asking_segment_)) asking_segment_ = *segments_.begin();
   std::ranges::for_each(segments_, around.wake_uplink);
+}
+
+void Host::set_gained_segments(std::set<std::string> names) {
+  gained_segments_ = std::move(names);
+  const std::set<SegmentId> before = withheld_;
+  list_withheld();
+  for (const SegmentId segment : before) {
+    if (!withholds(segment)) around.wake_uplink(segment);
+  }
+}
+
+void Host::list_withheld() {
+  if (!gained_segments_) return;
+  withheld_ = SegmentIndex(*campus_).matching(settings.choice.segments);
+  std::erase_if(withheld_, [&](SegmentId id) {
+    return !has_relays(*campus_, id) || gained_segments_->contains(campus_->segments[id].name);
+  });
+  if (!leads_) return;
+  admission_->keep_out_of_journal(*campus_, withheld_);
+  if (!withheld_.empty()) around.wake_scribe();
 }
 
 void Host::list_detours() {
@@ -524,6 +545,18 @@ journal::Intent Host::intent() const {
           .lacks_sensors = fit_.lacks_sensors,
           .has_unserved_sensors = fit_.has_unserved_sensors && !is_parting_,
           .task = fit_.coded};
+}
+
+void Host::refuse_clashing_sensors() const {
+  // The hosts that the campus lists get their options one after the other, and agree once all are installed.
+  if (!fit_.clashes_with_primary || tenure_ != journal::Tenure::stays || !entry_.machine.empty() ||
+      std::ranges::count(campus_->gateways, settings.gateway, &GatewayEntry::name) > 0)
+    return;
+  throw UserError(
+      "this host and the one that serves the gateway each have sensors that the other lacks, so this one's "
+      "would not be served. Give both the same segments and --sensors, or give this one another --name and "
+      "no "
+      "sensor of the other. To change a gateway's sensors, stop both hosts first");
 }
 
 void Host::set_tenure(journal::Tenure tenure, Micros now) {

@@ -109,6 +109,11 @@ class Host {
   SegmentId way_to(SegmentId segment) const {
     return detours_.contains(segment) ? detours_.at(segment) : segment;
   }
+  // Only these segments' readings may enter the journal, since each host with a copy has proved their keys.
+  // Without this call, all may.
+  void set_gained_segments(std::set<std::string> names);
+  // The others get no lease yet, and what brokers bring for them waits in memory.
+  bool withholds(SegmentId segment) const { return withheld_.contains(segment); }
   void set_address(std::string segment, std::string address, std::string machine = "");
 
   // Call it several times a second.
@@ -121,6 +126,8 @@ class Host {
   bool leaves_journal(Micros now) const;
   void set_tenure(journal::Tenure tenure, Micros now);
   journal::Intent intent() const;
+  // Throws UserError if it would stand by for good with sensors that its primary does not serve.
+  void refuse_clashing_sensors() const;
   // For a stop. An offer that came after it had gone would hold up every round. False if it has any seat.
   bool withdraw(Instant now);
   bool has_left(Instant now) const;
@@ -171,6 +178,7 @@ class Host {
   void note_leaves();
   void review_queue();
   void list_segments();
+  void list_withheld();
   void list_detours();
   void review_primary(Instant now);
   void review_question(Instant now);
@@ -183,6 +191,8 @@ class Host {
   std::shared_ptr<const Campus> campus_;
   std::set<SegmentId> segments_;
   std::map<SegmentId, SegmentId> detours_;
+  std::optional<std::set<std::string>> gained_segments_;
+  std::set<SegmentId> withheld_;
   std::uint64_t sensors_digest_ = 0;
   std::optional<std::uint64_t> reported_digest_;  // In its last question, if it asked that as the primary.
   Task task_;

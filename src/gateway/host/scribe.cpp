@@ -20,7 +20,7 @@ std::vector<Peer> peers_of(const HostRecord& record) {
 OtherTasks tasks_in(const journal::Journal& journal) {
   OtherTasks tasks;
   for (const auto& [host, other] : journal.others()) {
-    if (!other.status() || other.status()->stance.intent.tenure != journal::Tenure::stays) continue;
+    if (!other.can_share_copy() || other.status()->stance.intent.tenure != journal::Tenure::stays) continue;
     tasks.of_staying.push_back(other.status()->stance.intent.task);
     if (host == journal.primary()) tasks.of_primary = tasks.of_staying.back();
   }
@@ -52,8 +52,8 @@ void Scribe::follow_record() {
       transport_, disk_.copy(), [this](const journal::RosterRequest& request) { request_ = request; });
 }
 
-void Scribe::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
-  journal_ ? journal_->on_connected(connection, peer, now) : transport_.close(connection);
+void Scribe::on_connected(ConnectionId connection, const Peer& peer, Micros now, bool shares_keys) {
+  journal_ ? journal_->on_connected(connection, peer, shares_keys, now) : transport_.close(connection);
 }
 
 void Scribe::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {

@@ -46,7 +46,8 @@ class Scribe {
   // The host that it follows.
   std::optional<journal::HostName> primary() const { return journal_ ? journal_->primary() : std::nullopt; }
 
-  void on_connected(ConnectionId connection, const Peer& peer, Micros now);
+  // `shares_keys` is as for a Journal.
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now, bool shares_keys = true);
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now);
   void on_closed(ConnectionId connection, Micros now);
   bool exchange(Host& host, Instant now);

@@ -34,6 +34,8 @@ TaskFit::TaskFit(const Task& own, const OtherTasks& others, const Campus& campus
     has_unserved_sensors = shared < own.sensor_count;
     is_of_other_gateway = has_unserved_sensors && shared == 0 && primary->gateway != own.gateway &&
                           primary->campus_version == own.campus_version;
+    clashes_with_primary = has_unserved_sensors && !is_of_other_gateway && shared < primary->sensor_count &&
+                           primary->campus_version == own.campus_version;
   }
 }
 

@@ -32,6 +32,8 @@ struct TaskFit {
   bool lacks_sensors = false;  // These two are as in an Intent.
   bool has_unserved_sensors = false;
   bool is_of_other_gateway = false;  // It shares neither its name nor a sensor with its primary.
+  // Each of the two has sensors that the other lacks, so whichever leads would leave some unserved.
+  bool clashes_with_primary = false;
 };
 
 }  // namespace grove::gateway

@@ -176,7 +176,8 @@ Micros Uplink::ask_for_seats(Instant now) {
     if (!has_news) return never;
     if (now.steady < next_report_) return next_report_;
   }
-  std::optional<SeatReport> report = seats.report(segment_);
+  const bool awaits_keys = host_.withholds(segment_) && account.leases.empty() && !account.wanted.empty();
+  std::optional<SeatReport> report = awaits_keys ? std::nullopt : seats.report(segment_);
   if (!report) {
     line_.stay_connected(true);
     return never;

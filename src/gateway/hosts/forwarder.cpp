@@ -23,6 +23,11 @@ bool Forwarder::has_primary() const {
   return !with_primary_.expired();
 }
 
+SegmentNames Forwarder::unproved_segments() const {
+  const std::scoped_lock lock(mutex_);
+  return unproved_;
+}
+
 bool Forwarder::expects_primary() const {
   return EventLoop::now() < expects_primary_until_ && deadline_ == never;
 }
@@ -131,9 +136,9 @@ void Forwarder::on_closed(ConnectionId connection, Micros now) {
 }
 
 Micros Forwarder::poll(Micros now) {
-  const std::optional<journal::HostName> primary = find_primary_();
+  const std::optional<Primary> primary = find_primary_();
   const std::scoped_lock lock(mutex_);
-  for (auto& [host, way] : ways_) {
+  for (auto& [name, way] : ways_) {
     if (!way.session) continue;
     if (now >= way.session->next_tick) {
       way.session->unsent.push_back({ToPrimary::Kind::tick});
@@ -145,11 +150,13 @@ Micros Forwarder::poll(Micros now) {
     }
   }
   with_primary_.reset();
+  unproved_ = primary ? primary->unproved : SegmentNames();
   if (!primary) return never;
+  const journal::HostName& host = primary->host;
   expects_primary_until_ = now + time_to_take_over;
-  if (!ways_.contains(*primary))
-    ways_.emplace(*primary, Way{{transport_, {Peer::Role::source, *primary}, true, forwarding::link_limits}});
-  Way& way = ways_.at(*primary);
+  if (!ways_.contains(host))
+    ways_.emplace(host, Way{{transport_, {Peer::Role::source, host}, true, forwarding::link_limits}});
+  Way& way = ways_.at(host);
   way.link.maintain(now);
   with_primary_ = way.session;
   return way.link.connected() ? now + tick_gap : now + forwarding::link_limits.redial_delay;

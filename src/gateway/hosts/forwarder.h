@@ -5,6 +5,7 @@
 #include <map>
 
 #include "gateway/hosts/forwarding.h"
+#include "gateway/hosts/segment_keys.h"
 #include "io/http/http_message.h"
 #include "io/http/quota.h"
 #include "protocol/rosters/roster.h"
@@ -17,15 +18,21 @@ class Forwarder final : public Machine {
  public:
   static constexpr Micros time_to_take_over = 4 * second;
 
+  struct Primary {
+    journal::HostName host;
+    SegmentNames unproved;  // The segments of this host whose keys it has not proved.
+  };
   // Called from poll(). Nothing unless this host follows one.
-  using FindPrimary = std::function<std::optional<journal::HostName>()>;
+  using FindPrimary = std::function<std::optional<Primary>()>;
 
   // Keeps the transport. `wake` has it polled soon, and is called from any thread.
   Forwarder(Transport& transport, FindPrimary find_primary, std::function<void()> wake)
       : transport_(transport), find_primary_(std::move(find_primary)), wake_(std::move(wake)) {}
 
-  // These four are thread-safe.
+  // These are thread-safe.
   bool has_primary() const;
+  // No readings of these segments may be forwarded.
+  SegmentNames unproved_segments() const;
   // It has lately followed one, so it may soon have one again, or be one.
   bool expects_primary() const;
   // Answers or throws as the primary's handler does. If the primary is lost, it throws a 503, and the request
@@ -71,6 +78,7 @@ class Forwarder final : public Machine {
   mutable std::mutex mutex_;
   std::map<journal::HostName, Way> ways_;
   std::weak_ptr<Session> with_primary_;
+  SegmentNames unproved_;
   RequestId last_id_ = 0;
 };
 

@@ -27,7 +27,6 @@ struct Field {
   GROVE_FIELDS(name, value)
 };
 
-// The primary may run 0.8.0, which has these numbers, and reads all but the last field.
 struct ToPrimary {
   enum class Kind : std::uint8_t {
     tick,  // By these the primary can tell a request's delay.
@@ -37,7 +36,6 @@ struct ToPrimary {
     has_not_arrived,
     // How the watch of an answer has ended.
     read,
-    unread,  // Only 0.8.0 says so.
     unknown,
     last = unknown
   };

@@ -7,7 +7,7 @@ namespace grove::gateway {
 Bytes bytes_of(const Greeting& greeting) {
   Bytes bytes{0};
   ByteWriter out(bytes);
-  encode(out, greeting);
+  encode_all(out, greeting, host_protocol_version, greeting.roster);
   GROVE_ASSERT(bytes.size() - 1 <= UINT8_MAX);
   bytes.front() = static_cast<std::uint8_t>(bytes.size() - 1);
   return bytes;
@@ -19,9 +19,10 @@ std::optional<Greeting> gather_greeting(Bytes& begun, ByteView& bytes) {
   if (!is_whole()) return std::nullopt;
   ByteReader in(ByteView(begun).subspan(1));
   auto greeting = decoded<Greeting>(in);
-  // 0.8.0 names no version.
-  require_format(greeting.version.value_or(gateway_protocol_version) == gateway_protocol_version,
-                 "it runs another release: upgrade both hosts");
+  require_format(!in.done() && in.number() == host_protocol_version,
+                 "it runs another release of Grove. Upgrade all of the gateway's hosts: until then each "
+                 "keeps its readings");
+  decode(in, greeting.roster);
   return greeting;
 }
 

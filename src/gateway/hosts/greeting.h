@@ -1,25 +1,26 @@
 #pragma once
 
 #include "protocol/rosters/host_entry.h"
-#include "protocol/wire/messages.h"
 
 namespace grove::gateway {
 
 // A knock ends with the greetings. So does an envoy's call, and any from a host that is not listed.
 enum class Purpose : std::uint8_t { journal, requests, knock, envoy, last = envoy };
 
-// What each end of a connection among hosts says first. It follows one byte with its length.
+// Of all that hosts say to each other. Hosts that differ in it have nothing to do with each other.
+inline constexpr std::uint32_t host_protocol_version = 8;
+
+// What each end of a connection among hosts says first. It follows one byte with its length. Every release
+// begins it with the same four fields, and then has its version.
 struct Greeting {
   journal::JournalId journal = 0;
   journal::HostName from;
   journal::HostName to;
   Purpose purpose = Purpose::journal;
-  Trailing<std::uint32_t> version{gateway_protocol_version};
-  Trailing<bool> asks_for_keys{false};  // The other end then sends its KeyProofs next.
   // From an envoy, one in which the host is alone. The answer has only the revision under which that leads.
   Trailing<journal::Roster> roster;
 
-  GROVE_FIELDS(journal, from, to, purpose, version, asks_for_keys, roster)
+  GROVE_FIELDS(journal, from, to, purpose)
 };
 
 Bytes bytes_of(const Greeting& greeting);

@@ -12,6 +12,8 @@ namespace {
 using journal::HostEntry;
 
 constexpr Micros greeting_patience = 5 * second;
+// An install replaces the files without a word.
+constexpr Micros key_reading_period = second;
 // A host that is down is dialled for ever.
 constexpr Micros least_gap_between_equal_notes = 600 * second;
 // Room for a few of the longest records or requests.
@@ -79,23 +81,76 @@ void HostNetwork::listen_on(const Endpoint& endpoint, NetworkSettings settings) 
 std::string HostNetwork::address() const { return address_text({listening_.host, tls_.listening_port()}); }
 
 void HostNetwork::set_hosts(journal::JournalId journal, std::vector<HostEntry> others) {
-  if (std::exchange(journal_, journal) != journal) known_members_.clear();
+  journal_ = journal;
   others_ = std::move(others);
-  if (!may_be_of_0_8_) {
-    may_be_of_0_8_.emplace();
-    for (const HostEntry& other : others_) may_be_of_0_8_->insert(other.name);
-  }
   next_knock_ = 0;
   wake();
 }
 
-void HostNetwork::demand_keys(KeyProofs proofs, std::vector<std::string> segments) {
-  proofs_.emplace(std::move(proofs));
-  guarded_ = std::move(segments);
+void HostNetwork::choose(SegmentNames segments) {
+  keys_.set_chosen(std::move(segments));
+  next_key_reading_ = 0;
+  wake();
 }
 
-void HostNetwork::note_members(const journal::Roster& roster) {
-  for (const journal::Roster::Member& member : roster.members) known_members_.insert(member.host);
+void HostNetwork::read_keys(Micros now) {
+  SegmentNames demanded;
+  for (const auto& [connection, link] : links_) {
+    if (link.keys) demanded.insert(link.keys->demanded().begin(), link.keys->demanded().end());
+  }
+  keys_.read_keys(demanded);
+  next_key_reading_ = now + key_reading_period;
+}
+
+void HostNetwork::review_keys() {
+  for (auto& [connection, link] : links_) review_keys(connection, link);
+}
+
+void HostNetwork::review_keys(ConnectionId connection, Link& link) {
+  const std::optional<KeyExchange::News> news = link.keys ? link.keys->review(keys_) : std::nullopt;
+  if (!news) return;
+  Bytes content;
+  ByteWriter out(content);
+  encode(out, *news);
+  send(connection, Parcel{true, content});
+  if (news->verdict != KeyExchange::Verdict::refused) return;
+  const auto is_guarded = [&](const std::string& segment) { return keys_.guards(segment); };
+  note(
+      fmt::format("{} lacks the key of segment {}, or has another than this host. Install the newest bundles "
+                  "on both",
+                  link.host, *std::ranges::find_if(link.keys->unproved(), is_guarded)));
+}
+
+std::optional<journal::HostName> HostNetwork::host_with_other_keys() const {
+  for (const auto& [connection, link] : links_) {
+    if (link.is_greeted && !link.shares_keys) return link.host;
+  }
+  return std::nullopt;
+}
+
+const KeyExchange* HostNetwork::exchange_without_proof(const journal::HostName& host,
+                                                       const std::string& segment) const {
+  for (const auto& [connection, link] : links_) {
+    if (link.shares_keys && link.host == host && link.keys->unproved().contains(segment)) return &*link.keys;
+  }
+  return nullptr;
+}
+
+SegmentNames HostNetwork::unproved_by(const journal::HostName& host) const {
+  SegmentNames segments;
+  for (const auto& [connection, link] : links_) {
+    if (link.shares_keys && link.host == host)
+      segments.insert(link.keys->unproved().begin(), link.keys->unproved().end());
+  }
+  return segments;
+}
+
+void HostNetwork::send(ConnectionId connection, const Parcel& parcel) {
+  const auto link = links_.find(connection);
+  // A connection whose other end has just lost its right to readings is about to end.
+  if (link == links_.end() || (!parcel.is_about_keys && link->second.has_other_outcome())) return;
+  tls_.send(connection, parcel.header());
+  tls_.send(connection, parcel.content);
 }
 
 void HostNetwork::reconfigure(NetworkSettings of_a_segment, const Campus& campus) {
@@ -158,13 +213,8 @@ void HostNetwork::end(ConnectionId connection, Micros now) {
 }
 
 void HostNetwork::greet(ConnectionId connection) {
-  Link& link = links_.at(connection);
-  const bool must_prove = link.purpose != Purpose::knock && !known_members_.contains(link.host);
-  for (const std::string& segment : guarded_) {
-    if (must_prove && segment != link.segment && proofs_->has_key(segment)) link.demanded.push_back(segment);
-  }
+  const Link& link = links_.at(connection);
   Greeting greeting{journal_, self_, link.host, link.purpose};
-  greeting.asks_for_keys = !link.demanded.empty();
   if (link.leads_under) greeting.roster.emplace().revision = *link.leads_under;
   tls_.send(connection, bytes_of(greeting));
 }
@@ -175,7 +225,8 @@ bool HostNetwork::is_listed(const Link& link) const {
 }
 
 bool HostNetwork::is_over(const Link& link, Micros now) const {
-  return now >= link.greeting_due || (link.is_known_to_machine() && !is_listed(link)) ||
+  return now >= link.greeting_due || link.has_other_outcome() ||
+         (link.is_known_to_machine() && !is_listed(link)) ||
          (link.ends_with != 0 && !links_.contains(link.ends_with));
 }
 
@@ -213,40 +264,39 @@ bool HostNetwork::take_greeting(Link& link, const Greeting& greeting) {
   return true;
 }
 
-Bytes HostNetwork::proof_context(ConnectionId connection, bool is_of_dialler) const {
-  Bytes context = tls_.binding(connection);
-  require_format(!context.empty(), "its connection has ended");
-  context.push_back(is_of_dialler ? 1 : 0);
-  return context;
-}
-
 bool HostNetwork::take_opening(ConnectionId connection, ByteView& bytes, Micros now) {
   Link& link = links_.at(connection);
-  if (!link.awaits_proofs) {
-    const std::optional<Greeting> greeting = gather_greeting(link.greeting, bytes);
-    if (!greeting) return false;
-    const bool goes_on = take_greeting(link, *greeting);
-    if (!link.is_dialled) greet(connection);
-    if (!goes_on) {
-      end(connection, now);
-      return false;
-    }
-    if (greeting->asks_for_keys.value_or(false)) {
-      require_format(proofs_.has_value(), "it asks for keys too early");
-      tls_.send(connection, proofs_->prove(proof_context(connection, link.is_dialled)));
-    }
-    if (greeting->version) may_be_of_0_8_->erase(link.host);
-    if (link.demanded.empty() || may_be_of_0_8_->contains(link.host)) return true;
-    require_format(greeting->version.has_value(), "it runs an earlier release: upgrade it");
-    link.awaits_proofs = true;
+  const std::optional<Greeting> greeting = gather_greeting(link.greeting, bytes);
+  if (!greeting) return false;
+  const bool goes_on = take_greeting(link, *greeting);
+  if (!link.is_dialled) greet(connection);
+  if (!goes_on) {
+    end(connection, now);
+    return false;
   }
-  if (!gather_proofs(link.proofs, bytes)) return false;
-  const std::optional<std::string> unproved = proofs_->first_unproved(
-      link.demanded, std::exchange(link.proofs, {}), proof_context(connection, !link.is_dialled));
-  if (!unproved) return true;
-  throw MalformedInput(fmt::format(
-      "it lacks the key of segment {}, or has another than this host. Install the newest bundles on both",
-      *unproved));
+  const Bytes secret = tls_.binding(connection);
+  require_format(!secret.empty(), "its connection has ended");
+  link.keys.emplace(secret, link.is_dialled, link.segment);
+  if (now >= next_key_reading_) read_keys(now);
+  review_keys(connection, link);
+  return true;
+}
+
+void HostNetwork::take_key_news(ConnectionId connection, ByteView news, Micros now) {
+  Link& link = links_.at(connection);
+  const SegmentNames demanded = link.keys->demanded();
+  ByteReader in(news);
+  link.keys->hear(decoded<KeyExchange::News>(in));
+  if (link.keys->demanded() != demanded || now >= next_key_reading_) read_keys(now);
+  review_keys(connection, link);
+  const KeyExchange::Verdict outcome = link.keys->outcome();
+  if (link.is_greeted || outcome == KeyExchange::Verdict::undecided) return;
+  const bool shares_keys = outcome == KeyExchange::Verdict::accepted;
+  if (!shares_keys && link.purpose == Purpose::requests) return end(connection, now);
+  link.is_greeted = true;
+  link.shares_keys = shares_keys;
+  link.greeting_due = never;
+  machine_of(link)->on_connected(connection, {Peer::Role::source, link.host}, now);
 }
 
 void HostNetwork::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
@@ -257,16 +307,20 @@ void HostNetwork::on_connected(ConnectionId connection, const Peer& peer, Micros
 }
 
 void HostNetwork::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
-  if (Link& link = links_.at(connection); !link.is_greeted) {
-    if (!take_opening(connection, bytes, now)) return;
-    link.is_greeted = true;
-    link.greeting_due = never;
-    machine_of(link)->on_connected(connection, {Peer::Role::source, link.host}, now);
+  if (!links_.at(connection).keys && !take_opening(connection, bytes, now)) return;
+  // A machine may close the connection at any parcel.
+  for (auto found = links_.end(); (found = links_.find(connection)) != links_.end();) {
+    Link& link = found->second;
+    if (link.has_other_outcome()) return end(connection, now);
+    const std::optional<Parcel> parcel = link.parcels.next(bytes);
+    if (!parcel) return;
+    if (parcel->is_about_keys) {
+      take_key_news(connection, parcel->content, now);
+    } else {
+      require_format(link.is_greeted && !is_over(link, now), "it takes no part in the journal any more");
+      machine_of(link)->on_bytes(connection, parcel->content, now);
+    }
   }
-  const auto found = links_.find(connection);
-  if (bytes.empty() || found == links_.end()) return;
-  require_format(!is_over(found->second, now), "it takes no part in the journal any more");
-  machine_of(found->second)->on_bytes(connection, bytes, now);
 }
 
 void HostNetwork::on_closed(ConnectionId connection, Micros now) {
@@ -276,7 +330,9 @@ void HostNetwork::on_closed(ConnectionId connection, Micros now) {
 
 Micros HostNetwork::poll(Micros now) {
   const auto has_ended = [&](const auto& entry) { return is_over(entry.second, now); };
-  Micros due = never;
+  if (now >= next_key_reading_) read_keys(now);
+  review_keys();
+  Micros due = next_key_reading_;
   for (Machine* const machine : {machine_, request_dialler_, request_acceptor_}) {
     for (auto ended = links_.end(); (ended = std::ranges::find_if(links_, has_ended)) != links_.end();) {
       end(ended->first, now);

@@ -4,7 +4,8 @@
 #include <set>
 
 #include "gateway/hosts/greeting.h"
-#include "gateway/hosts/key_proofs.h"
+#include "gateway/hosts/key_exchange.h"
+#include "gateway/hosts/parcels.h"
 #include "io/net/tls_transport.h"
 
 namespace grove {
@@ -15,7 +16,7 @@ namespace grove::gateway {
 
 // The connections among a journal's hosts. To the machine, a host is Peer{Peer::Role::source, its name}.
 // Each end proves its segment by TLS, and then names the journal and both hosts in a greeting.
-// Either may then ask for proofs of further segments' keys.
+// Both go on to prove the keys of further segments. A connection ends when the outcome of that changes.
 // Use it on the loop's thread only.
 class HostNetwork final : public Transport, private Machine {
  public:
@@ -29,10 +30,22 @@ class HostNetwork final : public Transport, private Machine {
   std::string address() const;
   // Nobody else is let in, and nobody at all before the first call.
   void set_hosts(journal::JournalId journal, std::vector<journal::HostEntry> others);
-  // From now on a host is let in only with the keys of these segments, as far as this machine has them.
-  void demand_keys(KeyProofs proofs, std::vector<std::string> segments);
-  // They have a copy already, and must get back in while new keys have reached only some hosts.
-  void note_members(const journal::Roster& roster);
+
+  // Call review_keys() after a change.
+  SegmentKeys& keys() { return keys_; }
+  void choose(SegmentNames segments);
+  // Judges the other hosts anew, and tells them what has changed.
+  void review_keys();
+  // Whether readings may pass. That stays the same while the connection lasts. One for the journal is let in
+  // without the keys too, since two hosts that cannot share a copy must still agree on which of them goes on.
+  bool shares_keys(ConnectionId connection) const { return links_.at(connection).shares_keys; }
+  // A host with which this one is connected in that way.
+  std::optional<journal::HostName> host_with_other_keys() const;
+  // Of a connection on which readings pass, and that host has not proved the key of this chosen segment.
+  const KeyExchange* exchange_without_proof(const journal::HostName& host, const std::string& segment) const;
+  // All such segments.
+  SegmentNames unproved_by(const journal::HostName& host) const;
+
   // Whether a host of this journal has called since the last time, whose entry may be missing or old.
   bool take_knock() { return std::exchange(has_knock_, false); }
   // For the calls of a listed host's Envoy.
@@ -50,7 +63,7 @@ class HostNetwork final : public Transport, private Machine {
   void drive_requests(Machine& dialler, Machine& acceptor);
 
   ConnectionId dial(const Peer& peer) override { return call(peer.name, Purpose::journal); }
-  void send(ConnectionId connection, ByteView bytes) override { tls_.send(connection, bytes); }
+  void send(ConnectionId connection, ByteView bytes) override { send(connection, Parcel{false, bytes}); }
   void close(ConnectionId connection) override;
   void note_protocol_error(ConnectionId connection, std::string_view reason) override {
     tls_.note_protocol_error(connection, reason);
@@ -70,19 +83,22 @@ class HostNetwork final : public Transport, private Machine {
   struct Link {
     bool is_dialled = false;
     Purpose purpose = Purpose::journal;
-    bool is_greeted = false;
+    bool is_greeted = false;  // And its machine has been told.
     journal::JournalId journal = 0;
-    journal::HostName host;  // Of an accepted one, only once it is greeted.
+    journal::HostName host;  // Of an accepted one, only from its greeting on.
     std::string segment;
     Bytes greeting;
-    std::vector<std::string> demanded;  // The segments whose keys it has been asked to prove.
-    bool awaits_proofs = false;
-    Bytes proofs;
+    std::optional<KeyExchange> keys;  // From the greetings on.
+    bool shares_keys = false;
+    ParcelReader parcels;
     Micros greeting_due = never;
     ConnectionId ends_with = 0;
     std::optional<Revision> leads_under;  // For an envoy.
 
     bool is_known_to_machine() const { return purpose != Purpose::knock && (is_dialled || is_greeted); }
+    bool has_other_outcome() const {
+      return is_greeted && shares_keys != (keys->outcome() == KeyExchange::Verdict::accepted);
+    }
   };
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
@@ -97,9 +113,12 @@ class HostNetwork final : public Transport, private Machine {
   void greet(ConnectionId connection);
   // False if the call ends with the greetings.
   bool take_greeting(Link& link, const Greeting& greeting);
-  // Takes what precedes the machine's bytes. True once that is all.
+  // True once the greeting is whole, and the call goes on.
   bool take_opening(ConnectionId connection, ByteView& bytes, Micros now);
-  Bytes proof_context(ConnectionId connection, bool is_of_dialler) const;
+  void take_key_news(ConnectionId connection, ByteView news, Micros now);
+  void review_keys(ConnectionId connection, Link& link);
+  void read_keys(Micros now);
+  void send(ConnectionId connection, const Parcel& parcel);
   bool is_listed(const Link& link) const;
   bool is_over(const Link& link, Micros now) const;
   Machine* machine_of(const Link& link) const;
@@ -114,11 +133,8 @@ class HostNetwork final : public Transport, private Machine {
   Machine* request_acceptor_ = nullptr;
   journal::JournalId journal_ = 0;
   std::vector<journal::HostEntry> others_;
-  std::optional<KeyProofs> proofs_;
-  std::vector<std::string> guarded_;
-  std::set<journal::HostName> known_members_;  // Of this journal, since this host's start.
-  // The hosts that it knew at its start, and has not met since with this release. 0.8.0 can prove nothing.
-  std::optional<std::set<journal::HostName>> may_be_of_0_8_;
+  SegmentKeys keys_;
+  Micros next_key_reading_ = 0;
   std::map<ConnectionId, Link> links_;
   Micros next_knock_ = 0;
   bool has_knock_ = false;

@@ -24,12 +24,25 @@ constexpr std::string_view json_type = "application/json";
 // Here or at the primary.
 void answer_for_gateway(LineWriter& writer, Forwarder& forwarder, const HttpRequest& request,
                         HttpResponse& response) {
+  std::optional<SegmentNames> segments;
+  const auto must_keep_from_primary = [&] {
+    const SegmentNames unproved = forwarder.unproved_segments();
+    if (!unproved.empty() && !segments) segments = writer.segments_in(request);
+    return std::ranges::any_of(unproved, [&](const std::string& name) { return segments->contains(name); });
+  };
   // Senders wait through a change of the roster, as they do at the primary.
-  const Micros deadline = Intake::now().steady + Forwarder::time_to_take_over;
-  while (forwarder.expects_primary() && !forwarder.has_primary() && !writer.has_room() &&
-         Intake::now().steady < deadline)
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  forwarder.has_primary() ? forwarder.forward(request, response) : writer.answer(request, response, {});
+  for (const Micros deadline = Intake::now().steady + Forwarder::time_to_take_over;;
+       std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    const bool has_waited = Intake::now().steady >= deadline;
+    if (!forwarder.has_primary()) {
+      if (has_waited || !forwarder.expects_primary() || writer.has_room())
+        return writer.answer(request, response, {});
+    } else if (!must_keep_from_primary()) {
+      return forwarder.forward(request, response);
+    } else if (has_waited) {
+      throw HttpError(503, "the host that serves this gateway lacks the key of these sensors' segment");
+    }
+  }
 }
 
 void refuse_multipart(const HttpRoute::Handler& write, const HttpRequest& request, HttpResponse& response) {

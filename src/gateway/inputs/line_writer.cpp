@@ -13,6 +13,18 @@ constexpr std::size_t max_bytes_in_batches = 2 * forwarding::max_body_bytes;
 
 bool is_v3(const HttpRequest& request) { return request.path.starts_with("/api/v3/"); }
 
+std::int64_t time_unit_ns(const HttpRequest& request) {
+  const std::string_view precision = request.param("precision");
+  const std::optional<std::int64_t> unit =
+      precision_ns(precision.empty() && is_v3(request) ? "auto" : precision);
+  if (!unit) throw HttpError(400, "precision must be ns, us, ms, s, m, h or auto");
+  return *unit;
+}
+
+void await_turn(const HttpRequest& request, Quota::Share& turn) {
+  if (request.body.size() > small_body_bytes) turn.take(request.body.size(), {});
+}
+
 }  // namespace
 
 LineWriter::LineWriter(HttpSettings settings, InputContext context)
@@ -32,22 +44,34 @@ std::shared_ptr<LineWriter::Edition> LineWriter::present_edition() {
   return edition_;
 }
 
-void LineWriter::write(const HttpRequest& request, HttpResponse& response, const RemoteClient& remote) {
-  const std::string_view precision = request.param("precision");
-  const std::optional<std::int64_t> unit_ns =
-      precision_ns(precision.empty() && is_v3(request) ? "auto" : precision);
-  if (!unit_ns) throw HttpError(400, "precision must be ns, us, ms, s, m, h or auto");
+Batch LineWriter::parse(const HttpRequest& request, Edition& edition) const {
+  Batch batch(*edition.table, unix_now());
+  parse_lines(request.body, time_unit_ns(request), settings_.device_pattern, batch, &edition.lines);
+  return batch;
+}
+
+SegmentNames LineWriter::segments_in(const HttpRequest& request) {
   Quota::Share turn(batch_bytes_);
-  if (request.body.size() > small_body_bytes) turn.take(request.body.size(), {});
+  await_turn(request, turn);
+  const std::shared_ptr<Edition> edition = present_edition();
+  const Batch batch = parse(request, *edition);
+  SegmentNames segments;
+  for (const Batch::Offer& offer : batch.offers)
+    segments.insert(edition->table->sensors()[offer.sensor].segment);
+  return segments;
+}
+
+void LineWriter::write(const HttpRequest& request, HttpResponse& response, const RemoteClient& remote) {
+  time_unit_ns(request);  // No retry would mend a wrong one.
+  Quota::Share turn(batch_bytes_);
+  await_turn(request, turn);
   if (!has_room()) {
     response.set_header("Retry-After", "1");
     throw HttpError(
         503, "the spool is full, or this gateway holds no lease: it is new, a standby, or handing over");
   }
-  const Micros now = unix_now();
   const std::shared_ptr<Edition> edition = present_edition();
-  Batch batch(*edition->table, now);
-  parse_lines(request.body, *unit_ns, settings_.device_pattern, batch, &edition->lines);
+  Batch batch = parse(request, *edition);
   batch.order_hold_ends_by_time();
   batch.can_be_resent = true;
   const bool has_broken_value = batch.refused_counts[static_cast<std::size_t>(Verdict::not_a_number)] > 0;

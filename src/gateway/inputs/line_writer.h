@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/hosts/segment_keys.h"
 #include "gateway/inputs/http_input.h"
 #include "gateway/inputs/input_context.h"
 #include "gateway/inputs/retry_guard.h"
@@ -14,6 +15,8 @@ class LineWriter {
   LineWriter(HttpSettings settings, InputContext context);
 
   bool has_room() const { return settings_.takes_writes && context_.intake.has_room(); }
+  // Those of the sensors that the request has readings of.
+  SegmentNames segments_in(const HttpRequest& request);
   // A write, or /ready. `remote` is empty for a client of this host.
   void answer(const HttpRequest& request, HttpResponse& response, const RemoteClient& remote);
 
@@ -27,6 +30,7 @@ class LineWriter {
   };
 
   std::shared_ptr<Edition> present_edition();
+  Batch parse(const HttpRequest& request, Edition& edition) const;
   void write(const HttpRequest& request, HttpResponse& response, const RemoteClient& remote);
 
   const HttpSettings settings_;

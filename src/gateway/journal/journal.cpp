@@ -46,7 +46,7 @@ bool Journal::all_have_room() const {
 
 bool Journal::any_other(const std::function<bool(const Stance&)>& test) const {
   return std::ranges::any_of(others_, [&](const auto& entry) {
-    return entry.second.status() && test(entry.second.status()->stance);
+    return entry.second.can_share_copy() && test(entry.second.status()->stance);
   });
 }
 
@@ -142,10 +142,10 @@ OtherHost* Journal::owner_of(ConnectionId connection) {
   return found == others_.end() ? nullptr : &found->second;
 }
 
-void Journal::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+void Journal::on_connected(ConnectionId connection, const Peer& peer, bool shares_keys, Micros now) {
   const auto found = others_.find(peer.name);
   if (found == others_.end() || found->second.peer() != peer) return transport_.close(connection);
-  found->second.on_connected(connection, now);
+  found->second.on_connected(connection, shares_keys, now);
   lose(found->second);
   standing_.on_connected();
 }
@@ -224,8 +224,8 @@ void Journal::ask_for_patch(Micros now) {
   if (!is_cut_short() || now < asks_for_patch_at_ || any_other(&Stance::is_current) || !disk_.has_set_aside())
     return;
   for (auto& [host, other] : others_) {
-    if (!copy_.roster().has(host) || !other.status() || other.status()->last < copy_.last() ||
-        other.status()->last >= copy_.committed() || other.status()->stance.is_of_0_8)
+    if (!copy_.roster().has(host) || !other.can_share_copy() || other.status()->last < copy_.last() ||
+        other.status()->last >= copy_.committed())
       continue;
     other.send(Lack{copy_.last()}, now);
     asks_for_patch_at_ = now + patch_interval;
@@ -252,7 +252,6 @@ bool Journal::should_lead() const {
     const auto& [host, other] = entry;
     if (!other.status() || !other.status()->stance.is_current || !copy_.roster().has(host)) return false;
     const Stance& stance = other.status()->stance;
-    if (stance.is_of_0_8) return !replaces_earlier(stance);
     if (stance.is_leaving == is_leaving_ && stance.intent.has_inputs != intent_.has_inputs)
       return stance.intent.has_inputs;
     if (stance.would_be_member() != (has_room_ && !is_leaving_)) return stance.would_be_member();
@@ -311,25 +310,7 @@ void Journal::tell_others(Micros now) {
                    .committed = copy_.committed(),
                    .question = standing_.question(),
                    .journal = id_};
-  for (auto& [host, other] : others_)
-    other.tell(
-        other.status() && other.status()->stance.is_of_0_8 ? for_earlier(own, other.status()->stance) : own,
-        now);
-}
-
-// A host of 0.8.0 cannot follow this one, so that would leave one copy.
-bool Journal::replaces_earlier(const Stance& earlier) const {
-  const bool can_go_on_alone = !is_reserve_ && has_room_ && !is_leaving_ && standing_.has_heard_keeper() &&
-                               keeper_.answered_since() != never;
-  return can_go_on_alone && (earlier.is_reserve || !earlier.would_be_member());
-}
-
-// A host of 0.8.0 reaches no keeper of this release, and would give way for that alone.
-Status Journal::for_earlier(Status own, const Stance& earlier) const {
-  own.stance.is_current &= follower_ || primary_;
-  own.stance.is_reserve = !replaces_earlier(earlier);
-  own.stance.uplink = Uplink::out;
-  return own;
+  for (auto& [host, other] : others_) other.tell(own, now);
 }
 
 std::vector<HostName> Journal::wanted_change(Micros now) {
@@ -344,7 +325,7 @@ std::vector<HostName> Journal::wanted_change(Micros now) {
 
 std::vector<HostName> Journal::first_members(Micros now) const {
   for (const auto& [host, other] : others_) {
-    if (other.status()) return {std::min(host, self_.name), std::max(host, self_.name)};
+    if (other.can_share_copy()) return {std::min(host, self_.name), std::max(host, self_.name)};
   }
   if (others_.empty() || now - started_at_ >= max_absence) return {self_.name};
   return {};
@@ -352,10 +333,12 @@ std::vector<HostName> Journal::first_members(Micros now) const {
 
 // Only the time in which the keeper answers counts, since that member could not ask it either.
 bool Journal::defers_to_missing_member(Micros now) {
-  const auto is_member = [&](const HostName& host) { return copy_.roster().has(host); };
+  const auto is_missed = [&](const auto& entry) {
+    return copy_.roster().has(entry.first) && !entry.second.can_share_copy();
+  };
   const bool has_stand_in = any_other([](const Stance& stance) { return !stance.is_reserve; });
   const bool misses_member =
-      is_reserve_ && primary_ && !has_stand_in && std::ranges::any_of(absent_hosts(), is_member);
+      is_reserve_ && primary_ && !has_stand_in && std::ranges::any_of(others_, is_missed);
   misses_member_since_ = misses_member ? std::min(misses_member_since_, now) : never;
   const Micros patience = intent_.has_some_inputs ? reserves_patience : patience_without_inputs;
   return misses_member && now - std::max(misses_member_since_, keeper_.answered_since()) < patience;

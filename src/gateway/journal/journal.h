@@ -58,7 +58,7 @@ class Journal final : public Machine {
   bool has_heir() const;
   // It follows one that is no reserve, and goes on taking readings.
   bool has_willing_primary() const;
-  // Of the other hosts that it is connected to.
+  // Of the other hosts that it is connected to, and can share its copy with.
   bool any_other(const std::function<bool(const Stance&)>& test) const;
   const OtherHosts& others() const { return others_; }
   // If not, senders must wait. A record that will let old ones be forgotten needs only is_serving().
@@ -87,7 +87,11 @@ class Journal final : public Machine {
   // The other end. Returns that answer, which is empty unless it leads.
   Revision hear_from_reserve(const Roster& roster);
 
-  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  // Unless the two hosts have proved to each other that they share their keys, no record passes between them.
+  void on_connected(ConnectionId connection, const Peer& peer, bool shares_keys, Micros now);
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
+    on_connected(connection, peer, true, now);
+  }
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
   void on_closed(ConnectionId connection, Micros now) override;
   Micros poll(Micros now) override;
@@ -109,8 +113,6 @@ class Journal final : public Machine {
   void begin_term();
   void step_down();
   void tell_others(Micros now);
-  bool replaces_earlier(const Stance& earlier) const;
-  Status for_earlier(Status own, const Stance& earlier) const;
   std::vector<HostName> wanted_change(Micros now);
   std::vector<HostName> first_members(Micros now) const;
   bool defers_to_missing_member(Micros now);

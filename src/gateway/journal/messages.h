@@ -23,15 +23,13 @@ struct Stance {
   bool is_reserve = false;
   bool has_room = false;
   Uplink uplink = Uplink::unsure;
-  // The rest is coded at the end of a Status, where 0.8.0 does not read.
   Intent intent;
   bool was_overruled = false;  // It had committed records that the primary lacks.
-  bool is_of_0_8 = false;      // It can lead this release, but cannot read its records.
 
   bool would_be_member() const { return has_room && !is_leaving; }
   bool operator==(const Stance&) const = default;
   GROVE_FIELDS(history, promised, knows_roster, is_current, is_primary, is_following, is_leaving, is_reserve,
-               has_room, uplink)
+               has_room, uplink, intent, was_overruled)
 };
 
 // The first message on a connection, and its sign of life.

@@ -9,7 +9,8 @@ OtherHost::OtherHost(Transport& transport, const Peer& self, const Peer& other, 
             {.max_frame_bytes = 2 * max_record_bytes, .max_silence = max_silence, .redial_delay = tick}),
       journal_(journal) {}
 
-void OtherHost::on_connected(ConnectionId connection, Micros now) {
+void OtherHost::on_connected(ConnectionId connection, bool shares_keys, Micros now) {
+  shares_keys_ = shares_keys;
   link_.on_connected(connection, now);
   heard_ = told_ = std::nullopt;
 }
@@ -28,6 +29,7 @@ void OtherHost::receive(ByteView bytes, Micros now, const std::function<void(con
       heard_ = *status;
     }
     require_format(heard_.has_value(), "a host must begin with its status");
+    require_format(shares_keys_ || std::holds_alternative<Status>(message), "a host lacks the keys for that");
     take(message);
   });
   forget_if_closed();

@@ -17,8 +17,10 @@ class OtherHost {
   bool owns(ConnectionId connection) const { return link_.owns(connection); }
   // Nothing unless it has spoken on the present connection.
   const std::optional<Status>& status() const { return heard_; }
+  // It has spoken, and records may pass between the two hosts. Otherwise only statuses do.
+  bool can_share_copy() const { return heard_ && shares_keys_; }
 
-  void on_connected(ConnectionId connection, Micros now);
+  void on_connected(ConnectionId connection, bool shares_keys, Micros now);
   void on_closed(Micros now);
   // `take` may throw MalformedInput, which closes the connection.
   void receive(ByteView bytes, Micros now, const std::function<void(const Message&)>& take);
@@ -35,6 +37,7 @@ class OtherHost {
 
   PeerLink link_;
   JournalId journal_;
+  bool shares_keys_ = false;
   std::optional<Status> heard_;
   std::optional<Status> told_;
   Micros told_at_ = 0;

@@ -102,8 +102,8 @@ void Primary::advance(Micros now) {
 void Primary::invite(Micros now) {
   for (auto& [host, other] : others_) {
     const std::optional<Status>& status = other.status();
-    if (!status || !status->stance.knows_roster || status->roster.revision != term_.roster ||
-        status->stance.promised > term_ || status->stance.is_of_0_8) {
+    if (!other.can_share_copy() || !status->stance.knows_roster || status->roster.revision != term_.roster ||
+        status->stance.promised > term_) {
       lose(host);
     } else if (!feeds_.contains(host)) {
       feeds_.emplace(host, Feed{ByteWindow(max_unanswered_bytes)});

@@ -12,7 +12,7 @@ std::vector<HostName> with(std::vector<HostName> hosts, const HostName& another)
 
 bool is_joining(const HostName& host, const Primary& primary, const OtherHosts& others) {
   const auto other = others.find(host);
-  return other != others.end() && other->second.status() && !other->second.status()->stance.is_of_0_8 &&
+  return other != others.end() && other->second.can_share_copy() &&
          other->second.status()->stance.would_be_member() && !primary.is_far_behind(host);
 }
 

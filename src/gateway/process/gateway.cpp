@@ -352,6 +352,7 @@ void Gateway::review() {
   const Steward::Steps steps = intake_.with_host([&](Host& host) {
     const Instant now = Intake::now();
     const Steward::Steps found = steward_.review(host, brokers, now);
+    host.refuse_clashing_sensors();
     description = host.describe(now);
     phase = host.phase(now);
     return found;
@@ -493,6 +494,7 @@ void Gateway::report_troubles() {
   for (const SideReader& reader : side_readers_) {
     if (std::optional<Trouble> trouble = reader.trouble()) troubles.push_back(std::move(*trouble));
   }
+  std::ranges::move(journal_->troubles(), std::back_inserter(troubles));
   if (!starts_.failure().empty())
     troubles.push_back({"failed_input", 1, "has an input that does not start: " + starts_.failure()});
   if (!settings_.has_input())

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/host/guarded_segments.h"
-
 namespace grove::gateway {
 
 JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& writer,
@@ -11,12 +9,15 @@ JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& wr
                              journal::Run run, JournalLimits limits)
     : intake_(intake),
       folder_(folder),
-      proofs_(Deployment(settings.deployment)),
       network_(loop_, folder.record().name, of_a_segment, settings.copy_address, folder.address()),
       address_(network_.address()),
+      guard_(Deployment(settings.deployment), folder, network_),
       scribe_(
           folder.record(), run, limits, network_, folder,
-          [this](const HostRecord& record) { network_.set_hosts(record.journal, record.others); },
+          [this](const HostRecord& record) {
+            guard_.follow_record();
+            network_.set_hosts(record.journal, record.others);
+          },
           settings.is_reserve),
       envoy_(loop_, of_a_segment,
              [this](const journal::HostName& member, Revision roster) {
@@ -24,8 +25,9 @@ JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& wr
                network_.wake();
              }),
       forwarder_(
-          network_.for_requests(), [this] { return scribe_.primary(); }, [this] { wake(); }),
+          network_.for_requests(), [this] { return find_primary(); }, [this] { wake(); }),
       forwarded_(network_.for_requests(), std::bind_front(&LineWriter::answer, &writer), [this] { wake(); }) {
+  intake_.with_host([&](Host& host) { guard_.exchange(host); });
   folder.save_address(address_);
   network_.drive(*this);
   network_.on_envoy([this](const journal::Roster& roster) {
@@ -67,8 +69,9 @@ void JournalThread::reconfigure(NetworkSettings of_a_segment, std::shared_ptr<co
 
 Micros JournalThread::poll(Micros now) {
   exchange();
+  guard_.review(scribe_.own_journal());
   const Micros wake = scribe_.work(now);
-  if (const journal::Journal* const own = scribe_.own_journal()) network_.note_members(own->copy().roster());
+  guard_.review(scribe_.own_journal());
   seek_missing_member(now);
   return exchange() ? now : wake;
 }
@@ -85,10 +88,10 @@ void JournalThread::seek_missing_member(Micros now) {
   envoy_.seek(*member, std::move(greeting), now);
 }
 
-void JournalThread::review_guarded_segments(const Host& host) {
-  const std::tuple basis(host.campus(), host.membership.record().journal,
-                         host.membership.leased_segments().size());
-  if (std::exchange(guards_basis_, basis) != basis) network_.demand_keys(proofs_, guarded_segments(host));
+std::optional<Forwarder::Primary> JournalThread::find_primary() const {
+  const std::optional<journal::HostName> host = scribe_.primary();
+  if (!host) return std::nullopt;
+  return Forwarder::Primary{*host, network_.unproved_by(*host)};
 }
 
 bool JournalThread::exchange() {
@@ -96,7 +99,7 @@ bool JournalThread::exchange() {
   const bool has_work = intake_.with_host([&](Host& host) {
     is_woken_ = false;
     if (network_.take_knock()) host.membership.ask_again();
-    review_guarded_segments(host);
+    guard_.exchange(host);
     const bool has_more = scribe_.exchange(host, Intake::now());
     writes_ended_ = host.admission().spool.writes_ended();
     return has_more;

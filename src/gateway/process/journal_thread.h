@@ -9,7 +9,7 @@
 #include "gateway/hosts/host_network.h"
 #include "gateway/inputs/line_writer.h"
 #include "gateway/process/gateway.h"
-#include "gateway/process/spool_folder.h"
+#include "gateway/process/segment_guard.h"
 
 namespace grove::gateway {
 
@@ -28,11 +28,12 @@ class JournalThread final : private Machine {
   // These are for any thread. The journal ends after a failure.
   void start(std::function<void(std::exception_ptr)> on_failure);
   void wake();
+  std::vector<Trouble> troubles() const { return guard_.troubles(); }
   void reconfigure(NetworkSettings of_a_segment, std::shared_ptr<const Campus> campus);
 
  private:
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
-    scribe_.on_connected(connection, peer, now);
+    scribe_.on_connected(connection, peer, now, network_.shares_keys(connection));
   }
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override {
     scribe_.on_bytes(connection, bytes, now);
@@ -40,17 +41,15 @@ class JournalThread final : private Machine {
   void on_closed(ConnectionId connection, Micros now) override { scribe_.on_closed(connection, now); }
   Micros poll(Micros now) override;
   bool exchange();
-  void review_guarded_segments(const Host& host);
+  std::optional<Forwarder::Primary> find_primary() const;
   void seek_missing_member(Micros now);
 
   Intake& intake_;
   const SpoolFolder& folder_;
-  const KeyProofs proofs_;
-  // What the guarded segments were last worked out from.
-  std::tuple<std::shared_ptr<const Campus>, journal::JournalId, std::size_t> guards_basis_;
   EventLoop loop_;
   HostNetwork network_;
   const std::string address_;
+  SegmentGuard guard_;
   Scribe scribe_;
   Envoy envoy_;
   std::atomic<bool> is_woken_ = false;

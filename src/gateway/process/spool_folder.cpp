@@ -76,19 +76,6 @@ void overwrite_with_twin(const fs::path& file, ByteView content) {
   storage::sync_folder(file.parent_path());
 }
 
-void read_record(const fs::path& path, HostRecord& record, std::string& address) {
-  require_format(fs::exists(path), "its file `host` is missing");
-  const std::string stored = read_text_file(path);
-  ByteReader file(as_bytes(stored));
-  const std::uint64_t format = file.number();
-  require_format(format <= spool_format, "it was written by a newer release of Grove");
-  const ByteView content = file.blob();
-  require_format(format >= first_journal_format && file.number() == checksum_of(content),
-                 "its file `host` has a wrong checksum");
-  ByteReader in(content);
-  decode_all(in, record, address);
-}
-
 // Two hosts with one name could each pass for the only copy.
 void refuse_copy(const fs::path& folder, bool was_moved) {
   const fs::path file = folder / "identity";
@@ -114,10 +101,10 @@ SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, const journal::
   const fs::path file = folder_ / "host";
   if (!fs::exists(file) && !fs::exists(folder_ / "journal")) return;
   try {
-    read_record(file, record_, address_);
+    read_record(file);
   } catch (const MalformedInput&) {
     if (!fs::exists(twin_of(file))) throw;
-    read_record(twin_of(file), record_, address_);
+    read_record(twin_of(file));
   }
   // This also keeps an earlier release out, which would misread what is added from now on.
   write_record();
@@ -125,6 +112,12 @@ SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, const journal::
 
 void SpoolFolder::save_address(const std::string& address) {
   if (std::exchange(address_, address) != address) save(record_);
+}
+
+void SpoolFolder::save_gained_segments(const std::set<std::string>& names) {
+  if (gained_segments() == names) return;
+  gained_segments_.emplace(names);
+  write_record();
 }
 
 void SpoolFolder::save(const HostRecord& record) {
@@ -135,6 +128,7 @@ void SpoolFolder::save(const HostRecord& record) {
     write_record();
     put_copy_aside();
   }
+  if (record.journal != record_.journal) gained_segments_.emplace();
   record_ = record;
   write_record();
 }
@@ -149,10 +143,23 @@ void SpoolFolder::put_copy_aside() {
   storage::sync_folder(folder_);
 }
 
+void SpoolFolder::read_record(const fs::path& path) {
+  require_format(fs::exists(path), "its file `host` is missing");
+  const std::string stored = read_text_file(path);
+  ByteReader file(as_bytes(stored));
+  const std::uint64_t format = file.number();
+  require_format(format <= spool_format, "it was written by a newer release of Grove");
+  const ByteView content = file.blob();
+  require_format(format >= first_journal_format && file.number() == checksum_of(content),
+                 "its file `host` has a wrong checksum");
+  ByteReader in(content);
+  decode_all(in, record_, address_, gained_segments_);
+}
+
 void SpoolFolder::write_record() {
   Bytes content;
   ByteWriter out(content);
-  encode_all(out, record_, address_);
+  encode_all(out, record_, address_, gained_segments_);
   Bytes stored;
   ByteWriter file(stored);
   encode_all(file, spool_format, content, checksum_of(content));

@@ -21,6 +21,9 @@ class SpoolFolder final : public HostDisk {
   // Where the host last listened for the others, or "".
   const std::string& address() const { return address_; }
   void save_address(const std::string& address);
+  // The segments whose readings its journal may have. Nothing if an earlier release has begun that.
+  const std::optional<std::set<std::string>>& gained_segments() const { return gained_segments_; }
+  void save_gained_segments(const std::set<std::string>& names);
 
   void save(const HostRecord& record) override;
   journal::JournalDisk& copy() override;
@@ -32,6 +35,7 @@ class SpoolFolder final : public HostDisk {
   void keep(const UndeliveredReadings& readings, const Campus& campus) override;
 
  private:
+  void read_record(const std::filesystem::path& path);
   void write_record();
   void put_copy_aside();
 
@@ -40,6 +44,7 @@ class SpoolFolder final : public HostDisk {
   std::mutex undelivered_mutex_;
   HostRecord record_;
   std::string address_;
+  Trailing<std::set<std::string>> gained_segments_{std::in_place};
   bool lacked_room_ = false;
   bool lacked_room_for_journal_ = false;
   std::optional<journal::JournalFiles> copy_;

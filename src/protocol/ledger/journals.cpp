@@ -107,6 +107,18 @@ bool Journals::has_elder(const HostReport& report, const SeatBook& seats) const 
   return false;
 }
 
+bool Journals::has_young_twin(JournalId journal, const SeatBook& seats, Micros unix_time) const {
+  const auto is_young = [&](const Entry& entry) { return std::abs(unix_time - entry.begun_unix) < youth; };
+  const Entry& own = entries_.at(journal);
+  if (!is_young(own) || seats.holds_rounds(journal)) return false;
+  return std::ranges::any_of(entries_, [&](const auto& other) {
+    const auto& [id, entry] = other;
+    return entry.sensors_digest == own.sensors_digest && is_young(entry) &&
+           std::pair(entry.begun_unix, id) < std::pair(own.begun_unix, journal) && !seats.is_retired(id) &&
+           !is_abandoned(entry);
+  });
+}
+
 JournalId Journals::journal_for(const HostReport& report, SegmentId segment, const SeatBook& seats,
                                 HistoryId history, Micros unix_time) const {
   if (!is_within_limits(report)) return 0;

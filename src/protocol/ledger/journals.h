@@ -31,6 +31,9 @@ class Journals {
   const std::map<JournalId, Entry>& all() const { return entries_; }
   // As in a HostAnswer. The report's journal must be known.
   bool has_elder(const HostReport& report, const SeatBook& seats) const;
+  // Whether another journal has just been begun for the same sensors, before this one and perhaps through
+  // another segment. If both asked for seats, each would get some, and refuse the other's sensors.
+  bool has_young_twin(JournalId journal, const SeatBook& seats, Micros unix_time) const;
   // Whether a member is known to have its copy still, so that one which was put aside has no say.
   bool has_live_copy(JournalId journal, const SeatBook& seats, HistoryId history) const;
   // False if the pass is of a copy that a person has given up.

@@ -137,8 +137,9 @@ GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micro
   }
   content.is_unsure = seats_.is_unsure(content.journal);
   // After a restore, the elder may be one that is long gone.
-  content.has_elder =
-      report.is_primary && content.roster && seats_.awaited().empty() && journals_.has_elder(report, seats_);
+  content.has_elder = content.roster && seats_.awaited().empty() &&
+                      ((report.is_primary && journals_.has_elder(report, seats_)) ||
+                       journals_.has_young_twin(content.journal, seats_, unix_time));
   return {news(unix_time), std::move(content)};
 }
 

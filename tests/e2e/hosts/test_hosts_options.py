@@ -47,9 +47,21 @@ def test_a_merger_of_a_gateway_with_a_reserve_drops_no_timed_reading(cleanup: Ex
     assert values(site, "a") == list(range(24))
 
 
-def test_the_status_names_hosts_of_which_neither_has_all_sensors(cleanup: ExitStack,
-                                                                 clusters: Clusters) -> None:
+def test_a_host_stops_if_neither_it_nor_its_primary_has_all_sensors(cleanup: ExitStack,
+                                                                    clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
+    first = serving(host(cleanup, site, "first", "s", "--name", "g", "--sensors", "x"))
+    second = host(cleanup, site, "second", "s", "--name", "g", "--sensors", "y")
+    assert second.process.wait(30) != 0
+    second.logged("each have sensors that the other lacks")
+    wait_until(lambda: takes(first, "x"), "the first host to go on")
+    # It is advised to take a name of its own.
+    second = host(cleanup, site, "second", "s", "--name", "h", "--sensors", "y")
+    wait_until(lambda: takes(second, "y"), "the second host's sensor to be served")
+
+
+def test_the_status_names_a_reserve_with_more_sensors(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
     serving(host(cleanup, site, "first", "s", "--name", "g", "--sensors", "x"))
-    host(cleanup, site, "second", "s", "--name", "g", "--sensors", "y").logged(SECOND_COPY)
+    host(cleanup, site, "second", "s", "--name", "g", "--reserve").logged(SECOND_COPY)
     wait_until(lambda: "the same segments and --sensors" in str(site.status()["problems"]), "the advice")
