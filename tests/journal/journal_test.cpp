@@ -53,6 +53,26 @@ TEST(Journal, ASpareTakesALostMembersPlaceWithoutATimeOfOneCopy) {
   EXPECT_TRUE(rig.primary().copy().is_committed(position));
 }
 
+TEST(Journal, NoRecordPassesBetweenHostsWhoseKeysDifferAndOneOfThemGoesOn) {
+  for (const bool restarts : {false, true}) {
+    Rig rig(2);
+    const journal::Position before = rig.commit();
+    if (restarts) std::ranges::for_each(rig.site.hosts, &SiteHost::kill);
+    rig.site.hosts[1].install_key(1);
+    std::ranges::for_each(rig.site.hosts, &SiteHost::start);
+    rig.pass(4 * second);
+    ASSERT_NE(rig.site.serving(), nullptr);
+    const journal::Position after = rig.commit();
+    SiteHost& other = rig.site.hosts[rig.site.serving() == &rig.site.hosts[0] ? 1 : 0];
+    EXPECT_EQ(other.journal()->copy().last(), before);
+
+    rig.site.hosts[0].install_key(1);
+    rig.pass(4 * second);
+    EXPECT_TRUE(rig.site.is_whole());
+    EXPECT_TRUE(other.journal()->copy().is_committed(after));
+  }
+}
+
 TEST(Journal, AMemberThatRestartsAloneWaitsForTheOtherOrAPerson) {
   Rig rig(2);
   const journal::Position position = rig.commit();

@@ -53,6 +53,17 @@ TEST_F(JournalsTest, OneWithoutSeatsIsJoinedOnlyWhileItIsYoung) {
   EXPECT_EQ(journal_for("east", 1), 7);
 }
 
+TEST_F(JournalsTest, OneThatIsBegunThroughAnotherSegmentGivesWayBeforeEitherHasSeats) {
+  pass(second);
+  HostReport twin{0, 7, "east", 1, {"b"}};
+  twin.journal = send(twin, 0).journal;
+  ASSERT_EQ(twin.journal, 7);
+  EXPECT_TRUE(send(twin, 0).has_elder);
+  EXPECT_FALSE(send(primary).has_elder);
+  pass(10 * second);
+  EXPECT_FALSE(send(twin, 0).has_elder) << "the other has not come for its seats";
+}
+
 TEST_F(JournalsTest, AHostLeavesARetiredOneOnlyOnceNothingDependsOnItsCopy) {
   journal.serve(1, sensor_range(4, 6));
   commit(ledger.retirement_of(sensor_range(4, 6)));

@@ -112,6 +112,7 @@ class JournalScenario : public Surroundings {
   void heal(Site& site) {
     for (SiteHost& one : site.hosts) {
       set_cut_off(site, one, false);
+      one.install_key(0);
       if (one.is_leaving) one.kill();
       one.disk.fail_after(std::numeric_limits<unsigned>::max());
       one.disk.max_records = MemoryDisk().max_records;
@@ -163,6 +164,7 @@ class JournalScenario : public Surroundings {
                           {"is cut off", [&] { set_cut_off(site, victim, true); }},
                           {"leaves", [&] { leave(victim); }},
                           {"restarts", [&] { lose_disk(site, victim), victim.start(); }},
+                          {"gets a new key", [&] { victim.install_key(1); }},
                           {"restarts in an outage", restart_in_outage}});
     const Micros since = network.now();
     await("intake does not resume", max_pause_of_intake, [&] { return site.last_success > since; });
@@ -194,6 +196,7 @@ class JournalScenario : public Surroundings {
          {"is cut off", [&] { set_cut_off(site, victim, true); }},
          {"is not heard by another", [&] { set_cut(victim, random.among(site.hosts), true); }},
          {"has a full disk", [&] { victim.disk.max_records = random.below(40); }},
+         {"gets a new key", [&] { victim.install_key(random.below(3)); }},
          {"loses its uplink", [&] { victim.is_uplink_cut = true; }},
          {"leaves", [&] { leave(victim); }},
          {"restarts", [&] { lose_disk(site, victim), victim.start(); }},

@@ -30,6 +30,7 @@ void SiteHost::start() {
 void SiteHost::stop(bool peers_notice) {
   most_synced_ = std::max(most_synced_, disk.synced_index());
   host.crash(peers_notice);
+  connections_.clear();
   gateway_.reset();
   journal_.reset();
 }
@@ -39,6 +40,20 @@ void SiteHost::kill() { stop(true); }
 void SiteHost::cut_power() {
   stop(false);
   disk.lose_unsynced(around_.random);
+}
+
+// A connection ends when the outcome of its proofs changes.
+void SiteHost::install_key(unsigned key) {
+  if (std::exchange(key_, key) == key) return;
+  for (SiteHost& one : site_.hosts) {
+    std::erase_if(one.connections_, [&](const auto& each) {
+      if (&one != this && each.second != this) return false;
+      one.host.close(each.first);
+      one.journal_->on_closed(each.first, around_.network.now());
+      one.host.wake();
+      return true;
+    });
+  }
 }
 
 void SiteHost::unless_power_fails(const std::function<void()>& work) {
@@ -56,14 +71,19 @@ void SiteHost::take(const contract::Reading& reading, std::function<void()> on_s
 }
 
 void SiteHost::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
-  journal_->on_connected(connection, peer, now);
+  const SiteHost& other = *std::ranges::find(site_.hosts, peer.name, &SiteHost::name);
+  connections_[connection] = &other;
+  journal_->on_connected(connection, peer, other.key_ == key_, now);
 }
 
 void SiteHost::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   unless_power_fails([&] { journal_->on_bytes(connection, bytes, now); });
 }
 
-void SiteHost::on_closed(ConnectionId connection, Micros now) { journal_->on_closed(connection, now); }
+void SiteHost::on_closed(ConnectionId connection, Micros now) {
+  connections_.erase(connection);
+  journal_->on_closed(connection, now);
+}
 
 Micros SiteHost::poll(Micros now) {
   Micros due = never;

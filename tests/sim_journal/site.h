@@ -36,6 +36,8 @@ class SiteHost final : public Machine {
   void start();
   void kill();
   void cut_power();
+  // Only hosts with the same key share their copies.
+  void install_key(unsigned key);
   void take(const contract::Reading& reading, std::function<void()> on_success);
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
@@ -64,6 +66,8 @@ class SiteHost final : public Machine {
   Site& site_;
   std::optional<journal::Journal> journal_;
   std::optional<PlainGateway> gateway_;
+  unsigned key_ = 0;
+  std::map<ConnectionId, const SiteHost*> connections_;
   Micros chores_at_ = 0;
   LogIndex most_synced_ = 0;  // On any of its disks.
 };

@@ -3,6 +3,7 @@
 #include <set>
 #include <span>
 
+#include "gateway/admission/awaited_writers.h"
 #include "gateway/admission/hold_ways.h"
 #include "gateway/admission/recent_readings.h"
 #include "gateway/admission/seat_keeper.h"
@@ -57,6 +58,8 @@ class Admission {
   // False if the sender should wait. While it is true, readings of stalled segments may be refused, but not a
   // broker's.
   bool has_room(Instant now, Sender sender = Sender::hears_refusals);
+  // The same for a sender that hears refusals, but nobody is turned away by the question.
+  bool would_have_room(Instant now) const { return stalled_segments(now).has_value(); }
   // False if a sensor of the batch is about to get its seat. A full spool still takes what was on its way.
   bool can_admit(const Batch& batch, Instant now);
   // True if only the collector's time can tell whether the batch is too early.
@@ -94,6 +97,7 @@ class Admission {
   VerdictReport& report;
   HoldKeeper holds;
   SeatKeeper seats;
+  AwaitedWriters writers{spool, sealer, settings.lateness};
   // Shared, since an answer may be watched for longer than the term lasts.
   const std::shared_ptr<UnansweredWrites> unanswered = std::make_shared<UnansweredWrites>();
 

@@ -187,7 +187,7 @@ Micros Sealer::empty_before(Instant now) const {
 
 Micros Sealer::sealable_before(Instant now) const {
   if (awaits_backlog(now)) return 0;
-  Micros time = overdue_before(now);
+  Micros time = std::min(overdue_before(now), kept_open_from_);
   for (const auto& [input, inquiry] : inquiries_) {
     if (now.steady < inquiry.lasts_until) time = std::min(time, inquiry.unix_time / step() * step());
   }

@@ -71,6 +71,10 @@ class Sealer {
   // This input is finding out whether held values still stood at that time. It must say so again within
   // `backlog_pause`.
   void await_outcome(const void* input, Micros unix_time, Instant now);
+  // Writers that were refused have readings from this time on, or `never`. No such round is sealed by the
+  // clock.
+  void keep_open_from(Micros unix_time) { kept_open_from_ = unix_time; }
+  Micros kept_open_from() const { return kept_open_from_; }
   // A reading of this time was taken.
   void note_taken(Micros unix_time, Instant now);
   // An overdue reading of this sensor was taken. Its backlog is awaited however far the others have come.
@@ -135,6 +139,7 @@ class Sealer {
   Micros broker_awaited_until_ = 0;
   std::optional<Micros> broker_away_since_;
   Micros backlog_reached_ = 0;
+  Micros kept_open_from_ = never;
   std::uint64_t interruptions_ = 0;
   std::unordered_map<SensorId, Backlog> backlogs_;
   std::unordered_map<const void*, Inquiry> inquiries_;

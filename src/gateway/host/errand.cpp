@@ -31,6 +31,7 @@ Errand::Need Errand::advance(Instant now) {
       if (batch_.offers.size() != offered) runs = {};
     }
     refusals_ = admission.admit(batch_, {now.steady, unix_time}, runs, sender_);
+    if (batch_.can_be_resent) host_.note_taken_write(batch_);
     for (const InputNote& note : make_notes_ ? make_notes_(refusals_) : std::vector<InputNote>())
       admission.spool.add_note(note);
     writes_needed_ = admission.spool.writes_needed();

@@ -122,6 +122,21 @@ bool Host::has_room(Instant now, std::optional<std::uint64_t> term) {
   return role_.has_room && admission_->has_room(now, term ? Sender::broker : Sender::hears_refusals);
 }
 
+void Host::note_taken_write(const Batch& batch) {
+  if (!refused_writes.empty()) admission_->writers.add_all(std::exchange(refused_writes, {}));
+  admission_->writers.note_taken(batch);
+}
+
+void Host::review_writers(Instant now) {
+  const bool serves = phase(now) == Phase::serving;
+  // Until then its journal may not take the note, and another host may become the primary.
+  if (serves && role_.can_write && !refused_writes.empty())
+    admission_->writers.add_all(std::exchange(refused_writes, {}));
+  const bool takes_writes =
+      serves && settings.has_all_inputs() && role_.has_room && admission_->would_have_room(now);
+  admission_->writers.review(takes_writes, role_.has_room, now.steady);
+}
+
 bool Host::is_in_touch(bool everywhere, Micros now) const {
   for (const auto& [segment, heard] : admission_->seats.all_heard()) {
     if (!admission_->spool.accounts().at(segment).wanted.empty() &&
@@ -457,6 +472,7 @@ void Host::review_primary(Instant now) {
   note_leaves();
   review_queue();
   if (phase(now) == Phase::confirming) admission.await_senders(now);
+  review_writers(now);
   follow_clock_lead(admission.spool, admission.sealer, membership.record().name, now);
   request_write();
 }

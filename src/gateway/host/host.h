@@ -82,6 +82,8 @@ class Host {
   std::string describe(Instant now);
   // False if senders should wait. A broker's input gives the term in which it began.
   bool has_room(Instant now, std::optional<std::uint64_t> term = {});
+  // A writer's batch has been judged.
+  void note_taken_write(const Batch& batch);
   // Neither a relay nor the API has lately said that it has not been retired.
   bool may_be_retired(Micros now) const;
 
@@ -162,6 +164,8 @@ class Host {
   VerdictReport report;
   Membership membership;
   CampusEnquiry enquiry;
+  // Those that it has refused, until it serves or has told its primary of them.
+  RefusedWrites refused_writes;
   std::uint64_t undelivered_count = 0;
   // It ends no seat until it has one, even if the host that it took for one has left too.
   bool awaits_successor = false;
@@ -181,6 +185,7 @@ class Host {
   void list_withheld();
   void list_detours();
   void review_primary(Instant now);
+  void review_writers(Instant now);
   void review_question(Instant now);
   void review_enquiry(Micros now);
   SegmentId segment_of_enquiry() const;

@@ -272,13 +272,17 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, RoundFeed& feed, Instant now) 
       sealer.awaits_backlog(now)
           ? lease.receipts_end()
           : clock.round_at(repeatable - (clock.period < preview_step ? repeatable % preview_step : 0));
+  // Repeats fill rounds too, and a refused writer may bring the values that should replace them.
+  const bool awaits_values = sealer.kept_open_from() != never && !admission.spool.holds().empty();
+  const Round complete =
+      awaits_values ? std::min(ended + 1, clock.round_at(sealer.kept_open_from())) : ended + 1;
   const RoundLimits limits{.ended = ended,
                            .quiet = has_kept_up ? clock.round_at(sealer.empty_before(now)) : 0,
                            .sealable = has_kept_up ? std::min(clock.round_at(sealer.sealable_before(now)),
                                                               admission.holds.told_below())
                                                    : 0,
                            // A sensor that moves in needs the rounds that are not overdue.
-                           .complete = admission.seats.expects_seats() ? 0 : ended + 1,
+                           .complete = admission.seats.expects_seats() ? 0 : complete,
                            .repeated = std::min(std::max(repeated, lease.receipts_end()), repeats_end)};
   const Round due = feed.pass_and_seal(lease, limits, now.steady);
   lease.forget_cells_below(clock.round_at(sealer.overdue_before(now)));

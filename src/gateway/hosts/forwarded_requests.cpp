@@ -37,6 +37,7 @@ void ForwardedRequests::on_bytes(ConnectionId connection, ByteView bytes, Micros
   forwarding::receive<ToPrimary>(caller.link, bytes, now, [&](ToPrimary message) {
     caller.clock.note(message.sent_at, now);
     if (message.kind == ToPrimary::Kind::tick && !message.has_hung_up) return;
+    if (message.kind == ToPrimary::Kind::refused_writes) return hear_refused_writes_(as_bytes(message.body));
     if (message.kind != ToPrimary::Kind::request) return take_news(caller, message);
     message.received_at = caller.clock.own_time(std::min(message.received_at, message.sent_at));
     start(connection, caller, std::move(message));

@@ -21,6 +21,8 @@ class ForwardedRequests final : public Machine {
   // Keeps the transport. `wake` has it polled soon, and is called from any thread.
   ForwardedRequests(Transport& transport, Handler handler, std::function<void()> wake)
       : transport_(transport), handler_(std::move(handler)), wake_(std::move(wake)) {}
+  // For what a Forwarder's tell_refused_writes() is given. It may throw MalformedInput.
+  void on_refused_writes(std::function<void(ByteView)> hear) { hear_refused_writes_ = std::move(hear); }
   // Waits for the handlers.
   ~ForwardedRequests() override;
 
@@ -59,6 +61,7 @@ class ForwardedRequests final : public Machine {
   Unsent answer(ConnectionId connection, forwarding::ToPrimary message, const RemoteClient& client) const;
   void queue(Unsent unsent);
 
+  std::function<void(ByteView)> hear_refused_writes_ = [](ByteView) {};
   Transport& transport_;
   const Handler handler_;
   const std::function<void()> wake_;

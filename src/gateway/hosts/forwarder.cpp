@@ -60,15 +60,21 @@ void Forwarder::forward(const HttpRequest& request, HttpResponse& response) {
       tell(session, {.kind = ToPrimary::Kind::tick, .id = id, .has_hung_up = true});
   }
   std::optional<FromPrimary> answer = awaited.valid() ? awaited.get() : std::nullopt;
-  if (!answer) {
-    response.set_header("Retry-After", "1");
-    throw HttpError(503, "this host has lost the gateway's primary");
-  }
+  if (!answer) throw HttpError(503, "this host has lost the gateway's primary");
   if (answer->is_watched) response.watch = watch_answer(session, id);
   for (auto& [name, value] : answer->headers) response.set_header(std::move(name), std::move(value));
   if (answer->kind == FromPrimary::Kind::error) throw HttpError(answer->status, answer->text);
   response.status = answer->status;
   response.body = std::move(answer->text);
+}
+
+bool Forwarder::tell_refused_writes(ByteView saved) {
+  std::unique_lock lock(mutex_);
+  const std::weak_ptr<Session> session = with_primary_;
+  lock.unlock();
+  if (session.expired()) return false;
+  tell(session, {.kind = ToPrimary::Kind::refused_writes, .body = std::string(as_text(saved))});
+  return true;
 }
 
 void Forwarder::tell(const std::weak_ptr<Session>& session, ToPrimary news) {

@@ -38,6 +38,8 @@ class Forwarder final : public Machine {
   // Answers or throws as the primary's handler does. If the primary is lost, it throws a 503, and the request
   // may have had its effect.
   void forward(const HttpRequest& request, HttpResponse& response);
+  // False if it has no primary to tell.
+  bool tell_refused_writes(ByteView saved);
   // For a stop: no wait for an answer lasts beyond this time, even if no poll follows.
   void give_up_at(Micros time) { deadline_ = std::min(time, deadline_.load()); }
 

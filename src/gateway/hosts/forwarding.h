@@ -37,7 +37,8 @@ struct ToPrimary {
     // How the watch of an answer has ended.
     read,
     unknown,
-    last = unknown
+    refused_writes,  // Its body has those that the sender has refused by itself.
+    last = refused_writes
   };
 
   Kind kind = Kind::request;

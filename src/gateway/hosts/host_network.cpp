@@ -103,6 +103,7 @@ void HostNetwork::read_keys(Micros now) {
 }
 
 void HostNetwork::review_keys() {
+  if (const Micros now = EventLoop::now(); now >= next_key_reading_) read_keys(now);
   for (auto& [connection, link] : links_) review_keys(connection, link);
 }
 
@@ -330,7 +331,6 @@ void HostNetwork::on_closed(ConnectionId connection, Micros now) {
 
 Micros HostNetwork::poll(Micros now) {
   const auto has_ended = [&](const auto& entry) { return is_over(entry.second, now); };
-  if (now >= next_key_reading_) read_keys(now);
   review_keys();
   Micros due = next_key_reading_;
   for (Machine* const machine : {machine_, request_dialler_, request_acceptor_}) {

@@ -1,1 +1,1 @@
-grove_module(gateway_inputs grove_gateway_host grove_hosts grove_http)
+grove_module(gateway_inputs grove_gateway_host grove_hosts grove_http PkgConfig::HOURS_RE2)

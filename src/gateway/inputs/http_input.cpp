@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "gateway/hosts/forwarder.h"
+#include "gateway/inputs/influx_query.h"
 #include "gateway/inputs/line_writer.h"
-#include "gateway/payloads/text.h"
 #include "io/http/header_values.h"
 #include "io/http/http_server.h"
 #include "io/http/prometheus_text.h"
@@ -19,6 +19,7 @@ using forwarding::max_body_bytes;
 
 // The release that has both the v1 and the v2 write path: clients choose their protocol by it.
 constexpr const char* influx_version = "1.8.10";
+constexpr std::array write_paths{"/write", "/api/v2/write", "/api/v3/write_lp"};
 constexpr std::string_view json_type = "application/json";
 
 // Here or at the primary.
@@ -49,14 +50,6 @@ void refuse_multipart(const HttpRoute::Handler& write, const HttpRequest& reques
   if (starts_in_any_case(request.header("Content-Type"), "multipart/"))
     throw HttpError(415, "send the lines as the body itself, plain or in gzip");
   write(request, response);
-}
-
-// Clients create or list their database before they write.
-void answer_query(const HttpRequest& request, HttpResponse& response) {
-  if (starts_like(request.param("q"), "select")) {
-    throw HttpError(400, "this gateway only takes writes: read results from Grove's API");
-  }
-  response.set_content(R"({"results":[{"statement_id":0}]})", json_type);
 }
 
 void answer_ping(const HttpRequest& request, HttpResponse& response) {
@@ -106,18 +99,24 @@ HttpService make_service(const HttpSettings& settings, LineWriter& writer, Forwa
   if (!settings.takes_writes) return service;
   const HttpRoute::Handler for_gateway =
       std::bind_front(answer_for_gateway, std::ref(writer), std::ref(forwarder));
-  for (const char* path : {"/write", "/api/v2/write", "/api/v3/write_lp"}) {
+  for (const char* path : write_paths) {
     service.routes.push_back(
         {"POST", path, std::bind_front(refuse_multipart, for_gateway), Access::token, max_body_bytes});
   }
-  service.routes.push_back({"GET", "/query", answer_query});
-  service.routes.push_back({"POST", "/query", answer_query, Access::token, max_body_bytes});
+  service.routes.push_back({"GET", "/query", answer_influx_query});
+  service.routes.push_back({"POST", "/query", answer_influx_query, Access::token, max_body_bytes});
   service.routes.push_back({"GET", "/ping", answer_ping, Access::open});
   service.routes.push_back({"GET", "/health", answer_health, Access::open});
   service.routes.push_back({"GET", "/ready", for_gateway, Access::open});
   service.headers = {{"X-Influxdb-Version", influx_version}, {"X-Influxdb-Build", "Grove"}};
   service.find_login = find_password;
-  service.write_error = write_error;
+  // This sees every 503, also those of the server itself.
+  service.write_error = [&writer](const HttpRequest& request, std::string_view message,
+                                  HttpResponse& response) {
+    if (response.status == 503 && std::ranges::count(write_paths, request.path) > 0)
+      writer.note_refusal(request, response);
+    write_error(request, message, response);
+  };
   return service;
 }
 

@@ -11,14 +11,13 @@ namespace {
 constexpr std::size_t small_body_bytes = std::size_t{64} << 10;
 constexpr std::size_t max_bytes_in_batches = 2 * forwarding::max_body_bytes;
 
+constexpr auto refusal_header = "X-Grove-Retry";
+
 bool is_v3(const HttpRequest& request) { return request.path.starts_with("/api/v3/"); }
 
-std::int64_t time_unit_ns(const HttpRequest& request) {
+std::optional<std::int64_t> time_unit_ns(const HttpRequest& request) {
   const std::string_view precision = request.param("precision");
-  const std::optional<std::int64_t> unit =
-      precision_ns(precision.empty() && is_v3(request) ? "auto" : precision);
-  if (!unit) throw HttpError(400, "precision must be ns, us, ms, s, m, h or auto");
-  return *unit;
+  return precision_ns(precision.empty() && is_v3(request) ? "auto" : precision);
 }
 
 void await_turn(const HttpRequest& request, Quota::Share& turn) {
@@ -30,11 +29,31 @@ void await_turn(const HttpRequest& request, Quota::Share& turn) {
 LineWriter::LineWriter(HttpSettings settings, InputContext context)
     : settings_(std::move(settings)), context_(std::move(context)), batch_bytes_(max_bytes_in_batches) {}
 
-void LineWriter::answer(const HttpRequest& request, HttpResponse& response, const RemoteClient& remote) {
+// No 503 has a Retry-After. Client libraries would obey it in place of their back-off, and so use up their
+// few retries at once.
+void LineWriter::answer(const HttpRequest& request, HttpResponse& response, const RemoteClient& remote) try {
   if (!settings_.takes_writes) throw HttpError(503, "this gateway's primary runs without --influx");
   if (request.path != "/ready") return write(request, response, remote);
   if (!has_room()) throw HttpError(503, "this gateway takes no writes at present");
   response.set_content(R"({"status":"ready"})", "application/json");
+} catch (const HttpError& error) {
+  if (error.status == 503 && request.path != "/ready") note_refusal(request, response);
+  throw;
+}
+
+void LineWriter::note_refusal(const HttpRequest& request, HttpResponse& response) {
+  if (find_header(response.headers, refusal_header) || !time_unit_ns(request)) return;
+  response.set_header(refusal_header, "awaited");
+  if (request.body.empty()) {
+    // A stop has cut it short, and every start awaits a first retry.
+    if (request.cancellation.stop_requested()) return;
+    return context_.intake.with_host([](Host& host) { host.refused_writes.note_refused_unread(unix_now()); });
+  }
+  Quota::Share turn(batch_bytes_);
+  await_turn(request, turn);
+  const std::shared_ptr<Edition> edition = present_edition();
+  const Batch batch = parse(request, *edition);
+  context_.intake.with_host([&](Host& host) { host.refused_writes.note_refused(batch); });
 }
 
 std::shared_ptr<LineWriter::Edition> LineWriter::present_edition() {
@@ -46,7 +65,8 @@ std::shared_ptr<LineWriter::Edition> LineWriter::present_edition() {
 
 Batch LineWriter::parse(const HttpRequest& request, Edition& edition) const {
   Batch batch(*edition.table, unix_now());
-  parse_lines(request.body, time_unit_ns(request), settings_.device_pattern, batch, &edition.lines);
+  parse_lines(request.body, time_unit_ns(request).value_or(1), settings_.device_pattern, batch,
+              &edition.lines);
   return batch;
 }
 
@@ -62,11 +82,10 @@ SegmentNames LineWriter::segments_in(const HttpRequest& request) {
 }
 
 void LineWriter::write(const HttpRequest& request, HttpResponse& response, const RemoteClient& remote) {
-  time_unit_ns(request);  // No retry would mend a wrong one.
+  if (!time_unit_ns(request)) throw HttpError(400, "precision must be ns, us, ms, s, m, h or auto");
   Quota::Share turn(batch_bytes_);
   await_turn(request, turn);
   if (!has_room()) {
-    response.set_header("Retry-After", "1");
     throw HttpError(
         503, "the spool is full, or this gateway holds no lease: it is new, a standby, or handing over");
   }
@@ -84,7 +103,6 @@ void LineWriter::write(const HttpRequest& request, HttpResponse& response, const
   try {
     refusals = retries_.take(batch, request, response, remote);
   } catch (const MustComeAgain& reason) {
-    response.set_header("Retry-After", "1");
     throw HttpError(503, reason.what());
   } catch (const std::exception& error) {
     context_.fail(std::current_exception());

@@ -15,6 +15,9 @@ class LineWriter {
   LineWriter(HttpSettings settings, InputContext context);
 
   bool has_room() const { return settings_.takes_writes && context_.intake.has_room(); }
+  // For a write that is answered with 503. Its rounds stay open for its retry. The response says so in a
+  // header, and a second call for it does nothing.
+  void note_refusal(const HttpRequest& request, HttpResponse& response);
   // Those of the sensors that the request has readings of.
   SegmentNames segments_in(const HttpRequest& request);
   // A write, or /ready. `remote` is empty for a client of this host.

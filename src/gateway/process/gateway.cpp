@@ -22,6 +22,7 @@
 #include "gateway/process/input_starts.h"
 #include "gateway/process/journal_thread.h"
 #include "gateway/process/metrics.h"
+#include "gateway/process/refusal_file.h"
 #include "gateway/process/segment_links.h"
 #include "gateway/process/service_mark.h"
 #include "gateway/process/spool_folder.h"
@@ -83,6 +84,7 @@ class Gateway {
   }
   bool follow_side_readers();
   void review();
+  void pass_on_refused_writes();
   void start_inputs();
   void retry_inputs();
   void check_inputs();
@@ -112,6 +114,7 @@ class Gateway {
   LinePrinter printer_{STDOUT_FILENO, log_unprinted_verdicts};
   SpoolFolder folder_;
   ServiceMark service_{settings_.spool_folder};
+  RefusalFile refusal_file_{settings_.spool_folder};
   std::set<SegmentId> woken_;  // Under the intake's lock.
   Host host_;                  // Only through the intake.
   Intake intake_{host_};
@@ -202,6 +205,7 @@ Gateway::Gateway(const GatewaySettings& settings)
   }
   loop_.on_signal(SIGHUP, [this] { renew_links(); });
   loop_.on_signal(SIGUSR1, [this] { ask_for_handover(); });
+  host_.refused_writes = refusal_file_.load(unix_now());
   const auto [segment, network] = first_key(*edition_.campus);
   journal_.emplace(intake_, folder_, line_writer_, network, settings, random_id(), JournalLimits{});
   // A campus that it has fetched may have a segment whose key comes only with the next bundle.
@@ -360,6 +364,7 @@ void Gateway::review() {
   if (!description.empty() && std::exchange(described_, description) != description)
     spdlog::info("{}", description);
   couriers_.follow(intake_.with_host([](const Host& host) { return host.membership.history(); }));
+  pass_on_refused_writes();
   if (phase == Phase::serving) service_.renew();
   if (phase == Phase::retired) service_.erase();
   if (steps.stop_inputs) stop_inputs();
@@ -369,6 +374,16 @@ void Gateway::review() {
   if (steward_.order() < Order::leave_brokers) retry_inputs();
   if (std::exchange(input_problem_, starts_.failure()) != starts_.failure() && !input_problem_.empty())
     spdlog::error("{}. Still trying", input_problem_);
+}
+
+// A host that serves has just put them into its journal.
+void Gateway::pass_on_refused_writes() {
+  refusal_file_.save(intake_.with_host([&](Host& host) {
+    Bytes saved = host.refused_writes.save();
+    if (saved.empty() || host.leads() || !journal_->forwarder().tell_refused_writes(saved)) return saved;
+    host.refused_writes = {};
+    return Bytes();
+  }));
 }
 
 void Gateway::start_inputs() {
@@ -465,6 +480,7 @@ void Gateway::run() {
   if (intake_.with_host([](Host& host) { return host.withdraw(Intake::now()); }))
     run_until(EventLoop::now() + withdrawal_patience, has_left);
   intake_.flush();
+  pass_on_refused_writes();
   log_summary();
 }
 
@@ -488,6 +504,12 @@ void Gateway::report_troubles() {
     const auto is_full = [&](const auto& each) { return admission.is_full(each.first); };
     if (const std::size_t full = std::ranges::count_if(admission.spool.accounts(), is_full))
       found.push_back({"full_segments", full, "has a full spool, so its senders must wait"});
+    if (admission.sealer.kept_open_from() < admission.sealer.overdue_before(Intake::now()))
+      found.push_back(
+          {"awaited_writes", admission.writers.write_count(),
+           "keeps rounds open for writers that it has answered with 503, until they retry or it has "
+           "taken writes for 3 minutes",
+           false});
     return found;
   });
   for (const MqttInput& broker : brokers_) std::ranges::move(broker.troubles(), std::back_inserter(troubles));

@@ -34,6 +34,10 @@ JournalThread::JournalThread(Intake& intake, SpoolFolder& folder, LineWriter& wr
     journal::Journal* const own = scribe_.own_journal();
     return own != nullptr ? own->hear_from_reserve(roster) : Revision{};
   });
+  forwarded_.on_refused_writes([this](ByteView saved) {
+    const RefusedWrites writes = RefusedWrites::load(saved);
+    intake_.with_host([&](Host& host) { host.refused_writes.add_all(writes); });
+  });
   network_.drive_requests(forwarder_, forwarded_);
 }
 

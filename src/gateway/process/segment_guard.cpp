@@ -64,6 +64,7 @@ void SegmentGuard::exchange(Host& host) {
 void SegmentGuard::review(const journal::Journal* journal) {
   std::vector<Trouble> troubles;
   if (stored_version_ != keys_.version()) {
+    network_.review_keys();  // Until then no host is known to lack the key of a newly chosen segment.
     awaited_ = keys_.chosen();
     std::erase_if(awaited_, [&](const std::string& segment) { return keys_.gained().contains(segment); });
   }

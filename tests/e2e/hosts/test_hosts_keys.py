@@ -1,15 +1,16 @@
 """No host gets a segment's readings without its key, and keys that differ for a while stop no intake."""
+import re
 import shutil
 import signal
 from contextlib import ExitStack
 from dataclasses import replace
 
 from clusters import Clusters
-from gateway_harness import HTTP, Broker, Gateway, free_port, now_ms
+from gateway_harness import Broker, Gateway, free_port, now_ms
 from harness import Cluster, wait_until
 from mqtt_steps import values
 from second_hosts import SECOND_COPY, host, takes
-from site_steps import campus_of, end, pause, put
+from site_steps import apply, campus_of, end, pause, put
 
 CAMPUS = campus_of({"s1": ["x"], "s2": ["y"]})
 REFUSAL = "lacks the key of segment s2"
@@ -41,7 +42,8 @@ def is_refused(newcomer: Gateway, by: Gateway) -> bool:
 
 def copy_size(site: Cluster, name: str) -> int:
     """Files are filled with zeros ahead of their records."""
-    return sum(len(file.read_bytes().rstrip(b"\0")) for file in site.dir.with_name(name).glob("journal/*.records"))
+    files = site.dir.with_name(name).glob("journal/*.records")
+    return sum(len(file.read_bytes().rstrip(b"\0")) for file in files)
 
 
 def await_problem(site: Cluster, words: str) -> None:
@@ -71,8 +73,8 @@ def test_another_key_under_the_segments_name_does_not_pass(cleanup: ExitStack, c
     assert is_refused(host(cleanup, other, "second", "s1", "--name", "g"), by=first)
 
 
-def test_a_gateway_gains_a_segment_once_each_host_with_a_copy_has_its_key(cleanup: ExitStack, clusters: Clusters,
-                                                                          broker: Broker) -> None:
+def test_a_gateway_gains_a_segment_once_each_host_with_a_copy_has_its_key(
+        cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
     site = clusters.up(CAMPUS, "--replicas", 1)
     other = without_second_key(site)
     inputs = "--name", "g", "--mqtt", broker.url, "--topic", "site/#", "--mqtt-client-id", "g"
@@ -89,6 +91,21 @@ def test_a_gateway_gains_a_segment_once_each_host_with_a_copy_has_its_key(cleanu
     wait_until(lambda: takes(second, "y"), "the segment to be served")
     wait_until(lambda: 7 in values(site, "y"), "the broker's reading")
     assert "serving\n" not in second.log_file.read_text().partition("with a second copy")[2]
+
+
+def test_an_edit_that_adds_a_segment_costs_no_copy_while_a_host_lacks_its_key(cleanup: ExitStack,
+                                                                              clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s1": ["x"]}), "--replicas", 1)
+    other = other_machine(site)
+    first = host(cleanup, site, "first", "s*", "--name", "g").ready()
+    host(cleanup, other, "second", "s*", "--name", "g")
+    first.logged("with a second copy")
+    apply(site, CAMPUS)
+    await_problem(site, "does not serve the segment s2 yet")
+    put(first, x=1)
+    install_second_key(site, other)
+    wait_until(lambda: takes(first, "y"), "the segment to be served")
+    assert not re.search(ALONE_AGAIN, first.log_file.read_text())
 
 
 def test_a_standby_passes_on_no_reading_whose_key_its_primary_lacks(cleanup: ExitStack,
@@ -119,13 +136,12 @@ def test_a_member_with_a_replaced_key_gets_nothing_more_until_it_has_the_new_one
     first.logged(ALONE_AGAIN + ".*with a second copy")
 
 
-def test_a_host_goes_on_through_a_restart_between_two_installs(cleanup: ExitStack, clusters: Clusters) -> None:
+def test_intake_survives_a_restart_between_two_installs(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(CAMPUS, "--replicas", 1)
     behind = other_machine(site)
-    first = Gateway(cleanup, behind, *HTTP, "--name", "g", "--spool", site.dir.with_name("first"), name="first",
-                    segment="s*").fully_ready()
-    Gateway(cleanup, site, "--reserve", "--name", "g", "--spool", site.dir.with_name("reserve"), name="reserve",
-            segment="s*")
+    first = host(cleanup, behind, "first", "s*", "--name", "g").fully_ready()
+    Gateway(cleanup, site, "--reserve", "--name", "g", "--spool", site.dir.with_name("reserve"),
+            name="reserve", segment="s*")
     first.logged("with a second copy")
     end(first)
     site.run("rotate", "s2")

@@ -1,0 +1,30 @@
+# Rounds stay open for writers that back off
+
+## The problem
+
+After a 503 the gateway waited 15 s for senders. Telegraf waits up to 60 s, so 322 of 961 readings counted after an outage of 15 minutes. And `Retry-After: 1`
+made InfluxDB's client libraries use up their five retries in 6 s. Two fault scripts showed these.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Seal nothing for 3 minutes after any 503. | Right, but each failover delays finality by 3 minutes for the whole campus, though the writers are back within seconds. |
+| The same after every restart and takeover, with nothing stored. | Worse still. |
+| End the wait at the next write that is taken. | Another writer would end it. |
+| End it at the next write of the same sensor. | The client libraries send newer batches ahead of a retry. |
+| End it when the refused reading is in the spool. | A write can be stored and still get 503, and its writer then backs off with a growing buffer. |
+| End it when the refused write's oldest reading comes again. | Chosen. That shows the very writer, with no guess. |
+
+The last alone makes a script that never retries cost 3 minutes. A write that was refused only once, and whose sensor has since been written, is therefore
+awaited only for a first retry: the lateness, and at least 15 s. That is the one assumption, and at the default lateness it changes nothing. It is wrong for a
+client that sends newer values ahead, whose later retries all met a closed port, at a gateway whose lateness is shorter than its back-off.
+
+## What I had missed at first
+
+- A host that is confirming or has no primary cannot write to a journal. It keeps its refusals in a file, and passes them on once it serves or follows.
+- Repeats of held values fill rounds, and full rounds are sealed at once. The wait has to stop that too.
+- The HTTP server has 503s of its own, before the body is read. Those are awaited without a name, for the whole time.
+- A write for a segment with no lease can be refused for days while others are taken. Its wait ends after `outage_s`.
+
+The note is written within 0.3 s of the answer, and not before it. A crash in that time loses only a first refusal, whose retry the 15 s after a start cover.
