@@ -57,6 +57,7 @@ class Blocks {
     const bool is_taken = store_->append(entry, [&](store::Batch& batch) {
       add_partials(batch, applied);
       std::vector<Repeat> repeats;
+      repeats.reserve(applied.repeats.size());
       for (const auto& [sensor, rounds, steps] : applied.repeats) repeats.push_back({sensor, rounds, steps});
       if (!repeats.empty()) add_repeats(batch, repeats, campus);
     });

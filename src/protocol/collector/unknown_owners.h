@@ -6,6 +6,18 @@
 
 namespace grove {
 
+// The rounds whose owners one restore or override has made unknown.
+struct OwnersLoss {
+  RoundRange rounds;  // They may grow while it is open.
+  RoundSet vouched;
+  // If the lost log was read: where each of its edits took effect that has yet to come back.
+  std::vector<Round> lost_edits;
+  bool is_open = true;
+  bool is_alone = true;  // It did not begin while an earlier one was open.
+
+  GROVE_FIELDS(rounds, vouched, lost_edits, is_open, is_alone)
+};
+
 // Works out from the log which rounds have unknown owners. A restore may lose edits, so the rounds from the
 // backup on are in doubt. The doubt goes on until the operator puts tokens in force again, which says that
 // the campus is right. It then ends with the restore, or with the last change of tags since.
@@ -25,16 +37,7 @@ class UnknownOwners {
   void require_edits_back(const Campus& campus, const Campus& installed) const;
 
  private:
-  struct Loss {
-    RoundRange rounds;  // They may grow while it is open.
-    RoundSet vouched;
-    // If the lost log was read: where each of its edits took effect that has yet to come back.
-    std::vector<Round> lost_edits;
-    bool is_open = true;
-    bool is_alone = true;  // It did not begin while an earlier one was open.
-
-    GROVE_FIELDS(rounds, vouched, lost_edits, is_open, is_alone)
-  };
+  using Loss = OwnersLoss;
 
   // Whether the campus may still be that of the backup, for all that the operator has said.
   bool is_unsettled() const { return last_ && last_->is_open && !last_->vouched.contains(unsettled_end); }
