@@ -31,7 +31,8 @@ SensorLabels::SensorLabels(const Timeline& timeline, std::string name)
     for (SensorId id = change.first; id < change.end; ++id)
       changes_.push_back({id, change.version, change.former});
   }
-  std::ranges::stable_sort(changes_, {}, &Change::sensor);
+  std::ranges::sort(changes_, {},
+                    [](const Change& change) { return std::pair(change.sensor, change.version); });
 }
 
 std::span<const SensorLabels::Change> SensorLabels::changes_of(SensorId id) const {
