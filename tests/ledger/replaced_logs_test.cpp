@@ -21,6 +21,14 @@ struct ReplacedLogsTest : ::testing::Test, testing::LedgerRig {
   }
 
   LostLog note() const { return logs.note_for(backup.ledger, backup_end, *ledger.campus()); }
+  // For the sensor 4, which has been regrouped as 6.
+  void expect_offer_to_reopen_no_row(PlainJournal& journal) {
+    const SeriesId series = ledger.campus()->sensors[6].series;
+    const Round complete = ledger.complete_below().at(series);
+    ASSERT_EQ(complete, 20);
+    ASSERT_TRUE(journal.want(sensor_range(5, 7)).tell().offer);
+    EXPECT_EQ(ledger.complete_below().at(series), complete);
+  }
 
   static constexpr LogPosition backup_end{1, 10};
   static constexpr LogPosition lost_end{1, 20};
@@ -67,11 +75,19 @@ TEST_F(ReplacedLogsTest, AnOfferForASensorThatWasRegroupedMeanwhileReopensNoComp
   gateway->tell();
   pass(RollCall::duration);
   retire_unheard();
-  const SeriesId series = ledger.campus()->sensors[6].series;
-  const Round complete = ledger.complete_below().at(series);
-  ASSERT_GT(complete, 0);
-  ASSERT_TRUE(gateway->want(sensor_range(5, 7)).tell().offer);
-  EXPECT_GE(ledger.complete_below().at(series), complete);
+  expect_offer_to_reopen_no_row(*gateway);
+}
+
+TEST_F(ReplacedLogsTest, NorDoesOneAfterTheSeatOfItsFormerIdHasComeBackAndEnded) {
+  commit(ledger.retirement_of(downstairs));
+  restore_on_same_disks(backup.checkpoint());
+  edit([](Campus& next) { testing::renumber(next, 4, 1); }, 7);
+  gateway->want({}).end(1, 5).tell();
+  ASSERT_TRUE(report(gateway->attach(1), {0, 5}));
+  gateway->mark_delivered(1).tell();
+  pass(RollCall::duration);
+  PlainJournal successor(*this, 2, 1);
+  expect_offer_to_reopen_no_row(successor);
 }
 
 }  // namespace

@@ -92,5 +92,49 @@ TEST_F(ConvertedLeasesTest, ItsSuccessorGetsNoRoundsThatTheOldLeaseHasFilled) {
   EXPECT_GE(answer.offer->seats.find(0)->rounds.first, 20);
 }
 
+// The lost log had its rows up to 30, where a successor began. It had passed 35 when it heard of that.
+struct ConvertedRemnants : ConvertedLeasesTest {
+  ConvertedRemnants() {
+    unseated_backup = checkpoint();
+    show(retired, 1);
+    retire_unheard();
+    pass(RollCall::duration);
+    seated_backup = checkpoint();
+    report(retired.attach(1), {20, 30});
+    commit(ledger.retirement_of(sensors));
+    successor.serve(2, sensors);
+    retired.want({}).end(1, 35).tell();
+  }
+
+  void expect_it_to_fill_its_rounds(bool reports_first) {
+    if (reports_first) retired.tell();
+    successor.tell();
+    retire_unheard();
+    const LeaseStanding standing = retired.tell().leases.at(0);
+    ASSERT_EQ(standing.state, LeaseStanding::State::open);
+    EXPECT_EQ(standing.closed_below, 5);
+    EXPECT_EQ(standing.seats.find(0)->rounds.end, 30);
+    EXPECT_FALSE(report(retired.attach(1), {19, 20})) << "no cell counts twice";
+    EXPECT_TRUE(report(retired.attach(1), {20, 30}));
+  }
+
+  PlainJournal retired{*this, 1, 0};
+  PlainJournal successor{*this, 2, 0};
+  Bytes unseated_backup;
+  Bytes seated_backup;
+};
+
+TEST_F(ConvertedRemnants, ARetiredGatewayDeliversAgainWhetherOrNotTheBackupHasItsSeats) {
+  const Bytes lost = checkpoint();
+  for (const bool has_seats : {true, false}) {
+    for (const bool reports_first : {true, false}) {
+      SCOPED_TRACE(::testing::Message() << has_seats << reports_first);
+      load(lost);
+      restore_on_same_disks(has_seats ? seated_backup : unseated_backup);
+      expect_it_to_fill_its_rounds(reports_first);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace grove

@@ -73,6 +73,25 @@ const Lease& Leases::seat_converted(SeatedLease terms, JournalId journal, const 
   return lease;
 }
 
+bool Leases::has_ended_unseated(const SeatedLease& terms, SegmentId segment,
+                                const Frontiers& frontiers) const {
+  const Lease* const lease = find(terms.token);
+  return terms.is_converted() && lease != nullptr && !lease->seating && lease->binding &&
+         lease->state == LeaseState::released && lease->segment == segment &&
+         lease->sensors == terms.seats.sensors() && lease->seal.below >= frontiers.final_below();
+}
+
+const Lease& Leases::seat_ended(const SeatedLease& terms, JournalId journal, const Context& context) {
+  const Lease former = std::move(ended_.extract(terms.token).mapped());
+  RoundSet rows({0, former.end_frontier});
+  for (const RoundRange hole : former.late) rows.remove(hole);
+  Lease& lease = *find(seat(terms, journal, former.segment, context).token);
+  lease.seating->rows.add_all(rows);
+  lease.supplements = former.supplements;
+  lease.seal = {std::max(lease.seal.below, former.seal.below), true};
+  return lease;
+}
+
 void Leases::end_converted_predecessors(const SeatedLease& terms, SegmentId segment, const Context& context) {
   terms.seats.for_each([&](SensorId sensor, const Seat&) {
     context.namesakes.for_all(sensor, [&](SensorId id) {

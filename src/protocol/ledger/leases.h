@@ -70,6 +70,9 @@ class Leases {
   bool awaits_seats(const SeatedLease& terms, SegmentId segment) const;
   // It goes on from the rows and supplements that the log has.
   const Lease& seat_converted(SeatedLease terms, JournalId journal, const Context& context);
+  // The same two for one that has been ended while its journal was retired.
+  bool has_ended_unseated(const SeatedLease& terms, SegmentId segment, const Frontiers& frontiers) const;
+  const Lease& seat_ended(const SeatedLease& terms, JournalId journal, const Context& context);
   // A journal has these sensors under another lease, so no journal will show those leases' tokens.
   void end_converted_predecessors(const SeatedLease& terms, SegmentId segment, const Context& context);
   // The first round that an old lease has left open, unless another source has had the sensor since.

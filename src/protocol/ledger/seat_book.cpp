@@ -184,7 +184,7 @@ SeatAnswer SeatBook::answer(const SeatReport& report, SegmentId segment, const V
       continue;
     }
     answer.leases.push_back(standing_of(*lease, view.frontiers));
-    if (lease->binds() && named.has_ended() && !named.is_converted() &&
+    if (lease->binds() && named.has_ended() && (account.is_retired || !named.is_converted()) &&
         named.order.history < view.roll_call.history())
       answer.leases.back().seats = lease->seating->seats;
     if (named.is_converted())

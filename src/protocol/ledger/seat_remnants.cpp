@@ -3,6 +3,20 @@
 #include "protocol/ledger/seat_book.h"
 
 namespace grove {
+namespace {
+
+// What the log may have of a lease that it has no seats of.
+Seat logged_part(SensorId sensor, const Seat& told, bool is_converted, const SeatBook::View& view) {
+  Seat seat{{told.rounds.first, told.rounds.first}, told.taken};
+  if (!is_converted) return seat;
+  SensorSet alone;
+  alone.append(sensor);
+  for (const OldLease& old : view.leases.old_leases_of(alone, view.campus, view.namesakes))
+    seat.rounds.end = std::max(seat.rounds.end, old.rows.end());
+  return seat;
+}
+
+}  // namespace
 
 void SeatBook::retire_again(Key key, const Context& context) {
   if (accounts_.at(key).is_retired) return;
@@ -29,6 +43,8 @@ bool SeatBook::must_remnant_wait(Key key, const SeatedLease& terms, const Contex
     context.roll_call.await_edit(context.of_leases.open_from);
     return true;
   }
+  // A backup of an earlier release has its lease without seats, and that would pass for a sender's.
+  context.leases.end_converted_predecessors(terms, key.segment, context.of_leases);
   bool waits = !terms.has_ended() || !due_.empty() || view.roll_call.awaits_edit();
   const auto may_follow = [&](Key other, const Account& account) {
     const auto remnant = with_remnants_.find(other);
@@ -67,15 +83,16 @@ void SeatBook::revive(Key key, SeatedLease terms, const Context& context) {
   const View& view = context.view;
   Account& account = accounts_.at(key);
   const Lease* const known = view.leases.find(terms.token);
-  const bool is_remnant = known == nullptr
+  const bool is_unseated = view.leases.has_ended_unseated(terms, key.segment, view.frontiers);
+  const bool is_remnant = known == nullptr || is_unseated
                               ? terms.order > account.last_learned && terms.token != 0 && !terms.seats.empty()
                               : may_revive(*known, view) && known->seating->journal == key.journal &&
                                     known->sensors == terms.seats.sensors();
-  if (!is_remnant || terms.is_converted() || terms.order.history >= view.roll_call.history()) return;
+  if (!is_remnant || terms.order.history >= view.roll_call.history()) return;
 
   std::exchange(terms.seats, {}).for_each([&](SensorId id, const Seat& told) {
-    Seat seat = known != nullptr ? *known->seating->seats.find(id)
-                                 : Seat{{told.rounds.first, told.rounds.first}, told.taken};
+    Seat seat = known != nullptr && known->seating ? *known->seating->seats.find(id)
+                                                   : logged_part(id, told, terms.is_converted(), view);
     if (told.rounds.end > seat.rounds.end) {
       take_from_senders(id, context);
       seat.rounds.end = std::min(told.rounds.end, end_of_room(key.journal, id, seat, view));
@@ -83,6 +100,8 @@ void SeatBook::revive(Key key, SeatedLease terms, const Context& context) {
     terms.seats.append(id, seat);
   });
   if (known == nullptr) return seat_replayed(key, std::move(terms), context);
+  if (is_unseated)
+    return enter(account, context.leases.seat_ended(terms, key.journal, context.of_leases), context);
   const Revision last_learned = account.last_learned;
   enter(account, context.leases.reopen(terms), context);
   account.last_learned = last_learned;

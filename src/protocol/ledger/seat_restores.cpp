@@ -58,6 +58,9 @@ void SeatBook::recall(const LostLog& lost, const Context& context) {
         newest->second = std::max(newest->second, was.last_learned);
       if (was.holds_rounds) returned_.insert(key);
       is_awaited = was.holds_rounds && with_remnants_.contains(key);
+      // One that has not returned has the roll call to do so, even if the backup knows no gateway.
+      if (!is_awaited && with_remnants_.contains(key) && was.last_learned != Revision{})
+        context.roll_call.hold_rounds(context.of_leases.open_from);
     }
     if (!is_awaited) continue;
     awaited_.insert(key);
