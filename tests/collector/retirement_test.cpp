@@ -59,6 +59,18 @@ TEST_F(RetirementTest, ACopyThatIsKeptIsNotRetiredThroughItsOffer) {
   EXPECT_THAT(decide().journals, IsEmpty());
 }
 
+TEST_F(RetirementTest, ASilentSurvivorThatARestoreHasStruckOffDoesNotPreventIt) {
+  wait_as("a", {"a", "b"});
+  commit(Survivor{1, "a", ledger.standstill_of(1)});
+  LostLog lost = ledger.as_lost();
+  lost.journals.at(1).hosts.clear();
+  restore(checkpoint());
+  commit(lost);
+  pass(RollCall::duration);
+  EXPECT_THAT(decide().kept, IsEmpty());
+  EXPECT_THAT(decide().journals, ElementsAre(1));
+}
+
 TEST_F(RetirementTest, ACopyIsKeptBesideAGatewayThatServesTheSameSegment) {
   PlainJournal(*this, 2, 0).serve(2, sensor_range(2, 4));
   board.note_alive(2, second);

@@ -25,6 +25,30 @@ TEST(Host, KeepsTheHoldsOfAJournalToWhichItOnceGaveWay) {
   EXPECT_TRUE(host.admission().holds.timeline_of(0)->is_live());
 }
 
+TEST(Host, AMemberWhosePartnerIsAwayLeavesIfItsJournalHasNoSeat) {
+  for (const bool has_seat : {false, true}) {
+    GatewayRig rig;
+    if (has_seat) rig.settle(0);
+    Host& host = *rig.host;
+    host.step_down();
+    host.set_role({.members = 2, .is_member = true}, rig.now().steady);
+    host.hand_over();
+    for (int turn = 0; turn < 200; ++turn, rig.elapsed += second) rig.answer_host();
+    EXPECT_EQ(host.has_left(rig.now()), !has_seat);
+  }
+}
+
+TEST(Host, RemindsTheCollectorOfItsRetirement) {
+  GatewayRig rig;
+  rig.settle(0);
+  Host& host = *rig.host;
+  rig.collector.commit(rig.collector.ledger.retirement_of(rig.spool().accounts().at(0).wanted));
+  rig.exchange(0);
+  host.membership.ask_again();
+  host.review(rig.now());
+  EXPECT_TRUE(host.membership.question().value().report.was_retired);
+}
+
 TEST(Membership, AHostThatWasFreeBeforeARestoreKeepsItsJournal) {
   for (const bool is_restored : {false, true}) {
     HostRecord record;

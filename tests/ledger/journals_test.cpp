@@ -28,6 +28,15 @@ struct JournalsTest : ::testing::Test, testing::LedgerRig {
     load(before);
     return journal;
   }
+  // Returns the report of that second member.
+  HostReport add_member_b() {
+    HostReport member{1, 7, "east", 1, {"b"}};
+    send(member);
+    primary.roster.wanted = {"a", "b"};
+    member.roster.roster = primary.roster.roster = send(primary).roster.value().roster;
+    primary.roster.wanted.clear();
+    return member;
+  }
   std::vector<std::string> hosts() const {
     std::vector<std::string> names;
     for (const journal::HostEntry& host : ledger.journals().all().at(1).hosts) names.push_back(host.name);
@@ -74,10 +83,7 @@ TEST_F(JournalsTest, AHostLeavesARetiredOneOnlyOnceNothingDependsOnItsCopy) {
 }
 
 TEST_F(JournalsTest, ARetiredPrimaryThatWaitsForItsPartnerGoesOnAlone) {
-  send({1, 7, "east", 1, {"b"}});
-  primary.roster.wanted = {"a", "b"};
-  primary.roster.roster = send(primary).roster.value().roster;
-  primary.roster.wanted.clear();
+  add_member_b();
   journal.serve(1, sensor_range(4, 6));
   commit(ledger.retirement_of(sensor_range(4, 6)));
   primary.is_doubtful = true;
@@ -181,6 +187,51 @@ TEST_F(JournalsTest, OneThatItsLastMemberHasLeftGetsNoOfferAndNoHost) {
   ASSERT_EQ(send(primary).journal, 2);
   EXPECT_FALSE(journal.want(sensor_range(4, 6)).tell().offer);
   EXPECT_EQ(journal_for("east", 1), 2);
+}
+
+TEST_F(JournalsTest, OneThatItsPrimaryHasLeftIsNotLeftToAMemberWhoseDiskMayBeOld) {
+  HostReport member = add_member_b();
+  pass(10 * second);
+  send({0, 2, "east", 1, {"c"}});
+  primary.is_free = true;
+  ASSERT_EQ(send(primary).journal, 2);
+  EXPECT_FALSE(send(member).roster.value().roster.has("b"));
+  member.is_free = true;
+  EXPECT_EQ(send(member).journal, 2);
+}
+
+TEST_F(JournalsTest, AWaitingMemberMayLeaveOnlyOneThatHoldsNoRounds) {
+  HostReport member = add_member_b();
+  member.is_doubtful = true;
+  EXPECT_TRUE(send(member).is_idle);
+  const Bytes idle = checkpoint();
+  member.gone = {"b"};
+  EXPECT_THAT(send(member).roster.value().roster.names(), ElementsAre("a"));
+
+  load(idle);
+  journal.want(sensor_range(4, 6)).tell();
+  EXPECT_FALSE(send(member).is_idle);
+  EXPECT_THAT(send(member).roster.value().roster.names(), ElementsAre("a", "b"));
+
+  restore(idle);
+  EXPECT_FALSE(send(member).is_idle) << "the backup may lack its leases";
+}
+
+TEST_F(JournalsTest, AHostBeginsANewOneThoughARestoreHasUndoneItsRetirement) {
+  pass(10 * second);
+  restore(checkpoint());
+  primary.is_free = true;
+  ASSERT_EQ(send(primary).journal, 1);
+  primary.was_retired = true;
+  EXPECT_EQ(send(primary).journal, 9);
+}
+
+TEST_F(JournalsTest, ACopyThatWasPutAsideIsNotTakenForAnOldDisk) {
+  journal.serve(1, sensor_range(4, 6));
+  restore(checkpoint());
+  const SeatReport first_report{1, {0, former_copys_roster}, journal.told.serial - 1};
+  const GatewayAnswer answer = std::get<GatewayAnswer>(commit(GatewayReport{1, first_report}));
+  EXPECT_EQ(std::get<SeatAnswer>(answer.content).serial, first_report.serial);
 }
 
 TEST_F(JournalsTest, TheRollCallLastsWhileAMemberOfAnUnknownOneWaitsForItsPartner) {

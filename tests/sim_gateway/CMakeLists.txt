@@ -8,6 +8,7 @@ link_libraries(grove_sim_gateway)
 add_executable(grove-sim-gateway main.cpp)
 add_test(NAME sim_gateway COMMAND grove-sim-gateway 1 1000)
 add_test(NAME sim_gateway_plain COMMAND grove-sim-gateway 1000000001 1000)
+add_test(NAME sim_gateway_restores COMMAND grove-sim-gateway 2000000001 1000)
 
 set(surplus "a result is not made of|two readings of one cell")
 set(loss "an acknowledged reading is")

@@ -495,6 +495,7 @@ void Host::review_question(Instant now) {
       .is_free = is_free(now),
       .is_doubtful = awaits_partner || (membership.is_retired() && !role_.is_current && !role_.is_following)};
   own.copy_end = role_.copy_end;
+  own.was_retired = was_retired_;
   if (!is_leaving_) own.reach = role_.reach;
   for (const auto& [host, since] : absent_since_) {
     if (role_.is_current && now.steady - since > journal::spare_memory) own.gone.push_back(host);
@@ -537,7 +538,7 @@ bool Host::has_finished(Instant now) const {
   if (!is_leaving_) return is_parting_ && !role_.is_member && (role_.has_caught_up || finished_at_ != never);
   // A spare may have become a member since it was alone, and would wait for this copy.
   if (leads_ && role_.members > 1 && !membership.is_retired()) return false;
-  return leads_ ? has_left_no_seat(now.steady) : !role_.is_member;
+  return leads_ ? has_left_no_seat(now.steady) : !role_.is_member || membership.waits_in_vain();
 }
 
 bool Host::has_left(Instant now) const {

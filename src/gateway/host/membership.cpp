@@ -36,6 +36,9 @@ void Membership::ask(const journal::RosterRequest& request) {
 bool Membership::review(HostReport own, bool is_urgent, Micros now) {
   own.is_free |= record_.journal == 0;
   if (!own.is_free) free_since_ = 0;
+  if (!own.is_doubtful) waits_since_ = 0;
+  if (own.is_doubtful && waits_since_ == 0) waits_since_ = last_number_ + 1;
+  waits_in_vain_ &= own.is_doubtful;
   const bool says_goodbye = std::ranges::count(own.gone, record_.name) > 0;
   if (!says_goodbye) goodbye_number_ = 0;
   if (says_goodbye && goodbye_number_ == 0) {
@@ -98,6 +101,7 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   leased_segments_.insert(answer.leased_segments.begin(), answer.leased_segments.end());
   has_elder_ = answer.has_elder;
   is_unsure_ = answer.is_unsure;
+  waits_in_vain_ = answer.is_idle && waits_since_ != 0 && number >= waits_since_;
   record_.others = answer.hosts;
   std::erase_if(record_.others, [&](const journal::HostEntry& host) { return host.name == record_.name; });
   if (answer.roster) answers_.push_back(*answer.roster);

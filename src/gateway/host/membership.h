@@ -43,6 +43,8 @@ class Membership {
   HistoryId history() const { return history_; }
   void note_history(HistoryId history) { history_ = history; }
   bool has_elder() const { return has_elder_; }
+  // It waits for another host, and has heard since then that no reading depends on its copy.
+  bool waits_in_vain() const { return waits_in_vain_; }
 
   // It has been away for so long, or `never` if that is not known. A retirement may have fitted into that.
   void doubt(Micros now, Micros absence = 0);
@@ -100,6 +102,7 @@ class Membership {
   bool has_elder_ = false;
   bool is_unsure_ = false;
   bool has_partner_ = false;
+  bool waits_in_vain_ = false;
   std::set<RetiredPart> predecessors_;
   std::set<SegmentId> given_up_;
   std::set<SegmentId> leased_segments_;
@@ -117,7 +120,8 @@ class Membership {
   std::optional<Question> question_;
   std::uint64_t last_number_ = 0;
   std::uint64_t last_answered_ = 0;
-  std::uint64_t free_since_ = 0;  // The number from which every question has said that it is free, or 0.
+  std::uint64_t free_since_ = 0;   // The number from which every question has said that it is free, or 0.
+  std::uint64_t waits_since_ = 0;  // Likewise, that it waits for another host.
   Micros asked_at_ = 0;
   Micros unanswered_since_ = never;
   std::optional<Micros> heard_at_;

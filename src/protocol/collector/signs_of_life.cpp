@@ -85,6 +85,8 @@ std::optional<KeepCopy> WaitingMembers::survivors_of(JournalId journal, const Le
   const Journals::Entry& entry = ledger.journals().all().at(journal);
   Micros memory = waiting_memory;
   const auto is_silent = [&](const journal::HostName& host) {
+    // Only a listed host can be kept, and a restore may have struck it off.
+    if (std::ranges::count(entry.hosts, host, &journal::HostEntry::name) == 0) return true;
     // One that has been heard to outlast the others is kept however long it is silent. That changes the
     // roster, so the next retirement can give it up.
     if (memory == last_copys_memory && ledger.has_survivor(journal, host)) return false;

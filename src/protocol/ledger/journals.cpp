@@ -37,6 +37,15 @@ void strike_off(Journals::Entry& entry, const journal::HostName& name, HistoryId
   if (std::erase(members, name) > 0 && members.size() == 1) entry.keeper.give_up_all_but(members, history);
 }
 
+// A primary leaves only a journal that holds no rounds. That ends with it, since the other member's disk may
+// have gone back unnoticed.
+void let_leave(Journals::Entry& entry, const HostReport& report, HistoryId history) {
+  const journal::Roster& roster = entry.keeper.roster();
+  if (report.is_primary && roster.members.size() > 1 && roster.has(report.host.name))
+    entry.keeper.give_up_all_but({report.host.name}, history);
+  strike_off(entry, report.host.name, history);
+}
+
 // It is of a lost history, and no host with a copy has shown up. An empty host that began it again would
 // overwrite those.
 bool lacks_copy(const Journals::Entry& entry, const HostReport& report, HistoryId history) {
@@ -148,7 +157,7 @@ JournalId Journals::journal_for(const HostReport& report, SegmentId segment, con
       if (is_of_gateway(entry, report) && is_in_use(key.journal) && !has_left) return key.journal;
     }
   }
-  const bool can_go_on = own != entries_.end() && !seats.is_retired(report.journal) &&
+  const bool can_go_on = own != entries_.end() && !seats.is_retired(report.journal) && !report.was_retired &&
                          own->second.keeper.roster().has(report.host.name);
   return can_go_on ? report.journal : report.proposal;
 }
@@ -182,6 +191,11 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
         (report.is_doubtful && roster.members.size() > 1) || roster.revision.history != history;
     if (answer.is_retired && waits && roster.has(report.host.name))
       entry.keeper.give_up_all_but({report.host.name}, history);
+    const bool says_goodbye = std::ranges::count(report.gone, report.host.name) > 0;
+    // It has given up waiting for its partner, which must not wait for it in turn.
+    if (says_goodbye && report.is_doubtful && !report.is_primary && roster.revision.history == history &&
+        !seats.holds_rounds(journal))
+      strike_off(entry, report.host.name, history);
     const bool was_member = roster.has(report.host.name);
     const bool had_two = roster.members.size() > 1;
     journal::RosterRequest request = grantable(entry, report);
@@ -190,7 +204,6 @@ HostAnswer Journals::update(Entry& entry, JournalId journal, const HostReport& r
     // With all of the lost log, the keeper has the newest roster, and no spare can know of another.
     request.knows_roster |= had_two && seats.knows_lost_log();
     answer.roster = entry.keeper.take(request, history);
-    const bool says_goodbye = std::ranges::count(report.gone, report.host.name) > 0;
     entry.has_lost_copy = (entry.has_lost_copy || had_two) && roster.members.size() == 1 && !says_goodbye;
     if (report.is_primary)
       std::tie(entry.gateway, entry.sensors_digest) = std::tie(report.gateway, report.sensors_digest);
@@ -227,7 +240,7 @@ HostAnswer Journals::take(const HostReport& report, SegmentId segment, SeatBook&
   if (journal == 0) return {};
   if (const auto former = entries_.find(report.journal);
       journal != report.journal && former != entries_.end())
-    strike_off(former->second, report.host.name, history);
+    let_leave(former->second, report, history);
   if (const auto partner = departed_host(report, segment, seats, history))
     strike_off(entries_.at(report.journal), *partner, history);
   // It may have missed an answer that sent it to another journal, whose member would wait for it.

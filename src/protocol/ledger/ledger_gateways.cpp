@@ -135,6 +135,9 @@ GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micro
         content.leased_segments.insert(segment);
     }
   }
+  content.is_idle = content.roster && content.roster->roster.revision.history == roll_call_.history() &&
+                    !seats_.holds_rounds(content.journal) && !roll_call_.is_open() &&
+                    !seats_.awaits_gateways();
   content.is_unsure = seats_.is_unsure(content.journal);
   // After a restore, the elder may be one that is long gone.
   content.has_elder = content.roster && seats_.awaited().empty() &&
@@ -151,6 +154,8 @@ GatewayAnswer Ledger::answer(const SeatReport& report, SegmentId segment, Micros
       dismissal.leases.push_back({lease.token, LeaseStanding::State::delivered});
     return {news(unix_time), std::move(dismissal)};
   }
+  // Another copy may have gone on without a former one, which is no sign of an old disk.
+  if (report.pass.is_of_former_copy()) return {news(unix_time), SeatAnswer{report.serial}};
   const auto account = seats_.accounts().find({segment, report.journal});
   return {news(unix_time), SeatAnswer{account == seats_.accounts().end() ? 0 : account->second.serial}};
 }

@@ -62,7 +62,8 @@ struct HostReport {
   std::vector<journal::HostName> gone;  // Spares that are to be struck off, perhaps itself.
   std::set<RetiredPart> predecessors;   // As answers have named them.
   journal::Position copy_end;
-  CopyReach reach;  // Empty unless it is a spare that has lost its primary.
+  CopyReach reach;           // Empty unless it is a spare that has lost its primary.
+  bool was_retired = false;  // It has heard that of its journal, which a restore may have undone.
 
   // A primary also does if it needs another roster, and a member has not confirmed this one since a restore.
   bool waits_for_host() const {
@@ -71,7 +72,7 @@ struct HostReport {
   }
 
   GROVE_FIELDS(journal, proposal, gateway, sensors_digest, host, roster, is_primary, is_free, is_doubtful,
-               gone, predecessors, copy_end, reach)
+               gone, predecessors, copy_end, reach, was_retired)
 };
 
 // By sensor: the values of writes without timestamps whose answers may have been lost. 0 stands for any,
@@ -171,9 +172,10 @@ struct HostAnswer {
   bool is_unsure = false;  // Since a restore, only a person can tell that it was not retired or outdated.
   std::set<SegmentId> given_up;         // If it is retired: where the log takes nothing more of it.
   std::set<SegmentId> leased_segments;  // Where it has had a lease, or has an offer.
+  bool is_idle = false;  // It has no seat and no offer, and the log has all that it has acknowledged.
 
   GROVE_FIELDS(journal, is_retired, hosts, roster, open_leases, has_elder, predecessors, is_unsure, given_up,
-               leased_segments)
+               leased_segments, is_idle)
 };
 
 struct SensorsFrom {
