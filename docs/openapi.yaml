@@ -424,16 +424,27 @@ paths:
           in: query
           description: After a restore, the round in which this very version had taken effect.
           schema: {type: integer}
+        - name: dry_run
+          in: query
+          description: Commit nothing, and say which senders' rows the edit would have refused.
+          schema: {type: boolean, default: false}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: Committed.
+          description: Committed, or tried.
           content:
             application/json:
               schema:
                 type: object
-                required: [version, effective_round]
-                properties: {version: {type: integer}, effective_round: {type: integer}}
+                required: [version]
+                properties:
+                  version: {type: integer}
+                  effective_round: {type: integer, description: Unless it is a dry run.}
+                  unsent:
+                    type: object
+                    nullable: true
+                    description: In a dry run, the sensors that get another metric before their sender has sent all its rows, and the earliest time that it lacks.
+                    properties: {sensors: {type: array, items: {type: string}}, since: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/found:
     post:

@@ -1,6 +1,6 @@
 # A sender's rows from before a new unit are refused
 
-**Found by** a model that tested edits. It is open. Nothing is acknowledged or counted wrongly.
+**Found by** a model that tested edits. `grove apply` now stops before such an edit, unless it is forced. Nothing is acknowledged or counted wrongly.
 
 **How it shows.** An edit changes a metric's unit or name. A logger's rows from before it are `refused:already_reported`, though no source has reported those rounds.
 
@@ -17,4 +17,4 @@
 
 The meaning of the verdict in the guarantees now includes these rounds, which is no fix.
 
-**Test.** `test_an_upload_from_before_a_new_unit_counts` is expected to fail.
+**Test.** `test_a_new_unit_waits_for_the_rows_from_before_it`

@@ -30,7 +30,7 @@ void add_apply(CLI::App& grove) {
   apply->add_flag("--delete-results", options->may_delete_results,
                   "Confirm an edit that deletes results: a new or shorter retention_s");
   apply->add_flag("--force", options->force,
-                  "Change a sensor again though its gateway has yet to take up its last edit");
+                  "Change a sensor though its gateway or its sender is behind, which gives up readings");
   apply->footer("Example:\n  grove apply campus.json --dir run --dry-run");
   apply->callback([options, dir] { run_apply(Deployment(*dir), *options); });
 }

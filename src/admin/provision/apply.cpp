@@ -15,6 +15,7 @@
 #include "admin/provision/past_edits.h"
 #include "admin/provision/provision.h"
 #include "admin/provision/rotation.h"
+#include "admin/provision/unsent_rows.h"
 #include "io/net/event_loop.h"
 #include "model/campus/former_settings.h"
 #include "model/campus/removal.h"
@@ -153,15 +154,17 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   if (edited && !deployment.is_lab()) applied.gateway_notes = GatewayPlan(next.campus()).notes();
   const std::optional<std::string> loss = results_deleted_by(current, next.campus());
   // The edits that a restore has undone come back with their own dates.
-  const std::optional<std::string> given_up = edits.was_taken_back() || options.force
-                                                  ? std::nullopt
-                                                  : readings_given_up_by(api, current, next.campus());
+  const bool asks = !edits.was_taken_back() && !options.force;
+  const auto given_up = asks ? readings_given_up_by(api, current, next.campus()) : std::nullopt;
+  const auto unsent = asks ? unsent_rows_refused_by(api, current, next.campus()) : std::nullopt;
   if (options.dry_run) {
     check_removed_segments(api, current, next.campus());
     applied.changes = describe_edit(current, next.campus());
     if (!in_step) applied.changes.emplace_back("this directory catches up with the collector's campus");
     if (loss) applied.changes.push_back(*loss + ". That needs --delete-results");
-    if (given_up) applied.changes.push_back(*given_up + ". That needs --force");
+    for (const std::optional<std::string>& cost : {given_up, unsent}) {
+      if (cost) applied.changes.push_back(*cost + ". That needs --force");
+    }
     return applied;
   }
   if (loss && !options.may_delete_results) {
@@ -169,8 +172,13 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
         fmt::format("{}. Nothing was changed: take a backup, then confirm with --delete-results", *loss));
   }
   if (given_up) {
-    throw UserError(fmt::format(
-        "{}. Nothing was changed: apply it once that gateway is back in touch, or give --force", *given_up));
+    throw UserError(
+        fmt::format("{}. Nothing was changed: apply it once that gateway is back in touch, or give --force",
+                    unsent ? fmt::format("{}. Also, {}", *given_up, *unsent) : *given_up));
+  }
+  if (unsent) {
+    throw UserError(
+        fmt::format("{}. Nothing was changed: send those rows first, or give them up with --force", *unsent));
   }
   issue_keys(deployment, next);
   if (!deployment.is_lab()) note_moved_segments(deployment, current, next.campus());

@@ -38,7 +38,7 @@ struct ApplyOptions {
   std::filesystem::path campus_file;
   bool dry_run = false;
   bool may_delete_results = false;
-  bool force = false;  // It may give up readings that a gateway has yet to take.
+  bool force = false;  // It may give up readings that a gateway has yet to take, or a sender to send.
 };
 
 struct Applied {

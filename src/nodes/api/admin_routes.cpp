@@ -13,8 +13,10 @@
 #include "nodes/api/routes.h"
 #include "nodes/api/sensor_health.h"
 #include "protocol/collector/retirement.h"
+#include "protocol/collector/unsent_rounds.h"
 #include "protocol/consensus/replica_status.h"
 #include "protocol/ledger/edit_kinds.h"
+#include "results/row_writer.h"
 
 namespace grove::routes {
 namespace {
@@ -246,15 +248,33 @@ void require_date_for(const Backend& backend, const Campus& present, const Campu
                                    doubt.wait_left / second + 1));
 }
 
+// The rounds that the edit would close on senders, or null. The ledger is copied, so that the edit is tried
+// off the event loop.
+nlohmann::json unsent_rounds(const Backend& backend, const std::shared_ptr<const Campus>& next) {
+  const Ledger ledger =
+      backend.on_loop([](Collector& collector, const ReplicaStatus&) { return collector.ledger(); });
+  const UnsentRounds unsent = rounds_closed_by({next}, ledger, EventLoop::unix_time());
+  if (unsent.sensors.empty()) return nullptr;
+  std::vector<std::string> names;
+  names.reserve(unsent.sensors.size());
+  for (const SensorId id : unsent.sensors) names.push_back(next->sensors[id].name);
+  return {{"sensors", names}, {"since", time_text(ledger.clock().start_of(unsent.first))}};
+}
+
 void apply(const Backend& backend, const Request& request, Response& response) {
   const std::shared_ptr<const Campus> next = campus_in(request.body);
   const SensorId lost_ids = std::min(number_parameter(request, "lost_ids").value_or(0), next->sensors.size());
   const std::optional<Round> lost_round = number_parameter(request, "lost_round");
   if (lost_round >= no_round) throw UserError("lost_round is no round");
+  const bool is_dry_run = flag_parameter(request, "dry_run", false);
   View view = backend.current_view();
   if (next->version == view.campus().version + 1) {
     if (!keeps_ids(view.campus(), *next))
       throw HttpError(409, "this campus is not an edit of the running one");
+    if (is_dry_run) {
+      const nlohmann::json answer = {{"version", next->version}, {"unsent", unsent_rounds(backend, next)}};
+      return response.set_content(answer.dump(), json_type);
+    }
     if (lost_ids == 0) require_date_for(backend, view.campus(), *next);
     make_change(request, [&](const std::stop_source& withdrawal) {
       require_leading(backend.on_loop([next, lost_ids, lost_round, token = withdrawal.get_token()](

@@ -134,6 +134,11 @@ GatewayAnswer ApiClient::report_host(SegmentId segment, const HostReport& report
   return decoded<GatewayAnswer>(in);
 }
 
+json ApiClient::try_edit(const Campus& next_version) {
+  return json::parse(
+      caller_->fetch({"/v1/campus", {{"dry_run", "true"}}, encode_numbered(next_version), long_silence}));
+}
+
 Round ApiClient::apply(const Campus& next_version, std::size_t lost_ids, std::optional<Round> lost_round) {
   QueryParameters query{{"lost_ids", std::to_string(lost_ids)}};
   if (lost_round) query.insert(query.end(), {"lost_round", std::to_string(*lost_round)});

@@ -51,6 +51,8 @@ class ApiClient {
   GatewayAnswer report_host(SegmentId segment, const HostReport& report);
   // Lets empty replicas begin a log. It does nothing to one that they have.
   void found_log();
+  // POST /v1/campus as a dry run. Returns its answer.
+  nlohmann::json try_edit(const Campus& next_version);
   // Returns the first round of `next_version`, from apply_edit, once that is committed. After a restore,
   // `lost_ids` is how many sensor ids the undone edits had, and `lost_round` where this version had begun.
   Round apply(const Campus& next_version, std::size_t lost_ids = 0, std::optional<Round> lost_round = {});

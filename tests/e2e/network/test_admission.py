@@ -187,6 +187,14 @@ def test_rounds_wait_for_a_binding_source_while_it_is_of_another_release(cluster
     assert sorted(row["sum"] for row in site.final_results(0)) == ["2.00", "7.00"]
 
 
+@pytest.mark.parametrize("message_type", [39, 41])
+def test_the_report_of_an_earlier_gateway_is_refused_by_its_version(site: Cluster, message_type: int) -> None:
+    """Such a report began with an empty ticket."""
+    with connect(site, "relays/f1", "segments/bus1") as connection:
+        connection.sendall(bytes([5, message_type, 0, 0, 0, 1]))
+        assert b"different releases" in connection.makefile("rb").read()
+
+
 def test_a_sources_bad_frame_leaves_other_connections_open(site: Cluster) -> None:
     with connect(site, "relays/f1", "segments/bus1") as bystander:
         expect_closed(connect(site, "relays/f1", "segments/bus1"), b"\xff" * 16)

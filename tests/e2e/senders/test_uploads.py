@@ -1,4 +1,5 @@
 """No sender's upload, history or round numbers close the rounds of another's sensors."""
+import json
 import time
 from pathlib import Path
 from typing import Iterable
@@ -11,7 +12,7 @@ from gateway_harness import final_below
 from grove_client import Sender
 from harness import Cluster, wait_until
 from send_streams import stream
-from site_steps import await_round, campus_of, present
+from site_steps import apply, await_round, campus_of, present
 
 BUILDINGS = {"a": ["x"], "b": ["y"]}
 HOUR_S = 3600
@@ -92,6 +93,34 @@ def test_a_stated_replay_waits_for_no_further_upload(clusters: Clusters) -> None
     send_dated(site, "xy")
     site.send([(500, "x", 1), (501, "x", 1)], "--replay")
     wait_until(lambda: final_below(site) > 500, "the replay to be final")
+
+
+def test_a_new_unit_waits_for_the_rows_from_before_it(clusters: Clusters) -> None:
+    site = clusters.up(campus_of(BUILDINGS, 1000), "--replicas", 1)
+    await_round(site, 1)
+    send_dated(site, "xy")
+    await_round(site, 1)
+    taken = int(time.time())
+    await_round(site, 2)
+    edited = campus_of(BUILDINGS, 1000, {"unit": "degF"})
+    site.campus_file.write_text(json.dumps(edited))
+    assert "needs --force" in site.run("apply", site.campus_file, "--dry-run").stdout
+    stopped = site.run("apply", site.campus_file, check=False)
+    assert stopped.returncode == 1 and "sender of x, y" in stopped.stderr
+    assert upload(site, "xy", [taken]) == {"saved"}
+    apply(site, edited, "--force")
+    assert [(row["unit"], row["mean"]) for row in site.results() if row["count"]] == [("degC", 7)] * 4
+
+
+def test_an_edit_that_keeps_those_rows_is_not_held_up(clusters: Clusters) -> None:
+    site = clusters.up(campus_of(BUILDINGS, 1000), "--replicas", 1)
+    await_round(site, 1)
+    send_dated(site, "xy")
+    await_round(site, 1)
+    taken = int(time.time())
+    await_round(site, 2)
+    apply(site, campus_of(BUILDINGS, 1000, {"max": 200}))
+    assert upload(site, "xy", [taken]) == {"saved"}
 
 
 def test_history_goes_file_by_file_with_no_deadline(clusters: Clusters) -> None:
