@@ -40,9 +40,21 @@ TEST_F(AdmissionTest, AReadingWhoseSeatDoesNotComeGetsNoSuccess) {
   elapsed += Admission::stall_time;
   EXPECT_TRUE(admission().can_admit(batch_of("t.0"), now()));
   EXPECT_TRUE(admission().leaves_with_sender(batch_of("t.0")));
-  EXPECT_EQ(offer("t.0", 60), "overloaded");
+  EXPECT_EQ(offer("t.0", 60), "") << "its verdict comes later";
   EXPECT_EQ(last_refusals.count, 1);
+  EXPECT_EQ(last_refusals.kept_count, 1);
   EXPECT_EQ(spool().reading_count(), 0);
+  write(), restart();
+  EXPECT_EQ(settle(0).reading_count(), 1);
+}
+
+TEST_F(AdmissionTest, WritersLeaveRoomForBrokersAmongTheReadingsThatAwaitSeats) {
+  settle(1);
+  Batch batch = batch_of("t.0");
+  batch.offers.resize(Admission::max_waiting, batch.offers.front());
+  EXPECT_EQ(admission().admit(batch, now()).kept_count, Admission::max_waiting / 2);
+  EXPECT_EQ(offer("t.0", 60), "overloaded");
+  EXPECT_TRUE(admission().has_room(now(), Sender::broker));
 }
 
 TEST_F(AdmissionTest, RefusesOnTheSpotWhatCouldNotCount) {

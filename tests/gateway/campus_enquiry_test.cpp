@@ -58,7 +58,7 @@ TEST_F(CampusEnquiryTest, NothingIsSettledWhileTheCollectorHasANewerCampus) {
 
 TEST_F(CampusEnquiryTest, AnEditDuringAFetchMixesNoVersions) {
   settle();
-  enquiry.fetch({3, 5});
+  enquiry.fetch(2, {3, 5});
   for (int piece = 0; piece < 3; ++piece) {
     ASSERT_TRUE(enquiry.review(later));
     ASSERT_TRUE(answer(2, {{3, "old3"}, {5, "old5"}}).empty());
@@ -66,11 +66,15 @@ TEST_F(CampusEnquiryTest, AnEditDuringAFetchMixesNoVersions) {
   std::vector<std::string> slices;
   while (slices.empty() && enquiry.review(later)) slices = answer(3, {{3, "new three"}, {5, "new five"}});
   EXPECT_EQ(slices, (std::vector<std::string>{"new three", "new five"}));
+  enquiry.review(later);
+  answer(3);
+  enquiry.fetch(3, {3, 5});
+  EXPECT_FALSE(enquiry.review(later)) << "no version is fetched twice";
 }
 
 TEST_F(CampusEnquiryTest, ASilentSegmentEndsAFetch) {
   settle();
-  enquiry.fetch({3});
+  enquiry.fetch(2, {3});
   enquiry.review(later);
   ASSERT_TRUE(enquiry.review(2 * later));
   EXPECT_FALSE(enquiry.question().value().piece);

@@ -26,8 +26,8 @@ void CampusEnquiry::note_version_in_use(std::uint32_t version, Micros now) {
   slices_.clear();
 }
 
-void CampusEnquiry::fetch(std::set<SegmentId> segments) {
-  if (!lacking_.empty()) return;
+void CampusEnquiry::fetch(std::uint32_t version, std::set<SegmentId> segments) {
+  if (!lacking_.empty() || version == brought_version_) return;
   lacking_ = std::move(segments);
   slices_.clear();
   fetched_version_ = 0;
@@ -73,6 +73,7 @@ std::vector<std::string> CampusEnquiry::add_piece(SegmentId segment, const Campu
   if ((slices_[segment] += reply.piece).size() >= reply.slice_bytes) lacking_.erase(segment);
   std::vector<std::string> whole;
   if (!lacking_.empty()) return whole;
+  brought_version_ = fetched_version_;
   for (auto& [each, slice] : std::exchange(slices_, {})) whole.push_back(std::move(slice));
   return whole;
 }

@@ -30,8 +30,9 @@ class CampusEnquiry {
   void check_after(Micros time) { wanted_after_ = std::max(wanted_after_, time); }
   // At this time the collector had no newer campus than the one in use.
   Micros checked_at() const { return checked_at_; }
-  // Begins to fetch the slices of these segments, unless it is doing so.
-  void fetch(std::set<SegmentId> segments);
+  // Begins to fetch the slices of these segments, unless it is doing so. A version that it has brought
+  // before, and that the host could not follow, would only load the links again.
+  void fetch(std::uint32_t version, std::set<SegmentId> segments);
 
   // Call it several times a second. True if there is a new question.
   bool review(Micros now);
@@ -54,6 +55,7 @@ class CampusEnquiry {
   std::uint32_t asked_version_ = 0;  // The one that was in use then.
   bool is_due_ = false;
 
+  std::uint32_t brought_version_ = 0;
   // These are of the fetch that is under way.
   std::set<SegmentId> lacking_;
   std::map<SegmentId, std::string> slices_;

@@ -337,7 +337,7 @@ void Host::miss_campus() {
   if (missed_campus() == 0) return;
   std::set<SegmentId> in_reach = segments_;
   std::erase_if(in_reach, [&](SegmentId id) { return detours_.contains(id); });
-  enquiry.fetch(std::move(in_reach));
+  enquiry.fetch(told_version_, std::move(in_reach));
 }
 
 void Host::note_inputs_version(std::uint32_t version, Micros now) {

@@ -86,7 +86,9 @@ std::deque<KeptMessages::Message> KeptMessages::take_all() {
 }
 
 void KeptMessages::refuse_before(Micros steady_time, VerdictReport& report) {
-  while (!messages_.empty() && messages_.front().arrival.steady < steady_time) drop_first();
+  while (!messages_.empty() && messages_.front().arrival.steady < steady_time &&
+         due_.size() < Batch::max_described)
+    drop_first();
   if (due_.empty()) return;
   Batch batch(*table_, 0);
   batch.refused_counts[unknown_kind] = due_.size();

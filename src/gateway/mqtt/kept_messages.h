@@ -50,6 +50,8 @@ class KeptMessages {
   // For another table to read. Add them again afterwards.
   std::deque<Message> take_all();
   // Gives the verdicts of those that arrived before this time, and of those that the limit has pushed out.
+  // One call gives only about as many as a batch would, so that other inputs and the verdicts' readers keep
+  // up.
   void refuse_before(Micros steady_time, VerdictReport& report);
 
  private:

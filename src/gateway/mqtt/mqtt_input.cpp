@@ -57,7 +57,7 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
     } catch (...) {
       context_.fail(std::current_exception());
     }
-    refuse_kept_before(never);
+    while (reader_.kept().owes_verdicts()) refuse_kept_before(never);
     connected_ = false;
     has_left_ = true;
   });

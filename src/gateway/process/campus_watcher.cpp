@@ -137,6 +137,9 @@ void CampusWatcher::look() {
     ::malloc_trim(0);  // A lab's directory has the whole campus.
     installed_.clear();
     if (written->version > own->version) return gateway_.follow(std::move(written));
+    // The relays may have brought this version first, and they bring no segment that is new to the gateway.
+    if (is_owed_ && !std::ranges::includes(own_segments(*own), own_segments(*written)))
+      return gateway_.follow(with_segments_of(*own, *written));
     // Only the collector can tell a restore from a directory that is behind.
     // The journal may have a campus that this host has never stored.
     const fs::path known = fs::exists(fetched_file_) ? fetched_file_ : host_file_;

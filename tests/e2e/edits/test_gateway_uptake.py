@@ -1,5 +1,6 @@
 """`grove apply` waits for the gateways that an edit affects, and stops before it gives up their readings."""
 import json
+import shutil
 from contextlib import ExitStack
 from pathlib import Path
 from subprocess import CompletedProcess
@@ -41,6 +42,19 @@ def test_a_gateway_without_the_api_gets_an_edit_through_its_relays(
     put(gateway, x=1, y=1)
     apply(site, campus_of({"s": ["x", "new", *many], "t": ["y", "moved", "other"]}))
     assert gateway.write(*(f"{name} value=1 {now_ms()}" for name in ("new", "moved", "other"))) == 204
+
+
+def test_a_gateway_without_the_api_gets_a_new_segment_from_its_bundle(cleanup: ExitStack, clusters: Clusters,
+                                                                      tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s1": ["x"]}), "--replicas", 1)
+    walled = without_api(cleanup, site)
+    gateway = serving(Gateway(cleanup, walled, *HTTP, "--spool", tmp_path / "spool", segment="s*"))
+    apply(site, campus_of({"s1": ["x", "new"], "s2": ["y"]}))
+    gateway.logged("version 2")
+    shutil.copytree(site.dir / "segments/s2", walled.dir / "segments/s2")
+    shutil.copyfile(site.dir / "campus.numbered", walled.dir / "new")
+    (walled.dir / "new").replace(walled.dir / "campus.numbered")
+    gateway.logged("s2: the collector granted")
 
 
 def test_apply_names_the_affected_gateways_that_are_away(cleanup: ExitStack, clusters: Clusters) -> None:
