@@ -45,7 +45,8 @@ grove_unit(gateway "StateDirectory=grove/gateways/%i" "EnvironmentFile=/etc/grov
            "ExecStart=grove gateway $ARGUMENTS --dir /var/lib/grove --spool /var/lib/grove/gateways/%i"
            "ExecReload=kill -HUP $MAINPID"
            "# After a handover, a restart would ask for the sensors again." "RestartPreventExitStatus=0")
-install(FILES packaging/grove-backup@.service packaging/grove-backup@.timer DESTINATION lib/systemd/system)
+install(FILES packaging/grove-backup@.service packaging/grove-backup@.timer packaging/grove-backup@.path
+        DESTINATION lib/systemd/system)
 install(FILES packaging/grove.sysusers DESTINATION lib/sysusers.d RENAME grove.conf)
 
 set(CPACK_GENERATOR DEB)

@@ -469,6 +469,8 @@ paths:
         - {name: dry_run, in: query, description: Change nothing., schema: {type: boolean, default: false}}
         - {name: listen, in: query, description: "A dry run listens for gateways, as a real one does. Otherwise it answers at once, and takes them for silent.", schema: {type: boolean, default: false}}
         - {name: unheard, in: query, description: "Only end the wait of a restore or an override for gateways that the log may not know of. The body is ignored.", schema: {type: boolean, default: false}}
+        - {name: gateway, in: query, description: "Retire just the gateway with this id, which the status gives. The body is ignored.", schema: {type: string}}
+        - {name: accept_loss, in: query, description: "Only give up the readings that a restored backup lacks and that gateways no longer have. The body is ignored.", schema: {type: boolean, default: false}}
         - {name: force, in: query, description: Retire a gateway that is in reach. Otherwise that is a 409., schema: {type: boolean, default: false}}
       requestBody:
         required: true

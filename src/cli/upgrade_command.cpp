@@ -14,6 +14,7 @@ struct Options {
   std::vector<std::string> spools;
   std::vector<std::string> backups;
   bool accepts_gaps = false;
+  bool accepts_loss = false;
 };
 
 std::vector<fs::path> contents_of(const fs::path& folder) {
@@ -25,14 +26,15 @@ void upgrade(const Options& options) {
   for (const fs::path& replica : contents_of(dir / "replicas")) {
     if (!exists(replica / "settings.json")) continue;
     const ReplicaSettings settings = read_replica_settings(replica / "settings.json");
-    upgrade_replica(settings.data_dir, settings.count > 1, options.accepts_gaps);
+    upgrade_replica(settings.data_dir, {settings.count > 1, options.accepts_gaps, options.accepts_loss});
   }
   for (const fs::path& spool : contents_of(dir / "gateways")) upgrade_spool(spool, dir);
   for (const std::string& spool : options.spools) upgrade_spool(spool, dir);
   for (const fs::path backup : options.backups) {
     // One with blocks may be in the middle of an update, and a restore converts its copy in a moment.
+    // It is the restore that asks before it gives anything up.
     if (!exists(backup / "blocks") || exists(backup / upgrade_folder_name))
-      upgrade_replica(backup, false, options.accepts_gaps);
+      upgrade_replica(backup, {.accepts_gaps = options.accepts_gaps, .accepts_loss = true});
   }
   fmt::print("Nothing is left to convert.\n");
 }
@@ -50,6 +52,8 @@ const Command upgrade_command([](CLI::App& grove) {
       ->check(CLI::ExistingDirectory);
   command->add_flag("--accept-gaps", options->accepts_gaps,
                     "If archived minutes are missing, give up all results before the last of them");
+  command->add_flag("--accept-loss", options->accepts_loss,
+                    "Go on after a conversion has stopped and said what it would give up");
   command->footer(
       "It is safe to repeat or interrupt, and refuses a folder that is in use. A replica, a gateway or a "
       "restore\n"

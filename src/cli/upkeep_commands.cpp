@@ -18,6 +18,7 @@ struct Options {
   std::string settings_file;
   std::string operand;
   bool is_forced = false;
+  bool accepts_loss = false;
 
   // Those that are on this machine.
   std::vector<ReplicaSettings> replicas() const {
@@ -61,6 +62,7 @@ struct Description {
   const char* operand_help;
   const char* example;
   const char* force_help = nullptr;
+  const char* loss_help = nullptr;
 };
 
 void add_command(CLI::App& grove, const Description& description, std::string (*run)(const Options&)) {
@@ -73,6 +75,8 @@ void add_command(CLI::App& grove, const Description& description, std::string (*
   where->require_option(1);
   if (description.force_help != nullptr)
     command->add_flag("--force", options->is_forced, description.force_help);
+  if (description.loss_help != nullptr)
+    command->add_flag("--accept-loss", options->accepts_loss, description.loss_help);
   command->footer(fmt::format("Example:\n  {}", description.example));
   command->callback([options, run] { fmt::print("{}\n", run(*options)); });
 }
@@ -88,12 +92,13 @@ const Command upkeep_commands([](CLI::App& grove) {
   add_command(grove,
               {"restore", "Put a backup into the collector's replicas, which must be stopped.", "BACKUP",
                "A folder that `grove backup` made", "grove restore monday --dir run",
-               "Even if its final rounds shut out readings that gateways took after an earlier restore"},
+               "Even if its final rounds shut out readings that gateways took after an earlier restore",
+               "Even if the backup is of 0.8.0 or earlier, so that gateways may not make it whole"},
               [](const Options& options) {
                 const std::vector<ReplicaSettings> replicas = options.replicas_to_change();
                 std::list<OwnerKeeper> owners;
                 for (const ReplicaSettings& replica : replicas) owners.emplace_back(replica.data_dir);
-                return restore_collector(replicas, options.operand, options.is_forced);
+                return restore_collector(replicas, options.operand, options.is_forced, options.accepts_loss);
               });
   add_command(grove,
               {"override",

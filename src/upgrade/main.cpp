@@ -40,13 +40,14 @@ int main(int argc, char** argv) try {
                "grove-upgrade");
   std::string folder;
   std::string spool_of;
-  grove::upgrade::ReplicaOptions replica;
+  grove::ReplicaOptions replica;
   app.add_option("FOLDER", folder, "A replica's data directory, a backup or a spool")
       ->required()
       ->check(CLI::ExistingDirectory);
   app.add_flag("--has-peers", replica.has_peers,
                "Other replicas have the log too, so a damaged end may be cut off");
   app.add_flag("--accept-gaps", replica.accepts_gaps, "Give up all results before the last missing minute");
+  app.add_flag("--accept-loss", replica.accepts_loss, "Go on even if that may give up acknowledged readings");
   app.add_option("--spool-of", spool_of, "It is a gateway's spool, of the deployment in this directory");
   app.set_version_flag("--version", "grove-upgrade " GROVE_VERSION);
   app.footer("Example:\n  grove-upgrade /var/backups/grove");

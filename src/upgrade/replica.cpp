@@ -9,6 +9,7 @@
 #include "upgrade/blocks.h"
 #include "upgrade/checkpoint.h"
 #include "upgrade/log_tail.h"
+#include "upgrade/losses.h"
 #include "upgrade/old_archive.h"
 #include "upgrade/replacement.h"
 #include "upgrade/translation.h"
@@ -48,11 +49,12 @@ void write_log(const fs::path& folder, Term term, LogPosition once_reached, cons
   replace_file(folder / converted_mark_name, std::to_string(checkpoint.position.index));
 }
 
-format_9::Replay fold_formats_1_to_7(const fs::path& source, DiskLog& disk, const ForGaps& for_gaps,
-                                     const fs::path& blocks) {
+format_9::Replay fold_formats_1_to_7(const fs::path& source, DiskLog& disk, const ReplicaOptions& options,
+                                     const ForGaps& for_gaps, const fs::path& blocks) {
   const OldLog log(disk);
   LogSurvey survey(log);
   require_format(survey.end.ledger.campus() != nullptr, "its log has no campus");
+  if (!options.accepts_loss) require_settled_log(survey.end.ledger, disk.term());
   write_blocks(source, log, survey, blocks, for_gaps);
   return as_format_9(survey.end.ledger, survey.activity);
 }
@@ -89,7 +91,7 @@ void convert_log(const fs::path& source, const fs::path& data_dir, const Replica
     if (source != data_dir) for_gaps.peers_blocks = blocks_in(data_dir);
     const fs::path blocks = draft / store::folder_name;
     const format_9::Replay state = *format <= old::entry_format_version
-                                       ? fold_formats_1_to_7(source, disk, for_gaps, blocks)
+                                       ? fold_formats_1_to_7(source, disk, options, for_gaps, blocks)
                                    : *format == 8 ? fold_format_8(source, disk, options.has_peers, blocks)
                                                   : fold_format_9(source, disk, options.has_peers, blocks);
     const bool is_older = *format < last_converted_format || exists(source / converted_mark_name);

@@ -2,12 +2,9 @@
 
 #include <filesystem>
 
-namespace grove::upgrade {
+#include "io/process/upgrade.h"
 
-struct ReplicaOptions {
-  bool has_peers = false;     // They have what this one lacks.
-  bool accepts_gaps = false;  // A person gives up the results before any missing minute.
-};
+namespace grove::upgrade {
 
 // Turns the log of a data directory or a backup into blocks and a checkpoint, unless it is of the present
 // format. Throws UserError.

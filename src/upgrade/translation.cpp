@@ -31,6 +31,7 @@ void Translation::write(ByteWriter& out, const format_9::Ledger& ledger) {
              ledger.complete_at_restore_);
   ledger.stand_ins_.save(out);
   write(out, ledger.seats_);
+  out.number(0);  // It has no gaps.
   encode_all(out, ledger.pace_, ledger.survivors_);
   // No source could state a replay, and the last two rounds with readings were not kept.
   encode_all(out, RoundSet(), Round{0});

@@ -1,7 +1,6 @@
 #include "protocol/collector/retirement.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "support/ledger_rig.h"
 
@@ -108,11 +107,35 @@ TEST(LifeCheck, ALostGatewayIsRetiredThoughItsSuccessorHasAllItsSensors) {
 }
 
 // Only the first holder of a sensor is meant, for as long as its lease is open.
-TEST_F(RetirementTest, KnownIssueALostSuccessorIsNotRetiredWhileItsPredecessorTakesLateReadings) {
+TEST_F(RetirementTest, ALostSuccessorIsRetiredWhileItsPredecessorTakesLateReadings) {
   first.want({}).end(1, 5).tell();
+  first.attach(1, 5);
   PlainJournal(*this, 2, 0).serve(2, sensor_range(0, 2), 5);
   board.note_alive(1, second);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(objection()), "objection");
+  EXPECT_FALSE(objection());
+  EXPECT_THAT(decide().journals, ElementsAre(2));
+}
+
+TEST_F(RetirementTest, ANamedGatewayIsRetiredAloneEvenIfItsRowsWaitForAnother) {
+  first.want({}).end(1, 5).tell();
+  PlainJournal successor(*this, 2, 0);
+  successor.serve(2, sensor_range(0, 2), 5);
+  const SensorSet sensors = ledger.seats().sensors_of(2, ledger.seat_view());
+  const LifeCheck check{.asked_at = 10 * second, .named = 2};
+  const auto signs_at = [&](Micros steady) {
+    return signs_of_life(sensors, ledger, board, waiting, now, {2, steady});
+  };
+  board.note_alive(1, 11 * second);
+  waiting.note(successor.report(), ledger, now);
+  EXPECT_TRUE(check.objection(signs_at(11 * second))) << "it has asked since the command began";
+  pass(10 * second);
+  ASSERT_FALSE(check.objection(signs_at(20 * second)));
+
+  const Retirement left = narrow_down(sensors, check, signs_at(20 * second));
+  commit(
+      Expire{.sensors = left.sensors, .by_operator = true, .journals = left.journals, .only_journals = true});
+  EXPECT_TRUE(ledger.seats().is_retired(2));
+  EXPECT_TRUE(ledger.leases().find(1)->binds());
 }
 
 TEST_F(RetirementTest, APrimaryThatWaitsIsKept) {

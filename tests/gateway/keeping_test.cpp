@@ -25,6 +25,12 @@ struct KeepingTest : ::testing::Test, GatewayRig {
       host->has_room(now());
     }
   }
+  void write_for(Micros length) {
+    for (const Micros end = elapsed + length; elapsed < end; elapsed += hour / 4) {
+      spool().add_note({"input", true});
+      write();
+    }
+  }
   LogIndex first_kept() { return disk.journal.recover().outline.first_index(); }
   LogIndex last_written() { return disk.journal.recover().outline.last().index; }
 };
@@ -40,6 +46,64 @@ TEST_F(KeepingTest, OnlyTimeThatHasPassedMakesRecordsOld) {
   elapsed += 25 * hour;
   for (int count = 0; count < 3; ++count) spool().add_note({"input"}), write();
   EXPECT_GT(first_kept(), 1);
+}
+
+TEST_F(KeepingTest, WhatTheBackupLacksStaysUntilTheNextBackup) {
+  backed_up_at = elapsed - second;
+  restart();
+  write_for(27 * hour);
+  EXPECT_EQ(first_kept(), 1);
+  backed_up_at = elapsed;
+  write_for(2 * hour);
+  EXPECT_GT(first_kept(), 1);
+}
+
+TEST_F(KeepingTest, ACrowdedDiskKeepsOnlyTheLastDay) {
+  backed_up_at = elapsed - second;
+  restart();
+  disk.lacks_space = true;
+  write_for(20 * hour);
+  EXPECT_EQ(first_kept(), 1);
+  write_for(7 * hour);
+  EXPECT_GT(first_kept(), 1);
+}
+
+TEST_F(KeepingTest, RoundsWaitForAPersonOnlyIfTheBackupLacksWhatTheJournalHasDropped) {
+  const Bytes early_backup = collector.checkpoint();
+  SpooledLease& lease = spool().leases_in(0).back();
+  const Round first = lease.span().first;
+  const auto gaps_after_restore = [&] {
+    collector.restore(early_backup);
+    restart();
+    settle(0);
+    return collector.ledger.gaps().all();
+  };
+  const auto deliver_rows = [&] {
+    SpooledLease& own = spool().leases_in(0).back();
+    LeaseProgress progress = own.progress();
+    progress.answered.row = progress.passed_below = first + 10;
+    spool().advance(own, progress);
+  };
+  deliver_rows();
+  write_for(2 * hour);
+  EXPECT_TRUE(gaps_after_restore().empty());
+
+  deliver_rows();
+  write_for(30 * hour);
+  const auto gaps = gaps_after_restore();
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_EQ(gaps.begin()->second, (RoundRange{first, first + 10}));
+}
+
+TEST_F(KeepingTest, ANewPrimaryListsWhatTheCollectorHasRefusedToAnother) {
+  spool().add_refused({7, 1, 42, 7 * second});
+  write();
+  write_note();
+  ASSERT_EQ(std::exchange(disk.undelivered, {}).size(), 1);
+  restart();  // This disk notes nothing of what it has listed, like that of another host.
+  for (int count = 0; count < 20; ++count) poll_scribe();
+  ASSERT_EQ(disk.undelivered.size(), 1);
+  EXPECT_EQ(disk.undelivered[0].steps, 42);
 }
 
 TEST_F(KeepingTest, ADiskThatIsFullForSecondsCostsNothing) {

@@ -33,9 +33,15 @@ void Consent::follow(const Expire& command, const Ledger& ledger) {
   if (!givers.empty()) scene_.contract.give_up(givers, reader_.totals_by_round());
 }
 
-// Journals that keep nothing have only what the lost log had yet to save.
-void Consent::before_restore() {
-  if (gateways_.front().limits.kept_bytes == 0) scene_.contract.give_up_sent(reader_.totals_by_round());
+void Consent::before_restore() { totals_before_restores_.push_back(reader_.totals_by_round()); }
+
+// Journals that keep nothing have only what the lost logs had yet to save. Until the person has been told of
+// that and has accepted it, nothing may be missing.
+void Consent::accept_loss() {
+  if (gateways_.front().limits.kept_bytes != 0)
+    throw contract::Breach("a journal that drops nothing reports a loss");
+  for (const auto& totals : totals_before_restores_) scene_.contract.give_up_sent(totals);
+  totals_before_restores_.clear();
 }
 
 // "A restore loses what was saved after the backup, but for what gateways' journals still have." If it asks

@@ -21,6 +21,8 @@ class Consent {
   // Call these just before and just after the replicas get a backup.
   void before_restore();
   void after_restore();
+  // For `grove retire --accept-loss`.
+  void accept_loss();
 
  private:
   void follow(const Expire& command, const Ledger& ledger);
@@ -29,6 +31,7 @@ class Consent {
   Reader& reader_;
   std::deque<Gateway>& gateways_;
   std::set<JournalId> retired_;  // By the person, in any history.
+  std::vector<std::map<Round, contract::Totals>> totals_before_restores_;
 };
 
 }  // namespace grove::sim

@@ -42,6 +42,7 @@ class Operator {
   CampusFile edited_file();
   void interrupt_apply();
   void retire_unheard(ReplicaNode& leader);
+  void accept_loss(ReplicaNode& leader);
   void apply_again(ReplicaNode& leader);
   void retire_the_lost(ReplicaNode& leader);
   bool is_retiring() const { return std::ranges::any_of(gateways_, &Gateway::seems_lost); }

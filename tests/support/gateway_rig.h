@@ -39,6 +39,9 @@ struct MemoryHostDisk final : HostDisk {
     readings.for_each([&](const Undelivered& reading) { undelivered.push_back(reading); });
   }
 
+  bool is_crowded() override { return lacks_space; }
+
+  bool lacks_space = false;
   HostRecord record{"host"};
   sim::MemoryDisk journal;
   std::vector<Undelivered> undelivered;
@@ -118,6 +121,7 @@ class GatewayRig {
 
   Micros elapsed = 100 * second;
   Micros clock_error = 0;
+  std::optional<Micros> backed_up_at;  // As the collector tells it.
   testing::LedgerRig collector;
   HostSettings settings;  // From the next restart on.
   MemoryHostDisk disk;
@@ -128,7 +132,9 @@ class GatewayRig {
  private:
   GatewayAnswer ask(const GatewayReport& report) {
     collector.now = now().unix_time;
-    return std::get<GatewayAnswer>(collector.commit(report));
+    auto answer = std::get<GatewayAnswer>(collector.commit(report));
+    if (backed_up_at) answer.news.backup_age = elapsed - *backed_up_at;
+    return answer;
   }
 
   JournalLimits limits_;

@@ -167,7 +167,7 @@ std::vector<std::string> unpack_backup(const fs::path& backup, const fs::path& d
   }
   if (blocks)
     join_sound_ending(exists(log_for(blocks, backup) / "log") ? log_for(blocks, backup) : backup, data_dir);
-  upgrade_replica(data_dir, false);
+  upgrade_replica(data_dir, {.accepts_loss = true});
   require_no_gap(backup, end_of(blocks_in(data_dir)), log);
   return damaged;
 }

@@ -8,8 +8,10 @@
 
 #include "admin/upkeep/backup_folder.h"
 #include "admin/upkeep/closed_seats.h"
+#include "admin/upkeep/early_backup.h"
 #include "admin/upkeep/replaced_log.h"
 #include "admin/upkeep/stored_ledger.h"
+#include "io/deploy/backup_note.h"
 #include "io/deploy/daily_backup.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
@@ -82,7 +84,7 @@ std::vector<fs::path> logs_of(std::span<const ReplicaSettings> replicas) {
 // Returns the names of the backup's damaged blocks.
 std::vector<std::string> restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term,
                                          std::span<const fs::path> logs_to_respect,
-                                         const ReplacedLog& replaced) {
+                                         const ReplacedLog& replaced, bool accepts_loss) {
   const fs::path& data_dir = replica.data_dir;
   const storage::File lock = DiskLog::lock_directory(data_dir);
   const fs::path restored = data_dir / "restored";
@@ -92,6 +94,7 @@ std::vector<std::string> restore_replica(const ReplicaSettings& replica, const f
     damaged = unpack_backup(backup, restored, term + 1);  // The first of a history would found a log.
     const Campus installed = decode_numbered(read_text_file(replica.first_campus));
     require_own_backup(installed, restored);
+    if (!accepts_loss) refuse_early_backup(backup, restored, installed);
     for (const fs::path& run : logs_to_respect) require_no_closed_seats(restored, run);
     replaced.leave_note_in(restored, installed);
   } catch (const std::runtime_error&) {
@@ -102,6 +105,8 @@ std::vector<std::string> restore_replica(const ReplicaSettings& replica, const f
   move_contents(restored, data_dir, {});
   remove_all(restored);
   storage::sync_folder(data_dir);
+  // This backup is still the newest, and lacks all that the gateways deliver from now on.
+  BackupNote(replica).write(EventLoop::unix_time());
   return damaged;
 }
 
@@ -122,6 +127,7 @@ std::optional<std::string> why_it_may_be_behind(const ReplicaSettings& replica) 
 
 std::string back_up(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
   raise_descriptor_limit();
+  const Micros began_unix = EventLoop::unix_time();
   std::vector<fs::path> data_dirs;
   std::vector<LogPosition> ends;
   for (const ReplicaSettings& replica : replicas)
@@ -132,7 +138,13 @@ std::string back_up(std::span<const ReplicaSettings> replicas, const fs::path& b
       may_miss_every_majority ? why_it_may_be_behind(source) : std::nullopt;
   BackupFolder folder(backup);
   const bool is_new = folder.is_new();
+  // A first backup may take long, and journals must keep what it will lack from its start on.
+  const BackupNote note(source);
+  if (BackupNote::age_of(note.read(), began_unix) == 0) note.write(began_unix);
   const auto [last, new_bytes, damaged] = folder.update_from(source.data_dir, data_dirs);
+  if (!doubt) {
+    for (const ReplicaSettings& replica : replicas) BackupNote(replica).write(began_unix);
+  }
   std::string done =
       fmt::format("Copied and checked the log and results of {}, up to entry {}.", source.name, last);
   if (!is_new)
@@ -165,7 +177,7 @@ std::string back_up_collector(std::span<const ReplicaSettings> replicas, const f
 }
 
 std::string restore_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup,
-                              bool is_forced) {
+                              bool is_forced, bool accepts_loss) {
   raise_descriptor_limit();
   Term term = term_above_any_earlier(end_of_backup(backup).term);
   for (const ReplicaSettings& replica : replicas) {
@@ -183,7 +195,7 @@ std::string restore_collector(std::span<const ReplicaSettings> replicas, const f
   std::vector<fs::path> unchecked = is_forced ? std::vector<fs::path>() : logs_of(replicas);
   const ReplacedLog replaced(replicas);
   for (const ReplicaSettings& replica : replicas)
-    damaged = restore_replica(replica, backup, term, std::exchange(unchecked, {}), replaced);
+    damaged = restore_replica(replica, backup, term, std::exchange(unchecked, {}), replaced, accepts_loss);
   return fmt::format(
       "Restored {} of {} replicas. What each held is in the folder {}{} of its data directory. Once every "
       "replica is restored, start them and the gateways, follow `grove status`, and then restart every other "

@@ -16,8 +16,9 @@ namespace grove {
 std::string back_up_collector(std::span<const ReplicaSettings> replicas, const std::filesystem::path& backup);
 
 // The replicas must be stopped. What they held is moved aside, not deleted. Unless forced, it refuses to
-// close rounds that a gateway has been given.
+// close rounds that a gateway has been given. Unless it accepts the loss, it refuses a backup that is too old
+// in its format for gateways to make it whole.
 std::string restore_collector(std::span<const ReplicaSettings> replicas, const std::filesystem::path& backup,
-                              bool is_forced = false);
+                              bool is_forced, bool accepts_loss);
 
 }  // namespace grove

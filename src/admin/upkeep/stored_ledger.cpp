@@ -11,7 +11,7 @@ Ledger stored_ledger(const std::filesystem::path& data_dir,
                      const std::function<bool(const Ledger&)>& is_enough) {
   // The copy may have no blocks, which the converter allows of a replica that has peers.
   if (storage::content_format(data_dir) == last_converted_format)
-    upgrade_replica(data_dir, /*has_peers=*/true);
+    upgrade_replica(data_dir, {.has_peers = true});
   DiskLog log(data_dir, storage::OnLoss::refuse);
   CollectorState state;
   LogIndex first = log.first_index();

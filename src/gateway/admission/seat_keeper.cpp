@@ -1,5 +1,6 @@
 #include "gateway/admission/seat_keeper.h"
 
+#include "gateway/spool/forgotten.h"
 #include "protocol/seats/sensors_digest.h"
 
 namespace grove::gateway {
@@ -185,6 +186,7 @@ std::optional<SeatReport> SeatKeeper::report(SegmentId segment) const {
     if (lease.terms().lease.order.history < history_)
       report.handovers.insert(handovers.extract(lease.token()));
   }
+  if (history_ > 0U) report.forgotten = forgotten_in(spool_, segment, news_->founded_unix);
   return report;
 }
 

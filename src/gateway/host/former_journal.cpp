@@ -5,6 +5,7 @@ namespace grove::gateway {
 FormerJournal::FormerJournal(const journal::Copy& copy) : copy_(copy), fold_(copy) {
   while (!fold_.cargo || !fold_.reader->is_at_end(copy_)) fold_.read(copy_);
   fold_.folded->take_cargo(*std::exchange(fold_.cargo, std::nullopt));
+  fold_.snapshots.note_start(copy_.outline().first_index(), *fold_.folded);
 }
 
 bool FormerJournal::has_ended() const {
@@ -37,6 +38,14 @@ bool is_making_way(const Host& host, Micros now) {
   return std::ranges::any_of(host.admission().seats.all_heard(), [&](const auto& each) {
     return now - each.second.in_touch_at < longest_silence;
   });
+}
+
+JournalId made_up_id(const Spool& spool) {
+  const SpooledLease* newest = nullptr;
+  spool.for_each_lease([&](const SpooledLease& lease) {
+    if (newest == nullptr || lease.terms().lease.order > newest->terms().lease.order) newest = &lease;
+  });
+  return newest != nullptr ? ~newest->token() : 0;
 }
 
 bool has_redelivered(Host& host) {

@@ -141,6 +141,8 @@ class Host {
   void set_role(Role role, Micros now);
   void lead(Spool spool, Instant now);
   void step_down();
+  // The collector's last, and when that came.
+  const std::optional<std::pair<CollectorNews, Instant>>& last_news() const { return news_; }
   // Its copy is no old one, since it served a moment ago.
   bool has_fresh_copy() const { return has_fresh_copy_; }
 

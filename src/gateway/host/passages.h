@@ -26,6 +26,7 @@ class PassageReader {
  public:
   explicit PassageReader(LogIndex first) : next_(first) {}
 
+  LogIndex next() const { return next_; }
   bool is_at_end(const journal::Copy& copy) const { return next_ > copy.last().index; }
   // Reads one record, and returns the passage that it ends, if any. Throws MalformedInput.
   std::optional<Passage> read(const journal::Copy& copy);

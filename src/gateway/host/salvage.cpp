@@ -76,6 +76,11 @@ void note_lister(Spool& spool, const journal::HostName& host) {
   if (!spool.notes(Spool::given_up_key).empty()) spool.add_note({lister_key(host), true});
 }
 
+std::shared_ptr<const Campus> campus_in(const journal::Copy& copy) {
+  const std::optional<Fold> fold = state_of(copy);
+  return fold ? fold->folded->campus() : nullptr;
+}
+
 CopyReach reach_of(const journal::Copy& copy) {
   CopyReach reach;
   const std::optional<Fold> fold = state_of(copy);

@@ -18,6 +18,8 @@ Salvage unsaved_readings(const journal::Copy& copy, const journal::HostName& hos
 // This host lists what the spool's next write gives up.
 void note_lister(Spool& spool, const journal::HostName& host);
 
+// Null if it has none.
+std::shared_ptr<const Campus> campus_in(const journal::Copy& copy);
 CopyReach reach_of(const journal::Copy& copy);
 // No reading before its first record is undelivered.
 bool has_all_undelivered(const journal::Copy& copy);

@@ -50,6 +50,7 @@ void Scribe::follow_record() {
       journal::JournalConfig{self, peers_of(record_), run_, is_reserve_, record_.journal,
                              [this] { before_overruling(); }, [this] { return list_behind_damage(); }},
       transport_, disk_.copy(), [this](const journal::RosterRequest& request) { request_ = request; });
+  refusals_.emplace(disk_);
 }
 
 void Scribe::on_connected(ConnectionId connection, const Peer& peer, Micros now, bool shares_keys) {
@@ -78,12 +79,17 @@ Micros Scribe::work(Micros now) {
   journal_->set_overruled(was_overruled_);
   review_office();
   if (office_ && undelivered_.size() == 0) append(*office_);
-  const Micros wake = journal_->poll(now);
+  Micros wake = journal_->poll(now);
   if (journal_->has_lost_only_copy()) {
     mend_only_copy(now);
     return now;
   }
   review_reach(now);
+  wake = std::min(wake, refusals_->work(journal_->copy(), known_refusals(), now));
+  if (now >= measures_disk_at_) {
+    measures_disk_at_ = now + second / 2;
+    is_crowded_ = disk_.is_crowded();
+  }
 
   review_office();
   if (!office_ && journal_->is_serving()) {
@@ -239,6 +245,21 @@ Host::Role Scribe::role() const {
               [](const journal::Stance& other) { return other.intent.has_unserved_sensors; })};
 }
 
+journal::Intent Scribe::intent(const Host& host) const {
+  journal::Intent own = host.intent();
+  own.is_crowded = is_crowded_;
+  if (office_) own.refusals = office_->refusals;
+  return own;
+}
+
+journal::RecordSpan Scribe::known_refusals() const {
+  if (office_) return office_->refusals;
+  for (const auto& [host, other] : journal_->others()) {
+    if (host == journal_->primary() && other.status()) return other.status()->stance.intent.refusals;
+  }
+  return {};
+}
+
 bool Scribe::exchange(Host& host, Instant now) {
   review_office();
   if (std::exchange(has_lost_office_, false)) host.step_down();
@@ -256,7 +277,7 @@ bool Scribe::exchange(Host& host, Instant now) {
   std::ranges::move(membership.take_answers(), std::back_inserter(answers_));
   is_retired_ = membership.is_retired();
   journal_->set_retired(is_retired_);
-  journal_->set_intent(host.intent());
+  journal_->set_intent(intent(host));
   if (host.has_fresh_copy() && is_first_journal_) journal_->trust_disk();
   host.set_role(role(), now.steady);
   if (host.leaves_journal(now.steady)) journal_->leave();
@@ -273,6 +294,8 @@ bool Scribe::exchange(Host& host, Instant now) {
     office.folded->take_cargo(*std::exchange(office.cargo, std::nullopt));
     office.reader.reset();
     office.time_offset = office.snapshots.last_time() - now.steady;
+    office.refusals = refusals_in(*office.folded);
+    office.snapshots.note_start(journal_->copy().outline().first_index(), *office.folded);
     refuse_foreign_spool(*office.folded, *host.campus());
     host.lead(*std::exchange(office.folded, std::nullopt), now);
   }
@@ -287,18 +310,31 @@ bool Scribe::end_write(Office& office, Host& host, Instant now) {
   office.is_writing = false;
   Spool& spool = host.admission().spool;
   std::ranges::for_each(spool.end_write(), host.around.wake_uplink);
-  forget(office, host, limits_, now.steady);
+  if (std::exchange(office.writes_refusals, false)) {
+    if (refusals_->has_listed(office.refusals)) refusals_->skip_through(office.last_written->index);
+    office.refusals = refusals_in(spool);
+  }
+  const bool is_crowded = is_crowded_ || journal_->any_other([](const journal::Stance& other) {
+    return other.would_be_member() && other.intent.is_crowded;
+  });
+  forget(office, host, limits_, backups_.review(host, is_crowded, office.snapshots.kept_bytes(), now.steady),
+         now.steady);
   return true;
 }
 
-void Scribe::forget(Office& office, Host& host, const JournalLimits& limits, Micros now) {
+void Scribe::forget(Office& office, Host& host, const JournalLimits& limits, Unbacked unbacked, Micros now) {
   Spool& spool = host.admission().spool;
   // A log that has not been heard may have been restored, and need all.
   if (office.ends_in_snapshot || office.cargo || spool.lacks_cargo() || !journal_->is_serving() ||
-      !host.admission().seats.has_compared_all())
+      !has_compared_all_leases(host.admission()))
     return;
-  const std::optional<LogIndex> first = office.snapshots.forget(spool, limits, now + office.time_offset);
-  if (first) journal_->forget_before(*first);
+  office.snapshots.note_deliveries(spool, *host.admission().seats.history(), now);
+  const Snapshots::Trimming done = office.snapshots.forget(spool, limits, unbacked, now + office.time_offset);
+  if (done.first_needed) {
+    journal_->forget_before(*done.first_needed);
+    office.snapshots.note_start(journal_->copy().outline().first_index(), spool);
+  }
+  if (done.awaits_backup) backups_.ask_for_news(host, now);
 }
 
 // It needs no sender's write, since those are turned away.
@@ -308,7 +344,7 @@ void Scribe::make_room(Office& office, Host& host, Micros now) {
   const std::optional<std::uint64_t> kept_bytes =
       shortage_.review(journal_->none_has_room() && has_collector, office.snapshots.kept_bytes(), now);
   if (!kept_bytes) return;
-  forget(office, host, {limits_.kept_for, *kept_bytes}, now);
+  forget(office, host, {limits_.kept_for, *kept_bytes}, {-never, *kept_bytes}, now);
   Spool& spool = host.admission().spool;
   spool.flush();  // Only what is known for good to be delivered can go.
   office.owes_snapshot = *kept_bytes == 0 && office.snapshots.would_free_room(spool);
@@ -326,6 +362,8 @@ bool Scribe::begin_write(Office& office, Host& host, Instant now) {
   office.owes_write = false;
 
   if (spool.has_undelivered()) note_lister(spool, record_.name);
+  office.writes_refusals = spool.has_refusals();
+  if (office.writes_refusals) note_refusals(spool, journal_->copy().last().index + 1);
   Spool::Write write = spool.begin_write();
   if (has_cargo) {
     office.cargo->read(write.changes);

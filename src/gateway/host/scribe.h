@@ -2,30 +2,13 @@
 
 #include "gateway/host/fold.h"
 #include "gateway/host/host.h"
+#include "gateway/host/host_disk.h"
+#include "gateway/host/keeping.h"
+#include "gateway/host/refusals.h"
 #include "gateway/host/shortage.h"
 #include "gateway/journal/journal.h"
 
 namespace grove::gateway {
-
-// Where a host keeps what outlasts it. A failure throws, and the process must then end.
-class HostDisk {
- public:
-  virtual ~HostDisk() = default;
-  // It is durable on return. If it names another journal than the last, the copy is empty from then on.
-  virtual void save(const HostRecord& record) = 0;
-  // Valid until the journal changes.
-  virtual journal::JournalDisk& copy() = 0;
-  // Lets the copy begin past its damage, if what follows suffices. Ask for the copy again afterwards.
-  virtual bool skip_damage(const std::function<bool(const journal::Copy&)>& /*suffices*/) { return false; }
-  virtual bool has_room_for(const UndeliveredReadings& /*readings*/, const Campus& /*campus*/) {
-    return true;
-  }
-  // For the first files of another journal.
-  virtual bool has_room_for_journal() { return true; }
-  virtual void keep(const UndeliveredReadings& readings, const Campus& campus) = 0;
-  // Whether it still has what it was given to keep. A person deletes that.
-  virtual bool has_kept() { return true; }
-};
 
 // Keeps a host's spool in its journal. It folds the journal when the host becomes the primary, and then
 // commits the spool's changes, one write at a time.
@@ -66,6 +49,8 @@ class Scribe {
     Micros time_offset = 0;        // Of the snapshots' times from the steady clock.
     bool owes_write = false;       // These two are to free room.
     bool owes_snapshot = false;
+    journal::RecordSpan refusals;  // As far as they are committed.
+    bool writes_refusals = false;  // The write that is under way has some.
   };
 
   void follow_record();
@@ -76,9 +61,11 @@ class Scribe {
   void append(Office& office);
   void review_office();
   Host::Role role() const;
+  journal::Intent intent(const Host& host) const;
+  journal::RecordSpan known_refusals() const;
   bool end_write(Office& office, Host& host, Instant now);
   bool begin_write(Office& office, Host& host, Instant now);
-  void forget(Office& office, Host& host, const JournalLimits& limits, Micros now);
+  void forget(Office& office, Host& host, const JournalLimits& limits, Unbacked unbacked, Micros now);
   void make_room(Office& office, Host& host, Micros now);
   std::optional<std::size_t> list_unsaved();
   bool try_to_keep(const UndeliveredReadings& readings, const Campus& campus);
@@ -107,6 +94,10 @@ class Scribe {
   Instant exchanged_at_;
   Micros salvages_again_at_ = 0;
   Shortage shortage_;
+  BackupWatch backups_;
+  bool is_crowded_ = false;
+  Micros measures_disk_at_ = 0;
+  std::optional<RefusalLister> refusals_;  // For as long as the journal.
   Micros orphan_since_ = never;
   std::optional<CopyReach> reach_;
 

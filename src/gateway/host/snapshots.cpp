@@ -1,5 +1,7 @@
 #include "gateway/host/snapshots.h"
 
+#include "gateway/spool/forgotten.h"
+
 namespace grove::gateway {
 namespace {
 
@@ -42,24 +44,48 @@ LogIndex Snapshots::start_for(const CargoReader& reader) const {
   return index;
 }
 
-std::optional<LogIndex> Snapshots::forget(Spool& spool, const JournalLimits& limits, Micros time) {
-  const auto is_delivered = [&](const auto& end) {
+// The copy may have a little more, from its first record to that snapshot.
+void Snapshots::note_start(LogIndex first_record, Spool& spool) const {
+  if (list_.empty() || first_record <= first_noted_record(spool)) return;
+  const auto first = std::ranges::lower_bound(list_, first_record, {}, &Snapshot::index);
+  note_cargo_starts(spool, first_record, (first != list_.end() ? *first : list_.back()).cargo_ends);
+}
+
+bool Snapshots::Snapshot::follows_only_delivered(const Spool& spool) const {
+  return std::ranges::all_of(cargo_ends, [&](const auto& end) {
     const SpooledLease* const lease = spool.find(end.first);
     return lease == nullptr ||
            (lease->delivered_below().has_reached(end.second) && lease->has_durable_answers());
-  };
+  });
+}
+
+void Snapshots::note_deliveries(const Spool& spool, HistoryId history, Micros now) {
+  if (std::exchange(history_, history) != history) {
+    for (Snapshot& snapshot : list_) snapshot.delivered_at = never;
+  }
+  auto next = std::ranges::lower_bound(list_, never, {}, &Snapshot::delivered_at);
+  for (; next != list_.end() && next->follows_only_delivered(spool); ++next) next->delivered_at = now;
+}
+
+Snapshots::Trimming Snapshots::forget(Spool& spool, const JournalLimits& limits, Unbacked unbacked,
+                                      Micros time) {
+  Trimming done;
   const auto follows_only_old = [&](const Snapshot& snapshot) {
-    const bool is_old =
-        time - snapshot.time > limits.kept_for || bytes_ - snapshot.bytes_before > limits.kept_bytes;
-    return is_old && std::ranges::all_of(snapshot.cargo_ends, is_delivered);
+    const std::uint64_t later_bytes = bytes_ - snapshot.bytes_before;
+    const bool is_old = time - snapshot.time > limits.kept_for || later_bytes > limits.kept_bytes;
+    if (!is_old || !snapshot.follows_only_delivered(spool)) return false;
+    done.awaits_backup =
+        snapshot.delivered_at > unbacked.delivered_after && later_bytes <= unbacked.max_bytes;
+    return !done.awaits_backup;
   };
   const auto end = std::ranges::find_if_not(list_, follows_only_old);
-  if (end == list_.begin()) return std::nullopt;
+  if (end == list_.begin()) return done;
   list_.erase(list_.begin(), std::prev(end));
   for (const std::uint64_t token : std::exchange(list_.front().delivered, {})) {
-    if (SpooledLease* const lease = spool.find(token)) spool.forget(*lease);
+    if (SpooledLease* const lease = spool.find(token)) forget_lease(spool, *lease);
   }
-  return list_.front().index;
+  done.first_needed = list_.front().index;
+  return done;
 }
 
 }  // namespace grove::gateway

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "gateway/admission/succession.h"
+#include "gateway/host/former_journal.h"
 
 namespace grove::gateway {
 namespace {
@@ -45,8 +46,8 @@ void Uplink::Session::on_answered(const SpooledLease& lease, std::span<const Add
   admission.report.add(lease, additions, verdict);
   for (const Addition& each : additions) {
     if (verdict == Verdict::saved || !each.has_verdict()) continue;
-    admission.spool.add_undelivered({each.rounds.first, lease.sensors()[each.position], each.steps,
-                                     admission.spool.collector()->clock.start_of(each.rounds.first)});
+    admission.spool.add_refused({each.rounds.first, lease.sensors()[each.position], each.steps,
+                                 admission.spool.collector()->clock.start_of(each.rounds.first)});
   }
 }
 
@@ -184,6 +185,10 @@ Micros Uplink::ask_for_seats(Instant now) {
   }
   report->journal = host_.membership.record().journal;
   report->pass.roster = host_.role().roster;
+  if (const Spool& spool = host_.admission().spool;
+      report->pass.is_of_former_copy() && report->journal == made_up_id(spool))
+    spool.for_each_lease(
+        [&](const SpooledLease& lease) { report->tokens_of_nameless.push_back(lease.token()); });
   report->unanswered = unanswered_in(*report, host_.admission(), now.steady);
   report->queue = asked_queue_ = host_.queue();
   if (way_ != segment_) report->former_segment = segment_;

@@ -38,6 +38,7 @@ class JournalFiles final : public JournalDisk {
   void mark_committed(const Position& position) override;
   LogIndex forget_before(LogIndex index) override;
 
+  std::uint64_t rough_bytes() const { return first_indexes_.size() * file_bytes_; }
   // Lets the copy begin with the files past its last damage, if those suffice. Open it anew afterwards.
   bool skip_damage(const std::function<bool(const Copy&)>& suffices);
 

@@ -15,8 +15,9 @@ class Courier {
  public:
   Courier(const FormerCopy& former, FormerJournal& journal, const Deployment& deployment,
           std::shared_ptr<const Campus> campus, const Surroundings& of_host)
-      : host_({.lacks_inputs = true}, {"", former.journal}, campus, 0, surroundings(former, of_host),
-              Intake::now()),
+      : host_({.lacks_inputs = true},
+              {"", former.journal != 0 ? former.journal : made_up_id(journal.spool())}, campus, 0,
+              surroundings(former, of_host), Intake::now()),
         links_(loop_, deployment, intake_, [] {}),
         followed_(std::move(campus)) {
     journal.lend_to(host_, Intake::now());
@@ -88,7 +89,7 @@ void Couriers::deliver(FormerCopy former, const std::stop_token& stop,
   const journal::Copy copy(files);
   if (copy.last().index == 0) return;
   FormerJournal journal(copy);
-  if (!journal.has_ended()) return;
+  if (!journal.has_ended() || (former.journal == 0 && made_up_id(journal.spool()) == 0)) return;
   Courier courier(former, journal, deployment_, campus_(), around_);
   Host& host = courier.host();
   for (; !stop.stop_requested(); courier.poll(campus_())) {

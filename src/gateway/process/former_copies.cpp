@@ -15,10 +15,10 @@ void write_label(const FormerCopy& copy) {
 std::vector<FormerCopy> former_copies(const std::filesystem::path& spool_folder) {
   std::vector<FormerCopy> copies;
   for (const std::filesystem::path& folder : std::filesystem::directory_iterator(spool_folder)) {
+    if (!folder.filename().native().starts_with("former-journal") || !is_directory(folder)) continue;
     FormerCopy copy{folder};
-    if (folder.filename().native().starts_with("former-journal") &&
-        std::ifstream(folder / "label") >> copy.journal >> copy.compared_with && copy.journal != 0)
-      copies.push_back(std::move(copy));
+    if (!(std::ifstream(folder / "label") >> copy.journal >> copy.compared_with)) copy = {folder};
+    copies.push_back(std::move(copy));
   }
   return copies;
 }

@@ -10,12 +10,11 @@ namespace grove::gateway {
 
 struct FormerCopy {
   std::filesystem::path folder;
-  JournalId journal = 0;
+  JournalId journal = 0;        // 0 if that is not known, since 0.8.0 wrote no label.
   HistoryId compared_with = 0;  // That log lacks nothing of it.
 };
 
 void write_label(const FormerCopy& copy);
-// Those of earlier releases have no label, and are left out.
 std::vector<FormerCopy> former_copies(const std::filesystem::path& spool_folder);
 
 }  // namespace grove::gateway

@@ -22,6 +22,8 @@ constexpr std::uint64_t spool_format = 10;
 // Later formats have only added to it.
 constexpr std::uint64_t first_journal_format = 8;
 constexpr std::uint64_t slack_bytes = std::uint64_t{1} << 20;
+// A replica on the same disk stops saving with less than half of this.
+constexpr std::uint64_t others_bytes = std::uint64_t{512} << 20;
 
 File locked(const fs::path& folder) {
   const bool is_new = fs::create_directories(folder);
@@ -194,6 +196,22 @@ bool SpoolFolder::has_room_for_journal() {
 }
 
 bool SpoolFolder::has_kept() { return exists(undelivered_file(folder_)); }
+
+// The file is in the copy's folder, so it is put aside with that.
+LogIndex SpoolFolder::listed_through() {
+  LogIndex index = 0;
+  return std::ifstream(folder_ / "journal/listed") >> index ? index : 0;
+}
+
+// If this fails, a restart only lists the same readings again.
+void SpoolFolder::save_listed_through(LogIndex index) {
+  std::ofstream(folder_ / "journal/listed") << index << '\n';
+}
+
+// So a copy takes at most half of the room that other programs leave.
+bool SpoolFolder::is_crowded() {
+  return copy_ && fs::space(folder_).available < copy_->rough_bytes() + others_bytes;
+}
 
 void SpoolFolder::keep(const UndeliveredReadings& readings, const Campus& campus) {
   const std::scoped_lock lock(undelivered_mutex_);

@@ -31,6 +31,9 @@ class SpoolFolder final : public HostDisk {
   bool has_room_for(const UndeliveredReadings& readings, const Campus& campus) override;
   bool has_room_for_journal() override;
   bool has_kept() override;
+  LogIndex listed_through() override;
+  void save_listed_through(LogIndex index) override;
+  bool is_crowded() override;
   // Any thread may call it.
   void keep(const UndeliveredReadings& readings, const Campus& campus) override;
 

@@ -24,7 +24,9 @@ enum class Change : std::uint8_t {
   strips,
   additions,
   reopened,
-  last = reopened
+  // An Undelivered. It changes no state, and is there for the other hosts to list.
+  refused,
+  last = refused
 };
 
 template <class... Fields>

@@ -211,14 +211,15 @@ void Spool::give_up_cargo(SpooledLease& lease) {
 void Spool::add_undelivered(const SpooledLease& lease, RowStore rows, std::span<const Addition> additions) {
   const RoundClock& clock = collector_->clock;
   for (const Addition& each : additions | std::views::filter(&Addition::has_verdict))
-    add_undelivered(
+    undelivered_.add(
         {each.rounds.first, lease.sensors()[each.position], each.steps, clock.start_of(each.rounds.first)});
   undelivered_.add(std::move(rows), lease.sensors(), clock);
 }
 
-void Spool::add_undelivered(const Undelivered& reading) {
+void Spool::add_refused(const Undelivered& reading) {
   undelivered_.add(reading);
-  needs_write_ = true;
+  has_refusals_ = true;
+  log(Change::refused, reading);
 }
 
 HoldTimeline::Outcome Spool::hold(SensorNumber sensor, const HeldSensor::Event& event) {

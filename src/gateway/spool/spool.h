@@ -108,7 +108,9 @@ class Spool {
   void give_up_cargo(SpooledLease& lease);
   static constexpr const char* given_up_key = "given up";
   bool has_undelivered() const { return undelivered_.size() > 0; }
-  void add_undelivered(const Undelivered& reading);
+  // The collector has refused it. It goes to the next write's `undelivered`, and to its changes.
+  void add_refused(const Undelivered& reading);
+  bool has_refusals() const { return has_refusals_; }
   void add_undelivered(const SpooledLease& lease, RowStore rows, std::span<const Addition> additions);
   HoldTimeline::Outcome hold(SensorNumber sensor, const HeldSensor::Event& event);
   void add_note(const InputNote& note);
@@ -189,6 +191,7 @@ class Spool {
   std::set<SegmentId> changed_accounts_;
   std::vector<std::pair<std::uint64_t, SpooledLease::Durable>> leases_being_written_;
   std::vector<std::pair<SegmentId, std::uint64_t>> serials_being_written_;
+  bool has_refusals_ = false;
   bool is_replaying_ = false;
   bool needs_write_ = false;
   std::uint64_t writes_begun_ = 0;

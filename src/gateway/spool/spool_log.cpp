@@ -32,7 +32,7 @@ Spool::Write Spool::begin_write() {
   }
   for (const SegmentId segment : std::exchange(changed_accounts_, {}))
     serials_being_written_.emplace_back(segment, accounts_.at(segment).serial);
-  needs_write_ = false;
+  needs_write_ = has_refusals_ = false;
   ++writes_begun_;
   return {std::exchange(undelivered_, {}), std::exchange(changes_, {})};
 }
@@ -115,6 +115,7 @@ SpooledLease& Spool::replay_terms(ByteReader& in) {
 }
 
 void Spool::replay(Change kind, ByteReader& in) {
+  if (kind == Change::refused) return;
   if (kind == Change::campus) return set_campus(read_campus(in));
   if (kind == Change::collector) return set_collector(decoded<Collector>(in));
   if (kind == Change::note) return add_note({in.text(), decoded<bool>(in), decoded<Bytes>(in)});

@@ -14,6 +14,8 @@ struct Undelivered {
   SensorId sensor = 0;
   std::uint64_t steps = 0;
   Micros unix_time = 0;  // A bootstrap may number the rounds anew.
+
+  GROVE_FIELDS(round, sensor, steps, unix_time)
 };
 
 // Those that have yet to be written. A lease's rows stay packed, since they may fill the spool.

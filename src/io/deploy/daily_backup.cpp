@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "io/deploy/files.h"
+#include "io/process/upgrade.h"
 
 namespace grove {
 namespace {
@@ -18,7 +21,8 @@ constexpr std::size_t max_failure_bytes = 1000;
 DailyBackup::DailyBackup(const ReplicaSettings& replica)
     : number_(replica.number),
       setting_(replica.first_campus.parent_path() / "backup-folder"),
-      outcome_(setting_.parent_path() / "last-backup") {}
+      outcome_(setting_.parent_path() / "last-backup"),
+      data_dir_(replica.data_dir) {}
 
 bool DailyBackup::goes_to(const fs::path& backup) const {
   if (!exists(setting_)) return false;
@@ -32,6 +36,13 @@ void DailyBackup::note_outcome(std::string_view failure) const {
                Sync::yes);
   // The command may run as root.
   permissions(outcome_, fs::perms::others_read, fs::perm_options::add);
+}
+
+void DailyBackup::request_after_conversion() const {
+  // A missing file has the earliest time.
+  std::error_code ignored;
+  if (last_write_time(data_dir_ / converted_mark_name, ignored) > last_write_time(outcome_, ignored))
+    std::ofstream(data_dir_ / "backup-due") << '\n';
 }
 
 std::string DailyBackup::trouble() const try {

@@ -17,19 +17,21 @@ void convert(const fs::path& folder, std::vector<std::string> arguments) {
   const pid_t converter = spawn(arguments, Descriptor(::open("/dev/null", O_RDONLY | O_CLOEXEC)),
                                 Descriptor(::dup(STDERR_FILENO)));
   if (!wait_for_success(converter))
-    throw UserError(folder.string() + " is of an earlier release, and was not converted");
+    throw UserError(folder.string() +
+                    " is of an earlier release, and was not converted: `grove upgrade` says why");
 }
 
 }  // namespace
 
-void upgrade_replica(const fs::path& data_dir, bool has_peers, bool accepts_gaps) {
+void upgrade_replica(const fs::path& data_dir, const ReplicaOptions& options) {
   const std::optional<std::uint64_t> format = storage::content_format(data_dir);
-  const bool is_old =
-      format ? *format <= last_converted_format : accepts_gaps && exists(data_dir / with_gaps_folder_name);
+  const bool is_old = format ? *format <= last_converted_format
+                             : options.accepts_gaps && exists(data_dir / with_gaps_folder_name);
   if (!is_old && !exists(data_dir / upgrade_folder_name) && !exists(data_dir / wants_minutes_name)) return;
   std::vector<std::string> arguments;
-  if (has_peers) arguments.emplace_back("--has-peers");
-  if (accepts_gaps) arguments.emplace_back("--accept-gaps");
+  if (options.has_peers) arguments.emplace_back("--has-peers");
+  if (options.accepts_gaps) arguments.emplace_back("--accept-gaps");
+  if (options.accepts_loss) arguments.emplace_back("--accept-loss");
   convert(data_dir, std::move(arguments));
 }
 

@@ -22,8 +22,14 @@ inline constexpr std::string_view wants_minutes_name = "wants-minutes";
 // What the file `spool` then holds. Without it, an earlier release would take the folder for an empty one.
 inline constexpr std::string_view converted_spool_mark = "grove spool 9\n";
 
+struct ReplicaOptions {
+  bool has_peers = false;     // They have what this one lacks.
+  bool accepts_gaps = false;  // A person gives up the results before any missing minute.
+  bool accepts_loss = false;  // A person gives up what the earlier release has stored too little for.
+};
+
 // Runs that program if the data directory or the backup may need it, and waits. Throws UserError.
-void upgrade_replica(const std::filesystem::path& data_dir, bool has_peers, bool accepts_gaps = false);
+void upgrade_replica(const std::filesystem::path& data_dir, const ReplicaOptions& options);
 // The same for a gateway's spool.
 void upgrade_spool(const std::filesystem::path& folder, const std::filesystem::path& deployment_dir);
 bool is_old_spool(const std::filesystem::path& folder);

@@ -72,6 +72,16 @@ bool is_in_live_segment(const Absence& absence, const Health& health) {
   });
 }
 
+// A segment does not tell which of several gateways is meant.
+std::string ids_for(SegmentId segment, const Health& health) {
+  const auto journals = health.copies.journals.find(segment);
+  if (journals == health.copies.journals.end() || journals->second.size() < 2) return "";
+  std::vector<std::string> texts;
+  for (const JournalId journal : journals->second) texts.push_back(health.copies.names.at(journal));
+  return fmt::format(" That segment has the gateways {}, and `grove retire --gateway ID` gives up just one.",
+                     some_of(texts));
+}
+
 std::string remedy_for(const AbsentSource& absence, const Health& health) {
   const Campus& campus = health.view.campus();
   const std::string to_retire = fmt::to_string(fmt::join(absence.segments, " --segment "));
@@ -80,7 +90,8 @@ std::string remedy_for(const AbsentSource& absence, const Health& health) {
   if (absence.bound && cut_off) return "Mend its relays or links: it keeps its readings until then.";
   const std::string cost =
       cost_of_retiring(*health.view.timeline, absence.segment, absence.bound, absence.closed_below) +
-      (absence.segments.size() > 1 ? " The same goes for its other segments." : "");
+      (absence.segments.size() > 1 ? " The same goes for its other segments." : "") +
+      (absence.bound ? ids_for(absence.segment, health) : "");
   if (absence.bound && std::ranges::binary_search(health.copies.with_two_copies, absence.segment)) {
     return fmt::format(
         "It has two copies, and neither is in reach. Start it on each of its machines that is left, with its "

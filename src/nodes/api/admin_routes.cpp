@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <stop_token>
@@ -98,6 +99,34 @@ std::optional<LeaseNumbers> leases_named_in(const std::string& body) try {
   throw UserError(R"("leases" must be a list of numbers, as a dry run gives it)");
 }
 
+// 0 if the request names none.
+JournalId gateway_named_in(const Request& request) {
+  const std::optional<std::string> text = text_parameter(request, "gateway");
+  if (!text) return 0;
+  JournalId journal = 0;
+  const auto [end, error] = std::from_chars(text->data(), text->data() + text->size(), journal, 16);
+  if (error != std::errc() || end != text->data() + text->size() || journal == 0)
+    throw UserError("a gateway's id is 16 hexadecimal digits, as `grove status` gives it");
+  return journal;
+}
+
+// Those that a retirement of the gateway concerns, and its leases.
+std::pair<SensorSet, LeaseNumbers> holdings_of(JournalId journal, const Backend& backend) {
+  const auto found = backend.on_loop([journal](Collector& collector, const ReplicaStatus&) {
+    const Ledger& ledger = collector.ledger();
+    LeaseNumbers leases;
+    for (const SeatBook::Key key : ledger.seats().accounts_of(journal)) {
+      for (const std::uint64_t token : ledger.seats().accounts().at(key).leases)
+        leases.insert(ledger.leases().find(token)->incarnation);
+    }
+    return std::tuple(ledger.journals().all().contains(journal),
+                      ledger.seats().sensors_of(journal, ledger.seat_view()), leases);
+  });
+  const auto& [is_known, sensors, leases] = found;
+  if (!is_known) throw UserError(fmt::format("there is no gateway {}", gateway_id(journal)));
+  return {sensors, leases};
+}
+
 nlohmann::json preview_retiring(const Retirement& retirement, const Timeline& timeline,
                                 const std::vector<SensorState>& states) {
   std::size_t expected = 0;
@@ -117,9 +146,16 @@ nlohmann::json preview_retiring(const Retirement& retirement, const Timeline& ti
   return {{"retired", expected}, {"gives_up", costs}};
 }
 
-std::vector<SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors) {
-  return backend.on_loop(
-      [sensors](Collector& collector, const ReplicaStatus&) { return collector.signs_of_life(sensors); });
+std::vector<SignOfLife> signs_of_life(const Collector& collector, const SensorSet& sensors,
+                                      const LifeCheck& check) {
+  return collector.signs_of_life(sensors, {check.named, EventLoop::now()});
+}
+
+std::vector<SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors,
+                                      const LifeCheck& check) {
+  return backend.on_loop([sensors, check](Collector& collector, const ReplicaStatus&) {
+    return signs_of_life(collector, sensors, check);
+  });
 }
 
 void await_kept_copies(const Backend& backend, const Request& request, const Retirement& retirement) {
@@ -139,17 +175,17 @@ void refuse_if_live(std::optional<SegmentId> segment, const Campus& campus) {
       409, fmt::format(
                "the gateway of \"{}\" is running and in reach, and would lose readings that it "
                "has acknowledged: send it SIGUSR1, which delivers them and ends its lease, or give --force",
-               campus.segments[*segment].name));
+               *segment < campus.segments.size() ? campus.segments[*segment].name : "a later segment"));
 }
 
 void await_absence(const Backend& backend, const Request& request, const SensorSet& sensors,
                    const LifeCheck& check, const Campus& campus) {
   for (;; std::this_thread::sleep_for(silence_poll)) {
     if (request.cancellation.stop_requested()) throw HttpError(503, "the request was given up");
-    const std::vector<SignOfLife> signs = signs_of_life(backend, sensors);
+    const std::vector<SignOfLife> signs = signs_of_life(backend, sensors, check);
     const std::optional<SegmentId> live = check.objection(signs);
     const auto cannot_hear = [&](const SignOfLife& sign) {
-      return sign.is_of_other_release && sign.segment == live;
+      return sign.is_of_other_release && sign.segment == live && sign.segment < campus.segments.size();
     };
     if (std::ranges::any_of(signs, cannot_hear)) {
       throw HttpError(409,
@@ -169,16 +205,16 @@ Retirement commit_retiring(const Backend& backend, const Request& request, const
   // In one step, since no claim overtakes a retirement that has been proposed.
   const auto [left, is_proposed] = backend.on_loop(
       [sensors, check, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
-        const Retirement narrowed = narrow_down(sensors, check, collector.signs_of_life(sensors));
+        const Retirement narrowed = narrow_down(sensors, check, signs_of_life(collector, sensors, check));
         return std::pair(narrowed, propose(narrowed, collector, token));
       });
   require_leading(is_proposed);
   await_kept_copies(backend, request, left);
-  if (left.sensors.empty()) return left;
+  if (!left.ends_any()) return left;
   // A lease has signs of life only until its retirement goes into the log.
   const auto withdraw_if_live = [sensors, check, left, withdrawal](Collector& collector,
                                                                    const ReplicaStatus&) {
-    const std::optional<SegmentId> live = left.objection(check, collector.signs_of_life(sensors));
+    const std::optional<SegmentId> live = left.objection(check, signs_of_life(collector, sensors, check));
     if (live) std::stop_source(withdrawal).request_stop();
     return live;
   };
@@ -202,6 +238,11 @@ void add_retired_before(nlohmann::json& answer, Retirement& done, const std::vec
   }
 }
 
+nlohmann::json without_leases(std::size_t retired, const std::vector<std::string>& costs) {
+  const auto none = nlohmann::json::array();
+  return {{"retired", retired}, {"gives_up", costs}, {"leases", none}, {"spared", none}, {"kept", none}};
+}
+
 // It ends no gateway's lease, so it need not listen for any.
 nlohmann::json retire_unheard(const Backend& backend, const Request& request) {
   const auto [sensors, costs] = backend.on_loop([](Collector& collector, const ReplicaStatus&) {
@@ -219,9 +260,31 @@ nlohmann::json retire_unheard(const Backend& backend, const Request& request) {
       wait_for_commit(request, [&] { return backend.store.expiries_applied() > expiries_before; });
     });
   }
-  const auto none = nlohmann::json::array();
-  return {
-      {"retired", sensors.size()}, {"gives_up", costs}, {"leases", none}, {"spared", none}, {"kept", none}};
+  return without_leases(sensors.size(), costs);
+}
+
+// It gives up only what its answer tells, though further gateways may report meanwhile.
+nlohmann::json accept_loss(const Backend& backend, const Request& request) {
+  const auto [command, costs] = backend.on_loop([](Collector& collector, const ReplicaStatus&) {
+    AcceptLoss all;
+    for (const auto& [key, rounds] : collector.ledger().gaps().all())
+      all.parts.insert({key.segment, key.journal});
+    return std::pair(all, costs_of_accepting_loss(collector.ledger()));
+  });
+  if (command.parts.empty() || flag_parameter(request, "dry_run", false)) return without_leases(0, costs);
+  const auto is_accepted = [parts = command.parts](Collector& collector, const ReplicaStatus&) {
+    return std::ranges::none_of(parts, [&](RetiredPart part) {
+      return collector.ledger().gaps().all().contains({part.segment, part.journal});
+    });
+  };
+  make_change(request, [&, &command = command](const std::stop_source& withdrawal) {
+    require_leading(backend.on_loop(
+        [command, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
+          return collector.propose_loss(command, token);
+        }));
+    wait_for_commit(request, [&] { return backend.on_loop(is_accepted); });
+  });
+  return without_leases(0, costs);
 }
 
 }  // namespace
@@ -302,30 +365,40 @@ void apply(const Backend& backend, const Request& request, Response& response) {
 }
 
 void retire(const Backend& backend, const Request& request, Response& response) {
-  allow_only(request, {"dry_run", "force", "listen", "unheard"});
+  allow_only(request, {"accept_loss", "dry_run", "force", "gateway", "listen", "unheard"});
   const View view = backend.current_view();
+  if (flag_parameter(request, "accept_loss", false))
+    return response.set_content(accept_loss(backend, request).dump(), json_type);
   if (flag_parameter(request, "unheard", false))
     return response.set_content(retire_unheard(backend, request).dump(), json_type);
+  const JournalId named = gateway_named_in(request);
   SensorSet sensors;
-  for (const SensorId sensor : sensors_named_in(request.body, view.campus())) sensors.append(sensor);
+  LeaseNumbers own_leases;
+  if (named != 0) {
+    std::tie(sensors, own_leases) = holdings_of(named, backend);
+  } else {
+    for (const SensorId sensor : sensors_named_in(request.body, view.campus())) sensors.append(sensor);
+  }
   const auto [states, binding] = backend.on_loop([sensors](Collector& collector, const ReplicaStatus&) {
     return std::pair(sensor_states(collector.ledger()), leases_binding(sensors, collector.ledger()));
   });
-  const LeaseNumbers meant = leases_named_in(request.body).value_or(binding);
+  const LeaseNumbers meant = named != 0 ? own_leases : leases_named_in(request.body).value_or(binding);
   const bool is_dry_run = flag_parameter(request, "dry_run", false);
-  const LifeCheck check{meant, flag_parameter(request, "force", false), EventLoop::now()};
+  const LifeCheck check{meant, flag_parameter(request, "force", false), EventLoop::now(), named};
   if (!is_dry_run || flag_parameter(request, "listen", false))
     await_absence(backend, request, sensors, check, view.campus());
   auto [done, retired_before, restore_costs] =
       backend.on_loop([sensors, check](Collector& collector, const ReplicaStatus&) {
-        const Retirement left = narrow_down(sensors, check, collector.signs_of_life(sensors));
-        auto costs = costs_of_ending_restore_waits(left.sensors, left.journals, collector.ledger());
-        if (auto note = note_on_later_gateways(sensors, collector.ledger())) costs.push_back(*note);
+        const Retirement left = narrow_down(sensors, check, signs_of_life(collector, sensors, check));
+        auto costs = costs_of_ending_restore_waits(left.is_named ? SensorSet() : left.sensors, left.journals,
+                                                   collector.ledger());
+        if (auto note = note_on_later_gateways(sensors, collector.ledger()); note && !left.is_named)
+          costs.push_back(*note);
         return std::tuple(left, retired_among(check.meant, collector.ledger()), costs);
       });
   if (!is_dry_run) {
-    const bool ends_gateway =
-        std::ranges::any_of(signs_of_life(backend, sensors), std::bind_front(&LifeCheck::means, &check));
+    const bool ends_gateway = std::ranges::any_of(signs_of_life(backend, sensors, check),
+                                                  std::bind_front(&LifeCheck::means, &check));
     make_change(request, [&, &done = done](const std::stop_source& withdrawal) {
       done = commit_retiring(backend, request, sensors, check, view.campus(), withdrawal);
     });
@@ -335,6 +408,10 @@ void retire(const Backend& backend, const Request& request, Response& response) 
   add_retired_before(answer, done, retired_before, *view.timeline);
   for (const std::string& cost : restore_costs) answer["gives_up"].push_back(cost);
   answer["leases"] = meant;
+  // After a restore, a gateway may be known in a segment that the campus has yet to get back.
+  const auto is_unknown = [&](SegmentId segment) { return segment >= view.campus().segments.size(); };
+  std::erase_if(done.spared, is_unknown);
+  std::erase_if(done.kept, [&](const auto& each) { return is_unknown(each.first); });
   answer["spared"] = nlohmann::json::array();
   for (const SegmentId segment : done.spared)
     answer["spared"].push_back(view.campus().segments[segment].name);

@@ -162,17 +162,26 @@ json ApiClient::retire(const std::vector<std::string>& sensors, const std::vecto
                        bool dry_run, bool force) {
   // The request may be sent twice, and must not hit a standby that has taken over in between.
   const json body = {{"sensors", sensors}, {"segments", segments}, {"leases", leases_of(sensors, segments)}};
-  ReplicaCaller::Request call{
-      "/v1/retire", {}, body.dump(), long_silence, std::chrono::seconds(brief_absence / second)};
+  return call_retire({}, body.dump(), dry_run, force);
+}
+
+json ApiClient::retire_gateway(const std::string& id, bool dry_run, bool force) {
+  prefer_leader();
+  return call_retire({{"gateway", id}}, "{}", dry_run, force);
+}
+
+json ApiClient::call_retire(QueryParameters query, std::string body, bool dry_run, bool force) {
+  ReplicaCaller::Request call{"/v1/retire", std::move(query), std::move(body), long_silence,
+                              std::chrono::seconds(brief_absence / second)};
   if (force) call.query.emplace_back("force", "true");
   if (dry_run) call.query.insert(call.query.end(), {{"dry_run", "true"}, {"listen", "true"}});
   return json::parse(caller_->fetch(call));
 }
 
-json ApiClient::retire_unheard(bool dry_run) {
+json ApiClient::end_restore_wait(const std::string& kind, bool dry_run) {
   prefer_leader();
   return json::parse(caller_->fetch(
-      {"/v1/retire", {{"unheard", "true"}, {"dry_run", dry_run ? "true" : "false"}}, "{}", long_silence}));
+      {"/v1/retire", {{kind, "true"}, {"dry_run", dry_run ? "true" : "false"}}, "{}", long_silence}));
 }
 
 void ApiClient::follow_final_below(const std::function<bool(Round)>& on_notice) {

@@ -62,10 +62,13 @@ class ApiClient {
   // Returns the answer of /v1/retire. A dry run changes nothing. `force` ends even a live gateway's lease.
   nlohmann::json retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
                         bool dry_run, bool force);
+  // The same for one gateway, by the id that the status gives.
+  nlohmann::json retire_gateway(const std::string& id, bool dry_run, bool force);
   // The numbers of the binding leases that have any of these sensors.
   nlohmann::json leases_of(const std::vector<std::string>& sensors, const std::vector<std::string>& segments);
-  // Ends the wait for gateways that a restored log may not know of.
-  nlohmann::json retire_unheard(bool dry_run);
+  // Ends a restored log's wait: "unheard" that for gateways which it may not know of, and "accept_loss" that
+  // for readings which no journal has any more.
+  nlohmann::json end_restore_wait(const std::string& kind, bool dry_run);
 
   // The streams below go on from another replica when theirs fails, with no final round lost or repeated.
   // The first two prefer the leader, which learns of results first. They end when a callback returns false.
@@ -80,6 +83,7 @@ class ApiClient {
                    const std::function<void(std::string_view)>& on_hint = {});
 
  private:
+  nlohmann::json call_retire(QueryParameters query, std::string body, bool dry_run, bool force);
   void prefer_leader();
 
   std::unique_ptr<ReplicaCaller> caller_;

@@ -16,6 +16,7 @@ struct Bulletin {
   Micros settled_time = 0;            // Its own clock without the leaps that it doubts.
   Micros doubt_left = 0;              // Until it believes those.
   std::vector<NodeId> linked_relays;  // None unless it could lead.
+  Micros backup_began = 0;            // As in a BackupNote.
   std::string backup_trouble;
   std::string results_trouble;
   // Only a leader has these.
@@ -24,7 +25,7 @@ struct Bulletin {
   Trailing<SampleNews> samples;  // A part of them.
 
   GROVE_FIELDS(api_url, release, unix_time, own_clock, clock_is_confirmed, settled_time, doubt_left,
-               linked_relays, backup_trouble, results_trouble, link_use, findings, samples)
+               linked_relays, backup_began, backup_trouble, results_trouble, link_use, findings, samples)
 };
 
 }  // namespace grove

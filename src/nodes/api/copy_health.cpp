@@ -1,5 +1,7 @@
 #include "nodes/api/copy_health.h"
 
+#include "nodes/api/restore_health.h"
+
 namespace grove {
 
 CopyHealth::CopyHealth(const Ledger& ledger, std::size_t segment_count) {
@@ -11,6 +13,7 @@ CopyHealth::CopyHealth(const Ledger& ledger, std::size_t segment_count) {
     if (key.segment >= segment_count || account.leases.empty() || entry == ledger.journals().all().end())
       continue;
     journals[key.segment].insert(key.journal);
+    if (!names.contains(key.journal)) names[key.journal] = gateway_text(key.journal, ledger);
     if (entry->second.keeper.roster().members.size() > 1) add(with_two_copies, key.segment);
     if (entry->second.keeper.roster().members.size() != 1) continue;
     add(with_one_copy, key.segment);

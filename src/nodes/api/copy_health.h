@@ -18,6 +18,7 @@ struct CopyHealth {
   std::vector<SegmentId> with_lost_copy;  // Those of them that have had two.
   std::vector<SegmentId> with_two_copies;
   std::map<SegmentId, std::set<JournalId>> journals;  // Of each segment's gateways.
+  std::map<JournalId, std::string> names;             // Of those, with their ids.
 };
 
 }  // namespace grove

@@ -18,11 +18,6 @@ constexpr std::string_view month_unit = "mo";
 constexpr std::int64_t most_months = 1200;
 constexpr Micros usual_month = second * 30 * 86400;
 
-std::optional<std::string> text_parameter(const HttpRequest& request, const char* name) {
-  if (request.params.count(name) > 1) throw UserError(fmt::format("{} is given twice", name));
-  return request.params.contains(name) ? std::optional<std::string>(request.param(name)) : std::nullopt;
-}
-
 // The number times `unit`, rounded down, or nothing if it is negative, too large or no number.
 std::optional<Micros> scaled(std::string_view text, Micros unit, Micros most) {
   constexpr std::uint32_t digits = 6;
@@ -184,6 +179,11 @@ RowChoice choice_of(const HttpRequest& request) {
 }
 
 }  // namespace
+
+std::optional<std::string> text_parameter(const HttpRequest& request, const char* name) {
+  if (request.params.count(name) > 1) throw UserError(fmt::format("{} is given twice", name));
+  return request.params.contains(name) ? std::optional<std::string>(request.param(name)) : std::nullopt;
+}
 
 void allow_only(const HttpRequest& request, std::initializer_list<std::string_view> names,
                 std::initializer_list<std::string_view> more_names) {

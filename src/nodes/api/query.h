@@ -16,6 +16,7 @@ namespace grove {
 void allow_only(const HttpRequest& request, std::initializer_list<std::string_view> names,
                 std::initializer_list<std::string_view> more_names = {});
 
+std::optional<std::string> text_parameter(const HttpRequest& request, const char* name);
 std::optional<std::uint64_t> number_parameter(const HttpRequest& request, const char* name);
 bool flag_parameter(const HttpRequest& request, const char* name, bool otherwise);
 // The first of `choices` is the default.

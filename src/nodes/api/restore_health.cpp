@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "nodes/api/phrases.h"
+#include "results/row_writer.h"
 
 namespace grove {
 namespace {
@@ -58,7 +59,46 @@ std::optional<std::string> wait_for_keys(const SensorSet& unheard, const Ledger&
       some_of(names_of(segments, campus.segments)));
 }
 
+std::string describe_gap(SeatBook::Key key, RoundRange rounds, const Ledger& ledger) {
+  const auto time_of = [&](Round round) {
+    return time_text(ledger.clock().start_of(round) / second * second);
+  };
+  const auto& segments = ledger.campus()->segments;
+  return fmt::format(
+      "the readings of {} that the gateway {} acknowledged for rounds {} to about {} ({} to {})",
+      key.segment < segments.size() ? segments[key.segment].name : "a later segment",
+      gateway_text(key.journal, ledger), rounds.first, rounds.end - 1, time_of(rounds.first),
+      time_of(rounds.end));
+}
+
+std::string wait_for_gaps(const Ledger& ledger) {
+  std::vector<std::string> gaps;
+  for (const auto& [key, rounds] : ledger.gaps().all()) gaps.push_back(describe_gap(key, rounds, ledger));
+  return fmt::format(
+      "Since a restore, rounds wait for you: the backup lacks readings that are no longer in their gateways' "
+      "journals. Results may lack {}. Restore a newer backup, or give them up with `grove retire "
+      "--accept-loss`, whose --dry-run lists them all.",
+      some_of(gaps));
+}
+
 }  // namespace
+
+std::string gateway_text(JournalId journal, const Ledger& ledger) {
+  const auto entry = ledger.journals().all().find(journal);
+  if (entry == ledger.journals().all().end() || entry->second.gateway.empty()) return gateway_id(journal);
+  return fmt::format("{} (\"{}\")", gateway_id(journal), entry->second.gateway);
+}
+
+std::string gateway_id(JournalId journal) { return fmt::format("{:016x}", journal); }
+
+std::vector<std::string> costs_of_accepting_loss(const Ledger& ledger) {
+  std::vector<std::string> costs;
+  for (const auto& [key, rounds] : ledger.gaps().all()) {
+    costs.push_back(fmt::format("This gives up {}, as far as neither the backup nor its journal has them.",
+                                describe_gap(key, rounds, ledger)));
+  }
+  return costs;
+}
 
 std::vector<std::string> restore_waits(const Ledger& ledger) {
   const Campus& campus = *ledger.campus();
@@ -67,18 +107,25 @@ std::vector<std::string> restore_waits(const Ledger& ledger) {
     waits.emplace_back(
         "Since a restore, rounds wait for `grove apply`: sensors or relays were changed after the backup.");
   std::set<SegmentId> segments;
-  for (const SeatBook::Key key : recalled_accounts(ledger)) segments.insert(key.segment);
+  std::set<JournalId> journals;
+  for (const SeatBook::Key key : recalled_accounts(ledger)) {
+    segments.insert(key.segment);
+    journals.insert(key.journal);
+  }
   if (!segments.empty()) {
     waits.push_back(fmt::format(
         "Since a restore, rounds wait for a gateway that served {} after the backup. Start it with its "
         "spool, even "
-        "if it had left for good. If that is lost, `grove retire --segment {}` gives up its readings.",
+        "if it had left for good. If that is lost, `grove retire --segment {}` gives up its readings, and so "
+        "does `grove retire --gateway {}`.",
         some_of(names_of(segments, campus.segments)),
-        segments.size() == 1 ? campus.segments[*segments.begin()].name : "NAME"));
+        segments.size() == 1 ? campus.segments[*segments.begin()].name : "NAME",
+        gateway_id(*journals.begin())));
   }
   const SensorSet unheard = ledger.seats().unheard_sensors(ledger.seat_view());
   if (!unheard.empty()) waits.push_back(wait_for_unheard(unheard, ledger));
   if (std::optional<std::string> wait = wait_for_keys(unheard, ledger)) waits.push_back(std::move(*wait));
+  if (!ledger.gaps().all().empty()) waits.push_back(wait_for_gaps(ledger));
   return waits;
 }
 
@@ -90,15 +137,17 @@ std::optional<std::string> note_on_later_gateways(const SensorSet& sensors, cons
     return ledger.leases().find(token)->sensors.overlaps(sensors);
   };
   std::set<SegmentId> segments;
+  JournalId journal = 0;
   for (const auto& [key, account] : seats.accounts()) {
-    if (std::ranges::any_of(account.leases, has_any) && !std::ranges::binary_search(meant, key))
-      segments.insert(key.segment);
+    if (std::ranges::none_of(account.leases, has_any) || std::ranges::binary_search(meant, key)) continue;
+    segments.insert(key.segment);
+    journal = key.journal;
   }
   if (segments.empty()) return std::nullopt;
   return fmt::format(
       "A gateway of {} has reported since the restore, and is left alone. If that is lost too, run this "
-      "command again.",
-      some_of(names_of(segments, ledger.campus()->segments)));
+      "command again, or `grove retire --gateway {}`.",
+      some_of(names_of(segments, ledger.campus()->segments)), gateway_id(journal));
 }
 
 std::vector<std::string> costs_of_ending_restore_waits(const SensorSet& sensors,

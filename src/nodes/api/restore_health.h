@@ -7,6 +7,12 @@
 
 namespace grove {
 
+// A journal's id, as `grove retire --gateway` takes it. The second adds its gateway's name.
+std::string gateway_id(JournalId journal);
+std::string gateway_text(JournalId journal, const Ledger& ledger);
+
+// What the readings are that the journals have dropped, and that the restored backup lacks.
+std::vector<std::string> costs_of_accepting_loss(const Ledger& ledger);
 // Whom rounds wait for since a restore, where no lease shows that, and what ends each wait.
 std::vector<std::string> restore_waits(const Ledger& ledger);
 // What a retirement of these sensors and journals gives up by ending such waits.

@@ -17,6 +17,7 @@ namespace {
 
 constexpr Micros retention_patience = 3600 * second;
 constexpr Micros housekeeping_interval = 500 * millisecond;
+constexpr Micros backup_request_gap = 30 * second;
 constexpr Micros eager_interval = 10 * millisecond;
 constexpr Micros eager_time = 3 * second;
 constexpr Micros leader_pause_per_sensor = 5;
@@ -48,6 +49,8 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       is_lone_(settings.count == 1),
       api_url_(ApiAddress{settings.api.host, settings.api.port, settings.api_tls}.url()),
       daily_backup_(settings),
+      backup_note_(settings),
+      backups_began_{{settings.number, backup_note_.read()}},
       log_(data_dir_, settings.count == 1 ? storage::OnLoss::refuse : storage::OnLoss::cut,
            {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}, as_lone_replica(settings)),
       results_(data_dir_, {settings.count - 1, std::bind_front(&Replica::send_aside, this)},
@@ -239,6 +242,7 @@ void Replica::keep_house() {
   post_bulletin();
   const ReplicaStatus status = consensus_.status();
   share_standing(status);
+  request_backup(status, now);
   note_changes(status);
 }
 
@@ -246,6 +250,7 @@ void Replica::read_bulletins(Micros now) {
   const ReplicaStatus status = consensus_.status();
   const auto& campus = collector_.ledger().campus();
   std::vector<std::vector<NodeId>> rivals;
+  backups_began_[status.id] = backup_note_.read();
   for (const ReplicaStatus::PeerStatus& peer : status.peers) {
     if (peer.bulletin.empty()) continue;
     try {
@@ -253,6 +258,7 @@ void Replica::read_bulletins(Micros now) {
       const auto bulletin = decoded<Bulletin>(in);
       clock_.note_peer(peer.id, bulletin.own_clock, bulletin.clock_is_confirmed, EventLoop::now());
       sealing_clock_.note_peer(peer.id, bulletin.settled_time, bulletin.doubt_left, EventLoop::now());
+      backups_began_[peer.id] = bulletin.backup_began;
       if (peer.connected) rivals.push_back(bulletin.linked_relays);
       if (campus && bulletin.samples && peer.id == status.leader)
         collector_.samples().copy(*bulletin.samples, campus->sensors.size(), now);
@@ -297,6 +303,24 @@ void Replica::compare_clocks() {
                        std::abs(error) / second, error > 0 ? "ahead of" : "behind"));
 }
 
+// Any replica's newest backup may be the only one that is left, so the oldest of those counts.
+Micros Replica::backup_age() {
+  Micros age = 0;
+  for (const auto& [id, began] : backups_began_) age = std::max(age, BackupNote::age_of(began, unix_time()));
+  return age;
+}
+
+// Only a backup of this release is sure to restore whole. It asks again, since systemd may not be watching
+// yet.
+void Replica::request_backup(const ReplicaStatus& status, Micros now) {
+  const auto& campus = collector_.ledger().campus();
+  if (!campus || campus->backup_folder.empty() || now < backup_request_due_ || status.leader == 0 ||
+      !consensus_.is_in_step() || !results_.is_current())
+    return;
+  backup_request_due_ = now + backup_request_gap;
+  daily_backup_.request_after_conversion();
+}
+
 std::string Replica::backup_trouble() {
   const auto& campus = collector_.ledger().campus();
   return campus && !campus->backup_folder.empty() ? daily_backup_.trouble() : "";
@@ -312,7 +336,8 @@ void Replica::post_bulletin() {
       Bulletin{api_url_, release(), unix_time(), own_clock, clock_.is_confirmed(own_clock, EventLoop::now()),
                sealing_clock_.own_time(EventLoop::now()), sealing_clock_.own_doubt_left(),
                consensus_.could_lead() ? collector_.linked_relays(EventLoop::now()) : std::vector<NodeId>(),
-               backup_trouble(), results_.trouble(), collector_.link_use(), leader.findings,
+               backup_note_.read(), backup_trouble(), results_.trouble(), collector_.link_use(),
+               leader.findings,
                leader.leading ? Trailing<SampleNews>(collector_.samples().next_part()) : std::nullopt});
   consensus_.post_bulletin(std::move(bytes));
   transport_.wake();

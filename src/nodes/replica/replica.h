@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 
+#include "io/deploy/backup_note.h"
 #include "io/deploy/daily_backup.h"
 #include "io/net/tls_transport.h"
 #include "io/storage/disk_log.h"
@@ -58,6 +59,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void start_planning(PlanJob job) override;
   Micros unix_time() override { return clock_.unix_time(EventLoop::unix_time(), EventLoop::now()); }
   Micros unsettled_leap() override;
+  Micros backup_age() override;
   LostLog lost_log(HistoryId of_backup) override {
     return read_lost_log(data_dir_, of_backup).value_or(LostLog());
   }
@@ -76,6 +78,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void enforce_retention(Micros now);
   void checkpoint_at_seal(LogIndex applied);
   void cut_log(Micros now);
+  void request_backup(const ReplicaStatus& status, Micros now);
   void share_standing(const ReplicaStatus& status);
   void note_changes(const ReplicaStatus& status);
 
@@ -96,6 +99,9 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   bool is_lone_;
   std::string api_url_;
   DailyBackup daily_backup_;
+  Micros backup_request_due_ = 0;
+  BackupNote backup_note_;
+  std::map<ReplicaId, Micros> backups_began_;
   std::atomic<bool> wake_is_posted_ = false;
   Micros started_at_ = EventLoop::now();
   AgreedClock clock_;

@@ -85,7 +85,7 @@ void run_replica(const std::filesystem::path& settings_file) {
   const ReplicaSettings settings = read_replica_settings(settings_file);
   try {
     do {
-      upgrade_replica(settings.data_dir, settings.count > 1);
+      upgrade_replica(settings.data_dir, {.has_peers = settings.count > 1});
     } while (serve(settings_file));
   } catch (const LogsDiverge& error) {
     // Only a leader's message shows that the restart rule had been met.

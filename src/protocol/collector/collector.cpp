@@ -182,7 +182,8 @@ bool Collector::propose_expiry(Expire command, std::stop_token withdrawal) {
   const Campus& campus = *leader_->ahead().campus();
   const SensorSet& sensors = command.sensors;
   for (const auto& [token, lease] : leader_->ahead().leases().active()) {
-    if (command.only_unheard || (lease.seating && !command.journals.contains(lease.seating->journal)))
+    if (command.only_unheard || command.only_journals ||
+        (lease.seating && !command.journals.contains(lease.seating->journal)))
       continue;
     bool any_named = false;
     bool all_named = true;
@@ -200,13 +201,18 @@ bool Collector::propose_expiry(Expire command, std::stop_token withdrawal) {
   return true;
 }
 
-std::vector<SignOfLife> Collector::signs_of_life(const SensorSet& sensors) const {
+std::vector<SignOfLife> Collector::signs_of_life(const SensorSet& sensors, const NamedGateway& named) const {
   if (!leads()) return {};
   return grove::signs_of_life(sensors, leader_->ahead(), leader_->troubles(), leader_->waiting_members(),
-                              host_.unix_time());
+                              host_.unix_time(), named);
 }
 
 bool Collector::propose_copy(KeepCopy command, std::stop_token withdrawal) {
+  if (leads()) leader_->submit(std::move(command), std::move(withdrawal));
+  return leads();
+}
+
+bool Collector::propose_loss(AcceptLoss command, std::stop_token withdrawal) {
   if (leads()) leader_->submit(std::move(command), std::move(withdrawal));
   return leads();
 }

@@ -36,6 +36,7 @@ class Collector final : public Machine, public LogApplication, public CollectorS
                       SensorId lost_ids_end = 0, std::optional<Round> lost_round = {});
   bool propose_expiry(Expire command, std::stop_token withdrawal = {});
   bool propose_copy(KeepCopy command, std::stop_token withdrawal);
+  bool propose_loss(AcceptLoss command, std::stop_token withdrawal = {});
 
   // Likewise, when tokens() or unknown_owners() shows it. Throws UserError if it comes too early.
   bool propose_token(ChangeToken change);
@@ -45,7 +46,7 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   // A host of that journal has called, and cannot be understood. False unless this replica leads.
   bool note_other_release(SegmentId segment, JournalId journal, Micros now);
 
-  std::vector<SignOfLife> signs_of_life(const SensorSet& sensors) const;
+  std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const NamedGateway& named = {}) const;
   // Nothing unless this replica leads.
   std::optional<std::vector<EditProgress>> edit_progress(const SegmentIds& segments, Micros now) const;
 

@@ -44,6 +44,8 @@ class CollectorHost {
   virtual Micros unix_time() = 0;
   // How far that has lately leapt ahead of the steady clock.
   virtual Micros unsettled_leap() { return 0; }
+  // As in a CollectorNews.
+  virtual Micros backup_age() { return 0; }
   // What `grove restore` found, if the log that it put in place ends in this history.
   virtual LostLog lost_log(HistoryId /*of_backup*/) { return {}; }
   // A line for the operator.

@@ -162,6 +162,8 @@ void Questions::answer(GatewayReport report, std::function<void(GatewayAnswer)> 
     later_history_ = std::max(later_history_, known);
     return;
   }
+  if (auto* const of_seats = std::get_if<SeatReport>(&report.content))
+    of_seats->journal = ahead.journal_of(*of_seats);
   const std::optional<SegmentId> segment = ahead.segment_of(report);
   if (!segment) return;
   report.segment = *segment;
@@ -170,6 +172,7 @@ void Questions::answer(GatewayReport report, std::function<void(GatewayAnswer)> 
   const auto give = [this, on_answer = std::move(on_answer)](GatewayAnswer given) {
     given.news.unix_time = host_.unix_time();
     given.news.unsettled_leap = host_.unsettled_leap();
+    given.news.backup_age = host_.backup_age();
     on_answer(std::move(given));
   };
   if (std::optional<GatewayAnswer> known = ahead.peek(report, host_.unix_time()))

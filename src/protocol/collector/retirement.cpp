@@ -32,6 +32,7 @@ std::vector<RetiredLease> retired_among(const LeaseNumbers& leases, const Ledger
 
 // A journal that asks for seats has lost nothing, and may be the successor.
 bool LifeCheck::means(const SignOfLife& sign) const {
+  if (named != 0) return true;
   return sign.incarnation ? meant.contains(*sign.incarnation)
                           : !sign.is_asking || (is_forced && meant.empty());
 }
@@ -76,7 +77,7 @@ Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, std::sp
   for (const SignOfLife& sign : signs) {
     if (sign.journal != 0 && stays(sign)) staying_journals.insert(sign.journal);
   }
-  Retirement left;
+  Retirement left{.is_named = check.named != 0};
   std::set<SensorId> staying;
   std::vector<const SignOfLife*> ending;
   for (const SignOfLife& sign : signs) {
@@ -117,8 +118,11 @@ bool propose(const Retirement& retirement, Collector& collector, const std::stop
   for (const auto& [segment, copy] : retirement.kept) {
     if (journals.insert(copy.journal).second && !collector.propose_copy(copy, withdrawal)) return false;
   }
-  return retirement.sensors.empty() ||
-         collector.propose_expiry({retirement.sensors, true, retirement.journals}, withdrawal);
+  return !retirement.ends_any() || collector.propose_expiry({.sensors = retirement.sensors,
+                                                             .by_operator = true,
+                                                             .journals = retirement.journals,
+                                                             .only_journals = retirement.is_named},
+                                                            withdrawal);
 }
 
 }  // namespace grove

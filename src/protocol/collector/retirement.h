@@ -26,6 +26,7 @@ struct LifeCheck {
   LeaseNumbers meant;
   bool is_forced = false;
   Micros asked_at = 0;
+  JournalId named = 0;  // If a person has named one, the signs are all of that.
 
   bool means(const SignOfLife& sign) const;
   bool is_live(const SignOfLife& sign) const;
@@ -42,7 +43,9 @@ struct Retirement {
   std::set<JournalId> journals;
   std::set<SegmentId> spared;  // Nobody there loses anything.
   std::map<SegmentId, KeepCopy> kept;
+  bool is_named = false;
 
+  bool ends_any() const { return is_named ? !journals.empty() : !sensors.empty(); }
   // Of a holder that it ends, and that has been heard after all.
   std::optional<SegmentId> objection(const LifeCheck& check, std::span<const SignOfLife> signs) const;
 };

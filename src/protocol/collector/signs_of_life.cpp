@@ -111,8 +111,12 @@ bool WaitingMembers::has_primary(const KeepCopy& survivors) const {
 }
 
 bool WaitingMembers::is_asking(SeatBook::Key key, Micros unix_time) const {
+  return since_asking(key, unix_time).value_or(never) <= waiting_memory;
+}
+
+std::optional<Micros> WaitingMembers::since_asking(SeatBook::Key key, Micros unix_time) const {
   const auto asked = asked_at_.find(key);
-  return asked != asked_at_.end() && std::abs(unix_time - asked->second) <= waiting_memory;
+  return asked == asked_at_.end() ? std::nullopt : std::optional(std::abs(unix_time - asked->second));
 }
 
 std::vector<SegmentId> WaitingMembers::segments_with_survivor(const Ledger& ledger, Micros unix_time) const {
@@ -133,7 +137,8 @@ std::vector<SegmentId> WaitingMembers::segments_with_survivor(const Ledger& ledg
 
 std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& ledger,
                                       const TroubleBoard& board, const WaitingMembers& waiting,
-                                      Micros unix_time) {
+                                      Micros unix_time, const NamedGateway& named) {
+  const bool is_named = named.journal != 0;
   const auto sign_of = [&](SeatBook::Key key) {
     SignOfLife sign{
         .segment = key.segment, .journal = key.journal, .is_asking = waiting.is_asking(key, unix_time)};
@@ -147,6 +152,9 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
     // A journal is retired as a whole, and a partner is not lost, if it serves anywhere.
     if (!sign.survivors || !waiting.has_primary(*sign.survivors))
       sign.heard_at = last_heard(key.journal, ledger, board);
+    // One whose leases have to wait shows only by asking that it is alive.
+    if (const std::optional<Micros> since = waiting.since_asking(key, unix_time); since && is_named)
+      sign.heard_at = std::max(sign.heard_at, std::optional(named.now - *since));
     // A converted journal's id is also the token of its first lease.
     sign.is_of_other_release = std::ranges::any_of(
         ledger.seats().segments_of(key.journal),
@@ -155,7 +163,7 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
   };
   std::vector<SignOfLife> signs;
   for (const auto& [token, lease] : ledger.leases().active()) {
-    if (!lease.binding || lease.seating || !lease.sensors.overlaps(sensors)) continue;
+    if (is_named || !lease.binding || lease.seating || !lease.sensors.overlaps(sensors)) continue;
     const bool is_old_gateway = lease.seal.trails;
     signs.push_back({.segment = lease.segment,
                      .heard_at = is_old_gateway ? never : board.heard_at(token),
@@ -163,7 +171,8 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
                      .sensors = lease.sensors,
                      .is_of_other_release = is_old_gateway});
   }
-  for (const SeatBook::Key key : ledger.seats().accounts_for(sensors, ledger.seat_view())) {
+  for (const SeatBook::Key key : is_named ? ledger.seats().accounts_of(named.journal)
+                                          : ledger.seats().accounts_for(sensors, ledger.seat_view())) {
     const std::vector<std::uint64_t>& tokens = ledger.seats().accounts().at(key).leases;
     SignOfLife sign = sign_of(key);
     if (tokens.empty()) signs.push_back(sign);
@@ -173,6 +182,7 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
       signs.push_back(sign);
     }
   }
+  if (is_named) return signs;
   // A restored log has no leases of a journal that has yet to find a primary.
   std::set<SegmentId> segments;
   sensors.for_each([&](SensorId id) { segments.insert(ledger.campus()->sensors[id].segment); });

@@ -23,6 +23,12 @@ struct SignOfLife {
   bool is_of_other_release = false;
 };
 
+// The journal that a person has named, or 0. Only that one is then looked at.
+struct NamedGateway {
+  JournalId journal = 0;
+  Micros now = 0;  // By the clock of a sign's `heard_at`.
+};
+
 // Stands for the news that such a host cannot give. The journal's id is its token.
 TroubleNews news_of_other_release(SegmentId segment, JournalId journal);
 
@@ -35,6 +41,8 @@ class WaitingMembers {
   bool has_primary(const KeepCopy& survivors) const;
   const LeftCopies& copies() const { return copies_; }
   bool is_asking(SeatBook::Key key, Micros unix_time) const;
+  // How long ago it last asked for seats there.
+  std::optional<Micros> since_asking(SeatBook::Key key, Micros unix_time) const;
   bool has_just_gone_alone(JournalId journal, Micros unix_time) const;
   // In order.
   std::vector<SegmentId> segments_with_survivor(const Ledger& ledger, Micros unix_time) const;
@@ -60,6 +68,6 @@ class WaitingMembers {
 // concerns and that has no lease there.
 std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& ledger,
                                       const TroubleBoard& board, const WaitingMembers& waiting,
-                                      Micros unix_time);
+                                      Micros unix_time, const NamedGateway& named = {});
 
 }  // namespace grove

@@ -85,8 +85,8 @@ bool Ledger::has_overdue_finality(Micros unix_time, Micros doubted_leap) const {
 
 Round Ledger::closed_below_all(Micros unix_time) const {
   if (roll_call_.holds_rounds()) return final_below();
-  return std::min(
-      {spoken_below(), leases_.lowest_trailing_seal(), seats_.first_open_round(final_below(), unix_time)});
+  return std::min({spoken_below(), leases_.lowest_trailing_seal(),
+                   seats_.first_open_round(final_below(), unix_time), gaps_.first_round()});
 }
 
 Present::Outlook Ledger::outlook(Micros unix_time) const {
@@ -399,6 +399,7 @@ bool Ledger::run(const Expire& command, Micros unix_time) {
     const Lease* const binder = leases_.binder_of(sensor);
     const bool is_bound = binder != nullptr;
     if (is_bound && (!command.by_operator || binder->seating)) return;
+    if (command.only_journals && leased(sensor)) return;
     if (leased(sensor))
       leases_.end_holder_of(sensor, is_bound ? LeaseState::retired : LeaseState::lapsed, context(unix_time));
     frontiers_.set_expected(sensor, false);
@@ -512,6 +513,7 @@ void Ledger::save(ByteWriter& out) const {
              journals_, editable_from_, complete_at_restore_);
   stand_ins_.save(out);
   seats_.save(out);
+  encode(out, gaps_);
   encode_all(out, pace_, survivors_, replays_, last_readings_);
 }
 
@@ -533,6 +535,7 @@ void Ledger::load(ByteReader& in) {
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
   seats_.load(in, seat_view());
+  decode(in, gaps_);
   decode_all(in, pace_, survivors_, replays_, last_readings_);
   const auto has_account = [&](SeatBook::Key key) { return seats_.accounts().contains(key); };
   require_format(pace_.dated().end() <= frontiers_.size() && replays_.fits(frontiers_.size()) &&

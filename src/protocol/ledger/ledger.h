@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/ledger/cohorts.h"
+#include "protocol/ledger/gaps.h"
 #include "protocol/ledger/journals.h"
 #include "protocol/ledger/last_readings.h"
 #include "protocol/ledger/leases.h"
@@ -88,6 +89,9 @@ class Ledger {
   SeatBook::View seat_view() const {
     return {*campus(), *namesakes_, frontiers_, leases_, roll_call_, effective_rounds_};
   }
+  const Gaps& gaps() const { return gaps_; }
+  // The one that the report is of, even if its copy does not know that.
+  JournalId journal_of(const SeatReport& report) const;
   const Journals& journals() const { return journals_; }
   // The answer to a report that would change nothing, and so needs no place in the log.
   std::optional<GatewayAnswer> peek(const GatewayReport& report, Micros unix_time) const;
@@ -186,6 +190,7 @@ class Ledger {
   bool run(const SetPlan& command, Micros unix_time);
   GatewayAnswer run(const GatewayReport& report, Micros unix_time);
   bool run(const KeepCopy& command, Micros unix_time);
+  bool run(const AcceptLoss& command, Micros unix_time);
   bool run(const LostLog& lost, Micros unix_time);
   bool run(const Survivor& survivor, Micros unix_time);
   bool run(const DoubtClock& command, Micros unix_time);
@@ -207,6 +212,7 @@ class Ledger {
   RollCall roll_call_;
   StandIns stand_ins_;
   SeatBook seats_;
+  Gaps gaps_;
   Journals journals_;
   std::set<Survivor> survivors_;
   bool may_lack_edits_ = false;  // The operator has applied no campus since the last restore.

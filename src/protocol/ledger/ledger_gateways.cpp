@@ -48,6 +48,13 @@ std::set<SeatBook::Key> undone_retirements(const HostReport& report, const Ledge
 bool is_outlived(const SeatReport& report, SegmentId segment, const Ledger& ledger) {
   const HistoryId history = ledger.roll_call().history();
   if (!report.pass.is_of_former_copy() || report.pass.history != history) return false;
+  // The log forgets a lease some time after its rounds are final, and then cannot tell whose this was.
+  if (!report.tokens_of_nameless.empty() && !ledger.journals().all().contains(report.journal)) {
+    Round end = 0;
+    for (const SeatedLease& lease : report.leases)
+      lease.seats.for_each([&](SensorId, const Seat& seat) { end = std::max(end, seat.cells().end()); });
+    if (end <= ledger.final_below()) return true;
+  }
   const auto account = ledger.seats().accounts().find({segment, report.journal});
   return ledger.journals().has_live_copy(report.journal, ledger.seats(), history) ||
          (account != ledger.seats().accounts().end() && account->second.last_learned > report.newest_lease &&
@@ -71,6 +78,14 @@ std::optional<SegmentId> Ledger::segment_of(const GatewayReport& report) const {
                           std::ranges::all_of(of_seats->leases, is_earlier) && has_account(report.segment) &&
                           (has_account(former) || !is_in_use);
   return is_allowed ? std::optional(former) : std::nullopt;
+}
+
+JournalId Ledger::journal_of(const SeatReport& report) const {
+  for (const std::uint64_t token : report.tokens_of_nameless) {
+    const Lease* const lease = leases_.find(token);
+    if (lease != nullptr && lease->seating && report.pass.is_of_former_copy()) return lease->seating->journal;
+  }
+  return report.journal;
 }
 
 SegmentId Ledger::segment_of(std::uint64_t token, SegmentId way) const {
@@ -208,6 +223,8 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
     // A bootstrap has numbered the rounds anew.
     if (!of_seats.leases.empty() && of_seats.origin_unix != clock_.origin_unix)
       seats_.retire(key, seat_context(unix_time));
+    if (seats_.accounts().at(key).heard_in != roll_call_.history())
+      gaps_.compare(of_seats, key, seats_, seat_view());
     seats_.take(of_seats, report.segment, seat_context(unix_time));
   }
   return answer(of_seats, report.segment, unix_time);
@@ -215,6 +232,11 @@ GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
 
 bool Ledger::run(const KeepCopy& command, Micros /*unix_time*/) {
   return journals_.give_up_all_but(command.journal, command.hosts, roll_call_.history());
+}
+
+bool Ledger::run(const AcceptLoss& command, Micros /*unix_time*/) {
+  for (const RetiredPart part : command.parts) gaps_.accept({part.segment, part.journal});
+  return true;
 }
 
 LostLog Ledger::as_lost() const {
@@ -253,12 +275,16 @@ void Ledger::end_senders_but(const std::set<std::uint64_t>& tokens, Micros unix_
 
 std::vector<bool> Ledger::awaited_series() const {
   const bool awaits = roll_call_.holds_rounds() || seats_.awaits_gateways();
-  const auto segments =
-      awaits && !roll_call_.holds_rounds() ? seats_.awaited_segments(*campus()) : std::nullopt;
-  std::vector<bool> awaited(campus()->series.size(), awaits && !segments);
-  if (!segments) return awaited;
+  const auto known = !awaits                     ? std::set<SegmentId>()
+                     : roll_call_.holds_rounds() ? std::nullopt
+                                                 : seats_.awaited_segments(*campus());
+  std::vector<bool> awaited(campus()->series.size(), !known);
+  if (!known) return awaited;
+  std::set<SegmentId> segments = *known;
+  for (const auto& [key, rounds] : gaps_.all()) segments.insert(key.segment);
+  if (segments.empty()) return awaited;
   for (const Sensor& sensor : campus()->sensors) {
-    if (segments->contains(sensor.segment)) awaited[sensor.series] = true;
+    if (segments.contains(sensor.segment)) awaited[sensor.series] = true;
   }
   return awaited;
 }
@@ -298,14 +324,16 @@ Expire Ledger::retirement_of(const SensorSet& sensors) const {
 
 void Ledger::retire_gateways(const Expire& command, Micros unix_time) {
   keep_editable_round();
-  for (const SeatBook::Key key : seats_.accounts_for(command.sensors, seat_view())) {
+  const bool is_named = command.only_journals && !command.journals.empty();
+  for (const SeatBook::Key key : is_named ? seats_.accounts_of(*command.journals.begin())
+                                          : seats_.accounts_for(command.sensors, seat_view())) {
     if (!command.journals.contains(key.journal)) continue;
     if (const auto entry = journals_.all().find(key.journal);
         entry != journals_.all().end() && entry->second.hosts.size() > 1)
       seats_.keep_open_for_successor(key, seat_context(unix_time));
     seats_.retire(key, seat_context(unix_time));
   }
-  seats_.give_up_unheard(command.sensors, seat_context(unix_time));
+  if (!is_named) seats_.give_up_unheard(command.sensors, seat_context(unix_time));
 }
 
 }  // namespace grove

@@ -49,10 +49,12 @@ struct Expire {
   std::set<JournalId> journals;
   bool only_unheard =
       false;  // It ends no lease, but only a restore's wait for gateways that nobody knows of.
+  bool only_journals =
+      false;  // A person has named the one journal. It retires all of that, and touches no other source.
 
   static Expire of_unheard(SensorSet sensors) { return {std::move(sensors), true, {}, true}; }
 
-  GROVE_FIELDS(sensors, by_operator, journals, only_unheard)
+  GROVE_FIELDS(sensors, by_operator, journals, only_unheard, only_journals)
 };
 
 // These sensors have no lease, and the rounds before `below` stop waiting for them. Later rounds wait again.
@@ -71,6 +73,13 @@ struct KeepCopy {
   GROVE_FIELDS(journal, hosts)
 };
 
+// A person's decision that rounds become final without the readings that these journals have dropped.
+struct AcceptLoss {
+  std::set<RetiredPart> parts;
+
+  GROVE_FIELDS(parts)
+};
+
 // The leader's own files have a later campus than a restore has left, with other ways to the collector. So a
 // gateway may be acknowledging readings, and be unable to say so.
 struct AwaitEdit {
@@ -87,8 +96,9 @@ struct DoubtClock {
 };
 
 // The order is part of the stored format.
-using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, GatewayReport,
-                             AwaitEdit, DoubtClock, ChangeToken, KeepCopy, LostLog, Survivor, Excuse>;
+using Command =
+    std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, GatewayReport, AwaitEdit,
+                 DoubtClock, ChangeToken, KeepCopy, LostLog, Survivor, Excuse, AcceptLoss>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>

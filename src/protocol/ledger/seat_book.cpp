@@ -226,15 +226,40 @@ bool SeatBook::holds_rounds(JournalId journal) const {
   });
 }
 
+std::vector<SeatBook::Key> SeatBook::accounts_of(JournalId journal) const {
+  std::vector<Key> keys;
+  if (!segments_of_.contains(journal)) return keys;
+  for (const SegmentId segment : segments_of(journal)) {
+    const Key key{segment, journal};
+    if (!accounts_.at(key).is_retired || accounts_.at(key).holds_rounds() || awaited_.contains(key))
+      keys.push_back(key);
+  }
+  return keys;
+}
+
+SensorSet SeatBook::sensors_of(JournalId journal, const View& view) const {
+  std::set<SensorId> ids;
+  const auto add = [&](SensorId id, const Seat&) { ids.insert(id); };
+  for (const Key key : accounts_of(journal)) {
+    const Account& account = accounts_.at(key);
+    if (account.offer) account.offer->seats.for_each(add);
+    for (const std::uint64_t token : account.leases) view.leases.find(token)->seating->seats.for_each(add);
+  }
+  SensorSet sensors;
+  for (const SensorId id : ids) sensors.append(id);
+  return sensors;
+}
+
 std::vector<SeatBook::Key> SeatBook::accounts_for(const SensorSet& sensors, const View& view) const {
   std::set<Key> keys;
   sensors.for_each([&](SensorId id) {
-    // A successor's rows wait for the gateway that had the sensor before, so only that one can be meant.
+    // A successor shows no sign of life while its rows wait for those of the gateway before it.
     const std::vector<Holding> holdings = holdings_of(id, view);
     for (const Holding& holding : holdings) {
       const auto goes_first = [&](const Holding& other) {
         return other.id == id && other.key != holding.key && other.order < holding.order &&
-               holding.account.heard_in == view.roll_call.history();
+               holding.account.heard_in == view.roll_call.history() &&
+               (other.lease == nullptr || other.lease->has_rows_left(view.frontiers));
       };
       if (holding.id == id && std::ranges::none_of(holdings, goes_first)) keys.insert(holding.key);
     }

@@ -122,6 +122,9 @@ class SeatBook {
   }
   // Those that a retirement of these sensors is meant for. Any that a restore waits for go first, and alone.
   std::vector<Key> accounts_for(const SensorSet& sensors, const View& view) const;
+  // The same for a journal that a person has named, and the sensors of its leases and offers.
+  std::vector<Key> accounts_of(JournalId journal) const;
+  SensorSet sensors_of(JournalId journal, const View& view) const;
   // Those that rounds wait for since a restore.
   const std::set<Key>& awaited() const { return awaited_; }
   const Unheard& unheard() const { return unheard_; }

@@ -90,6 +90,23 @@ struct BrokerQueue {
   GROVE_FIELDS(client_id, sensors_digest, is_left)
 };
 
+// The delivered readings of one segment that a journal no longer has.
+struct Forgotten {
+  // A lease's first row and first addition that are left.
+  struct Start {
+    Round row = 0;
+    std::uint64_t addition = 0;
+
+    GROVE_FIELDS(row, addition)
+  };
+
+  std::map<std::uint64_t, Start> starts;  // By token. Other leases are whole, or gone whole.
+  Revision newest_lease;                  // These two are of the leases that are gone whole.
+  Round leases_end = 0;
+
+  GROVE_FIELDS(starts, newest_lease, leases_end)
+};
+
 // From a primary: what its journal has committed about one segment.
 struct SeatReport {
   JournalId journal = 0;
@@ -105,9 +122,13 @@ struct SeatReport {
   std::optional<SegmentId> former_segment;
   std::map<std::uint64_t, Handovers> handovers;  // By the tokens of its leases from before a restore.
   Revision newest_lease;  // The order of the last that it has, even if that is delivered.
+  Forgotten forgotten;    // Only after a restore.
+  // From a copy that 0.8.0 has put aside, which does not know its journal's id and makes one up: the tokens
+  // of all its leases, by which the log can tell the true one.
+  std::vector<std::uint64_t> tokens_of_nameless;
 
   GROVE_FIELDS(journal, pass, serial, wanted, wanted_digest, origin_unix, leases, unanswered, queue,
-               former_segment, handovers, newest_lease)
+               former_segment, handovers, newest_lease, forgotten, tokens_of_nameless)
 };
 
 struct GatewayReport {
@@ -214,8 +235,9 @@ struct CollectorNews {
   std::uint32_t campus_version = 0;
   Micros unix_time = 0;
   Micros unsettled_leap = 0;  // How much of that time the replicas cannot vouch for.
+  Micros backup_age = 0;      // The backups have all that was saved this long ago. It is 0 if there are none.
 
-  GROVE_FIELDS(history, founded_unix, clock, campus_version, unix_time, unsettled_leap)
+  GROVE_FIELDS(history, founded_unix, clock, campus_version, unix_time, unsettled_leap, backup_age)
 };
 
 struct GatewayAnswer {

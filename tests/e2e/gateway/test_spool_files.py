@@ -1,5 +1,7 @@
 """Files of a spool that are damaged, lost or put back by hand."""
+import json
 import random
+import re
 import shutil
 from contextlib import ExitStack
 from dataclasses import replace
@@ -8,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from clusters import Clusters
-from gateway_harness import HTTP, Gateway, now_ms, readable
+from gateway_harness import HTTP, Gateway, final_below, now_ms, readable
 from harness import Cluster, wait_until
 from mqtt_steps import values
 from site_steps import apply, campus_of, end, put
@@ -69,11 +71,12 @@ def test_many_damaged_records_at_the_end_do_not_pass_for_a_torn_one(clusters: Cl
 
 def with_long_journal(clusters: Clusters, cleanup: ExitStack, spool: Path,
                       delivers: bool) -> tuple[Cluster, Gateway, str]:
-    """Also returns its first line."""
+    """Also returns its first line. Beside the spool is a backup from before that."""
     campus = campus_of({"s": ["x"]}, 10, {"max": 2**52, "resolution": 1})
     campus["segments"][0]["sensors"].append({"name": "n", "count": 1000, "metric": "t", "tags": {"id": "n"}})
     site = clusters.up(campus, "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, "--spool", spool, "--verdicts", "none", segment="s").ready()
+    site.run("backup", spool.with_name("backup"))
     if not delivers:
         site.fault("kill", "r-s")
     first_ms = unix_ms = now_ms() + 1000
@@ -106,6 +109,32 @@ def test_damage_among_delivered_readings_costs_no_other(clusters: Clusters, clea
     site.fault("start", "r-s")
     expect_resend_to_count_once(site, gateway, line)
     assert readable(site) == delivered + 1
+
+
+def test_a_restore_waits_for_a_person_if_the_journal_has_dropped_what_the_backup_lacks(
+        clusters: Clusters, cleanup: ExitStack, tmp_path: Path) -> None:
+    site, gateway, _ = with_long_journal(clusters, cleanup, tmp_path / "spool", True)
+    wait_until(lambda: gateway.metric("spooled_readings") == 0, "the spool to empty", 90)
+    delivered = readable(site)
+    gateway.crash()
+    min(tmp_path.glob("spool/journal/*.records")).write_bytes(b"")
+    gateway.command += ["--lateness", "1"]
+    gateway.start()
+    gateway.logged("serving")
+    site.fault("kill", "collector-1")
+    site.run("restore", tmp_path / "backup")
+    site.fault("start", "collector-1")
+
+    wait_until(lambda: "--accept-loss" in site.run("status", check=False).stdout, "the status to ask")
+    told = re.search(r"readings of s that the gateway \w{16} .* for rounds (\d+) to about \d+",
+                     site.run("retire", "--accept-loss", "--dry-run").stdout)
+    assert told
+    first_round = int(told[1])
+    wait_until(lambda: "report back" not in json.dumps(site.status()), "the roll call to end", 90)
+    assert 0 < readable(site) < delivered
+    assert final_below(site) <= first_round
+    assert "gives up the readings of s" in site.run("retire", "--accept-loss").stdout
+    wait_until(lambda: final_below(site) > first_round, "final rounds")
 
 
 def test_a_long_journal_that_lacks_a_file_counts_no_resend_twice(clusters: Clusters, cleanup: ExitStack,

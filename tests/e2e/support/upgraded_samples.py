@@ -114,9 +114,12 @@ class Upgraded:
         shutil.copy(self.sample / "campus.numbered", site.dir)
         shutil.rmtree(site.dir / "data")
         if disk == "backup":
-            site.run("restore", self.sample / disk)
+            site.run("restore", self.sample / disk, "--accept-loss")
         else:
             shutil.copytree(self.sample / disk, site.dir / "data/collector-1")
+        if disk == "replica" and plot in RESTORES:
+            self.refusal = site.run("upgrade", check=False).stderr
+            site.run("upgrade", "--accept-loss")
         site.up()
 
     def start_gateway(self) -> Gateway:

@@ -29,6 +29,7 @@ def test_it_gets_success_only_if_its_own_round_has_it(cleanup: ExitStack, cluste
         await_round(site, 2)
         end(gateway)
         site.down()
+    site.run("upgrade", "--accept-loss")
     site.up()
     status = serving(upgrade(gateway)).write(f"x value=2 {late_ms}")
     gateway.hand_over()

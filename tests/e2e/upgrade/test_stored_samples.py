@@ -63,8 +63,9 @@ def test_a_replica_and_a_spool_open_whole(stopped: Cluster, tmp_path: Path, clea
                "the spool")
 
 
-def test_a_backup_opens_whole(stopped: Cluster, tmp_path: Path) -> None:
-    stopped.run("restore", tmp_path / "backup")
+def test_a_backup_opens_whole(stopped: Cluster, archive: Path, tmp_path: Path) -> None:
+    is_early = archive.name.startswith(("0.", "format-7", "format-8"))
+    stopped.run("restore", tmp_path / "backup", *(["--accept-loss"] if is_early else []))
     stopped.up()
     end = check_results(stopped, tmp_path)
     open_gate(stopped)

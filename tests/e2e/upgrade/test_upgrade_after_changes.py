@@ -43,7 +43,7 @@ def test_the_old_backup_is_restored_again(clusters: Clusters, cleanup: ExitStack
     upgraded.start_gateway()
     before = cells(upgraded.final_rows())
     upgraded.site.fault("kill", "collector-1")
-    upgraded.site.run("restore", upgraded.sample / "backup")
+    upgraded.site.run("restore", upgraded.sample / "backup", "--accept-loss")
     upgraded.site.fault("start", "collector-1")
     assert cells(upgraded.final_rows()) == before
 

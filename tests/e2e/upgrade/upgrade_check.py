@@ -57,10 +57,10 @@ class WithSystemd:
         self.fleet.machines[REPLICAS[0]].run("grove", "backup", "/var/backups/grove",
                                              "--settings=/var/lib/grove/replicas/1/settings.json")
 
-    def restore(self, number: int) -> None:
+    def restore(self, number: int, *options: str) -> None:
         first, machine = self.fleet.machines[REPLICAS[0]], self.fleet.machines[REPLICAS[number - 1]]
         shutil.copytree(first.root / "var/backups/grove", machine.root / "var/backups/copy")
-        machine.run("grove", "restore", "/var/backups/copy",
+        machine.run("grove", "restore", "/var/backups/copy", *options,
                     f"--settings=/var/lib/grove/replicas/{number}/settings.json")
         machine.run("chown", "-R", "grove:", "/var/lib/grove")
 
@@ -105,8 +105,8 @@ class ByHand:
         subprocess.run([self.programs / "grove", "backup", self.folder / "backup",
                         "--settings", self.commands[REPLICAS[0]][0][1]], check=True)
 
-    def restore(self, number: int) -> None:
-        subprocess.run([self.programs / "grove", "restore", self.folder / "backup",
+    def restore(self, number: int, *options: str) -> None:
+        subprocess.run([self.programs / "grove", "restore", self.folder / "backup", *options,
                         "--settings", self.commands[REPLICAS[number - 1]][0][1]], check=True)
 
     def install_programs(self) -> None:
@@ -327,7 +327,7 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
     for host in REPLICAS:
         hosts.stop(host)
     for number in 1, 2, 3:
-        hosts.restore(number)
+        hosts.restore(number, "--accept-loss")
     for host in REPLICAS:
         hosts.restart(host)
     wait_until(lambda: is_ready(site) and load.has_the_old_results(), "the results of the old backup")
@@ -457,11 +457,11 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
         site.campus_file.write_text(json.dumps(campus))
         run("apply", site.campus_file)
 
-    def restore() -> None:
+    def restore(*options: str) -> None:
         for host in REPLICAS:
             hosts.stop(host)
         for number in 1, 2, 3:
-            hosts.restore(number)
+            hosts.restore(number, *options)
         for host in REPLICAS:
             hosts.restart(host)
 
@@ -487,13 +487,16 @@ def test_a_gateway_that_was_cut_off_loses_nothing(clusters: Clusters, cleanup: E
     hosts.install_programs()
     for host in REPLICAS:
         hosts.stop(host)
+        if trouble in ("restore before", "restore of an earlier lease") and not has_hosts(old):
+            subprocess.run([hosts.programs / "grove", "upgrade", "--accept-loss",
+                            "--dir", hosts.folder / host], check=True)
     for host in REPLICAS:
         hosts.restart(host)
     send_for(20)
     if trouble in ("edit after", "restore of an earlier lease"):
         edit()
     elif trouble == "restore after":
-        restore()
+        restore("--accept-loss")
     send_for(4)
     for host in [*RELAYS, GATEWAY_HOST]:
         hosts.restart(host)

@@ -1,9 +1,7 @@
-"""Open faults that lose acknowledged readings, or the list of them, although a gateway has two copies."""
+"""Readings that a restored collector refuses are listed on each of a gateway's hosts."""
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
-
-import pytest
 
 from clusters import Clusters
 from gateway_harness import final_below
@@ -12,7 +10,6 @@ from journal_copies import SECOND_COPY, host
 from site_steps import campus_of, present, put, retire_unheard
 
 
-@pytest.mark.xfail(reason="only the host that hears the refusal writes the list")
 def test_both_hosts_list_what_a_restored_collector_refuses(cleanup: ExitStack, clusters: Clusters,
                                                            tmp_path: Path) -> None:
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
@@ -26,7 +23,8 @@ def test_both_hosts_list_what_a_restored_collector_refuses(cleanup: ExitStack, c
     site.up()
 
     first = host(cleanup, site, "first").ready()
-    host(cleanup, site, "second").logged(SECOND_COPY)
+    second = host(cleanup, site, "second")
+    second.logged(SECOND_COPY)
     site.fault("kill", "collector-1")
     put(first, x=2)
     shutil.rmtree(site.dir / "data/collector-1")
@@ -38,4 +36,14 @@ def test_both_hosts_list_what_a_restored_collector_refuses(cleanup: ExitStack, c
         return len(list(tmp_path.glob("*/undelivered.csv")))
 
     wait_until(count_lists, "the primary's list")
-    wait_until(lambda: count_lists() == 2, "the standby's list", 10)
+    wait_until(lambda: count_lists() == 2, "the standby's list")
+    lists = [tmp_path / name / "undelivered.csv" for name in ("first", "second")]
+    assert lists[0].read_text() == lists[1].read_text() and ",x,2.00," in lists[1].read_text()
+
+    # A list that a person has dealt with stays away.
+    wait_until((tmp_path / "second/journal/listed").exists, "the standby to note that")
+    lists[1].unlink()
+    second.crash()
+    second.start()
+    second.logged(SECOND_COPY)
+    assert not lists[1].exists()

@@ -1,4 +1,4 @@
-"""Open faults in what earlier releases leave behind. $GROVE_0_7 and $GROVE_0_8 name their programs."""
+"""Backups and journals that earlier releases leave behind. $GROVE_0_7 and $GROVE_0_8 name their programs."""
 import os
 from contextlib import ExitStack
 from pathlib import Path
@@ -15,8 +15,7 @@ from mqtt_steps import values
 from site_steps import campus_of, end, put, retire_unheard
 
 
-@pytest.mark.xfail(reason="nothing reads the folder that it was put aside in",
-                   run="GROVE_0_8" in os.environ)
+@pytest.mark.skipif("GROVE_0_8" not in os.environ, reason="needs the program of 0.8.0")
 def test_a_journal_that_0_8_0_put_aside_is_sent_again(cleanup: ExitStack, clusters: Clusters,
                                                       tmp_path: Path) -> None:
     def has_both() -> bool:
@@ -37,18 +36,14 @@ def test_a_journal_that_0_8_0_put_aside_is_sent_again(cleanup: ExitStack, cluste
     site.up()
     for gateway in first, twin:
         serving(upgrade(gateway))
-    restore(site, tmp_path / "backup", loses_disk=False)
+    restore(site, tmp_path / "backup", loses_disk=False, options=["--accept-loss"])
     wait_until(has_both, "both readings", 60)
+    assert not list(tmp_path.glob("**/undelivered.csv"))
 
 
-@pytest.mark.xfail(reason="the restored collector refuses the retired journal's lease",
-                   run="GROVE_0_7" in os.environ)
-def test_a_backup_of_0_7_0_gets_what_a_gateway_took_before_its_retirement(
+@pytest.mark.skipif("GROVE_0_7" not in os.environ, reason="needs the program of 0.7.0")
+def test_a_backup_of_0_7_0_does_not_replace_what_a_retired_gateway_has_delivered_unasked(
         cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
-    def has_both() -> bool:
-        retire_unheard(site)
-        return values(site, "x")[-2:] == [1, 2]
-
     site = clusters.prepare(campus_of({"s": ["x"]}))
     del first_ports[site.dir]  # That release chooses its own.
     with release("GROVE_0_7"):
@@ -65,5 +60,9 @@ def test_a_backup_of_0_7_0_gets_what_a_gateway_took_before_its_retirement(
     gateway.start()
     gateway.logged("has been retired")
     put(serving(gateway), x=2)
-    restore(site, tmp_path / "backup", loses_disk=False)
-    wait_until(has_both, "both readings", 60)
+    site.fault("kill", "collector-1")
+    refusal = site.run("restore", tmp_path / "backup", check=False)
+    assert refusal.returncode == 1 and "retired" in refusal.stderr and "--accept-loss" in refusal.stderr
+    site.fault("start", "collector-1")
+    site.first_status()
+    wait_until(lambda: values(site, "x")[-2:] == [1, 2], "both readings")
