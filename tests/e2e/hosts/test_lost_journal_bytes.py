@@ -5,6 +5,7 @@ import pytest
 
 from clusters import Clusters
 from harness import Cluster, Json, wait_until
+from host_pairs import await_ready
 from journal_copies import NAMES, await_list, host, lose_bytes, pair
 from site_steps import campus_of, put
 
@@ -28,6 +29,7 @@ def test_a_pair_lists_the_readings_behind_the_damage(cleanup: ExitStack, cluster
         site.run("retire", "--segment", "s")
     await_list(site, "first")
     await_list(site, "second")
+    await_ready(first)  # That can take longer than the lateness.
     put(first, n0=2)
     await_status(site)
 
