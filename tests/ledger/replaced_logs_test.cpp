@@ -15,7 +15,7 @@ using testing::sensor_range;
 // The backup knows no gateway. The lost log knows one, which has the sensors 4 and 5.
 struct ReplacedLogsTest : ::testing::Test, testing::LedgerRig {
   ReplacedLogsTest() {
-    report(claim(9, 0, 4), {0, 20});
+    report(claim(9, 0, 3), {0, 20});  // The sensor 3 keeps these rounds from becoming final.
     backup.load(checkpoint());
     gateway.emplace(*this, 1, 1).serve(1, downstairs);
   }
