@@ -6,7 +6,7 @@
 
 **Cause.** `HoldKeeper::bound_repeats` settles a sensor's oldest repeats early, which bounds the memory of the gateway and the collector.
 
-**Open.** No fix was built. A higher bound only moves the limit, and to keep it otherwise the gateway would have to refuse punctual values.
+**It is a limit.** No fix was built. A higher bound only moves the limit, and to keep it otherwise the gateway would have to refuse punctual values.
 The value gets no success: its write had 400 and `refused:duplicate`, and the round kept one count of the earlier value.
 
-**Test.** `test_a_timely_value_replaces_a_repeat_behind_thousands_of_others` is expected to fail.
+**Test.** `test_a_value_behind_thousands_of_others_is_refused`

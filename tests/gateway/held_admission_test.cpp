@@ -190,6 +190,19 @@ TEST_F(HeldAdmissionTest, ABadValueThatHasWaitedSparesAValueThatArrivedAfterIt) 
   EXPECT_THAT(held_rounds(), ElementsAre(97, 98, 102, 103, 104, 105));
 }
 
+TEST_F(HeldAdmissionTest, ItAlsoSparesOneThatHasEndedMeanwhile) {
+  set_hold(9 * second);
+  grant();
+  const SensorTable table(*campus, sensors);
+  Batch waiting(table, now().unix_time);
+  waiting.add({"t.0", "value", "nonsense", calendar.start_of(99)});
+  now_s = 105;
+  EXPECT_EQ(post(102, "20"), "");
+  post(105, "nonsense");
+  admission.admit(waiting, now());
+  EXPECT_THAT(held_rounds(), ElementsAre(102, 103, 104));
+}
+
 TEST_F(HeldAdmissionTest, ButItEndsOneOfWhichOnlyARetryDid) {
   set_hold(9 * second);
   grant();

@@ -24,6 +24,7 @@ class HoldKeeperTest : public ::testing::Test {
   void start(Micros lateness = 30 * second) {
     journal.clear();
     readings = repeats = {};
+    saved.clear();
     heard = {};
     now_s = verdicts = repeats_sent = 0;
     sealer.emplace(lateness);
@@ -52,13 +53,13 @@ class HoldKeeperTest : public ::testing::Test {
   SpooledLease& lease() { return *spool->find(1); }
   Instant now() const { return {static_cast<Micros>(now_s) * second, calendar.start_of(now_s)}; }
 
-  void offer(Round round, std::uint64_t steps) {
+  void offer(Round round, std::uint64_t steps, Micros offset = 0) {
     const HoldKeeper::Taken taken =
-        keeper->take(0, hold_rounds * second, {0, {steps}, calendar.start_of(round)}, now(), 0);
+        keeper->take(0, hold_rounds * second, {0, {steps}, calendar.start_of(round) + offset}, now(), 0);
     EXPECT_TRUE(!taken.is_plain && !taken.refusal) << round;
   }
-  void end(EndKind kind, Round stamp) {
-    keeper->end(0, {0, calendar.start_of(stamp), 0, kind, now().unix_time}, never, now(), 0);
+  void end(EndKind kind, Round stamp, Micros offset = 0) {
+    keeper->end(0, {0, calendar.start_of(stamp) + offset, 0, kind, now().unix_time}, never, now(), 0);
   }
   void tick() {
     ++now_s;
@@ -70,13 +71,17 @@ class HoldKeeperTest : public ::testing::Test {
     progress.sealed_below =
         std::max(progress.sealed_below, calendar.round_at(sealer->sealable_before(now())));
     spool->advance(lease(), progress);
+    keeper->settle(lease(), progress.sealed_below);
     write();
   }
   void run_until(Round end) {
     while (now_s < end) tick(), deliver_rows(), deliver_supplements();
   }
 
-  void save(Round round, std::uint64_t steps) { EXPECT_TRUE(readings.emplace(round, steps).second) << round; }
+  void save(Round round, std::uint64_t steps) {
+    EXPECT_TRUE(readings.emplace(round, steps).second) << round;
+    saved.insert(steps);
+  }
   void deliver_rows() {
     LeaseProgress progress = lease().progress();
     lease().rows().for_each({0, progress.passed_below}, [&](const RowStore::Slice& slice) {
@@ -90,6 +95,7 @@ class HoldKeeperTest : public ::testing::Test {
     for (const Addition& each : lease().additions()) {
       ++(each.has_verdict() ? verdicts : repeats_sent);
       if (each.is_reading()) save(each.rounds.first, each.steps);
+      if (each.kind == Addition::Kind::receipt) saved.insert(each.steps);
       if (each.has_verdict()) continue;
       EXPECT_GE(each.rounds.first, heard.sealed_below);
       for (Round round = each.rounds.first; round < each.rounds.end; ++round) repeats[round] = each.steps;
@@ -117,6 +123,7 @@ class HoldKeeperTest : public ::testing::Test {
   std::optional<HoldKeeper> keeper;
   Values readings;
   Values repeats;
+  std::multiset<std::uint64_t> saved;  // The values that have had that verdict.
   LeaseProgress heard;
   std::size_t verdicts = 0;
   std::size_t repeats_sent = 0;
@@ -142,7 +149,35 @@ TEST_F(HoldKeeperTest, AReportWhoseOwnCellIsFilledIsSavedInTheNextRound) {
   offer(0, 7);
   run_until(2);
   EXPECT_EQ(results(), (Values{{0, 3}, {1, 7}}));
-  EXPECT_EQ(verdicts, 2);
+  run_until(30);
+  EXPECT_THAT(saved, ::testing::ElementsAre(3)) << "a late value may still take that round";
+  run_until(33);
+  EXPECT_THAT(saved, ::testing::ElementsAre(3, 7));
+}
+
+TEST_F(HoldKeeperTest, ASensorWithTwoValuesInEachRoundTravelsInRowsAndTakesNoMemory) {
+  for (; now_s < 100; run_until(now_s + 1)) offer(now_s, 2 * now_s), offer(now_s, 2 * now_s + 1, 5);
+  EXPECT_LE(repeats_sent, 3);
+  EXPECT_EQ(results().at(98), 196);
+  Bytes stored;
+  ByteWriter out(stored);
+  encode(out, *keeper->timeline_of(0));
+  EXPECT_LT(stored.size(), 100);
+}
+
+TEST_F(HoldKeeperTest, AGivenUpLeaseListsNoValueThatTheLogMayShowAsARepeat) {
+  for (const bool has_uplink : {true, false}) {
+    start();
+    const std::uint64_t unknown = report.counts().by_verdict[static_cast<std::size_t>(Verdict::expired)];
+    offer(0, 1);
+    offer(0, 2, 5);
+    while (now_s < 4) has_uplink ? run_until(4) : tick();
+    keeper->give_up(lease());
+    const auto is_listed = [](const Addition& each) { return each.has_verdict() && each.steps == 2; };
+    EXPECT_EQ(std::ranges::count_if(lease().additions(), is_listed), has_uplink ? 0 : 1);
+    EXPECT_EQ(report.counts().by_verdict[static_cast<std::size_t>(Verdict::expired)] - unknown,
+              has_uplink ? 1 : 0);
+  }
 }
 
 TEST_F(HoldKeeperTest, NoRowOvertakesTheWithdrawalOfARepeatThatAReceiptHasShown) {
@@ -239,6 +274,63 @@ TEST_F(HoldKeeperTest, WithALongLatenessTheOldestRepeatsStand) {
   }
   EXPECT_TRUE(lease().is_filled(1, 0));
   EXPECT_EQ(results().size(), now_s);
+}
+
+// Each value is unlike all others, so the results show which ones count.
+TEST_F(HoldKeeperTest, ValuesInOrderGiveTheSameRoundsAtAnyDelayAndOnlyThoseThatCountAreSaved) {
+  struct Sent {
+    Round round;
+    Micros offset;
+    std::uint64_t steps;
+    Round arrival;
+  };
+  const auto refusals = [&] {
+    return report.counts().by_verdict[static_cast<std::size_t>(Verdict::duplicate)];
+  };
+  for (unsigned seed = 0; seed < 600 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    start();
+    const std::uint64_t refused_before = refusals();
+    const Micros gap = std::array{300 * millisecond, 2 * second, 20 * second}[seed % 3];
+    const Round delay = 1 + random() % 29;
+    std::vector<Sent> sent;
+    for (Micros time = 0; time < 60 * second; time += 1 + static_cast<Micros>(random() % gap)) {
+      const Round round = time / second;
+      const Round arrival = std::max(round + random() % delay, sent.empty() ? 0 : sent.back().arrival);
+      sent.push_back({round, time % second, random() % 8 == 0 ? no_reading : sent.size(), arrival});
+    }
+    for (auto next = sent.begin(); now_s < 130;) {
+      for (; next != sent.end() && next->arrival == now_s; ++next) {
+        next->steps == no_reading ? end(EndKind::stamped, next->round, next->offset)
+                                  : offer(next->round, next->steps, next->offset);
+        if (random() % 2 == 0) keeper->tend(now());
+      }
+      tick();
+      if (random() % 2 == 0) deliver_rows();
+      if (random() % 4 == 0) deliver_supplements();
+      if (random() % 30 == 0) take_over();
+    }
+    run_until(140);
+
+    Values expected;
+    std::set<std::uint64_t> counted;
+    for (Round round = 0; round < 100; ++round) {
+      std::uint64_t steps = no_reading;
+      for (const Sent& each : sent) {
+        if (each.round > round) break;
+        const bool is_fresh =
+            calendar.start_of(each.round + hold_rounds) + each.offset > calendar.start_of(round);
+        steps = is_fresh ? each.steps : no_reading;
+        if (each.round == round && steps != no_reading) break;
+      }
+      if (steps != no_reading) counted.insert(expected[round] = steps);
+    }
+    EXPECT_EQ(results(), expected);
+    EXPECT_THAT(saved, ::testing::ElementsAreArray(counted));
+    const auto bad = std::ranges::count(sent, no_reading, &Sent::steps);
+    EXPECT_EQ(refusals() - refused_before, sent.size() - bad - counted.size());
+  }
 }
 
 // Values and bad values come up to the lateness late. Rows and supplements overtake each other.

@@ -33,17 +33,16 @@ class HoldTimelineTest : public testing::Test {
  protected:
   static HoldTimeline::Moment at(Micros time) { return {static_cast<Round>(time / 10), time % 10}; }
   Outcome add(Micros time, std::uint64_t steps) {
-    return timeline.add({at(time), steps, HeldValue::report(at(time), steps, hold, 10).end});
+    return timeline.add(HeldValue::of(at(time), steps, hold, 10), HoldTimeline::Earlier::keeps_round);
   }
   void end(Kind kind, Micros stamp, Micros arrival) { timeline.end({kind, at(stamp), at(arrival).round}); }
   const Values& count(Round end) {
     for (Round round = 0; (round = timeline.next_report()) < end;) {
-      const bool has_cell = cells.set(round, timeline.value_of(round));
+      const bool has_cell = cells.set(round, timeline.first_value_of(round));
       if (has_cell) cells.filled.insert(round), ++cells.verdicts;
       timeline.count_report(has_cell);
     }
-    for (; timeline.next_unanswered() != no_round; ++cells.verdicts)
-      timeline.answer(timeline.next_unanswered());
+    for (; !timeline.unanswered().empty(); ++cells.verdicts) timeline.answer(*timeline.unanswered().begin());
     timeline.for_each_run({0, end}, [&](RoundRange run, std::uint64_t steps) {
       for (Round round = run.first; round < run.end; ++round) cells.set(round, steps);
     });
@@ -85,6 +84,14 @@ TEST_F(HoldTimelineTest, AReportThatHasCountedInItsOwnRoundStays) {
   EXPECT_EQ(add(15, 2), Outcome::held);
   EXPECT_EQ(add(12, 3), Outcome::duplicate);
   EXPECT_EQ(rounds(5), ".1222");
+}
+
+TEST_F(HoldTimelineTest, SoDoesOneThatStillWaitsForIt) {
+  add(10, 1);
+  EXPECT_EQ(add(15, 2), Outcome::held);
+  store_and_load();
+  EXPECT_EQ(add(16, 3), Outcome::replaces);
+  EXPECT_EQ(rounds(5), ".1333");
 }
 
 TEST_F(HoldTimelineTest, ALateBadValueWithdrawsTheRepeatsAfterIt) {
@@ -162,7 +169,7 @@ TEST_F(HoldTimelineTest, CurrentValuesAndFaultsWithOneStampTakeTurns) {
   end(Kind::before_current, 40, 40);
   add(1, 2);
   end(Kind::stamped, 1, 60);
-  EXPECT_EQ(rounds(8), "2...22..");
+  EXPECT_EQ(rounds(8), "1...22..");
 }
 
 TEST_F(HoldTimelineTest, AValueThatComesAgainUndoesOnlyEndsThatCameAgain) {
@@ -188,12 +195,12 @@ TEST_F(HoldTimelineTest, NoRetryRevivesAnEndedHold) {
   send();
   end(Kind::unstamped, 60, 60);
   for (const Round sealed : {0, 3, 8}) {
-    EXPECT_EQ(rounds(9), "123355...");
+    EXPECT_EQ(rounds(9), "123345...");
     seal(sealed);
     store_and_load();
     send();
   }
-  EXPECT_EQ(rounds(9), "123355...");
+  EXPECT_EQ(rounds(9), "123345...");
 }
 
 TEST_F(HoldTimelineTest, ADeviceThatReturnsWithItsClockBehindIsHeldAgain) {

@@ -1,49 +1,66 @@
 #include "clients/send/holds.h"
 
+#include <utility>
+
 namespace grove::send {
 
 bool Holds::add(const Entry& entry, Micros offset, Micros period) {
-  const HeldValue::Moment at{dispatcher_.open_round(), offset};
-  HeldValue& value = values_[entry.sensor];
   if (entry.refusal) {
-    value.end(at);
+    end(entry.sensor, offset);
     return false;
   }
+  const HeldValue::Moment at{dispatcher_.open_round(), offset};
+  Held& held = values_[entry.sensor];
+  const bool is_first = !held.value || held.value->at.round < at.round;
+  if (!is_first && (at < held.value->at || (at == held.value->at && entry.steps == held.value->steps)))
+    return false;
+  refuse_if_waiting(entry.sensor, held);
+  held.value = HeldValue::of(at, entry.steps, campus_.sensors[entry.sensor].hold, period);
+  if (held.ended_at && at < *held.ended_at) held.value->stale_from = at.round + 1;
+  held.awaits_round = !is_first || !dispatcher_.add(entry.sensor, entry.steps, false);
   next_round_ = std::min(next_round_, at.round);
-  return value.add(HeldValue::report(at, entry.steps, campus_.sensors[entry.sensor].hold, period)) ==
-         HeldValue::Outcome::held;
+  return true;
 }
 
-void Holds::fill(bool with_repeats) {
+void Holds::end(SensorId sensor, Micros offset) {
+  const HeldValue::Moment at{dispatcher_.open_round(), offset};
+  Held& held = values_[sensor];
+  held.ended_at = std::max(held.ended_at.value_or(at), at);
+  if (held.value && held.value->at <= at) held.value->stale_from = std::min(held.value->stale_from, at.round);
+}
+
+void Holds::fill() {
   const Round open = dispatcher_.open_round();
   if (next_round_ > open) return;
   next_round_ = no_round;
-  for (auto& entry : values_) {
-    const SensorId sensor = entry.first;
-    if (with_repeats || entry.second.waiting_reports() > 0) {
-      entry.second.take(
-          {open, open + 1},
-          [&](Round, std::uint64_t steps, bool is_repeat) {
-            if (is_repeat && report_.has_refused_held(sensor)) return false;
-            if (!dispatcher_.add(sensor, steps, is_repeat)) return false;
-            if (is_repeat) report_.expect_repeat(sensor);
-            return true;
-          },
-          [&](const HeldValue::Report& lost) { report_lost(sensor, lost); });
+  for (auto& [sensor, held] : values_) {
+    if (!held.value) continue;
+    if (held.value->at.round < open && open < held.value->stale_from) repeat(sensor, held);
+    if (open + 1 < held.value->stale_from) {
+      next_round_ = open + 1;
+    } else {
+      refuse_if_waiting(sensor, held);
     }
-    next_round_ = std::min(next_round_, entry.second.next_round());
   }
+}
+
+void Holds::repeat(SensorId sensor, Held& held) {
+  const bool is_repeat = !held.awaits_round;
+  if (is_repeat && report_.has_refused_held(sensor)) return;
+  if (!dispatcher_.add(sensor, held.value->steps, is_repeat)) return;
+  if (is_repeat) report_.expect_repeat(sensor);
+  held.awaits_round = false;
 }
 
 void Holds::finish() {
   fill();
-  for (const auto& [sensor, value] : std::exchange(values_, {})) {
-    if (value.waiting_reports() > 0) report_lost(sensor, value.reports().back());
-  }
+  for (auto& [sensor, held] : values_) refuse_if_waiting(sensor, held);
+  values_.clear();
 }
 
-void Holds::report_lost(SensorId sensor, const HeldValue::Report& lost) {
-  report_.print(static_cast<std::int64_t>(lost.at.round), Report::label(campus_.sensors[sensor].name),
+void Holds::refuse_if_waiting(SensorId sensor, Held& held) {
+  if (!std::exchange(held.awaits_round, false)) return;
+  report_.print(static_cast<std::int64_t>(held.value->at.round), Report::label(campus_.sensors[sensor].name),
                 Verdict::duplicate);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "clients/send/dispatcher.h"
@@ -9,31 +10,39 @@
 
 namespace grove::send {
 
-// The values of sensors with `hold_s`. They join a round only as it closes, since a newer one may still come.
+// The values of sensors with `hold_s`. A round's first value takes that round at once, so no result depends
+// on when the input pauses. The newest value is repeated in each later round that closes without one of its
+// own.
 class Holds {
  public:
   Holds(const Campus& campus, Dispatcher& dispatcher, Report& report)
       : campus_(campus), dispatcher_(dispatcher), report_(report) {}
 
-  // Takes an entry of the open round, `offset` after its start. False if a value is left out: this one, or
-  // an older one of the round.
+  // Takes an entry of the open round, `offset` after its start. False if it is refused.
   bool add(const Entry& entry, Micros offset, Micros period);
   // For a row with a wrong time: the value before it is no longer true. It ends after the entries so far.
-  void end(SensorId sensor, Micros offset) { values_[sensor].end({dispatcher_.open_round(), offset}); }
+  void end(SensorId sensor, Micros offset);
   // The first round that a value still stands for, or no_round.
   Round next_round() const { return next_round_; }
-  // Adds them to the open round: all, or while it stays open only those that wait for a verdict.
-  void fill(bool with_repeats = true);
+  // Adds the repeats to the open round, which is about to close.
+  void fill();
   // No round follows the open one.
   void finish();
 
  private:
-  void report_lost(SensorId sensor, const HeldValue::Report& lost);
+  struct Held {
+    std::optional<HeldValue> value;  // The newest.
+    bool awaits_round = false;       // That value has been in no round yet, and has had no verdict.
+    std::optional<HeldValue::Moment> ended_at;
+  };
+
+  void repeat(SensorId sensor, Held& held);
+  void refuse_if_waiting(SensorId sensor, Held& held);
 
   const Campus& campus_;
   Dispatcher& dispatcher_;
   Report& report_;
-  std::map<SensorId, HeldValue> values_;
+  std::map<SensorId, Held> values_;
   Round next_round_ = no_round;
 };
 

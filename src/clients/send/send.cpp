@@ -276,8 +276,6 @@ class Sender {
     while (true) {
       if (past_leeways_) follow_grants();
       const bool caught_up = deal();
-      // A writer that pauses may be waiting for its verdicts.
-      if (caught_up && batch_.then == Then::long_pause) holds_.fill(false);
       if (caught_up && batch_.then == Then::end) holds_.finish();
       if (past_leeways_) past_leeways_->save();
       dispatcher_.pump(caught_up ? batch_.then : awaits_rows_ ? Then::long_pause : Then::more);

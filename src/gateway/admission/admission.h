@@ -113,7 +113,8 @@ class Admission {
     const Batch::Offer& sent;
     SensorId id = 0;  // The one that has read its value.
     Batch::Offer offer;
-    bool is_newest = false;  // This host has dated it, so it is newer than all that arrived before it.
+    bool is_newest = false;      // This host has dated it, so it is newer than all that arrived before it.
+    bool has_own_round = false;  // It is held, and it or another value of its round is sure to count there.
   };
   // One batch on its way in.
   struct Judging {

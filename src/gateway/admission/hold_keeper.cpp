@@ -7,6 +7,7 @@
 namespace grove::gateway {
 namespace {
 
+using Earlier = HoldTimeline::Earlier;
 using End = HoldTimeline::End;
 
 // Each may add two runs of repeats, and the collector must not have to settle a run that can still change.
@@ -136,22 +137,27 @@ void HoldKeeper::schedule(SensorNumber sensor, Chore& chore, Round due) {
 
 HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now,
                                    std::uint64_t serial) {
+  return place(sensor, hold, offer, now, serial, Earlier::keeps_round);
+}
+
+HoldKeeper::Taken HoldKeeper::place(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now,
+                                    std::uint64_t serial, Earlier earlier) {
   const SensorNumber number = spool_.number_of(sensor);
   const HoldTimeline& timeline = prepare(number);
   follow_interruptions(now);
   if (sealer_.was_frozen(now)) end_at_next_poll(number, watched_time(number));
   watched_.insert(number);
   revocable_.erase(number);
-  HeldValue::Report held = HeldValue::report(moment_of(clock(), offer.unix_time), offer.value.steps,
-                                             std::max<Micros>(hold, 1), clock().period);
+  HeldValue held = HeldValue::of(moment_of(clock(), offer.unix_time), offer.value.steps,
+                                 std::max<Micros>(hold, 1), clock().period);
   const Round round = held.at.round;
   const Spool::SeatRef* const seat = spool_.seat_for(number, round);
   // A reading without a hold has outdated it, so it takes only the place of an older value's repeats.
   if (round < spool_.holds().at(number).held_from) {
     const bool takes_repeat = has_repeat(seat, round) && !seat->lease->is_filled(round, seat->position);
-    held.end =
-        std::min(held.end, std::max(end_of_repeats(timeline, round), takes_repeat ? round + 1 : round));
-    if (held.end == round)
+    held.stale_from = std::min(held.stale_from,
+                               std::max(end_of_repeats(timeline, round), takes_repeat ? round + 1 : round));
+    if (held.stale_from == round)
       return has_value_in(timeline, round) ? Taken{false, Verdict::duplicate} : Taken{.is_plain = true};
   }
   if (hold == 0 &&
@@ -165,10 +171,12 @@ HoldKeeper::Taken HoldKeeper::take(SensorId sensor, Micros hold, const Batch::Of
   // A reading without a hold has only its own round, and its sender must hear if that is closed.
   if (hold == 0 && (!has_cell || round < seat->lease->progress().sealed_below)) return {.is_plain = true};
   if (!has_cell && seat != nullptr && timeline.waits_for(round)) return {false, Verdict::duplicate};
-  const HeldSensor::Value value{{held.at, held.steps, held.end},
-                                campus.series[campus.sensors[sensor].series].metric};
+  const HeldSensor::Value value{held, campus.series[campus.sensors[sensor].series].metric};
   const auto before = present_of(timeline);
-  const HoldTimeline::Outcome outcome = spool_.hold(number, value);
+  const bool follows = earlier == Earlier::keeps_round && seat != nullptr && timeline.waits_for(round) &&
+                       steps_in(*seat, number, timeline.first_value_of(round)) != no_reading;
+  const HoldTimeline::Outcome outcome =
+      follows ? spool_.hold(number, HeldSensor::Follower{value}) : spool_.hold(number, value);
   if (present_of(timeline) != before) chores_[number].present_serial = serial;
   note_change(number, round);
   if (outcome == HoldTimeline::Outcome::duplicate) return {false, Verdict::duplicate};
@@ -202,11 +210,13 @@ Micros HoldKeeper::time_by_arrival(SensorNumber sensor, const Batch& batch, Micr
 HoldKeeper::Taken HoldKeeper::take_as_newest(SensorId sensor, Micros hold, const Batch::Offer& offer,
                                              const Batch& batch, Instant now) {
   const SensorNumber number = spool_.number_of(sensor);
+  // The earlier values of its round may have waited at a broker for hours, so none of them keeps that round.
+  const auto displace = [&] { return place(sensor, hold, offer, now, batch.serial(), Earlier::gives_way); };
   if (!is_misdated(number, batch, offer.unix_time) || offer.unix_time > present_time(number))
-    return take(sensor, hold, offer, now, batch.serial());
+    return displace();
   const Round round = clock().round_at(offer.unix_time);
   spool_.hold(number, End{.kind = End::Kind::restart, .arrival = round});
-  const Taken taken = take(sensor, hold, offer, now, batch.serial());
+  const Taken taken = displace();
   // Its round has a value by the other clock. What is refused must not be repeated.
   if (taken.refusal || taken.is_plain) stop_at(number, round);
   return taken;
@@ -267,9 +277,9 @@ void HoldKeeper::end(SensorNumber sensor, const Batch::HoldEnd& end, Micros hori
             arrival_of(end, timeline != nullptr ? timeline->reports_end() : 0, horizon, now)};
   if (event.only_announces() && (timeline == nullptr || timeline->is_live())) return;
   const auto present = present_of(prepare(sensor));
-  // The present value has overtaken it.
-  if ((event.kind == End::Kind::stamped || event.kind == End::Kind::unstamped) && present &&
-      event.at < present->first && serial < chores_[sensor].present_serial)
+  // The newest value has overtaken it, whether or not something else has ended that since.
+  if ((event.kind == End::Kind::stamped || event.kind == End::Kind::unstamped) &&
+      event.at < timeline_of(sensor)->present().first && serial < chores_[sensor].present_serial)
     event.kind = End::Kind::past;
   const std::set<HoldTimeline::Moment> earlier = faults_passed_over(*timeline_of(sensor), event);
   const Round values_end = timeline_of(sensor)->values_end();
@@ -382,44 +392,37 @@ void HoldKeeper::end_at_next_poll(SensorNumber sensor, std::optional<Micros> per
 
 Micros HoldKeeper::tend(Instant now) {
   follow_interruptions(now);
-  if (!behind_backlog_.empty() && (lacks_room_ || !sealer_.awaits_backlog(now))) {
-    for (const SensorNumber sensor : std::exchange(behind_backlog_, {})) note_change(sensor, no_round);
-  }
   if (due_.empty()) return never;
   const Micros ended_before = sealer_.ended_before(now);
   const Round ended = clock().round_at(ended_before);
-  while (!due_.empty() && due_.begin()->first <= ended) review(due_.begin()->second, ended, false, now);
+  while (!due_.empty() && due_.begin()->first <= ended) review(due_.begin()->second, ended, now);
   return due_.empty() ? never : now.steady + clock().start_of(due_.begin()->first) - ended_before;
 }
 
 void HoldKeeper::follow_seats(SensorNumber sensor, bool is_leaving, Instant now) {
   if (timeline_of(sensor) == nullptr) return;
   note_change(sensor, 0);
-  review(sensor, is_leaving ? no_round : clock().round_at(sealer_.ended_before(now)), is_leaving, now);
+  review(sensor, is_leaving ? no_round : clock().round_at(sealer_.ended_before(now)), now);
 }
 
-void HoldKeeper::review(SensorNumber sensor, Round ended, bool is_leaving, Instant now) {
+void HoldKeeper::review(SensorNumber sensor, Round ended, Instant now) {
   Chore& chore = chores_[sensor];
   untold_.erase({chore.untold_from, sensor});
   if (spool_.seats_of(sensor).empty() || timeline_of(sensor) == nullptr) {
     schedule(sensor, chore, no_round);
     chores_.erase(sensor);
+    refuse_displaced(sensor);
     spool_.hold(sensor, HeldSensor::Dropped{});
     return;
   }
   const HoldTimeline& timeline = prepare(sensor);
-  const Round reports_end = is_leaving ? ended : countable_below(timeline, chore, ended, now);
-  while (!count_some_reports(sensor, chore, reports_end)) {
+  while (!count_some_reports(sensor, chore, ended)) {
     retell(sensor, {chore.changed.first, timeline.next_report()}, no_round);
     chore.changed.first = timeline.next_report();
-    answer_reports(sensor, ended);
     bound_repeats(sensor);
   }
   const Round next_report = timeline.next_report();
-  if (next_report < ended) behind_backlog_.insert(sensor);
-  Round due = next_report == no_round ? no_round
-              : next_report < ended   ? chore.awaited_until
-                                      : next_report + 1;
+  Round due = next_report == no_round ? no_round : next_report + 1;
 
   // A sensor that reports in every round is not repeated until it fails to, so its values travel in rows.
   const Micros overdue_after = sealer_.present(now) - sealer_.overdue_before(now) - second;
@@ -430,24 +433,13 @@ void HoldKeeper::review(SensorNumber sensor, Round ended, bool is_leaving, Insta
   if (chore.is_dense) due = std::min(due, next_is_missed);
   const Round withheld_from = chore.is_dense ? chore.reports_before : no_round;
 
-  // What follows a report that waits is told along with it, unless previews may pass it meanwhile.
-  retell(sensor, {chore.changed.first, next_report < ended ? no_round : next_report},
-         std::min(withheld_from, next_report));
+  // What follows a report that waits is told along with it.
+  retell(sensor, {chore.changed.first, next_report}, std::min(withheld_from, next_report));
   chore.untold_from = chore.changed.first = std::min(withheld_from, next_report);
   if (chore.untold_from != no_round) untold_.emplace(chore.untold_from, sensor);
-  schedule(sensor, chore, std::min(due, answer_reports(sensor, ended)));
+  schedule(sensor, chore, due);
   bound_repeats(sensor);
-}
-
-// The rest of a backlog may bring a newer value for the last report's round. But the wait for it may last
-// until a lost machine is back, so it holds up no report for long.
-Round HoldKeeper::countable_below(const HoldTimeline& timeline, Chore& chore, Round ended,
-                                  Instant now) const {
-  if (lacks_room_ || !sealer_.awaits_backlog(now)) return ended;
-  const Round last = timeline.last_report_before(ended);
-  if (std::exchange(chore.last_report, last) != last)
-    chore.awaited_until = ended + 1 + Sealer::flush_patience / clock().period;
-  return ended < chore.awaited_until ? last : ended;
+  refuse_displaced(sensor);
 }
 
 bool HoldKeeper::count_some_reports(SensorNumber sensor, Chore& chore, Round end) {
@@ -459,7 +451,10 @@ bool HoldKeeper::count_some_reports(SensorNumber sensor, Chore& chore, Round end
         seat != nullptr && !timeline.is_live() && !seat->lease->is_filled(round, seat->position) &&
         round >= std::max(seat->lease->progress().repeated_below, seat->lease->receipts_end()))
       tell(*seat, {round, round + 1}, no_reading);
-    const bool has_cell = count_report(sensor, round, timeline.value_of(round));
+    // The timeline forgets the rounds of a sensor that reports in each only once they have their verdicts.
+    if (!timeline.unanswered().empty()) refuse_if_displaced(sensor, timeline.last_report_before(round));
+    const bool has_cell = count_report(sensor, round, timeline.first_value_of(round));
+    if (!has_cell && timeline.is_followed(round)) report_replaced(round, spool_.seats_of(sensor).back().id());
     spool_.hold(sensor, HeldSensor::Counted{has_cell});
     if (round < chore.reports_before) continue;
     chore.is_dense = has_cell && round == chore.reports_before;
@@ -478,8 +473,9 @@ bool HoldKeeper::count_report(SensorNumber sensor, Round round, std::uint64_t he
   const bool is_repeated = lease->repeats_of(position).at(round) != no_reading;
   if (!is_repeated && round >= chores_[sensor].taken_back_below) return spool_.add(*seat, round, steps);
   spool_.fill(*seat, round);
-  tell(*seat, {round, std::max(round + 1, is_repeated ? timeline_of(sensor)->repeats_of(round).end : 0)},
-       steps);
+  const HoldTimeline& timeline = *timeline_of(sensor);
+  const bool lasts = is_repeated && !timeline.is_followed(round);
+  tell(*seat, {round, std::max(round + 1, lasts ? timeline.repeats_of(round).end : 0)}, steps);
   spool_.add(*lease, {{round, round + 1}, steps, position, Addition::Kind::receipt});
   return true;
 }
@@ -509,26 +505,6 @@ void HoldKeeper::tell(Spool::SeatRef seat, RoundRange rounds, std::uint64_t step
   });
 }
 
-// A report that has found its own round taken is saved in the first that repeats it.
-Round HoldKeeper::answer_reports(SensorNumber sensor, Round ended) {
-  const HoldTimeline& timeline = *timeline_of(sensor);
-  for (Round own = 0; (own = timeline.next_unanswered()) != no_round;
-       spool_.hold(sensor, HeldSensor::Answered{own})) {
-    const RoundRange rounds = timeline.repeats_of(own);
-    if (!rounds.empty() && rounds.first >= ended) return rounds.first + 1;
-    const Spool::SeatRef* const seat = rounds.empty() ? nullptr : spool_.seat_for(sensor, rounds.first);
-    const std::uint64_t steps =
-        seat == nullptr ? no_reading : seat->lease->repeats_of(seat->position).at(rounds.first);
-    if (steps == no_reading) {
-      report_replaced(own, spool_.seats_of(sensor).back().id());
-    } else {
-      spool_.add(*seat->lease,
-                 {{rounds.first, rounds.first + 1}, steps, seat->position, Addition::Kind::receipt});
-    }
-  }
-  return no_round;
-}
-
 // With a long lateness the oldest repeats stand sooner, which bounds the memory here and at the collector.
 void HoldKeeper::bound_repeats(SensorNumber sensor) {
   constexpr std::size_t most = max_open_repeats / 2;
@@ -537,6 +513,7 @@ void HoldKeeper::bound_repeats(SensorNumber sensor) {
     if (runs.size() <= most) continue;
     const Round below =
         std::min(runs.end_of_first(runs.size() - most * 7 / 8), timeline_of(sensor)->next_report());
+    for (const Spool::SeatRef each : spool_.seats_of(sensor)) settle(each, below);
     spool_.settle_early(seat, below);
     spool_.hold(sensor, HeldSensor::Closed{below});
   }
@@ -548,10 +525,6 @@ std::uint64_t HoldKeeper::steps_in(Spool::SeatRef seat, SensorNumber sensor, std
   const Metric& metric = campus.metrics[spool_.holds().at(sensor).metric_of(held)];
   const ParsedValue value = rescaled(HeldSensor::steps_of(held), metric, campus.metric_of(seat.id()));
   return value.refusal ? no_reading : value.steps;
-}
-
-void HoldKeeper::report_replaced(Round round, SensorId sensor) {
-  report_.add(round, sensor, Verdict::duplicate, "another value of the sensor stands in each of its rounds");
 }
 
 }  // namespace grove::gateway

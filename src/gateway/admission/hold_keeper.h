@@ -15,6 +15,10 @@ namespace grove::gateway {
 //
 // The timeline says what each open round holds. This keeps the repeats that the collector has been told equal
 // to that. They are only previews until a seal passes, so nothing that has been counted is ever taken back.
+//
+// Of the values that bear times, the first of a round takes that round. Only that choice can be made at once
+// and still be the same however the values are delayed. The newest one is repeated. A value without a cell
+// of its own counts only if one of its repeats is sealed, so its verdict waits for that.
 class HoldKeeper {
  public:
   // What became of a value.
@@ -67,8 +71,6 @@ class HoldKeeper {
   // Call it after take(), since an answer can outlast the watch that asked for it.
   void note_polled(SensorId sensor, Micros unix_time);
 
-  // Values that wait take room, so none waits for a backlog in a full spool.
-  void set_lacks_room(bool lacks_room) { lacks_room_ = lacks_room; }
   // Does all that is due. Call it with the same time before anything is sealed. Returns when it is next due.
   Micros tend(Instant now);
   bool is_due() const { return !due_.empty() && due_.begin()->first == 0; }
@@ -76,6 +78,10 @@ class HoldKeeper {
   Round told_below() const { return untold_.empty() ? no_round : untold_.begin()->first; }
   // For a sensor whose seats have changed. If it is leaving, even its early values are counted.
   void follow_seats(SensorNumber sensor, bool is_leaving, Instant now);
+  // The lease's repeats before this round can change no more. Call it in the step that seals or closes it.
+  void settle(SpooledLease& lease, Round below);
+  // The lease is given up, and the log lacks just its cargo. Call it before that cargo is listed.
+  void give_up(SpooledLease& lease);
 
  private:
   // None of this is stored, since a new primary looks at every sensor.
@@ -87,8 +93,6 @@ class HoldKeeper {
     bool is_dense = false;            // That one followed another at once.
     Round taken_back_below = 0;  // The collector may still show repeats before this that have been ended.
     std::uint64_t present_serial = 0;  // Of the batch that brought the present value.
-    Round last_report = no_round;      // It waits for the rest of a backlog, until the next.
-    Round awaited_until = 0;
     HoldDelay delay;
   };
 
@@ -99,6 +103,8 @@ class HoldKeeper {
 
   const RoundClock& clock() const { return spool_.collector()->clock; }
   const HoldTimeline& prepare(SensorNumber sensor);
+  Taken place(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now, std::uint64_t serial,
+              HoldTimeline::Earlier earlier);
   Micros present_time(SensorNumber sensor) const;
   bool is_misdated(SensorNumber sensor, const Batch& batch, Micros unix_time);
   void follow_interruptions(Instant now);
@@ -109,17 +115,23 @@ class HoldKeeper {
   void note_change(SensorNumber sensor, Round from);
   void note_taken_back(Spool::SeatRef seat, RoundRange rounds);
   void schedule(SensorNumber sensor, Chore& chore, Round due);
-  void review(SensorNumber sensor, Round ended, bool is_leaving, Instant now);
+  void review(SensorNumber sensor, Round ended, Instant now);
   // False if some before `end` are left.
   bool count_some_reports(SensorNumber sensor, Chore& chore, Round end);
-  Round countable_below(const HoldTimeline& timeline, Chore& chore, Round ended, Instant now) const;
   bool count_report(SensorNumber sensor, Round round, std::uint64_t held);
   void retell(SensorNumber sensor, RoundRange rounds, Round withheld_from);
   void tell(Spool::SeatRef seat, RoundRange rounds, std::uint64_t steps);
-  // Returns the round in which the next one is due.
-  Round answer_reports(SensorNumber sensor, Round ended);
   void bound_repeats(SensorNumber sensor);
   std::uint64_t steps_in(Spool::SeatRef seat, SensorNumber sensor, std::uint64_t held) const;
+
+  // These are in hold_verdicts.cpp.
+  // For each value that awaits its verdict and that the seat repeats before this round: its own round, and
+  // the receipt for the first such repeat.
+  std::vector<std::pair<Round, Addition>> receipts_for(Spool::SeatRef seat, Round below) const;
+  void settle(Spool::SeatRef seat, Round below);
+  // False if that report has had its verdict, or may still count.
+  bool refuse_if_displaced(SensorNumber sensor, Round report);
+  void refuse_displaced(SensorNumber sensor);
   void report_replaced(Round round, SensorId sensor);
 
   Spool& spool_;
@@ -128,9 +140,8 @@ class HoldKeeper {
   std::unordered_map<SensorNumber, Chore> chores_;
   std::set<std::pair<Round, SensorNumber>> due_;
   std::set<std::pair<Round, SensorNumber>> untold_;
-  std::set<SensorNumber> behind_backlog_;
+  std::unordered_set<SensorNumber> awaiting_seal_;            // They have values whose verdicts wait for one.
   std::unordered_map<SensorNumber, RevocableEnd> revocable_;  // Not stored: after a restart the ends stand.
-  bool lacks_room_ = false;
   std::uint64_t interruptions_ = 0;            // The sealer's, as far as they have been followed.
   std::unordered_set<SensorNumber> watched_;   // Their values have met no interruption yet.
   Micros interrupted_until_ = 0;               // In Unix time.

@@ -284,6 +284,7 @@ void SeatKeeper::give_up(SpooledLease& lease, const LeaseStanding& standing, Ins
          Verdict::saved);
   progress.answered = saved;
   spool_.advance(lease, progress);
+  if (!lease.terms().is_closed) holds_.give_up(lease);
   lease.rows().skim([&](const RowStore::Slice& slice) { report_.add(lease, slice, Verdict::retired); });
   report({}, lease.additions(), Verdict::retired);
   spool_.give_up_cargo(lease);
@@ -306,6 +307,7 @@ void SeatKeeper::close_retired(SpooledLease& lease, Instant now) {
           std::max(lease.open_rounds(position).first, sent_below);
   }
   end_seats(lease, ends, progress.passed_below);
+  holds_.settle(lease, no_round);
   LeaseTerms terms = lease.terms();
   terms.is_closed = true;
   spool_.set_terms(terms);
@@ -486,6 +488,7 @@ void SeatKeeper::close(SpooledLease& lease, Instant now) {
   for (const SensorId id : lease.sensors())
     holds_.follow_seats(spool_.number_of(id), !is_wanted(spool_.number_of(id)), now);
   if (lease.rows_end() == no_round) end_seats(lease, {}, next_row(lease, now));
+  holds_.settle(lease, no_round);
   LeaseProgress progress = lease.progress();
   progress.repeated_below = std::max(progress.repeated_below, lease.repeats_end());
   spool_.advance(lease, progress);

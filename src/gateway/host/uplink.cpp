@@ -289,7 +289,10 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, RoundFeed& feed, Instant now) 
                            // A sensor that moves in needs the rounds that are not overdue.
                            .complete = admission.seats.expects_seats() ? 0 : complete,
                            .repeated = std::min(std::max(repeated, lease.receipts_end()), repeats_end)};
+  const Round sealed_before = lease.progress().sealed_below;
   const Round due = feed.pass_and_seal(lease, limits, now.steady);
+  if (const Round sealed = lease.progress().sealed_below; sealed > sealed_before)
+    admission.holds.settle(lease, sealed);
   lease.forget_cells_below(clock.round_at(sealer.overdue_before(now)));
 
   Micros wait = sealer.time_to_next_step(now);

@@ -6,16 +6,19 @@
 
 namespace grove::gateway {
 
+HoldTimeline::Outcome HeldSensor::add(const Value& given, HoldTimeline::Earlier earlier) {
+  const auto scale = static_cast<std::uint64_t>(std::ranges::find(metrics, given.metric) - metrics.begin());
+  if (scale == metrics.size()) metrics.push_back(given.metric);
+  GROVE_ASSERT(scale < no_reading >> steps_bits);
+  HoldTimeline::Value value = given.value;
+  value.steps |= scale << steps_bits;
+  return timeline.add(value, earlier);
+}
+
 HoldTimeline::Outcome HeldSensor::apply(const Event& event) {
-  if (const auto* const given = std::get_if<Value>(&event)) {
-    const auto scale =
-        static_cast<std::uint64_t>(std::ranges::find(metrics, given->metric) - metrics.begin());
-    if (scale == metrics.size()) metrics.push_back(given->metric);
-    GROVE_ASSERT(scale < no_reading >> steps_bits);
-    HoldTimeline::Value value = given->value;
-    value.steps |= scale << steps_bits;
-    return timeline.add(value);
-  }
+  using enum HoldTimeline::Earlier;
+  if (const auto* const value = std::get_if<Value>(&event)) return add(*value, gives_way);
+  if (const auto* const follower = std::get_if<Follower>(&event)) return add(*follower, keeps_round);
   if (const auto* const end = std::get_if<HoldTimeline::End>(&event)) timeline.end(*end);
   if (const auto* const counted = std::get_if<Counted>(&event)) timeline.count_report(counted->has_cell);
   if (const auto* const answered = std::get_if<Answered>(&event)) timeline.answer(answered->round);

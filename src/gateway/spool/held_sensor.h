@@ -16,6 +16,8 @@ struct HeldSensor {
 
     GROVE_FIELDS(value, metric)
   };
+  // A value that leaves its round to an earlier one, which still waits for it.
+  struct Follower : Value {};
   // The first waiting report has had its turn.
   struct Counted {
     bool has_cell = false;
@@ -43,7 +45,7 @@ struct HeldSensor {
     GROVE_FIELDS()
   };
   // The order is part of the stored format.
-  using Event = std::variant<Value, HoldTimeline::End, Counted, Answered, Closed, Begun, Dropped>;
+  using Event = std::variant<Value, HoldTimeline::End, Counted, Answered, Closed, Begun, Dropped, Follower>;
 
   // The outcome is only for a value.
   HoldTimeline::Outcome apply(const Event& event);
@@ -58,6 +60,9 @@ struct HeldSensor {
   Round held_from = 0;
 
   GROVE_FIELDS(timeline, metrics, held_from)
+
+ private:
+  HoldTimeline::Outcome add(const Value& given, HoldTimeline::Earlier earlier);
 };
 
 }  // namespace grove::gateway

@@ -1,12 +1,15 @@
 #include "model/readings/hold_timeline.h"
 
 #include <ranges>
+#include <utility>
 
 namespace grove {
 namespace {
 
 // A sender's retry may come after its rounds are sealed, and must not end the hold again.
 constexpr std::size_t kept_closed_faults = 16;
+// In a stored report's flags, above its origin.
+constexpr unsigned followed_flag = 32;
 
 }  // namespace
 
@@ -19,9 +22,9 @@ Round HoldTimeline::end_of_own(Reports::const_iterator report) const {
   return ++report == reports_.end() ? no_round : report->first;
 }
 
-HoldTimeline::Outcome HoldTimeline::add(const Value& value) {
+HoldTimeline::Outcome HoldTimeline::add(const Value& value, Earlier earlier) {
   const bool is_new_state = is_present(value);
-  const Outcome outcome = place(value, is_new_state);
+  const Outcome outcome = place(value, is_new_state, earlier);
   if (!is_new_state) return outcome;
   const bool is_last = outcome <= Outcome::replaces && reports_.rbegin()->first == value.at.round;
   // A value that is good again, with the time of its last change, gets a whole hold from that news on.
@@ -56,9 +59,10 @@ bool HoldTimeline::is_present(const Value& value) {
          (owner == reports_.end() || owner->second.origin != Origin::dense);
 }
 
-HoldTimeline::Outcome HoldTimeline::place(const Value& value, bool is_present) {
+HoldTimeline::Outcome HoldTimeline::place(const Value& value, bool is_present, Earlier earlier) {
   const Round own = value.at.round;
   Outcome outcome = Outcome::held;
+  std::uint64_t first_steps = no_reading;
   if (const auto owner = owner_of(own); owner != reports_.end()) {
     const Report& other = owner->second;
     if (other.origin == Origin::dense) return Outcome::duplicate;
@@ -66,7 +70,12 @@ HoldTimeline::Outcome HoldTimeline::place(const Value& value, bool is_present) {
       const bool is_newer = value.at.offset > other.offset ||
                             (value.at.offset == other.offset && is_present && value.steps != other.steps);
       if (!is_newer) return Outcome::duplicate;
-      if (!other.is_answered) outcome = Outcome::replaces;
+      first_steps = other.first_steps;
+      if (earlier == Earlier::keeps_round && waits_for(own) && first_steps == no_reading) {
+        first_steps = other.steps;
+      } else if (!other.is_answered) {
+        outcome = Outcome::replaces;
+      }
     }
   }
   Round end = value.stale_from;
@@ -80,7 +89,7 @@ HoldTimeline::Outcome HoldTimeline::place(const Value& value, bool is_present) {
   const auto later = reports_.upper_bound(own);
   if (later != reports_.end() && std::min(end, later->first) <= open_from_) return Outcome::closed;
   if (end <= open_from_) return Outcome::closed;
-  put(own, {value.at.offset, value.steps, end});
+  put(own, {.offset = value.at.offset, .steps = value.steps, .end = end, .first_steps = first_steps});
   return outcome;
 }
 
@@ -193,8 +202,9 @@ void HoldTimeline::close_before(Round round) {
 void HoldTimeline::count_report(bool has_cell) {
   require_format(!waiting_.empty(), "no report waits");
   const auto report = reports_.find(waiting_.extract(waiting_.begin()).value());
-  report->second.is_answered = has_cell;
-  if (!has_cell) unanswered_.insert(report->first);
+  Report& held = report->second;
+  held.is_answered = std::exchange(held.first_steps, no_reading) == no_reading && has_cell;
+  if (!held.is_answered) unanswered_.insert(report->first);
   if (report != reports_.begin()) compact(std::prev(report));
   compact(report);
 }
@@ -202,6 +212,18 @@ void HoldTimeline::count_report(bool has_cell) {
 void HoldTimeline::answer(Round report) {
   require_format(unanswered_.erase(report) == 1, "a report has had its verdict");
   reports_.at(report).is_answered = true;
+}
+
+std::uint64_t HoldTimeline::first_value_of(Round report) const {
+  const Report& held = reports_.at(report);
+  return held.first_steps == no_reading ? held.steps : held.first_steps;
+}
+
+bool HoldTimeline::has_report_in(Round round) const {
+  const auto later = reports_.upper_bound(round);
+  if (later == reports_.begin()) return false;
+  const auto& [own, held] = *std::prev(later);
+  return held.origin == Origin::dense || (held.origin == Origin::reported && own == round);
 }
 
 RoundRange HoldTimeline::repeats_of(Reports::const_iterator report) const {
@@ -266,12 +288,15 @@ void encode(ByteWriter& out, const HoldTimeline& timeline) {
   Round previous = 0;
   for (const auto& [round, report] : timeline.reports_) {
     const bool is_unanswered = timeline.unanswered_.contains(round);
+    const bool is_followed = report.first_steps != no_reading;
     out.number(round - std::exchange(previous, round));
     out.number(static_cast<unsigned>(report.origin) << 3 | (timeline.waiting_.contains(round) ? 4U : 0U) |
-               (is_unanswered ? 2U : 0U) | (report.is_answered ? 1U : 0U));
+               (is_unanswered ? 2U : 0U) | (report.is_answered ? 1U : 0U) |
+               (is_followed ? followed_flag : 0U));
     encode(out, report.offset);
     out.number(report.steps);
     out.number(report.end - round);
+    if (is_followed) out.number(report.first_steps);
   }
   out.number(timeline.faults_.size());
   for (const auto& [first, last] : timeline.faults_) {
@@ -287,10 +312,12 @@ void decode(ByteReader& in, HoldTimeline& timeline) {
   Round round = 0;
   for (std::size_t left = in.count(); left > 0; --left) {
     round += in.number(no_round - 2 - round);
-    const std::uint64_t flags = in.number(static_cast<unsigned>(Origin::last) << 3 | 7U);
-    const HoldTimeline::Report report{decoded<Micros>(in), in.number(), round + in.number(),
-
-                                      static_cast<Origin>(flags >> 3), (flags & 1) != 0};
+    const std::uint64_t flags = in.number(2 * followed_flag - 1);
+    const auto origin = static_cast<Origin>(flags % followed_flag >> 3);
+    require_format(origin <= Origin::last, "a held value has an unknown origin");
+    HoldTimeline::Report report{decoded<Micros>(in), in.number(), round + in.number(), origin,
+                                (flags & 1) != 0};
+    if ((flags & followed_flag) != 0) report.first_steps = in.number();
     timeline.reports_.emplace_hint(timeline.reports_.end(), round, report);
     if ((flags & 4) != 0) timeline.waiting_.insert(round);
     if ((flags & 2) != 0) timeline.unanswered_.insert(round);

@@ -11,23 +11,16 @@ namespace grove {
 
 // The open rounds of one sensor with `hold_s`, whose reports may come late and in any order.
 //
-// Each report owns the rounds from its own up to the next report's. Its own round gets its value for good.
-// The others get repeats of it until it is stale or ended. So the cells depend on the reports, and not on
-// when they were counted.
+// Each report owns the rounds from its own up to the next report's. Its own round gets that round's first
+// value for good. The others get repeats of its newest value until that is stale or ended. So the cells
+// depend on the values, and not on when they were counted.
 //
 // Stamps choose a value's round. Whether a value or an end is the sensor's present state follows from the
 // order of arrival, except for what is recognizably a retry or a backlog.
 class HoldTimeline {
  public:
   using Moment = HeldValue::Moment;
-
-  struct Value {
-    Moment at;
-    std::uint64_t steps = 0;
-    Round stale_from = 0;
-
-    GROVE_FIELDS(at, steps, stale_from)
-  };
+  using Value = HeldValue;
 
   struct End {
     enum class Kind : std::uint8_t {
@@ -55,12 +48,15 @@ class HoldTimeline {
 
   enum class Outcome : std::uint8_t {
     held,
-    replaces,   // It is held in the place of a report of its round that has had no verdict.
+    replaces,   // It is held in the place of a value of its round that has had no verdict.
     duplicate,  // Its round has this report, or a newer one.
     closed,     // It stands for no round that the timeline still has.
   };
 
-  Outcome add(const Value& value);
+  // What becomes of an earlier value of the same round that has yet to be offered that round.
+  enum class Earlier : bool { gives_way, keeps_round };
+
+  Outcome add(const Value& value, Earlier earlier = Earlier::gives_way);
   void end(const End& end);
   // Forgets the rounds before this one. Reports that wait still get their turn.
   void close_before(Round round);
@@ -69,10 +65,16 @@ class HoldTimeline {
   Round next_report() const { return waiting_.empty() ? no_round : *waiting_.begin(); }
   // That one has had its turn.
   void count_report(bool has_cell);
-  // The first that has got no cell then, and no verdict since, or no_round.
-  Round next_unanswered() const { return unanswered_.empty() ? no_round : *unanswered_.begin(); }
+  // Those whose newest value has got no cell then, and no verdict since.
+  const std::set<Round>& unanswered() const { return unanswered_; }
   void answer(Round report);
+  // The value that is repeated.
   std::uint64_t value_of(Round report) const { return reports_.at(report).steps; }
+  // These two are for a report that waits: whether a newer value follows its first, and that first one.
+  bool is_followed(Round report) const { return reports_.at(report).first_steps != no_reading; }
+  std::uint64_t first_value_of(Round report) const;
+  // Whether the sensor is known to have sent a value of this very round.
+  bool has_report_in(Round round) const;
   // The open rounds that repeat it.
   RoundRange repeats_of(Round report) const { return repeats_of(reports_.find(report)); }
   // Calls visit(RoundRange, steps or no_reading) for all of these rounds that are open and no report's own.
@@ -129,6 +131,8 @@ class HoldTimeline {
     Round end = 0;  // It is stale or ended from here on.
     Origin origin = Origin::reported;
     bool is_answered = false;  // It has counted once, or is known never to.
+    // An earlier value of its round, which is to be offered that round in its place.
+    std::uint64_t first_steps = no_reading;
   };
   using Reports = std::map<Round, Report>;
 
@@ -140,7 +144,7 @@ class HoldTimeline {
   bool is_present(const Value& value);
   void expect_history();
   void expect_current(Round from, State state);
-  Outcome place(const Value& value, bool is_present);
+  Outcome place(const Value& value, bool is_present, Earlier earlier);
   void carry(const Value& value);
   void put(Round round, const Report& report);
   static void cut(Reports::iterator report, Round round);

@@ -43,22 +43,23 @@ def test_a_file_s_values_grow_stale_are_replaced_and_are_ended(clusters: Cluster
     text = "round,sensor,value\n" + "".join("{},{},{}\n".format(*row) for row in readings)
     lines = site.run("send", "-", "--replay", stdin=text).stdout.splitlines()
     verdicts = [line.split(",")[2] for line in lines[1:]]
-    assert sorted(verdicts) == ["refused:duplicate", "refused:not_a_number", "saved", "saved", "saved"]
+    assert sorted(verdicts) == ["refused:not_a_number", "saved", "saved", "saved", "saved"]
     wait_until(lambda: 5000 in sums(site), "the last round")
-    assert sums(site) == {0: 1, 1: 1, 2: 1, 10: 2, 11: 2, 5000: 3}
+    assert sums(site) == {0: 9, 1: 1, 2: 1, 10: 2, 11: 2, 5000: 3}
 
 
-def test_a_cached_value_gives_way_to_the_new_one(
+def test_a_cached_value_gives_way_to_the_new_one_after_its_round(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
-    site = holding(clusters, 0.1, round_ms=500)
+    site = holding(clusters, 0.7, round_ms=500)
     gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--topic", "zigbee2mqtt/+").ready()
     number, start_ms = next_round(site, 500)
     payloads = [json.dumps({"temperature": value, "ts": start_ms}) for value in (19, 22)]
     broker.publish("zigbee2mqtt/f1-t.0", *payloads)
-    assert gateway.tally(2) == {"saved": 1, "refused:duplicate": 1}
+    wait_until(lambda: number + 1 in sums(site), "the repeat")
     gateway.hand_over()
-    assert counted(site, gateway) == (1, 22) and sums(site) == {number: 22}
+    assert gateway.tally(2) == {"saved": 2}
+    assert counted(site, gateway) == (2, 41) and sums(site) == {number: 19, number + 1: 22}
 
 
 @pytest.mark.parametrize("event", ["crash", "edit", "handover", "outage"])
