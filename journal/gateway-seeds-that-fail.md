@@ -37,6 +37,6 @@ its new hosts still stood by for a journal that did not answer, and the status a
 
 ## Seeds 300001 to 400000
 
-Ten failed. Six pass since [a fix was undone](bugs/emptied-segment-refuses-late-readings.md). The other four are not traced, and are expected to fail in `test_known_issues_targets.py`:
+Ten failed. Six pass since [a fix was undone](names-last-as-long-as-seats.md). The other four are not traced, and are expected to fail in `test_known_issues_targets.py`:
 341295 lacks an acknowledged reading after three restores, 359249 takes a complete row back, and 331688 and 393220 stall.
 Before the fixes of hosts and restores, that range had one missing reading, one missing repeat and 22 stalls.

@@ -82,7 +82,7 @@ class Site : public GatewayRig {
   }
   void follow() {
     host->follow(collector.ledger.campus(), now());
-    table_ = std::make_unique<SensorTable>(*host->campus(), host->settings.choice.in(*host->campus()));
+    table_ = new_table();
     known_lines_ = std::make_unique<KnownLines>(*table_);
   }
 

@@ -114,11 +114,12 @@ void GatewayProcess::look_for_campus() {
 }
 
 void GatewayProcess::follow_campus() {
-  if (std::exchange(campus_, host_.campus()) != host_.campus()) {
-    machine_.log(fmt::format("has version {}", campus_->version));
-    table_ =
-        std::make_shared<const gateway::SensorTable>(*campus_, host_.settings.choice.in(*campus_),
-                                                     std::map<std::string, std::string>(), gateway_.mappings);
+  const bool is_edited = std::exchange(campus_, host_.campus()) != host_.campus();
+  if (is_edited) machine_.log(fmt::format("has version {}", campus_->version));
+  if (is_edited || open_term_ != host_.admission().term) {
+    table_ = std::make_shared<const gateway::SensorTable>(*campus_, host_.settings.choice.in(*campus_),
+                                                          std::map<std::string, std::string>(),
+                                                          gateway_.mappings, host_.departed_sensors());
   }
   open_term_ = host_.admission().term;
   links_.follow_host();

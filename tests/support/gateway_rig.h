@@ -108,10 +108,15 @@ class GatewayRig {
     return spool().leases_in(segment).back();
   }
 
+  std::unique_ptr<SensorTable> new_table() const {
+    return std::make_unique<SensorTable>(*host->campus(), host->settings.choice.in(*host->campus()),
+                                         std::map<std::string, std::string>(), Mappings(),
+                                         host->departed_sensors());
+  }
   // The refusal given on the spot, or "".
   std::string offer(std::string_view sensor, Micros time_s, Sender sender = Sender::hears_refusals) {
-    const SensorTable table(*host->campus(), host->settings.choice.in(*host->campus()));
-    Batch batch(table, now().unix_time);
+    const std::unique_ptr<SensorTable> table = new_table();
+    Batch batch(*table, now().unix_time);
     batch.add({sensor, "value", "1", now().unix_time - elapsed + time_s * second});
     lines.clear();
     last_refusals = admission().admit(batch, now(), {}, sender);

@@ -144,6 +144,12 @@ bool Admission::leaves_with_sender(const Batch& batch) {
          std::ranges::all_of(batch.offers, lacks_seat);
 }
 
+bool Admission::has_late_reading(const Batch& batch) const {
+  return std::ranges::any_of(batch.offers, [&](const Batch::Offer& offer) {
+    return has_former_seat_for(spool.number_of(batch.table().id_of(offer.sensor)), offer.unix_time);
+  });
+}
+
 std::optional<Batch::Offer> Admission::present_value(SensorId sensor) const {
   const auto found = spool.holds().find(spool.number_of(sensor));
   if (found == spool.holds().end() || !found->second.timeline.is_live()) return std::nullopt;

@@ -68,6 +68,8 @@ class Admission {
   bool awaits_edit_round(const Batch& batch) const;
   // True if no sensor of the batch has a seat yet, and its sender can keep it.
   bool leaves_with_sender(const Batch& batch);
+  // True if some reading of the batch is for a seat that has ended.
+  bool has_late_reading(const Batch& batch) const;
   // The batch is acknowledged once the spool's needed writes have ended. Its runs only make this faster.
   Refusals admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {},
                  Sender sender = Sender::hears_refusals);
@@ -169,7 +171,7 @@ class Admission {
   bool has_doubtful_meaning(const Batch& batch, const Reading& reading, SensorId seated) const;
   bool follows_edits(const Batch& batch, const Batch::Offer& offer) const;
   void read_by_own_round(const Batch& batch, Reading& reading) const;
-  // A seat that has ended, or that an edit since that time will end once the collector has answered.
+  // A seat that has ended, or that will end after that time once the collector has answered.
   bool has_former_seat_for(SensorNumber sensor, Micros unix_time) const;
 
   // These are in admission_waiting.cpp.

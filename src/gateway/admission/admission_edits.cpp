@@ -148,7 +148,8 @@ bool Admission::has_former_seat_for(SensorNumber sensor, Micros unix_time) const
   const std::optional<Round> round = round_of(unix_time);
   const Spool::SeatRef* const seat = round ? spool.seat_for(sensor, *round) : nullptr;
   if (seat == nullptr || *round < holds.open_from(sensor)) return false;
-  return !seat->seat().is_open() || (!seats.is_wanted(sensor) && unix_time < followed_at_);
+  return !seat->seat().is_open() ||
+         (!seats.is_wanted(sensor) && (unix_time < followed_at_ || *round < holds.taken_end(sensor)));
 }
 
 }  // namespace grove::gateway

@@ -152,6 +152,7 @@ HoldKeeper::Taken HoldKeeper::place(SensorId sensor, Micros hold, const Batch::O
                                  std::max<Micros>(hold, 1), clock().period);
   const Round round = held.at.round;
   const Spool::SeatRef* const seat = spool_.seat_for(number, round);
+  if (seat != nullptr) held.stale_from = std::min(held.stale_from, first_gap_after(*seat));
   // A reading without a hold has outdated it, so it takes only the place of an older value's repeats.
   if (round < spool_.holds().at(number).held_from) {
     const bool takes_repeat = has_repeat(seat, round) && !seat->lease->is_filled(round, seat->position);
@@ -186,6 +187,15 @@ HoldKeeper::Taken HoldKeeper::place(SensorId sensor, Micros hold, const Batch::O
                            seat->lease->repeats_of(seat->position).at(round) != no_reading;
   chores_[number].delay.note(sealer_.present(now) - offer.unix_time, is_surprise, now.steady);
   return {};
+}
+
+Round HoldKeeper::first_gap_after(Spool::SeatRef seat) const {
+  Round end = seat.seat().rounds.end;
+  for (const Spool::SeatRef next : spool_.seats_of(spool_.number_of(seat.id()))) {
+    if (next.seat().rounds.first > end) return end;
+    end = std::max(end, next.seat().rounds.end);
+  }
+  return no_round;
 }
 
 Micros HoldKeeper::present_time(SensorNumber sensor) const {

@@ -105,6 +105,9 @@ class HoldKeeper {
   const HoldTimeline& prepare(SensorNumber sensor);
   Taken place(SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now, std::uint64_t serial,
               HoldTimeline::Earlier earlier);
+  // Where the sensor's seats break off and later go on, or no_round. Another gateway may have had newer
+  // values.
+  Round first_gap_after(Spool::SeatRef seat) const;
   Micros present_time(SensorNumber sensor) const;
   bool is_misdated(SensorNumber sensor, const Batch& batch, Micros unix_time);
   void follow_interruptions(Instant now);

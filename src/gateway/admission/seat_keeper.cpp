@@ -58,6 +58,11 @@ void SeatKeeper::want(std::span<const SensorId> sensors, Instant now) {
   for (const auto& [number, held] : spool_.holds()) {
     if (!is_wanted(number)) holds_.stop(number, now);
   }
+  has_moved_sensor_ = false;
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    const SensorNumber number = spool_.number_of(id);
+    has_moved_sensor_ |= !sensor.retired() && !is_wanted(number) && !spool_.seats_of(number).empty();
+  });
   for (const auto& [segment, wanted] : by_segment) {
     spool_.set_wanted(segment, wanted);
     if (!heard_.contains(segment)) heard_[segment].in_touch_at = now.steady;
@@ -96,6 +101,36 @@ bool SeatKeeper::has_any_seat() const {
     return std::ranges::any_of(each.second.leases,
                                [](const SpooledLease& lease) { return lease.span().end == no_round; });
   });
+}
+
+std::vector<SensorId> SeatKeeper::departed_from(std::span<const SensorId> sensors) const {
+  std::unordered_set<SensorNumber> named;
+  for (const SensorId id : sensors) named.insert(spool_.number_of(id));
+  std::vector<SensorId> departed;
+  spool_.for_each_lease([&](const SpooledLease& lease) {
+    if (lease.terms().is_closed) return;
+    for (const SensorId id : lease.sensors()) {
+      const SensorNumber number = spool_.number_of(id);
+      if (named.insert(number).second) departed.push_back(spool_.seats_of(number).back().id());
+    }
+  });
+  return departed;
+}
+
+bool SeatKeeper::has_only_ended_seats() const {
+  if (!awaits_departed_ || has_any_seat()) return false;
+  bool has_some = false;
+  spool_.for_each_lease([&](const SpooledLease& lease) { has_some |= !lease.terms().is_closed; });
+  return has_some;
+}
+
+bool SeatKeeper::wants_any() const {
+  return std::ranges::any_of(spool_.accounts(), [](const auto& each) { return !each.second.wanted.empty(); });
+}
+
+bool SeatKeeper::may_regain_sensors() const {
+  return has_moved_sensor_ &&
+         std::ranges::none_of(heard_, [](const auto& each) { return each.second.is_contested; });
 }
 
 bool SeatKeeper::hear(const CollectorNews& news) {
@@ -436,6 +471,9 @@ void SeatKeeper::adopt(SegmentId segment, const SeatOffer& offer, std::uint64_t 
       }
       first = std::max({first, ended.rounds.end, difference(ended.ahead, seat.taken).end()});
     }
+    // Another gateway may have had newer values in the rounds between.
+    if (const std::span own = spool_.seats_of(number); !own.empty() && own.back().seat().rounds.end < first)
+      holds_.stop_at(number, own.back().seat().rounds.end);
     next.seats.append(id, seat);
   });
   for (const auto& [own_token, own] : ends)
@@ -472,12 +510,14 @@ void SeatKeeper::tend(SpooledLease& lease, Instant now) {
   const RoundClock& clock = spool_.collector()->clock;
   const RoundRange soon{clock.round_at(sealer_.present(now)),
                         clock.round_at(sealer_.present(now) + max_credible_lead) + 1};
+  const bool awaits_all = awaits_departed_ && !is_removed(segment);
   for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
     // With no lease, the rounds before an early reading could become final ahead of the clock.
     const RoundRange open = lease.open_rounds(position);
     const bool is_early = lease.seats()[position].ahead.overlaps(soon) ||
                           (!open.empty() && open.end > soon.first + 1 && open.end <= soon.end);
-    if (!is_early && (open.empty() || !is_wanted(spool_.number_of(lease.sensors()[position])))) continue;
+    const bool is_awaited = awaits_all || is_wanted(spool_.number_of(lease.sensors()[position]));
+    if (!is_early && (open.empty() || !is_awaited)) continue;
     if (lease.rows_end() == no_round) end_seats(lease, {}, next_row(lease, now));
     return;
   }

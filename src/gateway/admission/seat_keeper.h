@@ -35,6 +35,17 @@ class SeatKeeper {
   bool has_seat(SensorId sensor) const;
   bool has_open_seat(SensorNumber sensor) const;
   bool has_any_seat() const;
+  // Whether the seats of the sensors that it no longer wants stay open to late readings until they are
+  // sealed.
+  void set_awaits_departed(bool awaits) { awaits_departed_ = awaits; }
+  // For each sensor that has a seat and is not among these, the id of its last one.
+  std::vector<SensorId> departed_from(std::span<const SensorId> sensors) const;
+  // All its seats have ended, and some still take late readings.
+  bool has_only_ended_seats() const;
+  bool wants_any() const;
+  // Some departed sensor is in service, and no other gateway has asked for any. So this one may be restarted
+  // with it.
+  bool may_regain_sensors() const;
   // Some sensor is about to get one, or may be.
   bool expects_seats() const { return !lacking_.empty(); }
   Heard& heard(SegmentId segment) { return heard_[segment]; }
@@ -111,6 +122,8 @@ class SeatKeeper {
   IdTable<SensorId> wanted_;
   std::map<SegmentId, Heard> heard_;
   std::set<SegmentId> lacking_;
+  bool awaits_departed_ = false;
+  bool has_moved_sensor_ = false;  // As of the last want(), one with a seat is in service and not wanted.
   std::set<std::uint64_t>
       rewound_;  // Retired leases, in this history. Their cargo may begin later than the log ends.
   std::map<std::uint64_t, ConvertedLease> converted_;  // In this history, once needed.

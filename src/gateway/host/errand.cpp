@@ -5,13 +5,16 @@ namespace grove::gateway {
 Errand::Need Errand::advance(Instant now) {
   Admission& admission = host_.admission();
   if (!term_) term_ = admission.term;
-  const Phase phase = host_.phase(now);
+  const Phase phase = host_.intake_phase(now);
   if (!host_.leads() || admission.term != term_ || phase == Phase::retired) throw NotServing();
   began_at_ = std::min(began_at_, now.steady);
   if (batch_.can_be_resent && now.steady - began_at_ > patience && phase != Phase::serving)
     throw NotServing("this gateway reaches neither its second copy nor the collector");
 
   if (!writes_needed_) {
+    // Its writer keeps it for whichever gateway has those sensors next.
+    if (batch_.can_be_resent && admission.seats.has_only_ended_seats() && !admission.has_late_reading(batch_))
+      throw NotServing("this gateway's leases have ended, so it takes only their late readings");
     const Micros unix_time = std::exchange(arrival_, std::nullopt).value_or(now.unix_time);
     std::span<const SensorRuns::Run> runs = runs_.all();
     if (!batch_.offers.empty()) {

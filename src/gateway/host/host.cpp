@@ -71,10 +71,29 @@ Phase Host::phase(Instant now) {
   if (was_retired_) return Phase::retired;
   if (is_leaving_) return Phase::handing_over;
   if (!leads_) return role_.is_member && !role_.is_following ? Phase::confirming : Phase::standby;
-  if (!admission_->seats.has_any_seat()) return Phase::standby;
+  return admission_->seats.has_any_seat() ? phase_with_seats(now.steady) : Phase::standby;
+}
+
+Phase Host::phase_with_seats(Micros now) {
   if (admission_->seats.has_other_rounds()) return Phase::confirming;
-  const bool may_write = !is_stalled && (role_.can_write || now.steady - could_write_at_ < longest_pause);
-  return may_write && membership.allows_service(now.steady) ? Phase::serving : Phase::confirming;
+  const bool may_write = !is_stalled && (role_.can_write || now - could_write_at_ < longest_pause);
+  return may_write && membership.allows_service(now) ? Phase::serving : Phase::confirming;
+}
+
+Phase Host::intake_phase(Instant now) {
+  const Phase own = phase(now);
+  const bool has_seats = own == Phase::standby && leads_ && admission_->seats.has_only_ended_seats();
+  return has_seats ? phase_with_seats(now.steady) : own;
+}
+
+// A broker drops what is refused, so a queue that may have readings for seats yet to come stays unread.
+bool Host::reads_brokers() const {
+  const SeatKeeper& seats = admission_->seats;
+  return !seats.has_only_ended_seats() || !(seats.wants_any() || seats.may_regain_sensors());
+}
+
+std::vector<SensorId> Host::departed_sensors() const {
+  return leads_ ? admission_->seats.departed_from(settings.choice.in(*campus_)) : std::vector<SensorId>();
 }
 
 std::string Host::describe(Instant now) {
@@ -117,7 +136,8 @@ std::string Host::describe(Instant now) {
 }
 
 bool Host::has_room(Instant now, std::optional<std::uint64_t> term) {
-  if (phase(now) != Phase::serving || (term && term != admission_->term)) return false;
+  if (intake_phase(now) != Phase::serving || (term && (term != admission_->term || !reads_brokers())))
+    return false;
   if (!role_.has_room) admission_->await_senders(now);
   return role_.has_room && admission_->has_room(now, term ? Sender::broker : Sender::hears_refusals);
 }
@@ -160,8 +180,7 @@ bool Host::wants_sensors() const {
   if (is_closing_ || gives_way_) return false;
   // If it lacks inputs, it only keeps the place of a host that has served, and takes that of no other
   // gateway.
-  const auto wants_some = [](const auto& each) { return !each.second.wanted.empty(); };
-  return settings.has_all_inputs() || std::ranges::any_of(admission_->spool.accounts(), wants_some);
+  return settings.has_all_inputs() || admission_->seats.wants_any();
 }
 
 void Host::serve(Instant now) {
@@ -173,7 +192,9 @@ void Host::serve(Instant now) {
   fit_ = {task_, role_.tasks, *campus_};
   gives_way_ = membership.has_elder();
   list_withheld();
-  if (leads_) admission_->serve(campus_, wants_sensors() ? sensors : std::span<const SensorId>(), now);
+  const bool wants = wants_sensors();
+  admission_->seats.set_awaits_departed(wants);
+  if (leads_) admission_->serve(campus_, wants ? sensors : std::span<const SensorId>(), now);
   review_queue();
   list_segments();
   request_write();
@@ -527,8 +548,9 @@ bool Host::withdraw(Instant now) {
   bool has_lease = false;
   admission_->spool.for_each_lease(
       [&](const SpooledLease& lease) { has_lease |= admission_->seats.is_undelivered(lease); });
-  if (!leads_ || has_lease) return false;
-  is_leaving_ = is_closing_ = true;
+  if (!leads_ || (has_lease && (admission_->seats.wants_any() || is_closing_))) return false;
+  is_leaving_ |= !has_lease;
+  is_closing_ = true;
   serve(now);
   return true;
 }

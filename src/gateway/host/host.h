@@ -78,6 +78,13 @@ class Host {
   bool leads() const { return leads_; }
   const Role& role() const { return role_; }
   Phase phase(Instant now);
+  // The same for its senders. A primary whose seats have all ended stands by, and still takes their late
+  // readings.
+  Phase intake_phase(Instant now);
+  // If not, the messages stay with the brokers, and no seal waits for them.
+  bool reads_brokers() const;
+  // The ids for a SensorTable: the sensors that it is not given, and still has seats for.
+  std::vector<SensorId> departed_sensors() const;
   // Why it takes no readings, or else what it does, for the log.
   std::string describe(Instant now);
   // False if senders should wait. A broker's input gives the term in which it began.
@@ -130,12 +137,13 @@ class Host {
   journal::Intent intent() const;
   // Throws UserError if it would stand by for good with sensors that its primary does not serve.
   void refuse_clashing_sensors() const;
-  // For a stop. An offer that came after it had gone would hold up every round. False if it has any seat.
+  // For a stop. An offer that came after it had gone would hold up every round. False if it has any seat,
+  // unless it wants no sensor. Its ended seats are then sealed at once, since it may not return.
   bool withdraw(Instant now);
   bool has_left(Instant now) const;
   // Another host or gateway is there to take its sensors. Ask once a second until one is.
   bool has_successor(Micros now);
-  bool polls_seats(Micros now) const { return now < polls_seats_until_; }
+  bool polls_seats(Micros now) const { return now < polls_seats_until_ || !reads_brokers(); }
 
   // For the scribe.
   void set_role(Role role, Micros now);
@@ -177,6 +185,7 @@ class Host {
  private:
   bool hear(const CollectorNews& news, Instant now);
   void unless_deposed(const std::function<void()>& compare) const;
+  Phase phase_with_seats(Micros now);
   bool wants_sensors() const;
   void serve(Instant now);
   bool has_taken_leave_of(SegmentId segment) const;

@@ -20,12 +20,13 @@ Steward::Steps Steward::review(Host& host, Brokers brokers, Instant now) {
   host.set_tenure(tenure_at(order_), now.steady);
   host.review(now);
   Admission& admission = host.admission();
-  const bool serves = host.phase(now) == Phase::serving;
+  const bool serves = host.intake_phase(now) == Phase::serving && host.reads_brokers();
   if (host.leads()) {
     // What only another host can receive waits for that host, however long it is away.
     const bool misses_inputs = !host.settings.has_all_inputs();
     if (misses_inputs || (serves && !inputs_term_)) admission.sealer.await_brokers_anew();
-    admission.sealer.note_broker(brokers.one_is_away || misses_inputs, admission.campus().outage, now);
+    admission.sealer.note_broker((brokers.one_is_away && host.reads_brokers()) || misses_inputs,
+                                 admission.campus().outage, now);
     // Rows that passed meanwhile would hide from that host how long its senders have been waiting.
     if (host.settings.lacks_inputs) admission.await_senders(now);
     await_stalled_journal(admission, now);

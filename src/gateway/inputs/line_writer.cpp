@@ -34,7 +34,9 @@ LineWriter::LineWriter(HttpSettings settings, InputContext context)
 void LineWriter::answer(const HttpRequest& request, HttpResponse& response, const RemoteClient& remote) try {
   if (!settings_.takes_writes) throw HttpError(503, "this gateway's primary runs without --influx");
   if (request.path != "/ready") return write(request, response, remote);
-  if (!has_room()) throw HttpError(503, "this gateway takes no writes at present");
+  const auto serves = [](Host& host) { return host.phase(Intake::now()) == Phase::serving; };
+  if (!has_room() || !context_.intake.with_host(serves))
+    throw HttpError(503, "this gateway takes no writes at present");
   response.set_content(R"({"status":"ready"})", "application/json");
 } catch (const HttpError& error) {
   if (error.status == 503 && request.path != "/ready") note_refusal(request, response);

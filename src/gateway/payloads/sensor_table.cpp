@@ -29,24 +29,21 @@ bool read_alike(const Campus& campus, SensorId one, SensorId other) {
 }
 
 SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors,
-                         const std::map<std::string, std::string>& aliases, Mappings mappings)
+                         const std::map<std::string, std::string>& aliases, Mappings mappings,
+                         std::span<const SensorId> departed)
     : present_count_(sensors.size()), mappings_(std::move(mappings)) {
   std::map<std::string_view, std::vector<SensorId>> retired_ids;
   campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
     if (sensor.retired() && !sensor.name.empty()) retired_ids[campus.lasting_name(id)].push_back(id);
   });
+  const auto add = [&](SensorId id) {
+    const auto own = retired_ids.find(campus.lasting_name(id));
+    add_sensor(campus, id, own != retired_ids.end() ? own->second : std::span<const SensorId>());
+  };
+  std::ranges::for_each(sensors, add);
+  std::ranges::for_each(departed, add);
   std::set<std::string_view> segments;
-  for (const SensorId id : sensors) {
-    const auto own = retired_ids.extract(campus.lasting_name(id));
-    add_sensor(campus, id, own ? own.mapped() : std::span<const SensorId>());
-    segments.insert(campus.segments[campus.sensors[id].segment].name);
-  }
-  for (const auto& [name, ids] : retired_ids) {
-    const auto last_here = std::ranges::find_if(ids | std::views::reverse, [&](SensorId id) {
-      return segments.contains(campus.segments[campus.sensors[id].segment].name);
-    });
-    if (last_here != ids.rend()) add_sensor(campus, *last_here, ids);
-  }
+  for (const SensorId id : sensors) segments.insert(campus.segments[campus.sensors[id].segment].name);
   served_ = {campus.version, {segments.begin(), segments.end()}};
   for (const Sensor& former : campus.sensors.stored()) {
     std::uint32_t& first =
@@ -69,8 +66,7 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
       continue;
     }
     aliases_of_others_.emplace(alias, sensor);
-    if (const Name* const departed = find_in(departed_names, sensor))
-      add_name(campus, departed->sensor, alias);
+    if (const Name* const name = find_in(departed_names, sensor)) add_name(campus, name->sensor, alias);
   }
   for (const auto& [spelling, name] : names_) {
     if (is_held(name.sensor) && !has_departed(name.sensor))

@@ -49,11 +49,13 @@ struct Served {
 // A gateway's sensors, by the names that devices use.
 class SensorTable {
  public:
-  // `aliases` gives the sensor for each other name.
+  // `aliases` gives the sensor for each other name. `departed` has the ids of the seats that it still has for
+  // other sensors, one for each.
   SensorTable(const Campus& campus, std::span<const SensorId> sensors,
-              const std::map<std::string, std::string>& aliases = {}, Mappings mappings = {});
+              const std::map<std::string, std::string>& aliases = {}, Mappings mappings = {},
+              std::span<const SensorId> departed = {});
 
-  // The given ones, and then those that edits have taken out of their segments.
+  // The given ones, and then the departed ones, of which it takes only late readings.
   const std::vector<GatewaySensor>& sensors() const { return sensors_; }
   bool has_departed(Slot sensor) const { return sensor >= present_count_; }
 

@@ -71,6 +71,7 @@ class Gateway {
   struct Edition {
     std::shared_ptr<const Campus> campus;
     std::shared_ptr<const SensorTable> table;
+    std::uint64_t term = 0;  // Its journal's seats have given the names of departed sensors.
   };
 
   Edition edition() const;
@@ -281,24 +282,30 @@ std::pair<std::string, NetworkSettings> Gateway::first_key(const Campus& campus)
 
 void Gateway::follow_campus() {
   std::shared_ptr<const Campus> campus;
+  std::vector<SensorId> departed;
+  bool needs_table = false;
   bool needs_links = false;
+  const Edition last = edition();
   const std::uint64_t term = intake_.with_host([&](const Host& host) {
     campus = host.campus();
+    needs_table = campus != last.campus || !last.table || host.admission().term != last.term;
+    if (needs_table) departed = host.departed_sensors();
     needs_links = linked_segments_ != host.segments() || linked_detours_ != host.detours();
     if (needs_links) std::tie(linked_segments_, linked_detours_) = std::tie(host.segments(), host.detours());
     return host.admission().term;
   });
-  if (const Edition last = edition(); campus != last.campus || !last.table) {
+  if (needs_table) {
     try {
       if (last.table) aliases_ = aliases_for(*campus, settings_);
     } catch (const UserError& error) {
       spdlog::warn("the aliases stay as they were: {}", error.what());
     }
     const std::vector<SensorId> sensors = settings_.choice.in(*campus);
-    auto table = std::make_shared<const SensorTable>(*campus, sensors, aliases_, settings_.mappings);
+    auto table =
+        std::make_shared<const SensorTable>(*campus, sensors, aliases_, settings_.mappings, departed);
     {
       const std::scoped_lock lock(edition_mutex_);
-      edition_ = {campus, std::move(table)};
+      edition_ = {campus, std::move(table), term};
     }
     if (campus->version != last.campus->version)
       spdlog::info("the campus is now at version {}", campus->version);
