@@ -11,7 +11,8 @@ void require_segment_stays(const Campus& next, std::string_view segment) {
   if (find_segment(next, segment)) return;
   throw UserError(
       fmt::format("the edit removes the segment \"{}\", whose gateway may hold acknowledged readings: "
-                  "let it hand over, or give them up with `grove retire`, and apply again",
+                  "let it hand over, or give them up with `grove retire`, and apply again. "
+                  "A segment that an edit has emptied is free after its gateway's lateness",
                   segment));
 }
 
