@@ -148,7 +148,7 @@ void Host::note_taken_write(const Batch& batch) {
 }
 
 void Host::review_writers(Instant now) {
-  const bool serves = phase(now) == Phase::serving;
+  const bool serves = intake_phase(now) == Phase::serving;
   // Until then its journal may not take the note, and another host may become the primary.
   if (serves && role_.can_write && !refused_writes.empty())
     admission_->writers.add_all(std::exchange(refused_writes, {}));
