@@ -15,9 +15,9 @@ from site_steps import apply, end, put
 BEFORE = {"one": ["a", "b"]}
 
 
-def gateway_of(cleanup: ExitStack, site: Cluster, name: str, *segments: str) -> Gateway:
+def gateway_of(cleanup: ExitStack, site: Cluster, name: str, *segments: str, lateness: int = 600) -> Gateway:
     own = unpack(site, name)
-    return Gateway(cleanup, own, *segments[1:], *HTTP, "--lateness", 600, "--spool", own.dir / "spool",
+    return Gateway(cleanup, own, *segments[1:], *HTTP, "--lateness", lateness, "--spool", own.dir / "spool",
                    "--name", name, name=name, segment=segments[0])
 
 
@@ -52,10 +52,10 @@ def test_a_rotation_strands_no_spool_of_a_segment_that_has_moved(
     site = with_stopped_gateway(cleanup, clusters, machines)
     apply(site, {**site.campus(), "gateways": entries({"one": ["a"], "two": ["b"]})})
     assert is_refused(site, "--all-keys") and is_refused(site, "--authority") and is_refused(site, "b")
-    gateway_of(cleanup, site, "one", "a")
+    gateway_of(cleanup, site, "one", "a", lateness=1)
     serving(gateway_of(cleanup, site, "two", "b"))
     wait_until(lambda: readable(site) == 1, "the reading")
-    assert not is_refused(site, "b")
+    wait_until(lambda: not is_refused(site, "b"), "the former gateway to seal its seat")
 
 
 @pytest.mark.parametrize("way", ["--force", "back"])
