@@ -19,6 +19,7 @@ Models traced these. A change of any message gives a seed another story, so each
 | what happened | cause | fix and test |
 | --- | --- | --- |
 | A complete row became incomplete, as in 359249. | The first fix covered only a sensor whose former id still had a seat. Here that seat had come back and ended before the offer. | No offer begins before its id's edit, unless the edit gave it that round. `ReplacedLogsTest.NorDoesOne…` |
+| A complete row became incomplete at an edit. | A restore awaited a gateway, and the edit gave a complete series a sensor in its segment. The series fell back to where it stood at the restore. | Every edit after a restore notes how far each series is complete. `ReplacedLogsTest.NorDoesASensorThatIsAdded…` |
 | A courier gave up with "this spool is older". About 1 in 2,000 seeds with restores. | Its first report knows no history, so the answer had the log's serial. That is higher if the other copy went on. | A former copy always hears its own serial. `JournalsTest.ACopyThatWasPutAside…` |
 | `grove retire` kept a copy again and again, and never retired the journal. | The backup named a host as a survivor, and the restore struck that host off the list. Keeping an unlisted host does nothing. | An unlisted host counts as silent. `RetirementTest.ASilentSurvivor…` |
 

@@ -90,5 +90,26 @@ TEST_F(ReplacedLogsTest, NorDoesOneAfterTheSeatOfItsFormerIdHasComeBackAndEnded)
   expect_offer_to_reopen_no_row(successor);
 }
 
+TEST_F(ReplacedLogsTest, NorDoesASensorThatIsAddedToTheSegmentOfAGatewayThatIsAwaited) {
+  move(3, 0);
+  const testing::Holder moved = claim(6, 6, 7);
+  restore_on_same_disks(checkpoint());
+  pass(RollCall::duration);
+  const SeriesId series = ledger.campus()->sensors[6].series;
+  const Partial rows =
+      testing::uniform_partial(sensor_range(6, 7), {moved.grant.frontier, 40}, moved.grant.incarnation);
+  ASSERT_TRUE(std::get<bool>(commit(rows)));
+  const Round complete = ledger.complete_below().at(series);
+  ASSERT_EQ(complete, 40);
+  edit([](Campus& next) {
+    next.sensors.push_back(next.sensors[6]);
+    next.sensors.back().name = "added";
+    next.sensors.back().segment = 1;
+    next.sensors.back().added_in = next.version;
+    next.segments[1].sensors.push_back(7);
+  });
+  EXPECT_EQ(ledger.complete_below().at(series), complete);
+}
+
 }  // namespace
 }  // namespace grove

@@ -425,8 +425,9 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }
-  // It may begin the wait of a restore anew.
-  if (command.lost_ids_end != 0 && campus()) complete_at_restore_ = complete_below();
+  // It may begin the wait of a restore anew, or give a complete series a sensor in a segment that is awaited.
+  if (campus() && (command.lost_ids_end != 0 || roll_call_.history() != 0))
+    complete_at_restore_ = complete_below();
   stop_awaiting_edit(unix_time);
   const EditRounds rounds = rounds_of(command, unix_time);
   adopt(command);
