@@ -70,7 +70,8 @@ std::vector<std::string> CampusEnquiry::add_piece(SegmentId segment, const Campu
     lacking_.clear();
     return {};
   }
-  if ((slices_[segment] += reply.piece).size() >= reply.slice_bytes) lacking_.erase(segment);
+  slices_[segment] += reply.piece;
+  if (slices_[segment].size() >= reply.slice_bytes) lacking_.erase(segment);
   std::vector<std::string> whole;
   if (!lacking_.empty()) return whole;
   brought_version_ = fetched_version_;

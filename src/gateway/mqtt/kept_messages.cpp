@@ -40,15 +40,16 @@ void withdraw_old_offers(Batch& batch, const KeptMessages::Message& message, con
 }  // namespace
 
 std::vector<Batch::Refusal> KeptMessages::withhold_unknown(Batch& batch, std::size_t first_refusal) {
-  if (batch.refusals.size() == first_refusal) return {};
-  const auto is_final = [](const Batch::Refusal& each) {
-    return each.verdict != to_string(Verdict::unknown_sensor);
-  };
-  const auto first = std::stable_partition(
-      batch.refusals.begin() + static_cast<std::ptrdiff_t>(first_refusal), batch.refusals.end(), is_final);
-  std::vector<Batch::Refusal> unknown(std::make_move_iterator(first),
-                                      std::make_move_iterator(batch.refusals.end()));
-  batch.refusals.erase(first, batch.refusals.end());
+  std::vector<Batch::Refusal> unknown;
+  std::size_t end = first_refusal;
+  for (Batch::Refusal& refusal : std::span(batch.refusals).subspan(first_refusal)) {
+    if (refusal.verdict == to_string(Verdict::unknown_sensor)) {
+      unknown.push_back(std::move(refusal));
+    } else {
+      std::swap(batch.refusals[end++], refusal);
+    }
+  }
+  batch.refusals.resize(end);
   batch.refused_counts[unknown_kind] -= unknown.size();
   return unknown;
 }
