@@ -11,6 +11,7 @@ namespace {
 struct Arguments {
   send::Options options;
   std::string origin;
+  std::string hold;
   std::optional<double> interval_s;
   std::optional<double> leeway_s;
 };
@@ -20,6 +21,9 @@ void run(const Arguments& arguments) {
   const send::Dialect& dialect = options.dialect;
   if (arguments.leeway_s) options.timeline.leeway = std::llround(*arguments.leeway_s * second);
   if (arguments.interval_s) options.timeline.interval = std::llround(*arguments.interval_s * second);
+  options.dialect.suits_holds = !arguments.hold.empty();
+  if (!arguments.hold.empty() && arguments.hold != "campus")
+    options.dialect.hold = std::llround(std::stod(arguments.hold) * second);
   if (!arguments.origin.empty()) {
     const auto origin = dialect.time_parser().parse(arguments.origin);
     if (!origin || origin->in_doubt || origin->flaw != TimeParser::Time::Flaw::none)
@@ -72,6 +76,10 @@ const Command command([](CLI::App& grove) {
   app.add_option("--leeway", arguments->leeway_s,
                  "How many seconds early a time may be for a round. By default the times tell")
       ->check(CLI::Range(0.0, 1e9));
+  app.add_option("--hold", arguments->hold,
+                 "Hold each value for this many seconds, in place of hold_s. With 0 it counts once, and with "
+                 "campus the campus's holds stand, however seldom the file has values")
+      ->check(CLI::Range(0.0, 1e9) | CLI::IsMember({"campus"}));
   app.add_flag("--replay", options.timeline.replay,
                "Move history to round 0, and take rounds that are far ahead. Live readings are then late");
   app.add_flag("--close-history", options.may_close_history,

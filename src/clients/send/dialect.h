@@ -19,6 +19,8 @@ struct Dialect {
   bool row_names = false;
   // Whether rows from before an edit go by the calibration and the error codes of their own time.
   std::optional<bool> takes_former_settings;
+  std::optional<Micros> hold;  // Of every sensor, in place of the campus's.
+  bool suits_holds = false;    // The campus's are right for the file, however seldom it has values.
 
   std::vector<std::string> time_columns;  // Their cells, joined, are the time.
   std::string sensor_column;

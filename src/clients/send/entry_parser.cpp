@@ -701,7 +701,7 @@ void EntryParser::check_date_of_stream(std::string_view text) {
 
 [[gnu::always_inline]] inline void EntryParser::add_entry(Batch& batch, SensorId sensor,
                                                           const Columns::Values& values) {
-  if (edited_ && !edited_->sensors[sensor].retired() &&
+  if (edited_ && !dialect_.hold && !edited_->sensors[sensor].retired() &&
       edited_->sensors[sensor].hold != campus_.sensors[sensor].hold) [[unlikely]] {
     reader_->fail(fmt::format("an edit has changed the hold_s of {}, so start the command again",
                               shown(campus_.sensors[sensor].name)));

@@ -15,6 +15,7 @@
 #include "clients/send/others_history.h"
 #include "clients/send/past_leeways.h"
 #include "clients/send/several_files.h"
+#include "clients/send/skewed_history.h"
 #include "clients/send/trouble_notes.h"
 #include "io/deploy/deployment.h"
 #include "io/net/event_loop.h"
@@ -54,6 +55,7 @@ class Sender {
     const Survey survey = input_ ? begin_input() : merge_inputs();
     attach(survey, !is_stream_);
     guard_others_history(survey);
+    guard_sums(survey);
     send_all();
     // Then another source has closed the last rounds.
     const auto is_fenced = [](const Lane& lane) { return lane.feed().stop_reason() == Verdict::fenced; };
@@ -114,6 +116,15 @@ class Sender {
       end_input("nothing was sent: " + *reason);
   }
 
+  void guard_sums(const Survey& survey) {
+    if (!dispatcher_.clock() || !batch_.failure.empty()) return;
+    std::optional<std::string> reason;
+    if (has_holds_ && !options_.dialect.suits_holds) reason = skew_by_holds(campus_, survey, timeline_);
+    if (!reason && !options_.timeline.leeway && !is_replay(survey))
+      reason = skew_of_days(campus_, survey, timeline_, options_.dialect);
+    if (reason) end_input("nothing was sent: " + *reason);
+  }
+
   void end_input(std::string failure) {
     reader_.reset();
     batch_ = {.timed = true, .then = Then::end, .failure = std::move(failure)};
@@ -126,9 +137,11 @@ class Sender {
     while (true) {
       opened_.emplace(options_.dir);
       std::optional<Campus> edited = watch_.edited();
-      if (!edited) return std::move(*campus);
+      if (!edited) break;
       campus = std::move(edited);
     }
+    for (Sensor& sensor : campus->sensors) sensor.hold = options_.dialect.hold.value_or(sensor.hold);
+    return std::move(*campus);
   }
 
   std::filesystem::path leeways_folder() const { return options_.dir / "senders" / "leeways"; }

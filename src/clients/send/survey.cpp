@@ -35,7 +35,10 @@ void Survey::add(const Batch& batch) {
     std::optional<Moment>& own_latest = latest_of_[entry.sensor];
     if (!own_latest) sensors.push_back(entry.sensor);
     own_latest = std::max(own_latest.value_or(0), entry.moment);
-    if (entry.moment == previous_ || entry.moment < 0 || (timed && entry.moment > future_)) continue;
+    if (entry.moment < 0 || (timed && entry.moment > future_)) continue;
+    Extent& extent = extents_[entry.sensor];
+    extent = {std::min(extent.first, entry.moment), std::max(extent.last, entry.moment), extent.count + 1};
+    if (entry.moment == previous_) continue;
     interval = std::gcd(interval, entry.moment - previous_.value_or(entry.moment));
     earliest = std::min(earliest.value_or(entry.moment), entry.moment);
     latest = std::max(latest.value_or(entry.moment), entry.moment);

@@ -10,8 +10,16 @@ namespace grove::send {
 // What must be known of the readings before the first is sent.
 class Survey {
  public:
+  // Of one sensor's rows that have a time or a round.
+  struct Extent {
+    Moment first = never;
+    Moment last = 0;
+    std::size_t count = 0;
+  };
+
   // Times after `future` are a wrong clock's, and say nothing about the rest.
-  Survey(const Campus& campus, Moment future) : latest_of_(campus.sensors.size()), future_(future) {}
+  Survey(const Campus& campus, Moment future)
+      : latest_of_(campus.sensors.size()), extents_(campus.sensors.size()), future_(future) {}
 
   void add(const Batch& batch);
 
@@ -26,6 +34,7 @@ class Survey {
   // The distinct times in increasing order, or millions of them if there are more.
   std::vector<Micros> times() const;
   Moment latest_of(SensorId sensor) const { return latest_of_[sensor].value_or(0); }
+  const Extent& extent_of(SensorId sensor) const { return extents_[sensor]; }
   bool has_all_times() const { return has_all_times_; }
 
  private:
@@ -34,6 +43,7 @@ class Survey {
   std::vector<Micros> times_;
   bool has_all_times_ = true;
   std::vector<std::optional<Moment>> latest_of_;  // By sensor.
+  std::vector<Extent> extents_;                   // Likewise.
   Moment future_;
   std::optional<Moment> previous_;
 };
