@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/collector/left_copies.h"
 #include "support/ledger_rig.h"
 
 namespace grove {
@@ -71,6 +72,18 @@ TEST_F(ForgottenHandover, AGiverWhoseDiskHasForgottenItTooIsRetired) {
   taker.tell();
   giver.told = of_old_disk;
   EXPECT_TRUE(giver.tell().is_retired);
+}
+
+TEST_F(ForgottenHandover, SoARetirementDoesNotKeepSuchACopy) {
+  restore_on_same_disks(hand_over_after_backup());
+  HostReport spare{.journal = 1, .proposal = 9, .host = {"spare"}};
+  spare.reach = {{{1, giver.told.serial}}, {{1, {5, 4, 0, sensors.size()}}}};
+  commit(GatewayReport{1, spare});
+  LeftCopies copies;
+  copies.note(spare, now);
+  EXPECT_TRUE(copies.furthest_of(1, ledger, now));
+  taker.tell();
+  EXPECT_FALSE(copies.furthest_of(1, ledger, now));
 }
 
 // An override can continue the log of a leader that was cut off, with entries that the others never had.

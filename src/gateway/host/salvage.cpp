@@ -88,8 +88,9 @@ CopyReach reach_of(const journal::Copy& copy) {
   for (const auto& [segment, account] : fold->folded->accounts()) {
     reach.serials[segment] = account.serial;
     for (const SpooledLease& lease : account.leases)
-      reach.leases[lease.token()] = {lease.progress().passed_below, lease.progress().sealed_below,
-                                     lease.additions_end()};
+      reach.leases[lease.token()] = {
+          lease.progress().passed_below, lease.progress().sealed_below, lease.additions_end(),
+          lease.terms().lease.is_converted() ? 0 : open_seats_in(lease.terms().lease.seats)};
   }
   return reach;
 }

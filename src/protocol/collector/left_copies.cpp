@@ -11,7 +11,8 @@ bool is_past(Micros heard_at, Micros unix_time) {
   return std::abs(unix_time - heard_at) > brief_absence - second / 2;
 }
 
-// Otherwise it could fill cells again that a later copy has delivered.
+// Otherwise it could fill cells again that a later copy has delivered, or acknowledge readings for a seat
+// that a later copy has handed over.
 bool covers_log(const CopyReach& reach, JournalId journal, const Ledger& ledger) {
   const SeatBook& seats = ledger.seats();
   const auto has_serial = [&](SegmentId segment) {
@@ -20,7 +21,8 @@ bool covers_log(const CopyReach& reach, JournalId journal, const Ledger& ledger)
   };
   const auto has_lease = [&](const LeaseStanding& standing) {
     const auto own = reach.leases.find(standing.token);
-    return own != reach.leases.end() && own->second.covers(standing);
+    return own != reach.leases.end() && own->second.covers(standing) &&
+           own->second.open_seats <= open_seats_in(ledger.leases().find(standing.token)->seating->seats);
   };
   return !reach.leases.empty() && std::ranges::all_of(seats.segments_of(journal), has_serial) &&
          std::ranges::all_of(seats.open_leases_of(journal, ledger.seat_view()), has_lease);

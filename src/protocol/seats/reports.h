@@ -34,11 +34,18 @@ struct LeaseReach {
   Round passed_below = 0;
   Round sealed_below = 0;
   std::uint64_t additions = 0;
+  std::uint64_t open_seats = 0;  // 0 if it is converted, since the log may end those by itself.
 
   // If not, the log has had more from a later copy.
   bool covers(const LeaseStanding& standing) const;
-  GROVE_FIELDS(passed_below, sealed_below, additions)
+  GROVE_FIELDS(passed_below, sealed_below, additions, open_seats)
 };
+
+inline std::uint64_t open_seats_in(const Seats& seats) {
+  std::uint64_t count = 0;
+  seats.for_each([&](SensorId, const Seat& seat) { count += seat.is_open() ? 1 : 0; });
+  return count;
+}
 
 struct CopyReach {
   std::map<SegmentId, std::uint64_t> serials;  // As in a SeatReport.
