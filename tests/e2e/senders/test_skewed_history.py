@@ -18,7 +18,8 @@ def meters(clusters: Clusters, round_s: int, **holds: int) -> Cluster:
 def history(gap_of_a: int, gap_of_b: int) -> str:
     return "time,sensor,value\n" + "".join(
         f"{ORIGIN + time},{name},{value}\n"
-        for name, value, gap in (("a", 100, gap_of_a), ("b", 20, gap_of_b)) for time in range(0, DAY + 1, gap))
+        for name, value, gap in (("a", 100, gap_of_a), ("b", 20, gap_of_b))
+        for time in range(0, DAY + 1, gap))
 
 
 @pytest.mark.parametrize("hold_of_a, hold, mean", [(180, "3600", 60), (0, "0", 60), (180, "campus", 25)])
