@@ -34,8 +34,9 @@ def test_a_journal_that_0_8_0_put_aside_is_sent_again(cleanup: ExitStack, cluste
         put(twin, x=2)
         site.down()
     site.up()
-    for gateway in first, twin:
-        serving(upgrade(gateway))
+    # Hosts of different releases refuse each other, so neither serves until both are upgraded.
+    for gateway in [upgrade(first), upgrade(twin)]:
+        serving(gateway)
     restore(site, tmp_path / "backup", loses_disk=False, options=["--accept-loss"])
     wait_until(has_both, "both readings", 60)
     assert not list(tmp_path.glob("**/undelivered.csv"))
@@ -66,3 +67,10 @@ def test_a_backup_of_0_7_0_does_not_replace_what_a_retired_gateway_has_delivered
     site.fault("start", "collector-1")
     site.first_status()
     wait_until(lambda: values(site, "x")[-2:] == [1, 2], "both readings")
+
+    def has_both() -> bool:
+        retire_unheard(site)
+        return values(site, "x")[-2:] == [1, 2]
+
+    restore(site, tmp_path / "backup", loses_disk=False, options=["--accept-loss"])
+    wait_until(has_both, "both readings to be sent again", 60)

@@ -1,5 +1,6 @@
 """All that each release stored opens whole: its log, checkpoint, index, backup, spool and numbered campus."""
 import json
+import re
 import shutil
 import tarfile
 from contextlib import ExitStack
@@ -64,7 +65,7 @@ def test_a_replica_and_a_spool_open_whole(stopped: Cluster, tmp_path: Path, clea
 
 
 def test_a_backup_opens_whole(stopped: Cluster, archive: Path, tmp_path: Path) -> None:
-    is_early = archive.name.startswith(("0.", "format-7", "format-8"))
+    is_early = re.match(r"0\.[2-8]\.|format-[78]\.", archive.name)
     stopped.run("restore", tmp_path / "backup", *(["--accept-loss"] if is_early else []))
     stopped.up()
     end = check_results(stopped, tmp_path)
