@@ -75,6 +75,8 @@ void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& 
     options.keeps_earlier_rounds = !options.round_period || options.round_period == before.round_period;
     if (!options.round_period) options.round_period = before.round_period.value_or(Campus().round_period);
   }
+  for (const CampusFile::MetricEntry& metric : before.metrics)
+    options.earlier_units.emplace(folded(metric.name), metric.unit);
   options.origin = before.origin;
   if (app.count("--origin") > 0) options.origin = parse_origin(app["--origin"]->as<std::string>());
   if (app.count("--hold-amounts") > 0) options.holds_amounts = app["--hold-amounts"]->as<bool>();

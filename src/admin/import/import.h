@@ -23,6 +23,7 @@ struct ImportOptions {
   std::optional<Micros> round_period;  // If the user or an earlier campus file has settled it.
   bool keeps_earlier_rounds = false;   // That was the campus file, with which a deployment may be running.
   std::optional<Micros> origin;
+  std::map<std::string, std::string> earlier_units;  // In that file, by the metric's folded name.
   std::optional<bool> holds_amounts;  // Whether values in a unit such as kWh stand until the next.
 };
 

@@ -45,7 +45,7 @@ PointColumns::PointColumns(Cells header)
       resolution(find_column(header, {"resolution", "step"})),
       error_codes(find_column(header, {"error_codes", "error_code"})),
       period(missing().empty() ? find_length(header, period_titles) : std::nullopt),
-      hold(missing().empty() ? find_length(header, "hold(time)?") : std::nullopt),
+      hold(missing().empty() ? find_length(header, "hold(time|period|duration)?") : std::nullopt),
       sensor_unit(find_column(header, {"sensor_unit", "device_unit"})),
       scale(find_column(header, {"scale", "multiplier"})),
       offset(find_column(header, {"offset"})),

@@ -244,6 +244,10 @@ class PointList {
 
   Reporting read_reporting(CampusFile::SensorEntry& sensor, const CampusFile::MetricEntry& metric) {
     Reporting reporting{.sensor = &sensor, .period = options_.period, .unit = metric.unit};
+    // A list without units leaves those of the campus file.
+    if (const auto earlier = options_.earlier_units.find(folded(metric.name));
+        metric.unit.empty() && !columns_.unit && earlier != options_.earlier_units.end())
+      reporting.unit = earlier->second;
     if (const std::optional<ModbusPoint> point = modbus_point_of(sensor.tags)) {
       reporting.period = point->period;
       reporting.is_polled = reporting.is_read_from_device = true;

@@ -219,6 +219,15 @@ def test_what_may_be_an_amount_is_held_only_on_the_users_word(tmp_path: Path, un
     assert holds_in(tmp_path) == [0, 180]
 
 
+def test_a_unit_that_only_the_campus_file_has_is_asked_about_too(tmp_path: Path) -> None:
+    run_import(tmp_path, meter_list("kWh"), LINKS, options="--collector hq --hold-amounts no")
+    table = [line.split(",") for line in meter_list("kWh").splitlines()]
+    unit = table[0].index("unit")
+    without_units = "".join(",".join(row[:unit] + row[unit + 1:]) + "\n" for row in table)
+    assert "--hold-amounts no" in run_import(tmp_path, without_units, LINKS)
+    assert holds_in(tmp_path) == [0, 180]
+
+
 def test_a_level_is_held_and_the_import_says_so(tmp_path: Path) -> None:
     assert "are held" in run_import(tmp_path, meter_list("kW"), LINKS, options="--collector hq")
     assert holds_in(tmp_path) == [2700, 180]
