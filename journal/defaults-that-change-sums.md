@@ -12,5 +12,7 @@ midnight into the day before.
 | zones at :30 | move the origin; shorten rounds | Shorten. It works for several zones, and with no origin. |
 
 The check of history uses each sensor's mean gap, which needs no order of rows. A median would need sorted rows, and the least gap is defeated by one repeated row.
+One row of an unset clock made that mean 60 days, and stopped an ordinary file. So the two longest gaps are left out.
+A file for each building passed the check, and still gave 25 kW for 60. So sensors that the file lacks are weighed too, at the file's gap, if its own holds do not bridge that.
 
 A campus that is written by hand may still have rounds that span midnight, and 0.9.0 allowed that. `grove send` then stops, and offers the leeway that puts those readings into their own day.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -26,6 +27,24 @@ Survey survey_once(const Campus& campus, EntryParser& parser, Moment future) {
 
 }  // namespace
 
+void Survey::Extent::add(Moment moment) {
+  first_ = std::min(first_, moment);
+  last_ = std::max(last_, moment);
+  Moment gap = std::abs(moment - std::exchange(previous_, moment).value_or(moment));
+  if (gap == 0) return;
+  ++gaps_;
+  if (gap > longest_) std::swap(gap, longest_);
+  if (gap > second_longest_) std::swap(gap, second_longest_);
+  sum_of_others_ += static_cast<double>(gap);
+}
+
+std::optional<double> Survey::Extent::usual_gap() const {
+  if (gaps_ <= 2) return std::nullopt;
+  // Only the first holds for rows that are in no order.
+  return std::min(static_cast<double>(last_ - first_) / static_cast<double>(gaps_),
+                  sum_of_others_ / static_cast<double>(gaps_ - 2));
+}
+
 void Survey::add(const Batch& batch) {
   timed = batch.timed;
   sorted = sorted && !batch.first_line_out_of_order;
@@ -36,8 +55,7 @@ void Survey::add(const Batch& batch) {
     if (!own_latest) sensors.push_back(entry.sensor);
     own_latest = std::max(own_latest.value_or(0), entry.moment);
     if (entry.moment < 0 || (timed && entry.moment > future_)) continue;
-    Extent& extent = extents_[entry.sensor];
-    extent = {std::min(extent.first, entry.moment), std::max(extent.last, entry.moment), extent.count + 1};
+    extents_[entry.sensor].add(entry.moment);
     if (entry.moment == previous_) continue;
     interval = std::gcd(interval, entry.moment - previous_.value_or(entry.moment));
     earliest = std::min(earliest.value_or(entry.moment), entry.moment);

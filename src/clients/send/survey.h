@@ -11,10 +11,21 @@ namespace grove::send {
 class Survey {
  public:
   // Of one sensor's rows that have a time or a round.
-  struct Extent {
-    Moment first = never;
-    Moment last = 0;
-    std::size_t count = 0;
+  class Extent {
+   public:
+    void add(Moment moment);
+    // The mean gap between them, if they are enough to show a habit. It leaves out the two longest gaps,
+    // which an outage or a wrong time may have made.
+    std::optional<double> usual_gap() const;
+
+   private:
+    Moment first_ = never;
+    Moment last_ = 0;
+    std::optional<Moment> previous_;
+    std::size_t gaps_ = 0;
+    Moment longest_ = 0;
+    Moment second_longest_ = 0;
+    double sum_of_others_ = 0;
   };
 
   // Times after `future` are a wrong clock's, and say nothing about the rest.

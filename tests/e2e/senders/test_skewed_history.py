@@ -9,7 +9,8 @@ FIRST_DAY = ("--window", "all", "--since", ORIGIN, "--until", ORIGIN + DAY)
 
 
 def meters(clusters: Clusters, round_s: int, **holds: int) -> Cluster:
-    campus = {**small_campus(floors=1), "origin": "2016-01-01T00:00:00Z", "round_ms": 1000 * round_s}
+    campus = small_campus(floors=1)
+    campus.update(origin="2016-01-01T00:00:00Z", round_ms=1000 * round_s)
     campus["segments"][0]["sensors"] = [{"name": name, "metric": "temperature", "hold_s": hold}
                                         for name, hold in holds.items()]
     return clusters.up(campus, "--replicas", 1)
@@ -35,6 +36,26 @@ def test_coarse_history_is_weighted_only_on_the_users_word(clusters: Clusters, h
 def test_history_at_the_sensors_own_periods_needs_no_word(clusters: Clusters) -> None:
     site = meters(clusters, 60, a=180, b=2700)
     site.run("send", "-", stdin=history(60, 900))
+    assert [row["mean"] for row in site.results(*FIRST_DAY)] == [60]
+
+
+def test_so_does_history_with_an_outage_and_a_wrong_time(clusters: Clusters) -> None:
+    site = meters(clusters, 60, a=180, b=2700)
+    header, *rows = history(60, 900).splitlines(keepends=True)
+    unset_clock = "946684800,b,20\n"
+    done = site.run("send", "-", stdin="".join([header, *rows[:10], *rows[1400:], unset_clock]))
+    assert done.stdout.count("saved") == len(rows) - 1390
+
+
+def test_coarse_history_is_not_weighted_file_by_file_either(clusters: Clusters) -> None:
+    site = meters(clusters, 60, a=180, b=2700)
+    header, *rows = history(HOUR, HOUR).splitlines(keepends=True)
+    files = ["".join([header, *(row for row in rows if f",{name}," in row)]) for name in "ab"]
+    for text in files:
+        done = site.run("send", "-", stdin=text, check=False)
+        assert done.returncode == 1 and "--hold 3600 " in done.stderr and site.results() == []
+    for text in files:
+        site.run("send", "-", "--hold", HOUR, stdin=text)
     assert [row["mean"] for row in site.results(*FIRST_DAY)] == [60]
 
 
