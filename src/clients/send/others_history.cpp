@@ -41,7 +41,8 @@ std::optional<std::string> OthersHistory::what_would_close() const {
 void OthersHistory::note_wait() const {
   if (const std::optional<std::string> names = has_history_ && !is_live_ ? others() : std::nullopt) {
     Report::note(fmt::format(
-        "these rounds become final once they have the history of {} too, or once a live source has started",
+        "this run has no rows of {}. A round of history is provisional until every sensor's rows have come, "
+        "or a live source has started",
         *names));
   }
 }

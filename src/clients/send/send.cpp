@@ -255,7 +255,8 @@ class Sender {
   void settle_timeline(const Survey& survey, bool whole) {
     TimelineOptions wanted = options_.timeline;
     if (dispatcher_.clock() && !wanted.replay && !wanted.origin && is_history(survey, whole, clock_)) {
-      const Timeline replay = choose_timeline(survey, whole, clock_, {{}, wanted.interval, true});
+      const Timeline replay =
+          choose_timeline(survey, whole, clock_, {.interval = wanted.interval, .replay = true});
       undated_history_ = fmt::format(
           "these times are from before round 0, at {}, so they are late. To keep their dates, start a "
           "deployment whose campus has an earlier \"origin\", as `grove import --origin {}` gives it. To "

@@ -36,8 +36,10 @@ def export(hours: int) -> str:
 def test_history_from_before_the_deployment_is_refused(cleanup: ExitStack, clusters: Clusters, round_ms: int,
                                                        hours: int) -> None:
     site = start(clusters, round_ms)
-    done = site.run("send", "-", stdin=export(hours), check=False)
-    assert done.returncode == 1 and "grove import --origin" in done.stderr
+    rows = export(hours)
+    done = site.run("send", "-", stdin=rows, check=False)
+    first_day = rows.splitlines()[1].split()[0]
+    assert done.returncode == 1 and f"grove import --origin {first_day}T" in done.stderr
     assert done.stdout.count("refused:late") == hours and site.results() == []
     expect_live_readings_saved(cleanup, site)
 
