@@ -70,6 +70,15 @@ TEST_F(TransportTest, FailedDialsAreReportedLaterAndNotedOnce) {
   EXPECT_THAT(client.closed, ElementsAre(refused, refused_again, unknown));
 }
 
+TEST_F(TransportTest, AFailedDialByNameSaysWhichAddressWasTried) {
+  NetworkSettings settings = dialling(local_port(start_listening({"localhost"})));
+  settings.peers[relay].host = "localhost";
+  Recorder client(loop, settings, {.dial_patience = 20 * second});
+  client.transport.dial(relay);
+  ASSERT_TRUE(run_until([&] { return !client.closed.empty(); }));
+  EXPECT_THAT(client.notes, HasSubstr(", an address of localhost)"));
+}
+
 TEST_F(TransportTest, ADialToASilentAddressTimesOut) {
   const Descriptor silent = start_listening({"127.0.0.1"});
   Recorder client(loop, dialling(local_port(silent)), {.dial_patience = 50 * millisecond});

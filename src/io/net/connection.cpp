@@ -36,12 +36,12 @@ Connection::Connection(ConnectionId id, EventLoop& loop, Owner& owner, const Tra
       context_(std::move(context)),
       timer_(loop, [this] { on_timer(); }) {}
 
-void Connection::dial(const Peer& peer, std::shared_future<std::vector<SocketAddress>> address,
-                      std::filesystem::path network_namespace) {
+void Connection::dial(const Peer& peer, std::shared_ptr<KnownAddresses> addresses) {
   dialled_ = true;
   peer_ = peer;
-  if (!address.valid()) return fail_soon("its address is not in the settings");
-  destination_ = std::make_unique<Destination>(Destination{std::move(address), std::move(network_namespace)});
+  if (!addresses) return fail_soon("its address is not in the settings");
+  addresses->refresh();
+  destination_ = std::make_unique<Destination>(Destination{std::move(addresses), std::nullopt});
   connect_if_resolved();
 }
 
@@ -55,17 +55,14 @@ void Connection::accept(Descriptor socket) {
 }
 
 void Connection::connect_if_resolved() {
-  if (destination_->address.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
-    if (EventLoop::now() - started_ > limits_.dial_patience)
-      return fail_soon("looking up its name timed out");
-    return timer_.set(EventLoop::now() + resolver_check_period);
-  }
+  auto& [addresses, chosen] = *destination_;
   try {
-    socket_ = start_connecting(destination_->address.get().front(), destination_->network_namespace);
+    chosen = addresses->choose(EventLoop::now() - started_, limits_.dial_patience);
+    if (!chosen) return timer_.set(EventLoop::now() + resolver_check_period);
+    socket_ = start_connecting(*chosen, addresses->endpoint().network_namespace);
   } catch (const UserError& error) {
     return fail_soon(error.what());
   }
-  destination_.reset();
   stage_ = Stage::connecting;
   want_to_write(true);
   note_progress();
@@ -88,7 +85,10 @@ void Connection::note_progress() {
 
 void Connection::on_timer() {
   if (stage_ == Stage::resolving) return connect_if_resolved();
-  owner_.on_failed(*this, stage_ == Stage::failed ? failure_ : "timed out");
+  std::string reason = stage_ == Stage::failed ? failure_ : "timed out";
+  if (destination_ && destination_->chosen)
+    reason = destination_->addresses->explain(reason, *destination_->chosen);
+  owner_.on_failed(*this, reason);
 }
 
 void Connection::on_ready(std::uint32_t epoll_events) {
@@ -141,6 +141,7 @@ void Connection::shake_hands(ByteView& input) {
   peer_ = std::move(*proven);
   stage_ = Stage::open;
   authenticated_ = true;
+  destination_.reset();
   stamp_arrivals(socket_);
   timer_.set(never);
   // A dialler's last handshake message waits for the owner's flush, and shares a packet with its first bytes.
@@ -223,6 +224,9 @@ void Connection::fail_soon(std::string reason) {
 }
 
 void Connection::close() {
+  // An owner may give up on a dead address before the dial does.
+  if (destination_ && destination_->chosen) destination_->addresses->note_failure(*destination_->chosen);
+  destination_.reset();
   stage_ = Stage::closed;
   timer_.set(never);
   loop_.unwatch(socket_.get());

@@ -1,12 +1,13 @@
 #pragma once
 
-#include <future>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "base/assert.h"
 #include "io/net/byte_queue.h"
 #include "io/net/event_loop.h"
+#include "io/net/known_addresses.h"
 #include "io/net/socket.h"
 #include "io/net/tls_session.h"
 #include "io/net/transport_limits.h"
@@ -34,8 +35,8 @@ class Connection final : private EventLoop::Watcher {
              TlsContext context);
   ~Connection() override { close(); }
 
-  void dial(const Peer& peer, std::shared_future<std::vector<SocketAddress>> address,
-            std::filesystem::path network_namespace);
+  // Tries one of the addresses. With none, it fails soon.
+  void dial(const Peer& peer, std::shared_ptr<KnownAddresses> addresses);
   void accept(Descriptor socket);
   // Has the owner told of a failure soon.
   void fail_soon(std::string reason);
@@ -68,8 +69,8 @@ class Connection final : private EventLoop::Watcher {
   enum class Stage : std::uint8_t { resolving, connecting, shaking_hands, open, failed, closed };
 
   struct Destination {
-    std::shared_future<std::vector<SocketAddress>> address;
-    std::filesystem::path network_namespace;
+    std::shared_ptr<KnownAddresses> addresses;
+    std::optional<SocketAddress> chosen;
   };
 
   void on_ready(std::uint32_t epoll_events) override;
@@ -103,7 +104,7 @@ class Connection final : private EventLoop::Watcher {
 
   TlsContext context_;
   Peer peer_;
-  std::unique_ptr<Destination> destination_;
+  std::unique_ptr<Destination> destination_;  // Of a dial, until the peer has proved who it is.
   Micros started_ = EventLoop::now();
   std::size_t handshake_bytes_ = 0;
   std::string failure_;

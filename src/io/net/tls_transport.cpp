@@ -16,6 +16,7 @@ namespace grove {
 namespace {
 
 constexpr Micros least_gap_between_notes = 250 * millisecond;
+constexpr std::size_t max_noted_failures = 8;
 // The lag is a mean over about this many reads.
 constexpr Micros lag_memory = 8;
 
@@ -35,8 +36,8 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     }
     listeners = std::move(wanted);
     context_ = std::move(context);
-    routes_.clear();
-    for (auto& [peer, endpoint] : settings.peers) routes_[peer].endpoint = std::move(endpoint);
+    std::erase_if(routes_, [&](const auto& route) { return !settings.peers.contains(route.first); });
+    for (const auto& [peer, endpoint] : settings.peers) routes_[peer].lead_to(endpoint);
     key_generations_ = std::move(settings.key_generations);
     for (const auto& [id, connection] : connections_) connection->check_key_again();
   }
@@ -45,19 +46,16 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
 
   ConnectionId dial(const Peer& peer) {
     Connection& connection = add_connection();
-    if (const auto found = routes_.find(peer); found == routes_.end()) {
-      connection.dial(peer, {}, {});
-    } else {
-      found->second.dial(connection, peer);
-    }
+    const auto route = routes_.find(peer);
+    connection.dial(peer, route == routes_.end() ? nullptr : route->second.addresses);
     return connection.id();
   }
 
   ConnectionId dial_at(const Peer& peer, const Endpoint& endpoint) {
     Route& route = given_routes_[{endpoint.host, endpoint.port}];
-    route.endpoint = endpoint;
+    route.lead_to(endpoint);
     Connection& connection = add_connection();
-    route.dial(connection, peer);
+    connection.dial(peer, route.addresses);
     return connection.id();
   }
 
@@ -110,15 +108,14 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
 
  private:
   struct Route {
-    Endpoint endpoint;
-    std::shared_future<std::vector<SocketAddress>> address;
-    std::string noted_failure;
+    std::shared_ptr<KnownAddresses> addresses;
+    std::vector<std::string> noted_failures;  // The latest, since each address of a name has its own.
 
-    void dial(Connection& connection, const Peer& peer) {
-      // A slow name server gets one question at a time.
-      if (!address.valid() || address.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
-        address = resolve(endpoint);
-      connection.dial(peer, address, endpoint.network_namespace);
+    // What is known of an endpoint stays for as long as that is the same.
+    void lead_to(const Endpoint& endpoint) {
+      const auto parts = [](const Endpoint& of) { return std::tie(of.host, of.port, of.network_namespace); };
+      if (!addresses || parts(addresses->endpoint()) != parts(endpoint))
+        *this = {std::make_shared<KnownAddresses>(endpoint), {}};
     }
   };
 
@@ -186,7 +183,7 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     if (!connection.dialled()) admit(connection);
     if (connections_.size() <= limits.max_connections_with_buffers) connection.keep_buffers();
     if (const auto route = routes_.find(connection.peer()); route != routes_.end()) {
-      route->second.noted_failure.clear();
+      route->second.noted_failures.clear();
     }
     unflushed_.push_back(&connection);
     wake();
@@ -230,9 +227,12 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     } else {
       // A neighbour that stays down is dialled for ever, and noted once.
       const auto route = routes_.find(connection.peer());
-      if (route != routes_.end() && route->second.noted_failure == reason) return;
+      if (route != routes_.end() && std::ranges::count(route->second.noted_failures, reason) > 0) return;
       const bool noted = note(fmt::format("cannot reach {}: {}", describe(connection.peer()), reason));
-      if (noted && route != routes_.end()) route->second.noted_failure = reason;
+      if (!noted || route == routes_.end()) return;
+      std::vector<std::string>& failures = route->second.noted_failures;
+      if (failures.size() == max_noted_failures) failures.erase(failures.begin());
+      failures.push_back(reason);
     }
   }
 
