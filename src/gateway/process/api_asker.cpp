@@ -13,8 +13,33 @@ constexpr std::chrono::milliseconds api_patience{0};  // Each replica is asked o
 constexpr std::chrono::milliseconds look_period{250};
 // A relay that is in reach mostly answers within this.
 constexpr Micros relay_patience = 250 * millisecond;
+// A new client reads the authority's certificate again, and a host that asks no more frees its connections.
+constexpr Micros client_lifetime = 30 * second;
 
 }  // namespace
+
+// A host that is cut off must go on asking twice a second, because `grove retire` counts on that. One client
+// for all its questions remembers the leader and keeps the connection, so they cost no handshakes.
+class ApiAsker::KeptClient {
+ public:
+  ApiClient& for_addresses(const ApiAddresses& addresses, Micros now) {
+    if (!client_ || addresses.urls != addresses_.urls || addresses.token != addresses_.token) {
+      client_.emplace(addresses, api_patience);
+      addresses_ = addresses;
+      made_at_ = now;
+    }
+    return *client_;
+  }
+
+  void end_if_old(Micros now) {
+    if (now - made_at_ >= client_lifetime) client_.reset();
+  }
+
+ private:
+  std::optional<ApiClient> client_;
+  ApiAddresses addresses_;
+  Micros made_at_ = 0;
+};
 
 ApiAsker::ApiAsker(Deployment deployment, Intake& intake, std::function<void(std::exception_ptr)> on_failure)
     : deployment_(std::move(deployment)),
@@ -24,11 +49,13 @@ ApiAsker::ApiAsker(Deployment deployment, Intake& intake, std::function<void(std
         std::mutex mutex;
         std::unique_lock lock(mutex);
         ApiRest rest;
+        KeptClient client;
         while (!std::condition_variable_any().wait_for(lock, stop, look_period,
                                                        [&] { return stop.stop_requested(); })) {
           const Micros began = EventLoop::now();
+          client.end_if_old(began);
           try {
-            if (!rest.lasts(began)) ask();
+            if (!rest.lasts(began)) ask(client);
           } catch (const OldSpool&) {
             on_failure_(std::current_exception());
           } catch (const std::exception& error) {
@@ -38,7 +65,7 @@ ApiAsker::ApiAsker(Deployment deployment, Intake& intake, std::function<void(std
         }
       }) {}
 
-void ApiAsker::ask() {
+void ApiAsker::ask(KeptClient& client) {
   std::optional<Membership::Question> question;
   const SegmentId segment = intake_.with_host([&](const Host& host) {
     if (EventLoop::now() - host.membership.unanswered_since() >= relay_patience)
@@ -46,8 +73,8 @@ void ApiAsker::ask() {
     return host.asking_segment();
   });
   if (!question) return;
-  const GatewayAnswer answer =
-      ApiClient(api_addresses(deployment_), api_patience).report_host(segment, question->report);
+  const GatewayAnswer answer = client.for_addresses(api_addresses(deployment_), EventLoop::now())
+                                   .report_host(segment, question->report);
   intake_.with_host([&](Host& host) { host.hear(question->number, answer, Intake::now()); });
 }
 

@@ -15,7 +15,9 @@ class ApiAsker {
   ApiAsker(Deployment deployment, Intake& intake, std::function<void(std::exception_ptr)> on_failure);
 
  private:
-  void ask();
+  class KeptClient;
+
+  void ask(KeptClient& client);
 
   const Deployment deployment_;
   Intake& intake_;

@@ -83,9 +83,18 @@ struct HttpCall::Address {
 
 HttpCall::HttpCall(const Request& request) : HttpCall(request, Address(request.url)) {}
 
-HttpCall::HttpCall(const Request& request, const Address& address) try
+HttpCall::HttpCall(const Request& request, const Address& address)
     : silence_(request.silence), socket_(connect(address.endpoint)), reader_(socket_) {
   if (address.uses_tls) start_tls(socket_, address.endpoint.host, request.authority);
+  ask(request, address);
+}
+
+void HttpCall::ask_again(const Request& request) {
+  silence_ = request.silence;
+  ask(request, Address(request.url));
+}
+
+void HttpCall::ask(const Request& request, const Address& address) try {
   HttpHeaders headers = request.headers;
   if (!find_header(headers, "Host")) headers.emplace_back("Host", address.host_and_port);
   if (request.body) headers.emplace_back("Content-Length", std::to_string(request.body->size()));

@@ -33,9 +33,15 @@ class HttpCall {
   // The rest of the body, or a little over `max_bytes` of it.
   std::string read_all(std::size_t max_bytes = SIZE_MAX);
 
+  // Whether the answer has been read to its end, and the server has said that it keeps the connection.
+  bool can_ask_again() const { return answer_.keeps_alive && reader_.is_message_whole(); }
+  // Makes another request to the same server on this connection, which the server may have closed meanwhile.
+  void ask_again(const Request& request);
+
  private:
   struct Address;
   HttpCall(const Request& request, const Address& address);
+  void ask(const Request& request, const Address& address);
 
   Micros silence_;
   HttpSocket socket_;

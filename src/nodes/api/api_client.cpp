@@ -126,10 +126,12 @@ GatewayAnswer ApiClient::report_host(SegmentId segment, const HostReport& report
   Bytes body;
   ByteWriter out(body);
   encode(out, report);
-  const std::string answer = caller_->fetch(
-      {"/v1/hosts",
-       {{"segment", std::to_string(segment)}, {"protocol", std::to_string(gateway_protocol_version)}},
-       std::string(as_text(body))});
+  const std::string answer =
+      caller_->fetch({.path = "/v1/hosts",
+                      .query = {{"segment", std::to_string(segment)},
+                                {"protocol", std::to_string(gateway_protocol_version)}},
+                      .body = std::string(as_text(body)),
+                      .is_routine = true});
   ByteReader in(as_bytes(answer));
   return decoded<GatewayAnswer>(in);
 }

@@ -5,8 +5,6 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "io/http/http_client.h"
-
 namespace grove {
 namespace {
 
@@ -26,7 +24,10 @@ std::string message_in(const std::string& body, int status) {
 }  // namespace
 
 ReplicaCaller::ReplicaCaller(ApiAddresses addresses, std::chrono::milliseconds patience)
-    : addresses_(std::move(addresses)), patience_(patience), failures_(addresses_.urls.size()) {
+    : addresses_(std::move(addresses)),
+      patience_(patience),
+      failures_(addresses_.urls.size()),
+      kept_calls_(addresses_.urls.size()) {
   if (failures_.empty()) throw UserError("no replica's address is known");
 }
 
@@ -69,22 +70,44 @@ std::optional<std::string> ReplicaCaller::fetch_once(const Request& request) {
   return stream_once(request, append) ? std::optional(std::move(body)) : std::nullopt;
 }
 
-bool ReplicaCaller::stream_once(const Request& request, const Receiver& receiver) try {
+std::unique_ptr<HttpCall> ReplicaCaller::ask(const Request& request) {
   HttpHeaders headers;
   if (!addresses_.token.empty()) headers.emplace_back("Authorization", "Bearer " + addresses_.token);
   if (request.body) headers.emplace_back("Content-Type", "application/octet-stream");
-  HttpCall call({addresses_.urls[current_], make_target(request.path, request.query), std::move(headers),
-                 request.body, addresses_.authority,
-                 std::chrono::microseconds(request.silence + request.wait).count()});
-  if (call.status() != 200) {
-    std::string reason = message_in(call.read_all(max_error_bytes), call.status());
-    if (call.status() >= 400 && call.status() < 500) throw UserError(reason);
+  const HttpCall::Request asked{
+      addresses_.urls[current_], make_target(request.path, request.query),
+      std::move(headers),        request.body,
+      addresses_.authority,      std::chrono::microseconds(request.silence + request.wait).count()};
+  if (auto kept = request.is_routine ? std::move(kept_calls_[current_]) : nullptr) {
+    try {
+      kept->ask_again(asked);
+      return kept;
+    } catch (const TimedOut&) {
+      throw;
+    } catch (const ConnectionLost&) {
+      // A replica that has restarted, or has closed an idle connection, takes a new one.
+      kept.reset();
+    }
+  }
+  return std::make_unique<HttpCall>(asked);
+}
+
+bool ReplicaCaller::stream_once(const Request& request, const Receiver& receiver) try {
+  std::unique_ptr<HttpCall> call = ask(request);
+  const auto keep_connection = [&] {
+    if (request.is_routine && call->can_ask_again()) kept_calls_[current_] = std::move(call);
+  };
+  if (const int status = call->status(); status != 200) {
+    std::string reason = message_in(call->read_all(max_error_bytes), status);
+    keep_connection();
+    if (status >= 400 && status < 500) throw UserError(reason);
     note_failure(std::move(reason));
     return false;
   }
-  for (std::string_view piece; !(piece = call.read_some()).empty();) {
+  for (std::string_view piece; !(piece = call->read_some()).empty();) {
     if (!receiver(piece)) return false;
   }
+  keep_connection();
   return true;
 } catch (const TimedOut& error) {
   ++unanswered_attempts_;

@@ -2,9 +2,11 @@
 
 #include <chrono>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
+#include "io/http/http_client.h"
 #include "nodes/api/api_client.h"
 
 namespace grove {
@@ -23,6 +25,8 @@ class ReplicaCaller {
     // Healthy replicas say something well within this.
     std::chrono::milliseconds silence{2500};
     std::chrono::milliseconds wait{0};  // That the replica makes on purpose. It uses up no patience.
+    // Its connection is kept for the next such request. It may arrive twice, so that must do no harm.
+    bool is_routine = false;
   };
 
   ReplicaCaller(ApiAddresses addresses, std::chrono::milliseconds patience);
@@ -49,9 +53,13 @@ class ReplicaCaller {
   void turn_to_next() { current_ = (current_ + 1) % replica_count(); }
 
  private:
+  // Returns once the head of the answer has come.
+  std::unique_ptr<HttpCall> ask(const Request& request);
+
   ApiAddresses addresses_;
   std::chrono::milliseconds patience_;
-  std::vector<std::string> failures_;  // By replica.
+  std::vector<std::string> failures_;                  // By replica.
+  std::vector<std::unique_ptr<HttpCall>> kept_calls_;  // Likewise. Null where no connection is kept.
   std::size_t current_ = 0;
   std::size_t failed_attempts_ = 0;
   std::size_t unanswered_attempts_ = 0;
