@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 
 from clusters import Clusters
-from gateway_harness import Broker
-from harness import GROVE
+from gateway_harness import Broker, Gateway
+from harness import GROVE, Cluster, wait_until
 from mqtt_steps import count, launch, other_broker, start, two_segments, values
 from site_steps import await_round, end
 
@@ -26,6 +26,17 @@ def start_on(port: int, broker: Broker) -> None:
     broker.start()
 
 
+def upgrade_together(site: Cluster, hosts: list[Gateway]) -> None:
+    """Either may lead afterwards."""
+    for host in hosts:
+        end(host)
+        host.command[0] = GROVE
+    site.up()
+    for host in hosts:
+        host.start()
+    wait_until(lambda: any(SECOND_COPY in host.log_file.read_text() for host in hosts), "two copies")
+
+
 @pytest.mark.parametrize("is_upgraded", [False, True] if "GROVE_0_8" in os.environ else [False])
 def test_a_message_counts_once_however_often_the_hosts_take_turns(
         cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path,
@@ -41,16 +52,12 @@ def test_a_message_counts_once_however_often_the_hosts_take_turns(
         standby.logged(SECOND_COPY)
         count(site, broker, "a", value)
         other.publish("site/a", value)  # The bridge's copy.
+        stop(broker)
+        stop(other)
         if is_upgraded and value == 2:
             site.down()
             monkeypatch.undo()
-            site.up()
-            end(standby)
-            standby.command[0] = primary.command[0] = GROVE
-            standby.start()
-            standby.logged(SECOND_COPY)
-        stop(broker)
-        stop(other)
+            upgrade_together(site, [primary, standby])
         end(primary)
         start_on(localhost, other)
         start_on(elsewhere, broker)
