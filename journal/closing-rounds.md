@@ -31,6 +31,14 @@ For the last I weighed three rules. Awaiting such sensors for ever costs every r
 upload a grace for a day, until the lease is forgotten. I chose to *excuse* them: if their goodbye is at most two graces old and nobody is connected, they give up only the rounds that are due.
 A sensor that misses a whole upload is dropped after one grace, as before.
 
+Trials on real processes then found three more ways to lose a whole upload, and one limit.
+
+- The goodbye's age was taken when the decision fell, so a collector that was down meanwhile dropped the building. It is now also measured against the last goodbye.
+- An edit of a metric gave the sensors new ids that nobody awaited, and the first to upload closed the others' rounds. The new id now inherits the wait.
+- The guard in `grove apply` looked only at ids that had had a lease. So it missed a second edit between uploads, and the sensors whose history had not come yet.
+- An excused building's rows for the rounds in between are late: 1 to 3 of about 20 rows, with uploads 1.5 s apart and rounds of a second. Keeping those rounds open would leave the end of
+  the last upload provisional for ever. The manual says to end all uploads at the same time.
+
 ## History
 
 The plan was that `grove send` stops whenever a file of history lacks some sensors. That would have stopped every import of a part of a campus, which worked. But a grace is no

@@ -88,6 +88,19 @@ TEST_F(GraceTest, AnUploadThatEndedALittleEarlierIsAwaitedNextTime) {
   EXPECT_EQ(ledger.leases().find(last_token)->earlier->end, end - 2) << "no source has passed the rest";
 }
 
+TEST_F(GraceTest, SoIsOneAfterWhichTheCollectorWasDown) {
+  wait(hour);
+  const Round end = clock_round();
+  upload(few, end - 2);
+  upload(most, end);
+  pass(hour);
+  judge.restart(now);
+  wait(hour);
+  EXPECT_EQ(ledger.final_below(), end);
+  upload(most, clock_round());
+  EXPECT_EQ(attach(few, Rows::dated).grant.frontier, end);
+}
+
 TEST_F(GraceTest, SensorsThatHaveLeftForGoodCostOneGrace) {
   wait(hour);
   upload(few, clock_round());

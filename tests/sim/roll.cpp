@@ -34,13 +34,14 @@ void Roll::inherit(SensorId id, const Campus& campus, Round final_below) {
   if (pairs.empty()) return;
   const SensorId former = pairs.back().second;
   const Tenure* const tenure = tenure_of(seats_[former].holder);
-  if (campus.sensors[former].retired_in != campus.version || (tenure != nullptr && tenure->binding) ||
-      &campus.metric_of(former) != &campus.metric_of(id))
-    return;
+  if (campus.sensors[former].retired_in != campus.version) return;
+  const bool was_awaited =
+      seats_[former].expected && (tenure != nullptr || campus.sensors[former].added_in > 1);
+  // No edit ends the wait for the next upload.
+  seats_[id].expected = was_awaited && goes_by_clock_ && (tenure == nullptr || has_left(former));
+  if ((tenure != nullptr && tenure->binding) || &campus.metric_of(former) != &campus.metric_of(id)) return;
   end(seats_[former].holder, LeaseState::retired);
-  Seat seat{
-      .spoken_until = std::max(final_below, seats_[former].spoken_until),
-      .expected = seats_[former].expected && (tenure != nullptr || campus.sensors[former].added_in > 1)};
+  Seat seat{.spoken_until = std::max(final_below, seats_[former].spoken_until), .expected = was_awaited};
   seat.go_on_from(seats_[former]);
   if (seat.spoken_until < seats_[id].spoken_until) seats_[id] = seat;
 }

@@ -39,6 +39,16 @@ bool most_are_awaited(std::vector<std::size_t> attended, const Ledger& ledger) {
   return 2 * awaited > reporting;
 }
 
+// The time of the last goodbye.
+Micros end_of_uploads(const Ledger& ledger) {
+  Micros end = 0;
+  ledger.for_each_cohort([&](SensorRange cohort) {
+    const Lease* const last = ledger.leases().last_holder_of(cohort.first);
+    if (has_left(last)) end = std::max(end, last->changed_unix);
+  });
+  return end;
+}
+
 // Nobody is overdue for the rounds that a wrong clock or a mistyped number has leapt over.
 Round credible_end(const Ledger& ledger, Micros unix_time) {
   Round end =
@@ -143,6 +153,10 @@ Grace::Overdue Grace::overdue(const Ledger& ledger, const Tempo& tempo, const Ro
   const std::pair dues_after_goodbye = dues_by(of_present_);
   // A replay that is ahead of the clock has given up the live rounds, so it waits for no further upload.
   const Round replayed = ledger.replays().end() > ledger.timely_below(unix_time) ? ledger.replays().end() : 0;
+  // A restart or an outage may put the decision off, and must not change who took part in the last uploads.
+  const Micros took_part_since = ledger.leases().active().empty()
+                                     ? std::min(unix_time, end_of_uploads(ledger) + grace) - 2 * grace
+                                     : never;
   Overdue overdue{.excused = {.below = dues_after_goodbye.first}};
   ledger.for_each_cohort([&](SensorRange cohort) {
     const SensorId first = cohort.first;
@@ -154,7 +168,7 @@ Grace::Overdue Grace::overdue(const Ledger& ledger, const Tempo& tempo, const Ro
     if (has_left(last) && frontier < replayed) return overdue.expired.append(cohort);
     if (frontier >= (has_path ? due_with_path : due_without)) return;
     // If it were no longer awaited, whoever uploads first next time would close all of its rounds.
-    if (has_left(last) && ledger.leases().active().empty() && unix_time - last->changed_unix <= 2 * grace)
+    if (has_left(last) && last->changed_unix >= took_part_since)
       return overdue.excused.sensors.append(cohort);
     const Lease* const lease = ledger.leases().active_holder_of(first);
     if (lease == nullptr || std::ranges::binary_search(idle, lease->token)) overdue.expired.append(cohort);

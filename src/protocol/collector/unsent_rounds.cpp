@@ -9,15 +9,19 @@ constexpr Micros live_delay = 2 * second;
 
 bool awaits_sender(const Ledger& ledger, SensorId sensor) {
   const Lease* const last = ledger.leases().last_holder_of(sensor);
-  return ledger.expected(sensor) && ledger.leases().was_ever_leased(sensor) &&
-         (last == nullptr || !last->binding);
+  // An import waits for every sensor. Otherwise an earlier edit may have given it this id since its last
+  // upload.
+  bool has_source = ledger.imports_history();
+  ledger.namesakes()->for_all(sensor,
+                              [&](SensorId id) { has_source |= ledger.leases().was_ever_leased(id); });
+  return ledger.expected(sensor) && has_source && (last == nullptr || !last->binding);
 }
 
 }  // namespace
 
 UnsentRounds rounds_closed_by(const SetCampus& edit, const Ledger& ledger, Micros unix_time) {
   UnsentRounds unsent;
-  if (!ledger.goes_by_clock()) return unsent;
+  if (!ledger.goes_by_clock() && !ledger.imports_history()) return unsent;
   Ledger edited = ledger;
   if (!std::get<bool>(edited.apply(edit, unix_time))) return unsent;
   const Campus& next = *edit.campus;

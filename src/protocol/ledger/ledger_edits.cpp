@@ -76,12 +76,21 @@ void Ledger::start_new_id(SensorId id, EditRounds rounds) {
   if (seats_.free_from(id, seat_view()) != 0 &&
       !(is_restoring && !was_bound && (was_senders || !seats_.knows_gateway())))
     return;
+  const auto has_source = [&](SensorId former) {
+    return leases_.was_ever_leased(former) || campus()->sensors[former].added_in > 1 || imports_history();
+  };
+  // A sender that is between uploads stays awaited, or the first to upload would close all of its rounds.
+  namesakes_->for_each(id, [&](SensorId other) {
+    const Lease* const last = leases_.last_holder_of(other);
+    if (goes_by_clock() && campus()->sensors[other].retired_in == campus()->version && expected(other) &&
+        has_source(other) && (last == nullptr || last->state == LeaseState::released))
+      frontiers_.set_expected(id, true);
+  });
   if (const std::optional<SensorId> former = leases_.predecessor_of(id, *campus(), *namesakes_)) {
     const Round first = std::max(leases_.spoken_end(*former, frontiers_), final_below());
     if (first >= rounds.effective) return;
     frontiers_.bring_back(id, first);
-    const bool has_source = leases_.was_ever_leased(*former) || campus()->sensors[*former].added_in > 1;
-    frontiers_.set_expected(id, expected(*former) && has_source);
+    frontiers_.set_expected(id, expected(*former) && has_source(*former));
     return;
   }
   // A sender turns values into steps of the newest metric. They are true for earlier rounds too, if only its

@@ -123,6 +123,27 @@ def test_an_edit_that_keeps_those_rows_is_not_held_up(clusters: Clusters) -> Non
     assert upload(site, "xy", [taken]) == {"saved"}
 
 
+@pytest.mark.parametrize("change", [{"max": 200}, {"unit": "degF"}])
+def test_the_second_upload_is_awaited_after_an_edit(clusters: Clusters, change: dict[str, object]) -> None:
+    site = clusters.up(campus_of(BUILDINGS, 1000, grace_s=HOUR_S), "--replicas", 1)
+    await_round(site, 1)
+    send_dated(site, "xy")
+    apply(site, campus_of(BUILDINGS, 1000, change, grace_s=HOUR_S), "--force")
+    await_round(site, 3)
+    now = int(time.time())
+    assert [upload(site, name, [now]) for name in "xy"] == [{"saved"}] * 2
+
+
+def test_an_earlier_edit_does_not_hide_unsent_rows(clusters: Clusters) -> None:
+    site = clusters.up(campus_of(BUILDINGS, 1000), "--replicas", 1)
+    await_round(site, 1)
+    send_dated(site, "xy")
+    await_round(site, 3)
+    apply(site, campus_of(BUILDINGS, 1000, {"max": 200}))
+    site.campus_file.write_text(json.dumps(campus_of(BUILDINGS, 1000, {"max": 200, "unit": "degF"})))
+    assert "sender of x, y" in site.run("apply", site.campus_file, check=False).stderr
+
+
 def test_history_goes_file_by_file_with_no_deadline(clusters: Clusters) -> None:
     site, hours = with_history(clusters)
     for period in hours[:2], hours[2:]:
@@ -131,6 +152,20 @@ def test_history_goes_file_by_file_with_no_deadline(clusters: Clusters) -> None:
         assert upload(site, "y", period) == {"saved"}
     assert final_below(site) == hours[-1] - hours[0] + 1
     assert counted(site) == 2 * len(hours)
+
+
+def test_an_edit_during_an_import_closes_no_history(clusters: Clusters) -> None:
+    site, hours = with_history(clusters)
+    assert upload(site, "x", hours) == {"saved"}
+    edited = json.loads(site.campus_file.read_text())
+    first, second = edited["segments"]
+    first["sensors"], second["sensors"] = second["sensors"], first["sensors"]
+    apply(site, edited)
+    edited["metrics"][0]["max"] = 200
+    site.campus_file.write_text(json.dumps(edited))
+    assert "sender of y " in site.run("apply", site.campus_file, check=False).stderr
+    assert upload(site, "y", hours) == {"saved"}
+    apply(site, edited)
 
 
 def test_history_that_goes_on_to_the_present_stops_before_it_closes_others(clusters: Clusters) -> None:
