@@ -49,14 +49,17 @@ class LoggedCampus {
   void start_chapter() { writer_ = {}; }
 
   // Takes or resumes the lease on a segment, with nothing to offer before `first`.
-  void attach(SegmentId segment, Round first = 0, bool binding = false) {
+  void attach(SegmentId segment, Round first = 0, bool binding = false, Dating dating = {}) {
     const SensorSet sensors = sensors_of(segment);
     const Attach request{.token = token_of(segment),
                          .sensors = sensors,
                          .sensors_digest = sensors_digest(*ledger_.campus(), sensors),
                          .offered = {first, first + 1}};
-    commit(
-        {AttachSource{.segment = segment, .attach = request, .binding = binding, .pass = passes_[segment]}});
+    commit({AttachSource{.segment = segment,
+                         .attach = request,
+                         .binding = binding,
+                         .dating = dating,
+                         .pass = passes_[segment]}});
   }
   // The same for a gateway, which alone may send supplements.
   void attach_gateway(SegmentId segment) {

@@ -174,6 +174,8 @@ TEST_P(OpenRoundsOfAnyMetric, AnOldViewHasNothingOfWhatCameSince) {
 
 TEST_F(OpenRounds, AStrayReadingIsListedButIsNotTheNewest) {
   constexpr Round stray = 5'000'000;
+  // The binding source makes the campus go by the clock, and these rounds run ahead of that.
+  logged.attach(0, 0, false, {.is_replay = true});
   logged.report(0, {0, 10}, mixed_value);
   logged.attach(1, stray, true);
   logged.report(1, {stray, stray + 1}, [](SensorId, Round) { return 1; });

@@ -177,6 +177,9 @@ void Auditor::note_credible(RoundRange rounds) {
 }
 
 void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
+  // A source that says that it is a replay vouches for its own rounds.
+  if (request.dating.is_replay) replayed_ = std::max(replayed_, request.attach.offered.first);
+  credible_ = std::max(credible_, replayed_);
   const std::uint64_t token = request.attach.token;
   const Lease* lease = roll_.tenure_of(token) == nullptr ? ledger.leases().find(token) : nullptr;
   std::map<SensorId, Round> starts;
@@ -326,6 +329,8 @@ void Auditor::check_expiry(const Expire& expire) const {
   expire.sensors.for_each([&](SensorId id) {
     const Roll::Seat& seat = roll_.seats()[id];
     demand(!roll_.is_bound(id), "a binding lease lapses", seat.spoken_until, id);
+    // In a replay, a goodbye ends the wait at once.
+    if (roll_.has_left(id) && seat.spoken_until < replayed_) return;
     demand(was_due(roll_.has_left(id) ? first_passed_ : majority_passed_, seat.spoken_until),
            "a sensor loses its grace early", seat.spoken_until, id);
     const bool is_active = seat.holder != 0 && roll_.tenure_of(seat.holder)->state == LeaseState::active;

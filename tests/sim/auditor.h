@@ -43,6 +43,8 @@ class Auditor {
 
   LogIndex committed_index() const { return history_.empty() ? 0 : history_.rbegin()->first; }
   Round final_below() const { return final_below_; }
+  // Whether only a source that says that it is a replay can make this round final soon.
+  bool needs_replay(Round round) const { return roll_.goes_by_clock() && round > clock_round_ + 1; }
   std::uint64_t saved_count() const { return saved_count_; }
 
  private:
@@ -105,6 +107,7 @@ class Auditor {
   std::map<Round, Micros> first_passed_;     // Likewise for any sensor, in any term.
   Round final_below_ = 0;
   Round taken_end_ = 0;
+  Round replayed_ = 0;      // The furthest round at which a stated replay has begun.
   Round unbroken_end_ = 0;  // Of the rounds from 0 that each hold something or are final.
   Round credible_ = 0;      // No less than how far rounds have come by steps of a grace, or by a majority.
   Round clock_round_ = 0;

@@ -32,6 +32,8 @@ class Client {
   void start();
   void crash();
   void say_goodbye();
+  // For the rest of its present run.
+  void state_replay() { source_.value().state_replay(); }
 
   bool binds() const { return config_.binding && !(source_ && source_->stopped()); }
   bool is_attached() const { return source_ && source_->attached(); }

@@ -68,6 +68,8 @@ void demand_calm_progress(World& world) {
     if (segment.sensors.empty()) continue;
     world.clients.emplace_back(world, world.workload, segment.sensors, first_tick, first_tick + calm_ticks,
                                0);
+    if (world.auditor.needs_replay(world.workload.round_of_tick(first_tick)))
+      world.clients.back().state_replay();
   }
   const Round end = world.workload.round_of_tick(first_tick + calm_ticks - 1) + 1;
   await(world, "new readings have verdicts",
