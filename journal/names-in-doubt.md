@@ -15,3 +15,11 @@ What failed:
 
 - Reading "in kWh" in `find_unit` made "in °F" one word of a remark, and three tests of remarks failed. The search for words now leaves the preposition out.
 - My first search for `state` walked the whole line for each field. A test with a long line found that.
+
+A second pass tried 1,200 made-up inputs on 0.9.0 and on these rules:
+
+- `PressurehPa` and `EnergykWh` were read as Pa and Wh, since a capital started a word. A unit that is run together with a known quantity now comes first. `RackW` stays in watts.
+- Letters such as `torr`, `scfm` and `hrs` counted in the metric's unit. They are in a list of their own and not in the table of units, where `therm` would have refused a thermostat's temperature.
+  `hp` and `atm` are left out, since in a building they mostly mean a heat pump and the atmosphere.
+- The first rule for prefixes refused `energy_hws` and `temp_mf`, and the first for lists refused a valve's `position` beside `"type": "flow control valve"`.
+- Still not seen: a prefix on a unit that Grove does not know, as in `ec_mS` for a metric in uS/cm.

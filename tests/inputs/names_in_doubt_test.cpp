@@ -1,4 +1,5 @@
 // A name is a hint, a declaration beats it, and a doubt is refused.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "inputs/doors.h"
@@ -30,6 +31,38 @@ TEST(NamesInDoubt, AnUnknownPrefixIsNeverDropped) {
     EXPECT_EQ(field_result(key, unit), "2") << key;
 }
 
+TEST(NamesInDoubt, ACapitalDoesNotPartAUnitFromItsPrefix) {
+  for (const auto& [key, unit] :
+       {std::pair{"PressurehPa", "hPa"}, {"EnergykWh", "kWh"}, {"CurrentmA", "mA"}, {"RackW", "W"}})
+    EXPECT_EQ(field_result(key, unit), "2") << key;
+  EXPECT_EQ(file("PressurehPa", "Pa", "round,PressurehPa\n0,2\n").result, "200");
+  EXPECT_EQ(field_result("dailyrainMM", "mm"), "2");
+  EXPECT_EQ(field_result("rainMm", "mm"), "2");
+  EXPECT_EQ(field_result("dailyrainMM", "in"), "wrong_unit");
+}
+
+TEST(NamesInDoubt, LettersThatMayBeAUnitCountOnlyForAMetricInThatUnit) {
+  for (const auto& [key, unit] : {std::pair{"pressure_torr", "hPa"},
+                                  {"pressure_barg", "kPa"},
+                                  {"pressurein", "hPa"},
+                                  {"flow_scfm", "m3/h"},
+                                  {"runtime_hrs", "s"},
+                                  {"volume_hl", "L"},
+                                  {"temp_dC", "degC"},
+                                  {"current_uA_L1", "mA"},
+                                  {"windspdmph_avg2m", "m/s"},
+                                  {"co2_pct", "ppm"}})
+    EXPECT_EQ(field_result(key, unit), "wrong_unit") << key;
+  for (const auto& [key, unit] : {std::pair{"pressure_barg", "bar"},
+                                  {"runtime_hrs", "h"},
+                                  {"pressure_hg", "mmHg"},
+                                  {"energy_hws", "kWh"},
+                                  {"temp_mf", "degC"},
+                                  {"humidity_crh", "%"},
+                                  {"hall_therm", "degC"}})
+    EXPECT_EQ(field_result(key, unit), "2") << key;
+}
+
 TEST(NamesInDoubt, InchesMayBeAPressureOrARain) {
   for (const auto& [key, unit] : {std::pair{"PressureIn", "hPa"},
                                   {"static_inches", "Pa"},
@@ -44,7 +77,7 @@ TEST(NamesInDoubt, InchesMayBeAPressureOrARain) {
 }
 
 TEST(NamesInDoubt, AUnitMayFollowAPreposition) {
-  for (const char* title : {"d (in kW)", "d (en kW)", "d [In kW]"})
+  for (const char* title : {"d (in kW)", "d (en kW)", "d [In kW]", "d (i kW)", "d (w kW)", "d (kW.)"})
     EXPECT_EQ(file("d", "W", std::string("round,") + title + "\n0,2\n").result, "2000") << title;
   EXPECT_EQ(file("d", "inHg", "round,d (in Hg)\n0,2\n").result, "2");
 }
@@ -53,6 +86,11 @@ TEST(NamesInDoubt, ADescriptionMayShowAnotherQuantity) {
   for (const auto& [text, is_other] : {std::pair{"Delivered (kWh)", true},
                                        {"Delivered kWh", true},
                                        {"Flow [L/min]", true},
+                                       {"Values are in kWh.", true},
+                                       {"kWh delivered", true},
+                                       {"Gas usage CCF", true},
+                                       {"Voltage (V)", true},
+                                       {"Coil (RH)", false},
                                        {"kWh meter of the hall", false},
                                        {"Heater (2 kWh)", false},
                                        {"Wing (A)", false}}) {
@@ -70,7 +108,7 @@ TEST(NamesInDoubt, APlaceInAListMayHaveAnotherQuantity) {
     for (const std::string label : {"type", "name"}) {
       const auto result = [&](const std::string& what) {
         return payload("d.list.0." + key, "degC",
-                       R"({"list": [{")" + key + R"(": 20, ")" + label + R"(": ")" + what + "\"}]}")
+                       fmt::format(R"({{"list": [{{"{}": 20, "{}": "{}"}}]}})", key, label, what))
             .result;
       };
       EXPECT_EQ(result("Air Temperature"), "20") << key << ' ' << label;
@@ -78,6 +116,20 @@ TEST(NamesInDoubt, APlaceInAListMayHaveAnotherQuantity) {
     }
   }
   EXPECT_EQ(payload("d.out", "%", R"({"type": "temperature controller", "out": 20})").result, "20");
+}
+
+TEST(NamesInDoubt, AnyLabelOfAnElementMayShowAnotherQuantity) {
+  const auto result = [](const std::string& key, const char* unit, const std::string& others) {
+    return payload("d.list.0." + key, unit, R"({"list": [{")" + key + R"(": 20, )" + others + "}]}").result;
+  };
+  for (const char* others :
+       {R"("type": "Light Intensity")", R"("type": "Soil Moisture")", R"("type": "PM2.5")",
+        R"("label": "Air Humidity")", R"("id": 4098, "kind": "humidity")"})
+    EXPECT_EQ(result("measuredValue", "degC", others), "unknown_sensor") << others;
+  for (const char* others : {R"("name": "Boiler flow")", R"("name": "Light")", R"("type": "DS18B20")",
+                             R"("name": "Fan speed", "rpm": 900)", R"("name": "Low pressure", "unit": "°C")"})
+    EXPECT_EQ(result("t", "degC", others), "20") << others;
+  EXPECT_EQ(result("position", "%", R"("type": "flow control valve")"), "20");
 }
 
 TEST(NamesInDoubt, AWordOfHomeAssistantIsNoMeasurement) {

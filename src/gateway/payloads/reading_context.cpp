@@ -4,8 +4,8 @@
 
 #include <ranges>
 
+#include "gateway/payloads/element_label.h"
 #include "gateway/payloads/text.h"
-#include "gateway/payloads/value_place.h"
 #include "model/campus/json_value.h"
 #include "model/readings/stated_factor.h"
 #include "model/readings/unit_evidence.h"
@@ -98,16 +98,11 @@ bool has_as_word(std::string_view name, std::string_view word) {
   return false;
 }
 
-// If it has none, only the fields beside it can say what it measures. Its sensor may be named by a place in a
-// list, which the next message fills with something else.
+// If it has none, only the fields beside it can say what it measures.
 bool has_telling_key(const ReadingContext& reading) {
   const Message::Field& field = reading.field;
   if (is_value_key(field.key) || field.key == "v") return false;
-  if (reading.annotations.empty() && field.object == 0) return true;
-  if (recall<is_general_key_of_value>(field.key)) return false;
-  const Message::Object& object = reading.message.objects[field.object];
-  return object.position.count == 0 || field.key == object.name || recall<names_any_quantity>(field.key) ||
-         !recall<units_in_name>(field.key).empty() || reading.annotations.has_other_number(field);
+  return reading.annotations.empty() || !recall<is_general_key_of_value>(field.key);
 }
 
 // As in "humidity,sensor=hall value=45". A measurement that the sensor's name has is only that name.
@@ -516,14 +511,14 @@ std::optional<Micros> time_of_message(const Annotations& annotations, const Mapp
 }
 
 std::optional<Objection> ReadingContext::check_quantity() const {
-  if (has_telling_key(*this)) return std::nullopt;
-  if (const Message::Object& element = message.objects[field.object];
-      element.position.count > 0 && !element.name.empty() && !is_part_of(element.name, field.path) &&
-      is_name_of_another_quantity(element.name, match.metric->name(), match.metric->unit())) {
-    return Objection{Verdict::unknown_sensor,
-                     fmt::format("its place in the list has {}, but the sensor measures {}",
-                                 shown(element.name), shown(match.metric->name()))};
+  if (const Message::Field* const label = field.object == 0 ? nullptr : label_of_another_quantity(*this)) {
+    return Objection{
+        Verdict::unknown_sensor,
+        fmt::format(R"({} is {}, but the sensor measures {}; if that says nothing of the value, put it in a )"
+                    R"(mapping's "ignore")",
+                    shown(label->path), shown(label->text), shown(match.metric->name()))};
   }
+  if (has_telling_key(*this)) return std::nullopt;
   if (field.key == sole_field && measures_another_quantity(*this)) {
     return Objection{
         Verdict::unknown_sensor,

@@ -24,16 +24,16 @@ constexpr Unit units[] = {
     {"temperature", "millicelsius millidegreescelsius mdegC", 1, kilo},
     {"temperature", "centicelsius centidegreescelsius", 1, 100},
     {"temperature", "decicelsius decidegreescelsius", 1, 10},
-    {"share", "% %RH RH% RH %rF %r.H. percent pct percentrelativehumidity"},
+    {"share", "% %RH RH% RH %rF %r.F. %r.H. %HR %rel. percent pct percentrelativehumidity"},
     {"share", "0..1", 100},
-    {"concentration", "ppm partspermillion"},
-    {"concentration", "ppb partsperbillion", 1, kilo},
-    {"density", "ug/m3"},
-    {"density", "mg/m3", kilo},
+    {"concentration", "ppm ppmv partspermillion"},
+    {"concentration", "ppb ppbv partsperbillion", 1, kilo},
+    {"density", "ug/m3 ugm3 mcg/m3"},
+    {"density", "mg/m3 mgm3", kilo},
     {"density", "g/m3", mega},
     {"power", "W watt watts"},
     {"power", "mW milliwatts", 1, kilo},
-    {"power", "kW kilowatt kilowatts", kilo},
+    {"power", "kW kilowatt kilowatts kWel kWth кВт", kilo},
     {"power", "MW megawatt megawatts", mega},
     {"power", "Btu/h btuh", 105'505'585'262, 3600 * 100'000'000LL},
     {"power", "kBtu/h MBH kbtuh", 105'505'585'262, 3600 * 100'000LL},
@@ -51,8 +51,8 @@ constexpr Unit units[] = {
     {"energy", "GJ", giga},
     {"energy", "Wmin", 60},
     {"energy", "mWh", 3600, kilo},
-    {"energy", "Wh watthours", 3600},
-    {"energy", "kWh kilowatthours", 3600 * kilo},
+    {"energy", "Wh W.h watthours wattstunden", 3600},
+    {"energy", "kWh kW.h kilowatthours kilowattstunden кВтч", 3600 * kilo},
     {"energy", "MWh megawatthours", 3600 * mega},
     {"energy", "GWh", 3600 * giga},
     {"energy", "Btu btus", 105'505'585'262, 100'000'000},
@@ -60,19 +60,24 @@ constexpr Unit units[] = {
     {"energy", "MMBtu", 105'505'585'262, 100},
     {"energy, reactive", "varh"},
     {"energy, reactive", "kvarh", kilo},
-    {"energy, apparent", "kVAh"},
+    {"energy, apparent", "VAh"},
+    {"energy, apparent", "kVAh", kilo},
     {"energy, in therms", "therms"},
     {"energy, in ton-hours", "tonhours tonhrs tonhr"},
     {"energy, in calories", "kcal"},
     {"energy, in calories", "Mcal", kilo},
     {"energy, in calories", "Gcal", mega},
-    {"voltage", "V volt volts"},
+    {"voltage", "V volt volts Vrms VDC"},
     {"voltage", "mV millivolts", 1, kilo},
     {"voltage", "microvolts", 1, mega},
     {"voltage", "kV kilovolts", kilo},
     {"current", "A amp amps ampere amperes"},
     {"current", "mA milliamperes", 1, kilo},
     {"current", "kA", kilo},
+    {"charge", "Ah"},
+    {"charge", "mAh", 1, kilo},
+    {"resistance", "Ohm ohms Ω"},
+    {"resistance", "kOhm kohms kΩ", kilo},
     {"frequency", "Hz hertz"},
     {"frequency", "kHz", kilo},
     {"pressure", "Pa pascal pascals"},
@@ -84,21 +89,21 @@ constexpr Unit units[] = {
     {"pressure", "bar bars", 100 * kilo},
     {"pressure", "psi psig poundsforcepersquareinch poundspersquareinch", 44'482'216'152'605, 6'451'600'000},
     {"pressure", "mmHg millimetersofmercury", 133'322'387'415, giga},
-    {"pressure", "inHg inchesofmercury", 3'386'388'640'341, giga},
+    {"pressure", "inHg in.Hg inchesofmercury", 3'386'388'640'341, giga},
     {"pressure", "inH2O inWC inWG in.w.c. in.wc in/wc in.w.g. in.H2O inchesofwater", 24'908'891, 100 * kilo},
     {"pressure", "mmH2O millimetersofwater", 980'665, 100 * kilo},
     {"pressure", "cmH2O centimetersofwater", 980'665, 10 * kilo},
     {"illuminance", "lx lux luxes"},
     {"illuminance", "klx klux kilolux", kilo},
     {"illuminance", "fc footcandles lum/ft2", 100 * mega, 9'290'304},
-    {"irradiance", "W/m2"},
+    {"irradiance", "W/m2 Wm2 W/sqm"},
     {"irradiance", "kW/m2", kilo},
-    {"volume", "L liter liters litre litres"},
+    {"volume", "L liter liters litre litres ltr"},
     {"volume", "mL", 1, kilo},
-    {"volume", "m3 cubicmeters", kilo},
-    {"volume", "ft3 cubicfeet", 28'316'846'592, giga},
+    {"volume", "m3 cubicmeters cbm cu.m", kilo},
+    {"volume", "ft3 cubicfeet cuft cu.ft", 28'316'846'592, giga},
     {"volume", "USgal usgallons", 3'785'411'784, giga},
-    {"volume", "CCF", 28'316'846'592, 10 * mega},
+    {"volume", "CCF HCF", 28'316'846'592, 10 * mega},
     {"volume", "MCF", 28'316'846'592, mega},
     {"volume, in gallons", "gal"},
     {"volume, in gallons", "kgal", kilo},
@@ -106,7 +111,7 @@ constexpr Unit units[] = {
     {"flow", "L/min lpm lmin", 1, 60},
     {"flow", "L/h lph", 1, 3600},
     {"flow", "m3/s", kilo},
-    {"flow", "m3/h m3h m3ph cmh", kilo, 3600},
+    {"flow", "m3/h m3h m3h1 m3ph cmh", kilo, 3600},
     {"flow", "cfm ft3/min", 28'316'846'592, 60 * giga},
     {"flow", "USgpm usgallonsperminute", 3'785'411'784, 60 * giga},
     {"flow", "mL/s", 1, kilo},
@@ -120,7 +125,7 @@ constexpr Unit units[] = {
     {"flow, in gallons", "gph gal/h", 1, 60},
     {"flow, in gallons", "gpd gal/d", 1, 1440},
     {"speed", "m/s mps"},
-    {"speed", "km/h kph kmh kmph", kilo, 3600},
+    {"speed", "km/h kph kmh kmh1 kmph", kilo, 3600},
     {"speed", "mph mi/h", 44'704, 100 * kilo},
     {"speed", "kn kt kts knot knots", 1852, 3600},
     {"speed", "ft/min fpm", 508, 100 * kilo},
@@ -158,6 +163,7 @@ std::string plain_spelling(std::string_view spelling) {
       {"-", ""},
       {"^", ""},
       {"·", ""},
+      {"⋅", ""},
       {"（", ""},
       {"）", ""},
       {"°", ""},
@@ -181,7 +187,8 @@ std::string plain_spelling(std::string_view spelling) {
       // What comes before °, µ and ² if UTF-8 was read as Windows-1252.
       {"Â", ""}};
   std::string plain = absl::StrReplaceAll(normalized(spelling), replacements);
-  for (const std::string_view degrees : {"degrees", "degree", "deg"}) {
+  for (const std::string_view degrees : {"degrees", "degree", "degrés", "degré", "deg.", "deg", "graden",
+                                         "grados", "gradi", "grad", "graus"}) {
     if (absl::AsciiStrToLower(plain).starts_with(degrees)) return plain.substr(degrees.size());
   }
   return plain;
@@ -251,10 +258,14 @@ const Unit* find_unit(std::string_view spelling) {
   constexpr std::size_t max_spelling_bytes = 48;
   if (spelling.size() > max_spelling_bytes) return nullptr;
   if (const Unit* const unit = find_plain(plain_spelling(without_label(spelling)))) return unit;
-  // As in "(in kWh)" and "(en kW)". It comes second, since "in Hg" is a unit as a whole.
-  const std::string first_word = absl::AsciiStrToLower(std::string(spelling.substr(0, 3)));
-  const bool has_preposition = first_word == "in " || first_word == "en " || first_word == "em ";
-  return has_preposition ? find_plain(plain_spelling(spelling.substr(3))) : nullptr;
+  // These come second, since "in Hg" and "in.w.c." are units as a whole.
+  for (const std::string_view preposition :
+       {"in ", "In ", "IN ", "en ", "En ", "EN ", "em ", "i ", "w ", "v "}) {
+    if (spelling.starts_with(preposition))
+      return find_plain(plain_spelling(spelling.substr(preposition.size())));
+  }
+  const bool is_abbreviated = spelling.size() > 2 && spelling.ends_with('.');
+  return is_abbreviated ? find_plain(plain_spelling(spelling.substr(0, spelling.size() - 1))) : nullptr;
 }
 
 bool measure_the_same(const Unit* one, const Unit* other) {

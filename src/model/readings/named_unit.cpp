@@ -25,6 +25,8 @@ constexpr std::pair<std::string_view, std::string_view> doubtful_words[] = {
 
 bool is_number(std::string_view word) { return std::ranges::all_of(word, absl::ascii_isdigit); }
 
+bool is_preposition(std::string_view word) { return is_among({"in", "en", "em", "i", "w", "v"}, word); }
+
 // Of a path, the last key that is neither an index nor `value`.
 std::string_view last_key(std::string_view path) {
   while (true) {
@@ -89,8 +91,7 @@ NamedUnit unit_after(std::string_view stem, std::string_view ending) {
 }
 
 // Weather stations part no words: tempf, soiltemp1f, windspeedmph, dailyrainin.
-NamedUnit unit_run_together(std::string_view key) {
-  const std::string_view word = key.substr(key.find_last_of("_- ") + 1);
+NamedUnit unit_run_together(std::string_view word) {
   for (std::size_t at = 3; at < word.size() && word.size() <= max_unit_bytes; ++at) {
     const std::string_view stem = word.substr(0, word.find_last_not_of("0123456789", at - 1) + 1);
     const auto follows = [&](std::initializer_list<std::string_view> quantities) {
@@ -101,14 +102,17 @@ NamedUnit unit_run_together(std::string_view key) {
     std::string_view ending = word.substr(at);
     if (ending == "in") {
       ending = follows({"barom", "baromrel", "baromabs"}) ? "inHg"
-               : follows({"rainrate"})                    ? "in/h"
-               : follows({"rain"})                        ? "in"
+               : follows({"rainrate", "preciprate"})      ? "in/h"
+               : follows({"rain", "precip", "snow"})      ? "in"
                                                           : "";
     } else if (ending.size() == 1) {
-      if (!follows({"temp", "temperature", "tempin", "dewpt", "dewpoint", "windchill", "heatindex"}))
+      if (!follows(
+              {"temp", "temperature", "tempin", "dewpt", "dewpoint", "windchill", "heatindex", "feelslike"}))
         continue;
-    } else if (!follows({"temp", "temperature", "speed", "wind", "gust", "power", "energy", "total",
-                         "pressure", "flow", "voltage", "current"})) {
+    } else if (!follows({"temp",        "temperature", "speed",    "wind",   "gust",       "power",
+                         "energy",      "total",       "pressure", "flow",   "voltage",    "current",
+                         "spd",         "barom",       "rain",     "light",  "visibility", "usage",
+                         "consumption", "demand",      "load",     "import", "export"})) {
       continue;
     }
     if (const Unit* const unit = recall<find_unit>(ending))
@@ -118,6 +122,7 @@ NamedUnit unit_run_together(std::string_view key) {
 }
 
 NamedUnit unit_at_end(std::string_view key) {
+  const std::string_view word = key.substr(key.find_last_of("_- ") + 1);
   for (std::size_t at = key.size() - std::min(key.size(), max_unit_bytes); at < key.size(); ++at) {
     // Not the Wh of meter1kWh. The number may be a rating, though.
     if (at > 0 && absl::ascii_isdigit(key[at - 1]) && (key[at] == 'k' || key[at] == 'm') &&
@@ -125,10 +130,17 @@ NamedUnit unit_at_end(std::string_view key) {
       if (const Unit* const unit = recall<find_unit>(key.substr(at))) return {unit, Certainty::doubtful};
     }
     if (!may_start_ending(key, at)) continue;
-    if (const NamedUnit found = unit_after(key.substr(0, at), key.substr(at)); found.unit != nullptr)
-      return found;
+    const NamedUnit found = unit_after(key.substr(0, at), key.substr(at));
+    if (found.unit == nullptr) continue;
+    // The capital of PressurehPa and EnergykWh starts no word.
+    const NamedUnit whole = key.size() - at < word.size() ? unit_run_together(word) : NamedUnit();
+    return whole.unit != nullptr && whole.unit != found.unit ? whole : found;
   }
-  return unit_run_together(key);
+  const NamedUnit found = unit_run_together(word);
+  if (found.unit != nullptr || word.size() == key.size()) return found;
+  // As in windspdmph_avg2m.
+  const NamedUnit first = unit_run_together(key.substr(0, key.find_first_of("_- ")));
+  return first.certainty == Certainty::word ? NamedUnit{first.unit, Certainty::doubtful, false} : NamedUnit();
 }
 
 bool is_gap(char letter) { return std::string_view(" _-.,;:\t\"()[]{}<>").find(letter) != npos; }
@@ -158,6 +170,9 @@ bool is_surely_a_unit(const Unit* unit, std::string_view word, std::string_view 
   if (is_labelled(word)) return true;
   if (!may_end_a_name(unit) || unit->quantity == "mass") return false;
   if (word.size() == 1 && word != "%") {
+    // As in "Voltage (V)", and unlike "Voltage (A)".
+    if ((before.ends_with('(') || before.ends_with('[')) && names_quantity_of(last_word(before), "", unit))
+      return true;
     return unit->quantity == "temperature" &&
            !std::ranges::search(before, std::string_view("temp"), {}, absl::ascii_tolower).empty();
   }
@@ -200,7 +215,7 @@ std::vector<UnitWord> unit_words_of(std::string_view text) {
       // The "in" of "in °F" is no part of the unit.
       if (last > first && unit != nullptr &&
           unit == recall<find_unit>(std::string_view(words[first + 1].begin(), words[last].end())) &&
-          is_among({"in", "en", "em"}, words[first]))
+          is_preposition(words[first]))
         continue;
       const std::string_view word_after = last + 1 < words.size() ? words[last + 1] : "";
       for (const auto& [word, spelling] : doubtful_words) {
@@ -264,27 +279,98 @@ std::string_view closing_word(std::vector<std::string_view> words) {
   return words.size() > 1 ? words.back() : "";
 }
 
-// A known unit behind a prefix that Grove does not know it with, as in flow_klph or current_uA. Before a
-// single letter, most prefixes make common initials: hw, cw, hv, uf.
+// Letters that may stand for a unit, and also for other things. Each list follows its unit, or the quantity
+// of units that Grove does not know.
+constexpr std::pair<std::string_view, std::string_view> possible_units[] = {
+    // clang-format off
+    {"temperature", "mdeg ddeg cdeg millideg centideg decideg milli centi deci rankine"},
+    {"share", "permille promille"}, {"concentration", "pct percent vol ppt"},
+    {"power", "dBm"}, {"energy", "Dth dekatherms"}, {"therms", "therm"}, {"frequency", "rpm"},
+    {"pressure", "Torr psf ksi cmHg mH2O mWS mWC ftH2O"}, {"psi", "psia psid"}, {"bar", "barg bara"}, 
+    {"hPa", "mb"}, {"mmH2O", "mmWC mmWS"}, {"inH2O", "iwc iwg"}, {"irradiance", "MJ kJ ly langleys mW uW cm2"}, {"kW/m2", "kW"},
+    {"volume", "bbl"}, {"ft3", "cf scf"}, {"mL", "cm3"}, {"L", "dm3"}, {"m3", "Nm3 Sm3"},
+    {"flow", "mgd"}, {"cfm", "scfm"}, {"cfh", "scfh"}, {"L/min", "slpm"}, {"mL/min", "sccm"}, {"L/d", "lpd"},
+    {"m3/h", "Nm3h"}, {"ft/s", "fps"}, {"length", "yd yards dm nm"}, {"mass", "oz tonnes"},
+    {"duration", "us ns days"}, {"min", "mins"}, {"h", "hrs"},
+    // clang-format on
+};
+
+// Null unless the word is among those.
+const Unit* possible_unit(std::string_view word) {
+  struct Entry {
+    Unit unknown;  // It gives a refusal its name.
+    const Unit* known = nullptr;
+  };
+  static const std::vector<Entry> entries = [] {
+    std::vector<Entry> all;
+    for (const auto& [meaning, spellings] : possible_units) {
+      for (const auto spelling : std::views::split(spellings, ' '))
+        all.push_back({{meaning, {spelling.begin(), spelling.end()}}, find_unit(meaning)});
+    }
+    return all;
+  }();
+  const auto found = std::ranges::find_if(
+      entries, [&](const Entry& entry) { return same_but_for_case(word, entry.unknown.spellings); });
+  if (found == entries.end()) return nullptr;
+  return found->known != nullptr ? found->known : &found->unknown;
+}
+
+// Prefixes also make common initials, such as hws, dc and mf. Only the letters' case tells those from dC and
+// mK.
+bool may_be_prefixed(std::string_view prefix, std::string_view rest, const Unit& unit) {
+  if (unit.quantity == "share" || unit.quantity == "duration") return false;
+  if (prefix == "G" || prefix == "T") return rest.starts_with('W') || rest == "J";
+  if (absl::ascii_isupper(rest[0]) || rest == "l") return prefix != "d" || rest != "V";
+  if (is_among({"da", "c", "d", "h", "n"}, prefix)) return rest == "bar";
+  return rest.size() > 1 || (unit.quantity != "temperature" && rest != "v");
+}
+
+// A known unit behind a prefix that Grove does not know it with, as in flow_klph or current_uA.
 NamedUnit unit_behind_prefix(std::string_view word) {
-  if (recall<find_unit>(word) != nullptr || is_among({"uv", "uf", "uk", "uc"}, word)) return {};
-  for (const std::string_view prefix : {"kilo", "milli", "micro", "mega", "centi", "deci", "hecto", "da", "k",
-                                        "K", "m", "M", "u", "µ", "G", "c", "d", "h"}) {
+  if (recall<find_unit>(word) != nullptr) return {};
+  // The M of dailyrainMM, rainMm and CURRENT_MA may be milli.
+  if (word.size() == 2 && word[0] == 'M') {
+    const Unit* const unit = recall<find_unit>(absl::AsciiStrToLower(std::string(word)));
+    if (unit != nullptr) return {.unit = unit, .certainty = Certainty::doubtful, .is_for_its_quantity = true};
+  }
+  for (const std::string_view prefix :
+       {"kilo", "milli", "micro", "mega", "centi", "deci", "hecto", "da", "k", "K", "m",
+        "M",    "u",     "µ",     "μ",    "n",     "G",    "T",     "c",  "d", "h"}) {
     if (!word.starts_with(prefix) || word.size() == prefix.size()) continue;
     const std::string_view rest = word.substr(prefix.size());
-    if (rest.size() == 1 && (is_among({"da", "c", "d", "h"}, prefix) || (prefix == "G" && rest != "W")))
-      continue;
-    if (const Unit* const unit = recall<find_unit>(rest))
+    if (const Unit* const unit = recall<find_unit>(rest);
+        unit != nullptr && may_be_prefixed(prefix, rest, *unit))
       return {
           .unit = unit, .certainty = Certainty::doubtful, .has_factor = true, .is_for_its_quantity = true};
   }
   return {};
 }
 
+// Of the words of a key after its first.
+void add_possible_units(std::string_view key, const std::vector<UnitWord>& known,
+                        std::vector<NamedUnit>& named) {
+  constexpr std::size_t max_words = 16;
+  std::vector<std::string_view> words = words_of(key);
+  words.resize(std::min(words.size(), max_words));
+  // The words of a key would part the da of daPa from its unit.
+  for (const auto part : std::views::split(key, '_') | std::views::take(max_words))
+    words.emplace_back(part.begin(), part.end());
+  for (const std::string_view word : words) {
+    if (word.begin() == key.begin()) continue;
+    if (const Unit* const unit = possible_unit(word)) {
+      named.push_back({.unit = unit, .certainty = Certainty::doubtful, .is_for_its_quantity = true});
+      continue;
+    }
+    if (std::ranges::count(known, word, &UnitWord::text) > 0) continue;
+    if (const NamedUnit prefixed = unit_behind_prefix(word); prefixed.unit != nullptr)
+      named.push_back(prefixed);
+  }
+}
+
 // Pressures are given as the height of a column, and rain as a height in an hour, with the rest left out.
 void add_shortened_units(std::string_view word, std::vector<NamedUnit>& named) {
   static constexpr std::pair<std::string_view, std::string_view> shortened[] = {
-      {"in", "inHg"}, {"inch", "inHg"}, {"inches", "inHg"}, {"hg", "inHg"},
+      {"in", "inHg"}, {"inch", "inHg"}, {"inches", "inHg"}, {"hg", "inHg"},    {"hg", "mmHg"},
       {"mm", "mmHg"}, {"in", "in"},     {"in", "in/h"},     {"inches", "in/h"}};
   for (const auto& [letters, spelling] : shortened) {
     if (same_but_for_case(word, letters))
@@ -299,7 +385,7 @@ bool is_of_like_size(const Unit& one, const Unit& other) {
   const auto size = [](const Unit& unit) {
     return static_cast<double>(unit.multiplier) / static_cast<double>(unit.divisor);
   };
-  return one.quantity == "length" || size(other) <= 2 * size(one);
+  return !is_among({"inHg", "mmHg", "in/h"}, NamedUnit{&one}.spelling()) || size(other) <= 2 * size(one);
 }
 
 bool is_divided(const UnitWord& word) {
@@ -362,15 +448,8 @@ std::vector<NamedUnit> units_in_name(std::string_view name) {
       named.push_back({word.unit, certainty, false, is_divided(word)});
   }
   if (!may_end_a_name(ending.unit) && std::ranges::none_of(words, &UnitWord::is_sure))
-    add_shortened_units(closing_word(words_of(key)), named);
-  // The words of a key would part the da of daPa from its unit.
-  std::vector<std::string_view> parts;
-  for (const auto part : std::views::split(key, '_')) parts.emplace_back(part.begin(), part.end());
-  for (const std::string_view word : {closing_word(parts), closing_word(words_of(key))}) {
-    if (std::ranges::count(words, word, &UnitWord::text) > 0) continue;
-    if (const NamedUnit prefixed = unit_behind_prefix(word); prefixed.unit != nullptr)
-      named.push_back(prefixed);
-  }
+    add_shortened_units(same_but_for_case(key, "pressurein") ? "in" : closing_word(words_of(key)), named);
+  add_possible_units(key, words, named);
   if (const Certainty certainty = certainty_of_factor(key); certainty != Certainty::none)
     named.push_back({.certainty = certainty, .has_factor = true});
   return named;
@@ -390,7 +469,9 @@ NamedUnit unit_for(const Unit* metric_unit, const std::vector<NamedUnit>& named)
     if (one.is_for_its_quantity) {
       if (!measure_the_same(one.unit, metric_unit)) continue;
       if (one.has_factor) return one;
-      if (is_of_like_size(*one.unit, *metric_unit) && one.certainty > fitting.certainty) fitting = one;
+      const bool is_metrics = one.unit == metric_unit && one.certainty == fitting.certainty;
+      if (is_of_like_size(*one.unit, *metric_unit) && (one.certainty > fitting.certainty || is_metrics))
+        fitting = one;
       continue;
     }
     if (one.has_factor || differ_only_by_country(one.unit, metric_unit)) continue;
@@ -439,12 +520,27 @@ const Unit* sure_unit_in(std::string_view text) {
 bool ends_in_other_unit(std::string_view text, const Unit* metric_unit) {
   const Unit* const unit = recall<sure_unit_in>(text);
   if (unit == nullptr || metric_unit == nullptr || measure_the_same(unit, metric_unit)) return false;
-  if (text.ends_with(')') || text.ends_with(']')) {
-    const std::size_t start = text.find_last_of("([") + 1;
-    return recall<find_unit>(text.substr(start, text.size() - start - 1)) == unit;
-  }
-  return is_electric(unit) && is_electric(metric_unit) &&
-         recall<find_unit>(text.substr(text.rfind(' ') + 1)) == unit;
+  const bool are_electric = is_electric(unit) && is_electric(metric_unit);
+  const std::vector<UnitWord> words = unit_words_of(text.substr(0, max_name_bytes));
+  if (std::ranges::any_of(words, [&](const UnitWord& word) {
+        return word.is_sure && measure_the_same(word.unit, metric_unit);
+      }))
+    return false;
+  return std::ranges::any_of(words, [&](const UnitWord& word) {
+    // As in "Store (WH)" and "Coil (RH)".
+    const bool may_be_initials = word.text.size() == 2 && std::ranges::all_of(word.text, absl::ascii_isupper);
+    if (word.unit != unit || (may_be_initials && !are_electric)) return false;
+    const std::string_view before(text.begin(), word.text.begin());
+    const std::string_view after(word.text.end(), text.end());
+    if ((before.ends_with('(') || before.ends_with('[')) &&
+        (after.starts_with(')') || after.starts_with(']')))
+      return true;
+    if (!word.word_before.empty() && is_number(word.word_before)) return false;
+    return word.word_after.empty() || is_preposition(word.word_before) ||
+           is_among({"per", "total", "delivered", "received", "used", "usage", "consumed", "consumption",
+                     "demand", "import", "imported", "export", "exported", "generated"},
+                    word.word_after);
+  });
 }
 
 std::vector<std::string_view> units_mentioned_in(std::string_view text) {
