@@ -28,8 +28,11 @@ I weighed a digest of the tags in each lost version. It would have spared the do
 Before 0.9.0 no former tags were kept, so the rounds before the last such edit are unknown. That matters only to tokens with a tag outside `group_by`.
 
 0.9.0's checkpoint does not say whether it was converted. But its converter left the file `converted` in the replica's folder, and the converted version lies before the first recorded change of a tag.
-A backup has no such file, nor has a replica that was copied from the others since. Their data looks just like data that 0.9.0 began. I did not doubt all of 0.9.0's data, which would have refused
-tenants their history in every deployment with an edit. Since replicas may then differ, a vouching is always logged.
+A backup has no such file, nor has a replica that was copied from the others since. So the converter also goes by the checkpoint, which all replicas share. It doubts the early edits
+wherever that shows a change of tags: one that 0.9.0 recorded, or a set of sensors' tags that no sensor has any more.
+
+One case leaves no trace: a segment's tag changed under 0.8.0 or earlier, and no tag changed since. That checkpoint is the same as one of a deployment that 0.9.0 began, and in which an edit changed a link.
+Doubting both would refuse tenants their history in every deployment with an edit. Only the file tells them apart, so it still counts. Since replicas may then differ, a vouching is always logged.
 
 0.9.0 noted where its restores began, and a history's name is its time. So those rounds are doubted too, up to its last edit.
 

@@ -5,20 +5,36 @@
 namespace grove::upgrade {
 namespace {
 
-// The last version that may have been made without a record of the tags that it overwrote. 0.9.0 did not note
-// which version it converted, but that lies before the first change that it recorded.
-std::uint32_t last_unrecorded_version(const format_9::Replay& state) {
+// The version of the first change of a tag that 0.9.0 recorded.
+std::optional<std::uint32_t> first_recorded_change(const format_9::Replay& state) {
   Bytes stored;
   ByteWriter out(stored);
   state.tags.save(out);
   ByteReader in(stored);
-  std::uint32_t last = state.campus()->version;
+  std::optional<std::uint32_t> first;
   for (std::size_t left = in.count(); left > 0; --left) {
     in.text();
     for (const auto& change : decoded<std::vector<format_9::TagHistory::Change>>(in))
-      last = std::min(last, change.version - 1);
+      first = std::min(first.value_or(change.version), change.version);
   }
-  return last;
+  return first;
+}
+
+// A campus keeps every set of tags that a sensor's entry has had, so an unused one shows that an edit changed
+// it.
+bool has_unused_tags(const Campus& campus) {
+  std::vector<bool> is_used(campus.tag_sets.size());
+  for (const Sensor& sensor : campus.sensors) is_used[sensor.own_tags] = true;
+  return std::ranges::count(is_used | std::views::drop(1), false) > 0;
+}
+
+// 0.9.0 did not note whether it had converted a log, nor at which version. That version lies before the first
+// change that it recorded. So wherever tags have changed, the edits before that one may have changed some
+// too.
+Round first_round_of_known_tags(const format_9::Replay& state, bool is_older) {
+  const std::optional<std::uint32_t> recorded = first_recorded_change(state);
+  if (!is_older && !recorded && !has_unused_tags(*state.campus())) return 0;
+  return state.ledger.effective_round(recorded ? *recorded - 1 : state.campus()->version);
 }
 
 // 0.9.0 noted where its restores began, but not what they knew of the lost log, nor when tokens were resumed.
@@ -34,7 +50,7 @@ RoundRange rounds_of_restores(const format_9::Replay& state) {
 
 void write_unknown_owners(ByteWriter& out, const format_9::Replay& state, bool is_older) {
   const RoundSet none;
-  const Round recorded_from = is_older ? state.ledger.effective_round(last_unrecorded_version(state)) : 0;
+  const Round recorded_from = first_round_of_known_tags(state, is_older);
   const bool was_restored = !state.forks.empty();
   encode_all(out, none, RoundSet({0, recorded_from}), was_restored);
   if (!was_restored) return;

@@ -9,13 +9,15 @@ from harness import STORED_SAMPLES, Cluster
 from tenant_rooms import ask, bearer, rooms, totals
 
 
-def upgraded(clusters: Clusters, folder: Path, sample: str) -> Cluster:
+def upgraded(clusters: Clusters, folder: Path, sample: str, is_copy: bool = False) -> Cluster:
     shutil.unpack_archive(STORED_SAMPLES / "tenants.tar.xz", folder / "samples")
     site = clusters.up(rooms(["floor"], a="first"), "--replicas", 1)
     site.down()
     shutil.copy(folder / "samples" / sample / "campus.numbered", site.dir)
     shutil.rmtree(site.dir / "data/collector-1")
     shutil.move(folder / "samples" / sample / "replica", site.dir / "data/collector-1")
+    if is_copy:  # Only the replica that 0.9.0 converted has this file.
+        (site.dir / "data/collector-1/converted").unlink()
     site.up()
     return site
 
@@ -33,6 +35,13 @@ def test_a_token_is_refused_the_rounds_before_the_last_unrecorded_edit(clusters:
     assert totals(site, {"Authorization": f"Bearer {of_floor}"}, "to=2") == [(1, 1, 1), (1, 1, 10)]
     assert site.run("token", "vouch").stderr == ""
     assert "error" not in ask(site, "results?since=2024-01-01", token)
+
+
+def test_a_copy_of_a_converted_replica_refuses_the_same_rounds(clusters: Clusters, tmp_path: Path) -> None:
+    site = upgraded(clusters, tmp_path, "converted", is_copy=True)
+    token = bearer(site, "third")
+    assert "from round 0 to before round 1," in ask(site, "results?since=2024-01-01", token).get("error", "")
+    assert totals(site, token) == [(1, 1, 100)]
 
 
 def test_a_log_that_has_all_former_tags_refuses_nothing(clusters: Clusters, tmp_path: Path) -> None:
