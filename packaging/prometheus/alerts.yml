@@ -128,7 +128,9 @@ groups:
             sum without (from, below) (
               (grove_band_readings{job!="", from="-Inf"} or grove_band_readings{job!="", below="+Inf"})
               and ignoring (from, below) grove_band_readings{job!="", from!="-Inf", below!="+Inf"}
-              and on (metric) grove_metric_info{job!="", unit=~"(deg|°)?[CF]|% ?RH"}
+              and on (metric) (
+                grove_metric_info{job!="", unit=~"(?i)(deg(rees)?|°)?[ _]?([CFK]|cel|celsius|fahrenheit)|[℃℉]|% ?RH|RH ?%?"}
+                or grove_metric_info{job!="", unit=~"%|percent", metric=~"(?i).*humid.*|rh"})
               or grove_band_readings{job!="", below="+Inf"}
               and on (metric) grove_metric_info{job!="", unit=~"pp[mb]|[uµμ]g/m[3³]"})
             / grove_readings{job!=""}) > 0.2

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "nodes/api/absences.h"
@@ -304,6 +305,34 @@ void list_refusals(Health& health) {
   report(health, names_of(refusing, segments), "segment", "with readings refused as overloaded");
 }
 
+// An edit ends a sender's lease, and a sender with no lease cannot report what it refuses.
+void list_senders_stopped_by_edits(Health& health) {
+  const Campus& campus = health.view.campus();
+  std::map<std::string_view, SensorId> untaken;
+  for (const SensorId id : health.sensors.silent) {
+    if (campus.sensors[id].added_in > 1 && !health.states[id].leased && !health.sensors.records[id].heard_at)
+      untaken.emplace(campus.lasting_name(id), id);
+  }
+  std::set<SegmentId> segments;
+  for (SensorId id = 0; id < campus.sensors.size() && !untaken.empty(); ++id) {
+    const Sensor& former = campus.sensors[id];
+    const auto heir = former.retired() ? untaken.find(campus.lasting_name(id)) : untaken.end();
+    if (heir == untaken.end()) continue;
+    const Activity::Record record = health.activity.of(id, 0);
+    const Micros patience = patience_with(record, /*leased=*/true, health.view.timeline->period);
+    const bool was_reporting =
+        record.heard_at && health.sensors.records[heir->second].added_at <=
+                               *record.heard_at + std::max(patience, Trouble::refusal_window);
+    if (was_reporting) segments.insert(campus.sensors[heir->second].segment);
+  }
+  if (segments.empty()) return;
+  health.problems.push_back(
+      fmt::format("An edit has changed sensors of {}, and no source has taken them since. A sender from "
+                  "before the edit has "
+                  "its rows refused:retired until it is started again.",
+                  some_of(names_of(segments, campus.segments))));
+}
+
 void list_silence(Health& health) {
   const Freshness& all = health.sensors.campus;
   if (all.sensors == 0 || all.silent < all.sensors) {
@@ -358,6 +387,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   list_gateways_behind(*this);
   std::ranges::move(absence_problems(*this), std::back_inserter(problems));
   list_stall(*this);
+  list_senders_stopped_by_edits(*this);
   list_silence(*this);
 }
 

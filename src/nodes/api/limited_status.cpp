@@ -18,8 +18,12 @@ std::vector<std::string> own_problems(const Health& health, const VisibleSeries&
   if (own.sensors == 0) return {"No sensor has this token's tags any more."};
   const Campus& campus = health.view.campus();
   std::set<SegmentId> segments;
-  for (const Sensor& sensor : campus.sensors) {
-    if (!sensor.retired() && visible.has_now(sensor.series)) segments.insert(sensor.segment);
+  Round reached = 0;
+  for (SensorId id = 0; id < health.states.size(); ++id) {
+    const Sensor& sensor = campus.sensors[id];
+    if (sensor.retired() || !visible.has_now(sensor.series)) continue;
+    segments.insert(sensor.segment);
+    reached = std::max(reached, health.states[id].frontier);
   }
   std::set<std::string_view> names;
   for (const SegmentId id : segments) names.insert(campus.segments[id].name);
@@ -45,6 +49,11 @@ std::vector<std::string> own_problems(const Health& health, const VisibleSeries&
            std::ranges::any_of(std::views::keys(health.sensors.unsealed), is_own) ||
            std::ranges::any_of(segments, [&](SegmentId id) { return health.is_cut_off(id); }),
        "Readings are overdue, since a source of these sensors is away or behind.");
+  // A source that is slower than the clock refuses nothing, and its sensors are not silent.
+  constexpr Micros tolerated_lag = 60 * second;
+  note(own.age && own.silent < own.sensors &&
+           reached < health.view.timeline->first_round_at(health.now - *own.age - tolerated_lag),
+       "The newest readings were over a minute old when they came, so the results are behind the clock.");
   note(own.silent != 0, fmt::format("Silent sensors: {} of {}.", own.silent, own.sensors));
   return problems;
 }

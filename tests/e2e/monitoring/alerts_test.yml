@@ -172,6 +172,24 @@ tests:
           - exp_labels: {job: g, metric: co2, tag_floor: "3", severity: warning}
             exp_annotations: {summary: "floor 3, co2: 50% of the readings are out of range."}
 
+  - name: a humidity in per cent is out of range, and an open valve is not
+    interval: 1m
+    input_series:
+      - {series: 'grove_metric_info{job="g", metric="humidity", unit="%"}', values: 1x40}
+      - {series: 'grove_readings{job="g", instance="a", metric="humidity", tag_floor="1"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="humidity", tag_floor="1", from="30", below="60"}', values: 10x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="humidity", tag_floor="1", from="60", below="+Inf"}', values: 10x40}
+      - {series: 'grove_metric_info{job="g", metric="valve", unit="%"}', values: 1x40}
+      - {series: 'grove_readings{job="g", instance="a", metric="valve", tag_floor="1"}', values: 20x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="valve", tag_floor="1", from="30", below="60"}', values: 10x40}
+      - {series: 'grove_band_readings{job="g", instance="a", metric="valve", tag_floor="1", from="60", below="+Inf"}', values: 10x40}
+    alert_rule_test:
+      - alertname: GroveFloorOutOfRange
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {job: g, metric: humidity, tag_floor: "1", severity: warning}
+            exp_annotations: {summary: "floor 1, humidity: 50% of the readings are out of range."}
+
   - name: the variance of floor 1 jumps, and that of floor 2 was always high
     interval: 1m
     input_series:

@@ -1,12 +1,15 @@
 """The page and the status tell of sources that refuse readings, though no queue stands."""
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from itertools import count
+from subprocess import DEVNULL, PIPE, Popen
 
 from browser_harness import Browser, find, visit
 from clusters import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, spawn
 from grove_client import Sender
-from harness import GROVE, Cluster, small_campus, wait_until
+from harness import GROVE, Cluster, Json, small_campus, wait_until
+from site_steps import apply
 
 
 def test_refused_sources_are_never_healthy(browser: Browser, clusters: Clusters, cleanup: ExitStack) -> None:
@@ -32,6 +35,32 @@ def test_a_python_sender_that_refuses_is_a_problem(clusters: Clusters) -> None:
             return "refused as overloaded" in str(cluster.status()["problems"])
         wait_until(is_told, "word of the refusals")
     wait_until(lambda: "refused" not in str(cluster.status()["problems"]), "the problem to pass")
+
+
+def test_a_stream_that_an_edit_has_stopped_is_a_problem(clusters: Clusters, cleanup: ExitStack) -> None:
+    campus = small_campus(floors=1)
+    site = clusters.up(campus, "--replicas", 1)
+    stream = cleanup.enter_context(Popen([GROVE, "send", "-", "--dir", site.dir], stdin=PIPE, stdout=DEVNULL))
+    cleanup.callback(stream.kill)
+    rounds = count()
+
+    def write(text: str) -> None:
+        assert stream.stdin
+        stream.stdin.write(text.encode())
+        stream.stdin.flush()
+
+    def status_after_a_row() -> Json:
+        write(f"{next(rounds)},f1-t.0,20\n")
+        return site.status()
+
+    write("round,sensor,value\n")
+    wait_until(lambda: status_after_a_row()["sensors"]["age_s"] is not None, "a reading")
+    campus["metrics"][0]["bands"] = [21]
+    edit = cleanup.enter_context(ThreadPoolExecutor(1)).submit(apply, site, campus, "--force")
+    wait_until(lambda: "refused:retired" in str(status_after_a_row()["problems"]), "word of the refusals")
+    edit.result()
+    site.send([(site.status()["rounds"]["highest"] + 1000, "f1-t.0", 20)])
+    wait_until(lambda: "refused:retired" not in str(site.status()["problems"]), "the problem to pass")
 
 
 def test_a_gateway_with_a_full_spool_is_a_problem(cleanup: ExitStack, site: Cluster) -> None:

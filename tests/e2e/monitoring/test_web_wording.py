@@ -1,4 +1,5 @@
 """The page says whose figures it shows, and when they are old, provisional or short."""
+import itertools
 import json
 import re
 import time
@@ -70,6 +71,17 @@ def test_a_tenant_whose_readings_are_refused_is_not_healthy(browser: Browser, cl
     sign_in(browser, cleanup, site, own)
     expect(browser, "#problems", "may be refused")
     assert text_of(browser, "#state") == "Degraded"
+
+
+def test_a_tenant_whose_results_are_behind_the_clock_is_told(clusters: Clusters) -> None:
+    site = clusters.up(tenants("acme"), "--replicas", 1)
+    token, rounds = add_token(site), itertools.count()
+
+    def is_told() -> bool:
+        site.send([(next(rounds), "f1-t.0", 20)])
+        return "behind the clock" in ask(site.api_urls()[0] + "/v1/status", token)[1]
+
+    wait_until(is_told, "word of the lag")
 
 
 def test_the_page_says_when_it_has_another_window(browser: Browser, clusters: Clusters) -> None:
