@@ -357,7 +357,7 @@ paths:
                             required: [sensor, seated_as]
                             properties:
                               sensor: {type: integer}
-                              seated_as: {type: integer, nullable: true, description: The earlier id under which its readings count meanwhile.}
+                              seated_as: {type: integer, nullable: true, description: The earlier id under which this gateway counts its readings meanwhile.}
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts:
     get:

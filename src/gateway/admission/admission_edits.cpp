@@ -148,8 +148,11 @@ bool Admission::has_former_seat_for(SensorNumber sensor, Micros unix_time) const
   const std::optional<Round> round = round_of(unix_time);
   const Spool::SeatRef* const seat = round ? spool.seat_for(sensor, *round) : nullptr;
   if (seat == nullptr || *round < holds.open_from(sensor)) return false;
-  return !seat->seat().is_open() ||
-         (!seats.is_wanted(sensor) && (unix_time < followed_at_ || *round < holds.taken_end(sensor)));
+  if (!seat->seat().is_open()) return true;
+  // It will end after all of its cells and repeats, so no other gateway can take a reading for those rounds.
+  return !seats.is_wanted(sensor) &&
+         (unix_time < followed_at_ || *round < holds.taken_end(sensor) ||
+          *round < seat->lease->repeats_of(seat->position).end() || holds.may_repeat_in(sensor, *round));
 }
 
 }  // namespace grove::gateway

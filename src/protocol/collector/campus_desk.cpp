@@ -7,22 +7,23 @@ namespace {
 constexpr Micros report_memory = 2 * second;
 constexpr Micros news_memory = Trouble::repeat_period + 2 * second;
 
-bool has_open_seat(SensorId sensor, const Ledger& ledger) {
+std::optional<JournalId> holder_of_open_seat(SensorId sensor, const Ledger& ledger) {
   const SeatBook::View view = ledger.seat_view();
   for (const auto& [key, account] : ledger.seats().accounts_in(view.campus.sensors[sensor].segment)) {
     for (const std::uint64_t token : account.leases) {
       const Seat* const seat = view.leases.find(token)->seating->seats.find(sensor);
-      if (seat != nullptr && seat->is_open()) return true;
+      if (seat != nullptr && seat->is_open()) return key.journal;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 // A seat from before a removal takes no later readings, so it follows only ids that have replaced each other.
-std::optional<SensorId> seated_predecessor(SensorId sensor, const Ledger& ledger) {
+// Another journal's seat takes none of the readings that this one gets.
+std::optional<SensorId> seated_predecessor(SensorId sensor, JournalId journal, const Ledger& ledger) {
   const SeatBook::View view = ledger.seat_view();
   for (std::optional<SensorId> id = sensor; id;) {
-    if (has_open_seat(*id, ledger)) return id;
+    if (holder_of_open_seat(*id, ledger) == journal) return id;
     const SensorId later = *std::exchange(id, std::nullopt);
     view.namesakes.for_each(later, [&](SensorId other) {
       if (other < later && view.campus.sensors[other].retired_in == view.campus.sensors[later].added_in)
@@ -32,12 +33,12 @@ std::optional<SensorId> seated_predecessor(SensorId sensor, const Ledger& ledger
   return std::nullopt;
 }
 
-void add_unseated(SegmentId segment, const SensorSet& wanted, const Ledger& ledger, EditProgress& progress) {
-  for (const SensorId id : ledger.campus()->segments[segment].sensors) {
+void add_unseated(SeatBook::Key key, const SensorSet& wanted, const Ledger& ledger, EditProgress& progress) {
+  for (const SensorId id : ledger.campus()->segments[key.segment].sensors) {
     // Ids rise with each edit, so a gateway that is away may want any id above those that it has asked for.
     const bool may_want = wanted.contains(id) || (!progress.is_running && id >= wanted.end_id());
-    if (!may_want || ledger.leases().was_ever_leased(id) || has_open_seat(id, ledger)) continue;
-    progress.unseated.push_back({id, seated_predecessor(id, ledger)});
+    if (!may_want || ledger.leases().was_ever_leased(id) || holder_of_open_seat(id, ledger)) continue;
+    progress.unseated.push_back({id, seated_predecessor(id, key.journal, ledger)});
   }
 }
 
@@ -101,7 +102,7 @@ std::vector<EditProgress> CampusDesk::progress_in(const SegmentIds& segments, co
       progress.segments.push_back(segment);
       progress.is_running = runs[key.journal];
       if (heard_.contains(key.journal)) progress.campus_version = heard_.at(key.journal).campus_version;
-      add_unseated(segment, account.wanted, ledger, progress);
+      add_unseated(key, account.wanted, ledger, progress);
     }
   }
   const auto all = std::views::values(by_journal);

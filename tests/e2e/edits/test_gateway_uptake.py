@@ -11,8 +11,9 @@ from clusters import Clusters
 from edit_harness import remote_gateway, without_api
 from gateway_harness import HTTP, Gateway, now_ms
 from gateway_steps import serving
-from harness import Cluster, Json
+from harness import Cluster, Json, wait_until
 from mqtt_moves import paused
+from mqtt_steps import values
 from site_steps import apply, await_round, campus_of, end, put
 
 
@@ -91,6 +92,23 @@ def test_a_sensor_is_not_changed_again_before_its_gateway_has_got_it(cleanup: Ex
     put(serving(gateway), y=1)
     apply(site, changed)
     assert gateway.write(line) == 204
+
+
+def test_a_sensor_is_not_moved_again_while_its_first_gateway_still_has_it(cleanup: ExitStack,
+                                                                          clusters: Clusters) -> None:
+    home = campus_of({"s": ["x", "moved"], "t": ["y"]})
+    site = clusters.up(home, "--replicas", 1)
+    first, second = (serving(Gateway(cleanup, site, *HTTP, name=name, segment=name)) for name in "st")
+    end(first)
+    apply(site, campus_of({"s": ["x"], "t": ["y", "moved"]}))
+    await_round(site, 2)
+    assert second.write(*(f"{name} value=1 {now_ms()}" for name in ("y", "moved"))) == 400  # It is kept.
+    refused = try_apply(site, home)
+    assert refused.returncode == 1 and "the last edit of moved." in refused.stderr
+    first.start()
+    second.logged("granted 2 sensors")
+    apply(site, home)
+    wait_until(lambda: values(site, "moved") == [1], "the reading that was kept")
 
 
 def test_a_unit_is_not_edited_twice_behind_a_gateways_back(cleanup: ExitStack, clusters: Clusters) -> None:

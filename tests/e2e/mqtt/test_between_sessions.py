@@ -1,13 +1,14 @@
 """What is published while sensors pass from one gateway's session at a broker to another's."""
+import json
 from contextlib import ExitStack
 from pathlib import Path
 
 from clusters import Clusters
-from gateway_harness import Broker, Gateway, now_ms
+from gateway_harness import Broker, Gateway, now_ms, round_at
 from harness import wait_until
 from mqtt_moves import MOVED, await_end_of_hold, held, merge, paused, serve, stop_for_split
-from mqtt_steps import count, launch, other_broker, start, two_segments, values
-from site_steps import apply, await_round, end
+from mqtt_steps import await_count, count, count_arrived, launch, other_broker, start, two_segments, values
+from site_steps import apply, await_round, end, pause
 from sparkplug_nodes import EdgeNode, metric, payload
 
 
@@ -43,6 +44,31 @@ def test_a_split_counts_a_timed_reading_from_between_the_two_subscriptions(
     new.ready()
     broker.publish("grove/s1/a", f"2 {now_ms() + 3000}")
     wait_until(lambda: values(site, "a") == [1, 2], "both readings")
+
+
+def test_a_split_counts_the_held_values_that_came_while_the_old_gateway_was_down(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = clusters.up(held({"s1": ["a"], "s2": ["b"]}), "--replicas", 1)
+    old = start(cleanup, site, broker, "old", "s2 s1 --name old --verdicts all").fully_ready()
+    launch(cleanup, site, broker, "new", "s1").logged("listening ahead")
+    count(site, broker, "a", 1)
+    end(old)
+    stamps = {}
+    for value in 2, 3:
+        await_round(site, 3)
+        stamps[value] = now_ms()
+        broker.publish("site/a", f"{value} {stamps[value]}")
+    await_round(site, 3)
+    # So it reads its queue before the collector can tell it where its seat ends.
+    site.fault("kill", "r-s1")
+    old.command.remove("s1")
+    old.start()
+    count(site, broker, "b", 4)
+    site.fault("start", "r-s1")
+    expected = {(round_at(site, stamp), value) for value, stamp in stamps.items()}
+    wait_until(lambda: expected <= {(row["round"], row["mean"]) for row in site.results("--tag", "id=a")},
+               "each value in its own round")
 
 
 def test_a_gateway_that_serves_others_gets_what_a_stopped_one_gives_up(
@@ -139,6 +165,25 @@ def test_an_untimed_reading_is_refused_while_its_sensor_moves(cleanup: ExitStack
     await_refusal(second, "moved")
     count(site, broker, "b", 3)
     assert values(site, "moved") == []
+
+
+def test_a_reading_with_an_age_counts_at_one_gateway_at_most(cleanup: ExitStack, clusters: Clusters,
+                                                             broker: Broker) -> None:
+    site = two_segments(clusters)
+    _, second = (start(cleanup, site, broker, name, f"{name} --verdicts all") for name in ("s1", "s2"))
+    await_round(site, 4)
+    before_ms = now_ms()
+    await_round(site, 2)
+    apply(site, MOVED)
+    count_arrived(site, broker, second, "moved", 1)
+    with paused(second):
+        age_s = (now_ms() - before_ms) / 1000
+        broker.publish("site/moved", json.dumps({"value": 2, "age_s": age_s}))
+        broker.publish("site/a", 3)
+        pause(age_s + 1)
+    await_count(site, "a", 3)
+    wait_until(lambda: values(site, "moved")[-1] == 2, "the new gateway to count it")
+    assert values(site, "moved") == [1, 2]
 
 
 def test_a_brokers_value_is_not_held_across_a_move(cleanup: ExitStack, clusters: Clusters,
