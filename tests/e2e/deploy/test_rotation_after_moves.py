@@ -84,8 +84,10 @@ def test_a_later_lease_of_a_former_machine_stops_a_rotation_too(
     if way == "an earlier edit":
         put(gateway_of(cleanup, site, "one", "a", "b"), z=1)
     else:
-        gateway_of(cleanup, site, "one", "a")
+        gateway_of(cleanup, site, "one", "a", lateness=1)
         serving(gateway_of(cleanup, site, "spare", "b"))
+        # Until the first machine has sealed its seat, the refusal may name either.
+        wait_until(lambda: "on spare" in site.run("rotate", "b", check=False).stderr, "the spare to be named")
     assert is_refused(site, "b", machine="one" if way == "an earlier edit" else "spare")
 
 
