@@ -25,6 +25,8 @@ client that sends newer values ahead, whose later retries all met a closed port,
 - A host that is confirming or has no primary cannot write to a journal. It keeps its refusals in a file, and passes them on once it serves or follows.
 - Repeats of held values fill rounds, and full rounds are sealed at once. The wait has to stop that too.
 - The HTTP server has 503s of its own, before the body is read. Those are awaited without a name, for the whole time.
+- A write whose oldest line was late or a duplicate looked as if its retry had been taken, and was awaited for only 15 s. The primary now goes by the oldest
+  reading that can still count. A host that does not lead cannot tell, and still goes by the oldest of all.
 - A write for a segment with no lease can be refused for days while others are taken. Its wait ends after `outage_s`.
 
 The note is written within 0.3 s of the answer, and not before it. A crash in that time loses only a first refusal, whose retry the 15 s after a start cover.

@@ -23,7 +23,7 @@ struct RefusedWritesTest : ::testing::Test, GatewayRig {
     use(batch);
   }
   void refuse(std::string_view sensor, std::optional<Micros> time) const {
-    with_batch(sensor, time, [&](const Batch& batch) { host->refused_writes.note_refused(batch); });
+    with_batch(sensor, time, [&](const Batch& batch) { host->note_refused_write(batch); });
     host->review(now());
   }
   void take(std::string_view sensor, Micros time) const {
@@ -74,6 +74,20 @@ TEST_F(RefusedWritesTest, AWriterThatHasGoneOnIsAwaitedForItsFirstRetryOnly) {
     take("t.0", now().unix_time);
   }
   EXPECT_TRUE(is_open(time));
+  run(2 * lateness);
+  EXPECT_FALSE(is_open(time));
+}
+
+TEST_F(RefusedWritesTest, ALateLineShortensNoWaitForTheRestOfItsWrite) {
+  const Micros time = now().unix_time;
+  const SensorTable table(*host->campus(), host->settings.choice.in(*host->campus()));
+  Batch batch(table, time + 1);
+  batch.add({"t.1", "value", "1", time - 3 * lateness});
+  batch.add({"t.0", "value", "1", time});
+  host->note_refused_write(batch);
+  run(170 * second);
+  EXPECT_TRUE(is_open(time));
+  host->note_taken_write(batch);
   run(2 * lateness);
   EXPECT_FALSE(is_open(time));
 }

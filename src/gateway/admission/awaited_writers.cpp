@@ -51,23 +51,26 @@ void AwaitedWriters::keep_rounds_open() {
   sealer_.keep_open_from(oldest == never ? never : std::max<Micros>(oldest - lateness_, 0));
 }
 
+bool AwaitedWriters::is_settled(SensorId sensor, Micros unix_time) const {
+  if (!spool_.collector() || unix_time < spool_.collector()->clock.origin_unix || !spool_.campus() ||
+      !spool_.campus()->sensors.stores(sensor))
+    return false;
+  const Round round = spool_.collector()->clock.round_at(unix_time);
+  const Spool::SeatRef* const seat = spool_.seat_for(spool_.number_of(sensor), round);
+  return seat != nullptr &&
+         (round < seat->lease->progress().sealed_below || seat->lease->is_filled(round, seat->position));
+}
+
 RefusedWrites::IsSettled AwaitedWriters::settled_test() const {
   // The names are looked up only if it is asked at all.
-  return [this, numbers = std::map<std::string_view, SensorNumber>()](const std::string& sensor,
-                                                                      Micros unix_time) mutable {
-    if (!spool_.collector() || unix_time < spool_.collector()->clock.origin_unix) return false;
-    if (numbers.empty()) {
-      for (const auto& [segment, account] : spool_.accounts()) {
-        account.wanted.for_each(
-            [&](SensorId id) { numbers[spool_.campus()->sensors[id].name] = spool_.number_of(id); });
-      }
+  return [this, ids = std::map<std::string_view, SensorId>()](const std::string& sensor,
+                                                              Micros unix_time) mutable {
+    if (ids.empty()) {
+      for (const auto& [segment, account] : spool_.accounts())
+        account.wanted.for_each([&](SensorId id) { ids[spool_.campus()->sensors[id].name] = id; });
     }
-    const auto number = numbers.find(sensor);
-    if (number == numbers.end()) return false;
-    const Round round = spool_.collector()->clock.round_at(unix_time);
-    const Spool::SeatRef* const seat = spool_.seat_for(number->second, round);
-    return seat != nullptr &&
-           (round < seat->lease->progress().sealed_below || seat->lease->is_filled(round, seat->position));
+    const auto id = ids.find(sensor);
+    return id != ids.end() && is_settled(id->second, unix_time);
   };
 }
 

@@ -15,6 +15,9 @@ class AwaitedWriters {
 
   std::size_t write_count() const { return writes_.size(); }
 
+  // Whether the sensor's round at this time takes no reading any more, since it has one or is sealed.
+  bool is_settled(SensorId sensor, Micros unix_time) const;
+
   void add_all(const RefusedWrites& writes);
   void note_taken(const Batch& batch);
   // Call it several times a second. Only the time in which the gateway takes writes counts towards a wait.

@@ -16,15 +16,19 @@ Micros RefusedWrites::oldest_time() const {
   return oldest;
 }
 
-void RefusedWrites::note_refused(const Batch& batch) {
+void RefusedWrites::note_refused(const Batch& batch,
+                                 const std::function<bool(const Batch::Offer&)>& can_count) {
   std::vector<bool> is_untimed(batch.offers.size());
   for (const std::size_t place : batch.untimed_offers()) is_untimed[place] = true;
   const Batch::Offer* oldest = nullptr;
+  std::pair<bool, Micros> least_rank{true, never};
   for (std::size_t place = 0; place < batch.offers.size(); ++place) {
     const Batch::Offer& offer = batch.offers[place];
-    if (!is_untimed[place] && offer.unix_time >= 0 &&
-        (oldest == nullptr || offer.unix_time < oldest->unix_time))
+    if (is_untimed[place] || offer.unix_time < 0) continue;
+    if (const std::pair rank{can_count && !can_count(offer), offer.unix_time}; rank < least_rank) {
+      least_rank = rank;
       oldest = &offer;
+    }
   }
   if (oldest != nullptr) add({batch.table().sensors()[oldest->sensor].name, oldest->unix_time}, {});
 }

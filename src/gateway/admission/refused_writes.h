@@ -30,7 +30,8 @@ class RefusedWrites {
   Micros oldest_time() const;
 
   // A retry dates its untimed readings anew, so a batch that has no others needs no round kept open.
-  void note_refused(const Batch& batch);
+  // Readings that can still count come first, since a settled one suggests that the retry has been taken.
+  void note_refused(const Batch& batch, const std::function<bool(const Batch::Offer&)>& can_count = {});
   // For a write whose body has not been read.
   void note_refused_unread(Micros unix_time) { add({"", unix_time}, {}); }
   // Another host, or this one before it served, has refused those.

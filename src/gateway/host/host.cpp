@@ -142,6 +142,12 @@ bool Host::has_room(Instant now, std::optional<std::uint64_t> term) {
   return role_.has_room && admission_->has_room(now, term ? Sender::broker : Sender::hears_refusals);
 }
 
+void Host::note_refused_write(const Batch& batch) {
+  refused_writes.note_refused(batch, [&](const Batch::Offer& offer) {
+    return !leads_ || !admission_->writers.is_settled(batch.table().id_of(offer.sensor), offer.unix_time);
+  });
+}
+
 void Host::note_taken_write(const Batch& batch) {
   if (!refused_writes.empty()) admission_->writers.add_all(std::exchange(refused_writes, {}));
   admission_->writers.note_taken(batch);

@@ -89,6 +89,8 @@ class Host {
   std::string describe(Instant now);
   // False if senders should wait. A broker's input gives the term in which it began.
   bool has_room(Instant now, std::optional<std::uint64_t> term = {});
+  // A writer's batch has been answered with 503.
+  void note_refused_write(const Batch& batch);
   // A writer's batch has been judged.
   void note_taken_write(const Batch& batch);
   // Neither a relay nor the API has lately said that it has not been retired.

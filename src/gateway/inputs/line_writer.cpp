@@ -55,7 +55,7 @@ void LineWriter::note_refusal(const HttpRequest& request, HttpResponse& response
   await_turn(request, turn);
   const std::shared_ptr<Edition> edition = present_edition();
   const Batch batch = parse(request, *edition);
-  context_.intake.with_host([&](Host& host) { host.refused_writes.note_refused(batch); });
+  context_.intake.with_host([&](Host& host) { host.note_refused_write(batch); });
 }
 
 std::shared_ptr<LineWriter::Edition> LineWriter::present_edition() {
