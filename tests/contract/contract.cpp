@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace grove::contract {
 namespace {
@@ -19,12 +20,21 @@ bool take_out(Value value, Totals& totals) {
   return true;
 }
 
+// The sums of any values without a sign keep these two bounds. Larger sums would overflow here.
+bool are_possible(const Totals& totals) {
+  constexpr std::uint64_t largest_sum = std::uint64_t{1} << 48;
+  if (totals.sum > largest_sum) return true;
+  const unsigned __int128 square = totals.sum * totals.sum;
+  return totals.sum_squares <= square && square <= totals.count * totals.sum_squares;
+}
+
 using Choice = std::vector<std::pair<Value, Sensor>>;
 
 // Finds one value or none of each cell, so that they add up to exactly these totals.
 bool explain(std::span<const Cell> cells, const Totals& totals, Choice& choice) {
   if (cells.empty()) return totals.count == 0 && totals.sum == 0 && totals.sum_squares == 0;
   if (totals.count > cells.size()) return false;
+  if (!are_possible(totals)) return false;
   for (const Value value : cells.front().values) {
     if (Totals rest = totals; take_out(value, rest) && explain(cells.subspan(1), rest, choice)) {
       choice.emplace_back(value, cells.front().sensor);
@@ -74,29 +84,34 @@ void Contract::settle(Round round) {
   for (auto& [sensor, record] : sensors_) record.settle(round);
 }
 
-std::map<Sensor, std::set<Value>> Contract::readings_in(const std::map<Round, Totals>& saved) const {
+std::map<Sensor, std::set<Value>> Contract::readings_in(const Rows& saved) const {
   std::map<Sensor, std::set<Value>> readings;
+  // The search is exponential in the readings, so it takes one row at a time. A round's rows share its cells.
+  std::optional<Round> of_cells;
+  std::vector<Cell> cells;
   for (const auto& [round, totals] : saved) {
-    std::vector<Cell> cells;
-    cells.reserve(sensors_.size());
-    for (const auto& [sensor, record] : sensors_) cells.push_back({sensor, record.possible_values(round)});
+    if (std::exchange(of_cells, round) != round) {
+      cells.clear();
+      for (const auto& [sensor, record] : sensors_) cells.push_back({sensor, record.possible_values(round)});
+    }
     Choice choice;
     if (!explain(cells, totals, choice))
       throw Breach(
           fmt::format("{}, in round {}: {}", name_breach(cells, totals), round, describe(cells, totals)));
     for (const auto& [value, sensor] : choice) {
       if (!sensors_.at(sensor).is_repeat(value, round)) readings[sensor].insert(value);
+      cells.erase(std::ranges::find(cells, sensor, &Cell::sensor));
     }
   }
   return readings;
 }
 
-void Contract::give_up(const std::set<Giver>& givers, const std::map<Round, Totals>& saved) {
+void Contract::give_up(const std::set<Giver>& givers, const Rows& saved) {
   std::map<Sensor, std::set<Value>> readings = readings_in(saved);
   for (auto& [sensor, record] : sensors_) record.give_up(givers, readings[sensor]);
 }
 
-void Contract::give_up_sent(const std::optional<std::map<Round, Totals>>& saved) {
+void Contract::give_up_sent(const std::optional<Rows>& saved) {
   for (auto& [sensor, record] : sensors_) {
     if (!saved || !record.counts_only_in_own_rounds()) record.give_up_sent();
   }

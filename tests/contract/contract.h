@@ -21,6 +21,9 @@ struct Totals {
   bool operator==(const Totals&) const = default;
 };
 
+// The totals of each series, by round.
+using Rows = std::multimap<Round, Totals>;
+
 // The series in which a round expects each sensor.
 using Expected = std::multimap<Sensor, Series>;
 
@@ -45,11 +48,11 @@ class Contract {
   // All edits and changes of gateway are over before this round.
   void settle(Round round);
   // The successes that these givers have given so far bind nobody any more, but for the readings that are
-  // saved. `saved` is what each round has over all series.
-  void give_up(const std::set<Giver>& givers, const std::map<Round, Totals>& saved = {});
+  // saved.
+  void give_up(const std::set<Giver>& givers, const Rows& saved = {});
   // No success binds for a reading that has been sent so far, since the success of a retry only repeats the
   // first. If it is known what each round had saved over all series, the other timed readings still bind.
-  void give_up_sent(const std::optional<std::map<Round, Totals>>& saved = std::nullopt);
+  void give_up_sent(const std::optional<Rows>& saved = std::nullopt);
   // Readers see the rounds from this one on anew. Every success still binds.
   void restore(Round final_below);
 
@@ -80,7 +83,7 @@ class Contract {
   };
 
   // Of those that count as repeats, only the ones that are in their own rounds too.
-  std::map<Sensor, std::set<Value>> readings_in(const std::map<Round, Totals>& saved) const;
+  std::map<Sensor, std::set<Value>> readings_in(const Rows& saved) const;
   void judge(Round round);
   void judge_row(Round round, Series series, const std::vector<Cell>& cells);
 

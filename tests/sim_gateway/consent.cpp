@@ -30,18 +30,18 @@ void Consent::follow(const Expire& command, const Ledger& ledger) {
     if (is_lost(giver) && (command.journals.contains(giver) || is_unheard(giver))) givers.insert(giver);
   }
   retired_.insert(command.journals.begin(), command.journals.end());
-  if (!givers.empty()) scene_.contract.give_up(givers, reader_.totals_by_round());
+  if (!givers.empty()) scene_.contract.give_up(givers, reader_.rows_by_round());
 }
 
-void Consent::before_restore() { totals_before_restores_.push_back(reader_.totals_by_round()); }
+void Consent::before_restore() { rows_before_restores_.push_back(reader_.rows_by_round()); }
 
 // Journals that keep nothing have only what the lost logs had yet to save. Until the person has been told of
 // that and has accepted it, nothing may be missing.
 void Consent::accept_loss() {
   if (gateways_.front().limits.kept_bytes != 0)
     throw contract::Breach("a journal that drops nothing reports a loss");
-  for (const auto& totals : totals_before_restores_) scene_.contract.give_up_sent(totals);
-  totals_before_restores_.clear();
+  for (const auto& rows : rows_before_restores_) scene_.contract.give_up_sent(rows);
+  rows_before_restores_.clear();
 }
 
 // "A restore loses what was saved after the backup, but for what gateways' journals still have." If it asks
@@ -61,7 +61,7 @@ void Consent::after_restore() {
         !has_come_back(account.journal))
       givers.insert(account.journal);
   }
-  scene_.contract.give_up(givers, reader_.totals_by_round());
+  scene_.contract.give_up(givers, reader_.rows_by_round());
 }
 
 }  // namespace grove::sim

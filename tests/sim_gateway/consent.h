@@ -31,7 +31,7 @@ class Consent {
   Reader& reader_;
   std::deque<Gateway>& gateways_;
   std::set<JournalId> retired_;  // By the person, in any history.
-  std::vector<std::map<Round, contract::Totals>> totals_before_restores_;
+  std::vector<contract::Rows> rows_before_restores_;
 };
 
 }  // namespace grove::sim

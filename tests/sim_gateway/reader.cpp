@@ -39,13 +39,11 @@ Reader::Reader(Scene& scene) : scene_(scene) {
   scene.world.on_applied = std::bind_front(&Reader::follow, this);
 }
 
-std::map<Round, contract::Totals> Reader::totals_by_round() const {
-  std::map<Round, contract::Totals> rounds;
+contract::Rows Reader::rows_by_round() const {
+  contract::Rows rounds;
   for (const auto& [place, row] : results_.rows) {
     const Campus& campus = *results_.campus;
-    const contract::Totals own = totals_of(row, campus.metrics[campus.series[place.second].metric]);
-    contract::Totals& all = rounds[place.first];
-    all = {all.count + own.count, all.sum + own.sum, all.sum_squares + own.sum_squares};
+    rounds.emplace(place.first, totals_of(row, campus.metrics[campus.series[place.second].metric]));
   }
   return rounds;
 }

@@ -32,7 +32,7 @@ class Reader {
   Reader(const Reader&) = delete;
 
   const Results& results() const { return results_; }
-  std::map<Round, contract::Totals> totals_by_round() const;
+  contract::Rows rows_by_round() const;
   void restore(const Results& backup);
 
   // For each command of a person, with the results of its entry, before any of those is final.
