@@ -215,10 +215,10 @@ void GatewayProcess::exit_when_done() {
   if ((now().steady < *exit_by_ && !host_.has_left(now())) || std::exchange(is_flushing_, true)) return;
   host_.admission().spool.flush();
   host_.request_write();
-  later(3 * scene_.world.max_sync_time, [this] {
+  later(3 * scene_.world.max_sync_time, [this, history = host_.membership.history()] {
     machine_.log("exits");
-    // After a restore the person starts every host, and sees that it reaches the collector.
-    machine_.has_left = steward_.order() == Order::hand_over && host_.membership.history() == scene_.history;
+    // After a restore the person starts every host, unless it had heard of that before it began to exit.
+    machine_.has_left = steward_.order() == Order::hand_over && history == scene_.history;
     machine_.kill();
   });
 }
