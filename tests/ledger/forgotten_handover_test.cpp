@@ -54,6 +54,26 @@ TEST_F(ForgottenHandover, NorIfTheGiverIsRetiredBeforeTheSuccessorReports) {
   EXPECT_TRUE(report(taker.attach(2), {4, 5}));
 }
 
+TEST_F(ForgottenHandover, NorIfTheGiverHasDroppedItsLeaseAndReportsFirst) {
+  restore_on_same_disks(hand_over_after_backup());
+  giver.mark_delivered(1).tell();
+  taker.tell();
+  EXPECT_TRUE(report(taker.attach(2), {4, 5}));
+}
+
+TEST_F(ForgottenHandover, NorIfTheGiverHasDroppedItsLeaseAndIsItsOwnSuccessor) {
+  supplement(given, 0, {0, true});
+  report(given, {0, 4});
+  giver.attach(1, 5);
+  const Bytes backup = checkpoint();
+  giver.want({}).end_seats(1, 4).end_rows(1, 5).tell();
+  giver.mark_delivered(1).serve(2, sensors);
+  ASSERT_EQ(giver.lease(2).seats.find(4)->rounds.first, 4);
+  restore_on_same_disks(backup);
+  giver.tell();
+  EXPECT_TRUE(report(giver.attach(2), {4, 5}));
+}
+
 TEST_F(ForgottenHandover, RepeatsThatTheRetirementHasSettledKeepTheirRounds) {
   Supplement held{1, 1, 0, 1, {0, true}};
   held.repeats = {{4, {0, 9}, 1}};

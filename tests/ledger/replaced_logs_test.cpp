@@ -111,5 +111,39 @@ TEST_F(ReplacedLogsTest, NorDoesASensorThatIsAddedToTheSegmentOfAGatewayThatIsAw
   EXPECT_EQ(ledger.complete_below().at(series), complete);
 }
 
+TEST_F(ReplacedLogsTest, NorDoesTheSeatOfAGatewayThatReportsAfterItWasGivenUp) {
+  move(4, 1);
+  gateway->end(1, 0).mark_delivered(1).serve(2, sensor_range(5, 7));
+  restore(backup.checkpoint());
+  commit(note());
+  edit([](Campus& next) { testing::renumber(next, 4, 1); }, 7);
+  move(6, 1);
+  pass(RollCall::duration);
+  retire_unheard();
+  ASSERT_TRUE(report(claim(8, 0, 3), {20, 40}));
+  const SeriesId series = ledger.campus()->sensors[6].series;
+  ASSERT_EQ(ledger.complete_below().at(series), 40);
+  gateway->want({}).end(2, 25).tell();
+  ASSERT_NE(ledger.leases().find(2), nullptr);
+  EXPECT_EQ(ledger.complete_below().at(series), 40);
+}
+
+TEST_F(ReplacedLogsTest, NorDoesOneThatMakesRoundsWaitForAnEdit) {
+  move(4, 1);
+  gateway->end(1, 0).mark_delivered(1).serve(2, sensor_range(5, 7));
+  restore(backup.checkpoint());
+  commit(note());
+  move(3, 0);
+  pass(RollCall::duration);
+  retire_unheard();
+  const testing::Holder moved = claim(6, 6, 7);
+  ASSERT_TRUE(report(moved, {moved.grant.frontier, 40}));
+  const SeriesId series = ledger.campus()->sensors[6].series;
+  ASSERT_EQ(ledger.complete_below().at(series), 40);
+  gateway->tell();
+  ASSERT_TRUE(ledger.roll_call().awaits_edit());
+  EXPECT_EQ(ledger.complete_below().at(series), 40);
+}
+
 }  // namespace
 }  // namespace grove

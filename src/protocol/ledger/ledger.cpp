@@ -36,6 +36,13 @@ bool is_of_real_gateway(const Lease* lease, const Journals& journals) {
          std::ranges::count(entry->second.hosts, replaying_host, &journal::HostEntry::name) == 0;
 }
 
+// After a restore these can bring back a seat, or make rounds wait for a gateway. No such wait may begin
+// before what is complete by then.
+bool may_add_wait(const Command& command) {
+  return std::holds_alternative<GatewayReport>(command) || std::holds_alternative<SetCampus>(command) ||
+         std::holds_alternative<Expire>(command) || std::holds_alternative<AwaitEdit>(command);
+}
+
 }  // namespace
 
 void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
@@ -47,7 +54,7 @@ void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
     roll_call_ = RollCall(history);
     return;
   }
-  complete_at_restore_ = complete_below();
+  shown_complete_ = complete_below();
   roll_call_.begin(history, unix_time);
   may_lack_edits_ = true;
   seats_.begin_history(clock_.round_at(unix_time), seat_view());
@@ -57,6 +64,7 @@ void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
 
 Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
   if (!campus() && !std::holds_alternative<SetCampus>(command)) return false;
+  if (campus() && roll_call_.history() != 0 && may_add_wait(command)) shown_complete_ = complete_below();
   return std::visit([&](const auto& content) { return Outcome(run(content, unix_time)); }, command);
 }
 
@@ -221,7 +229,7 @@ std::vector<Round> Ledger::complete_below() const {
   const std::vector<bool> awaited = awaited_series();
   const Round editable = first_editable_round();
   for (SeriesId series = 0; series < rounds.size(); ++series) {
-    const Round before = series < complete_at_restore_.size() ? complete_at_restore_[series] : 0;
+    const Round before = series < shown_complete_.size() ? shown_complete_[series] : 0;
     const Round closed = std::min({rounds[series], of_seats[series], awaited[series] ? before : no_round});
     rounds[series] = std::min(std::max(closed, final_below()), editable);
   }
@@ -425,9 +433,8 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }
-  // It may begin the wait of a restore anew, or give a complete series a sensor in a segment that is awaited.
-  if (campus() && (command.lost_ids_end != 0 || roll_call_.history() != 0))
-    complete_at_restore_ = complete_below();
+  // It may begin the wait of a restore anew.
+  if (campus() && command.lost_ids_end != 0) shown_complete_ = complete_below();
   stop_awaiting_edit(unix_time);
   const EditRounds rounds = rounds_of(command, unix_time);
   adopt(command);
@@ -511,7 +518,7 @@ void Ledger::save(ByteWriter& out) const {
   frontiers_.save(out);
   leases_.save(out);
   encode_all(out, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
-             journals_, editable_from_, complete_at_restore_);
+             journals_, editable_from_, shown_complete_);
   stand_ins_.save(out);
   seats_.save(out);
   encode(out, gaps_);
@@ -527,7 +534,7 @@ void Ledger::load(ByteReader& in) {
   frontiers_.load(in);
   leases_.load(in, frontiers_);
   decode_all(in, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
-             journals_, editable_from_, complete_at_restore_);
+             journals_, editable_from_, shown_complete_);
   stand_ins_.load(in, frontiers_.size());
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&

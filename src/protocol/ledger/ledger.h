@@ -137,7 +137,7 @@ class Ledger {
 
   Leases::Context context(Micros unix_time);
   SeatBook::Context seat_context(Micros unix_time) {
-    return {seat_view(), leases_, context(unix_time), stand_ins_, roll_call_};
+    return {seat_view(), leases_, context(unix_time), stand_ins_, roll_call_, shown_complete_};
   }
   Present::Outlook outlook(Micros unix_time) const;
   bool are_alike(SensorId one, SensorId other) const;
@@ -207,7 +207,8 @@ class Ledger {
   Present present_;
   Round readings_end_ = 0;
   Round editable_from_ = 0;
-  std::vector<Round> complete_at_restore_;  // By series.
+  // By series, since a restore: how far it was complete before the last command that could add a wait.
+  std::vector<Round> shown_complete_;
   Strays strays_;
   RollCall roll_call_;
   StandIns stand_ins_;

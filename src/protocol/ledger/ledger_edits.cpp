@@ -40,7 +40,7 @@ Ledger::EditRounds Ledger::rounds_of(const SetCampus& edit, Micros unix_time) co
   if (edit.lost_round) {
     // Sources may have run on, but no row has become complete while rounds wait for a person.
     Round open_from = std::max(final_below(), effective_rounds_.back());
-    for (const Round complete : complete_at_restore_) open_from = std::max(open_from, complete);
+    for (const Round complete : shown_complete_) open_from = std::max(open_from, complete);
     open_from = seats_.unheard().awaits_person() ? std::min(open_from, earliest) : earliest;
     // Tags alone change no row.
     const Round round =

@@ -195,10 +195,8 @@ std::optional<GatewayAnswer> Ledger::peek(const GatewayReport& report, Micros un
 
 GatewayAnswer Ledger::run(const GatewayReport& report, Micros unix_time) {
   if (const auto* const of_host = std::get_if<HostReport>(&report.content)) {
-    if (roll_call_.is_open() && !roll_call_.holds_rounds() && !journals_.all().contains(of_host->journal)) {
-      complete_at_restore_ = complete_below();
+    if (roll_call_.is_open() && !roll_call_.holds_rounds() && !journals_.all().contains(of_host->journal))
       roll_call_.hold_rounds(present());
-    }
     if (prolongs_roll_call(*of_host, *this, unix_time)) roll_call_.begin(roll_call_.history(), unix_time);
     if (is_converted_journal(of_host->journal) && Journals::is_within_limits(*of_host))
       seats_.open_account({report.segment, of_host->journal});

@@ -56,6 +56,14 @@ class SeatBook {
     Leases::Context of_leases;
     StandIns& stand_ins;
     RollCall& roll_call;
+    // By series: readers may have seen the rows before this as complete. It is kept only after a restore.
+    std::span<const Round> shown_complete;
+
+    Round first_incomplete_round(SensorId sensor) const {
+      const SeriesId series = view.campus.sensors[sensor].series;
+      return std::max(view.frontiers.final_below(),
+                      series < shown_complete.size() ? shown_complete[series] : 0);
+    }
   };
 
   // These are in seat_changes.cpp.

@@ -35,10 +35,13 @@ void SeatBook::recall_handovers(const SeatedLease& terms, const Handovers& hando
   const View& view = context.view;
   for (const auto& [token, sensors] : handovers) {
     const Lease* const giver = view.leases.find(token);
-    // Otherwise the log has the giver's own word, which is newer.
-    if (giver == nullptr || !giver->seating || giver->state == LeaseState::released ||
-        accounts_.at({giver->segment, giver->seating->journal}).heard_in > terms.order.history)
-      continue;
+    if (giver == nullptr || !giver->seating) continue;
+    // The giver's own word is newer. But it has given none if it had dropped the lease before the restore.
+    const bool has_own_word =
+        giver->state == LeaseState::released
+            ? giver->seating->rows_end != no_round
+            : accounts_.at({giver->segment, giver->seating->journal}).heard_in > terms.order.history;
+    if (has_own_word) continue;
     Seats seats;
     giver->seating->seats.for_each([&, &handed_over = sensors](SensorId id, Seat seat) {
       view.namesakes.for_all(id, [&](SensorId next_id) {
