@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/collector/left_copies.h"
+#include "protocol/collector/repeat_book.h"
 #include "support/ledger_rig.h"
 
 namespace grove {
@@ -21,6 +22,12 @@ struct ForgottenHandover : ::testing::Test, testing::LedgerRig {
     giver.want({}).end_seats(1, 4).end_rows(1, 5).tell();
     taker.serve(2, sensors);
     return backup;
+  }
+  void repeat_until_round_5() {
+    Supplement held{1, 1, 0, 1, {0, true}};
+    held.repeats = {{4, {0, 9}, 1}};
+    held.repeated_below = 5;
+    ASSERT_TRUE(std::get<bool>(commit(held)));
   }
   // Returns the successor's lease.
   Holder go_on_without_giver(const Bytes& log) {
@@ -75,15 +82,33 @@ TEST_F(ForgottenHandover, NorIfTheGiverHasDroppedItsLeaseAndIsItsOwnSuccessor) {
 }
 
 TEST_F(ForgottenHandover, RepeatsThatTheRetirementHasSettledKeepTheirRounds) {
-  Supplement held{1, 1, 0, 1, {0, true}};
-  held.repeats = {{4, {0, 9}, 1}};
-  held.repeated_below = 5;
-  ASSERT_TRUE(std::get<bool>(commit(held)));
-  restore_on_same_disks(hand_over_after_backup());
+  repeat_until_round_5();
+  load(hand_over_after_backup());
   commit(Expire{sensors, true, {1}});
+  restore(checkpoint());
   taker.tell();
   EXPECT_EQ(ledger.leases().find(2)->seating->seats.find(4)->rounds.first, 5);
   EXPECT_EQ(ledger.leases().find(2)->seating->seats.find(5)->rounds.first, 4);
+}
+
+TEST_F(ForgottenHandover, ButARetirementAfterTheRestoreLeavesThemToTheSuccessor) {
+  RepeatBook book;
+  Round written_end = 0;
+  const auto keep_book = [&](const Command& command) {
+    book.apply(command, true, ledger);
+    for (const Repeat& repeat : book.finish_entry(ledger).written)
+      written_end = std::max(written_end, repeat.rounds.end);
+  };
+  on_commit = keep_book;
+  repeat_until_round_5();
+  on_commit = nullptr;
+  restore_on_same_disks(hand_over_after_backup());
+  on_commit = keep_book;
+  commit(Expire{sensors, true, {1}});
+  taker.tell();
+  EXPECT_EQ(ledger.leases().find(2)->seating->seats.find(4)->rounds.first, 4);
+  EXPECT_LE(written_end, 4);
+  EXPECT_EQ(book.previews()->occupied({0, no_round}, [](SeriesId) { return true; }), RoundSet({0, 4}));
 }
 
 TEST_F(ForgottenHandover, AGiverWhoseDiskHasForgottenItTooIsRetired) {

@@ -15,6 +15,12 @@ bool is_dormant(const Lease& lease, const Ledger& ledger) {
   return ledger.seats().may_revive(lease, ledger.seat_view());
 }
 
+// A revival prolongs the seats that the retirement has ended.
+Round end_of_dormant_repeats(const Lease& lease, SensorId sensor) {
+  const Round end = lease.seating->seats.find(sensor)->rounds.end;
+  return end >= lease.repeated_below ? no_round : end;
+}
+
 bool may_change(const Lease* lease, const Ledger& ledger) {
   return lease != nullptr && (lease->binds() || is_dormant(*lease, ledger));
 }
@@ -76,6 +82,12 @@ void RepeatBook::apply(const Command& command, const Ledger::Outcome& outcome, c
     if (std::get<bool>(outcome)) take(*supplement, ledger);
   } else {
     may_have_new_seats_ |= !std::holds_alternative<Partial>(command);
+  }
+  if (!std::holds_alternative<GatewayReport>(command)) return;
+  // A successor's report can end a dormant lease's seats before its repeats.
+  for (const auto& [token, seats] : seats_) {
+    const Lease* const lease = seats.empty() ? ledger.leases().find(token) : nullptr;
+    if (lease != nullptr) cut(edit(token), std::bind_front(end_of_dormant_repeats, std::cref(*lease)));
   }
 }
 
@@ -199,10 +211,8 @@ void RepeatBook::follow(const Lease& lease, const Ledger& ledger) {
   Seats& seats = seats_.at(lease.token);
   if (seats != lease.seating->seats) {
     seats = lease.seating->seats;
-    // A revival prolongs the seats that the retirement has ended.
     cut(open, [&](SensorId sensor) {
-      const Round end = seats.find(sensor)->rounds.end;
-      return sleeps && end >= lease.repeated_below ? no_round : end;
+      return sleeps ? end_of_dormant_repeats(lease, sensor) : seats.find(sensor)->rounds.end;
     });
   }
   if (sleeps) seats = {};

@@ -42,11 +42,15 @@ void SeatBook::recall_handovers(const SeatedLease& terms, const Handovers& hando
             ? giver->seating->rows_end != no_round
             : accounts_.at({giver->segment, giver->seating->journal}).heard_in > terms.order.history;
     if (has_own_word) continue;
+    // Its end may have settled repeats that it would have withdrawn.
+    const Round settled_below = giver->binds() || may_revive(*giver, view) ? 0 : giver->repeated_below;
     Seats seats;
     giver->seating->seats.for_each([&, &handed_over = sensors](SensorId id, Seat seat) {
       view.namesakes.for_all(id, [&](SensorId next_id) {
         const Seat* const next = handed_over.contains(next_id) ? terms.seats.find(next_id) : nullptr;
-        if (next != nullptr) seat.rounds.end = shorten_seat(*giver, id, seat, next->rounds.first);
+        if (next == nullptr) return;
+        const Round settled_end = repeated_.contains(id) ? settled_below : 0;
+        seat.rounds.end = shorten_seat(*giver, id, seat, std::max(next->rounds.first, settled_end));
       });
       seats.append(id, seat);
     });
@@ -56,8 +60,6 @@ void SeatBook::recall_handovers(const SeatedLease& terms, const Handovers& hando
 }
 
 Round SeatBook::shorten_seat(const Lease& giver, SensorId sensor, const Seat& seat, Round end) {
-  // Its retirement has settled repeats that it would have withdrawn.
-  if (!giver.binds() && repeated_.contains(sensor)) end = std::max(end, giver.repeated_below);
   end = std::clamp(end, seat.rounds.first, seat.rounds.end);
   if (const auto used = used_.find(sensor); used != used_.end() && !giver.binds())
     seat.taken.for_each_gap_in({end, seat.rounds.end}, [&](RoundRange empty) { used->second.remove(empty); });
