@@ -50,7 +50,7 @@ plant_bug(late_reading_keeps_new_scale gateway/admission/admission_edits.cpp
 # Restores.
 plant_bug(delivered_lease_not_replayed gateway/admission/seat_keeper.cpp
           "(history_ && terms.delivered_in != history_)" "false"
-          ${loss})
+          "${loss}|a journal that drops nothing reports a loss")
 plant_bug(delivered_rows_not_replayed gateway/admission/seat_keeper.cpp
           "std::min(logged.row, progress.answered.row)" "progress.answered.row"
           ${loss})
