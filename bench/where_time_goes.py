@@ -82,8 +82,10 @@ def measure(folder: Path, seconds: float) -> list[str]:
         if role != "leader":
             continue
         for thread in dict.fromkeys([Path(f"/proc/{leader}/task/{leader}"), *busiest[:4]]):
-            lines.append("  {}: {:.2f} computing, {:.2f} kernel, {:.2f} waiting, {:.2f} disk".format(
-                "loop" if thread.name == str(leader) else "thread", *shares[thread], on_disk.get(thread, 0)))
+            name = "loop" if thread.name == str(leader) else "thread"
+            computing, kernel, waiting = shares[thread]
+            lines.append(f"  {name}: {computing:.2f} computing, {kernel:.2f} kernel, {waiting:.2f} waiting, "
+                         f"{on_disk.get(thread, 0):.2f} disk")
     return lines
 
 

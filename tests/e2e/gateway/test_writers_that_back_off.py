@@ -96,3 +96,17 @@ def test_repeats_of_a_held_value_close_no_refused_round(cleanup: ExitStack, clus
     pause(5)
     await_ready(gateway)
     assert gateway.write(line) == 204
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a newer write of the sensor passes for the retry")
+def test_a_newer_write_does_not_end_the_wait(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(CAMPUS, "--replicas", 1)
+    gateway = host(cleanup, site, "first", "s", *FULL).ready()
+    fill_spool(site, gateway)
+    line = f"meter value=7 {now_ms()}"
+    refuse(gateway, line)
+    site.fault("start", "r-s")
+    await_ready(gateway)
+    wait_until(lambda: takes(gateway, "meter"), "a newer write")
+    pause(30)
+    assert gateway.write(line) == 204
