@@ -4,11 +4,11 @@ This is the main job at full size: the portfolio's million sensors, 12,043 relay
 that did nothing else. The load ran there too. *Before* is dd4331c2, and *after* is 0ef80f81, which has most of the fixes of 0.10.0. They ran in turns, three times each.
 A cell gives the median and then the worst run. Figures are measured unless they are marked *inferred*. No result was wrong, nothing was refused, and no run had an epoch.
 
-- **At full speed a round takes 36 ms, nine times the 4.1 ms that the links need.** The processors are the cause: the fullest link is 13% full, and the disk is nearly idle.
+- **At full speed a round takes 36 ms, nine times the 4.1 ms that the links need.** Threads wait for processors, while the fullest link is 13% full and hardly any thread waits for the disk.
 - **There is no long tail at full speed.** Half of the readings take 3.5 s, and the last takes 4.6 s.
 - **At one round a second, half of the readings are saved in 0.8 s and 90% in 1.2 s.** Most of that is the wait for the reading's row.
-- **The fixes cost no speed that these runs can show.** The median rate is 6% lower, but the ranges overlap: 27.6 to 29.8 rounds/s before, and 27.5 to 29.9 after.
-  Relays take 5% less at one round a second, in every run.
+- **The fixes may cost about 5% at full speed, which is not settled.** The median rate is 6% lower, but the ranges overlap: 27.6 to 29.8 rounds/s before, and 27.5 to 29.9 after.
+  On kestrel-floors it is 5% lower too. At one round a second relays take 5% less, and those ranges do not overlap.
 
 ## A round, beside the limit
 
@@ -96,6 +96,23 @@ No reading was traced, so the causes are *inferred* from the figures that are gi
 - **The slowest 1% are probably the benchmark's own doing.** In all six runs the mean wait was 0.7 to 0.9 s in each of the 19 seconds before the last, and 1.3 to 1.7 s in the last. That second holds
   3% of the readings, and they meet all that the slow loggers deliver at the stop. So the 99% and the last say little about a steady load, or about the two commits.
 
+## A smaller campus, with cores to spare
+
+This is kestrel-floors at full speed, with room values and links that the kernel enforces. Here *after* is the later 20ba828e. No result was wrong, and nothing was refused.
+
+| | before | after |
+| --- | --- | --- |
+| final rounds a second | 5,939, 5,594 | 5,658, 5,299 |
+| share of the bound of 3,915 | 152, 143% | 145, 135% |
+| use of the fullest link | 49, 49% | 47, 47% |
+| saved, ms: half; 99%; the last | 500, 532; 705, 721; 827, 836 | 524, 565; 696, 770; 786, 901 |
+| the leader's loop: computing; kernel; waiting for a core | 0.72, 0.72; 0.20, 0.21; 0.01, 0.02 | 0.72, 0.75; 0.20, 0.22; 0.01, 0.01 |
+| its busiest other thread, computing | 0.92, 0.94 | 0.86, 0.92 |
+| cores of relays; of replicas | 5.3, 5.4; 7.0, 7.1 | 5.0, 6.1; 6.9, 6.9 |
+
+Half of the machine is unused, and the links could carry about twice as much. The leader's loop runs for 92% of the time and one other thread nearly as long, so these two set the rate (*inferred*).
+*After* was slower in each of the three turns, by 5, 7 and 3%, though the ranges overlap.
+
 ## What to do next
 
 **Give the machines less to do.** They were busy. The tail is short, and neither links nor disks are waited for. Twice the limit is 122 rounds/s, which needs both of the first two steps (*inferred*).
@@ -106,7 +123,7 @@ No reading was traced, so the causes are *inferred* from the figures that are gi
 3. **At one round a second, cut the fixed cost of a round.** Relays spend 7.9 core-seconds on it, against 0.6 at full speed. An earlier trial found that seals are half of that.
 4. **Let the benchmark's load run on after the measured time at a fixed rate,** as it does at full speed, so that the stop sets neither the slowest 1% nor the wait until final.
 
-One machine overstates the first and the third, since real relays have a processor each. The second would remain.
+One machine overstates the first and the third, since real relays have a processor each. The second would remain, as kestrel-floors shows.
 
 ## The commands
 
@@ -115,9 +132,10 @@ scripts/build
 portfolio.py -o p.json
 GROVE=$PWD/build/grove bench/where_time_goes.py 20 p.json --values room --rate max
 GROVE=$PWD/build/grove bench/where_time_goes.py 30 p.json --portfolio calm --warm-up 65
+GROVE=$PWD/build/grove bench/where_time_goes.py 10 kestrel-floors.json --links kernel --values room --rate max
 ```
 
-Both commits ran under the script of 0ef80f81, which reads each thread's times from the kernel during 70% of the measured time. For all four quantiles, both were built with this added to `figures_of`
+Both commits ran under the script of 0ef80f81, which reads each thread's times from the kernel during 70% of the measured time. For the portfolio's four quantiles, both were built with this added to `figures_of`
 in `src/lab/check/figures.cpp`, and the script printed these fields, `coded_bound`, `epochs` and the figures by second:
 
 ```cpp
@@ -128,5 +146,5 @@ for (double q : {0.5, 0.9, 0.99, 1.0}) {
 }
 ```
 
-**The runs are shorter than the benchmark's rules ask.** They measured 20 and 30 s in place of 60, and the calm load warmed up for 65 s in place of 130. Waits were level in all but one run of dd4331c2 at full speed.
+**The runs are shorter than the benchmark's rules ask.** They measured 20, 30 and 10 s in place of 60, and the calm load warmed up for 65 s in place of 130. The portfolio's waits were level in all but one run of dd4331c2 at full speed.
 The portfolio's links were paced by the nodes, with no delay or loss, and the replicas had no cores of their own.
