@@ -34,7 +34,7 @@ Cells with_previews(Cells cells, const Previews& previews) {
 struct RandomGateway {
   void supplement(RepeatRig& rig) {
     const bool has_gap = random() % 10 == 0;
-    if (has_gap) said.erase(said.lower_bound({std::max(seal, repeated_below), 0}), said.end());
+    if (has_gap) said.erase(said.lower_bound({seal, 0}), said.end());
     std::vector<Repeat> repeats(random() % 4);
     for (Repeat& each : repeats) {
       const Round first = seal + random() % 15;

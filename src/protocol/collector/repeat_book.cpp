@@ -116,7 +116,8 @@ void RepeatBook::take(const Supplement& supplement, const Ledger& ledger) {
   if (supplement.repeats.empty() && !seats_.contains(supplement.token)) return;
   const Lease& lease = *ledger.leases().find(supplement.token);
   OfLease& open = edit(lease);
-  if (supplement.has_gap) cut(open, [&](SensorId) { return open.shown.end; });
+  // The gap may have had withdrawals, and readings that follow it may take their rounds.
+  if (supplement.has_gap) cut(open, [&](SensorId) { return open.shown.first; });
   for (const Repeat& repeat : supplement.repeats) {
     if (repeat.is_amendment()) {
       if (lease.seating->order <= last_converted_offer) amend_all(repeat, ledger);
