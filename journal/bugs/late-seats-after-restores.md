@@ -34,6 +34,12 @@ The fix before this one let seed 2000059410 deliver across a gap. The journal ha
 A gap withdrew only the repeats that were not yet shown. It now withdraws all that are not sealed. The person has accepted the loss of those rounds by then.
 `RepeatBook.EachRepeatCountsOnce…` demands that.
 
+## Rounds waited for ever for an offer that nobody fetched
+
+In seed 2000046146 of e0f855e8, a gateway lost one of its sensors while a restore withheld offers. It lacked no seat, so it stopped asking.
+The collector then made it an offer all the same, probably for a late copy of its last report, and rounds waited for that.
+A gateway now asks for as long as its running lease has a seat that has ended. The seed passes with that, but no scripted test pins it yet.
+
 ## Faults of the simulator
 
 - About one seed in 3,000 took minutes, because the contract explained all series of a round in one search. It now takes one row at a time, which is stricter too.
@@ -46,7 +52,6 @@ None of these loses a reading. All fail on e0f855e8, and are read from their sto
 
 | seed | what happens | likely cause |
 | --- | --- | --- |
-| 2000046146 | Rounds wait for an offer that a healthy gateway never adopts. | The gateway does not ask again. It had just lost a sensor during a restore's wait. |
 | 2000015968 | Rounds wait for a retired journal that reports late. Before the first fix above, this showed as a reopened row. | A binding sender has one of its lease's sensors, so the lease waits for ever. |
 | 2000014112 | `grove retire` refuses a lost gateway's segment, while sensors are unheard. | A serving gateway that once asked for that segment passes for the one that is meant. |
 | 24267 | A host refuses its spool as too old. | Its journal held no rounds, and the other member left before this one had caught up. |

@@ -170,9 +170,14 @@ Micros Uplink::ask_for_seats(Instant now) {
       return seats.is_undelivered(lease) &&
              (known == heard.leases.end() || known->second.state != LeaseStanding::State::open);
     };
+    // Rounds wait for an offer, and a late copy of an answered report can bring one about.
+    const auto is_due_successor = [](const SpooledLease& lease) {
+      return lease.rows_end() == no_round && !std::ranges::all_of(lease.seats(), &Seat::is_open);
+    };
     const bool has_news = heard.serial != account.serial || heard.lacks_seats_since != never ||
                           !heard.held.empty() || host_.polls_seats(now.steady) ||
-                          std::ranges::any_of(account.leases, is_unsettled);
+                          std::ranges::any_of(account.leases, is_unsettled) ||
+                          std::ranges::any_of(account.leases, is_due_successor);
     line_.stay_connected(has_news || host_.asks_through(segment_));
     if (!has_news) return never;
     if (now.steady < next_report_) return next_report_;
