@@ -48,7 +48,7 @@ A gateway now asks for as long as its running lease has a seat that has ended. T
 
 ## Open stalls
 
-None of these loses a reading. All fail on e0f855e8, and are read from their stories only.
+None of these loses a reading. All fail on 4b35613f, and are read from their stories only.
 
 | seed | what happens | likely cause |
 | --- | --- | --- |
@@ -57,3 +57,13 @@ None of these loses a reading. All fail on e0f855e8, and are read from their sto
 | 24267 | A host refuses its spool as too old. | Its journal held no rounds, and the other member left before this one had caught up. |
 | 2000007479, 2000034117 | Only spares are left of a journal whose retirement a restore has undone. | The simulator's operator does not run `grove retire` again. |
 | 2000033961 | The operator's retirements do not end. | It is not traced. |
+| 2000084189 | A sensor that has moved back to its first gateway gets no seat there. | It is not traced. |
+
+## Seeds that were run
+
+| code | seeds | failures |
+| --- | --- | --- |
+| e0f855e8 | 17,000 | One stall, and one seed that took minutes. |
+| with the first two fixes | 23,000 | The repeat in a successor's round, and two stalls. |
+| with the third | 50,000 | The repeat beside a reading, three stalls and the refused spool. |
+| 4b35613f | 31,000, of which 17,000 always restore | One stall, 2000084189. |
