@@ -56,6 +56,14 @@ std::optional<Campus> read_fetched(const fs::path& file) try {
   return std::nullopt;
 }
 
+// Such a campus must come with its bundle. Before that, it would only make the gateway's hosts shut each
+// other out, and intake would pause.
+bool replaces_own_key(const Campus& next, const Campus& own) {
+  return std::ranges::any_of(own_segments(own), [&](SegmentId id) {
+    return id < next.segments.size() && next.segments[id].key_generation > own.segments[id].key_generation;
+  });
+}
+
 }  // namespace
 
 CampusWatcher::CampusWatcher(Deployment deployment, const fs::path& spool_folder,
@@ -168,7 +176,7 @@ void CampusWatcher::take_offered() {
     joined = joined ? with_segments_of(*joined, *slice) : std::move(slice);
   }
   const std::shared_ptr<const Campus> own = joined ? gateway_.campus() : nullptr;
-  if (joined && joined->version > own->version)
+  if (joined && joined->version > own->version && !replaces_own_key(*joined, *own))
     follow_fetched(std::make_shared<const Campus>(cut(*joined, own.get())));
 }
 

@@ -105,7 +105,7 @@ std::string explain_wait(const Health& health) {
     if (health.sensors.stalled_for > 0) {
       return fmt::format(
           "Round {} is past its --lateness, but the gateway of {} has not sealed it: its broker is away, "
-          "a backlog is coming in, or its clock is slow.",
+          "a backlog is coming in, a writer that got a 503 has yet to retry, or its clock is slow.",
           round, names);
     }
     return fmt::format(
@@ -165,7 +165,7 @@ void list_unsealed(Health& health) {
     names.push_back(health.view.campus().segments[segment].name);
   health.problems.push_back(fmt::format(
       "Rounds will also wait for {} whose gateway has not sealed them: {}. Its broker is away, a backlog is "
-      "coming in, or its clock is slow.",
+      "coming in, a writer that got a 503 has yet to retry, or its clock is slow.",
       counted(names.size(), "segment"), some_of(names)));
 }
 

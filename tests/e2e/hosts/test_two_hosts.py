@@ -45,6 +45,17 @@ def final_values(site: Cluster) -> list[float]:
     return [row["mean"] for row in final_rows(site, 0, present(site) + 1)]
 
 
+def test_hosts_stay_together_until_new_keys_are_installed(cleanup: ExitStack, clusters: Clusters,
+                                                          machines: Machines) -> None:
+    site = start(clusters, machines, campus_with(*HTTP, "--lateness", 1))
+    first, _ = run_both(cleanup, site)
+    site.run("rotate", "--all-keys")
+    first.logged("keys have been replaced")
+    pause(2)  # The relays would bring the new campus within a tenth of that.
+    assert "the campus is now at version" not in first.log_file.read_text()
+    put(first, x=1)
+
+
 def test_the_relays_machine_has_what_a_lost_gateway_acknowledged(cleanup: ExitStack, clusters: Clusters,
                                                                  machines: Machines) -> None:
     site = start(clusters, machines, campus_with(*HTTP, "--lateness", 1))
