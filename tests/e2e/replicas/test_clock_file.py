@@ -17,5 +17,6 @@ def test_a_flipped_bit_in_the_clock_file_holds_no_round(clusters: Clusters) -> N
     site.fault("start", "collector-1")
     site.first_status()
     last = await_round(site, 5)
+    await_round(site, 5)  # The row has whole seconds, and must not be dated before that round.
     send_dated(site, "x")
     wait_until(lambda: final_below(site) >= last, "the round to be final", 5)
