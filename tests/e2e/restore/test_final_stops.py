@@ -4,12 +4,12 @@ import time
 from contextlib import ExitStack
 
 from clusters import Clusters
-from gateway_harness import free_port, now_ms
+from gateway_harness import final_below, free_port, now_ms
 from gateway_steps import serving
 from harness import wait_until
 from mqtt_steps import values
 from second_hosts import SECOND_COPY, host, takes
-from site_steps import campus_of, final_rows, pause, present, put
+from site_steps import campus_of, pause, present, put
 
 
 def test_what_a_retired_pair_acknowledges_without_an_uplink_counts(cleanup: ExitStack,
@@ -35,7 +35,9 @@ def test_what_a_retired_pair_acknowledges_without_an_uplink_counts(cleanup: Exit
         site.fault("start", node)
     wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
     put(other, y=1, z=1)
-    final_rows(site, 0, present(site) + 1)
+    last = present(site) + 1
+    # The writes that got 503 never come again, and a gateway keeps rounds open for those for 3 minutes.
+    wait_until(lambda: final_below(site) >= last, f"round {last} to be final", timeout_s=180 + 30)
     assert len(values(site, "x")) == acknowledged
 
 
