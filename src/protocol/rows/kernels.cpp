@@ -4,17 +4,11 @@
 #include <bit>
 #include <cstring>
 
+#include "base/vector_targets.h"
 #include "model/moments/bits.h"
 
 #ifndef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "protocol/rows/kernels.cpp"
-// The one-lane fallback that Highway picks for GCC 12 cannot view a vector as wider lanes.
-#define HWY_BROKEN_EMU128 0
-#ifdef __x86_64__
-#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_AVX3_DL)
-#else
-#define HWY_COMPILE_ONLY_STATIC
-#endif
 #endif
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
@@ -374,7 +368,7 @@ Cell add_rows(const Cell* cells, std::size_t width, std::size_t stride, std::spa
       hn::GetLane(hn::MaxOfLanes(u32, hn::Max(low_half<16>(pairs), hn::ShiftRight<16>(pairs)))));
 }
 
-constexpr RowKernels kernels_named(std::string_view instruction_set) {
+constexpr RowKernels kernels_named(const char* instruction_set) {
   return {instruction_set, narrow,  mark_present, predict, total_length, pack,
           spread,          measure, unpack,       restore, add_rows};
 }
@@ -386,22 +380,8 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace grove {
 
-// Highway's own dispatch is in libhwy.so, which spends 5 ms on measuring its timer whenever it is loaded.
 std::span<const RowKernels> supported_row_kernels() {
-  static const std::vector<RowKernels> supported = [] {
-    std::vector<RowKernels> kernels;
-#if HWY_TARGETS & HWY_AVX3
-    if (__builtin_cpu_supports("x86-64-v4")) kernels.push_back(N_AVX3::kernels_named("AVX512"));
-#endif
-#if HWY_TARGETS & HWY_AVX2
-    if (__builtin_cpu_supports("x86-64-v3")) kernels.push_back(N_AVX2::kernels_named("AVX2"));
-#endif
-#if HWY_TARGETS & HWY_SSE4
-    if (__builtin_cpu_supports("x86-64-v2")) kernels.push_back(N_SSE4::kernels_named("SSE4"));
-#endif
-    kernels.push_back(HWY_STATIC_DISPATCH(kernels_named)("baseline"));
-    return kernels;
-  }();
+  static const std::vector<RowKernels> supported = GROVE_FOR_SUPPORTED_TARGETS(kernels_named);
   return supported;
 }
 
