@@ -201,6 +201,8 @@ class Consensus final : public Machine, public ReplicatedLog {
     Micros acknowledged_at = 0;
     bool owes_acknowledgment = false;
     replica_message::Report leader_report;  // The newest that answers a probe and has a commit index.
+    // As a candidate in its pre-vote, which it has given up for a rival's.
+    bool has_yielded = false;
     // As a candidate whose pre-vote has passed.
     std::optional<replica_message::VoteRequest> vote_request;
     // As the leader.

@@ -76,6 +76,7 @@ void Consensus::campaign() {
   delay_election();
   if (is_behind_floor() || applier_->is_stuck() || !applier_->is_whole()) return;
   core_->on_synced(storage_.last().index);
+  tenure_.has_yielded = false;
   ask_for_votes(core_->campaign());
 }
 
@@ -93,6 +94,11 @@ void Consensus::handle(Member& from, const replica_message::VoteRequest& request
                        core_->grant(from.link.peer(), request);
   if (granted) {
     delay_election();
+    // Two whose pre-votes cross would both begin the term and vote for themselves. So the one with the
+    // shorter log, or else the higher number, gives up. It always hears the rival's request before the
+    // rival's grant.
+    tenure_.has_yielded |=
+        request.pre_vote && (storage_.last() < request.last || from.link.peer() < settings_.id);
   } else if (!has_leader && request.pre_vote && request.last < storage_.last()) {
     hasten_election();
   }
@@ -100,6 +106,7 @@ void Consensus::handle(Member& from, const replica_message::VoteRequest& request
 }
 
 void Consensus::handle(Member& from, const replica_message::Vote& vote) {
+  if (vote.pre_vote && tenure_.has_yielded) return;
   ask_for_votes(core_->on_vote(from.link.peer(), vote));
 }
 
