@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/history_id.h"
 #include "protocol/collector/credit_floor.h"
 #include "protocol/collector/credit_window.h"
 #include "protocol/collector/lag_memory.h"
@@ -23,6 +24,10 @@ class FlowControl {
     Micros own_lag = 0;
     Micros log_queue = 0;  // The standing one, which all sensors meet.
   };
+
+  explicit FlowControl(std::uint64_t term = 0) {
+    credit_.term = static_cast<std::uint32_t>(term - first_term_of(history_of(term)));
+  }
 
   void on_mark(LinkId link, const Mark& mark, Micros now) {
     reports_[{link, mark.tree}] = {mark.strain.value_or(Strain{}), now};

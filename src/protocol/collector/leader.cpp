@@ -18,6 +18,7 @@ Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
     : term_(term),
       around_(surroundings),
       feed_(term, around_.committed, around_.log, around_.host),
+      flow_(term),
       epochs_(term, around_.mesh, around_.plans, around_.host, flow_, *this),
       feedback_(around_.mesh),
       grace_(now),

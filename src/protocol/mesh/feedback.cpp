@@ -44,7 +44,7 @@ void Feedback::on_session_end(LinkId link) {
 Micros Feedback::send(const Credit& credit, Micros now) {
   Micros wake = never;
   for (auto& [link, owed] : links_) {
-    const bool has_news = owed.is_child && owed.told.serial != credit.serial;
+    const bool has_news = owed.is_child && credit.is_newer_than(owed.told);
     Channel* channel = mesh_.channel(link);
     if (channel == nullptr || (owed.ack.partials.empty() && !has_news)) continue;
     // Even a small change is told in the end: the child may have heard of a large one from elsewhere.

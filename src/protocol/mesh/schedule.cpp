@@ -10,8 +10,6 @@ namespace grove {
 
 namespace {
 
-constexpr TreeId max_first_tree = TreeId{1} << 30;
-
 std::vector<std::uint32_t> checked_turns(const Orders& orders) {
   const Tempo& tempo = orders.tempo;
   require_format(tempo.block_rounds > 0 && tempo.block_rounds <= max_partial_rounds &&

@@ -131,7 +131,7 @@ void Forwarder::answer(const Feedback::Origin& origin, const RoundSet& refused, 
 
 void Forwarder::on_credit(const Credit& credit) {
   require_format(credit.is_in_range(), "credit out of range");
-  if (credit.serial > credit_.serial) credit_ = credit;
+  if (credit.is_newer_than(credit_)) credit_ = credit;
   mesh_.set_campus_lag(credit_.lag());
 }
 

@@ -234,6 +234,10 @@ struct LinkReport {
   GROVE_FIELDS(node, down, slow_links, draining, twins, release)
 };
 
+// A tree's position in its plan, plus max_trees for each plan before that.
+using TreeId = std::uint32_t;
+inline constexpr TreeId max_first_tree = TreeId{1} << 30;
+
 struct LocalEcho {
   RoundSet unasked;  // They are below, and no members of the echo. Their last reports stand.
   RoundSet moved;    // Their orders and answers may have been lost.
@@ -249,8 +253,10 @@ struct Echo {
   RoundSet without_orders;
   RoundSet newly_ordered;  // Those whose orders are from the last epoch that gave any.
   std::vector<LinkReport> reports;
+  // Past the id of every tree that is known to a relay which has yet to get orders in this term.
+  TreeId old_trees_end = 0;
   Trailing<LocalEcho> local;  // If the survey is.
-  GROVE_FIELDS(epoch, members, without_orders, newly_ordered, reports, local)
+  GROVE_FIELDS(epoch, members, without_orders, newly_ordered, reports, old_trees_end, local)
 };
 
 // All that crossed the link and has no ack is in doubt, and partials are numbered from 0 again.
@@ -367,9 +373,6 @@ struct TreeRole {
   GROVE_FIELDS(turns, parent, children, height, hold_ms)
 };
 
-// A tree's position in its plan, plus max_trees for each plan before that.
-using TreeId = std::uint32_t;
-
 inline constexpr std::uint32_t min_window_rounds = 16;
 inline constexpr std::uint32_t max_window_rounds = 1 << 16;
 inline constexpr std::uint32_t max_window_ms = 600'000;
@@ -402,7 +405,12 @@ struct Credit {
   bool is_loaded = false;    // More is offered than the campus can carry.
   std::uint32_t lag_ms = 0;  // What waiting for processors adds to the way to the log.
   Framing framing;
+  // The leader's, counted from the start of its history. Each leader's serials begin at 1.
+  std::uint32_t term = 0;
 
+  bool is_newer_than(const Credit& other) const {
+    return std::pair(term, serial) > std::pair(other.term, other.serial);
+  }
   Round front() const { return floor + lead; }
   Round end() const { return floor + window; }
   Micros lag() const { return Micros{lag_ms} * millisecond; }
@@ -415,7 +423,7 @@ struct Credit {
            lag_ms <= max_window_ms && framing.stride > 0 && framing.linger_ms <= max_window_ms;
   }
   bool operator==(const Credit&) const = default;
-  GROVE_FIELDS(serial, floor, lead, window, is_loaded, lag_ms, framing)
+  GROVE_FIELDS(serial, floor, lead, window, is_loaded, lag_ms, framing, term)
 };
 
 // One relay's part of the plan. It is sent only when that part changes.
@@ -571,7 +579,9 @@ struct Inquiry {
   Ticket ticket;
   NodeId lost_parent = 0;
   std::vector<CoverRounds> items;
-  GROVE_FIELDS(ticket, lost_parent, items)
+  // They went straight to the leader of an earlier term, so none of them can still be on its way.
+  bool went_to_old_leader = false;
+  GROVE_FIELDS(ticket, lost_parent, items, went_to_old_leader)
 };
 
 struct Finding {
