@@ -150,7 +150,9 @@ def test_history_goes_file_by_file_with_no_deadline(clusters: Clusters) -> None:
         assert upload(site, "x", period) == {"saved"}
         await_round(site, 4)  # Longer than the grace.
         assert upload(site, "y", period) == {"saved"}
-    assert final_below(site) == hours[-1] - hours[0] + 1
+    end = hours[-1] - hours[0] + 1
+    wait_until(lambda: final_below(site) >= end, "the history to be final")
+    assert final_below(site) == end
     assert counted(site) == 2 * len(hours)
 
 
