@@ -782,6 +782,12 @@ components:
             waiting: {type: string, nullable: true, description: Why it does not serve yet.}
             commit_index: {type: integer}
             applied_index: {type: integer}
+            longest_turns_us:
+              type: array
+              items: {type: integer}
+              description: >-
+                The longest turn of the replica's event loop in each of the last 20 seconds, the present one first.
+                The replica takes no readings and sends no answers to relays during a turn.
             release: {type: string}
             disk:
               type: object

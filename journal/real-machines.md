@@ -108,7 +108,7 @@ replicas share 32 cores, so a wait there may be the scheduler's.
 
 ## Method
 
-Three runs of [`bench/gateway/wide`](../docs/dev/benchmarking.md#wide-links), each on 11 virtual machines at MTU 1500: three replicas, one for the cities' and cores'
+Three runs of [`bench/gateway/wide`](../docs/dev/benchmarking.md#many-machines-with-real-gateways), each on 11 virtual machines at MTU 1500: three replicas, one for the cities' and cores'
 relays, one for the loggers, and two for each of three regions. A region's round trip to the centre was 12, 120 or 600 ms, and it lost 0.1, 1 or 2% of packets
 each way. Every site had a real gateway on both machines of its region, with a lateness of 150 s, and all its relays on one of them. The nodes paced their links.
 

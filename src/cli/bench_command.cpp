@@ -111,7 +111,7 @@ void add_portfolio_option(CLI::App& command, bench::BenchOptions& options) {
       .add_option_function<std::string>(
           "--portfolio", set,
           "Room values from each segment's x-loggers, at the campus's own rate. "
-          "troubled also takes sites away and kills the leader")
+          "troubled also takes sites away, kills the leader and gateways, and applies edits")
       ->check(CLI::IsMember({"calm", "troubled"}))
       ->excludes("--late", "--untidy", "--source-per-sensor");
 }
@@ -130,6 +130,10 @@ void add_bench(CLI::App& grove) {
       ->check(CLI::IsMember({"paced", "kernel"}));
   command.add_option("--replicas", options.replicas, "Of the collector (default 3)")
       ->check(CLI::IsMember(replica_counts));
+  command.add_option("--replica-cores", options.replica_cores,
+                     "Give the replicas this many cores of their own, and everything else the others");
+  command.add_flag("--wide-links", options.has_wide_links,
+                   "Give each link the round trip and the loss of its x-rtt-ms and x-loss");
   command.add_flag("--relays-singly", options.starts_relays_singly,
                    "Start each relay by itself, as the package does, and not all from one process");
   command.add_option("--faults", options.faults, "A schedule file, or a number to seed a random schedule");
@@ -144,10 +148,9 @@ void add_bench(CLI::App& grove) {
   const bool& json = add_json_flag(command);
   command.footer(
       "A schedule has lines such as `5 kill <leader> for 3`: seconds after the warm-up, the words of\n"
-      "`grove fault` or crash-source, twin-source, ahead-source or watch, and how long it lasts. A name may "
-      "be\n"
-      "<busiest-relay>, <relay>, <tenth-of-relays>, <building>, <link>, <segment>, <leader>, <follower>\n"
-      "or <replicas>.\n\n"
+      "`grove fault` or crash-source, twin-source, ahead-source, edit or watch, and how long it lasts.\n"
+      "A name may be <busiest-relay>, <relay>, <tenth-of-relays>, <building>, <link>, <segment>,\n"
+      "<twentieth-of-gateways>, <leader>, <follower> or <replicas>.\n\n"
       "Examples:\n"
       "  grove bench campus.json --rate max --seconds 60 --links kernel\n"
       "  grove bench portfolio.json --portfolio troubled --seconds 1800\n"

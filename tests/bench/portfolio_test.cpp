@@ -105,10 +105,23 @@ TEST(TroubledLoad, FitsAnyLengthAndFewSites) {
       EXPECT_EQ(outage.sites.size(), 1);
       EXPECT_TRUE(outage.from < outage.until && outage.until <= measured);
     }
-    const ScheduledFault death = leaders_death(measured);
-    EXPECT_TRUE(outages[1].until < death.at && death.at + death.lasts.value() < measured);
+    const FaultSchedule faults = troubled_faults(measured);
+    EXPECT_TRUE(std::ranges::is_sorted(faults, {}, &ScheduledFault::at));
+    for (const ScheduledFault& fault : faults) EXPECT_LT(fault.at + fault.lasts.value_or(0), measured);
+    EXPECT_TRUE(std::ranges::any_of(faults, [&](const ScheduledFault& fault) {
+      return fault.fault.a == target::leader && fault.at > outages[1].until;
+    }));
   }
   EXPECT_THROW(draw_outages(3, {}), UserError);
+}
+
+TEST(TroubledLoad, HasThreeElectionsOneLossOfGatewaysAndFifteenEditsInHalfAnHour) {
+  std::map<std::string, int> counts;
+  for (const ScheduledFault& fault : troubled_faults(1800 * second))
+    ++counts[to_string(fault.fault, fault.source_fault)];
+  EXPECT_EQ(counts,
+            (std::map<std::string, int>{
+                {"kill <leader>", 3}, {"crash-source <twentieth-of-gateways>", 1}, {"edit <segment>", 15}}));
 }
 
 TEST(SamplePicker, SpreadsItsBudgetOverAnHourOfOpenRounds) {

@@ -10,8 +10,35 @@
 #include <random>
 #include <thread>
 
+#include "io/net/turn_times.h"
+
 namespace grove {
 namespace {
+
+TEST(TurnTimes, KeepsTheLongestOfEachSecondUntilItIsTooOld) {
+  TurnTimes times;
+  times.note(100 * second, 100 * second + 7);
+  times.note(100 * second + 10, 100 * second + 13);
+  times.note(101 * second, 102 * second + 5);
+  std::vector<Micros> expected(TurnTimes::seconds_kept);
+  expected[1] = second + 5;
+  expected[3] = 7;
+  EXPECT_EQ(times.longest_by_second(103 * second), expected);
+
+  times.note(120 * second, 120 * second + 2);
+  expected.assign(TurnTimes::seconds_kept, 0);
+  expected[2] = 2;
+  EXPECT_EQ(times.longest_by_second(122 * second), expected);
+}
+
+TEST(EventLoop, TimesTheWorkOfATurn) {
+  EventLoop loop;
+  TurnTimes times;
+  loop.time_turns(times);
+  loop.post([] { std::this_thread::sleep_for(std::chrono::milliseconds(5)); });
+  loop.run_once(never);
+  EXPECT_GE(std::ranges::max(times.longest_by_second(EventLoop::now())), 5 * millisecond);
+}
 
 TEST(EventLoop, FiresMovedAndCancelledTimersInOrder) {
   EventLoop loop;

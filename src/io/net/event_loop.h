@@ -15,6 +15,8 @@
 
 namespace grove {
 
+class TurnTimes;
+
 // One thread's sockets and timers. Each turn delivers every ready event, then fires the due timers.
 // It must outlive its timers and transports. An exception from a callback comes out of run().
 class EventLoop {
@@ -51,6 +53,8 @@ class EventLoop {
   // The next turn begins only once this descriptor is readable, a timer is due, or `until` has come. Events
   // that come meanwhile then share one wake-up.
   void doze(int descriptor, Micros until) { doze_ = {descriptor, until}; }
+  // Notes the length of every further turn there, without the wait before it. Keeps the reference.
+  void time_turns(TurnTimes& times) { turn_times_ = &times; }
 
  private:
   friend class Timer;
@@ -75,6 +79,7 @@ class EventLoop {
   std::vector<epoll_event> events_;
   TimerQueue timers_;
   Doze doze_;
+  TurnTimes* turn_times_ = nullptr;
   std::map<int, std::function<void()>> signal_handlers_;
   std::atomic<bool> stopping_ = false;
   std::mutex posted_mutex_;

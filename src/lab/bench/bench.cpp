@@ -8,7 +8,9 @@
 #include "lab/bench/efficiency.h"
 #include "lab/bench/fault_runner.h"
 #include "lab/bench/interrupt.h"
+#include "lab/bench/long_links.h"
 #include "lab/bench/outage_runner.h"
+#include "lab/cluster/cores.h"
 #include "lab/cluster/process.h"
 
 namespace grove::bench {
@@ -54,7 +56,7 @@ FaultSchedule schedule_of(const BenchOptions& options, const load::LoadOptions& 
     if (!options.faults.empty())
       throw UserError("the troubled load has its own faults, and takes no --faults");
     if (load.rounds_per_s == 0) throw UserError("the troubled load needs a fixed --rate");
-    return {leaders_death(load.measured)};
+    return troubled_faults(load.measured);
   }
   if (options.faults.empty()) return {};
   const bool is_seed =
@@ -89,6 +91,7 @@ struct Script {
   FaultSchedule faults;
   std::vector<Site> sites;
   std::vector<Outage> outages;
+  std::vector<lab::LongLink> wide_links;
 };
 
 Script script_of(const BenchOptions& options) {
@@ -109,6 +112,12 @@ Script script_of(const BenchOptions& options) {
       load.own_loggers = std::move(portfolio.loggers);
     }
   }
+  if (options.has_wide_links) {
+    script.wide_links = read_long_links(campus, text);
+    if (script.wide_links.empty())
+      throw UserError(R"(--wide-links needs links that have "x-rtt-ms" or "x-loss")");
+    load.round_trips = round_trips_of_segments(campus, script.wide_links);
+  }
   script.faults = schedule_of(options, load);
   if (options.portfolio == PortfolioLoad::troubled) script.outages = draw_outages(script.sites.size(), load);
   return script;
@@ -117,8 +126,14 @@ Script script_of(const BenchOptions& options) {
 }  // namespace
 
 check::Figures run_bench(const BenchOptions& options) {
-  const auto [bound, run_options, schedule, sites, outage_plan] = script_of(options);
+  const auto [bound, run_options, schedule, sites, outage_plan, wide_links] = script_of(options);
   const load::LoadOptions& load = run_options.load;
+  const std::vector<unsigned> cores = lab::allowed_cores();
+  if (options.replica_cores >= cores.size()) {
+    throw UserError(
+        fmt::format("--replica-cores must leave a core for the rest, and there are only {}", cores.size()));
+  }
+  const lab::OnCores the_rest({cores.begin() + options.replica_cores, cores.end()});
 
   catch_interrupts();
   const Scratch scratch(options.keep_dir);
@@ -131,7 +146,9 @@ check::Figures run_bench(const BenchOptions& options) {
                                .replicas = options.replicas,
                                .links = load.kernel_links ? lab::Links::kernel : lab::Links::paced,
                                .starts_relays_singly = options.starts_relays_singly,
-                               .interrupted = interrupted});
+                               .interrupted = interrupted,
+                               .replica_cores = {cores.begin(), cores.begin() + options.replica_cores},
+                               .wide_links = wide_links});
   Run run(lab, lab.local_segments(), run_options);
   FaultRunner faults(lab, run.load(), schedule, std::hash<std::string>()(options.faults),
                      run_options.shows_progress);
@@ -152,6 +169,7 @@ check::Figures run_bench(const BenchOptions& options) {
   figures["relays_started"] =
       options.starts_relays_singly || !lab::can_start_relays_together() ? "singly" : "together";
   figures["links"] = load.kernel_links ? "kernel" : "paced";
+  if (options.replica_cores > 0) figures["replica_cores"] = options.replica_cores;
   if (!schedule.empty()) figures["faults"] = faults.figures(history);
   if (!sites.empty()) figures["sites"] = sites.size();
   if (!outage_plan.empty()) figures["outages"] = outages.figures();

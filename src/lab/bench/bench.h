@@ -18,6 +18,8 @@ struct BenchOptions {
   bool keeps_campus_rate = false;  // A round for each "round_ms", in place of `rate`.
   RunOptions run;                  // Its load's rate comes from `rate`.
   unsigned replicas = 3;
+  unsigned replica_cores = 0;  // If any, nothing else runs on them.
+  bool has_wide_links = false;
   bool starts_relays_singly = false;
   std::string faults;  // A schedule file, or the seed of a random schedule, or empty.
   Micros mean_fault_gap = 4 * second;

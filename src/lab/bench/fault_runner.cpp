@@ -29,6 +29,7 @@ FaultRunner::FaultRunner(lab::Lab& lab, load::Load& load, FaultSchedule schedule
       schedule_(std::move(schedule)),
       shows_progress_(shows_progress),
       targets_(lab.campus(), lab.nodes(), seed),
+      editor_(lab.deployment()),
       client_(api_addresses(lab.deployment()), status_patience) {
   if (schedule_.empty()) return;
   view_.plan.home.assign(lab.campus().segments.size(), no_node);
@@ -90,6 +91,7 @@ void FaultRunner::strike(const ScheduledFault& scheduled) {
   for (const SegmentId segment : segments) strike.sensors += lab_.campus().segments[segment].sensors.size();
   strike.number = load_.announce_fault(std::vector(segments.begin(), segments.end()), scheduled.source_fault,
                                        scheduled.lasts);
+  if (scheduled.source_fault == SourceFault::edit) strike.edit = editor_.add_segment_beside(faults.front().a);
   strikes_.push_back(strike);
   if (shows_progress_) fmt::print(stderr, "{:4} s fault: {}\n", strike.at / second, strike.description);
   if (scheduled.source_fault != SourceFault::none) return;
@@ -135,6 +137,9 @@ void FaultRunner::undo_until(Micros time) {
 void FaultRunner::undo_all() {
   if (status_.valid()) strike(schedule_[next_++]);
   undo_until(never);
+  for (const Strike& strike : strikes_) {
+    if (strike.edit.valid()) strike.edit.wait();
+  }
 }
 
 check::Figures FaultRunner::figures(const check::History& history) const {
@@ -144,6 +149,11 @@ check::Figures FaultRunner::figures(const check::History& history) const {
         list.emplace_back(check::Figures{{"at_s", in_seconds(strike.at - history.load.terms.warm_up)},
                                          {"fault", strike.description},
                                          {"sensors", strike.sensors}});
+    try {
+      if (strike.edit.valid()) figures["applied_s"] = in_seconds(strike.edit.get());
+    } catch (const UserError& error) {
+      figures["not_applied"] = error.what();
+    }
     const auto waits = history.load.fault_waits.find(strike.number);
     if (waits == history.load.fault_waits.end()) continue;
     figures["saved_p99_ms"] = check::wait_ms(waits->second, 0.99);

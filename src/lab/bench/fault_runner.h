@@ -3,6 +3,7 @@
 #include <future>
 #include <map>
 
+#include "lab/bench/campus_editor.h"
 #include "lab/bench/fault_targets.h"
 #include "lab/check/figures.h"
 #include "lab/load/load.h"
@@ -29,6 +30,7 @@ class FaultRunner {
     Micros at = 0;
     std::uint32_t number = 0;  // In LoadRecord::fault_waits.
     std::uint64_t sensors = 0;
+    std::shared_future<Micros> edit;  // If it is one.
   };
 
   void ask_for_status();
@@ -43,6 +45,7 @@ class FaultRunner {
   const FaultSchedule schedule_;
   const bool shows_progress_;
   FaultTargets targets_;
+  CampusEditor editor_;
   ApiClient client_;
   std::future<nlohmann::json> status_;
   ClusterView view_;

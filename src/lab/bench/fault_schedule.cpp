@@ -16,8 +16,8 @@ namespace {
 using Kind = lab::Fault::Kind;
 
 // By SourceFault.
-constexpr std::array<std::string_view, 5> source_fault_words{"", "crash-source", "twin-source",
-                                                             "ahead-source", "watch"};
+constexpr std::array<std::string_view, 6> source_fault_words{
+    "", "crash-source", "twin-source", "ahead-source", "watch", "edit"};
 constexpr Micros shortest_drawn = 200 * millisecond;
 constexpr Micros longest_drawn = 4 * second;
 // Grove survives the loss of one replica's disk at a time, so a replica gets time to catch up.

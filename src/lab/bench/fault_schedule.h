@@ -21,6 +21,7 @@ inline constexpr std::string_view tenth_of_relays = "<tenth-of-relays>";
 inline constexpr std::string_view building = "<building>";
 inline constexpr std::string_view link = "<link>";
 inline constexpr std::string_view segment = "<segment>";
+inline constexpr std::string_view twentieth_of_gateways = "<twentieth-of-gateways>";
 }  // namespace target
 
 using SourceFault = load::FaultNotice::SourceFault;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "lab/load/lane.h"
 #include "model/campus/lookup.h"
@@ -77,6 +78,7 @@ std::vector<std::string> FaultTargets::names_for(const std::string& target, cons
   if (target == target::tenth_of_relays) return pick(relays_, (relays_.size() + 9) / 10, struck);
   if (target == target::segment) return pick(segments_, 1, struck);
   if (target == target::building) return relays_of_a_building();
+  if (target == target::twentieth_of_gateways) return segments_of_some_buildings(20);
   throw UserError(fmt::format("{} is not a target of faults: `grove bench --help` lists them", target));
 }
 
@@ -97,6 +99,20 @@ std::vector<std::string> FaultTargets::relays_of_a_building() {
     homes.insert(campus_.nodes[campus_.segments[segment].relays.front()].name);
   }
   return {homes.begin(), homes.end()};
+}
+
+std::vector<std::string> FaultTargets::segments_of_some_buildings(std::size_t one_in) {
+  std::map<std::string, std::vector<std::string>> by_building;
+  for (SegmentId id = 0; id < campus_.segments.size(); ++id) {
+    if (!campus_.segments[id].sensors.empty())
+      by_building[load::building_of(campus_, id)].push_back(campus_.segments[id].name);
+  }
+  const auto buildings = std::views::keys(by_building);
+  std::vector<std::string> segments;
+  for (const std::string& building :
+       pick({buildings.begin(), buildings.end()}, (by_building.size() + one_in - 1) / one_in, {}))
+    std::ranges::copy(by_building[building], std::back_inserter(segments));
+  return segments;
 }
 
 void FaultTargets::require_known(const std::string& name) const {

@@ -35,6 +35,7 @@ class FaultTargets {
   std::vector<std::string> pick(std::vector<std::string> names, std::size_t count,
                                 const std::set<std::string>& struck);
   std::vector<std::string> relays_of_a_building();
+  std::vector<std::string> segments_of_some_buildings(std::size_t one_in);
   void require_known(const std::string& name) const;
 
   const Campus& campus_;

@@ -123,11 +123,20 @@ void ResultsWatcher::LeadersCount::note(unsigned replica, std::uint64_t count) {
   if (!is_first_status) total += count >= before ? count - before : count;
 }
 
+// The status dates turns by whole seconds, so those of about a second around the measured time may count.
+void ResultsWatcher::note_turns(std::span<const Micros> longest_by_second, Micros time) {
+  for (const Micros longest : longest_by_second) {
+    if (terms_.measures(time)) longest_turn_ = std::max(longest_turn_, longest);
+    time -= second;
+  }
+}
+
 void ResultsWatcher::poll_status(ApiClient& client) {
   const Micros left = terms_.warm_up + terms_.measured - (EventLoop::now() - start_);
   const nlohmann::json status = client.status(left > 0 && left < sizes_wanted_for);
   if (status.contains("rounds") && status["replica"]["role"] == "leader") {
     if (status.contains("map")) coded_sizes_ = {status["map"]["record_bits"], status["map"]["reading_bits"]};
+    note_turns(status["replica"]["longest_turns_us"].get<std::vector<Micros>>(), EventLoop::now() - start_);
     epochs_.note(status["replica"]["number"], status["plan"]["epochs_started"]);
     restarts_.note(status["replica"]["number"], status["plan"]["restarts"]);
 
@@ -183,6 +192,7 @@ std::vector<check::FinalsRecord> ResultsWatcher::finish(Micros patience) {
   std::vector<check::FinalsRecord> passes = {live_.record()};
   passes.front().epochs = epochs_.total;
   passes.front().restarts = restarts_.total;
+  passes.front().longest_turn = longest_turn_;
   passes.front().coded_sizes = coded_sizes_;
   passes.front().problems += problems_;
   passes.front().problems += samples_.record().problems;

@@ -52,6 +52,7 @@ class ResultsWatcher {
   void follow_notices(ApiClient& client);
   void follow_rounds(ApiClient& client);
   void poll_status(ApiClient& client);
+  void note_turns(std::span<const Micros> longest_by_second, Micros time);
   void sample_provisional(ApiClient& client, RoundRange rounds);
   Micros time_of_finality(Round round);
   // Of at least `count` series. It asks the collector about those that an edit has added.
@@ -81,6 +82,7 @@ class ResultsWatcher {
   check::FinalsObserver samples_;
   LeadersCount epochs_;
   LeadersCount restarts_;
+  Micros longest_turn_ = 0;
   check::CodedSizes coded_sizes_;
 
   std::vector<std::jthread> threads_;

@@ -21,7 +21,7 @@ struct Outage {
 // Drawn from the load's seed, and fitted to its length. Throws UserError if there are too few sites.
 std::vector<Outage> draw_outages(std::size_t site_count, const load::LoadOptions& load);
 
-// It comes after the storm.
-ScheduledFault leaders_death(Micros measured);
+// The deaths of leaders and gateways, and the edits.
+FaultSchedule troubled_faults(Micros measured);
 
 }  // namespace grove::bench

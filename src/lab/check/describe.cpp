@@ -42,6 +42,7 @@ void describe_cluster(const Figures& figures, Text& text) {
             figures["cores"]);
   text.line("a reading", "{relays} ns in relays, {replicas} in replicas, {load} in the load",
             figures["cpu_ns_per_reading"]);
+  text.line("leader", "the longest turn of its loop took {leader_longest_turn_ms} ms", figures);
   text.line("hosts", "{hosts}; the busiest used {busiest_host_cpu_share} of its cores", figures);
   text.line("repairs", "{epochs} epochs started during the run, of which {restarts} restarted every relay",
             figures);
@@ -63,6 +64,7 @@ void describe_cluster(const Figures& figures, Text& text) {
                                                "sensors, rate back after {rate_back_s} s"
                                              : "{at_s} s: {fault}",
               fault);
+    if (fault.contains("not_applied")) text.line("", "the edit failed: {not_applied}", fault);
   }
   for (const Figures& outage : figures.value("outages", Figures::array())) {
     text.line("outage",
@@ -91,6 +93,9 @@ std::string describe(const Figures& figures) {
             "mean {saved_mean_ms} ms, p50 {saved_p50_ms} ms, p99 {saved_p99_ms} ms, max {saved_max_ms} ms; "
             "{waits_level}",
             figures);
+  const Figures by_round_trip = figures.value("saved_p99_ms_by_rtt", Figures::object());
+  for (const auto& [round_trip, wait] : by_round_trip.items())
+    text.line("", "p99 {wait} ms at a round trip of " + round_trip + " ms", {{"wait", wait}});
   if (figures.contains("late_saved_p99_ms"))
     text.line("late sensors", "p99 {late_saved_p99_ms} ms to saved", figures);
   if (figures.contains("offer_delay_p99_ms"))

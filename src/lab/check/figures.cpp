@@ -196,6 +196,8 @@ Figures figures_of(const History& history, double bound) {
                      {"final_p99_ms", wait_ms(to_final, 0.99)}};
   if (terms.late_share > 0) figures["late_saved_p99_ms"] = wait_ms(load.late_waits, 0.99);
   if (terms.rounds_per_s > 0) figures["offer_delay_p99_ms"] = wait_ms(load.offer_delays, 0.99);
+  for (const auto& [round_trip, waits] : load.waits_by_round_trip_ms)
+    figures["saved_p99_ms_by_rtt"][std::to_string(round_trip)] = wait_ms(waits, 0.99);
   add_exposure(load, figures);
   add_refusals(load, figures);
   figures.update({{"wrong", problems.count},
@@ -206,6 +208,7 @@ Figures figures_of(const History& history, double bound) {
                   {"provisional_rounds_checked", history.passes.back().provisional_rounds},
                   {"epochs", history.passes.front().epochs},
                   {"restarts", history.passes.front().restarts},
+                  {"leader_longest_turn_ms", in_ms(history.passes.front().longest_turn)},
                   {"fairness", fairness_of(load)},
                   {"rate", terms.rounds_per_s > 0 ? Figures(rounded(terms.rounds_per_s)) : Figures("max")},
                   {"values", value_names.at(static_cast<std::size_t>(terms.values))},

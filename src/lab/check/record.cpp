@@ -52,6 +52,8 @@ LoadRecord& LoadRecord::operator+=(LoadRecord other) {
   on_time_waits += other.on_time_waits;
   late_waits += other.late_waits;
   offer_delays += other.offer_delays;
+  for (const auto& [round_trip, waits] : other.waits_by_round_trip_ms)
+    waits_by_round_trip_ms[round_trip] += waits;
   for (const auto& [fault, waits] : other.fault_waits) fault_waits[fault] += waits;
   for (const auto& [fault, catch_up] : other.catch_ups) catch_ups[fault] += catch_up;
   calm_waits += other.calm_waits;

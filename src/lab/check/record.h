@@ -124,6 +124,7 @@ struct LoadRecord {
   WaitHistogram on_time_waits;               // To `saved`, of readings due in the measured time.
   WaitHistogram late_waits;                  // Of late sensors, and of the backlogs of sites that were away.
   WaitHistogram offer_delays;                // The part of those waits that the load itself caused.
+  std::map<std::uint64_t, WaitHistogram> waits_by_round_trip_ms;  // The on-time ones, on wide links.
   std::map<std::uint32_t, WaitHistogram> fault_waits;
   std::map<std::uint32_t, CatchUp> catch_ups;  // By fault.
   WaitHistogram calm_waits;                    // Those of on_time_waits that ended before any fault.
@@ -137,8 +138,8 @@ struct LoadRecord {
   // Throws UserError for a record of another run.
   LoadRecord& operator+=(LoadRecord other);
   GROVE_FIELDS(terms, sensors, readings_per_round, connections, end_round, saved, refused, contested,
-               on_time_waits, late_waits, offer_delays, fault_waits, catch_ups, calm_waits, victims_resent,
-               bystanders, seconds, buildings, usage, problems)
+               on_time_waits, late_waits, offer_delays, waits_by_round_trip_ms, fault_waits, catch_ups,
+               calm_waits, victims_resent, bystanders, seconds, buildings, usage, problems)
 };
 
 struct FinalsTick {
@@ -165,10 +166,11 @@ struct FinalsRecord {
   std::uint64_t provisional_rounds = 0;
   std::uint64_t epochs = 0;    // Started during the run.
   std::uint64_t restarts = 0;  // Those in which every relay dropped what it held.
+  Micros longest_turn = 0;     // Of the leader's event loop, in the measured time.
   CodedSizes coded_sizes;
   Problems problems;
-  GROVE_FIELDS(terms, reader, end_round, finals, ticks, provisional_rounds, epochs, restarts, coded_sizes,
-               problems)
+  GROVE_FIELDS(terms, reader, end_round, finals, ticks, provisional_rounds, epochs, restarts, longest_turn,
+               coded_sizes, problems)
 };
 
 using Record = std::variant<LoadRecord, FinalsRecord>;

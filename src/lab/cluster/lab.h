@@ -17,6 +17,14 @@ namespace grove::lab {
 
 enum class Links : std::uint8_t { paced, kernel };
 
+// A link between two nodes of the campus that is to act as a long and lossy one.
+struct LongLink {
+  NodeId a = no_node;
+  NodeId b = no_node;
+  Micros round_trip = 0;
+  double loss = 0;  // The share of packets that are lost, each way.
+};
+
 // What is left out keeps its value from the last start, or takes its default.
 struct UpOptions {
   std::filesystem::path campus_file;
@@ -30,6 +38,8 @@ struct UpOptions {
   Micros ready_timeout = 120 * second;  // 0 returns as soon as the processes are started.
   bool starts_relays_singly = false;    // As the package does. Together they share memory.
   std::function<bool()> interrupted;    // Polled. If it says yes, all that was started is stopped.
+  std::vector<unsigned> replica_cores;  // If any, the replicas that this object starts run only on these.
+  std::vector<LongLink> wide_links;
 };
 
 struct NodeProcess {

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "io/deploy/json_file.h"
+#include "lab/cluster/cores.h"
 
 namespace grove::lab {
 namespace {
@@ -76,6 +77,7 @@ NodeFiles Lab::State::prepare_files(const NodeProcess& node) const {
 }
 
 void Lab::State::launch(NodeProcess& node) const {
+  const OnCores placed(node.peer.role == Peer::Role::replica ? replica_cores : std::vector<unsigned>());
   node.pid = start_node(node.peer.role, prepare_files(node)).pid;
 }
 

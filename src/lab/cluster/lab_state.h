@@ -37,6 +37,7 @@ struct Lab::State {
 
   Layout layout;
   std::vector<NodeProcess> nodes;
+  std::vector<unsigned> replica_cores;  // As in UpOptions.
 };
 
 }  // namespace grove::lab

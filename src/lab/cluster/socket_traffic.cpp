@@ -1,5 +1,6 @@
 #include "lab/cluster/socket_traffic.h"
 
+#include <ranges>
 #include <sstream>
 #include <unordered_map>
 
@@ -59,16 +60,27 @@ std::vector<Traffic> socket_traffic(const Layout& layout, const std::vector<Node
     const auto other = sockets.find(socket.remote + ' ' + socket.local);
     if (other != sockets.end()) sent[{owner(socket), owner(other->second)}] += socket.bytes;
   }
+  // All sources are in a few processes, so a relay's home segments split its sources' bytes by their sensors.
+  std::map<std::string, double> share_of_segment;
+  std::map<NodeId, double> sensors_at_home;
+  const auto has_sensors = [](const Segment& segment) { return !segment.sensors.empty(); };
+  for (const Segment& segment : topology.campus().segments | std::views::filter(has_sensors))
+    sensors_at_home[segment.relays.front()] += segment.sensors.size();
+  for (const Segment& segment : topology.campus().segments | std::views::filter(has_sensors))
+    share_of_segment[segment.name] = segment.sensors.size() / sensors_at_home[segment.relays.front()];
+
   std::vector<Traffic> traffic;
   for (const Wire& wire : topology.wires()) {
     const Member& far = topology.member(wire.listeners[0]);
     if (wire.mbps == 0 || !layout.dials_here(wire) || !layout.has(far)) continue;
     const bool segment = wire.dialler.role == Peer::Role::source;
     const NodeId near = segment ? no_node : topology.member(wire.dialler).node;
-    traffic.push_back(
-        {wire.dialler.name, wire.far_name, segment, wire.mbps, std::exchange(sent[{near, far.node}], 0)});
-    traffic.push_back(
-        {wire.far_name, wire.dialler.name, segment, wire.mbps, std::exchange(sent[{far.node, near}], 0)});
+    const double share = segment ? share_of_segment[wire.dialler.name] : 1;
+    const auto bytes = [&](NodeId from, NodeId to) {
+      return static_cast<std::uint64_t>(share * static_cast<double>(sent[{from, to}]));
+    };
+    traffic.push_back({wire.dialler.name, wire.far_name, segment, wire.mbps, bytes(near, far.node)});
+    traffic.push_back({wire.far_name, wire.dialler.name, segment, wire.mbps, bytes(far.node, near)});
   }
   return traffic;
 }

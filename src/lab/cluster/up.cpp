@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "admin/provision/campus_input.h"
+#include "io/deploy/wide_paths_file.h"
 #include "io/storage/disk_log.h"
 #include "io/storage/one_history.h"
 #include "lab/cluster/kernel_links.h"
@@ -134,6 +135,7 @@ class Lab::Starter {
     }
     admin::issue_keys(state_.deployment(), layout.topology());
     admin::write_all_settings(state_.deployment(), layout.topology(), layout);
+    widen_links();
     state_.write_roster();
     write_choices(state_.deployment(), layout.choices());
     // Replicas come last, so that the leader's first survey finds the relays there.
@@ -169,6 +171,22 @@ class Lab::Starter {
   }
 
  private:
+  void widen_links() const {
+    const Topology& topology = state_.layout.topology();
+    std::multimap<NodeId, Peer> peers;  // The collector is several.
+    for (const Member& member : topology.members()) peers.emplace(member.node, member.peer);
+    std::map<NodeId, WidePaths> paths;
+    for (const LongLink& link : options_.wide_links) {
+      for (const auto& [near, far] : {std::pair(link.a, link.b), std::pair(link.b, link.a)}) {
+        for (auto [peer, end] = peers.equal_range(far); peer != end; ++peer)
+          paths[near][peer->second] = {link.round_trip, link.loss};
+      }
+    }
+    paths.erase(collector_node);
+    for (const auto& [relay, own] : paths)
+      write_wide_paths(state_.deployment().settings_file(peers.find(relay)->second), own);
+  }
+
   void found_log() const {
     for (const NodeProcess& node : state_.nodes) {
       if (node.peer.role != Peer::Role::replica) continue;
@@ -244,6 +262,7 @@ Lab Lab::up(const UpOptions& options) {
     choices.first_port = ports.first;
   }
   auto state = std::make_unique<State>(Layout(deployment, std::move(topology), std::move(choices)));
+  state->replica_cores = options.replica_cores;
 
   Starter starter(*state, options, running);
   std::optional<std::string> reason;

@@ -1,1 +1,1 @@
-grove_module(load grove_check grove_gateway_host grove_source grove_net grove_deploy grove_tabular)
+grove_module(load grove_check grove_cluster grove_gateway_host grove_source grove_net grove_deploy grove_tabular)

@@ -22,6 +22,7 @@ struct FaultNotice {
     twin,   // A second source offers other values for the same sensors.
     ahead,  // The source's clock is `clock_lead` ahead from now on.
     watch,  // Nothing is done: the trouble comes from outside.
+    edit,   // The source is left alone, and the campus gains a segment beside its own.
   };
   static constexpr std::size_t max_segments = std::size_t{1} << 16;
 

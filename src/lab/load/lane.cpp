@@ -34,6 +34,7 @@ std::vector<Lane> lanes_of(const Campus& campus, const check::Census& census, Se
     const auto lateness = least_lateness + static_cast<Micros>(draw(Draw::lateness, id) *
                                                                (options.most_lateness - least_lateness));
     lanes.push_back({segment, building_of(campus, segment), {sensor}, late ? lateness : 0, loggers});
+    if (!options.round_trips.empty()) lanes.back().round_trip = options.round_trips[segment];
     if (!late && lanes.front().lateness > 0) std::swap(lanes.front(), lanes.back());
   }
   // At full speed late sensors trail the first lane, so it cannot be late itself.

@@ -24,7 +24,8 @@ struct Lane {
   std::string building;
   std::vector<LoadSensor> sensors;
   Micros lateness = 0;
-  std::vector<Micros> loggers;  // Their periods.
+  std::vector<Micros> loggers;       // Their periods.
+  std::optional<Micros> round_trip;  // To the collector, on wide links.
 };
 
 // The segment's tag "building", or else its home relay.

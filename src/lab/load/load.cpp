@@ -4,9 +4,9 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "io/net/event_loop.h"
+#include "lab/cluster/cores.h"
 #include "lab/load/worker.h"
 
 namespace grove::load {
@@ -14,8 +14,6 @@ namespace {
 
 // Time for every worker to see the start coming.
 constexpr Micros start_notice = 200 * millisecond;
-// At full speed the sources stop at different rounds. Running on keeps that out of the measured waits.
-constexpr Micros longest_run_on = 3 * second;
 constexpr std::size_t least_sources_per_worker = 32;
 // A gateway also spools its readings, so it has several times a source's work.
 constexpr std::size_t least_gateways_per_worker = 8;
@@ -35,7 +33,7 @@ std::shared_ptr<Board> make_shared_board(std::size_t segments) {
 std::size_t worker_count(const LoadOptions& options, std::size_t sources) {
   // A source has a second connection while it fails over.
   const std::size_t for_descriptors = 1 + sources / (raise_descriptor_limit() / 2);
-  const std::size_t cores = std::thread::hardware_concurrency();
+  const std::size_t cores = lab::allowed_cores().size();
   const std::size_t usual =
       options.loggers.empty()
           ? std::min(sources / least_sources_per_worker, cores / cores_per_worker)
@@ -98,8 +96,7 @@ void Load::start() {
     terms.rounds_per_s = static_cast<double>(second) / period;
   }
   board_->start = EventLoop::now() + (terms.start_unix - EventLoop::unix_time());
-  const Micros run_on = terms.rounds_per_s > 0 ? 0 : std::min(longest_run_on, terms.measured / 4);
-  board_->stop_offering_at = terms.warm_up + terms.measured + run_on;
+  board_->stop_offering_at = terms.warm_up + terms.measured + options_.run_on(terms.rounds_per_s == 0);
   board_->started = true;
 }
 

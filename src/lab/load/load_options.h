@@ -39,6 +39,7 @@ struct LoadOptions {
   std::vector<Micros> loggers;
   std::map<SegmentId, std::vector<Micros>> own_loggers;  // These segments have other periods.
   double highest_rate = 0;                               // A guess in rounds/s, for loggers at full speed.
+  std::vector<Micros> round_trips;                       // By segment, if waits are to be told apart by them.
   bool source_per_sensor = false;
   bool kernel_links = false;  // If not, the sources of a segment split its rate.
   double buffer_s = 600;      // A source refuses readings once it holds this much of a fixed rate.
@@ -53,6 +54,13 @@ struct LoadOptions {
   }
   // No round is final before every logger has delivered, and waits take another period to settle.
   Micros warm_up_time() const { return warm_up.value_or(10 * second + 2 * longest_flush()); }
+  // How long the load goes on after the measured time. At full speed the sources stop at different rounds,
+  // and gateways all flush their loggers and close their leases at once. Neither belongs in the waits.
+  Micros run_on(bool is_at_full_speed) const {
+    constexpr Micros longest = 3 * second;
+    if (is_at_full_speed) return std::min(longest, measured / 4);
+    return loggers.empty() ? 0 : std::min(longest, measured / (20 * second) * second);
+  }
 };
 
 }  // namespace grove::load

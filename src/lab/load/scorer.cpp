@@ -5,7 +5,7 @@
 namespace grove::load {
 namespace {
 
-// A source whose readings wait longer than this has not caught up.
+// A source whose readings wait this much longer than a round has not caught up.
 constexpr Micros backlog_wait = second;
 
 }  // namespace
@@ -37,7 +37,9 @@ Micros Scorer::trouble_from() const {
 void Scorer::note_catching_up(Micros due, Micros now) {
   if (!tally_.last_fault) return;
   const Micros undone_at = board_.faults[*tally_.last_fault].undone_at;
-  if (now > undone_at && (due < undone_at || now - due > backlog_wait)) {
+  const double rounds_per_s = record_.terms.rounds_per_s;
+  const Micros round = rounds_per_s > 0 ? static_cast<Micros>(second / rounds_per_s) : 0;
+  if (now > undone_at && (due < undone_at || now - due > round + backlog_wait)) {
     record_.catch_ups[*tally_.last_fault] += {now, now};
   }
 }
@@ -68,6 +70,8 @@ void Scorer::count_wait(Micros due, std::uint64_t readings, Micros wait) {
   const bool late = lane_.lateness > 0 || (was_away && wait != never);
   if (record_.terms.measures(due)) (late ? record_.late_waits : record_.on_time_waits).add(wait, readings);
   if (late) return;
+  if (lane_.round_trip && record_.terms.measures(due))
+    record_.waits_by_round_trip_ms[*lane_.round_trip / millisecond].add(wait, readings);
   // Readings that were on their way when a fault came count toward it too.
   if (record_.terms.measures(due) && due < board_.trouble_until) {
     (wait < trouble_from() - due ? record_.calm_waits : tally_.exposure.waits).add(wait, readings);

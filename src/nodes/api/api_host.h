@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/clock_doubt.h"
 
@@ -27,6 +28,8 @@ class ApiHost {
   // Only for work that runs on the event loop.
   virtual ClockDoubt clock_doubt() { return {}; }
   virtual std::string backup_trouble() { return {}; }
+  // The longest turn of the event loop in each of the last seconds, the present one first.
+  virtual std::vector<Micros> longest_turns() const { return {}; }
 };
 
 }  // namespace grove

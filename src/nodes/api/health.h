@@ -24,6 +24,7 @@ struct LoopState {
   LeaderStatus leader;
   Micros now = 0;  // By the leader's clock, like the log's times.
   ClockDoubt clock_doubt;
+  std::vector<Micros> longest_turns;  // As ApiHost gives them.
   std::vector<UseNews> link_use;
   std::map<ReplicaId, std::string> peer_urls;
   std::map<ReplicaId, std::string> peer_releases;

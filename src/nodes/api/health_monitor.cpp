@@ -17,6 +17,7 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const R
                   .leader = collector.leader_status(),
                   .now = EventLoop::unix_time(),
                   .clock_doubt = host.clock_doubt(),
+                  .longest_turns = host.longest_turns(),
                   .link_use = collector.link_use(),
                   .view = store.view()};
   state.view.snapshot.reset();  // It would keep freed blocks for as long as nobody asks again.

@@ -164,6 +164,9 @@ void add_health_metrics(const Health& health, PrometheusText& out) {
   add_replica_metrics(health.replica, out);
   out.single("grove_backup_failing", "1 if this replica's daily backup has failed, or is overdue.",
              health.backup_troubles.count(health.replica.id));
+  out.metric("grove_longest_turn_seconds", "The longest turn of the event loop in the last 20 seconds.");
+  if (!health.longest_turns.empty())
+    out.sample(static_cast<double>(std::ranges::max(health.longest_turns)) / second);
   add_disk_metrics(health.disk, out);
   if (!health.view.timeline) return;
   add_round_metrics(health, out);

@@ -66,6 +66,7 @@ Json replica_json(const Health& health) {
           {"waiting", replica.trouble.empty() ? Json() : Json(replica.trouble)},
           {"commit_index", replica.commit_index},
           {"applied_index", replica.applied_index},
+          {"longest_turns_us", health.longest_turns},
           {"disk", disk_json(health)},
           {"replicas", std::move(replicas)}};
 }

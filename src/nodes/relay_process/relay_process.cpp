@@ -7,8 +7,10 @@
 #include <random>
 
 #include "io/deploy/settings.h"
+#include "io/deploy/wide_paths_file.h"
 #include "io/net/line_printer.h"
 #include "io/net/tls_transport.h"
+#include "io/net/wide_links.h"
 #include "protocol/relay/relay.h"
 
 namespace grove {
@@ -40,9 +42,16 @@ void run_relay(const std::filesystem::path& settings_file, const std::function<v
   RelaySettings settings = read_relay_settings(settings_file);
   TlsTransport transport(loop, std::move(settings.network),
                          {.max_connections_with_buffers = max_connections_with_buffers});
-  Relay relay(std::move(settings.config), transport, std::random_device()());
+  std::optional<WideLinks> wide_links;
+  if (WidePaths paths = read_wide_paths(settings_file); !paths.empty()) {
+    log_line("delays and loses packets for a benchmark, as wide-links.json says");
+    wide_links.emplace(transport, settings.name, std::move(paths));
+  }
+  Relay relay(std::move(settings.config), wide_links ? static_cast<Transport&>(*wide_links) : transport,
+              std::random_device()());
+  if (wide_links) wide_links->drive(relay);
   transport.on_note(log_line);
-  transport.drive(relay);
+  transport.drive(wide_links ? static_cast<Machine&>(*wide_links) : relay);
 
   reload = [&] {
     try {

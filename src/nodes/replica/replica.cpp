@@ -61,6 +61,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       consensus_(consensus_settings(settings, *first_campus_), transport_, log_),
       collector_(first_campus_, transport_, consensus_, *this),
       housekeeping_(loop, [this] { keep_house(); }) {
+  loop.time_turns(turns_);
   remove_ending(data_dir_);
   consensus_.on_aside(std::bind_front(&ResultStore::on_peer_message, &results_));
   consensus_.start(collector_, results_.flushed());

@@ -8,6 +8,7 @@
 #include "io/deploy/backup_note.h"
 #include "io/deploy/daily_backup.h"
 #include "io/net/tls_transport.h"
+#include "io/net/turn_times.h"
 #include "io/storage/disk_log.h"
 #include "io/storage/scrubber.h"
 #include "nodes/api/api_host.h"
@@ -40,6 +41,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
     return {unsettled_leap(), sealing_clock_.doubt_left(), !sealing_clock_.has_seen_leap()};
   }
   std::string backup_trouble() override;
+  std::vector<Micros> longest_turns() const override { return turns_.longest_by_second(EventLoop::now()); }
   // Fails every read barrier from now on, so that the API's threads can end.
   void stop_reads();
   // For a clean stop, once the loop has ended. It flushes the results, writes a checkpoint at the last
@@ -95,6 +97,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   };
 
   EventLoop& loop_;
+  TurnTimes turns_;
   std::filesystem::path data_dir_;
   bool is_lone_;
   std::string api_url_;
