@@ -54,8 +54,9 @@ class History {
       const Slot start = slots_.slots[first] / length * length;
       const BlockScope scope{static_cast<std::uint8_t>(level), {start, start + length}, 0, manifest_.flushed};
       end = slots_.count_before(start + length);
-      blocks_.try_emplace({level, start}, folder_, scope)
-          .first->second.writer.add(series, slots_, first, end);
+      CodedChunks chunks;
+      chunks.encode(series, slots_, first, end, Tuning().chunk_cells);
+      blocks_.try_emplace({level, start}, folder_, scope).first->second.writer.add(chunks);
     }
   }
 

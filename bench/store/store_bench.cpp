@@ -8,6 +8,7 @@
 
 #include "base/assert.h"
 #include "model/campus/campus.h"
+#include "model/moments/partial.h"
 #include "store/copy.h"
 #include "store/room_values.h"
 
@@ -36,25 +37,47 @@ struct Load {
   Micros round_ms = 1000;
   std::size_t sensors = 24;
   std::size_t loggers = 1;
+  Round partial_rounds = 1;
+  bool is_replay = false;
   std::string campus;
   std::uint64_t seed = 1;
 };
 
-std::vector<RoomSeries> make_series(const Load& load, std::mt19937_64& random) {
+struct Sources {
+  Sources(const Load& load, std::mt19937_64& random) {
+    std::vector<CoverSeries> parts;
+    if (load.campus.empty()) {
+      for (SeriesId id = 0; id < load.series; ++id)
+        parts.push_back({id, static_cast<std::uint32_t>(load.sensors), 16'500});
+    } else {
+      const Campus campus = load_campus(load.campus);
+      for (const Series& one : campus.series) {
+        const Metric& metric = campus.metrics[one.metric];
+        parts.push_back(
+            {static_cast<SeriesId>(parts.size()), one.sensor_count, metric.steps, metric.has_extremes});
+      }
+    }
+    SensorId first = 0;
+    for (const CoverSeries& part : parts) {
+      series.emplace_back(random, part.steps, first, part.count, part.has_extremes);
+      first += part.count;
+    }
+    cover = make_cover({}, 0, std::move(parts));
+  }
+
+  Partial draw(std::mt19937_64& random, RoundRange rounds, std::size_t logger, std::size_t loggers) const {
+    Partial partial{rounds, cover};
+    pack_records(partial, [&](std::size_t index, std::uint32_t offset) {
+      const Cell cell = series[index].draw(random, rounds.first + offset, logger, loggers);
+      if (cover->series[index].has_extremes) partial.extremes.push_back(cell.extremes);
+      return Record{static_cast<std::uint32_t>(cell.sums.count), cell.sums.sum, cell.sums.sum_squares};
+    });
+    return partial;
+  }
+
   std::vector<RoomSeries> series;
-  if (load.campus.empty()) {
-    while (series.size() < load.series) series.emplace_back(random, 16'500, 0, load.sensors, false);
-    return series;
-  }
-  const Campus campus = load_campus(load.campus);
-  SensorId first = 0;
-  for (const Series& one : campus.series) {
-    const Metric& metric = campus.metrics[one.metric];
-    series.emplace_back(random, metric.steps, first, one.sensor_count, metric.has_extremes);
-    first += one.sensor_count;
-  }
-  return series;
-}
+  CoverRef cover;
+};
 
 Json sizes_of(const Snapshot& snapshot) {
   Json levels;
@@ -69,50 +92,46 @@ Json sizes_of(const Snapshot& snapshot) {
   return levels;
 }
 
-// Each logger is 10 rounds later than the one before.
+// Each logger is 10 partials later than the one before.
 Json write(Folder& folder, const Load& load, const Tuning& tuning) {
   std::mt19937_64 random(load.seed);
-  const std::vector<RoomSeries> series = make_series(load, random);
+  const Sources sources(load, random);
+  const std::size_t series = sources.series.size();
   Store store(folder, tuning);
   Entry entry{.clock = {0, load.round_ms * millisecond}};
   Stopwatch appending;
   Stopwatch flushing;
   Stopwatch compacting;
-  const auto append = [&](Round round, std::span<const Cell> cells) {
+  const auto append = [&](absl::FunctionRef<void(Batch&)> fill) {
     ++entry.index;
-    appending.time([&] {
-      GROVE_ASSERT(store.append(entry, [&](Batch& batch) {
-        for (SeriesId id = 0; id < cells.size(); ++id) batch.add(id, round, cells[id]);
-      }));
-    });
+    appending.time([&] { GROVE_ASSERT(store.append(entry, fill)); });
     for (bool more = store.snapshot().tails().size() > 1; more;) {
       flushing.time([&] { store.flush(); });
       compacting.time([&] { more = store.compact(); });
     }
   };
-  std::vector<Cell> cells(series.size());
-  for (Round now = 0; now < load.rounds + 10 * load.loggers; ++now) {
-    entry.unix_time = entry.clock.start_of(now);
+  for (Round now = 0; now < load.rounds + 10 * load.loggers * load.partial_rounds;
+       now += load.partial_rounds) {
+    entry.unix_time = load.is_replay ? 0 : entry.clock.start_of(now);
     for (std::size_t logger = 0; logger < load.loggers; ++logger) {
-      const Round round = now - 10 * logger;
+      const Round round = now - 10 * logger * load.partial_rounds;
       if (round >= load.rounds) continue;
-      for (SeriesId id = 0; id < series.size(); ++id) {
-        cells[id] = series[id].draw(random, round, logger, load.loggers);
-      }
-      append(round, cells);
+      const RoundRange rounds{round, std::min(load.rounds, round + load.partial_rounds)};
+      const Partial partial = sources.draw(random, rounds, logger, load.loggers);
+      append([&](Batch& batch) { batch.add(partial); });
     }
   }
   // The first flushes the tail, and the second finds its partitions quiet.
   for (int i = 0; i < 2; ++i) {
     entry.unix_time += day;
-    append(0, {});
+    append([](Batch&) {});
   }
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   const auto ns_per_cell = [&](const Stopwatch& watch) {
-    return std::lround(1e6 * watch.cpu_ms / series.size() / load.rounds);
+    return std::round(1e7 * watch.cpu_ms / series / load.rounds) / 10;
   };
-  return {{"series", series.size()},
+  return {{"series", series},
           {"levels", sizes_of(store.snapshot())},
           {"append_cpu_ns", ns_per_cell(appending)},
           {"flush_cpu_ns", ns_per_cell(flushing)},
@@ -148,6 +167,9 @@ int run(int argc, char** argv) {
   writing.add_option("--round-ms", load.round_ms);
   writing.add_option("--sensors", load.sensors, "In each series");
   writing.add_option("--loggers", load.loggers);
+  writing.add_option("--partial-rounds", load.partial_rounds)->check(CLI::Range(1U, max_partial_rounds));
+  writing.add_flag("--replay", load.is_replay, "No time passes, so only its size seals a tail");
+  writing.add_option("--threads", tuning.threads);
   writing.add_option("--campus", load.campus, "Take the series and sensors of this file instead");
   writing.add_option("--seed", load.seed);
   writing.add_option("--chunk-cells", tuning.chunk_cells);

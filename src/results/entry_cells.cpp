@@ -4,14 +4,13 @@
 #include "results/accepted_partials.h"
 #include "results/repeat_cells.h"
 #include "store/marks.h"
-#include "store/partial_cells.h"
 
 namespace grove {
 namespace {
 
 void add_entry(store::Batch& batch, const AppliedEntry& applied, const LogEntry& entry, Round final_below) {
   for_each_accepted_partial(entry, applied.rejected, [&](const Partial& partial) {
-    store::add_partial(batch, partial);
+    batch.add(partial);
     if (partial.shift != 0) return;
     store::add_marks(batch, partial);
     store::add_wave_marks(batch, partial, final_below);

@@ -49,11 +49,9 @@ void add_repeats(store::Batch& batch, std::span<const Repeat> repeats, const Cam
     const auto end = std::find_if(first, repeats.end(), [&](const Repeat& each) {
       return campus.sensors[each.sensor].series != series;
     });
-    for_each_stretch({first, end}, campus.metric_of(first->sensor),
-                     [&](RoundRange rounds, const store::Cell& cell) {
-                       for (Round round = rounds.first; round < rounds.end; ++round)
-                         batch.add(series, round, cell);
-                     });
+    for_each_stretch(
+        {first, end}, campus.metric_of(first->sensor),
+        [&](RoundRange rounds, const store::Cell& cell) { batch.add_to_each(series, rounds, cell); });
     first = end;
   }
 }

@@ -22,6 +22,8 @@ namespace {
 // It takes a look at every sensor, which is too much for each entry.
 constexpr Micros completeness_period = 100 * millisecond;
 constexpr std::size_t max_listed_rounds = 1 << 20;
+// Of one flush or merge. So many code cells several times as fast as the event loop can apply them.
+constexpr std::size_t max_upkeep_threads = 4;
 
 std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger,
                                             const std::shared_ptr<const TagHistory>& tags,
@@ -133,7 +135,7 @@ struct ResultStore::Parts {
 
   const bool has_peers;
   const std::unique_ptr<store::Folder> folder;
-  store::Store blocks{*folder};
+  store::Store blocks{*folder, {.threads = std::min(max_upkeep_threads, half_of_the_processors())}};
   ViewBoard views{blocks};
   Turns turns;
   std::atomic<std::uint64_t> expiries_applied = 0;

@@ -1,3 +1,5 @@
 find_package(absl REQUIRED)
 pkg_check_modules(STORE_ISAL REQUIRED IMPORTED_TARGET libisal)
+find_path(HIGHWAY_HEADERS hwy/highway.h REQUIRED)
 grove_module(store grove_campus grove_moments grove_storage absl::flat_hash_map absl::function_ref fmt::fmt PkgConfig::STORE_ISAL)
+target_include_directories(grove_store SYSTEM PRIVATE ${HIGHWAY_HEADERS})

@@ -18,6 +18,13 @@ bool BlockCursor::seek(CellKey key) {
   return true;
 }
 
+bool BlockCursor::next() {
+  const CellKey end{series_, slots_.end};
+  if (!seek(end)) return false;
+  if (CellKey{series_, slots_.first} < end) block_.fail("two chunks overlap");
+  return true;
+}
+
 bool BlockCursor::find_page(CellKey key) {
   PagePlace place = block_.info().root;
   page_last_ = {all_series, no_round};
@@ -59,7 +66,7 @@ void BlockCursor::parse_chunk() try {
 }
 
 void BlockCursor::read(SlotRange wanted, Run& out) const try {
-  decode_chunk(ByteView(page_).first(parsed_bytes_).last(chunk_bytes_), slots_, wanted, out);
+  decode_chunk(coded().bytes, slots_, wanted, out);
 } catch (const MalformedInput& error) {
   block_.fail(error.what());
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/block.h"
+#include "store/coded_chunks.h"
 
 namespace grove::store {
 
@@ -17,11 +18,16 @@ class BlockCursor {
   bool seek(SeriesId series, SlotRange slots) {
     return !slots.empty() && seek({series, slots.first}) && series_ == series && slots_.first < slots.end;
   }
-  bool next() { return seek({series_, slots_.end}); }
+  bool next();
 
+  const Block& block() const { return block_; }
   // Of the chunk that was found.
   SeriesId series() const { return series_; }
   SlotRange slots() const { return slots_; }
+  // Its bytes are valid until the cursor moves.
+  CodedChunk coded() const {
+    return {series_, slots_, ByteView(page_).first(parsed_bytes_).last(chunk_bytes_)};
+  }
   // Replaces `out`.
   void read(SlotRange wanted, Run& out) const;
 

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/assert.h"
-#include "store/chunk_codec.h"
 
 namespace grove::store {
 
@@ -20,35 +19,25 @@ void BlockWriter::write(ByteView bytes) {
   info_.digest = extend_digest(info_.digest, bytes);
 }
 
-void BlockWriter::add(SeriesId series, const Run& run, std::size_t first, std::size_t end) {
-  if (first == end) return;
-  GROVE_ASSERT(last_ < CellKey{series, run.slots[first]});
-  last_ = {series, run.slots[end - 1]};
-  while (first < end) {
-    if (!chunk_.empty() && (series != series_ || chunk_.size() == tuning_.chunk_cells)) close_chunk();
-    series_ = series;
-    const std::size_t taken = std::min(end - first, tuning_.chunk_cells - chunk_.size());
-    chunk_.append(run, first, first + taken);
-    first += taken;
-  }
+void BlockWriter::add(const CodedChunks& chunks) {
+  for (std::size_t index = 0; index < chunks.size(); ++index) add(chunks[index]);
 }
 
-void BlockWriter::close_chunk() {
-  const SlotRange slots{chunk_.slots.front(), chunk_.slots.back() + 1};
+void BlockWriter::add(const CodedChunk& chunk) {
+  const SlotRange slots = chunk.slots;
+  GROVE_ASSERT(last_ < CellKey{chunk.series, slots.first});
   GROVE_ASSERT(intersection(slots, info_.scope.partition) == slots);
+  last_ = {chunk.series, slots.end - 1};
   info_.slots = hull(info_.slots, slots);
-  coded_.clear();
-  encode_chunk(chunk_, coded_);
-  chunk_.clear();
 
   if (pages_[0].content.size() >= tuning_.page_bytes) close_page(0);
   OpenPage& page = pages_[0];
   ByteWriter out(page.content);
-  out.number(series_ - page.last.series);
+  out.number(chunk.series - page.last.series);
   out.number(slots.first - info_.scope.partition.first);
   out.number(slots.size());
-  out.blob(coded_);
-  page.last = {series_, slots.end - 1};
+  out.blob(chunk.bytes);
+  page.last = *last_;
 }
 
 PagePlace BlockWriter::write_page(std::size_t height) {
@@ -73,8 +62,7 @@ void BlockWriter::close_page(std::size_t height) {
 }
 
 BlockInfo BlockWriter::finish() {
-  GROVE_ASSERT(!chunk_.empty());
-  close_chunk();
+  GROVE_ASSERT(last_.has_value());
   for (; info_.depth + 1U < pages_.size(); ++info_.depth) close_page(info_.depth);
   info_.root = write_page(info_.depth);
   return info_;

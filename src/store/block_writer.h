@@ -3,19 +3,21 @@
 #include <functional>
 
 #include "store/block_format.h"
+#include "store/coded_chunks.h"
 #include "store/tuning.h"
 
 namespace grove::store {
 
-// Makes a block's bytes in one pass, holding only a chunk and a page for each level of the index.
+// Makes a block's bytes in one pass, holding only a page for each level of the index.
 class BlockWriter {
  public:
   using Sink = std::function<void(ByteView)>;
 
   BlockWriter(const BlockScope& scope, const Tuning& tuning, Sink sink);
 
-  // Takes the cells `first` to `end`, which come after all earlier ones in order of series and slot.
-  void add(SeriesId series, const Run& run, std::size_t first, std::size_t end);
+  // It comes after all earlier ones in order of series and slot.
+  void add(const CodedChunk& chunk);
+  void add(const CodedChunks& chunks);
   // Requires a cell.
   BlockInfo finish();
 
@@ -26,7 +28,6 @@ class BlockWriter {
   };
 
   void write(ByteView bytes);
-  void close_chunk();
   PagePlace write_page(std::size_t height);
   void close_page(std::size_t height);
 
@@ -34,9 +35,6 @@ class BlockWriter {
   Sink sink_;
   BlockInfo info_;
   std::uint64_t seed_ = 0;
-  SeriesId series_ = 0;
-  Run chunk_;
-  Bytes coded_;
   std::optional<CellKey> last_;
   std::vector<OpenPage> pages_{1};  // By height: the chunks, and then the index up to its root.
 };

@@ -27,14 +27,15 @@ void Cells::add(std::size_t index, const Cells& other, std::size_t first, std::s
 }
 
 void Cells::add_bands(std::size_t index, std::span<const std::uint64_t> more) {
-  if (more.size() > band_count) {
-    std::vector<std::uint64_t> wider(size() * more.size());
-    for (std::size_t i = 0; i < bands.size(); ++i)
-      wider[i / band_count * more.size() + i % band_count] = bands[i];
-    bands = std::move(wider);
-    band_count = more.size();
-  }
+  make_room_for_bands(more.size());
   for (std::size_t band = 0; band < more.size(); ++band) bands[index * band_count + band] += more[band];
+}
+
+void Cells::widen_bands(std::size_t count) {
+  std::vector<std::uint64_t> wider(size() * count);
+  for (std::size_t i = 0; i < bands.size(); ++i) wider[i / band_count * count + i % band_count] = bands[i];
+  bands = std::move(wider);
+  band_count = count;
 }
 
 void Run::clear() {
@@ -60,9 +61,34 @@ void Run::append(const Run& other, std::size_t first, std::size_t end) {
   slots.insert(slots.end(), other.slots.begin() + first, other.slots.begin() + end);
   cells.sums.insert(cells.sums.end(), other.cells.sums.begin() + first, other.cells.sums.begin() + end);
   cells.resize(size());
-  if (other.cells.extremes.empty() && other.cells.band_count == 0) return;
-  for (std::size_t i = first; i < end; ++i)
-    cells.add(start + i - first, {{}, other.cells[i].extremes, other.cells[i].bands});
+  if (!other.cells.extremes.empty()) {
+    cells.extremes.resize(size());
+    std::copy_n(&other.cells.extremes[first], end - first, &cells.extremes[start]);
+  }
+  for (std::size_t i = first; i < end && other.cells.band_count != 0; ++i)
+    cells.add(start + i - first, {.bands = other.cells[i].bands});
+}
+
+void Run::add(const Run& other) {
+  if (other.empty()) return;
+  // Nearly always, each cell meets one of the same slot until this run ends.
+  std::size_t own = count_before(other.slots.front());
+  std::size_t next = 0;
+  for (; own < size() && next < other.size() && slots[own] <= other.slots[next]; ++own) {
+    if (slots[own] == other.slots[next]) cells.add(own, other.cells[next++]);
+  }
+  if (own == size() || next == other.size()) return append(other, next, other.size());
+
+  Run rest;
+  rest.append(*this, own, size());
+  slots.resize(own);
+  cells.resize(own);
+  for (own = 0; own < rest.size(); ++own) {
+    for (; next < other.size() && other.slots[next] <= rest.slots[own]; ++next)
+      add(other.slots[next], other.cells[next]);
+    add(rest.slots[own], rest.cells[own]);
+  }
+  append(other, next, other.size());
 }
 
 }  // namespace grove::store

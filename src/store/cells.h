@@ -81,6 +81,10 @@ struct Cells {
   }
   // Adds the cells `first` to `end` of `other` to the one at `index`.
   void add(std::size_t index, const Cells& other, std::size_t first, std::size_t end);
+  // Makes `band_count` at least that.
+  void make_room_for_bands(std::size_t count) {
+    if (count > band_count) widen_bands(count);
+  }
 
  private:
   void add_extremes(std::size_t index, const Extremes& more) {
@@ -88,6 +92,7 @@ struct Cells {
     extremes[index].merge(more);
   }
   void add_bands(std::size_t index, std::span<const std::uint64_t> more);
+  void widen_bands(std::size_t count);
 };
 
 // Cells of one series, in rising order of slot. A slot without a reading has none.
@@ -104,6 +109,8 @@ struct Run {
   void add(Slot slot, const Cell& cell);
   // Takes the cells `first` to `end` of `other`, which come after the last one.
   void append(const Run& other, std::size_t first, std::size_t end);
+  // Adds all of `other`, in any slots. It takes as long as `other` and the cells here from its first slot on.
+  void add(const Run& other);
 };
 
 }  // namespace grove::store

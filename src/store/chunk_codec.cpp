@@ -50,26 +50,51 @@ struct Mean {
   Word least_squares;  // Of any readings with that sum. The true sum of squares is an even number more.
 };
 
-void split(const Run& run, Columns& columns) {
-  static constexpr Extremes none;
-  for (std::size_t i = 0; i < run.size(); ++i) {
-    const Sums& sums = run.cells.sums[i];
-    const Extremes& extremes = run.cells.extremes.empty() ? none : run.cells.extremes[i];
+// Fills the columns that may have anything but zeros, and returns a bit for each of those.
+Word split(const Run& run, std::size_t first, std::size_t size, Columns& columns) {
+  const auto bits = [](Field from, Field to) { return (Word{2} << to) - (Word{1} << from); };
+  Word filled = bits(count, half_spread);
+  const Sums* const cells = &run.cells.sums[first];
+  Column means;
+  Word rare = 0;
+  for (std::size_t i = 0; i < size; ++i) {
+    const Sums sums = cells[i];
     const Mean mean(static_cast<Word>(sums.sum), sums.count);
     const Word spread = static_cast<Word>(sums.sum_squares) - mean.least_squares;
-    columns[gap][i] = i == 0 ? 0 : run.slots[i] - run.slots[i - 1] - 1;
+    means[i] = mean.floor;
     columns[count][i] = sums.count;
     columns[sum][i] = static_cast<Word>(sums.sum);
     columns[half_spread][i] = spread / 2;
-    columns[below_mean][i] = extremes.empty() ? 0 : mean.floor - extremes.min;
-    columns[above_mean][i] = extremes.empty() ? 0 : extremes.max - mean.floor;
-    columns[min_sensor][i] = SensorId{extremes.min_sensor + 1};  // Nobody is 0.
-    columns[max_sensor][i] = SensorId{extremes.max_sensor + 1};
-    columns[odd_spread][i] = spread % 2;
+    rare |= spread % 2 | static_cast<Word>((sums.sum | sums.sum_squares) >> 64) | sums.sum_squares_carry;
+  }
+  if (const Slot* const slots = &run.slots[first]; slots[size - 1] - slots[0] >= size) {
+    filled |= bits(gap, gap);
+    for (std::size_t i = 0; i < size; ++i) columns[gap][i] = i == 0 ? 0 : slots[i] - slots[i - 1] - 1;
+  }
+  if (!run.cells.extremes.empty()) {
+    filled |= bits(below_mean, max_sensor);
+    for (std::size_t i = 0; i < size; ++i) {
+      const Extremes extremes = run.cells.extremes[first + i];
+      columns[below_mean][i] = extremes.empty() ? 0 : means[i] - extremes.min;
+      columns[above_mean][i] = extremes.empty() ? 0 : extremes.max - means[i];
+      columns[min_sensor][i] = SensorId{extremes.min_sensor + 1};  // Nobody is 0.
+      columns[max_sensor][i] = SensorId{extremes.max_sensor + 1};
+    }
+  }
+  if (rare == 0) return filled;
+  for (std::size_t i = 0; i < size; ++i) {
+    const Sums sums = cells[i];
+    const Mean mean(static_cast<Word>(sums.sum), sums.count);
+    columns[odd_spread][i] = (static_cast<Word>(sums.sum_squares) - mean.least_squares) % 2;
     columns[sum_high][i] = static_cast<Word>(sums.sum >> 64);
     columns[squares_high][i] = static_cast<Word>(sums.sum_squares >> 64);
     columns[squares_carry][i] = sums.sum_squares_carry;
   }
+  return filled | bits(odd_spread, squares_carry);
+}
+
+bool all_equal(std::span<const Word> values) {
+  return std::equal(values.begin() + 1, values.end(), values.begin());
 }
 
 // Returns what it took out for each reading.
@@ -122,31 +147,35 @@ void read_slots(ByteReader& in, const Header& header, SlotRange slots, std::span
 
 }  // namespace
 
-void encode_chunk(const Run& run, Bytes& out) {
-  GROVE_ASSERT(!run.empty() && run.size() <= max_column_size && run.cells.band_count <= max_bands);
+void encode_chunk(const Run& run, std::size_t first, std::size_t end, Bytes& out) {
+  const std::size_t size = end - first;
+  GROVE_ASSERT(first < end && size <= max_column_size && run.cells.band_count <= max_bands);
   Columns columns;
-  split(run, columns);
-  const auto values = [&](unsigned field) { return std::span(columns[field]).first(run.size()); };
-  Header header{.band_count = run.cells.band_count};
-  if (std::ranges::min(values(count)) != std::ranges::max(values(count))) {
+  Header header{.fields = split(run, first, size, columns), .band_count = run.cells.band_count};
+  const auto values = [&](unsigned field) { return std::span(columns[field]).first(size); };
+  if (!all_equal(values(count))) {
     header.usual_sum = take_out_usual(values(count), columns[sum]);
     header.usual_half_spread = take_out_usual(values(count), columns[half_spread]);
   }
   for (unsigned field = 0; field < field_count; ++field) {
-    if (std::ranges::any_of(values(field), std::identity())) header.fields |= Word{1} << field;
+    if (header.has(field) && columns[field][0] == 0 && all_equal(values(field)))
+      header.fields -= Word{1} << field;
   }
   for (const Word number :
-       {run.size(), header.fields, header.band_count, header.usual_sum, header.usual_half_spread})
+       {size, header.fields, header.band_count, header.usual_sum, header.usual_half_spread})
     ByteWriter(out).number(number);
   for (unsigned field = 0; field < field_count; ++field) {
     if (header.has(field)) encode_column(values(field), out);
   }
   for (std::size_t band = 0; band < header.band_count; ++band) {
     Column counts;
-    for (std::size_t i = 0; i < run.size(); ++i) counts[i] = run.cells[i].bands[band];
-    encode_column(std::span(counts).first(run.size()), out);
+    for (std::size_t i = 0; i < size; ++i)
+      counts[i] = run.cells.bands[(first + i) * header.band_count + band];
+    encode_column(std::span(counts).first(size), out);
   }
 }
+
+std::size_t cell_count_of_chunk(ByteView bytes) { return ByteReader(bytes).number(max_column_size); }
 
 void decode_chunk(ByteView bytes, SlotRange slots, SlotRange wanted, Run& out) {
   ByteReader in(bytes);

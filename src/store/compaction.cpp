@@ -1,10 +1,10 @@
 #include "store/compaction.h"
 
-#include <list>
 #include <numeric>
 
 #include "store/block_cursor.h"
 #include "store/block_writer.h"
+#include "store/chunk_merge.h"
 
 namespace grove::store {
 namespace {
@@ -49,42 +49,6 @@ std::uint64_t bytes_of(Blocks blocks) {
                                std::mem_fn(&BlockInfo::bytes));
 }
 
-// Replaces `out` with the sum of `other` and the cells of `one` from `first` on.
-void add_runs(const Run& one, std::size_t first, const Run& other, Run& out) {
-  out.clear();
-  for (std::size_t i = 0; i < other.size(); ++i) {
-    for (; first < one.size() && one.slots[first] <= other.slots[i]; ++first)
-      out.add(one.slots[first], one.cells[first]);
-    out.add(other.slots[i], other.cells[i]);
-  }
-  out.append(one, first, one.size());
-}
-
-// Takes the chunks in order of their first cells. What lies before the next one's can gain no more.
-void merge_chunks(std::list<BlockCursor>& cursors, BlockWriter& writer, Step step) {
-  const auto lowest = [&] {
-    return std::ranges::min_element(cursors, {}, [](const BlockCursor& cursor) {
-      return CellKey{cursor.series(), cursor.slots().first};
-    });
-  };
-  Run open;
-  Run chunk;
-  Run sum;
-  std::size_t written = 0;  // Of `open`.
-  for (auto cursor = lowest(); cursor != cursors.end();) {
-    step();
-    const SeriesId series = cursor->series();
-    cursor->read(cursor->slots(), chunk);
-    if (written < open.size()) add_runs(open, written, chunk, sum);
-    std::swap(open, written < open.size() ? sum : chunk);
-    if (!cursor->next()) cursors.erase(cursor);
-    cursor = lowest();
-    const bool goes_on = cursor != cursors.end() && cursor->series() == series;
-    written = goes_on ? open.count_before(cursor->slots().first) : open.size();
-    writer.add(series, open, 0, written);
-  }
-}
-
 }  // namespace
 
 std::vector<Blocks> due_merges(const Manifest& manifest, const Tuning& tuning, std::uint64_t free_bytes) {
@@ -103,15 +67,11 @@ std::vector<Blocks> due_merges(const Manifest& manifest, const Tuning& tuning, s
 
 BlockInfo merge_blocks(Folder& folder, std::span<const std::shared_ptr<const Block>> blocks,
                        const Tuning& tuning, Step step) {
-  std::list<BlockCursor> cursors;
-  for (const auto& block : blocks) {
-    if (!cursors.emplace_back(*block).seek({})) block->fail("it has no cell");
-  }
   BlockScope scope = blocks.front()->info().scope;
   scope.through = blocks.back()->info().scope.through;
   Draft draft(folder);
   BlockWriter writer(scope, tuning, [&](ByteView bytes) { draft.append(bytes); });
-  merge_chunks(cursors, writer, step);
+  merge_chunks(blocks, tuning, step, writer);
   const BlockInfo merged = writer.finish();
   draft.publish(merged.name());
   return merged;
@@ -124,18 +84,26 @@ std::optional<BlockInfo> trim_block(Folder& folder, const Block& block, const Ro
   BlockWriter writer(block.info().scope, tuning, [&](ByteView bytes) { draft.append(bytes); });
   BlockCursor cursor(block);
   Run run;
+  Run kept;
+  SeriesId series = 0;
   bool has_cells = false;
+  const auto write_kept = [&] {
+    CodedChunks chunks;
+    chunks.encode(series, kept, 0, kept.size(), tuning.chunk_cells);
+    writer.add(chunks);
+    has_cells |= !kept.empty();
+    kept.clear();
+  };
   for (bool has_chunk = cursor.seek({}); has_chunk; has_chunk = cursor.next()) {
     step();
     if (!slots.overlaps(cursor.slots())) continue;
+    if (cursor.series() != series || kept.size() >= tuning.chunk_cells) write_kept();
+    series = cursor.series();
     cursor.read(cursor.slots(), run);
-    for (const SlotRange kept : slots.ranges()) {
-      const std::size_t first = run.count_before(kept.first);
-      const std::size_t end = run.count_before(kept.end);
-      writer.add(cursor.series(), run, first, end);
-      has_cells |= first < end;
-    }
+    for (const SlotRange range : slots.ranges())
+      kept.append(run, run.count_before(range.first), run.count_before(range.end));
   }
+  write_kept();
   if (!has_cells) return std::nullopt;
   const BlockInfo trimmed = writer.finish();
   draft.publish(trimmed.name());

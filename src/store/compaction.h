@@ -14,7 +14,7 @@ namespace grove::store {
 std::vector<std::span<const BlockInfo>> due_merges(const Manifest& manifest, const Tuning& tuning,
                                                    std::uint64_t free_bytes);
 
-// Writes the sum of such neighbours as one block. It holds a few chunks of each at a time.
+// Writes the sum of such neighbours as one block.
 BlockInfo merge_blocks(Folder& folder, std::span<const std::shared_ptr<const Block>> blocks,
                        const Tuning& tuning, Step step);
 // Writes the block's cells in these slots as another, if it has any.

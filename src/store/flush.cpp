@@ -5,6 +5,7 @@
 
 #include "store/block_writer.h"
 #include "store/marks.h"
+#include "store/tasks.h"
 
 namespace grove::store {
 namespace {
@@ -47,13 +48,19 @@ class LevelWriter {
   LevelWriter(const Manifest& manifest, BlockScope scope, Slot partition_slots, const Tuning& tuning)
       : manifest_(manifest), scope_(scope), partition_slots_(partition_slots), tuning_(tuning) {}
 
-  void add(SeriesId series, const Run& run) {
+  // For any thread.
+  void encode(SeriesId series, const Run& run, CodedChunks& out) const {
     for (std::size_t first = 0, end = 0; first < run.size(); first = end) {
-      scope_.partition = partition_of(run.slots[first]);
-      end = run.count_before(scope_.partition.end);
-      if (manifest_.has_dropped(scope_)) continue;
-      blocks_.try_emplace(scope_.partition.first, scope_, tuning_)
-          .first->second.writer.add(series, run, first, end);
+      const BlockScope scope = scope_at(run.slots[first]);
+      end = run.count_before(scope.partition.end);
+      if (!manifest_.has_dropped(scope)) out.encode(series, run, first, end, tuning_.chunk_cells);
+    }
+  }
+
+  void add(const CodedChunks& chunks) {
+    for (std::size_t index = 0; index < chunks.size(); ++index) {
+      const BlockScope scope = scope_at(chunks[index].slots.first);
+      blocks_.try_emplace(scope.partition.first, scope, tuning_).first->second.writer.add(chunks[index]);
     }
   }
 
@@ -77,9 +84,11 @@ class LevelWriter {
     BlockWriter writer;
   };
 
-  SlotRange partition_of(Slot slot) const {
-    const Slot start = slot & ~(partition_slots_ - 1);
-    return {start, start + partition_slots_};
+  BlockScope scope_at(Slot slot) const {
+    BlockScope scope = scope_;
+    scope.partition.first = slot & ~(partition_slots_ - 1);
+    scope.partition.end = scope.partition.first + partition_slots_;
+    return scope;
   }
 
   const Manifest& manifest_;
@@ -88,6 +97,23 @@ class LevelWriter {
   const Tuning& tuning_;
   std::map<Slot, NewBlock> blocks_;
 };
+
+// A range of series. No chunk has two series, so the blocks are the same however the series are shared out.
+struct Task {
+  std::span<const SeriesId> series;
+  std::array<CodedChunks, max_levels> chunks;
+};
+
+void encode(const Tail& tail, const Levels& levels, const std::deque<LevelWriter>& writers, Task& task) {
+  std::array<Run, max_levels> runs;
+  for (const SeriesId series : task.series) {
+    const std::size_t level_count = is_mark(series) ? 1 : levels.count();
+    for (std::size_t level = 0; level < level_count; ++level) {
+      level == 0 ? tail.read(series, runs[0]) : roll_up(levels, level, runs[level - 1], runs[level]);
+      writers[level].encode(series, runs[level], task.chunks[level]);
+    }
+  }
+}
 
 }  // namespace
 
@@ -111,12 +137,15 @@ std::vector<BlockInfo> write_blocks(Folder& folder, const Tail& tail, LogIndex a
         .level = static_cast<std::uint8_t>(level), .after = after, .through = manifest.flushed};
     writers.emplace_back(manifest, scope, partition_slots(manifest, level, kept, tuning), tuning);
   }
-  std::array<Run, max_levels> runs;
-  for (const SeriesId series : tail.series()) {
-    const std::size_t level_count = is_mark(series) ? 1 : levels.count();
-    for (std::size_t level = 0; level < level_count; ++level) {
-      level == 0 ? tail.read(series, runs[0]) : roll_up(levels, level, runs[level - 1], runs[level]);
-      writers[level].add(series, runs[level]);
+  const std::vector<SeriesId> all = tail.series();
+  const std::size_t series_per_task = 1 + all.size() * tuning.task_cells() / (tail.cell_count() + 1);
+  for (std::span<const SeriesId> rest = all; !rest.empty();) {
+    std::vector<Task> tasks;
+    for (; !rest.empty() && tasks.size() < max_tasks_at_once; rest = rest.subspan(tasks.back().series.size()))
+      tasks.push_back({rest.first(std::min(rest.size(), series_per_task))});
+    do_tasks(tasks, tuning.threads, [&](Task& task) { encode(tail, levels, writers, task); });
+    for (const Task& task : tasks) {
+      for (std::size_t level = 0; level < levels.count(); ++level) writers[level].add(task.chunks[level]);
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "store/block_cursor.h"
+#include "store/packed_run.h"
 
 namespace grove::store {
 namespace {
@@ -125,17 +126,22 @@ class Plan {
     if (intersection(rounds, tail.rounds()).empty()) return;
     for (const Columns::Member member : columns_.members()) {
       step_();
-      const auto add = [&](RoundRange found, const Cell& cell) {
-        const Piece& piece = ending_after(in_tails_, found.first).front();
-        if (found.end <= piece.slots.first) return true;
-        const bool fits =
-            piece.has_row_per_slot ? found.size() == 1 : intersection(found, piece.slots) == found;
-        if (fits) out_.add(place(piece.row_of(found.first), member.column), cell);
-        return fits;
-      };
-      tail.for_each(
-          member.series, rounds, [&](Round round, const Cell& cell) { add({round, round + 1}, cell); }, add);
+      tail.for_each_run(member.series, rounds, [&](const PackedRun& run, RoundRange found) {
+        return add_run(run, found, member.column);
+      });
     }
+  }
+
+  // Returns false, with nothing added, for a subtotal whose rounds do not all go to the same row.
+  bool add_run(const PackedRun& run, RoundRange found, std::size_t column) {
+    for (const Piece& piece : ending_after(in_tails_, found.first)) {
+      const RoundRange part = intersection(found, piece.slots);
+      if (part.empty()) break;
+      if (run.is_subtotal && (part != found || (piece.has_row_per_slot && found.size() > 1))) return false;
+      run.add_to(out_, part, place(piece.row_of(part.first), column),
+                 piece.has_row_per_slot ? columns_.count() : 0);
+    }
+    return true;
   }
 
   std::size_t place(std::size_t row, std::size_t column) const { return row * columns_.count() + column; }

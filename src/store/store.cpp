@@ -3,8 +3,10 @@
 #include <set>
 
 #include "base/assert.h"
+#include "model/moments/partial.h"
 #include "store/compaction.h"
 #include "store/flush.h"
+#include "store/tail_memory.h"
 
 namespace grove::store {
 namespace {
@@ -17,10 +19,10 @@ constexpr std::size_t max_sealed_tails = 16;
 
 // A large tail only serves to give each series many chunks in a block, so few series need little memory.
 bool is_due(const Tail& tail, const Tuning& tuning) {
-  constexpr std::size_t min_bytes = 8 << 20;
-  constexpr std::size_t bytes_per_series = 256 << 10;
-  return tail.bytes() >=
-         std::min(tuning.tail_bytes, std::max(min_bytes, bytes_per_series * tail.series_end()));
+  constexpr std::uint64_t min_cells = 200'000;
+  constexpr std::uint64_t cells_per_series = 6'000;
+  return tail.bytes() >= tuning.tail_bytes ||
+         tail.cell_count() >= std::max(min_cells, cells_per_series * tail.series_end());
 }
 
 // One that was cut for a longer retention, or for an import, may end years after its last cell.
@@ -55,20 +57,31 @@ void renew_seams(Manifest& manifest, std::span<const Round> wanted) {
 
 }  // namespace
 
-void Batch::add(SeriesId series, Round round, const Cell& cell) {
+void Batch::add_to_each(SeriesId series, RoundRange rounds, const Cell& cell) {
   GROVE_ASSERT(series != all_series);
   if (cell.sums.count == 0) return;
-  tail_.add(series, round, cell);
-  if (family_of(series) == 0) counts_[round] += cell.sums.count;
+  tail_.add(series, rounds, cell);
+  if (family_of(series) != 0) return;
+  for (Round round = rounds.first; round < rounds.end; ++round) counts_[round] += cell.sums.count;
+}
+
+void Batch::add(const Partial& partial) {
+  std::vector<std::uint64_t> counts(partial.round_count());
+  tail_.add(partial, counts);
+  for (std::size_t offset = 0; offset < counts.size(); ++offset) {
+    if (counts[offset] != 0) counts_[partial.rounds.first + offset] += counts[offset];
+  }
 }
 
 void Batch::finish() {
   std::vector<std::pair<Round, std::uint64_t>> counts(counts_.begin(), counts_.end());
   std::ranges::sort(counts);
-  for (const auto& [round, count] : counts) tail_.add(all_series, round, {.sums = {.count = count}});
+  for (const auto& [round, count] : counts)
+    tail_.add(all_series, {round, round + 1}, {.sums = {.count = count}});
 }
 
-Store::Store(Folder& folder, const Tuning& tuning) : folder_(folder), tuning_(tuning) {
+Store::Store(Folder& folder, const Tuning& tuning)
+    : folder_(folder), tuning_(tuning), pool_(std::make_shared<PiecePool>(tuning.tail_bytes)) {
   // The last writer may have been killed before its manifest's name was durable.
   folder.sync();
   show(BlockSet::open(folder, read_manifest(folder), {}));
@@ -139,7 +152,7 @@ LogIndex Store::sealed_through() const {
 
 void Store::seal_tail() {
   if (last_.index == sealed_through()) return;
-  sealed_.push_back({std::exchange(tail_, Tail(tuning_.tail_bytes)), last_});
+  sealed_.push_back({std::exchange(tail_, Tail(pool_)), last_});
   sealed_unix_ = last_.unix_time;
 }
 
@@ -186,7 +199,7 @@ void Store::show(std::shared_ptr<const BlockSet> blocks) {
   for (; !sealed_.empty() && sealed_.front().last.index <= manifest.flushed; sealed_.pop_front())
     done.push_back(std::move(sealed_.front()));
   if (last_.index > manifest.flushed) return;
-  tail_ = Tail(tuning_.tail_bytes);
+  tail_ = Tail(pool_);
   last_ = {manifest.flushed, manifest.flushed_unix, manifest.clock};
   sealed_unix_ = manifest.flushed_unix;
 }

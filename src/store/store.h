@@ -23,7 +23,10 @@ struct Entry {
 class Batch {
  public:
   // A cell with a count of 0 is ignored.
-  void add(SeriesId series, Round round, const Cell& cell);
+  void add(SeriesId series, Round round, const Cell& cell) { add_to_each(series, {round, round + 1}, cell); }
+  void add_to_each(SeriesId series, RoundRange rounds, const Cell& cell);
+  // Adds its records, extremes and bands. Its waves are partials of their own.
+  void add(const Partial& partial);
 
  private:
   friend class Store;
@@ -36,8 +39,9 @@ class Batch {
 
 // The sum of a log's cells: the recent ones in tails in memory, and the rest in blocks.
 //
-// It starts no thread, and any thread may call it. Flushes and compactions should have one each, so that a
-// long merge holds up no flush. A call that throws has changed no answer, and may be made again.
+// Any thread may call it, and it has none of its own between calls. Flushes and compactions should have one
+// each, so that a long merge holds up no flush. A call that throws has changed no answer, and may be made
+// again.
 class Store {
  public:
   // Keeps the reference. Reads only the manifest. The log must then be replayed from after flushed().
@@ -112,6 +116,7 @@ class Store {
 
   Folder& folder_;
   const Tuning tuning_;
+  const std::shared_ptr<PiecePool> pool_;
 
   // In the order of locking. The first three are held during I/O.
   std::mutex compaction_mutex_;
@@ -122,7 +127,7 @@ class Store {
   // Each entry up to last_ is in exactly one of these three, which are in the order of the log.
   std::shared_ptr<const BlockSet> blocks_;
   std::deque<SealedTail> sealed_;
-  Tail tail_;
+  Tail tail_{pool_};
 
   Entry last_;
   Micros sealed_unix_ = 0;  // Of the last entry before tail_.

@@ -3,7 +3,6 @@
 #include "results/entry_cells.h"
 #include "results/repeat_cells.h"
 #include "store/marks.h"
-#include "store/partial_cells.h"
 #include "upgrade/checkpoint.h"
 #include "upgrade/format_8/replay.h"
 #include "upgrade/replacement.h"
@@ -15,14 +14,14 @@ namespace fs = std::filesystem;
 
 void add_partials(store::Batch& batch, const format_8::Replay::Applied& applied) {
   for (const Partial& partial : applied.partials) {
-    store::add_partial(batch, partial);
+    batch.add(partial);
     store::add_marks(batch, partial);
   }
 }
 
 void add_partials(store::Batch& batch, const format_9::Replay::Applied& applied) {
   for (const Partial& partial : applied.partials) {
-    store::add_partial(batch, partial);
+    batch.add(partial);
     if (partial.shift != 0) continue;
     store::add_marks(batch, partial);
     store::add_wave_marks(batch, partial, applied.final_below);

@@ -2,6 +2,7 @@
 
 #include "fuzz/mutation.h"
 #include "store/chunk_codec.h"
+#include "store/column_encoder.h"
 
 namespace grove::store {
 namespace {
@@ -58,6 +59,37 @@ TEST(ColumnCodec, GivesBackAnyStartOfAnyNumbers) {
   }
 }
 
+TEST(ColumnCodec, WritesTheSameBytesWithEveryInstructionSet) {
+  for (std::uint64_t seed = 0; seed < fuzz::seed_count(5000); ++seed) {
+    sim::Random random(seed);
+    const auto values = random_column(1 + random.below(max_column_size), random);
+    Bytes usual;
+    encode_column(values, usual);
+    for (const ColumnEncoder& encoder : supported_column_encoders()) {
+      Bytes bytes;
+      encoder.encode(values, bytes);
+      ASSERT_EQ(bytes, usual) << encoder.instruction_set << ", seed " << seed;
+    }
+  }
+}
+
+TEST(ColumnCodec, ChoosesAPredictorThatSuitsNoiseWalksAndLinesOfAnyWidth) {
+  for (const unsigned bits : {6, 18, 40}) {
+    sim::Random random(bits);
+    std::vector<std::uint64_t> noise, walk{0}, line;
+    for (std::uint64_t i = 0; i < 512; ++i) {
+      noise.push_back(random.below(std::uint64_t{1} << bits));
+      walk.push_back(walk.back() + noise.back() - (std::uint64_t{1} << (bits - 1)));
+      line.push_back(noise.back() + (i << (bits + 3)));
+    }
+    for (const auto& [values, spare_bits] : {std::pair(noise, 0.8), {walk, 0.8}, {line, 1.6}}) {
+      Bytes bytes;
+      encode_column(values, bytes);
+      EXPECT_LT(8.0 * bytes.size() / values.size(), bits + spare_bits) << bits;
+    }
+  }
+}
+
 TEST(ColumnCodec, ChargesAnOutlierOnlyForItself) {
   std::vector<std::uint64_t> values(512, 24);
   values[100] = std::uint64_t{1} << 60;
@@ -73,7 +105,7 @@ TEST(ChunkCodec, GivesBackAnyPartOfAnyCells) {
     sim::Random random(seed);
     const store::Run run = random_run(random.pick<std::size_t>({1, 2, 40, 40, max_column_size}), random);
     Bytes bytes;
-    encode_chunk(run, bytes);
+    encode_chunk(run, 0, run.size(), bytes);
     const Slot from = random.among(run.slots) + random.below(2);
     const SlotRange wanted =
         random.pick<SlotRange>({{0, no_round}, {from, std::max(from, random.among(run.slots))}});
@@ -97,7 +129,7 @@ TEST(ChunkCodec, RefusesChangedBytesOrGivesAnOrderedRun) {
     store::Run run = random_run(random.pick({1, 4, 30}), random);
     const SlotRange slots = span_of(run);
     Bytes bytes;
-    encode_chunk(run, bytes);
+    encode_chunk(run, 0, run.size(), bytes);
     fuzz::mutate(bytes, random);
     bytes.shrink_to_fit();
     try {

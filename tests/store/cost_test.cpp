@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/cancellation.h"
+#include "store/block_cursor.h"
 #include "store/memory_folder.h"
 #include "store/model.h"
 #include "store/room_values.h"
@@ -155,6 +156,33 @@ TEST(Compaction, KeepsBlocksFewWithoutRewritingThemOften) {
   }
   EXPECT_LE(most_blocks, 14);
   EXPECT_LT(floors.folder.bytes_written, 9 * floors.folder.size());
+}
+
+// The slots of the chunks of series 0 in level 0, which must be one block.
+std::vector<SlotRange> chunks_of(const Snapshot& snapshot) {
+  const std::vector<const Block*> blocks = snapshot.blocks_in(0, {0, no_round});
+  EXPECT_EQ(blocks.size(), 1);
+  std::vector<SlotRange> chunks;
+  BlockCursor cursor(*blocks.front());
+  for (bool more = cursor.seek({}); more && cursor.series() == 0; more = cursor.next())
+    chunks.push_back(cursor.slots());
+  return chunks;
+}
+
+TEST(Compaction, LeavesFullChunksAsTheyAreAndJoinsShortOrOverlappingOnes) {
+  const auto merged = [](std::initializer_list<RoundRange> tails) {
+    Floors floors(1, {.tail_bytes = 1});
+    for (const RoundRange rounds : tails) floors.deliver(rounds);
+    return chunks_of(floors.store.snapshot());
+  };
+  using Chunks = std::vector<SlotRange>;
+  EXPECT_EQ(merged({{0, 400}, {400, 1100}, {1100, 1500}, {1500, 2000}}),
+            (Chunks{{0, 400}, {400, 1100}, {1100, 1500}, {1500, 2000}}));
+  EXPECT_EQ(merged({{0, 250}, {250, 500}, {500, 750}, {750, 1000}}), (Chunks{{0, 500}, {500, 1000}}));
+  EXPECT_EQ(merged({{0, 400}, {400, 410}, {410, 1000}, {1000, 1400}}),
+            (Chunks{{0, 400}, {400, 1000}, {1000, 1400}}));
+  EXPECT_EQ(merged({{0, 400}, {400, 810}, {800, 1400}, {1400, 1800}}),
+            (Chunks{{0, 400}, {400, 900}, {900, 1400}, {1400, 1800}}));
 }
 
 TEST(Compaction, StopsAtTheLargestSizeAndWaitsForRoom) {

@@ -6,7 +6,7 @@
 
 #include "fuzz/mutation.h"
 #include "store/copy.h"
-#include "store/memory_folder.h"
+#include "store/replica.h"
 #include "support/temporary_folder.h"
 
 namespace grove::store {
@@ -77,13 +77,32 @@ TEST(Store, WritesTheSameFilesHoweverItsUpkeepIsTimed) {
   }
 }
 
+TEST(Store, WritesTheSameFilesWithAnyNumberOfThreads) {
+  for (std::uint64_t seed = 0; seed < fuzz::seed_count(6); ++seed) {
+    const Model model(seed, 150);
+    std::map<std::string, Bytes> first_files;
+    for (const std::size_t threads : {1, 2, 5}) {
+      // Chunks this short make many tasks of every flush and merge.
+      const Tuning tuning{
+          .chunk_cells = 1 + seed % 2, .tail_bytes = 20'000, .tail_period = never, .threads = threads};
+      Replica replica(model, model.last_index(), tuning);
+      replica.flush_all();
+      std::map<std::string, Bytes> files;
+      for (const std::string& name : replica.folder.list()) files[name] = replica.folder.content(name);
+      if (threads == 1) first_files = files;
+      ASSERT_EQ(files, first_files) << "seed " << seed << ", " << threads << " threads";
+      if (threads == 5) model.check_all(replica.store->snapshot());
+    }
+  }
+}
+
 TEST(Store, ServesReadersAndBackupsWhileThreadsAppendFlushAndCompactOnADisk) {
   for (std::uint64_t seed = 0; seed < fuzz::seed_count(3); ++seed) {
     const Model model(seed, 150);
     const TemporaryFolder path;
     MemoryFolder backup;
     const auto folder = disk_folder(path.path());
-    Store store(*folder, {.chunk_cells = 16, .tail_bytes = 30'000, .tail_period = never});
+    Store store(*folder, {.chunk_cells = 4, .tail_bytes = 20'000, .tail_period = never, .threads = 2});
     {
       const auto repeat = [](auto work) {
         return std::jthread([work](const std::stop_token& stop) mutable {

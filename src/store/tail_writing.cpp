@@ -1,0 +1,255 @@
+#include "base/assert.h"
+#include "model/moments/partial.h"
+#include "store/tail_layout.h"
+
+namespace grove::store {
+namespace {
+
+constexpr std::uint32_t min_subtotal_cells = 16;
+constexpr std::uint32_t max_subtotal_cells = 256;
+constexpr Round max_run_rounds = 256;
+// So many empty rounds in a row take more room than the label of another run.
+constexpr Round min_gap_between_runs = 4;
+
+static_assert(Partial::padding_bytes >= packing_slack);
+
+// It goes up to `packing_slack` bytes too far, which is much quicker for short runs than an exact copy.
+void copy_roughly(const std::uint8_t* from, std::size_t bytes, std::uint8_t* to) {
+  for (std::size_t done = 0; done < bytes; done += packing_slack)
+    std::memcpy(to + done, from + done, packing_slack);
+}
+
+}  // namespace
+
+// For each series, by number: the runs since its last subtotal.
+struct Tail::OpenSubtotals {
+  struct Span {
+    RoundRange rounds;
+    Round slot_end = 0;  // Of the latest slot that it reaches.
+    Link before = 0;
+    std::uint32_t cell_count = 0;
+  };
+
+  std::vector<Span> spans;
+  Cells cells;
+};
+
+// What a partial holds of one series, from the round `first` on.
+struct Tail::SeriesPart {
+  SeriesId series;
+  Round first;
+  Packing packing;  // It has no widths for extremes and bands, which each run chooses.
+  const std::uint8_t* sums;
+  const Extremes* extremes;  // Null if the series has none.
+  const std::uint32_t* bands;
+};
+
+// Copies keep the links that they have.
+void Tail::make_room_for(SeriesId series) {
+  if (!memory_) memory_ = std::make_shared<TailMemory>(pool_);
+  Family& family = families_[family_of(series)];
+  const std::size_t number = number_of(series);
+  if (const std::size_t size = family.newest ? family.newest->size() : 0; number >= size) {
+    auto larger = std::make_shared<std::vector<std::atomic<Link>>>(2 * number + 1);
+    for (std::size_t i = 0; i < size; ++i) (*larger)[i].store((*family.newest)[i], std::memory_order_relaxed);
+    family.newest = std::move(larger);
+  }
+  if (family_of(series) != 0 && series != all_series) return;
+  if (!family.open) family.open = std::make_shared<OpenSubtotals>();
+  if (number < family.open->spans.size()) return;
+  family.open->spans.resize(number + 1);
+  family.open->cells.resize(number + 1);
+}
+
+// Also moves slot_ there. No run crosses the end of a slot, so that subtotals need not.
+Round Tail::end_of_run_from(Round round) {
+  if (round < slot_.first || round >= slot_.end) {
+    const Levels levels(clock_);
+    if (levels.count() == 1) {
+      slot_.first = round / min_subtotal_cells * min_subtotal_cells;
+      slot_.end = slot_.first + min_subtotal_cells;
+    } else {
+      const Slot slot = levels.slot_of(1, round);
+      slot_ = levels.rounds_of(1, {slot, slot + 1});
+    }
+  }
+  return std::min(slot_.end, round + max_run_rounds);
+}
+
+// fill(place, the place of the label) writes all that comes before the label.
+template <class Fill>
+void Tail::put(SeriesId series, RoundRange rounds, Packing packing, bool is_subtotal, Fill fill) {
+  Family& family = families_[family_of(series)];
+  std::atomic<Link>& newest = (*family.newest)[number_of(series)];
+  const Link previous = newest.load(std::memory_order_relaxed);
+  const Round earlier_end = previous == 0 ? 0 : Label::at(*memory_, previous).latest_end(rounds_.end);
+  const Round lead = std::max(earlier_end, rounds.end) - rounds.end;
+  const Label label{.end = rounds.end,
+                    .previous = previous,
+                    .packing = packing,
+                    .cell_count = static_cast<std::uint16_t>(is_subtotal ? 1 : rounds.size()),
+                    .is_subtotal = is_subtotal,
+                    .lead = static_cast<std::uint16_t>(std::min<Round>(lead, Label::unknown_lead))};
+  const std::size_t bytes = label.bytes_before();
+  const std::size_t start = memory_->room_from(size_, bytes + sizeof label);
+  std::uint8_t* const place = memory_->at(start);
+  fill(place, place + bytes);
+  std::memcpy(place + bytes, &label, sizeof label);
+  newest.store(static_cast<Link>((start + bytes) / TailMemory::alignment), std::memory_order_release);
+  size_ = start + bytes + sizeof label;
+  if (is_subtotal) return;
+  cell_count_ += rounds.size();
+  family.end = std::max(family.end, number_of(series) + 1);
+  rounds_ = hull(rounds_, rounds);
+}
+
+void Tail::put_subtotal(SeriesId series) {
+  OpenSubtotals& open = *families_[family_of(series)].open;
+  const SeriesId number = number_of(series);
+  OpenSubtotals::Span& span = open.spans[number];
+  Cell cell = open.cells[number];
+  // The array has room for the most bands of any series. A reading is in a band if its series has any.
+  if (std::ranges::none_of(cell.bands, std::identity())) cell.bands = {};
+  const Packing packing = Packing::of(cell);
+  put(series, span.rounds, packing, /*is_subtotal=*/true, [&](std::uint8_t* place, std::uint8_t* label) {
+    put_repeated(place, cell, 1, packing);
+    const Label::Subtotal subtotal{span.rounds.first, span.before};
+    std::memcpy(label - sizeof subtotal, &subtotal, sizeof subtotal);
+  });
+  span = {.before = newest(series)};
+  open.cells.sums[number] = {};
+  if (!cell.extremes.empty()) open.cells.extremes[number] = {};
+  std::ranges::fill(std::span(open.cells.bands).subspan(number * open.cells.band_count, cell.bands.size()),
+                    0);
+}
+
+// Counts a run that is about to be put, and that lies in slot_, towards the series' open subtotal. The caller
+// adds its cells to that.
+Cells& Tail::subtotals_with(SeriesId series, RoundRange rounds) {
+  OpenSubtotals& open = *families_[family_of(series)].open;
+  OpenSubtotals::Span& span = open.spans[number_of(series)];
+  if (span.cell_count >= (rounds.first >= span.slot_end ? min_subtotal_cells : max_subtotal_cells))
+    put_subtotal(series);
+  span.rounds = hull(span.rounds, rounds);
+  span.slot_end = std::max(span.slot_end, slot_.end);
+  span.cell_count += rounds.size();
+  return open.cells;
+}
+
+void Tail::add(SeriesId series, RoundRange rounds, const Cell& cell) {
+  GROVE_ASSERT(rounds.end <= no_round && cell.sums.count != 0 && cell.bands.size() <= max_bands);
+  make_room_for(series);
+  const bool has_subtotals = families_[family_of(series)].open != nullptr;
+  const Packing packing = Packing::of(cell);
+  for (RoundRange run; !rounds.empty(); rounds.first = run.end) {
+    run = {rounds.first, std::min(rounds.end, has_subtotals ? end_of_run_from(rounds.first)
+                                                            : rounds.first + max_run_rounds)};
+    if (has_subtotals) {
+      Cells& subtotals = subtotals_with(series, run);
+      for (Round round = run.first; round < run.end; ++round) subtotals.add(number_of(series), cell);
+    }
+    put(series, run, packing, /*is_subtotal=*/false,
+        [&](std::uint8_t* place, std::uint8_t*) { put_repeated(place, cell, run.size(), packing); });
+  }
+}
+
+void Tail::add(const Partial& partial, std::span<std::uint64_t> counts) {
+  const Cover& cover = *partial.cover;
+  if (cover.series.empty()) return;
+  GROVE_ASSERT(partial.rounds.end <= no_round && family_of(cover.series.back().series) == 0);
+  make_room_for(cover.series.back().series);
+  const std::size_t round_count = partial.round_count();
+  for (RoundRange rounds{0, partial.rounds.first}; rounds.end < partial.rounds.end;) {
+    rounds = {rounds.end, std::min(partial.rounds.end, end_of_run_from(rounds.end))};
+    const Extremes* extremes = partial.extremes.data();
+    const std::uint32_t* bands = partial.band_counts.data();
+    for (std::size_t index = 0; index < cover.series.size(); ++index) {
+      const CoverSeries& series = cover.series[index];
+      const RecordShape& shape = cover.shapes[index];
+      Packing packing;
+      packing.count_bytes = shape.sum_at;
+      packing.sum_bytes = shape.squares_at - shape.sum_at;
+      packing.squares_bytes = shape.bytes - shape.squares_at;
+      packing.band_count = series.band_count;
+      add_part({series.series, partial.rounds.first, packing, &partial.records[partial.start_of(shape)],
+                series.has_extremes ? extremes : nullptr, bands},
+               rounds, counts.data());
+      if (series.has_extremes) extremes += round_count;
+      bands += round_count * series.band_count;
+    }
+  }
+}
+
+// Cuts the rounds into runs that start and end with a reading.
+void Tail::add_part(const SeriesPart& part, RoundRange rounds, std::uint64_t* counts) {
+  const std::size_t bytes = part.packing.bytes_of_sums();
+  const std::size_t end = rounds.end - part.first;
+  with_sums_loader(part.packing, [&](auto load) {
+    for (std::size_t next = rounds.first - part.first; next < end;) {
+      while (load(part.sums + next * bytes).count == 0) {
+        if (++next == end) return;
+      }
+      const std::size_t first = next;
+      std::size_t last = next;
+      Sums total;
+      for (; next < end && next <= last + min_gap_between_runs; ++next) {
+        const Sums sums = load(part.sums + next * bytes);
+        if (sums.count == 0) {
+          // Sums of no reading count for nothing, so a run must not hold them.
+          if (sums != Sums{}) break;
+          continue;
+        }
+        total += sums;
+        counts[next] += sums.count;
+        last = next;
+      }
+      add_run(part, {part.first + first, part.first + last + 1}, total);
+    }
+  });
+}
+
+void Tail::add_run(const SeriesPart& part, RoundRange rounds, const Sums& total) {
+  const std::size_t first = rounds.first - part.first;
+  const std::size_t band_count = part.packing.band_count;
+  const auto extremes = part.extremes == nullptr ? std::span<const Extremes>()
+                                                 : std::span(part.extremes + first, rounds.size());
+  const std::span bands(part.bands + first * band_count, rounds.size() * band_count);
+  Packing packing = part.packing;
+  Cells& subtotals = subtotals_with(part.series, rounds);
+  subtotals.sums[part.series] += total;
+
+  if (!extremes.empty()) {
+    if (subtotals.extremes.empty()) subtotals.extremes.resize(subtotals.size());
+    Extremes all = subtotals.extremes[part.series];
+    std::uint64_t used_bits = 0;
+    for (const Extremes& one : extremes) {
+      if (one.empty()) continue;
+      all.merge(one);
+      used_bits |= one.min | one.max;
+    }
+    subtotals.extremes[part.series] = all;
+    packing.extreme_bytes = bytes_to_hold(used_bits);
+  }
+  if (!bands.empty()) {
+    subtotals.make_room_for_bands(band_count);
+    std::uint64_t* const all = &subtotals.bands[part.series * subtotals.band_count];
+    std::uint32_t used_bits = 0;
+    for (std::size_t start = 0; start < bands.size(); start += band_count) {
+      for (std::size_t band = 0; band < band_count; ++band) {
+        all[band] += bands[start + band];
+        used_bits |= bands[start + band];
+      }
+    }
+    packing.band_bytes = bytes_to_hold(used_bits);
+  }
+
+  put(part.series, rounds, packing, /*is_subtotal=*/false, [&](std::uint8_t* place, std::uint8_t*) {
+    const std::size_t bytes = packing.bytes_of_sums();
+    copy_roughly(part.sums + first * bytes, rounds.size() * bytes, place);
+    place += rounds.size() * bytes;
+    for (const Extremes& one : extremes) put_extremes(place, one, packing);
+    for (const std::uint32_t count : bands) put_number(place, count, packing.band_bytes);
+  });
+}
+
+}  // namespace grove::store
