@@ -22,6 +22,7 @@ constexpr Micros leaders_absence = 10 * second;
 // first ones, or it would measure little but elections.
 constexpr std::array<Micros, 3> leaders_deaths{45, 20, 54};
 constexpr Micros least_time_for_a_death = 60 * second;
+constexpr Micros first_edit = 90 * second;
 constexpr Micros edit_gap = 120 * second;
 
 std::vector<std::size_t> take_last(std::vector<std::size_t>& sites, double count) {
@@ -68,7 +69,7 @@ FaultSchedule troubled_faults(Micros measured) {
                       .lasts = std::min(leaders_absence, measured / 8),
                       .fault = {lab::Fault::Kind::kill, std::string(target::leader)}});
   }
-  for (Micros at = edit_gap / 2; at < measured && faults.size() < load::Board::max_faults; at += edit_gap) {
+  for (Micros at = first_edit; at < measured && faults.size() < load::Board::max_faults; at += edit_gap) {
     faults.push_back(
         {.at = at, .fault = {.a = std::string(target::segment)}, .source_fault = SourceFault::edit});
   }
