@@ -34,8 +34,10 @@ def test_a_successor_keeps_the_readings_of_a_segment_that_is_out_of_reach(
     wait_until(lambda: total(site) == 171, "the other segment's readings")
 
 
+@pytest.mark.parametrize("successor", ["paused", pytest.param("dead", marks=pytest.mark.xfail(
+    raises=AssertionError, reason="a host that was away inherits no births"))])
 def test_births_reach_a_successor(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path, successor: str
 ) -> None:
     campus = apart()
     campus["segments"][1]["sensors"] += [
@@ -50,15 +52,19 @@ def test_births_reach_a_successor(
     node.call("publishBare", "spBv1.0/plant/DBIRTH/edge/ahu", payload(*born), 1)
     wait_until(lambda: total(site) == 3, "the birth's values")
     birth_rounds = {row["round"] for row in site.results() if row["count"]}
-    twin.process.send_signal(signal.SIGSTOP)
-    first.process.terminate()
+    if successor == "paused":
+        twin.process.send_signal(signal.SIGSTOP)
+        first.process.terminate()
+    else:
+        twin.crash()
+        first.process.send_signal(signal.SIGUSR1)
     assert first.process.wait(30) == 0
     campus["segments"][1]["sensors"] += campus["segments"][0]["sensors"]
     campus["segments"][0]["sensors"] = []
     apply(site, campus)
     for alias, value in ((1, 10), (2, 20)):
         node.call("publishBare", AHU_DATA, aliased(alias, value, now_ms() + 1000), 1)
-    twin.process.send_signal(signal.SIGCONT)
+    twin.process.send_signal(signal.SIGCONT) if successor == "paused" else twin.start()
     assert twin.tally(2, birth_rounds) == {"saved": 2}
 
 

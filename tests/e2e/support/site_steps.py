@@ -105,9 +105,13 @@ def pause(seconds: float) -> None:
 def inject(cleanup: ExitStack, pid: int, path: Path, calls: str, effect: str) -> Path:
     """Has the kernel fail some of a process's calls on one path. Returns the file that lists them."""
     trace = path.parent.parent / f"trace-{time.monotonic_ns()}"
-    tracer = subprocess.Popen(["strace", "-f", "-p", str(pid), "-P", path, "-e", f"trace={calls}", "-e",
-                               f"inject={calls}:{effect}", "-o", trace], stderr=subprocess.PIPE, text=True)
+    tamper(cleanup, pid, calls, effect, "-P", str(path), "-o", str(trace))
+    return trace
+
+
+def tamper(cleanup: ExitStack, pid: int, calls: str, effect: str, *options: str) -> None:
+    tracer = subprocess.Popen(["strace", "-f", "-p", str(pid), "-e", f"trace={calls}", "-e",
+                               f"inject={calls}:{effect}", *options], stderr=subprocess.PIPE, text=True)
     cleanup.callback(tracer.wait)
     cleanup.callback(tracer.kill)
     assert tracer.stderr and "attached" in tracer.stderr.readline()
-    return trace
