@@ -1,3 +1,6 @@
 add_executable(records_bench main.cpp)
-target_link_libraries(records_bench PRIVATE grove_moments fmt::fmt)
-set_target_properties(records_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+add_executable(coding_speed_bench coding_speed.cpp)
+foreach(bench records_bench coding_speed_bench)
+  target_link_libraries(${bench} PRIVATE grove_moments fmt::fmt)
+  set_target_properties(${bench} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+endforeach()

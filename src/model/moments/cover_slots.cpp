@@ -12,11 +12,9 @@ constexpr std::size_t largest_covers_of_link = 4;
 // ...or this many series.
 constexpr std::size_t least_series_of_link = 8192;
 
-CoverSlots::Slot fresh_slot(CoverRef cover) {
+CoverSlots::Slot fresh_slot(CoverRef cover, RecordOrder order) {
   CoverSlots::Slot slot{std::move(cover)};
-  slot.models.reserve(slot.cover->series.size());
-  for (std::size_t index = 0; index < slot.cover->series.size(); ++index)
-    slot.models.emplace_back(slot.cover->series[index], slot.cover->shapes[index]);
+  slot.models = SeriesModels(*slot.cover, order);
   return slot;
 }
 
@@ -78,10 +76,10 @@ CoverSlots::Slot& CoverSlots::use(std::size_t position) {
 // A series with as many sensors as in an earlier cover very likely has the same ones, so it keeps its model:
 // a straggler or another tree then costs the other series nothing.
 CoverSlots::Slot& CoverSlots::add(CoverRef cover) {
-  Slot slot = fresh_slot(std::move(cover));
+  Slot slot = fresh_slot(std::move(cover), order_);
   look_up(series_ids(*slot.cover), slots_, [&](std::size_t position, const Slot& known, std::size_t index) {
     if (known.cover->series[index] != slot.cover->series[position]) return false;
-    slot.models[position] = known.models[index];
+    slot.models.copy(position, known.models, index);
     return true;
   });
   make_room_for(*slot.cover);
@@ -106,7 +104,7 @@ void CoverSlots::save(ByteWriter& out) const {
     encode(out, *slot.cover);
     encode(out, slot.next_round);
     encode(out, slot.silent);
-    for (const SeriesModel& model : slot.models) encode(out, model);
+    slot.models.save(out);
     slot.waves.save(out);
   }
 }
@@ -114,14 +112,14 @@ void CoverSlots::save(ByteWriter& out) const {
 void CoverSlots::load(ByteReader& in, bool has_waves) {
   slots_.resize(in.number<std::size_t>(max_slots));
   for (Slot& slot : slots_) {
-    slot = fresh_slot(decode_cover(in));
+    slot = fresh_slot(decode_cover(in), order_);
     decode(in, slot.next_round);
     decode(in, slot.silent);
     for (const SensorRange range : slot.silent.ranges())
       require_format(slot.cover->sensors.contains(range),
                      "a checkpoint has a silent sensor outside its cover");
-    for (SeriesModel& model : slot.models) decode(in, model);
-    if (has_waves) slot.waves.load(in, *slot.cover);
+    slot.models.load(in);
+    if (has_waves) slot.waves.load(in, *slot.cover, order_);
   }
 }
 

@@ -21,12 +21,13 @@ class CoverSlots {
     CoverRef cover;
     Round next_round = no_round;  // After the last that the models saw.
     SensorSet silent;
-    std::vector<SeriesModel> models;
+    SeriesModels models;
     WaveCodec waves;
   };
 
   CoverSlots() = default;
   explicit CoverSlots(CoverMemory memory) : memory_(memory) {}
+  explicit CoverSlots(RecordOrder order) : order_(order) {}
 
   std::size_t size() const { return slots_.size(); }
   std::size_t series_count() const;  // Of all slots together.
@@ -44,6 +45,7 @@ class CoverSlots {
   void make_room_for(const Cover& cover);
 
   CoverMemory memory_ = CoverMemory::of_log;
+  RecordOrder order_ = RecordOrder::lanes;
   std::vector<Slot> slots_;
 };
 

@@ -17,6 +17,7 @@ class PartialEncoder {
 
   PartialEncoder() = default;
   explicit PartialEncoder(CoverMemory memory) : slots_(memory) {}
+  explicit PartialEncoder(RecordOrder order) : slots_(order) {}
 
   // Leaves partial.skips out if they take more than max_skip_bytes.
   Written encode(ByteWriter& out, const Partial& partial,
@@ -39,6 +40,7 @@ class PartialDecoder {
  public:
   PartialDecoder() = default;
   explicit PartialDecoder(CoverMemory memory) : slots_(memory) {}
+  explicit PartialDecoder(RecordOrder order) : slots_(order) {}
 
   // Reuses the memory of `partial`.
   void decode(ByteReader& in, Partial& partial);

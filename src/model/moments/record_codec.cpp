@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "model/moments/record_lanes.h"
+
 // A record is sent as its count, its sum and its spread. With r = sum / count, rounded down, the spread is
 // the sum of y(y - 1)/2 over the readings r + y. It gives the sum of squares back exactly, and unlike that it
 // stays put when all readings move together. Halving also saves the bit that the sum's parity already tells.
@@ -31,6 +33,10 @@ struct Encoding {
     return value & ((Uint128{1} << bits) - 1);
   }
 
+  void code_lanes(const Partial& partial, const LaneRun& run) {
+    met_impossible |= !lane_coder().encode(partial, run, stream);
+  }
+
   CodeWriter stream;
   // No readings have such a record, so only the plain form can carry it.
   bool met_impossible = false;
@@ -43,6 +49,8 @@ struct Decoding {
     return unzigzag(stream.get_rice(parameter));
   }
   [[gnu::always_inline]] Uint128 code_bits(Uint128 /*value*/, unsigned bits) { return stream.get_wide(bits); }
+
+  void code_lanes(Partial& partial, const LaneRun& run) { lane_coder().decode(partial, run, stream); }
 
   CodeReader stream;
 };
@@ -188,19 +196,24 @@ template <class Word, class Direction, class Byte>
 }
 
 template <class Direction, class MaybeConstPartial>
-Direction code_records(const Direction& start, MaybeConstPartial& partial, RecordForm form,
-                       std::span<SeriesModel> models, bool follows) {
+Direction code_records(Direction start, MaybeConstPartial& partial, RecordForm form, SeriesModels& models,
+                       bool follows) {
+  if (!models.in_lanes().empty()) start.code_lanes(partial, {models.in_lanes(), form, follows});
   // Stores of bytes may alias anything that is not local.
   Direction direction = start;
   const Cover& cover = *partial.cover;
-  for (std::size_t index = 0; index < models.size(); ++index) {
+  for (auto& [model, index] : models.one_by_one()) {
     const SeriesRun run{cover.shapes[index], cover.series[index].count, partial.round_count(), form, follows};
     auto* place = partial.records.data() + partial.start_of(run.shape);
+    // Storing a record overwrites some of the next series, which the lanes may have decoded already.
+    auto* const end = place + std::size_t{run.round_count} * run.shape.bytes;
+    [[maybe_unused]] const auto next_bytes = load_field<Uint128>(end, 8 * Partial::padding_bytes);
     if (run.shape.fits_a_word()) {
-      code_series<std::uint64_t>(direction, run, place, models[index]);
+      code_series<std::uint64_t>(direction, run, place, model);
     } else {
-      code_series<Uint128>(direction, run, place, models[index]);
+      code_series<Uint128>(direction, run, place, model);
     }
+    if constexpr (!Direction::knows_values) std::memcpy(end, &next_bytes, sizeof next_bytes);
   }
   return {direction};
 }
@@ -231,19 +244,13 @@ std::size_t plain_bytes(const Partial& partial) {
 
 }  // namespace
 
-SeriesModel::SeriesModel(const CoverSeries& part, RecordShape shape)
-    : sum(std::min<unsigned>(shape.sum_bits, Forecast::max_bits)),
-      spread(std::min<unsigned>(shape.square_bits, Forecast::max_bits)),
-      last_count(part.count) {}
-
-ByteView encode_wave_records(const Partial& wave, std::span<SeriesModel> models, bool follows) {
+ByteView encode_wave_records(const Partial& wave, SeriesModels& models, bool follows) {
   thread_local Bytes buffer;
   return code_records(Encoding{CodeWriter(buffer)}, wave, RecordForm::stepped, models, follows)
       .stream.bytes();
 }
 
-CodedRecords encode_records(const Partial& partial, std::span<SeriesModel> models, bool follows,
-                            bool has_waves) {
+CodedRecords encode_records(const Partial& partial, SeriesModels& models, bool follows, bool has_waves) {
   const RecordForm form = form_of(partial);
   if (form == RecordForm::empty) return {form};
   thread_local Bytes buffer;
@@ -262,8 +269,8 @@ CodedRecords encode_records(const Partial& partial, std::span<SeriesModel> model
   return {RecordForm::plain, out.bytes()};
 }
 
-void decode_records(ByteReader& in, RecordForm form, std::span<SeriesModel> models, bool follows,
-                    Partial& partial, bool has_waves) {
+void decode_records(ByteReader& in, RecordForm form, SeriesModels& models, bool follows, Partial& partial,
+                    bool has_waves) {
   if (form == RecordForm::empty) {
     partial.records.clear();
     return partial.size_records();

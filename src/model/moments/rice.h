@@ -23,6 +23,9 @@ inline std::uint64_t low_mask(unsigned bits) { return (std::uint64_t{1} << bits)
 // Follows the mean of about the last 8 values, and gives the parameter that suits it.
 class RiceScale {
  public:
+  static constexpr unsigned memory = 3;
+  static constexpr std::uint64_t max_total = std::uint64_t{1} << (max_rice_parameter + memory);
+
   explicit RiceScale(std::uint64_t mean = 0) : total_(std::min(mean, max_total >> memory) << memory) {}
 
   unsigned parameter() const { return std::bit_width(total_ >> memory | 1) - 1; }
@@ -36,8 +39,7 @@ class RiceScale {
   friend void decode(ByteReader& in, RiceScale& scale) { scale.total_ = in.number(max_total); }
 
  private:
-  static constexpr unsigned memory = 3;
-  static constexpr std::uint64_t max_total = std::uint64_t{1} << (max_rice_parameter + memory);
+  friend struct PackedForecast;
 
   std::uint64_t total_;
 };
@@ -131,6 +133,8 @@ class CodeReader {
     scale.add(value);
     return value;
   }
+
+  void skip(std::size_t bits) { position_ += bits; }
 
   std::size_t bytes_read() const { return whole_bytes(position_); }
   // Throws MalformedInput if more was read than there is.

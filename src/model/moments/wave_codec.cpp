@@ -14,9 +14,9 @@ namespace {
 // In the place of the number of waves.
 constexpr std::size_t as_before = 0;
 
-const SeriesModel* model_of(SeriesId series, const Cover& cover, std::span<const SeriesModel> models) {
+std::optional<SeriesModel> model_of(SeriesId series, const Cover& cover, const SeriesModels& models) {
   const CoverSeries* part = find_series(cover, series);
-  return part == nullptr ? nullptr : &models[part - cover.series.data()];
+  return part == nullptr ? std::nullopt : std::optional(models.get(part - cover.series.data()));
 }
 
 }  // namespace
@@ -33,29 +33,34 @@ WaveCodec::Wave& WaveCodec::carry_over(std::vector<Wave>& former, Round shift) {
                                                                             : Wave{shift});
 }
 
-const SeriesModel& WaveCodec::nearest_model(SeriesId series, const Cover& cover,
-                                            std::span<const SeriesModel> models) const {
+SeriesModel WaveCodec::nearest_model(SeriesId series, const Cover& cover, const SeriesModels& models) const {
   for (const Wave& nearer : waves_ | std::views::reverse | std::views::drop(1)) {
-    if (const SeriesModel* model = model_of(series, *nearer.cover, nearer.models)) return *model;
+    if (const auto model = model_of(series, *nearer.cover, nearer.models)) return *model;
   }
   return *model_of(series, cover, models);
 }
 
-void WaveCodec::set_series(SensorSet series, const Cover& cover, std::span<const SeriesModel> models) {
+void WaveCodec::set_series(SensorSet series, const Cover& cover, const SeriesModels& models) {
   const Wave& before = waves_.back();
   Wave after{before.shift, std::move(series)};
   after.cover = narrow_cover(cover, after.series);
-  after.models.reserve(after.series.size());
-  after.series.for_each([&](SeriesId id) {
-    const SeriesModel* own = before.cover ? model_of(id, *before.cover, before.models) : nullptr;
-    after.models.push_back(own != nullptr ? *own : nearest_model(id, cover, models));
-    if (own == nullptr) after.models.back().last_count = 0;
-  });
+  after.models = SeriesModels(*after.cover, models.order());
+  std::optional<SeriesFinder> finder;
+  if (before.cover) finder.emplace(*before.cover);
+  for (std::size_t index = 0; index < after.models.size(); ++index) {
+    const SeriesId id = after.cover->series[index].series;
+    if (const std::optional<std::size_t> own = finder ? finder->find(id) : std::nullopt) {
+      after.models.copy(index, before.models, *own);
+      continue;
+    }
+    SeriesModel model = nearest_model(id, cover, models);
+    model.last_count = 0;
+    after.models.set(index, model);
+  }
   waves_.back() = std::move(after);
 }
 
-void WaveCodec::encode(ByteWriter& out, const Partial& partial, std::span<const SeriesModel> models,
-                       bool follows) {
+void WaveCodec::encode(ByteWriter& out, const Partial& partial, const SeriesModels& models, bool follows) {
   GROVE_ASSERT(!partial.waves.empty());
   const bool lists_waves = !is_as_before(partial);
   out.number(lists_waves ? partial.waves.size() : as_before);
@@ -81,7 +86,7 @@ void WaveCodec::encode(ByteWriter& out, const Partial& partial, std::span<const 
   }
 }
 
-void WaveCodec::decode(ByteReader& in, Partial& partial, std::span<const SeriesModel> models, bool follows,
+void WaveCodec::decode(ByteReader& in, Partial& partial, const SeriesModels& models, bool follows,
                        std::size_t max_bytes) {
   const std::size_t listed = in.count();
   std::vector<Wave> former;
@@ -122,19 +127,19 @@ void WaveCodec::save(ByteWriter& out) const {
   for (const Wave& wave : waves_) {
     out.number(wave.shift);
     grove::encode(out, wave.series);
-    for (const SeriesModel& model : wave.models) grove::encode(out, model);
+    wave.models.save(out);
   }
 }
 
-void WaveCodec::load(ByteReader& in, const Cover& cover) {
+void WaveCodec::load(ByteReader& in, const Cover& cover, RecordOrder order) {
   waves_.clear();
   for (std::size_t left = in.count(); left > 0; --left) {
     const Round shift = in.number(no_round);
     require_format(shift > (waves_.empty() ? 0 : waves_.back().shift), "stored waves are out of order");
     Wave& wave = waves_.emplace_back(Wave{shift, decoded<SensorSet>(in)});
     wave.cover = narrow_cover(cover, wave.series);
-    for (std::size_t index = 0; index < wave.series.size(); ++index)
-      grove::decode(in, wave.models.emplace_back(wave.cover->series[index], wave.cover->shapes[index]));
+    wave.models = SeriesModels(*wave.cover, order);
+    wave.models.load(in);
   }
 }
 

@@ -106,7 +106,7 @@ class EntryReader {
   void load(ByteReader& in);
 
  private:
-  PartialDecoder partials_;
+  PartialDecoder partials_{RecordOrder::by_series};
 };
 
 }  // namespace grove::format_8

@@ -45,7 +45,7 @@ void decode(ByteReader& in, Supplement& supplement) {
                  "a supplement is out of range");
   supplement.end += supplement.first;
   supplement.partials.assign(in.number<std::size_t>(std::min(in.remaining(), max_supplement_readings)), {});
-  PartialDecoder decoder;
+  PartialDecoder decoder(RecordOrder::by_series);
   for (Partial& partial : supplement.partials) {
     decoder.decode(in, partial);
     require_format(grove::reading_count(partial) == partial.cell_count() && partial.skips.empty() &&

@@ -91,7 +91,7 @@ class EntryReader {
 
  private:
   Format1PartialDecoder format_1_partials_;
-  PartialDecoder partials_;
+  PartialDecoder partials_{RecordOrder::by_series};
 };
 
 }  // namespace grove::old

@@ -43,7 +43,7 @@ Supplement decode_supplement_before_format_5(ByteReader& in) {
   }
   require_format(supplement.withdrawn <= count && count <= in.remaining(), "a supplement is cut short");
   supplement.partials.resize(count);
-  PartialDecoder decoder;
+  PartialDecoder decoder(RecordOrder::by_series);
   for (Partial& partial : supplement.partials) {
     decoder.decode(in, partial);
     require_format(grove::reading_count(partial) == partial.cell_count() && partial.skips.empty() &&
