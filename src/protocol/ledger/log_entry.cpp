@@ -50,6 +50,7 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
           if constexpr (std::is_same_v<Kind, Partial>) {
             partials_.encode(out, content);
             chapter_bytes_ += content.size_bytes();
+            series_end_ = std::max(series_end_, content.cover->series.back().series + 1);
           } else {
             encode(out, content);
           }

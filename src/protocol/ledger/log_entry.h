@@ -135,13 +135,16 @@ void decode(ByteReader& in, SetPlan& command);
 class EntryWriter {
  public:
   static constexpr std::size_t max_chapter_entries = 1024;
-  // As a reader holds it, since that is what the reader pays for.
-  static constexpr std::size_t max_chapter_bytes = std::size_t{4} << 20;
+  // A new chapter forgets all covers and forecasts. That keeps stale ones out of checkpoints, but learning
+  // them again costs as much as ten rounds do. So a chapter has room for some hundred rounds of all its
+  // series, and at least for 4 MiB. Both count bytes as a reader holds them.
+  static constexpr std::size_t chapter_bytes_per_series = 8192;
+  static constexpr std::size_t least_chapter_bytes = std::size_t{4} << 20;
 
   // Whether the next entry will.
   bool opens_chapter() const {
     return chapter_entries_ == 0 || chapter_entries_ >= max_chapter_entries ||
-           chapter_bytes_ >= max_chapter_bytes;
+           chapter_bytes_ >= std::max(least_chapter_bytes, series_end_ * chapter_bytes_per_series);
   }
   Bytes write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands);
 
@@ -149,6 +152,7 @@ class EntryWriter {
   PartialEncoder partials_;
   std::size_t chapter_entries_ = 0;
   std::size_t chapter_bytes_ = 0;
+  SeriesId series_end_ = 0;  // After the highest that the chapter has.
 };
 
 // Decodes entries in order, from the start of any chapter. Throws MalformedInput.
