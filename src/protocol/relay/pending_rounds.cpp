@@ -58,16 +58,7 @@ void PendingRounds::add_sums(SumTable& sums, const Partial& partial) {
   const auto offset = static_cast<std::uint32_t>(partial.rounds.first % block_rounds_);
   const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
   sums.ensure_cells(columns_.size() * block_rounds_);
-  for_each_record(partial, [&](std::size_t series, std::uint32_t round, const Record& record) {
-    sums.add(cells[series] + offset + round, record);
-  });
-  for_each_extremes(partial, partial.rounds,
-                    [&](std::size_t series, std::uint32_t round, const Extremes& more) {
-                      sums.extremes(cells[series] + offset + round).merge(more);
-                    });
-  for_each_bands(partial, partial.rounds, [&](std::size_t series, std::uint32_t round, auto more) {
-    add_band_counts(sums.band_counts(cells[series] + offset + round, more.size()), more);
-  });
+  sums.add(partial, partial.rounds, {cells, offset});
 }
 
 bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
@@ -87,20 +78,8 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
 
   size_bytes_ -= block.size_bytes();
   unpack(block);
-  const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
-  SumTable& sums = block.sums;
   const auto offset = static_cast<std::uint32_t>(first - start);
-  pack_records(partial, [&](std::size_t series, std::uint32_t round) {
-    return sums.take(cells[series] + offset + round);
-  });
-  partial.clear_extremes();
-  for_each_extremes(partial, partial.rounds, [&](std::size_t series, std::uint32_t round, Extremes& taken) {
-    std::swap(taken, sums.extremes(cells[series] + offset + round));
-  });
-  partial.clear_bands();
-  for_each_bands(partial, partial.rounds, [&](std::size_t series, std::uint32_t round, auto taken) {
-    std::ranges::swap_ranges(taken, sums.band_counts(cells[series] + offset + round, taken.size()));
-  });
+  block.sums.take(partial, {first_cells(*partial.cover), offset});
   skip_count_ -= block.names.skip_count();
   block.names.take(offset, partial);
   skip_count_ += block.names.skip_count();
@@ -133,10 +112,18 @@ PendingRounds::Block& PendingRounds::block_at(Round start) {
 }
 
 const std::vector<std::uint32_t>& PendingRounds::first_cells(const Cover& cover) {
-  first_cells_.clear();
-  for (const CoverSeries& part : cover.series) {
-    const auto column = columns_.try_emplace(part.series, static_cast<std::uint32_t>(columns_.size())).first;
-    first_cells_.push_back(column->second * block_rounds_);
+  first_cells_.resize(cover.series.size());
+  // Columns are given out in the order of the covers that bring them, so the next one is mostly the right
+  // one.
+  std::uint32_t column = 0;
+  for (std::uint32_t* first_cell = first_cells_.data(); const CoverSeries& part : cover.series) {
+    if (column >= column_series_.size() || column_series_[column] != part.series) {
+      const auto [known, is_new] =
+          columns_.try_emplace(part.series, static_cast<std::uint32_t>(columns_.size()));
+      if (is_new) column_series_.push_back(part.series);
+      column = known->second;
+    }
+    *first_cell++ = column++ * block_rounds_;
   }
   return first_cells_;
 }

@@ -75,6 +75,7 @@ class PendingRounds {
   std::size_t size_bytes_ = 0;
   std::size_t skip_count_ = 0;
   std::unordered_map<SeriesId, std::uint32_t> columns_;
+  std::vector<SeriesId> column_series_;
   std::vector<Union> unions_;  // The last used first.
   std::vector<std::uint32_t> first_cells_;
   std::vector<CoverRef> parts_;

@@ -1,67 +1,62 @@
 #pragma once
 
-#include <utility>
+#include <span>
 #include <vector>
 
 #include "model/moments/partial.h"
 
 namespace grove {
 
-// Exact running sums. A cell takes 20 bytes until some sum in the table passes 64 bits.
+// Exact running sums of records, with their extremes and bands. The rounds of one series lie in neighbouring
+// cells. A cell takes 20 bytes until some sum in the table passes 64 bits.
 class SumTable {
  public:
   static constexpr std::size_t cell_bytes = 20;
 
-  bool empty() const { return low_.empty(); }
-  void ensure_cells(std::size_t count) {
-    if (count > low_.size()) low_.resize(count);
-    counts_.resize(low_.size());
-    if (!high_.empty()) high_.resize(low_.size());
-  }
+  // Where some rounds of a cover are: those of its series i begin at the cell first_cells[i] + offset.
+  struct Place {
+    std::span<const std::uint32_t> first_cells;
+    std::size_t offset = 0;
 
-  void add(std::size_t cell, const Record& record) {
-    counts_[cell] += record.count;
-    const Uint128 sum = record.sum + low_[cell].sum;
-    const Uint128 sum_squares = record.sum_squares + low_[cell].sum_squares;
-    low_[cell] = {static_cast<std::uint64_t>(sum), static_cast<std::uint64_t>(sum_squares)};
-    if ((sum | sum_squares) >> 64 == 0) [[likely]]
-      return;
-    high_.resize(low_.size());
-    high_[cell].sum += static_cast<std::uint64_t>(sum >> 64);
-    high_[cell].sum_squares += static_cast<std::uint64_t>(sum_squares >> 64);
-  }
+    std::size_t of(std::size_t series) const { return first_cells[series] + offset; }
+  };
 
-  // Leaves the cell at 0.
-  Record take(std::size_t cell) {
-    const Words low = std::exchange(low_[cell], {});
-    const Words high = high_.empty() ? Words{} : std::exchange(high_[cell], {});
-    return {std::exchange(counts_[cell], 0), Uint128{high.sum} << 64 | low.sum,
-            Uint128{high.sum_squares} << 64 | low.sum_squares};
-  }
+  bool empty() const { return cells_.empty(); }
+  std::size_t cell_count() const { return cells_.size(); }
+  void ensure_cells(std::size_t count);
+  // It keeps its memory.
+  void clear();
 
-  // They take no room until the first are asked for.
-  Extremes& extremes(std::size_t cell) {
-    if (cell >= extremes_.size()) extremes_.resize(low_.size());
-    return extremes_[cell];
-  }
-
-  std::span<std::uint32_t> band_counts(std::size_t cell, std::size_t bands) { return bands_.at(cell, bands); }
+  void add(const Partial& partial, RoundRange some_of_its_rounds, Place place);
+  // Fills a partial that has its rounds and cover, and leaves those cells at 0.
+  void take(Partial& partial, Place place);
+  bool has_reading(std::size_t first_cell, std::size_t count) const;
 
   std::size_t size_bytes() const {
-    return low_.capacity() * cell_bytes + high_.capacity() * sizeof(Words) +
+    return cells_.capacity() * cell_bytes + carries_.capacity() * sizeof(Carries) +
            extremes_.capacity() * sizeof(Extremes) + bands_.size_bytes();
   }
 
  private:
-  struct Words {
+  struct [[gnu::packed]] Cell {
+    std::uint64_t sum = 0;
+    std::uint64_t sum_squares = 0;
+    std::uint32_t count = 0;
+  };
+  static_assert(sizeof(Cell) == cell_bytes);
+  // The upper halves of a cell's sums.
+  struct Carries {
     std::uint64_t sum = 0;
     std::uint64_t sum_squares = 0;
   };
-  static_assert(sizeof(Words) + sizeof(std::uint32_t) == cell_bytes);
 
-  std::vector<std::uint32_t> counts_;
-  std::vector<Words> low_;
-  std::vector<Words> high_;
+  void add_wide(std::size_t cell, const Record& record);
+  void add_records(const Partial& partial, RoundRange rounds, Place place);
+  void take_records(Partial& partial, Place place);
+
+  std::vector<Cell> cells_;
+  // These take no room until the first are needed.
+  std::vector<Carries> carries_;
   std::vector<Extremes> extremes_;
   BandTable bands_;
 };

@@ -5,24 +5,30 @@ namespace grove {
 void WaveSums::begin(const Partial& carrier, Round shift) {
   rounds_ = wave_rounds(carrier.rounds, shift_ = shift);
   columns_.clear();
-  records_.clear();
-  extremes_.clear();
-  bands_.clear();
+  sums_.clear();
 }
 
 // New columns are merged in all at once, since a piece may bring thousands.
 void WaveSums::find_first_cells(const Cover& cover) {
   const auto known = std::ssize(columns_);
   first_cells_.clear();
+  std::size_t cell_count = sums_.cell_count();
+  std::ptrdiff_t next = 0;  // Pieces often have the same series, so the next column is tried first.
   for (const CoverSeries& part : cover.series) {
-    const auto end = columns_.begin() + known;
-    auto column = std::ranges::lower_bound(columns_.begin(), end, part.series, {}, &Column::series);
-    if (column == end || column->series != part.series) {
-      column = columns_.insert(columns_.end(), {part.series, records_.size()});
-      records_.resize(records_.size() + rounds_.size());
+    if (next < known && columns_[next].series < part.series) {
+      next = std::ranges::lower_bound(columns_.begin() + next, columns_.begin() + known, part.series, {},
+                                      &Column::series) -
+             columns_.begin();
     }
-    first_cells_.push_back(column->first_cell);
+    if (next < known && columns_[next].series == part.series) {
+      first_cells_.push_back(columns_[next++].first_cell);
+    } else {
+      first_cells_.push_back(static_cast<std::uint32_t>(cell_count));
+      columns_.push_back({part.series, first_cells_.back()});
+      cell_count += rounds_.size();
+    }
   }
+  sums_.ensure_cells(cell_count);
   const auto added = columns_.begin() + known;
   if (added == columns_.end()) return;
   const auto later = std::ranges::lower_bound(columns_.begin(), added, added->series, {}, &Column::series);
@@ -37,43 +43,22 @@ void WaveSums::add(const Partial& piece, Round first) {
                           std::min(piece.rounds.end, rounds_.end)};
   if (common.empty()) return;
   find_first_cells(*piece.cover);
-  // Offsets count from the piece's first round, which may be before the wave's.
-  for (std::size_t& cell : first_cells_) cell += piece.rounds.first - rounds_.first;
-  for_each_record(piece, common, [&](std::size_t series, std::uint32_t offset, const Record& record) {
-    Record& total = records_[first_cells_[series] + offset];
-    total = {total.count + record.count, total.sum + record.sum, total.sum_squares + record.sum_squares};
-  });
-  if (!piece.extremes.empty()) extremes_.resize(records_.size());
-  for_each_extremes(piece, common, [&](std::size_t series, std::uint32_t offset, const Extremes& more) {
-    extremes_[first_cells_[series] + offset].merge(more);
-  });
-  for_each_bands(piece, common, [&](std::size_t series, std::uint32_t offset, auto more) {
-    add_band_counts(bands_.at(first_cells_[series] + offset, more.size()), more);
-  });
+  sums_.add(piece, common, {first_cells_, common.first - rounds_.first});
 }
 
 void WaveSums::finish(Partial& carrier) {
-  std::erase_if(columns_, [&](const Column& column) {
-    return std::ranges::none_of(std::span(records_).subspan(column.first_cell, rounds_.size()),
-                                [](const Record& record) { return record.count > 0; });
-  });
+  std::erase_if(columns_,
+                [&](const Column& column) { return !sums_.has_reading(column.first_cell, rounds_.size()); });
   if (columns_.empty()) return;
   SensorSet series;
-  for (const Column& column : columns_) series.append(column.series);
+  first_cells_.clear();
+  for (const Column& column : columns_) {
+    series.append(column.series);
+    first_cells_.push_back(column.first_cell);
+  }
   Partial& wave = carrier.waves.emplace_back(
       Partial{.rounds = rounds_, .cover = narrow_cover(*carrier.cover, series), .shift = shift_});
-  pack_records(wave, [&](std::size_t index, std::uint32_t offset) {
-    return records_[columns_[index].first_cell + offset];
-  });
-  wave.clear_extremes();
-  if (!wave.extremes.empty()) extremes_.resize(records_.size());
-  for_each_extremes(wave, rounds_, [&](std::size_t index, std::uint32_t offset, Extremes& extremes) {
-    extremes = extremes_[columns_[index].first_cell + offset];
-  });
-  wave.clear_bands();
-  for_each_bands(wave, rounds_, [&](std::size_t index, std::uint32_t offset, auto counts) {
-    add_band_counts(counts, bands_.at(columns_[index].first_cell + offset, counts.size()));
-  });
+  sums_.take(wave, {first_cells_});
 }
 
 }  // namespace grove

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "model/moments/partial.h"
+#include "protocol/relay/sum_table.h"
 
 namespace grove {
 
@@ -19,7 +19,7 @@ class WaveSums {
  private:
   struct Column {
     SeriesId series = 0;
-    std::size_t first_cell = 0;
+    std::uint32_t first_cell = 0;
   };
 
   void find_first_cells(const Cover& cover);
@@ -28,10 +28,8 @@ class WaveSums {
   RoundRange rounds_;
   std::vector<Column> columns_;  // In increasing order of series.
   std::vector<Column> merged_;   // Kept only for its memory.
-  std::vector<Record> records_;
-  std::vector<Extremes> extremes_;
-  BandTable bands_;
-  std::vector<std::size_t> first_cells_;
+  SumTable sums_;
+  std::vector<std::uint32_t> first_cells_;
 };
 
 }  // namespace grove
