@@ -10,8 +10,11 @@ namespace {
 
 // Extremes lie a few standard deviations from the mean, and the record tells both.
 struct Centre {
-  explicit Centre(const Record& record) : mean(static_cast<std::uint64_t>(record.sum / record.count)) {
-    const Uint128 deviations = record.sum_squares - mean * (2 * record.sum - Uint128{mean} * record.count);
+  template <class Word>
+  explicit Centre(const BasicRecord<Word>& record)
+      : mean(static_cast<std::uint64_t>(record.sum / record.count)) {
+    const Word sum_and_rest = 2 * record.sum - Word{mean} * record.count;
+    const Uint128 deviations = record.sum_squares - Uint128{mean} * sum_and_rest;
     const int variance_bits =
         static_cast<int>(bits_to_hold(deviations)) - static_cast<int>(std::bit_width(record.count));
     rice_parameter = std::clamp<int>((variance_bits + 1) / 2, 0, max_rice_parameter);
@@ -25,51 +28,68 @@ struct Centre {
 class HolderCode {
  public:
   explicit HolderCode(const Cover& cover)
-      : last_(cover.sensors.ranges().front().first), scale_(cover.sensors.size() / cover.series.size()) {}
+      : range_(cover.sensors.ranges().front()),
+        last_(range_.first),
+        scale_(cover.sensors.size() / cover.series.size()) {}
 
   void put(CodeWriter& out, SensorId sensor) {
-    out.put(sensor == last_ ? 0 : 1, 1);
-    if (sensor != last_) out.put(zigzag(std::int64_t{sensor} - std::exchange(last_, sensor)) - 1, scale_);
+    if (sensor == last_) return out.put(0, 1);
+    const std::uint64_t distance = zigzag(std::int64_t{sensor} - std::exchange(last_, sensor)) - 1;
+    out.put(1, 1);
+    out.put(distance, scale_);
   }
 
   SensorId get(CodeReader& in, const Cover& cover) {
     if (in.get(1) == 0) return last_;
     last_ += static_cast<SensorId>(unzigzag(in.get(scale_) + 1));
-    require_format(last_ < max_sensor_ids && cover.sensors.contains(last_),
-                   "an extreme names a sensor outside its cover");
+    if (last_ < range_.first || last_ >= range_.end) range_ = range_with(last_, cover);
     return last_;
   }
 
  private:
+  [[gnu::noinline]] static SensorRange range_with(SensorId sensor, const Cover& cover) {
+    const std::span<const SensorRange> ranges = cover.sensors.ranges();
+    const auto range = std::ranges::upper_bound(ranges, sensor, {}, &SensorRange::end);
+    require_format(range != ranges.end() && range->first <= sensor,
+                   "an extreme names a sensor outside its cover");
+    return *range;
+  }
+
+  SensorRange range_;  // Of the cover, in which the decoder has last found the sensor.
   SensorId last_;
   RiceScale scale_;
 };
 
-// Calls visit(the series, a record that has readings, the index of its extremes).
-template <class Visit>
-void for_each_filled_record(const Partial& partial, Visit visit) {
+// Calls visit(the series' steps, a BasicRecord that has readings, its extremes).
+template <class MaybeConstPartial, class Visit>
+void for_each_filled_record(MaybeConstPartial& partial, Visit visit) {
   const Cover& cover = *partial.cover;
-  std::size_t cell = 0;
+  const std::size_t rounds = partial.round_count();
+  auto* extremes = partial.extremes.data();
   for (const std::uint32_t index : cover.with_extremes) {
     const RecordShape shape = cover.shapes[index];
-    const std::uint8_t* place = &partial.records[partial.start_of(shape)];
-    for (std::uint32_t left = partial.round_count(); left > 0; --left, ++cell, place += shape.bytes) {
-      const Record record = load_record<Uint128>(place, shape);
-      if (record.count != 0) visit(cover.series[index], record, cell);
-    }
+    const std::uint64_t steps = cover.series[index].steps;
+    const std::uint8_t* place = &partial.records[shape.bytes_before * rounds];
+    const auto visit_series = [&]<class Word>(Word /*of_its_records*/) {
+      for (const auto* const end = extremes + rounds; extremes != end; ++extremes, place += shape.bytes) {
+        const auto record = load_record<Word>(place, shape);
+        if (record.count != 0) visit(steps, record, *extremes);
+      }
+    };
+    shape.fits_a_word() ? visit_series(std::uint64_t{}) : visit_series(Uint128{});
   }
 }
 
 }  // namespace
 
-ByteView encode_extremes(const Partial& partial) {
+// Both are flattened, so that the stream and the holders stay in registers.
+[[gnu::flatten]] ByteView encode_extremes(const Partial& partial) {
   GROVE_ASSERT(partial.extremes.size() == partial.extremes_count());
   thread_local Bytes buffer;
   CodeWriter out(buffer);
   HolderCode lowest(*partial.cover);
   HolderCode highest(*partial.cover);
-  for_each_filled_record(partial, [&](const CoverSeries&, const Record& record, std::size_t cell) {
-    const Extremes& extremes = partial.extremes[cell];
+  for_each_filled_record(partial, [&](std::uint64_t /*steps*/, const auto& record, const Extremes& extremes) {
     lowest.put(out, extremes.min_sensor);
     if (record.count == 1) return;
     highest.put(out, extremes.max_sensor);
@@ -80,22 +100,23 @@ ByteView encode_extremes(const Partial& partial) {
   return out.bytes();
 }
 
-void decode_extremes(ByteReader& in, Partial& partial) {
+[[gnu::flatten]] void decode_extremes(ByteReader& in, Partial& partial) {
   const Cover& cover = *partial.cover;
   partial.clear_extremes();
   CodeReader codes(ByteReader(in).rest());
   HolderCode lowest(cover);
   HolderCode highest(cover);
-  for_each_filled_record(partial, [&](const CoverSeries& part, const Record& record, std::size_t cell) {
+  for_each_filled_record(partial, [&](std::uint64_t steps, const auto& record, Extremes& decoded) {
     const Centre centre(record);
-    Extremes& extremes = partial.extremes[cell] = Extremes::of(centre.mean, lowest.get(codes, cover));
+    Extremes extremes = Extremes::of(centre.mean, lowest.get(codes, cover));
     if (record.count > 1) {
       extremes.max_sensor = highest.get(codes, cover);
       extremes.min -= codes.get_rice(centre.rice_parameter);
       extremes.max += codes.get_rice(centre.rice_parameter);
     }
-    require_format(extremes.min <= centre.mean && centre.mean <= extremes.max && extremes.max <= part.steps,
+    require_format(extremes.min <= centre.mean && centre.mean <= extremes.max && extremes.max <= steps,
                    "a record has impossible extremes");
+    decoded = extremes;
   });
   in.raw(codes.bytes_read());
 }
