@@ -110,12 +110,14 @@ template <class Word, class Direction>
   return high << low_bits | static_cast<Word>(direction.code_bits(value, low_bits));
 }
 
-bool has_count_throughout(const std::uint8_t* place, RecordShape shape, std::uint32_t round_count,
-                          std::uint32_t count) {
-  std::uint32_t differences = 0;
-  for (; round_count > 0; --round_count, place += shape.bytes)
-    differences |= load_field<std::uint32_t>(place, shape.count_bits) ^ count;
-  return differences == 0;
+[[gnu::always_inline]] inline bool has_count_throughout(const std::uint8_t* place, const RecordShape& shape,
+                                                        std::size_t round_count, std::uint32_t count) {
+  // A loop that leaves early is not unrolled for vectors, which would cost a short run dearly.
+  do {
+    if (load_field<std::uint32_t>(place, shape.count_bits) != count) return false;
+    place += shape.bytes;
+  } while (--round_count > 0);
+  return true;
 }
 
 struct SeriesRun {
@@ -218,15 +220,19 @@ Direction code_records(Direction start, MaybeConstPartial& partial, RecordForm f
   return {direction};
 }
 
-RecordForm form_of(const Partial& partial) {
-  const Cover& cover = *partial.cover;
-  bool is_full = true;
-  for (std::size_t index = 0; is_full && index < cover.series.size(); ++index) {
-    const RecordShape shape = cover.shapes[index];
-    is_full = has_count_throughout(&partial.records[partial.start_of(shape)], shape, partial.round_count(),
-                                   cover.series[index].count);
+bool is_full(const Partial& partial) {
+  const std::size_t rounds = partial.round_count();
+  const std::uint8_t* place = partial.records.data();
+  const CoverSeries* part = partial.cover->series.data();
+  for (const RecordShape& shape : partial.cover->shapes) {
+    if (!has_count_throughout(place, shape, rounds, part++->count)) return false;
+    place += rounds * shape.bytes;
   }
-  if (is_full) return RecordForm::full;
+  return true;
+}
+
+RecordForm form_of(const Partial& partial) {
+  if (is_full(partial)) return RecordForm::full;
   if (has_reading(partial)) return RecordForm::counted;
   bool is_empty = true;
   for_each_record(partial,

@@ -53,6 +53,8 @@ class Tile {
   Tile(Stream& stream, const LaneRun& run, std::size_t first_series, std::size_t width)
       : stream_(stream),
         models_(&run.models[first_series / ModelGroup::lanes]),
+        later_groups_(run.models.subspan(
+            std::min(run.models.size(), (first_series + max_row_width) / ModelGroup::lanes))),
         width_(width),
         form_(run.form),
         follows_(run.follows) {}
@@ -109,9 +111,19 @@ class Tile {
     }
   }
 
+  // The models of thousands of series are too many for the nearer caches, and the processor cannot guess the
+  // order in which a tile reads them.
+  HWY_INLINE void fetch_ahead(std::size_t group) const {
+    if (group >= later_groups_.size()) return;
+    const auto* const bytes = reinterpret_cast<const char*>(&later_groups_[group]);
+    for (std::size_t line = 0; line < offsetof(ModelGroup, skipped); line += sizeof(ModelGroup::Column))
+      __builtin_prefetch(bytes + line, 1, 2);
+  }
+
   HWY_INLINE void set_up() {
     Vector all_raw_bits = all(0);
     for (std::size_t at = 0; at < width_; at += lanes) {
+      if (at % ModelGroup::lanes == 0) fetch_ahead(at / ModelGroup::lanes);
       const Shapes shape = shapes(at);
       const Vector raw_bits =
           most_of_small(shape.square_bits(), all(Forecast::max_bits)) - all(Forecast::max_bits);
@@ -309,6 +321,7 @@ class Tile {
   std::array<Numbers, 2> moments_;
   Stream& stream_;
   ModelGroup* models_;
+  std::span<const ModelGroup> later_groups_;
   std::size_t width_;
   RecordForm form_;
   bool follows_;
