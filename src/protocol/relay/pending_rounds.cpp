@@ -1,6 +1,7 @@
 #include "protocol/relay/pending_rounds.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.h"
 
