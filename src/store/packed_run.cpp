@@ -26,7 +26,7 @@ void add_sums(const std::uint8_t* place, Packing packing, std::size_t cells, Sum
       for (std::size_t i = 0; i < cells; ++i) out[i * stride] += load(place + i * bytes);
       return;
     }
-    Sums total;
+    decltype(load(place)) total;
     for (std::size_t i = 0; i < cells; ++i) total += load(place + i * bytes);
     *out += total;
   });

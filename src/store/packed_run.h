@@ -13,6 +13,7 @@
 // bytes that nobody else writes must follow the last.
 namespace grove::store {
 
+inline constexpr std::size_t max_run_rounds = 256;
 inline constexpr std::size_t packing_slack = sizeof(Uint128);
 
 // The bytes that each number of a cell takes.
@@ -23,6 +24,7 @@ struct Packing {
   std::uint32_t extreme_bytes : 4 = 0;  // 0 if there are no extremes.
   std::uint32_t band_bytes : 4 = 0;
   std::uint32_t band_count : 9 = 0;
+  std::uint32_t unused : 1 = 0;  // With it, storing a Packing need not read what was there.
 
   // The tightest that holds the cell.
   static Packing of(const Cell& cell);
@@ -63,21 +65,47 @@ inline std::uint64_t load_number(const std::uint8_t* place, std::size_t bytes) {
   return word & masks[bytes];
 }
 
+// Sums whose numbers have at most 7 bytes, as nearly all do. A whole run of them adds up without a carry.
+struct NarrowSums {
+  static constexpr std::size_t max_bytes = 7;
+  static_assert(max_run_rounds <= 1 << 8);
+
+  std::uint64_t count = 0;
+  std::uint64_t sum = 0;
+  std::uint64_t sum_squares = 0;
+
+  NarrowSums& operator+=(const NarrowSums& other) {
+    count += other.count;
+    sum += other.sum;
+    sum_squares += other.sum_squares;
+    return *this;
+  }
+  bool operator==(const NarrowSums&) const = default;
+};
+
+inline Sums& operator+=(Sums& sums, const NarrowSums& more) {
+  sums.count += more.count;
+  sums.sum += more.sum;
+  sums.sum_squares += more.sum_squares;
+  if (sums.sum_squares < more.sum_squares) [[unlikely]]
+    ++sums.sum_squares_carry;
+  return sums;
+}
+
 Sums load_wide_sums(const std::uint8_t* place, Packing packing);
 
-// Calls use(load), where load(place) gives the Sums there. Nearly all fit single words, and a loop in `use`
-// is compiled for that case apart.
+// Calls use(load), where load(place) gives the Sums or the NarrowSums there. So a loop in `use` is compiled
+// once for each.
 template <class Use>
 [[gnu::always_inline]] inline void with_sums_loader(Packing packing, Use use) {
   const std::size_t count = packing.count_bytes;
   const std::size_t sum = packing.sum_bytes;
   const std::size_t squares = packing.squares_bytes;
-  if (sum > sizeof(std::uint64_t) || squares > sizeof(std::uint64_t)) [[unlikely]]
+  if (std::max({count, sum, squares}) > NarrowSums::max_bytes) [[unlikely]]
     return use([=](const std::uint8_t* place) { return load_wide_sums(place, packing); });
   use([=](const std::uint8_t* place) {
-    return Sums{.sum = load_number(place + count, sum),
-                .sum_squares = load_number(place + count + sum, squares),
-                .count = load_number(place, count)};
+    return NarrowSums{load_number(place, count), load_number(place + count, sum),
+                      load_number(place + count + sum, squares)};
   });
 }
 

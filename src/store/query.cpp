@@ -124,9 +124,16 @@ class Plan {
   void read_tail(const Tail& tail) {
     const RoundRange rounds = hull(in_tails_.front().slots, in_tails_.back().slots);
     if (intersection(rounds, tail.rounds()).empty()) return;
+    // A step reads the clock, which takes longer than a series with a few runs.
+    constexpr std::size_t runs_per_step = 64;
+    std::size_t runs = runs_per_step;
     for (const Columns::Member member : columns_.members()) {
-      step_();
+      if (++runs >= runs_per_step) {
+        step_();
+        runs = 0;
+      }
       tail.for_each_run(member.series, rounds, [&](const PackedRun& run, RoundRange found) {
+        ++runs;
         return add_run(run, found, member.column);
       });
     }
@@ -161,7 +168,8 @@ class Plan {
 Columns::Columns(std::vector<Member> members, std::size_t count)
     : members_(std::move(members)), count_(count) {
   GROVE_ASSERT(std::ranges::all_of(members_, [&](Member member) { return member.column < count; }));
-  std::ranges::sort(members_, {}, &Member::series);
+  if (!std::ranges::is_sorted(members_, {}, &Member::series))
+    std::ranges::sort(members_, {}, &Member::series);
 }
 
 Columns Columns::each_of(std::span<const SeriesId> series) {

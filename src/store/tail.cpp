@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "store/tail_layout.h"
 
 namespace grove::store {
@@ -5,11 +7,11 @@ namespace {
 
 // A run is usually followed by one of the next series, and most readers go through the series in order. The
 // processor cannot guess that, since they jump from one partial to another in between.
-void prefetch_next_series(const std::uint8_t* label, std::size_t run_bytes) {
+void prefetch_next_series(const std::uint8_t* run, const std::uint8_t* label) {
   constexpr std::size_t line_bytes = 64;
   constexpr std::size_t distance = 4 * line_bytes;
-  for (std::size_t done = 0; done < std::min(run_bytes, distance); done += line_bytes)
-    __builtin_prefetch(label + distance + done);
+  const std::size_t bytes = std::min<std::size_t>(label - run + packing_slack, distance);
+  for (std::size_t done = 0; done < bytes; done += line_bytes) __builtin_prefetch(label + distance + done);
 }
 
 void drop_empty_cells(Run& run) {
@@ -48,17 +50,13 @@ template <class Visit>
 void Tail::walk(SeriesId series, const RoundRange& rounds, Visit visit) const {
   if (intersection(rounds, rounds_).empty()) return;
   for (Link link = newest(series); link != 0 && !rounds.empty();) {
-    const std::uint8_t* const place = memory_->at(Label::offset_of(link));
-    const Label label = Label::at(place);
-    prefetch_next_series(place, label.bytes_before() + sizeof label);
+    const Label& label = Label::at(*memory_, link);
+    const PackedRun run = label.run();
+    prefetch_next_series(run.bytes, label.place());
     if (label.latest_end(rounds_.end) <= rounds.first) return;
-    Label::Subtotal span{label.end - label.cell_count, label.previous};
-    if (label.is_subtotal) std::memcpy(&span, place - sizeof span, sizeof span);
-    const PackedRun run{
-        {span.first, label.end}, place - label.bytes_before(), label.packing, label.is_subtotal};
     const RoundRange wanted = intersection(run.rounds, rounds);
     const bool is_done = wanted.empty() || ((!run.is_subtotal || wanted == run.rounds) && visit(run, wanted));
-    link = is_done ? span.before : label.previous;
+    link = is_done && run.is_subtotal ? label.subtotal().before : label.previous;
   }
 }
 
@@ -102,27 +100,32 @@ std::optional<Round> Tail::last_round(SeriesId series, RoundRange rounds) const 
 }
 
 void Tail::read(SeriesId series, Run& out) const {
-  std::vector<PackedRun> runs;
-  runs.reserve(64);
-  walk(series, rounds_, [&](const PackedRun& run, RoundRange) {
-    if (!run.is_subtotal) runs.push_back(run);
-    return !run.is_subtotal;
-  });
-  std::ranges::reverse(runs);
-  const auto first_of = [](const PackedRun& run) { return run.rounds.first; };
-  if (!std::ranges::is_sorted(runs, {}, first_of)) std::ranges::sort(runs, {}, first_of);
+  std::vector<const Label*> labels;
+  labels.reserve(64);
+  for (Link link = newest(series); link != 0;) {
+    const Label& label = Label::at(*memory_, link);
+    prefetch_next_series(label.run().bytes, label.place());
+    if (!label.is_subtotal()) labels.push_back(&label);
+    link = label.previous;
+  }
+  std::ranges::reverse(labels);
+  if (!std::ranges::is_sorted(labels, {}, &Label::first)) std::ranges::sort(labels, {}, &Label::first);
 
   // Every round of every run gets a cell, so a run's cells lie side by side however the runs overlap.
   out.clear();
-  Round end = 0;
-  for (const PackedRun& run : runs) {
-    for (end = std::max(end, run.rounds.first); end < run.rounds.end; ++end) out.slots.push_back(end);
-  }
-  out.cells.resize(out.size());
-  std::size_t index = 0;
-  for (const PackedRun& run : runs) {
-    while (out.slots[index] < run.rounds.first) ++index;
-    run.add_to(out.cells, run.rounds, index, 1);
+  for (auto next = labels.begin(); next != labels.end();) {
+    const auto first = next;
+    RoundRange joined{(*first)->first(), (*first)->end};
+    for (; next != labels.end() && (*next)->first() <= joined.end; ++next)
+      joined.end = std::max(joined.end, Round{(*next)->end});
+    const std::size_t start = out.size();
+    out.slots.resize(start + joined.size());
+    std::iota(out.slots.begin() + start, out.slots.end(), joined.first);
+    out.cells.resize(out.size());
+    for (const Label* label : std::span(first, next)) {
+      const PackedRun run = label->run();
+      run.add_to(out.cells, run.rounds, start + (run.rounds.first - joined.first), 1);
+    }
   }
   drop_empty_cells(out);
 }

@@ -75,7 +75,7 @@ class Tail {
   void make_room_for(SeriesId series);
   Round end_of_run_from(Round round);
   void add_part(const SeriesPart& part, RoundRange rounds, std::uint64_t* counts);
-  void add_run(const SeriesPart& part, RoundRange rounds, const Sums& total);
+  Sums& add_run(const SeriesPart& part, RoundRange rounds);
   Cells& subtotals_with(SeriesId series, RoundRange rounds);
   void put_subtotal(SeriesId series);
   template <class Fill>

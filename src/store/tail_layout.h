@@ -1,5 +1,7 @@
 #pragma once
 
+#include <new>
+
 #include "store/packed_run.h"
 #include "store/tail.h"
 #include "store/tail_memory.h"
@@ -24,27 +26,32 @@ struct Tail::Label {
   Round end;
   Link previous;
   Packing packing;
-  std::uint16_t cell_count : 15;
-  bool is_subtotal : 1;
+  std::uint16_t round_count;  // 0 for a subtotal.
   // By how many rounds the earlier runs of the series may end later than this one. A reader of new rounds can
   // thus stop early.
   std::uint16_t lead;
 
-  static Label at(const std::uint8_t* place) {
-    static_assert(sizeof(Label) >= packing_slack && sizeof(Label) % TailMemory::alignment == 0);
-    Label label;
-    std::memcpy(static_cast<void*>(&label), place, sizeof label);
-    return label;
+  static const Label& at(const TailMemory& memory, Link link) {
+    static_assert(sizeof(Label) >= packing_slack && alignof(Label) == TailMemory::alignment);
+    return *std::launder(reinterpret_cast<const Label*>(memory.at(offset_of(link))));
   }
-  static Label at(const TailMemory& memory, Link link) { return at(memory.at(offset_of(link))); }
   static std::size_t offset_of(Link link) { return std::size_t{link} * TailMemory::alignment; }
 
-  // From the run's first byte to the label.
-  std::size_t bytes_before() const {
+  // From a run's first byte to its label.
+  static std::size_t bytes_before(Packing packing, std::size_t round_count) {
     constexpr std::size_t unit = TailMemory::alignment;
-    const Packing sizes = packing;
-    return (cell_count * sizes.bytes_of_cell() + unit - 1) / unit * unit +
-           (is_subtotal ? sizeof(Subtotal) : 0);
+    const std::size_t bytes = std::max<std::size_t>(round_count, 1) * packing.bytes_of_cell();
+    return (bytes + unit - 1) / unit * unit + (round_count == 0 ? sizeof(Subtotal) : 0);
+  }
+
+  bool is_subtotal() const { return round_count == 0; }
+  const std::uint8_t* place() const { return reinterpret_cast<const std::uint8_t*>(this); }
+  const Subtotal& subtotal() const {
+    return *std::launder(reinterpret_cast<const Subtotal*>(place() - sizeof(Subtotal)));
+  }
+  Round first() const { return is_subtotal() ? subtotal().first : end - round_count; }
+  PackedRun run() const {
+    return {{first(), end}, place() - bytes_before(packing, round_count), packing, is_subtotal()};
   }
   // Neither this run nor an earlier one of its series ends later. `most` is the end of the whole tail.
   Round latest_end(Round most) const { return lead == unknown_lead ? most : end + lead; }

@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::uint32_t min_subtotal_cells = 16;
 constexpr std::uint32_t max_subtotal_cells = 256;
-constexpr Round max_run_rounds = 256;
 // So many empty rounds in a row take more room than the label of another run.
 constexpr Round min_gap_between_runs = 4;
 
@@ -84,19 +83,15 @@ void Tail::put(SeriesId series, RoundRange rounds, Packing packing, bool is_subt
   const Link previous = newest.load(std::memory_order_relaxed);
   const Round earlier_end = previous == 0 ? 0 : Label::at(*memory_, previous).latest_end(rounds_.end);
   const Round lead = std::max(earlier_end, rounds.end) - rounds.end;
-  const Label label{.end = rounds.end,
-                    .previous = previous,
-                    .packing = packing,
-                    .cell_count = static_cast<std::uint16_t>(is_subtotal ? 1 : rounds.size()),
-                    .is_subtotal = is_subtotal,
-                    .lead = static_cast<std::uint16_t>(std::min<Round>(lead, Label::unknown_lead))};
-  const std::size_t bytes = label.bytes_before();
-  const std::size_t start = memory_->room_from(size_, bytes + sizeof label);
+  const auto round_count = static_cast<std::uint16_t>(is_subtotal ? 0 : rounds.size());
+  const std::size_t bytes = Label::bytes_before(packing, round_count);
+  const std::size_t start = memory_->room_from(size_, bytes + sizeof(Label));
   std::uint8_t* const place = memory_->at(start);
   fill(place, place + bytes);
-  std::memcpy(place + bytes, &label, sizeof label);
+  new (place + bytes) Label{rounds.end, previous, packing, round_count,
+                            static_cast<std::uint16_t>(std::min<Round>(lead, Label::unknown_lead))};
   newest.store(static_cast<Link>((start + bytes) / TailMemory::alignment), std::memory_order_release);
-  size_ = start + bytes + sizeof label;
+  size_ = start + bytes + sizeof(Label);
   if (is_subtotal) return;
   cell_count_ += rounds.size();
   family.end = std::max(family.end, number_of(series) + 1);
@@ -113,8 +108,7 @@ void Tail::put_subtotal(SeriesId series) {
   const Packing packing = Packing::of(cell);
   put(series, span.rounds, packing, /*is_subtotal=*/true, [&](std::uint8_t* place, std::uint8_t* label) {
     put_repeated(place, cell, 1, packing);
-    const Label::Subtotal subtotal{span.rounds.first, span.before};
-    std::memcpy(label - sizeof subtotal, &subtotal, sizeof subtotal);
+    new (label - sizeof(Label::Subtotal)) Label::Subtotal{span.rounds.first, span.before};
   });
   span = {.before = newest(series)};
   open.cells.sums[number] = {};
@@ -180,35 +174,42 @@ void Tail::add(const Partial& partial, std::span<std::uint64_t> counts) {
   }
 }
 
-// Cuts the rounds into runs that start and end with a reading.
 void Tail::add_part(const SeriesPart& part, RoundRange rounds, std::uint64_t* counts) {
   const std::size_t bytes = part.packing.bytes_of_sums();
+  const std::size_t first = rounds.first - part.first;
   const std::size_t end = rounds.end - part.first;
+  const std::uint8_t* const records = part.sums;
   with_sums_loader(part.packing, [&](auto load) {
-    for (std::size_t next = rounds.first - part.first; next < end;) {
-      while (load(part.sums + next * bytes).count == 0) {
-        if (++next == end) return;
+    using Loaded = decltype(load(records));
+    Loaded total;
+    bool is_full = true;
+    for (std::size_t next = first; next < end; ++next) {
+      const Loaded sums = load(records + next * bytes);
+      total += sums;
+      counts[next] += sums.count;
+      is_full &= sums.count != 0;
+    }
+    if (is_full) [[likely]]
+      return void(add_run(part, rounds) += total);
+
+    // A run starts and ends with a reading. Sums of no reading count for nothing, so it must not hold any.
+    for (std::size_t start = first, last = 0; start < end && total.count != 0; start = last + 1) {
+      last = start;
+      Loaded of_run = load(records + start * bytes);
+      if (of_run.count == 0) continue;
+      for (std::size_t next = start + 1; next < end && next <= last + min_gap_between_runs; ++next) {
+        const Loaded sums = load(records + next * bytes);
+        if (sums.count == 0 && sums != Loaded{}) break;
+        if (sums.count != 0) last = next;
+        of_run += sums;
       }
-      const std::size_t first = next;
-      std::size_t last = next;
-      Sums total;
-      for (; next < end && next <= last + min_gap_between_runs; ++next) {
-        const Sums sums = load(part.sums + next * bytes);
-        if (sums.count == 0) {
-          // Sums of no reading count for nothing, so a run must not hold them.
-          if (sums != Sums{}) break;
-          continue;
-        }
-        total += sums;
-        counts[next] += sums.count;
-        last = next;
-      }
-      add_run(part, {part.first + first, part.first + last + 1}, total);
+      add_run(part, {part.first + start, part.first + last + 1}) += of_run;
     }
   });
 }
 
-void Tail::add_run(const SeriesPart& part, RoundRange rounds, const Sums& total) {
+// Returns the sums of the open subtotal, to which the caller adds the run's.
+Sums& Tail::add_run(const SeriesPart& part, RoundRange rounds) {
   const std::size_t first = rounds.first - part.first;
   const std::size_t band_count = part.packing.band_count;
   const auto extremes = part.extremes == nullptr ? std::span<const Extremes>()
@@ -216,7 +217,6 @@ void Tail::add_run(const SeriesPart& part, RoundRange rounds, const Sums& total)
   const std::span bands(part.bands + first * band_count, rounds.size() * band_count);
   Packing packing = part.packing;
   Cells& subtotals = subtotals_with(part.series, rounds);
-  subtotals.sums[part.series] += total;
 
   if (!extremes.empty()) {
     if (subtotals.extremes.empty()) subtotals.extremes.resize(subtotals.size());
@@ -250,6 +250,7 @@ void Tail::add_run(const SeriesPart& part, RoundRange rounds, const Sums& total)
     for (const Extremes& one : extremes) put_extremes(place, one, packing);
     for (const std::uint32_t count : bands) put_number(place, count, packing.band_bytes);
   });
+  return subtotals.sums[part.series];
 }
 
 }  // namespace grove::store
