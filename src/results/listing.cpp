@@ -7,13 +7,19 @@
 namespace grove {
 namespace {
 
-// Each table decodes a chunk of every series from its start, which takes about so many rows to pay off.
-constexpr std::size_t efficient_rows = 256;
 constexpr std::size_t max_table_cells = 1 << 21;
 // Of all the series that go into its columns. It bounds the wait for a table's first row.
 constexpr std::size_t max_cells_read = 1 << 24;
 
-// The first `most` of these rounds that have a reading, or have one among the `trail` before them.
+// Rounds that have yet to come are not missing.
+RoundRange until_newest(const View& view, RoundRange window, Round newest_end) {
+  if (window.end <= newest_end) return window;
+  const std::optional<Round> stray = last_occupied(view, intersection(window, {newest_end, no_round}));
+  return intersection(window, {0, stray ? *stray + 1 : newest_end});
+}
+
+}  // namespace
+
 RoundSet listed_rounds(const View& view, RoundRange rounds, Round trail, std::size_t most) {
   RoundSet found = occupied(view, rounds, most);
   const RoundRange before{rounds.first - std::min(rounds.first, trail), rounds.first};
@@ -29,15 +35,6 @@ RoundSet listed_rounds(const View& view, RoundRange rounds, Round trail, std::si
   }
   return listed;
 }
-
-// Rounds that have yet to come are not missing.
-RoundRange until_newest(const View& view, RoundRange window, Round newest_end) {
-  if (window.end <= newest_end) return window;
-  const std::optional<Round> stray = last_occupied(view, intersection(window, {newest_end, no_round}));
-  return intersection(window, {0, stray ? *stray + 1 : newest_end});
-}
-
-}  // namespace
 
 void Listing::choose(ChosenColumns columns, std::size_t likely_items) {
   columns_ = std::move(columns);

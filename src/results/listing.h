@@ -20,6 +20,9 @@ struct Item {
   store::Cell at(std::size_t column) const { return table->at(row, column); }
 };
 
+// The first `most` of these rounds that have a reading, or have one among the `trail` before them.
+RoundSet listed_rounds(const View& view, RoundRange rounds, Round trail, std::size_t most);
+
 // Decides which rounds and windows are listed, and reads them in order. For one thread.
 class Listing {
  public:
@@ -31,6 +34,8 @@ class Listing {
   // A table has one row, or at most so many cells, unless it finds spare memory.
   static constexpr std::size_t own_cells = 1 << 13;
   static constexpr std::size_t cell_bytes = sizeof(store::Sums) + sizeof(Extremes);
+  // Each table decodes a chunk of every series from its start, which takes about so many rows to pay off.
+  static constexpr std::size_t efficient_rows = 256;
 
   // Returns whether it wants another.
   using Visit = std::function<bool(const Item&)>;

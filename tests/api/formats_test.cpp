@@ -21,7 +21,9 @@ TEST(SumsFrames, SurviveAnyWidthAndAnySplit) {
     cells[bits].resize(2 * std::size_t{bits % 3});
     tables[bits] = {{bits, bits + bits % 3}, 2, cells[bits]};
     for (store::Sums& cell : cells[bits]) cell = {number(), number(), random() % 2, random() >> bits % 64};
-    append_sums_frame(tables[bits], stream);
+    PackedSums packed(tables[bits].rounds.size(), 2, PackedSums::widths_for(cells[bits]));
+    packed.add_columns(cells[bits]);
+    append_sums_frame(tables[bits].rounds, packed, 0, stream);
   }
   SumsFrameReader reader;
   std::size_t next = 0;

@@ -105,7 +105,9 @@ std::shared_ptr<const ResultsWatcher::SeriesKeys> ResultsWatcher::series_keys(st
 
 void ResultsWatcher::observe(const SumsFrame& table, check::FinalsObserver& observer, bool live) {
   const std::shared_ptr<const SeriesKeys> keys = series_keys(table.series_count);
-  std::vector<check::SeriesResult> results(table.series_count);
+  // A large campus has a frame for each round, and clearing a new array would take as long as checking it.
+  thread_local std::vector<check::SeriesResult> results;
+  if (!table.rounds.empty()) results.resize(table.series_count);
   for (Round round = table.rounds.first; round < table.rounds.end; ++round) {
     const std::span<const store::Sums> row = table.row(round);
     for (std::size_t series = 0; series < row.size(); ++series) {

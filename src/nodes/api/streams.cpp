@@ -9,49 +9,47 @@
 #include "nodes/api/round_events.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/sums_frame.h"
+#include "results/sums_listing.h"
 
 namespace grove {
 namespace {
 
-bool send_frame(Stream& stream, const SumsFrame& frame) {
+// A frame of no rounds, which tells the reader how far the stream has come.
+bool send_position(Stream& stream, Round round) {
   Bytes bytes;
-  append_sums_frame(frame, bytes);
+  append_sums_frame({round, round}, {0, 0, PackedSums::narrowest}, 0, bytes);
   return stream.send(as_text(bytes));
 }
 
 void write_notices(Stream& stream, View view) {
-  while (send_frame(stream, {.rounds = {view.final_below, view.final_below}}) && stream.wait(view)) {
+  while (send_position(stream, view.final_below) && stream.wait(view)) {
   }
 }
 
-// The item's row and those that follow it in its table without a gap, as far as they fit a frame.
-SumsFrame frame_from(const Item& item) {
-  constexpr std::size_t max_cells = 1 << 16;
-  const store::Table& table = *item.table;
-  RoundRange rounds = item.rounds;
-  for (const RoundRange next : std::span(table.rows).subspan(item.row + 1)) {
-    if (next.first != rounds.end || rounds.size() * table.column_count >= max_cells) break;
-    rounds.end = next.end;
-  }
-  return {rounds, table.column_count, {table.sums(item.row).data(), rounds.size() * table.column_count}};
-}
-
-void write_sums(Stream& stream, Listing listing, View view, RoundRange rest) {
-  const auto send = [&](const SumsFrame& frame) {
-    if (!send_frame(stream, frame)) throw Cancelled();
-    rest.first = frame.rounds.end;
+void write_sums(Stream& stream, SumsListing listing, View view, RoundRange rest) {
+  // A frame of this size stays in the cache of the reader that unpacks it.
+  constexpr std::size_t frame_cells = 1 << 14;
+  const auto move_to = [&](Round round) {
+    if (!send_position(stream, round)) throw Cancelled();
+    rest.first = round;
   };
-  stream.attend(view, [&] { send({.rounds = {rest.first, rest.first}}); });
+  Bytes bytes;
+  const auto send_rows = [&](RoundRange rounds, const PackedSums& table, std::size_t first_row) {
+    const Round frame_rounds = 1 + frame_cells / (table.column_count() + 1);
+    for (Round first = rounds.first; first < rounds.end; first = rest.first) {
+      view.step();
+      const RoundRange frame{first, std::min(rounds.end, first + frame_rounds)};
+      bytes.clear();
+      append_sums_frame(frame, table, first_row + (first - rounds.first), bytes);
+      if (!stream.send(as_text(bytes))) throw Cancelled();
+      rest.first = frame.end;
+    }
+  };
+  stream.attend(view, [&] { move_to(rest.first); });
   do {
     const Round before = rest.first;
-    listing.choose(store::Columns::first(view.campus().series.size()));
-    const Round end = listing.list_final(view, rest, [&](const Item& item) {
-      if (item.rounds.first < rest.first) return true;
-      view.step();
-      send(frame_from(item));
-      return true;
-    });
-    if (rest.first == before || rest.first != end) send({.rounds = {end, end}});
+    const Round end = listing.list_final(view, rest, send_rows);
+    if (rest.first == before || rest.first != end) move_to(end);
   } while (!rest.empty() && stream.wait(view));
 }
 
@@ -172,8 +170,8 @@ void Streams::sums(const Backend& backend, const HttpRequest& request, HttpRespo
     return;
   }
   const RoundRange rounds = rounds_of(request, view.first_round);
-  const Listing listing(0, {}, &backend.room.spare_bytes);
-  listing.require_start(view, rounds);
+  Listing(0).require_start(view, rounds);
+  const SumsListing listing(backend.room.spare_bytes);
   // A view that the stream kept would keep old files from being freed.
   const auto first_view = std::make_shared<View>(view);
   open(

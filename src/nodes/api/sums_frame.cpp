@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "store/packed_run.h"
+
 namespace grove {
 namespace {
 
@@ -18,46 +20,6 @@ constexpr std::size_t length_bytes = 4;
 constexpr std::size_t field_count = 4;
 constexpr std::size_t widest = sizeof(Uint128);
 constexpr std::array<std::size_t, field_count> max_widths = {8, 16, 16, 8};
-
-std::array<Uint128, field_count> fields_of(const Sums& sums) {
-  return {sums.count, sums.sum, sums.sum_squares, sums.sum_squares_carry};
-}
-
-std::size_t bytes_for(Uint128 value) {
-  std::size_t bytes = 0;
-  for (; value != 0; value >>= 8) ++bytes;
-  return bytes;
-}
-
-void encode_sums(std::span<const Sums> cells, Bytes& out) {
-  // A count takes at least a byte, so that the size of the input bounds the number of cells.
-  std::array<Uint128, field_count> used_bits = {1};
-  for (const Sums& cell : cells) {
-    const auto fields = fields_of(cell);
-    for (std::size_t i = 0; i < field_count; ++i) used_bits[i] |= fields[i];
-  }
-  ByteWriter writer(out);
-  writer.number(cells.size());
-  std::array<std::size_t, field_count> widths{};
-  std::size_t cell_bytes = 0;
-  for (std::size_t i = 0; i < field_count; ++i) {
-    widths[i] = bytes_for(used_bits[i]);
-    writer.number(widths[i]);
-    cell_bytes += widths[i];
-  }
-  const std::size_t start = out.size();
-  // Whole words are stored and then overwritten, which is much faster than copies of varying size.
-  out.resize(start + cells.size() * cell_bytes + widest);
-  std::uint8_t* at = out.data() + start;
-  for (const Sums& cell : cells) {
-    const auto fields = fields_of(cell);
-    for (std::size_t i = 0; i < field_count; ++i) {
-      std::memcpy(at, &fields[i], widest);
-      at += widths[i];
-    }
-  }
-  out.resize(out.size() - widest);
-}
 
 void decode_sums(ByteReader& in, std::vector<Sums>& cells) {
   const std::size_t cell_count = in.count();
@@ -83,7 +45,16 @@ void decode_sums(ByteReader& in, std::vector<Sums>& cells) {
     at += widths[field];
     return value & masks[field];
   };
-  for (Sums& cell : cells) {
+  std::size_t next = 0;
+  if (widths[3] == 0 && std::max(widths[1], widths[2]) <= sizeof(std::uint64_t)) {
+    const auto [count, sum, squares, carry] = widths;
+    for (; at + cell_bytes + widest <= packed.size() && next < cell_count; at += cell_bytes, ++next) {
+      cells[next] = {.sum = store::load_number(&packed[at + count], sum),
+                     .sum_squares = store::load_number(&packed[at + count + sum], squares),
+                     .count = store::load_number(&packed[at], count)};
+    }
+  }
+  for (Sums& cell : std::span(cells).subspan(next)) {
     cell.count = static_cast<std::uint64_t>(take(0));
     cell.sum = take(1);
     cell.sum_squares = take(2);
@@ -93,14 +64,15 @@ void decode_sums(ByteReader& in, std::vector<Sums>& cells) {
 
 }  // namespace
 
-void append_sums_frame(const SumsFrame& frame, Bytes& out) {
+void append_sums_frame(RoundRange rounds, const PackedSums& table, std::size_t first_row, Bytes& out) {
   const std::size_t start = out.size();
   out.resize(start + length_bytes);
   ByteWriter writer(out);
-  writer.number(frame.rounds.first);
-  writer.number(frame.rounds.size());
-  writer.number(frame.series_count);
-  encode_sums(frame.cells, out);
+  for (const std::uint64_t number :
+       {rounds.first, rounds.size(), table.column_count(), rounds.size() * table.column_count()})
+    writer.number(number);
+  for (const std::size_t width : table.widths()) writer.number(width);
+  for (std::size_t row = 0; row < rounds.size(); ++row) writer.raw(table.row(first_row + row));
   boost::endian::store_little_u32(&out[start], static_cast<std::uint32_t>(out.size() - start - length_bytes));
 }
 

@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 #include "model/campus/campus.h"
-#include "store/cells.h"
+#include "results/packed_sums.h"
 
 // The frames of /v1/sums, which docs/dev/results.md describes.
 namespace grove {
@@ -21,7 +21,8 @@ struct SumsFrame {
   }
 };
 
-void append_sums_frame(const SumsFrame& frame, Bytes& out);
+// The rounds are the table's rows from `first_row` on.
+void append_sums_frame(RoundRange rounds, const PackedSums& table, std::size_t first_row, Bytes& out);
 
 // As JSON: the series of each cell, and what its steps are worth.
 std::string sums_legend(const Campus& campus);
