@@ -12,7 +12,7 @@ namespace {
 using Event = LinkState::Event;
 using enum Event;
 
-constexpr std::array all_events{survey_began, survey_sent, touched, admitted, session_ended, lost};
+constexpr std::array all_events{survey_began, survey_sent, touched, carried, admitted, session_ended, lost};
 
 LinkState after(const std::vector<Event>& events) {
   LinkState link;
@@ -31,6 +31,7 @@ TEST(LinkState, FollowsEachStory) {
       {"a first survey", {survey_began, survey_sent, admitted}, member},
       {"the neighbour asks first", {survey_began, admitted}, member},
       {"data flows during the next survey", {admitted, survey_began, survey_sent}, asked_live},
+      {"data comes before the echo", {survey_began, survey_sent, carried}, asked_live},
       {"a survey overtakes another", {survey_began, survey_sent, survey_began}, to_ask_touched},
       {"a Reset crosses the question", {admitted, survey_began, survey_sent, session_ended}, asked},
       {"a restart", {admitted, session_ended, survey_began}, to_ask},
@@ -43,7 +44,7 @@ void expect_lawful(const LinkState& before, Event event, const LinkState& now) {
   SCOPED_TRACE(::testing::Message() << "state " << static_cast<int>(before.state()) << ", event "
                                     << static_cast<int>(event));
   const bool ends = event == session_ended || event == lost;
-  EXPECT_EQ(now.is_live(), event == admitted || (before.is_live() && !ends));
+  EXPECT_EQ(now.is_live(), event == admitted || event == carried || (before.is_live() && !ends));
   EXPECT_EQ(now.is_fresh(), ends || (before.is_fresh() && event == survey_began));
   EXPECT_EQ(now.is_member(), event == admitted || (before.is_member() && event == touched));
   EXPECT_EQ(now.is_outside() + now.is_to_ask() + now.is_asked() + now.is_member(), 1);
@@ -58,7 +59,8 @@ TEST(LinkState, EveryStateIsReachedAndEveryTransitionKeepsTheRules) {
   for (std::size_t index = 0; index < reached.size(); ++index) {
     for (const Event event : all_events) {
       LinkState link = reached[index];
-      ASSERT_EQ(LinkState::next(link.state(), event).has_value(), event != survey_sent || link.is_to_ask());
+      ASSERT_EQ(LinkState::next(link.state(), event).has_value(),
+                (event != survey_sent || link.is_to_ask()) && (event != carried || link.is_asked()));
       if (!LinkState::next(link.state(), event)) continue;
       link.on(event);
       expect_lawful(reached[index], event, link);

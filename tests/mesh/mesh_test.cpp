@@ -88,6 +88,18 @@ TEST_F(MeshTest, ARelayWhoseEchoCameTooLateRestarts) {
   EXPECT_EQ(restarts, 2);
 }
 
+TEST_F(MeshTest, AnElectionDropsNothingUnlessItsLeaderIsOfALaterHistory) {
+  const RoundSet all({0, 5});
+  hear(2, Survey{.epoch = {2, 1}, .since_orders = 1, .members = all});
+  EXPECT_EQ(restarts, 1);
+
+  const std::uint64_t restored = first_term_of(1'800'000'000);
+  hear(2, Survey{.epoch = {restored + 2, 1}, .since_orders = 1, .members = all});
+  EXPECT_EQ(restarts, 2);
+  hear(2, Survey{.epoch = {restored + 3, 1}, .since_orders = 1, .members = all});
+  EXPECT_EQ(restarts, 2);
+}
+
 TEST_F(MeshTest, AnOrphanTellsItsNeighbours) {
   hear(3, echo_of(3, 4));
   hear(4, Survey{.epoch = first_epoch});

@@ -39,6 +39,14 @@ void Faults::pause(Host& host) {
   later(time, [&host] { host.set_paused(false); });
 }
 
+void Faults::cut_from_replicas(ReplicaNode& replica) {
+  const Micros time = outage();
+  world_.log(replica.host.identity().name,
+             fmt::format("is cut off from the other replicas for {} ms", time / millisecond));
+  world_.cut_from_replicas(replica, true);
+  later(time, [this, &replica] { world_.cut_from_replicas(replica, false); });
+}
+
 void Faults::cut(const std::vector<Network::Path*>& paths, Micros time) {
   for (Network::Path* path : paths) path->cut = true;
   later(time, [this, paths] {
@@ -239,6 +247,7 @@ void Faults::strike() {
     case 7:
       return spoil_path();
     case 8:
+      if (random_.one_in(3)) return cut_from_replicas(any_replica());
       return crash(any_replica(), outage(), random_.one_in(2));
     case 9:
       for (ReplicaNode& replica : world_.replicas) crash(replica, outage(), true);

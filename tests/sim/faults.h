@@ -43,6 +43,7 @@ class Faults {
   template <class Node, class... Cause>
   void crash(Node& node, Micros down_time, Cause... cause);
   void pause(Host& host);
+  void cut_from_replicas(ReplicaNode& replica);
   void cut(const std::vector<Network::Path*>& paths, Micros time);
   void spoil_path();
   void lose_disk(ReplicaNode& replica);

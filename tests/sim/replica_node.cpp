@@ -16,6 +16,7 @@ ReplicaNode::ReplicaNode(Stage& stage, ReplicaId id, std::uint32_t replica_count
 
 void ReplicaNode::start() {
   if (destroyed_) return;
+  planned_in_.reset();
   settings_.seed = stage_.random.bits();
   must_reach_ = stage_.auditor.committed_index();
   consensus_.emplace(settings_, host, disk);
@@ -76,8 +77,20 @@ void ReplicaNode::read() {
   host.wake();
 }
 
+// Whatever else has failed, an election is no reason for a reset once its history has had a plan.
+void ReplicaNode::check_first_survey(std::uint64_t restarts_before) {
+  const LeaderStatus status = collector_->leader_status();
+  if (status.epoch == 0) return;
+  checked_term_ = leading_term();
+  if (status.restarts != restarts_before && planned_in_ == history_of(checked_term_))
+    throw Violation("an election resets the campus");
+}
+
 Micros ReplicaNode::poll(Micros now) {
+  const bool may_begin_term = !leads() || leading_term() != checked_term_;
+  const std::uint64_t restarts = may_begin_term ? collector_->leader_status().restarts : 0;
   const Micros wake = ReplicaMachine::poll(now);
+  if (may_begin_term) check_first_survey(restarts);
   if (leads()) stage_.auditor.on_leading(consensus_->leading_term(), clock_offset_);
   if (disk.has_unsynced() && disk.has_room() && !std::exchange(syncing_, true)) {
     stage_.network.after(stage_.random.between(100, stage_.max_sync_time), [this] {
@@ -96,6 +109,8 @@ Micros ReplicaNode::poll(Micros now) {
 
 void ReplicaNode::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
   if (stage_.audited) stage_.auditor.on_applied(applied, entry, ledger);
+  const auto is_plan = [](const Command& each) { return std::holds_alternative<SetPlan>(each); };
+  if (std::ranges::any_of(entry.commands, is_plan)) planned_in_ = history_of(entry.term);
   if (stage_.on_applied) stage_.on_applied(applied, entry, ledger);
   if (ledger.campus()->version <= stage_.campus->version) return;
   stage_.campus = stage_.editions.emplace_back(ledger.campus());

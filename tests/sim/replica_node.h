@@ -48,7 +48,8 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
     return consensus_->applied_index() >= std::max<LogIndex>(stage_.auditor.committed_index(), 1);
   }
   LogIndex applied_index() const { return consensus_->applied_index(); }
-  bool leads() const { return host.running() && consensus_->leading_term() != 0; }
+  std::uint64_t leading_term() const { return host.running() ? consensus_->leading_term() : 0; }
+  bool leads() const { return leading_term() != 0; }
   // What the status asks of the operator when an empty disk and a restart coincide.
   void override_if_empty();
   void set_disk_full(bool full);
@@ -81,6 +82,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
 
  private:
   Micros poll(Micros now) override;
+  void check_first_survey(std::uint64_t restarts_before);
   Parts parts() override { return {*consensus_, *collector_, disk}; }
 
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
@@ -99,6 +101,8 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   bool destroyed_ = false;
   bool syncing_ = false;
   LogIndex must_reach_ = 0;
+  std::optional<HistoryId> planned_in_;  // By the last plan that it has applied.
+  std::uint64_t checked_term_ = 0;
   std::map<std::uint64_t, LogIndex> open_reads_;
 };
 

@@ -76,8 +76,18 @@ double World::rounds_per_s_without(std::initializer_list<NodeId> lost) {
 }
 
 ReplicaNode* World::leader() {
-  const auto found = std::ranges::find_if(replicas, &ReplicaNode::leads);
-  return found == replicas.end() ? nullptr : &*found;
+  ReplicaNode& highest = *std::ranges::max_element(replicas, {}, &ReplicaNode::leading_term);
+  return highest.leads() ? &highest : nullptr;
+}
+
+void World::cut_from_replicas(const ReplicaNode& replica, bool cut) {
+  const Peer& self = replica.host.identity();
+  for (const ReplicaNode& other : replicas) {
+    if (&other == &replica) continue;
+    const Peer& peer = other.host.identity();
+    network.path(self, peer).cut = network.path(peer, self).cut = cut;
+  }
+  if (!cut) network.release_held();
 }
 
 }  // namespace grove::sim

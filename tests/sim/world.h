@@ -30,7 +30,10 @@ struct World : Stage {
 
   // Every path at its stated rate and uncut, and every node up, running and with room on its disk.
   void heal();
+  // Of the highest term, if a deposed one has yet to hear of it.
   ReplicaNode* leader();
+  // Its relays still reach it, so a leader is deposed with all of its links up.
+  void cut_from_replicas(const ReplicaNode& replica, bool cut);
   // What the leader's plan would carry without these relays, once it is mended.
   double rounds_per_s_without(std::initializer_list<NodeId> lost);
 

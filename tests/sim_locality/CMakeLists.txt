@@ -4,6 +4,7 @@ link_libraries(grove_sim_locality)
 add_executable(grove-sim-locality main.cpp)
 add_test(NAME sim_locality COMMAND grove-sim-locality 144 857)
 add_test(NAME sim_locality_first_seeds COMMAND grove-sim-locality 1 143)
+add_test(NAME sim_locality_elections COMMAND grove-sim-locality 1000000000 500)
 
 plant_bug(resend_before_drain protocol/collector/barrier.cpp
           "return has_lost_all(parent) ?" "return true ? true : true ?"

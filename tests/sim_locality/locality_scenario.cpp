@@ -5,6 +5,7 @@
 #include "planner/bound.h"
 #include "planner/paths.h"
 #include "protocol/collector/orders.h"
+#include "sim/elections.h"
 #include "sim/scenario.h"
 
 namespace grove::sim {
@@ -15,6 +16,7 @@ constexpr Micros calm_time = 3 * second;
 constexpr Micros trouble_time = 6 * second;
 constexpr std::uint32_t least_sensors = 30;
 constexpr double most_rounds_per_s = 200;
+constexpr std::uint64_t first_seed_with_elections = 1'000'000'000;
 
 using Waits = std::vector<Micros>;  // The longest of each bystander.
 
@@ -99,6 +101,34 @@ class Trial {
     }
     // An inner relay's victims share links and credit with bystanders, whose waits grove-sim-repair judges.
     if (is_at_leaf) check_waits(calm_wait, control(), waits);
+    return world_.auditor.saved_count();
+  }
+
+  // A leader may fail before its first survey has ended.
+  std::uint64_t run_elections() {
+    world_.network.run_until(warm_up + calm_time);
+    Elections elections(world_);
+    const auto can_lose_leader = [&] {
+      return world_.leader() != nullptr &&
+             std::ranges::all_of(world_.replicas, [](const ReplicaNode& replica) {
+               return replica.host.running() && replica.caught_up();
+             });
+    };
+    while (world_.network.now() < warm_up + calm_time + trouble_time) {
+      if (can_lose_leader()) {
+        elections.strike(random_.among(Elections::faults),
+                         random_.between(1, random_.pick({400, 1500})) * millisecond);
+      }
+      world_.network.run_until(world_.network.now() + random_.pick({1, 5, 40, 1000, 2000}) * millisecond);
+    }
+    world_.network.run_until(world_.network.now() + 20 * second);
+
+    elections.check();
+    if (world_.leader()->collector().leader_status().refused_partials > 0)
+      throw Violation("an election makes the log refuse a partial");
+    if (!std::ranges::all_of(world_.clients, &Client::done))
+      throw Violation("no progress: every reading has a verdict");
+    world_.auditor.check_results();
     return world_.auditor.saved_count();
   }
 
@@ -219,6 +249,7 @@ std::uint64_t run_locality_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
   const CampusFile file = campus_with_leaf(choices);
   const std::uint64_t world_seed = choices.bits();
+  if (seed >= first_seed_with_elections) return Trial(world_seed, file, verbose).run_elections();
   const auto control = [&] { return Trial(world_seed, file, false).waits_without_trouble(); };
   return Trial(world_seed, file, verbose).run(control);
 }

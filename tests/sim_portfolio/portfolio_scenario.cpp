@@ -5,12 +5,15 @@
 #include <fstream>
 
 #include "planner/paths.h"
+#include "sim/elections.h"
 #include "sim_portfolio/portfolio.h"
 
 namespace grove::sim {
 namespace {
 
 using Site = Portfolio::Site;
+
+constexpr std::uint64_t first_seed_with_elections = 1'000'000'000;
 
 class Trial {
  public:
@@ -107,6 +110,22 @@ class Trial {
     judge_bystanders(relays);
   }
 
+  void leader_fails(Elections::Fault fault) {
+    start_calm();
+    portfolio_.pass(10 * second + world_.random.between(0, second));
+    const Micros calm_wait = portfolio_.take_waits().bystanders;
+    Elections elections(world_);
+    const Micros election = elections.strike(fault, 5 * second);
+    portfolio_.pass(10 * second);
+    elections.check();
+    world_.log("figure", fmt::format("the election, ms: {}", election / millisecond));
+    world_.log("figure", fmt::format("the longest wait when calm, ms: {}", calm_wait / millisecond));
+    at_most("the longest wait, ms", portfolio_.take_waits().bystanders / millisecond, 5000);
+    at_most("refused partials", status().refused_partials, 0);
+    at_most("the new leader's resets", status().restarts, 0);
+    before_ = status();
+  }
+
   std::uint64_t finish() {
     const Round due = world_.workload.tick_at(world_.network.now());
     int seconds = 0;
@@ -197,7 +216,11 @@ std::uint64_t run_portfolio_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
   const CampusFile file = campus_for(choices);
   Trial trial(choices.bits(), file, verbose);
-  (trial.*troubles[seed % troubles.size()])();
+  if (seed >= first_seed_with_elections) {
+    trial.leader_fails(Elections::faults[seed % Elections::faults.size()]);
+  } else {
+    (trial.*troubles[seed % troubles.size()])();
+  }
   return trial.finish();
 }
 

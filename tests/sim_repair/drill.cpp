@@ -74,7 +74,7 @@ void Drill::pause(RelayNode& relay, Micros time) {
 
 void Drill::kill_leader(Micros down_time) {
   world.log("drill", "kills the leader");
-  is_victim_.assign(is_victim_.size(), true);
+  make_all_victims();
   ReplicaNode& leader = *world.leader();
   leader.crash(false);
   world.network.after(down_time, [&leader] { leader.start(); });

@@ -36,6 +36,7 @@ class Drill {
   void pass(Micros time) { world.network.run_until(world.network.now() + time); }
   // Since the last call.
   Waits take_waits();
+  void make_all_victims() { is_victim_.assign(is_victim_.size(), true); }
   void forget_victims() { is_victim_.assign(is_victim_.size(), false); }
   // By all replicas, since they last started.
   std::uint64_t epochs() const;

@@ -4,6 +4,7 @@
 
 #include "lab/generate/generator.h"
 #include "planner/paths.h"
+#include "sim/elections.h"
 #include "sim_repair/drill.h"
 
 namespace grove::sim {
@@ -80,11 +81,15 @@ class Trial {
     }
   }
 
-  void leader_killed() {
-    drill_.kill_leader(10 * second);
-    drill_.pass(second);
-    restarts_ = drill_.restarts();
-    judge_waits(4 * second, second);
+  void leader_fails() {
+    Elections elections(drill_.world);
+    drill_.make_all_victims();
+    const ReplicaNode& leader = *drill_.world.leader();
+    const std::uint64_t own_restarts = leader.collector().leader_status().restarts;
+    elections.strike(drill_.world.random.among(Elections::faults), 10 * second);
+    if (!leader.host.up()) restarts_ -= own_restarts;
+    judge_waits(5 * second, second);
+    elections.check();
   }
 
   void two_killed() {
@@ -205,7 +210,7 @@ std::uint64_t run_repair_scenario(std::uint64_t seed, bool verbose) {
   const std::array<Trouble, 5> troubles{{
       {&Trial::busiest_killed, {peak * left}},
       {&Trial::busiest_paused_twice, {peak * left}},
-      {&Trial::leader_killed, {peak}},
+      {&Trial::leader_fails, {peak}},
       {&Trial::two_killed, {1.0 / 3, 0.005}},
       {&Trial::churn, {0.5, 0.005}},
   }};

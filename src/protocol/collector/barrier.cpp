@@ -16,8 +16,10 @@ void Barrier::on_surveyed(const Campus& campus) {
     if (lost_before.contains(neighbour) || has_lost_all(neighbour)) lost_all_.insert(neighbour);
   }
   // The question, or its answer, may have been lost.
-  for (auto& [token, place] : places_) {
-    if (place.recall == Place::Recall::sent) place.recall = Place::Recall::none;
+  for (auto& [token, places] : places_) {
+    for (Place& place : places) {
+      if (place.recall == Place::Recall::sent) place.recall = Place::Recall::none;
+    }
   }
   boost::disjoint_sets_with_storage<> regions(campus.nodes.size());
   for (const Link& link : campus.links) {
@@ -36,10 +38,19 @@ void Barrier::on_drained(const Drained& drained) {
 }
 
 void Barrier::on_recalled(const Recalled& recalled) {
-  const auto place = places_.find(recalled.token);
-  if (place != places_.end() && place->second.relay == recalled.relay &&
-      place->second.recall == Place::Recall::sent)
-    place->second.recall = Place::Recall::answered;
+  const auto places = places_.find(recalled.token);
+  if (places == places_.end()) return;
+  for (Place& place : places->second) {
+    if (place.relay == recalled.relay && place.recall == Place::Recall::sent)
+      place.recall = Place::Recall::answered;
+  }
+}
+
+void Barrier::presume_granted(std::uint64_t token, const std::vector<NodeId>& relays) {
+  for (const NodeId relay : relays) {
+    // So a campus that starts from cold needs no recalls.
+    if (!has_lost_all(relay) || is_draining_from(relay)) places_[token].push_back({relay});
+  }
 }
 
 bool Barrier::is_draining_from(NodeId relay) const {
@@ -66,7 +77,13 @@ bool Barrier::has_passed(NodeId sender, NodeId parent) {
 bool Barrier::has_passed(std::uint64_t token, std::optional<NodeId> asker, Micros now) {
   const auto found = places_.find(token);
   if (found == places_.end()) return true;
-  Place& place = found->second;
+  bool have_all_passed = true;
+  // All are recalled at once.
+  for (Place& place : found->second) have_all_passed &= has_passed(place, token, asker, now);
+  return have_all_passed;
+}
+
+bool Barrier::has_passed(Place& place, std::uint64_t token, std::optional<NodeId> asker, Micros now) {
   if (place.relay != asker && is_reached(place.relay) && place.recall != Place::Recall::answered) {
     if (std::exchange(place.recall, Place::Recall::sent) == Place::Recall::none)
       mesh_.send_down(place.relay, Recall{place.relay, token}, now);

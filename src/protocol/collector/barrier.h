@@ -25,7 +25,9 @@ class Barrier {
   void on_surveyed(const Campus& campus);
   void on_drained(const Drained& drained);
   void on_recalled(const Recalled& recalled);
-  void on_granted(std::uint64_t token, NodeId relay) { places_[token] = {relay}; }
+  void on_granted(std::uint64_t token, NodeId relay) { places_[token] = {{relay}}; }
+  // For a lease of an earlier leader. The log does not say which of its segment's relays has it.
+  void presume_granted(std::uint64_t token, const std::vector<NodeId>& relays);
   void on_ended(std::uint64_t token) { places_.erase(token); }
 
   // For what `sender` sent over its lost link to `parent`.
@@ -44,12 +46,14 @@ class Barrier {
   bool has_lost_all(NodeId relay) const {
     return lost_all_.contains(relay) || !is_reached(relay) || mesh_.findings().without_orders.contains(relay);
   }
+  bool has_passed(Place& place, std::uint64_t token, std::optional<NodeId> asker, Micros now);
   bool has_missed(NodeId relay, NodeId neighbour) const;
   bool is_draining_from(NodeId relay) const;
 
   Mesh& mesh_;
   RoundSet reached_;
-  std::unordered_map<std::uint64_t, Place> places_;    // By token: where each lease was last granted.
+  // By token: where each lease was last granted, or may have been.
+  std::unordered_map<std::uint64_t, std::vector<Place>> places_;
   std::multiset<std::pair<NodeId, NodeId>> draining_;  // Whose data, and which relay has it.
   std::set<NodeId> lost_all_;                          // Of those whose data is draining.
   std::vector<NodeId> region_of_;  // By node. Relays that are gone and were neighbours share one.

@@ -80,10 +80,12 @@ void Collector::follow_campus(Micros now) {
 }
 
 Micros Collector::poll(Micros now) {
+  started_ = std::min(started_, now);
   follow_campus(now);
   if (!leads()) leader_.reset();
   if (!leader_ && log_.leading_term() != 0) {
-    leader_.emplace(log_.leading_term(), Leader::Surroundings{ledger_, log_, mesh_, plans_, host_}, now);
+    leader_.emplace(log_.leading_term(), Leader::Surroundings{ledger_, log_, mesh_, plans_, host_, started_},
+                    now);
     if (!ledger_.campus()) leader_->submit(SetCampus{first_campus_});
     if (const HistoryId last = ledger_.roll_call().history();
         ledger_.campus() && last < history_of(leader_->term()))
@@ -96,6 +98,10 @@ Micros Collector::poll(Micros now) {
   Micros wake = mesh_.tend(now);
   if (leader_) wake = std::min(wake, leader_->poll(now));
   return std::min(wake, mesh_.flush(now));
+}
+
+void Collector::on_link_live(MeshLink& /*link*/) {
+  if (leader_) leader_->on_link_live();
 }
 
 void Collector::on_session_end(MeshLink& link, Micros /*now*/) {

@@ -64,6 +64,7 @@ class Collector final : public Machine, public LogApplication, public CollectorS
 
  private:
   void on_restart(Micros /*now*/) override { ++restarts_; }
+  void on_link_live(MeshLink& link) override;
   void on_session_end(MeshLink& link, Micros now) override;
   void on_surveyed(Micros /*now*/) override { ++epochs_started_; }
   void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) override;
@@ -81,6 +82,7 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   Mesh mesh_;
   PlanBook plans_;
   std::optional<Leader> leader_;
+  Micros started_ = never;  // At its first poll.
   std::uint64_t epochs_started_ = 0;
   std::uint64_t restarts_ = 0;
 };

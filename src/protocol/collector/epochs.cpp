@@ -24,6 +24,13 @@ std::string describe(const Alarm& alarm, const Campus& campus) {
 
 }  // namespace
 
+void Epochs::inherit(std::optional<Inheritance> inheritance) {
+  inheritance_ = std::move(inheritance);
+  if (!inheritance_) return;
+  members_ = inheritance_->members;
+  orders_.presume(inheritance_->own.tempo);
+}
+
 Micros Epochs::poll(const Ledger& ledger, Micros now) {
   const Campus& campus = *ledger.campus();
   const std::optional<Alarm>& alarm = mesh_.alarm();
@@ -36,12 +43,20 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
     // A survey of a long, thin chain takes minutes, and must not be started again for ever.
     if (now >= due) survey_patience_ = std::min(4 * survey_patience_, longest_survey_patience);
   } else {
+    // Only a restart numbers the trees from 0 again.
+    if (inheritance_ && mesh_.findings().old_trees_end > max_first_tree / 2)
+      mesh_.raise(Alarm::Cause::overflow);
     // Even findings that are out of date mend more than none, and one restless link must not hold up the
     // rest.
     const bool may_order = !(alarm && alarm->needs_restart());
     if (state_ == State::repairing && may_order) {
       if (plans_.repairing()) return never;
       give_orders(ledger, now);
+      return now;
+    }
+    if (state_ == State::surveying && may_order && awaits_links(now)) {
+      if (!alarm) return inheritance_->links_due;
+      start_survey(campus, now);
       return now;
     }
     if (state_ == State::surveying && may_order) {
@@ -66,9 +81,19 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
   return now;
 }
 
+// A replica can win an election before the relays have noticed that it is back. Orders without them would
+// make them drop all that they hold.
+bool Epochs::awaits_links(Micros now) const {
+  if (!inheritance_ || now >= inheritance_->links_due) return false;
+  const auto is_reached = [&](NodeId relay) { return mesh_.findings().members.contains(relay); };
+  return std::ranges::any_of(inheritance_->own.trees, [&](const TreeRole& role) {
+    return !std::ranges::all_of(role.children, is_reached);
+  });
+}
+
 // Not for ever, since a relay that has yet to hear of an edit looks the same, and a storm brings new doubts.
 bool Epochs::is_worth_repeating(const Campus& campus) const {
-  if (!has_orders() || repeats_ >= (mesh_.survey_is_local() ? most_local_repeats : 1)) return false;
+  if (!carries_data() || repeats_ >= (mesh_.survey_is_local() ? most_local_repeats : 1)) return false;
   const RoundSet ends = ends_of_half_heard_links(campus, mesh_.findings());
   return !difference(ends, mesh_.survey_is_local() ? visited_ : mesh_.findings().members).empty();
 }
@@ -88,7 +113,10 @@ LocalScope Epochs::scope_for(const std::optional<Alarm>& alarm, const Campus& ca
 
 void Epochs::start_survey(const Campus& campus, Micros now) {
   const std::optional<Alarm> alarm = epoch_.number > 0 ? mesh_.alarm() : std::nullopt;
-  if (alarm && alarm->needs_restart()) orders_.on_restart();
+  if (alarm && alarm->needs_restart()) {
+    orders_.on_restart();
+    inheritance_.reset();
+  }
   // The relays that a whole survey has moved ask their questions at once, so its findings must be in use
   // first.
   const bool has_findings = has_orders() && mesh_.surveyed() && campus_version_ == campus.version &&
@@ -103,13 +131,13 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
   Survey survey{.epoch = epoch_,
                 .suspect = has_suspect ? alarm->neighbour : collector_node,
                 .since_orders = epoch_.number - orders_.last_epoch(),
-                .members = has_orders() ? members_ : RoundSet(),
+                .members = carries_data() ? members_ : RoundSet(),
                 .last_ms = static_cast<std::uint32_t>(survey_time() / millisecond)};
   if (has_findings && campus.nodes.size() > most_nodes_surveyed_whole)
     survey.local = scope_for(alarm, campus);
   if (survey.local || campus.round_period > between_nodes.answer_time)
     survey.round_ms = static_cast<std::uint32_t>(campus.round_period / millisecond);
-  listener_.on_survey(survey, !has_orders());
+  listener_.on_survey(survey, !carries_data());
   mesh_.start_survey(survey, now);
 }
 
@@ -137,7 +165,8 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
   const LinkRates measured = rates_from_survey(campus, mesh_.findings());
   const PlanChoice::Situation found = situation(ledger, measured);
   if (measured != ledger.link_rates()) choice_.on_rates_changed(now);
-  const bool is_restart = !has_orders();
+  const bool is_restart = !carries_data();
+  if (inheritance_) choice_.inherit(inheritance_->plan, mesh_.findings().old_trees_end);
   const TreeId tree_before = choice_.first_tree();
   const std::optional<Plan> chosen =
       is_restart ? choice_.start(found, {ledger.plan(), ledger.link_rates()}) : choice_.choose(found, now);
@@ -150,7 +179,7 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
   is_crippled_ = clear_gain * plan.rounds_per_s < rate;
   tempo_is_too_slow_ = false;
   std::vector<Orders> orders = orders_for(campus, found.rates, plan, rate);
-  orders_.stamp(orders, choice_.first_tree(), is_restart || choice_.first_tree() != tree_before);
+  orders_.stamp(orders, choice_.first_tree(), !has_orders() || choice_.first_tree() != tree_before);
   survey_time_ = now - started_;
   if (!mesh_.survey_is_local()) whole_survey_time_ = survey_time_;
   visited_.clear();
@@ -158,6 +187,7 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
   mesh_.set_planned(orders[collector_node]);
   const std::size_t ordered = orders_.send(std::move(orders), credit);
   members_ = mesh_.findings().members;
+  inheritance_.reset();
   note_twins(campus);
 
   const auto links_down = static_cast<std::size_t>(std::ranges::count(found.rates, 0.0));

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/collector/change_pace.h"
+#include "protocol/collector/inheritance.h"
 #include "protocol/collector/order_book.h"
 #include "protocol/collector/plan_choice.h"
 #include "protocol/collector/rate_watch.h"
@@ -10,7 +11,7 @@
 namespace grove {
 
 // Decides when the leader surveys the links, and turns the findings into a plan and orders. Relays drop what
-// they hold only in a restart: for a new leader, or when repair has failed.
+// they hold only in a restart: in a new history, or when repair has failed.
 class Epochs {
  public:
   enum class State : std::uint8_t {
@@ -39,12 +40,18 @@ class Epochs {
         orders_(mesh),
         epoch_{term, 0} {}
 
+  // Before the first poll.
+  void inherit(std::optional<Inheritance> inheritance);
   // `ledger` is with all that has been proposed.
   Micros poll(const Ledger& ledger, Micros now);
 
   State state() const { return state_; }
   std::uint64_t number() const { return epoch_.number; }
   bool has_orders() const { return orders_.last_epoch() != 0; }
+  // Until this leader gives orders or restarts the campus.
+  const std::optional<Inheritance>& inheritance() const { return inheritance_; }
+  // Whether relays have orders, from this leader or an earlier one.
+  bool carries_data() const { return has_orders() || inheritance_; }
   const Tempo& tempo() const { return orders_.tempo(); }
   // Whether links that are down have cost the plan much of its rate.
   bool is_crippled() const { return is_crippled_; }
@@ -54,6 +61,7 @@ class Epochs {
   const std::vector<NodeId>& twins() const { return twins_; }
 
  private:
+  bool awaits_links(Micros now) const;
   bool is_worth_repeating(const Campus& campus) const;
   LocalScope scope_for(const std::optional<Alarm>& alarm, const Campus& campus);
   void start_survey(const Campus& campus, Micros now);
@@ -85,6 +93,7 @@ class Epochs {
   Micros survey_time_ = 0;
   Micros whole_survey_time_ = 0;
   RoundSet members_;  // Of the last epoch that gave orders.
+  std::optional<Inheritance> inheritance_;
   std::vector<NodeId> twins_;
   bool is_crippled_ = false;
   bool tempo_is_too_slow_ = false;

@@ -23,7 +23,10 @@ Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
       feedback_(around_.mesh),
       grace_(now),
       questions_(around_.committed, feed_, around_.mesh, around_.host, grace_),
-      campus_desk_(now) {}
+      campus_desk_(now) {
+  epochs_.inherit(inheritance_from(around_.committed, term, around_.replica_started));
+  if (epochs_.inheritance()) update_credit(now);
+}
 
 void Leader::submit(Command command, std::stop_token withdrawal) {
   // A revocation waits for no lease.
@@ -42,12 +45,17 @@ const Campus& Leader::newest_campus() const {
 }
 
 void Leader::on_partial(LinkId link, const Partial& partial) {
-  require_format(epochs_.has_orders(), "data before any orders");
+  require_format(epochs_.carries_data(), "data before any orders");
   const Feedback::Origin origin = feedback_.on_partial(link);
   if (arrived_bytes_ > most_window_records(ahead().campus()->series.size()) * arrived_bytes_per_record)
     return around_.mesh.raise(Alarm::Cause::overflow);
   arrived_bytes_ += partial.size_bytes();
   arrivals_.push_back({partial, origin});
+}
+
+// A child that has used up the last leader's credit sends no partial by which it would be known.
+void Leader::on_link_live() {
+  if (epochs_.inheritance()) feedback_.set_children(epochs_.inheritance()->own);
 }
 
 void Leader::on_message(LinkId link, MessageType type, ByteReader& in, Micros now) {
@@ -113,6 +121,7 @@ void Leader::on_survey(Survey& survey, bool restarts) {
 Credit Leader::on_orders(const Orders& own, Micros now) {
   arrivals_before_orders_ = arrivals_.size();
   questions_.on_orders(*ahead().campus());
+  if (epochs_.inheritance()) questions_.inherit_leases();
   feedback_.set_children(own);
   update_credit(now);
   return flow_.credit();
@@ -134,7 +143,7 @@ Micros Leader::poll(Micros now) {
     wake = feed_log(now);
     if (campus && ahead().campus()->version == campus->version)
       wake = std::min(wake, epochs_.poll(ahead(), now));
-    if (epochs_.has_orders()) wake = std::min(wake, follow_sources(now));
+    if (epochs_.carries_data()) wake = std::min(wake, follow_sources(now));
   } else {
     grace_.restart(now);
     // Readers wait for a history's first entry.
@@ -165,6 +174,7 @@ void Leader::feed_arrivals(Micros now) {
 Micros Leader::feed_log(Micros now) {
   if (now < feed_.next_entry()) return feed_.next_entry();
   feed_arrivals(now);
+  questions_.answer_inquiries_about_old_leaders();
   questions_.answer_supplements();
   questions_.answer_reports();
   const bool knows_all = epochs_.state() == Epochs::State::ordered && arrivals_before_orders_ == 0;
@@ -223,7 +233,7 @@ LeaderStatus Leader::status() const {
           .refused_partials = refused_partials_,
           .surveying = epochs_.state() != Epochs::State::ordered,
           .planning = around_.plans.planning() || epochs_.wants_change(),
-          .credit_end = epochs_.has_orders() ? flow_.credit().end() : 0,
+          .credit_end = epochs_.carries_data() ? flow_.credit().end() : 0,
           .findings = {epochs_.twins(),
                        slow_sources_.segments(),
                        segments_.refusing(reached_),

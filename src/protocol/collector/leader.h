@@ -51,6 +51,7 @@ class Leader final : private Epochs::Listener {
     Mesh& mesh;
     PlanBook& plans;
     CollectorHost& host;
+    Micros replica_started = 0;
   };
 
   Leader(std::uint64_t term, const Surroundings& surroundings, Micros now);
@@ -69,6 +70,7 @@ class Leader final : private Epochs::Listener {
   void await_edit(std::uint32_t known_version) { feed_.add(AwaitEdit{known_version}); }
   void on_partial(LinkId link, const Partial& partial);
   void on_message(LinkId link, MessageType type, ByteReader& in, Micros now);
+  void on_link_live();
   void on_session_end(LinkId link) { feedback_.on_session_end(link); }
   // For each of this term's entries, with the outcome of each command.
   void on_applied(std::vector<Ledger::Outcome> outcomes);

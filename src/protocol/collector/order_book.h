@@ -14,6 +14,8 @@ class OrderBook {
   void stamp(std::vector<Orders>& orders, TreeId first_tree, bool is_new_plan);
   // Call it once the mesh is surveyed. Returns to how many relays it sent any.
   std::size_t send(std::vector<Orders> orders, const Credit& credit);
+  // The tempo to go by until the first orders.
+  void presume(const Tempo& tempo) { tempo_ = tempo; }
   void on_restart() { last_epoch_ = 0; }
 
   // The number of the last epoch that gave orders, or 0 from a restart until its own.

@@ -22,6 +22,11 @@ Plan PlanChoice::start(const Situation& situation, const SetPlan& previous) {
   return base_ = plans_.plan_for(situation.campus, situation.rates, previous);
 }
 
+void PlanChoice::inherit(Plan plan, TreeId old_trees_end) {
+  first_tree_ = static_cast<TreeId>((old_trees_end + max_trees - 1) / max_trees * max_trees);
+  base_ = std::move(plan);
+}
+
 const Plan& PlanChoice::adopt(Plan plan) {
   first_tree_ += max_trees;
   return base_ = std::move(plan);

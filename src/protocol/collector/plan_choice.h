@@ -20,6 +20,8 @@ class PlanChoice {
 
   // For a restart, in which no relay has trees to keep.
   Plan start(const Situation& situation, const SetPlan& previous);
+  // For a new leader. Relays may have other versions of `plan` than the log, so its trees get new ids.
+  void inherit(Plan plan, TreeId old_trees_end);
   // Nothing while the mended plan will not do, and a repair of it is being made.
   std::optional<Plan> choose(const Situation& situation, Micros now);
   // When a plan that is known should replace `in_use`, or `never`. It is 0 if the campus needs it at once.

@@ -119,6 +119,12 @@ void Questions::on_orders(const Campus& campus) {
   for (const auto& [ticket, token] : std::exchange(answered_in_survey_, {})) answer_supplement(ticket, token);
 }
 
+void Questions::inherit_leases() {
+  const Ledger& ahead = feed_.ahead();
+  for (const auto& [token, lease] : ahead.leases().active())
+    barrier_.presume_granted(token, ahead.campus()->segments[lease.segment].relays);
+}
+
 void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token) {
   if (!mesh_.surveyed() && !mesh_.survey_is_local()) answered_in_survey_.emplace_back(ticket, token);
   SupplementReply reply{ticket};
@@ -229,6 +235,16 @@ void Questions::pass_edits_that_end_no_lease() {
     if (!std::holds_alternative<SetCampus>(next) || !ended_by(next).empty()) return;
     feed_.add(std::move(next));
   }
+}
+
+// They need no barrier, since this leader has applied all that an earlier one can ever commit.
+void Questions::answer_inquiries_about_old_leaders() {
+  std::erase_if(inquiries_, [&](const WaitingInquiry& waiting) {
+    const Inquiry& inquiry = waiting.inquiry;
+    if (!inquiry.went_to_old_leader || mesh_.channel_down_to(inquiry.ticket.relay) == nullptr) return false;
+    answer(inquiry);
+    return true;
+  });
 }
 
 Micros Questions::answer_inquiries(Micros patience, Micros now) {

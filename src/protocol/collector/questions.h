@@ -39,8 +39,11 @@ class Questions {
   // wait for a finding to the relays that a local survey is to visit.
   void on_survey(Survey& survey, bool restarts);
   void on_orders(const Campus& campus);
+  // After a term's first orders, if the relays have kept the leases that earlier leaders granted.
+  void inherit_leases();
 
   // These put into the log what may go there now.
+  void answer_inquiries_about_old_leaders();
   void answer_supplements();
   void answer_reports();
   void pass_edits_that_end_no_lease();

@@ -30,6 +30,7 @@ class LinkState {
     survey_began,   // And the link answers probes, so it is worth asking.
     survey_sent,    // Its turn has come.
     touched,        // The neighbour has used the session, or may.
+    carried,        // It has sent data in answer to our question, so the link works before its echo comes.
     admitted,       // The neighbour is in this epoch too.
     session_ended,  // By a Reset or a restart, after which it may still answer the survey.
     lost,           // It is closed, silent, or too late for this epoch.

@@ -92,6 +92,11 @@ void Mesh::handle_in_session(MeshLink& link, MessageType type, ByteReader& in, M
   }
   if (link.resets_unanswered > 0) return;
   link.state.on(Event::touched);
+  // After an election this relay carries much of the campus, and its echo waits for the farthest site.
+  if (self_ == collector_node && link.state.is_asked() && !link.state.is_live()) {
+    link.state.on(Event::carried);
+    listener_.on_link_live(link);
+  }
   if (type != MessageType::partial) return listener_.on_message(link, type, in, now);
   // A child that has really failed is missed sooner by those that send to it, and only they can be helped.
   // The leader hears of that through its children, so it must watch them itself.
@@ -115,7 +120,7 @@ void Mesh::admit(MeshLink& link) {
   GROVE_ASSERT(link.channel);
   const bool was_live = link.state.is_live();
   link.state.on(Event::admitted);
-  if (!was_live) listener_.on_link_live();
+  if (!was_live) listener_.on_link_live(link);
 }
 
 void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
@@ -194,6 +199,7 @@ void Mesh::on_echo(MeshLink& link, Echo echo) {
   echo_.members.add_all(echo.members);
   echo_.without_orders.add_all(echo.without_orders);
   echo_.newly_ordered.add_all(echo.newly_ordered);
+  echo_.old_trees_end = std::max(echo_.old_trees_end, echo.old_trees_end);
   std::ranges::move(echo.reports, std::back_inserter(echo_.reports));
   if (echo_.local && echo.local) echo_.local->moved.add_all(echo.local->moved);
   routes_.on_echo(link.id, echo);
@@ -210,9 +216,31 @@ void Mesh::on_alarm(MeshLink& link, const Alarm& alarm, Micros now) {
   pass_on(alarm);
 }
 
+// A relay judges the history itself, since the leader that began it may have gone before its survey came.
+bool Mesh::must_restart(const Survey& survey) const {
+  const bool is_of_earlier_history = self_ != collector_node && epoch() != Epoch{} &&
+                                     history_of(epoch().term) < history_of(survey.epoch.term);
+  return is_of_earlier_history || !survey.members.contains(self_);
+}
+
+// A session between a relay and a replica lasts for one term. The link to a leader that is frozen or deposed
+// still looks live, and nothing sent on it will be answered.
+void Mesh::leave_term(std::optional<LinkId> parent, Micros now) {
+  for (MeshLink& link : links_) {
+    // The replica that sent this survey has ended any earlier session before it.
+    if (self_ == collector_node || (link.to_collector() && link.id != parent))
+      end_session(link, Event::session_ended, /*tells_neighbour=*/true, now);
+  }
+  use_meter_.repeat();
+  if (self_ != collector_node) return;
+  link_use_.clear();
+  routes_ = {};
+  set_planned({});
+}
+
 void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now) {
-  if (survey.epoch.term != epoch().term) link_use_.clear();
-  const bool restarts = !survey.members.contains(self_);
+  const bool restarts = must_restart(survey);
+  if (survey.epoch.term != epoch().term) leave_term(parent, now);
   if (restarts || orphaned_at_ != never) use_meter_.repeat();
   survey_ = survey;
   if (self_ == collector_node) survey_.release = release();
@@ -432,7 +460,9 @@ Micros Mesh::no_route_at() const {
 }
 
 Channel* Mesh::channel_down_to(NodeId relay) {
-  const std::optional<LinkId> link = routes_.link_to(relay);
+  std::optional<LinkId> link = routes_.link_to(relay);
+  // A new leader has no routes until the echoes come, and answers its own neighbours meanwhile.
+  if (!link && self_ == collector_node && !surveyed_) link = live_link_to(relay);
   return link ? channel(*link) : nullptr;
 }
 

@@ -16,7 +16,7 @@ class MeshListener {
 
   // The campus has been repaired around this node, or starts afresh: all that it holds is void.
   virtual void on_restart(Micros now) = 0;
-  virtual void on_link_live() {}
+  virtual void on_link_live(MeshLink& /*link*/) {}
   // What crossed the link and has no ack is in doubt.
   virtual void on_session_end(MeshLink& /*link*/, Micros /*now*/) {}
   // The node's part in the survey is about to end. It adds what it knows to its own report.
@@ -30,7 +30,7 @@ class MeshListener {
 // A node's part in epochs, for relays and the collector alike. The leader floods a survey; the echoes
 // give it every link's state, and give each node a control tree with routes down it. Whoever then sees the
 // links change raises an alarm, and the leader surveys again, in a large campus only there. A link that stays
-// up carries its data throughout.
+// up carries its data throughout. After an election, only the links to the collector change.
 class Mesh {
  public:
   Mesh(NodeId self, Transport& transport, MeshListener& listener)
@@ -117,6 +117,8 @@ class Mesh {
   void on_alarm(MeshLink& link, const Alarm& alarm, Micros now);
   void on_reset(MeshLink& link, Micros now);
   void begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now);
+  bool must_restart(const Survey& survey) const;
+  void leave_term(std::optional<LinkId> parent, Micros now);
   void admit(MeshLink& link);
   void place_in_epoch(MeshLink& link, Micros now);
   void finish_survey(Micros now);

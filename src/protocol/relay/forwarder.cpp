@@ -17,7 +17,8 @@ constexpr std::size_t max_branches = 64 * max_trees;
 }  // namespace
 
 void Forwarder::on_orders(const Orders& orders) {
-  if (orders.epoch < std::max(orders_.epoch, mesh_.joined_epoch())) return;
+  // A new leader numbers its trees past those in the echoes, so no more may come from an earlier one.
+  if (orders.epoch < std::max({orders_.epoch, mesh_.joined_epoch(), Epoch{mesh_.epoch().term}})) return;
   schedule_ = Schedule(orders);
   orders_ = orders;
   on_credit(orders.credit);
@@ -143,9 +144,13 @@ Round Forwarder::window() const {
                                    : std::min<Round>((credit_.window / step + 1) * step, max_window_rounds);
 }
 
-void Forwarder::on_link_live() {
+void Forwarder::on_link_live(MeshLink& link) {
   feedback_.set_children(orders_);
   connect_branches();
+  if (!link.to_collector()) return;
+  for (const Inquiry& inquiry : in_doubt_.inquiries(tickets_.ticket(0), mesh_.epoch().term)) {
+    if (inquiry.went_to_old_leader) link.channel->send(inquiry);
+  }
 }
 
 void Forwarder::on_session_end(const MeshLink& link) {
@@ -155,7 +160,7 @@ void Forwarder::on_session_end(const MeshLink& link) {
   std::vector<Outgoing> unacked = uplinks_[link.id].end_session();
   connect_branches();
   if (unacked.empty()) return;
-  in_doubt_.add(tickets_.next_serial(), link.neighbour.id, std::move(unacked));
+  in_doubt_.add(tickets_.next_serial(), link.neighbour.id, mesh_.epoch().term, std::move(unacked));
   if (mesh_.surveyed()) mesh_.raise(Alarm::Cause::link_closed, link.neighbour.id);
 }
 
@@ -164,11 +169,14 @@ void Forwarder::describe(const Survey& survey, Echo& echo, LinkReport& own) {
   if (!has_orders()) echo.without_orders.add({own.node, own.node + 1});
   if (has_orders() && orders_.epoch >= survey.last_ordered())
     echo.newly_ordered.add({own.node, own.node + 1});
+  if (orders_.epoch.term < survey.epoch.term && !branches_.empty())
+    echo.old_trees_end = std::max(echo.old_trees_end, branches_.rbegin()->first + 1);
 }
 
 void Forwarder::on_surveyed(Micros now) {
   waiting_since_ = never;
-  for (const Inquiry& inquiry : in_doubt_.inquiries(tickets_.ticket(0))) mesh_.send_up(inquiry, now);
+  for (const Inquiry& inquiry : in_doubt_.inquiries(tickets_.ticket(0), mesh_.epoch().term))
+    mesh_.send_up(inquiry, now);
 }
 
 void Forwarder::on_finding(const Finding& finding, Micros now) {

@@ -44,7 +44,7 @@ class Forwarder {
   void on_credit(const Credit& credit);
   void on_finding(const Finding& finding, Micros now);
 
-  void on_link_live();
+  void on_link_live(MeshLink& link);
   void on_session_end(const MeshLink& link);
   void describe(const Survey& survey, Echo& echo, LinkReport& own);
   void on_surveyed(Micros now);

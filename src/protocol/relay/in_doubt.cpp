@@ -2,8 +2,9 @@
 
 namespace grove {
 
-void InDoubt::add(std::uint64_t serial, NodeId lost_parent, std::vector<Outgoing> partials) {
-  Batch& batch = batches_[serial] = {{.lost_parent = lost_parent}, std::move(partials)};
+void InDoubt::add(std::uint64_t serial, NodeId lost_parent, std::uint64_t term,
+                  std::vector<Outgoing> partials) {
+  Batch& batch = batches_[serial] = {{.lost_parent = lost_parent}, term, std::move(partials)};
   std::vector<CoverRounds>& items = batch.inquiry.items;
   for (const Outgoing& sent : batch.partials) {
     auto item = std::ranges::find_if(
@@ -14,11 +15,13 @@ void InDoubt::add(std::uint64_t serial, NodeId lost_parent, std::vector<Outgoing
   }
 }
 
-std::vector<Inquiry> InDoubt::inquiries(Ticket ticket) const {
+std::vector<Inquiry> InDoubt::inquiries(Ticket ticket, std::uint64_t term) const {
   std::vector<Inquiry> all;
   for (const auto& [serial, batch] : batches_) {
     ticket.serial = serial;
-    all.emplace_back(batch.inquiry).ticket = ticket;
+    Inquiry& inquiry = all.emplace_back(batch.inquiry);
+    inquiry.ticket = ticket;
+    inquiry.went_to_old_leader = inquiry.lost_parent == collector_node && batch.term < term;
   }
   return all;
 }

@@ -16,8 +16,9 @@ class InDoubt {
     std::vector<RoundRange> missing;
   };
 
-  void add(std::uint64_t serial, NodeId lost_parent, std::vector<Outgoing> partials);
-  std::vector<Inquiry> inquiries(Ticket ticket) const;
+  // In both, `term` is that of the relay's present epoch.
+  void add(std::uint64_t serial, NodeId lost_parent, std::uint64_t term, std::vector<Outgoing> partials);
+  std::vector<Inquiry> inquiries(Ticket ticket, std::uint64_t term) const;
   // Empty for a finding that has come before. Throws MalformedInput.
   std::vector<Resolved> resolve(const Finding& finding);
   bool empty() const { return batches_.empty(); }
@@ -25,6 +26,7 @@ class InDoubt {
  private:
   struct Batch {
     Inquiry inquiry;
+    std::uint64_t term = 0;
     std::vector<Outgoing> partials;
     std::vector<std::size_t> item_of;  // By partial.
   };

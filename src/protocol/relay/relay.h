@@ -25,7 +25,7 @@ class Relay final : public Machine, private MeshListener {
 
  private:
   void on_restart(Micros now) override;
-  void on_link_live() override { forwarder_->on_link_live(); }
+  void on_link_live(MeshLink& link) override { forwarder_->on_link_live(link); }
   void on_session_end(MeshLink& link, Micros /*now*/) override { forwarder_->on_session_end(link); }
   void describe(const Survey& survey, Echo& echo, LinkReport& own) override {
     forwarder_->describe(survey, echo, own);
