@@ -49,6 +49,7 @@ class Cluster {
 
   Replica& operator[](ReplicaId id) { return replicas_.at(id - 1); }
   std::uint32_t size() const { return replicas_.size(); }
+  Micros now() const { return now_; }
   std::size_t committed_count() const { return committed_.size(); }
   std::size_t queued_bytes() const;
   // The one in the highest term that is not paused, or 0.

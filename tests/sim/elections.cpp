@@ -15,12 +15,17 @@ Elections::Elections(World& world)
 }
 
 Micros Elections::strike(Fault fault, Micros time) {
-  constexpr std::array phrases{"is killed", "loses power", "is frozen", "is deposed"};
+  constexpr std::array phrases{"is killed", "loses power", "is frozen", "is deposed", "is stopped"};
   Network& network = world_.network;
   ReplicaNode& leader = *world_.leader();
   if (fault == Fault::loses_power) time = std::max(time, boot_time);
   world_.log("replica " + leader.host.identity().name,
              fmt::format("{} for {} ms", phrases.at(static_cast<std::size_t>(fault)), time / millisecond));
+  const Micros struck_at = network.now();
+  if (fault == Fault::stopped) {
+    leader.hand_over();
+    while (leader.is_handing_over()) network.run_until(network.now() + millisecond);
+  }
   if (fault == Fault::frozen) {
     leader.host.set_paused(true);
     network.after(time, [&leader] { leader.host.set_paused(false); });
@@ -32,14 +37,14 @@ Micros Elections::strike(Fault fault, Micros time) {
     network.after(time, [&leader] { leader.start(); });
   }
 
-  const Micros struck_at = network.now();
+  const Micros back_at = network.now() + time;
   const auto is_over = [&] {
     return std::ranges::any_of(world_.replicas, [&](const ReplicaNode& replica) {
-      return replica.leads() && (&replica != &leader || network.now() > struck_at + time);
+      return replica.leads() && (&replica != &leader || network.now() > back_at);
     });
   };
   for (; !is_over(); network.run_until(network.now() + millisecond)) {
-    if (network.now() > struck_at + time + 10 * second) throw Violation("no progress: nobody is elected");
+    if (network.now() > back_at + 10 * second) throw Violation("no progress: nobody is elected");
   }
   return network.now() - struck_at;
 }

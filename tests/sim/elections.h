@@ -8,8 +8,9 @@ namespace grove::sim {
 // than a wait.
 class Elections {
  public:
-  enum class Fault : std::uint8_t { killed, loses_power, frozen, deposed };
-  static constexpr std::array faults{Fault::killed, Fault::loses_power, Fault::frozen, Fault::deposed};
+  enum class Fault : std::uint8_t { killed, loses_power, frozen, deposed, stopped };
+  static constexpr std::array faults{Fault::killed, Fault::loses_power, Fault::frozen, Fault::deposed,
+                                     Fault::stopped};
 
   // All sources must have their leases. It takes the world's `on_applied` while it lives.
   explicit Elections(World& world);
@@ -17,7 +18,8 @@ class Elections {
   Elections& operator=(const Elections&) = delete;
   ~Elections() { world_.on_applied = nullptr; }
 
-  // The leader is back after `time`, or once its machine has booted. Runs the world until a replica leads, and returns how long that took.
+  // The leader is back after `time`, or once its machine has booted. Runs the world until a replica leads,
+  // and returns how long that took.
   Micros strike(Fault fault, Micros time);
   // Throws Violation.
   void check() const;

@@ -247,6 +247,7 @@ void Faults::strike() {
     case 7:
       return spoil_path();
     case 8:
+      if (random_.one_in(4)) return any_replica().hand_over();
       if (random_.one_in(3)) return cut_from_replicas(any_replica());
       return crash(any_replica(), outage(), random_.one_in(2));
     case 9:

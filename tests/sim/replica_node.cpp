@@ -35,6 +35,12 @@ void ReplicaNode::crash(bool power_loss) {
   ++life_;
 }
 
+void ReplicaNode::hand_over() {
+  if (!host.running()) return;
+  consensus_->hand_over({1, 2, 3, 4}, stage_.network.now());
+  host.wake();
+}
+
 void ReplicaNode::destroy() {
   crash(true);
   destroyed_ = true;

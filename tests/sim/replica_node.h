@@ -34,6 +34,9 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
 
   void start();
   void crash(bool power_loss);
+  // To any other replica, if it leads.
+  void hand_over();
+  bool is_handing_over() const { return consensus_->is_handing_over(); }
   // It never starts again, and nobody waits for it.
   void destroy();
   // Whether it holds all that was committed when it last started.

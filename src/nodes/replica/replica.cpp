@@ -27,7 +27,7 @@ void log_line(std::string_view line) { spdlog::info("{}", line); }
 ConsensusSettings consensus_settings(const ReplicaSettings& settings, const Campus& campus) {
   ConsensusSettings consensus{
       .id = settings.number, .replica_count = settings.count, .seed = std::random_device()()};
-  // A needless election resets every relay, and the leader's longest pauses grow with the campus.
+  // A needless election costs a survey of every relay, and the leader's longest pauses grow with the campus.
   const Micros pause = leader_pause_per_sensor * std::ssize(campus.sensors);
   consensus.election_timeout =
       std::max(consensus.election_timeout, std::min({pause, campus.round_period, longest_round_patience}));
@@ -89,7 +89,16 @@ void Replica::send_aside(ReplicaId peer, Bytes message) {
 Micros Replica::poll(Micros now) {
   const Micros due = ReplicaMachine::poll(now);
   serve_reads();
+  if (is_leaving_ && !consensus_.is_handing_over()) loop_.stop();
   return due;
+}
+
+void Replica::leave() {
+  is_leaving_ = true;
+  consensus_.hand_over(heirs_, EventLoop::now());
+  if (!consensus_.is_handing_over()) return loop_.stop();
+  log_line("handing the lead over before it stops");
+  transport_.wake();
 }
 
 bool Replica::read_barrier(Micros timeout) {
@@ -251,6 +260,7 @@ void Replica::read_bulletins(Micros now) {
   const ReplicaStatus status = consensus_.status();
   const auto& campus = collector_.ledger().campus();
   std::vector<std::vector<NodeId>> rivals;
+  std::map<std::size_t, std::vector<ReplicaId>> rivals_by_links;
   backups_began_[status.id] = backup_note_.read();
   for (const ReplicaStatus::PeerStatus& peer : status.peers) {
     if (peer.bulletin.empty()) continue;
@@ -260,13 +270,17 @@ void Replica::read_bulletins(Micros now) {
       clock_.note_peer(peer.id, bulletin.own_clock, bulletin.clock_is_confirmed, EventLoop::now());
       sealing_clock_.note_peer(peer.id, bulletin.settled_time, bulletin.doubt_left, EventLoop::now());
       backups_began_[peer.id] = bulletin.backup_began;
-      if (peer.connected) rivals.push_back(bulletin.linked_relays);
+      if (peer.connected) {
+        rivals.push_back(bulletin.linked_relays);
+        rivals_by_links[bulletin.linked_relays.size()].push_back(peer.id);
+      }
       if (campus && bulletin.samples && peer.id == status.leader)
         collector_.samples().copy(*bulletin.samples, campus->sensors.size(), now);
     } catch (const MalformedInput& error) {
       log_line(fmt::format("the bulletin of replica {} cannot be read: {}", peer.id, error.what()));
     }
   }
+  heirs_ = rivals_by_links.empty() ? std::vector<ReplicaId>() : rivals_by_links.rbegin()->second;
   compare_reach(rivals, now);
 }
 

@@ -42,6 +42,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   }
   std::string backup_trouble() override;
   std::vector<Micros> longest_turns() const override { return turns_.longest_by_second(EventLoop::now()); }
+  // Ends the loop, once a leader has handed over to the replica that reaches the most relays.
+  void leave();
   // Fails every read barrier from now on, so that the API's threads can end.
   void stop_reads();
   // For a clean stop, once the loop has ended. It flushes the results, writes a checkpoint at the last
@@ -120,6 +122,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   bool doubts_clocks_ = false;
   ReachWatch reach_;
   bool is_outdone_ = false;
+  std::vector<ReplicaId> heirs_;  // The peers that could lead with the most links to relays.
+  bool is_leaving_ = false;
   DiskLog log_;
   ClockFile clock_file_{data_dir_};
   SealingClock sealing_clock_{clock_file_.load(), EventLoop::unix_time(), EventLoop::now()};

@@ -32,8 +32,8 @@ bool serve(const std::filesystem::path& settings_file, Term resumed_term = 0) {
   EventLoop loop;
   std::function<void()> reload;
   loop.on_signal(SIGHUP, [&] { reload(); });
-  loop.on_signal(SIGTERM, [&] { loop.stop(); });
-  loop.on_signal(SIGINT, [&] { loop.stop(); });
+  std::function<void()> leave;
+  for (const int signal : {SIGTERM, SIGINT}) loop.on_signal(signal, [&] { leave(); });
   // A limit on file size is then a full disk like any other.
   for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
   raise_descriptor_limit();
@@ -41,6 +41,7 @@ bool serve(const std::filesystem::path& settings_file, Term resumed_term = 0) {
   const ReplicaSettings settings = read_replica_settings(settings_file);
   Replica replica(loop, settings);
   replica.resume_in(resumed_term);
+  leave = [&] { replica.leave(); };
   std::optional<ApiServer> api(std::in_place, api_settings(settings), replica.results(), replica);
   const auto take = [&](std::string_view part, const auto& adopt) {
     try {

@@ -146,6 +146,7 @@ Micros Consensus::poll(Micros now) {
   }
   if (now >= election_at_) campaign();
   if (applier_->apply_through(std::min(commit_index_, synced))) next = now;
+  tend_handover();
   core_->forget_through(applier_->checkpointed());
   // Nobody has heard of what a lone replica has yet to apply.
   if (members_.empty() && leading_term() != 0) reads_.confirm(probe_number_, applied_index());

@@ -82,6 +82,10 @@ class Consensus final : public Machine, public ReplicatedLog {
   // Whether another replica would serve the campus better. This one then hands the lead on, and stands last.
   void set_outdone(bool is_outdone) { is_outdone_ = is_outdone; }
   bool could_lead() const;
+  // A leader proposes no more, and passes the lead to the first of the `heirs` that has its whole log. That
+  // is over once another replica leads, or after an election's timeout, when this one may still lead.
+  void hand_over(std::vector<ReplicaId> heirs, Micros now);
+  bool is_handing_over() const { return handover_.has_value(); }
 
   LogIndex applied_index() const { return applier_->applied().index; }
   ReplicaStatus status() const;
@@ -96,6 +100,12 @@ class Consensus final : public Machine, public ReplicatedLog {
     std::optional<Term> led_term;  // If it then led.
     std::uint64_t probe_answered_in_term = 0;
     Bytes bulletin;
+  };
+
+  struct Handover {
+    std::vector<ReplicaId> heirs;
+    Micros deadline;
+    bool is_told;
   };
 
   // consensus.cpp
@@ -148,6 +158,10 @@ class Consensus final : public Machine, public ReplicatedLog {
   void handle(Member& from, const replica_message::VoteRequest& request);
   void handle(Member& from, const replica_message::Vote& vote);
 
+  // consensus_handover.cpp
+  void tend_handover();
+  void handle(Member& from, const replica_message::TakeOver& take_over);
+
   // consensus_replication.cpp
   void hear_leader(const Member& leader);
   void handle(Member& from, const replica_message::Append& append);
@@ -183,6 +197,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   bool probe_wanted_ = false;
   std::size_t mending_requests_ = 0;
   bool is_outdone_ = false;
+  std::optional<Handover> handover_;
   LogIndex synced_at_last_tick_ = 0;
   Micros disk_busy_since_ = never;         // With no entry synced since.
   Micros application_busy_since_ = never;  // With no entry applied since.

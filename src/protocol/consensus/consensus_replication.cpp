@@ -24,7 +24,7 @@ std::uint64_t Consensus::leading_term() const {
 }
 
 bool Consensus::has_room() const {
-  return storage_.has_room() && tenure_.uncommitted_bytes < max_uncommitted_bytes &&
+  return !handover_ && storage_.has_room() && tenure_.uncommitted_bytes < max_uncommitted_bytes &&
          peers_with_room() >= peers_in_majority(settings_.replica_count);
 }
 

@@ -85,7 +85,8 @@ std::string Consensus::trouble() const {
     return fmt::format("no leader is known: {} replicas must be up and reach each other",
                        peers_in_majority(settings_.replica_count) + 1);
   }
-  if (leads() && !has_room()) return "too few other replicas can store entries: they are full, slow or away";
+  if (leads() && !handover_ && !has_room())
+    return "too few other replicas can store entries: they are full, slow or away";
   if (is_catching_up()) {
     return fmt::format("catching up: at entry {} of at least {}", applied_index(),
                        std::max({commit_index_, tenure_.leader_commit, restart_rule_.floor().index}));

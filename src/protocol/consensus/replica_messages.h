@@ -98,9 +98,14 @@ struct Committed {
   GROVE_FIELDS(position)
 };
 
+// From a leader that proposes no more, to a follower that has its whole log: stand for election now.
+struct TakeOver {
+  GROVE_FIELDS()
+};
+
 // A type's number on the wire is its position here. A Checkpoint stands in for entries that were dropped.
 using Body = std::variant<Probe, Report, VoteRequest, Vote, Append, Stored, Mismatch, Checkpoint, MendRequest,
-                          Mend, Bulletin, Aside, Committed>;
+                          Mend, Bulletin, Aside, Committed, TakeOver>;
 
 struct Message {
   Term term = 0;
