@@ -263,6 +263,80 @@ TEST_F(LeaderTest, ALeaseLapsesOnlyOnceItsRelayHasLetGoOfIt) {
   EXPECT_EQ(ledger.final_below(), 2);
 }
 
+// The same replica leads again in a later term. The relay has heard its survey, and has yet to echo.
+struct NewLeaderTest : LeaderTest {
+  void elect(std::uint64_t term) {
+    report(few, {0, 1});
+    report(most, {0, 2});
+    rig.transport.take<Ack>(relay);
+    rig.transport.take<Credit>(relay);
+    rig.transport.take<Orders>(relay);
+    rig.term = term;
+    pass(20 * millisecond);
+    ASSERT_THAT(rig.transport.take<Reset>(relay), SizeIs(1));
+    survey = rig.transport.take<Survey>(relay).at(0);
+    hear(testing::frame(ResetDone{}));
+  }
+  void echo(TreeId old_trees_end = 1) {
+    hear(testing::frame(Echo{
+        .epoch = survey.epoch, .members = RoundSet({relay, relay + 1}), .old_trees_end = old_trees_end}));
+  }
+
+  Survey survey;
+};
+
+TEST_F(NewLeaderTest, SavesPartialsAndGivesCreditBeforeItsSurveyEnds) {
+  elect(2);
+  EXPECT_TRUE(survey.members.contains(relay));
+  hear(testing::frame(Mark{0, 2}));
+  EXPECT_EQ(rig.transport.take<Credit>(relay).at(0).term, 2);
+  report(few, {1, 2});
+  EXPECT_EQ(rig.transport.take<Ack>(relay).at(0).partials, RoundSet({0, 1}));
+  EXPECT_EQ(ledger.final_below(), 2);
+}
+
+TEST_F(NewLeaderTest, TellsAtOnceOnlyWhatBecameOfPartialsThatAnEarlierLeaderWasSent) {
+  elect(2);
+  const CoverRounds sent{testing::uniform_partial(most, {0, 3}, incarnations[most.end_id()]).cover,
+                         RoundSet({0, 3})};
+  hear(testing::frame(Inquiry{{relay, 0, 1}, collector_node, {sent}, false}));
+  hear(testing::frame(Inquiry{{relay, 0, 2}, collector_node, {sent}, true}));
+  const std::vector<Finding> findings = rig.transport.take<Finding>(relay);
+  ASSERT_THAT(findings, SizeIs(1));
+  EXPECT_EQ(findings[0].ticket.serial, 2);
+  EXPECT_EQ(findings[0].held.at(0), RoundSet({0, 2}));
+}
+
+TEST_F(NewLeaderTest, NumbersItsTreesPastAllThatRelaysKnow) {
+  elect(2);
+  echo(2 * max_trees + 1);
+  EXPECT_EQ(rig.transport.take<Orders>(relay).at(0).first_tree, 3 * max_trees);
+}
+
+TEST_F(NewLeaderTest, ResetsTheCampusIfTheIdsOfTreesAreUsedUp) {
+  elect(2);
+  echo(max_first_tree);
+  pass(100 * millisecond);
+  EXPECT_THAT(rig.transport.take<Orders>(relay), IsEmpty());
+  EXPECT_TRUE(rig.transport.take<Survey>(relay).at(0).members.empty());
+}
+
+TEST_F(NewLeaderTest, RecallsALeaseOfAnEarlierLeaderBeforeItLapses) {
+  answers_recalls = false;
+  elect(2);
+  echo();
+  pass(2 * grace);
+  EXPECT_EQ(ledger.final_below(), 1);
+  hear(testing::frame(Recalled{relay, rig.transport.take<Recall>(relay).at(0).token}));
+  pass(20 * millisecond);
+  EXPECT_EQ(ledger.final_below(), 2);
+}
+
+TEST_F(NewLeaderTest, OfANewHistoryResetsTheCampus) {
+  elect(first_term_of(1'800'000'000) + 1);
+  EXPECT_TRUE(survey.members.empty());
+}
+
 TEST_F(LeaderTest, SpreadsVeryManyAttachesOverSeveralEntries) {
   constexpr std::size_t count = 50'000;
   const Bytes frame = request(few);

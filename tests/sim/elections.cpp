@@ -7,11 +7,18 @@ namespace grove::sim {
 constexpr Micros boot_time = 4 * second;
 
 Elections::Elections(World& world)
-    : world_(world), resent_before_(resent_rounds()), first_index_(world.auditor.committed_index() + 1) {
+    : world_(world), resent_before_(resent_rounds()), first_index_(world.leader()->applied_index() + 1) {
   world.on_applied = [this](const AppliedEntry& applied, const LogEntry& entry, const Ledger& /*ledger*/) {
     const auto is_grant = [](const Command& each) { return std::holds_alternative<AttachSource>(each); };
     has_granted_ |= applied.index >= first_index_ && std::ranges::any_of(entry.commands, is_grant);
   };
+}
+
+bool Elections::can_strike() {
+  const std::size_t links = neighbours_of(*world_.campus, collector_node, 0).size();
+  return world_.leader() != nullptr && std::ranges::all_of(world_.replicas, [&](ReplicaNode& replica) {
+           return replica.host.running() && replica.caught_up() && replica.linked_relays().size() == links;
+         });
 }
 
 Micros Elections::strike(Fault fault, Micros time) {

@@ -18,6 +18,8 @@ class Elections {
   Elections& operator=(const Elections&) = delete;
   ~Elections() { world_.on_applied = nullptr; }
 
+  // Whether one replica leads, and any other could take its place.
+  bool can_strike();
   // The leader is back after `time`, or once its machine has booted. Runs the world until a replica leads,
   // and returns how long that took.
   Micros strike(Fault fault, Micros time);

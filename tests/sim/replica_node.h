@@ -50,6 +50,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   bool is_up_to_date() const {
     return consensus_->applied_index() >= std::max<LogIndex>(stage_.auditor.committed_index(), 1);
   }
+  std::vector<NodeId> linked_relays() { return collector_->linked_relays(stage_.network.now()); }
   LogIndex applied_index() const { return consensus_->applied_index(); }
   std::uint64_t leading_term() const { return host.running() ? consensus_->leading_term() : 0; }
   bool leads() const { return leading_term() != 0; }

@@ -108,14 +108,8 @@ class Trial {
   std::uint64_t run_elections() {
     world_.network.run_until(warm_up + calm_time);
     Elections elections(world_);
-    const auto can_lose_leader = [&] {
-      return world_.leader() != nullptr &&
-             std::ranges::all_of(world_.replicas, [](const ReplicaNode& replica) {
-               return replica.host.running() && replica.caught_up();
-             });
-    };
     while (world_.network.now() < warm_up + calm_time + trouble_time) {
-      if (can_lose_leader()) {
+      if (elections.can_strike()) {
         elections.strike(random_.among(Elections::faults),
                          random_.between(1, random_.pick({400, 1500})) * millisecond);
       }

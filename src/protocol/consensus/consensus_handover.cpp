@@ -5,7 +5,8 @@
 namespace grove {
 
 void Consensus::hand_over(std::vector<ReplicaId> heirs, Micros now) {
-  if (leads() && !handover_) handover_ = {std::move(heirs), now + election_timeout(), false};
+  if (leads() && !handover_ && !heirs.empty())
+    handover_ = {std::move(heirs), now + election_timeout(), false};
 }
 
 // It stays until it has heard its successor, which may need its vote.

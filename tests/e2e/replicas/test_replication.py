@@ -1,6 +1,7 @@
 """Replicas are killed, paused and given bad disks. No saved reading may be lost or counted twice."""
 import json
 import os
+import signal
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from clusters import Clusters
-from harness import GROVE, Cluster, small_campus, wait_until
+from harness import GROVE, Cluster, is_running, small_campus, wait_until
 from replica_checks import (REPLICAS, data_dir, expect_results, followers, get, replica_status, save,
                             segment_files, under_load, wait_for_progress, wait_for_trouble)
 
@@ -33,6 +34,17 @@ def test_the_leader_is_killed(cluster: Cluster) -> None:
         leader = cluster.leader()
         cluster.fault("kill", leader)
         wait_for_progress(cluster)
+        cluster.fault("start", leader)
+    expect_everywhere(cluster, ROUNDS)
+
+
+def test_a_leader_that_is_stopped_hands_over(cluster: Cluster) -> None:
+    with under_load(cluster, ROUNDS):
+        leader = cluster.leader()
+        os.kill(pid := cluster.nodes()[leader]["pid"], signal.SIGTERM)
+        wait_until(lambda: not is_running(pid), "the leader to stop")
+        wait_for_progress(cluster)
+        assert replica_status(cluster, cluster.leader())["plan"]["restarts"] == 0
         cluster.fault("start", leader)
     expect_everywhere(cluster, ROUNDS)
 
