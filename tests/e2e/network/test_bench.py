@@ -112,13 +112,22 @@ def test_scheduled_faults_lose_nothing(campus: Path, tmp_path: Path) -> None:
     schedule = tmp_path / "faults.txt"
     schedule.write_text("0 kill <busiest-relay> for 2\n1 crash-source <segment>\n2 twin-source <segment>\n"
                         "3 kill <leader> for 1\n3.2 crash-source <segment>\n6 pause <busiest-relay> for 1\n"
-                        "7 kill <replicas> for 0.5\n")  # Only this surely makes sources resend.
+                        "7 kill <replicas> for 0.5\n")
     figures = bench(campus, "--rate", 40, "--faults", schedule, seconds=8)
     assert figures["readings_checked"] == 9 * 40 * 800 and figures["refused"] == 0
     assert len(figures["faults"]) == 7 and figures["epochs"] > 0
-    assert figures["victim_saved_p99_ms"] > 0 and figures["victim_readings_resent"] > 0
+    assert figures["victim_saved_p99_ms"] > 0
     assert figures["bystander_saved_p99_ms"] is None, "the leader's fault leaves no bystanders"
     assert figures["faults"][3]["sensors"] == 800 and figures["faults"][3]["saved_p99_ms"] > 0
+
+
+def test_readings_that_die_with_their_relay_count_as_resent(campus: Path, tmp_path: Path) -> None:
+    relay = json.loads(campus.read_text())["segments"][0]["relays"][0]
+    schedule = tmp_path / "faults.txt"
+    schedule.write_text(f"1 pause {relay}\n2 kill {relay} for 0.5\n")
+    figures = bench(campus, "--rate", 40, "--faults", schedule, seconds=4)
+    assert figures["readings_checked"] == 5 * 40 * 800 and figures["refused"] == 0
+    assert figures["victim_readings_resent"] > 0
 
 
 def test_bystanders_are_told_from_a_source_that_runs_ahead(campus: Path, tmp_path: Path) -> None:
