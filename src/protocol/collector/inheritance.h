@@ -12,8 +12,9 @@ namespace grove {
 struct Inheritance {
   Plan plan;
   RoundSet members;  // The nodes that keep what they hold.
-  Micros links_due = 0;  // By when every relay that can reach this replica has dialled it.
   Orders own;        // The collector's part of the plan.
+  // By when every relay that can reach this replica has dialled it.
+  Micros links_due = 0;
 };
 
 // Nothing if the campus must be reset, or has never had orders. `ledger` has all entries of earlier terms.
