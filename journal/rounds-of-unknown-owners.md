@@ -34,6 +34,8 @@ wherever that shows a change of tags: one that 0.9.0 recorded, or a set of senso
 One case leaves no trace: a segment's tag changed under 0.8.0 or earlier, and no tag changed since. That checkpoint is the same as one of a deployment that 0.9.0 began, and in which an edit changed a link.
 Doubting both would refuse tenants their history in every deployment with an edit. Only the file tells them apart, so it still counts. Since replicas may then differ, a vouching is always logged.
 
+That left a leak for backups and copied replicas, and [the rule was later turned round](proving-who-made-an-edit.md).
+
 0.9.0 noted where its restores began, and a history's name is its time. So those rounds are doubted too, up to its last edit.
 
 ## What a tenant sees

@@ -20,21 +20,23 @@ std::optional<std::uint32_t> first_recorded_change(const format_9::Replay& state
   return first;
 }
 
-// A campus keeps every set of tags that a sensor's entry has had, so an unused one shows that an edit changed
-// it.
-bool has_unused_tags(const Campus& campus) {
-  std::vector<bool> is_used(campus.tag_sets.size());
-  for (const Sensor& sensor : campus.sensors) is_used[sensor.own_tags] = true;
-  return std::ranges::count(is_used | std::views::drop(1), false) > 0;
+// Only 0.9.0 measured the senders' pace, and it keeps the round and the time at which it last began to. No
+// edit before then took effect after the round that this returns.
+Round round_of_measurement(const format_9::SendersPace& pace, RoundClock clock) {
+  const auto [round, unix_time] = std::pair(std::get<0>(pace.fields()), std::get<1>(pace.fields()));
+  return unix_time == 0 ? no_round : std::max(round, clock.round_at(unix_time) + 1);
 }
 
-// 0.9.0 did not note whether it had converted a log, nor at which version. That version lies before the first
-// change that it recorded. So wherever tags have changed, the edits before that one may have changed some
-// too.
-Round first_round_of_known_tags(const format_9::Replay& state, bool is_older) {
-  const std::optional<std::uint32_t> recorded = first_recorded_change(state);
-  if (!is_older && !recorded && !has_unused_tags(*state.campus())) return 0;
-  return state.ledger.effective_round(recorded ? *recorded - 1 : state.campus()->version);
+// Releases before 0.9.0 kept no former tags, and 0.9.0 did not note whether it had converted a log. So each
+// edit may have changed tags unrecorded, unless something proves that 0.9.0 applied it or an earlier one.
+Round first_round_of_known_tags(const format_9::Replay& state, const format_9::SendersPace& pace,
+                                std::uint32_t version_at_log_start) {
+  std::uint32_t last_unproven = std::min(state.campus()->version, version_at_log_start);
+  if (const auto recorded = first_recorded_change(state))
+    last_unproven = std::min(last_unproven, *recorded - 1);
+  const Round measured = round_of_measurement(pace, state.clock());
+  while (last_unproven > 1 && state.ledger.effective_round(last_unproven) > measured) --last_unproven;
+  return state.ledger.effective_round(last_unproven);
 }
 
 // 0.9.0 noted where its restores began, but not what they knew of the lost log, nor when tokens were resumed.
@@ -48,9 +50,10 @@ RoundRange rounds_of_restores(const format_9::Replay& state) {
 
 }  // namespace
 
-void write_unknown_owners(ByteWriter& out, const format_9::Replay& state, bool is_older) {
+void write_unknown_owners(ByteWriter& out, const format_9::Replay& state, const format_9::SendersPace& pace,
+                          std::uint32_t version_at_log_start) {
   const RoundSet none;
-  const Round recorded_from = first_round_of_known_tags(state, is_older);
+  const Round recorded_from = first_round_of_known_tags(state, pace, version_at_log_start);
   const bool was_restored = !state.forks.empty();
   encode_all(out, none, RoundSet({0, recorded_from}), was_restored);
   if (!was_restored) return;

@@ -5,7 +5,8 @@
 namespace grove::upgrade {
 
 // Writes the servers' UnknownOwners: the rounds in which earlier releases may have lost a change of tags.
-// `is_older` says that the log is known to have been begun by a release that kept no former tags.
-void write_unknown_owners(ByteWriter& out, const format_9::Replay& state, bool is_older);
+// `pace` is the ledger's. The log has the entries of format 9 with the edits after `version_at_log_start`.
+void write_unknown_owners(ByteWriter& out, const format_9::Replay& state, const format_9::SendersPace& pace,
+                          std::uint32_t version_at_log_start);
 
 }  // namespace grove::upgrade

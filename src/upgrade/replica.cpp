@@ -59,6 +59,14 @@ format_9::Replay fold_formats_1_to_7(const fs::path& source, DiskLog& disk, cons
   return as_format_9(survey.end.ledger, survey.activity);
 }
 
+// That of the campus before the oldest entry which a log of format 9 can still replay.
+std::uint32_t version_at_start(DiskLog& log) {
+  if (log.base() == log_origin) return 1;
+  const std::optional<Checkpoint> start = log.load_checkpoint(log.base().index);
+  const format_9::Replay state(start ? ByteView(start->state) : ByteView());
+  return state.campus() != nullptr ? state.campus()->version : UINT32_MAX;
+}
+
 // A restore leaves this note for the first leader after it, so a log that has not run since depends on it.
 void translate_lost_log(const fs::path& source, const fs::path& draft) try {
   if (!exists(source / lost_log_name)) return;
@@ -94,9 +102,10 @@ void convert_log(const fs::path& source, const fs::path& data_dir, const Replica
                                        ? fold_formats_1_to_7(source, disk, options, for_gaps, blocks)
                                    : *format == 8 ? fold_format_8(source, disk, options.has_peers, blocks)
                                                   : fold_format_9(source, disk, options.has_peers, blocks);
-    const bool is_older = *format < last_converted_format || exists(source / converted_mark_name);
-    write_log(draft, disk.term(), disk.once_reached(),
-              {disk.last(), Translation::checkpoint(state, is_older)});
+    const Bytes checkpoint = *format == last_converted_format
+                                 ? Translation::checkpoint(state, version_at_start(disk))
+                                 : Translation::checkpoint(state);
+    write_log(draft, disk.term(), disk.once_reached(), {disk.last(), checkpoint});
     translate_lost_log(source, draft);
   });
   spdlog::info("Converted {}", data_dir.string());

@@ -5,8 +5,20 @@
 // Each function mirrors the `save` of the servers' class of that name. A part whose layout is still that of
 // format 9 saves itself.
 namespace grove::upgrade {
+namespace {
 
-Bytes Translation::checkpoint(const format_9::Replay& state, bool is_older) {
+// Of the leases that have ended.
+Round end_of_settled_repeats(const format_9::Ledger& ledger) {
+  Round end = 0;
+  for (const auto& [token, lease] : ledger.leases().ended()) {
+    if (lease.seating) end = std::max(end, lease.repeated_below);
+  }
+  return end;
+}
+
+}  // namespace
+
+Bytes Translation::checkpoint(const format_9::Replay& state, std::uint32_t version_at_log_start) {
   Bytes bytes;
   ByteWriter out(bytes);
   out.number(written_format);
@@ -14,7 +26,7 @@ Bytes Translation::checkpoint(const format_9::Replay& state, bool is_older) {
   state.reader.save(out);
   state.activity.save(out);
   state.tokens.save(out);
-  write_unknown_owners(out, state, is_older);
+  write_unknown_owners(out, state, state.ledger.pace_, version_at_log_start);
   state.tags.save(out);
   encode(out, state.forks);
   state.repeats.save(out);
@@ -30,15 +42,14 @@ void Translation::write(ByteWriter& out, const format_9::Ledger& ledger) {
              ledger.founded_unix_, ledger.may_lack_edits_, ledger.journals_, ledger.editable_from_,
              ledger.complete_at_restore_);
   ledger.stand_ins_.save(out);
-  write(out, ledger.seats_);
+  ledger.seats_.save(out);
+  out.number(end_of_settled_repeats(ledger));
   out.number(0);  // It has no gaps.
   encode_all(out, ledger.pace_, ledger.survivors_);
   // No source could state a replay, and the last two rounds with readings were not kept.
   encode_all(out, RoundSet(), Round{0});
   encode_all(out, Round{0}, Round{0});
 }
-
-void Translation::write(ByteWriter& out, const format_9::SeatBook& seats) { seats.save(out); }
 
 void Translation::write(ByteWriter& out, const format_9::LostLog& lost) {
   constexpr bool has_edits = false;

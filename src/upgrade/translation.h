@@ -11,13 +11,12 @@ class Translation {
  public:
   static constexpr std::uint64_t written_format = 10;
 
-  // `is_older` says that the log was begun by a release before 0.9.0.
-  static Bytes checkpoint(const format_9::Replay& state, bool is_older = false);
+  // The log shows that 0.9.0 applied the edits after `version_at_log_start`. By default it shows none.
+  static Bytes checkpoint(const format_9::Replay& state, std::uint32_t version_at_log_start = UINT32_MAX);
   static void write(ByteWriter& out, const format_9::LostLog& lost);
 
  private:
   static void write(ByteWriter& out, const format_9::Ledger& ledger);
-  static void write(ByteWriter& out, const format_9::SeatBook& seats);
 };
 
 }  // namespace grove::upgrade

@@ -319,13 +319,13 @@ Round SeatBook::first_open_round(Round final_below, Micros unix_time) const {
 void SeatBook::save(ByteWriter& out) const {
   encode_all(out, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
              unsure_, trusted_, due_, once_final_below_, known_ids_end_, repeated_, returned_, with_remnants_,
-             notes_);
+             notes_, converted_repeats_end_);
 }
 
 void SeatBook::load(ByteReader& in, const View& view) {
   decode_all(in, accounts_, retired_, awaited_, used_, vacancies_, last_offer_, lost_ids_end_, unheard_,
              unsure_, trusted_, due_, once_final_below_, known_ids_end_, repeated_, returned_, with_remnants_,
-             notes_);
+             notes_, converted_repeats_end_);
   require_format(used_.empty() || used_.rbegin()->first < view.campus.sensors.size(),
                  "a checkpoint has a seat outside its campus");
   require_format(unheard_.end_id() <= view.campus.sensors.size(),

@@ -211,6 +211,7 @@ class SeatBook {
   bool has_ended_itself(const Lease& lease, SensorId sensor, const View& view) const;
   Handovers handovers_to(Key key, const View& view) const;
   void recall_handovers(const SeatedLease& terms, const Handovers& handovers, const Context& context);
+  Round end_of_settled_repeats(const Lease& giver, SensorId sensor, const Context& context) const;
   // Frees its rounds from `end` on, as far as they are known to be empty. Returns its new end.
   Round shorten_seat(const Lease& giver, SensorId sensor, const Seat& seat, Round end);
 
@@ -243,6 +244,8 @@ class SeatBook {
   // A lost history may have had the rounds before this as final, and a backup of it may yet be restored.
   Round once_final_below_ = 0;
   HandoverNotes notes_;
+  // Earlier releases settled a lease's repeats as it ended, sealed or not. Those all lie before this round.
+  Round converted_repeats_end_ = 0;
 
   // Not stored.
   std::map<JournalId, std::vector<SegmentId>> segments_of_;
