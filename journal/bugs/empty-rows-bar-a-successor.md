@@ -12,6 +12,5 @@
 - **Fix.** With an offer, the collector names the leases whose own journals had ended the seats before it. The successor keeps those *handovers* in a note of its spool,
   and reports them after a restore. The ledger then ends the giver's seat where the successor's begins, before or after the giver's retirement.
   A seat that a retirement ended is never named, which tells the two stories apart. A giver that reports a later end has an old disk, and is retired.
-- **Left.** If the backup has the giver as retired, or the giver has dropped the lease, the repeats that it had shown of a held value are settled, and keep their rounds.
-  The successor lists its readings of those rounds in `undelivered.csv`. A handover under 0.8.0 has no note.
+- **Left.** The repeats of held values were [mended later](../repeats-of-ended-leases.md). A handover under 0.8.0 has no note.
 - **Test.** `tests/ledger/forgotten_handover_test.cpp`. `ARowThatTheOfferDidNotKnowOfIsNotFilledAgain` fails with the rule that was tried first.

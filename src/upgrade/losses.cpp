@@ -41,18 +41,19 @@ const Sensor* held_sensor_with_new_metric(const old::Ledger& ledger) {
 
 }  // namespace
 
-// Both losses are of values that a gateway holds.
 void require_settled_log(const old::Ledger& ledger, std::uint64_t term) {
-  const auto is_held = [](const Sensor& sensor) { return sensor.hold != 0; };
-  if (std::ranges::none_of(ledger.campus()->sensors, is_held)) return;
-  if (is_in_restore(ledger, term)) {
-    refuse_upgrade(
-        "a restore or an override has not ended",
-        fmt::format("repeats of held values from round {} on, and list late held values in undelivered.csv",
-                    ledger.final_below()));
-  }
+  const Campus& campus = *ledger.campus();
   const bool has_gateway =
       std::ranges::any_of(std::views::values(ledger.leases().active()), &old::Lease::binds);
+  const bool holds_values =
+      std::ranges::any_of(campus.sensors, [](const Sensor& sensor) { return sensor.hold != 0; });
+  if ((has_gateway || holds_values || !campus.gateways.empty()) && is_in_restore(ledger, term)) {
+    refuse_upgrade("a restore or an override has not ended",
+                   fmt::format("repeats of held values from round {} on, and the readings of segments that "
+                               "got their gateway after the backup. Those readings and late held values "
+                               "would be listed in undelivered.csv",
+                               ledger.final_below()));
+  }
   if (const Sensor* const sensor = has_gateway ? held_sensor_with_new_metric(ledger) : nullptr) {
     refuse_upgrade(
         fmt::format("the metric of \"{}\" has just been edited", sensor->name),

@@ -30,6 +30,14 @@ Cells with_previews(Cells cells, const Previews& previews) {
   return cells;
 }
 
+// Once the gateway's lease has ended, the sensors that nobody has hold finality back.
+void finalize_below(RepeatRig& rig, Round round) {
+  Excuse excuse{.below = round};
+  for (SensorId id = 0; id < rig.ledger.campus()->sensors.size(); ++id) excuse.sensors.append(id);
+  rig.unix_time += RollCall::duration;
+  rig.apply(excuse);
+}
+
 // A gateway that says random things, and knows which cells should then count.
 struct RandomGateway {
   void supplement(RepeatRig& rig) {
@@ -87,7 +95,8 @@ TEST(RepeatBook, EachRepeatCountsOnceThroughSealsRestartsAndEnds) {
       for (const auto& [who, where] : {std::pair(&gateway, &rig), std::pair(&twin, &restarted)}) {
         if (step < 60) who->act(*where);
         if (step == 60) seed % 2 == 0 ? where->retire() : where->release();
-        if (step > 60) where->idle();
+        if (step == 61) where->retire();  // Rounds would wait for the offer that follows a release.
+        if (step > 61) finalize_below(*where, (step - 60) * 5);
       }
       restarted.restart();
       EXPECT_EQ(restarted.news.written, rig.news.written);
@@ -123,8 +132,10 @@ TEST(RepeatBook, ARemnantAmendsAndProlongsTheRepeatsOfTheBackup) {
         }
       } else if (step == 40) {
         rig.release();
-      } else if (step == 21 || step > 40) {
+      } else if (step == 21) {
         rig.idle();
+      } else if (step > 40) {
+        finalize_below(rig, (step - 40) * 5);
       } else {
         step < 20 ? gateway.act(rig) : gateway.supplement(rig);
       }

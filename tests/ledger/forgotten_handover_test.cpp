@@ -23,12 +23,6 @@ struct ForgottenHandover : ::testing::Test, testing::LedgerRig {
     taker.serve(2, sensors);
     return backup;
   }
-  void repeat_until_round_5() {
-    Supplement held{1, 1, 0, 1, {0, true}};
-    held.repeats = {{4, {0, 9}, 1}};
-    held.repeated_below = 5;
-    ASSERT_TRUE(std::get<bool>(commit(held)));
-  }
   // Returns the successor's lease.
   Holder go_on_without_giver(const Bytes& log) {
     restore(log);
@@ -81,34 +75,97 @@ TEST_F(ForgottenHandover, NorIfTheGiverHasDroppedItsLeaseAndIsItsOwnSuccessor) {
   EXPECT_TRUE(report(giver.attach(2), {4, 5}));
 }
 
-TEST_F(ForgottenHandover, RepeatsThatTheRetirementHasSettledKeepTheirRounds) {
-  repeat_until_round_5();
+// The giver has shown a repeat of sensor 4 in round 4, and has withdrawn it in the log that is lost.
+struct ForgottenWithdrawal : ForgottenHandover {
+  ForgottenWithdrawal() {
+    on_commit = keep_book();
+    Supplement held{1, 1, 0, 1, {0, true}};
+    held.repeats = {{4, {0, 9}, 1}};
+    held.repeated_below = 5;
+    EXPECT_TRUE(std::get<bool>(commit(held)));
+    on_commit = nullptr;
+  }
+
+  std::function<void(const Command&)> keep_book() {
+    return [this](const Command& command) {
+      book.apply(command, true, ledger);
+      for (const Repeat& repeat : book.finish_entry(ledger).written) written.add(repeat.rounds);
+    };
+  }
+  Round first_round_of(std::uint64_t token, SensorId sensor) const {
+    return ledger.leases().find(token)->seating->seats.find(sensor)->rounds.first;
+  }
+  RoundSet repeated_rounds() const {
+    RoundSet rounds = book.previews()->occupied({0, no_round}, [](SeriesId) { return true; });
+    rounds.add_all(written);
+    return rounds;
+  }
+  void expect_round_4_to_be_the_successors(SensorId sensor = 4) const {
+    EXPECT_EQ(first_round_of(2, sensor), 4);
+    EXPECT_EQ(repeated_rounds(), RoundSet({0, 4}));
+  }
+
+  RepeatBook book;
+  RoundSet written;
+};
+
+TEST_F(ForgottenWithdrawal, TheRepeatGivesWayIfTheGiverIsRetiredAfterTheRestore) {
+  restore_on_same_disks(hand_over_after_backup());
+  on_commit = keep_book();
+  commit(Expire{sensors, true, {1}});
+  taker.tell();
+  expect_round_4_to_be_the_successors();
+}
+
+TEST_F(ForgottenWithdrawal, AndIfTheBackupHasTheGiverRetired) {
   load(hand_over_after_backup());
+  on_commit = keep_book();
   commit(Expire{sensors, true, {1}});
   restore(checkpoint());
   taker.tell();
-  EXPECT_EQ(ledger.leases().find(2)->seating->seats.find(4)->rounds.first, 5);
-  EXPECT_EQ(ledger.leases().find(2)->seating->seats.find(5)->rounds.first, 4);
+  expect_round_4_to_be_the_successors();
 }
 
-TEST_F(ForgottenHandover, ButARetirementAfterTheRestoreLeavesThemToTheSuccessor) {
-  RepeatBook book;
-  Round written_end = 0;
-  const auto keep_book = [&](const Command& command) {
-    book.apply(command, true, ledger);
-    for (const Repeat& repeat : book.finish_entry(ledger).written)
-      written_end = std::max(written_end, repeat.rounds.end);
-  };
-  on_commit = keep_book;
-  repeat_until_round_5();
-  on_commit = nullptr;
+TEST_F(ForgottenWithdrawal, AndIfTheGiverHasDroppedItsLease) {
   restore_on_same_disks(hand_over_after_backup());
-  on_commit = keep_book;
-  commit(Expire{sensors, true, {1}});
+  on_commit = keep_book();
+  giver.mark_delivered(1).tell();
+  commit(AcceptLoss{{{1, 1}}});
   taker.tell();
-  EXPECT_EQ(ledger.leases().find(2)->seating->seats.find(4)->rounds.first, 4);
-  EXPECT_LE(written_end, 4);
-  EXPECT_EQ(book.previews()->occupied({0, no_round}, [](SeriesId) { return true; }), RoundSet({0, 4}));
+  expect_round_4_to_be_the_successors();
+}
+
+TEST_F(ForgottenWithdrawal, AndIfTheSensorHasMovedToAnotherSegment) {
+  const Holder others = claim(9, 0, 4);
+  report(others, {0, 2});
+  report(given, {0, 4});
+  giver.attach(1, 5);
+  move(4, 0);
+  move(5, 0);
+  const Bytes backup = checkpoint();
+  giver.want({}).end_seats(1, 4).end_rows(1, 5).tell();
+  PlainJournal other(*this, 3, 0);
+  other.serve(2, testing::sensor_range(6, 8));
+  restore_on_same_disks(backup);
+  on_commit = keep_book();
+  commit(Expire{sensors, true, {1}});
+  pass(RollCall::duration);
+  report(others, {2, 9});
+  EXPECT_LE(ledger.complete_below()[ledger.campus()->sensors[4].series], 4) << "the row can still change";
+  other.tell();
+  expect_round_4_to_be_the_successors(6);
+}
+
+TEST_F(ForgottenWithdrawal, ButNotOnceItsRoundIsFinal) {
+  load(hand_over_after_backup());
+  on_commit = keep_book();
+  commit(Expire{sensors, true, {1}});
+  commit(Expire{testing::sensor_range(0, 6)});
+  ASSERT_EQ(ledger.final_below(), 5);
+  restore(checkpoint());
+  taker.tell();
+  EXPECT_EQ(first_round_of(2, 4), 5);
+  EXPECT_EQ(written, RoundSet({0, 5}));
 }
 
 TEST_F(ForgottenHandover, AGiverWhoseDiskHasForgottenItTooIsRetired) {

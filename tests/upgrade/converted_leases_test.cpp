@@ -92,6 +92,43 @@ TEST_F(ConvertedLeasesTest, ItsSuccessorGetsNoRoundsThatTheOldLeaseHasFilled) {
   EXPECT_GE(answer.offer->seats.find(0)->rounds.first, 20);
 }
 
+// After the backup, an edit has moved sensor 0 into a new series, in which the gateway has readings from
+// round 10 on. The edit is applied again before the gateway is back, and a person has given up the unheard.
+struct ConvertedLeaseAfterAnEdit : ConvertedLeasesTest {
+  ConvertedLeaseAfterAnEdit() {
+    retire_unheard();
+    pass(RollCall::duration);
+    move(0, 0);
+    pass(RollCall::duration);
+  }
+
+  Round complete_below() const { return ledger.complete_below()[ledger.campus()->sensors[6].series]; }
+  // Returns where the new id's seat begins.
+  Round show_later_lease() {
+    SensorSet later = sensor_range(1, 4);
+    later.append(6);
+    SeatedLease terms{2, {0, 1}, sensors_digest(*ledger.campus(), later)};
+    later.for_each([&](SensorId id) { terms.seats.append(id, {{10, no_round}}); });
+    PlainJournal journal(*this, 2, 0);
+    journal.told.leases.push_back(terms);
+    journal.want(later).tell();
+    return ledger.leases().find(2)->seating->seats.find(6)->rounds.first;
+  }
+};
+
+TEST_F(ConvertedLeaseAfterAnEdit, NoRowIsCompleteThatItCanStillFill) {
+  EXPECT_LE(complete_below(), 10);
+  EXPECT_EQ(show_later_lease(), 10);
+}
+
+TEST_F(ConvertedLeaseAfterAnEdit, ItReopensNoRowOnceAPersonHasGivenItUp) {
+  commit(ledger.retirement_of(sensors));
+  const Round complete = complete_below();
+  ASSERT_GT(complete, 10);
+  EXPECT_EQ(show_later_lease(), complete);
+  EXPECT_GE(complete_below(), complete);
+}
+
 // The lost log had its rows up to 30, where a successor began. It had passed 35 when it heard of that.
 struct ConvertedRemnants : ConvertedLeasesTest {
   ConvertedRemnants() {

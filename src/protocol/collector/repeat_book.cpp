@@ -11,8 +11,15 @@ RoundRange shown_rounds(const Lease& lease) {
 }
 
 // A restore has retired it again, and its gateway may yet send what the lost log had, which amends repeats.
-bool is_dormant(const Lease& lease, const Ledger& ledger) {
+bool may_revive(const Lease& lease, const Ledger& ledger) {
   return ledger.seats().may_revive(lease, ledger.seat_view());
+}
+
+// It has ended, but its repeats can still change. Its journal may have withdrawn those that it had not
+// sealed, in a log that is lost. Its successor can say so until their rounds are final.
+bool is_dormant(const Lease& lease, const Ledger& ledger) {
+  return may_revive(lease, ledger) ||
+         (!lease.binds() && lease.repeated_below > std::max(lease.seal.below, ledger.final_below()));
 }
 
 // A revival prolongs the seats that the retirement has ended.
@@ -237,6 +244,8 @@ void RepeatBook::review_dormant(std::uint64_t token, const Ledger& ledger) {
   }
   if (lease->binds()) return follow(*lease, ledger);
   has_dormant_ = true;
+  if (!may_revive(*lease, ledger) && shelf_of(token)->at(token)->shown.first < ledger.final_below())
+    settle(edit(token), ledger.final_below());
 }
 
 void RepeatBook::show(OfLease& open, Round end) {

@@ -5,8 +5,8 @@
 
 namespace grove {
 
-// Counts the repeats of held values. They are previews until their lease's seal passes, then settled, and
-// then handed to the store, once. Like the ledger, it is a pure function of the log.
+// Counts the repeats of held values. They are previews until their lease's seal or finality passes, then
+// settled, and then handed to the store, once. Like the ledger, it is a pure function of the log.
 class RepeatBook {
  public:
   // A seal may pass a week at once. Later entries then write the rest, and until then readers add it.

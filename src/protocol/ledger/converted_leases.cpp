@@ -16,6 +16,9 @@ OldLease from_record(const Lease& record, SensorSet sensors) {
           record.reported,        record.supplements,    record.seal.below};
 }
 
+// For a binding lease. Only a gateway's seal trails.
+bool is_converted_gateways(const Lease& lease) { return !lease.seating && lease.seal.trails; }
+
 }  // namespace
 
 bool Leases::is_record(const Lease& lease) {
@@ -96,11 +99,21 @@ void Leases::end_converted_predecessors(const SeatedLease& terms, SegmentId segm
   terms.seats.for_each([&](SensorId sensor, const Seat&) {
     context.namesakes.for_all(sensor, [&](SensorId id) {
       const Lease* const lease = binder_of(id);
-      // Only a gateway's seal trails.
-      if (lease != nullptr && !lease->seating && lease->segment == segment && lease->seal.trails)
+      if (lease != nullptr && is_converted_gateways(*lease) && lease->segment == segment)
         end_holder_of(id, LeaseState::released, context);
     });
   });
+}
+
+bool Leases::awaits_converted_gateway(HistoryId history) const {
+  constexpr std::uint32_t last = ~std::uint32_t{0};
+  const auto is_awaited = [&](const ByToken::value_type& each) {
+    const Lease& record = each.second;
+    const Lease* const lease = is_record(record) ? binder_of(record.first_starter) : nullptr;
+    return lease != nullptr && is_converted_gateways(*lease) && from_record(record, {}).history < history;
+  };
+  return history != 0 && std::any_of(ended_.lower_bound(record_token(0, 0)),
+                                     ended_.upper_bound(record_token(last >> 8, last)), is_awaited);
 }
 
 std::optional<Round> Leases::reopen_old_rounds(SensorId sensor, const Context& context) const {

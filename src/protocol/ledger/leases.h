@@ -75,6 +75,8 @@ class Leases {
   const Lease& seat_ended(const SeatedLease& terms, JournalId journal, const Context& context);
   // A journal has these sensors under another lease, so no journal will show those leases' tokens.
   void end_converted_predecessors(const SeatedLease& terms, SegmentId segment, const Context& context);
+  // Whether the gateway of such a lease has not been heard since a restore. It may have had any sensor since.
+  bool awaits_converted_gateway(HistoryId history) const;
   // The first round that an old lease has left open, unless another source has had the sensor since.
   std::optional<Round> reopen_old_rounds(SensorId sensor, const Context& context) const;
   // The converter adds a record of each old lease to the ended ones, and it is never forgotten.

@@ -44,17 +44,6 @@ std::set<SeatBook::Key> undone_retirements(const HostReport& report, const Ledge
   return keys;
 }
 
-// It has not reported since a restore, and a successor may yet say that its repeats had ended earlier.
-bool may_have_withdrawn_repeats(SeatBook::Key key, const Ledger& ledger) {
-  const SeatBook::Account& account = ledger.seats().accounts().at(key);
-  const auto shows_repeats = [&](std::uint64_t token) {
-    const Lease& lease = *ledger.leases().find(token);
-    return lease.repeated_below > lease.seal.below;
-  };
-  return !account.is_retired && account.heard_in != ledger.roll_call().history() &&
-         std::ranges::any_of(account.leases, shows_repeats);
-}
-
 // A copy that was put aside, of a journal that has gone on without it.
 bool is_outlived(const SeatReport& report, SegmentId segment, const Ledger& ledger) {
   const HistoryId history = ledger.roll_call().history();
@@ -283,17 +272,19 @@ void Ledger::end_senders_but(const std::set<std::uint64_t>& tokens, Micros unix_
 }
 
 std::vector<bool> Ledger::awaited_series() const {
-  const bool awaits = roll_call_.holds_rounds() || seats_.awaits_gateways();
-  const auto known = !awaits                     ? std::set<SegmentId>()
-                     : roll_call_.holds_rounds() ? std::nullopt
-                                                 : seats_.awaited_segments(*campus());
+  const bool awaits_any = roll_call_.holds_rounds() || leases_.awaits_converted_gateway(roll_call_.history());
+  const auto known = awaits_any                 ? std::nullopt
+                     : seats_.awaits_gateways() ? seats_.awaited_segments(*campus())
+                                                : std::set<SegmentId>();
   std::vector<bool> awaited(campus()->series.size(), !known);
   if (!known) return awaited;
   std::set<SegmentId> segments = *known;
   for (const auto& [key, rounds] : gaps_.all()) segments.insert(key.segment);
   if (segments.empty()) return awaited;
-  for (const Sensor& sensor : campus()->sensors) {
-    if (segments.contains(sensor.segment)) awaited[sensor.series] = true;
+  for (SensorId id = 0; id < campus()->sensors.size(); ++id) {
+    if (!segments.contains(campus()->sensors[id].segment)) continue;
+    // A successor's report can end the repeats that its sensor had under another id.
+    namesakes_->for_all(id, [&](SensorId each) { awaited[campus()->sensors[each].series] = true; });
   }
   return awaited;
 }
@@ -340,12 +331,7 @@ void Ledger::retire_gateways(const Expire& command, Micros unix_time) {
     if (const auto entry = journals_.all().find(key.journal);
         entry != journals_.all().end() && entry->second.hosts.size() > 1)
       seats_.keep_open_for_successor(key, seat_context(unix_time));
-    // Such a retirement counts as the lost log's, which leaves the repeats open until their rounds are due.
-    if (may_have_withdrawn_repeats(key, *this)) {
-      seats_.retire_again(key, seat_context(unix_time));
-    } else {
-      seats_.retire(key, seat_context(unix_time));
-    }
+    seats_.retire(key, seat_context(unix_time));
   }
   if (!is_named) seats_.give_up_unheard(command.sensors, seat_context(unix_time));
 }

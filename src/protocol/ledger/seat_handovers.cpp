@@ -42,14 +42,12 @@ void SeatBook::recall_handovers(const SeatedLease& terms, const Handovers& hando
             ? giver->seating->rows_end != no_round
             : accounts_.at({giver->segment, giver->seating->journal}).heard_in > terms.order.history;
     if (has_own_word) continue;
-    // Its end may have settled repeats that it would have withdrawn.
-    const Round settled_below = giver->binds() || may_revive(*giver, view) ? 0 : giver->repeated_below;
     Seats seats;
     giver->seating->seats.for_each([&, &handed_over = sensors](SensorId id, Seat seat) {
       view.namesakes.for_all(id, [&](SensorId next_id) {
         const Seat* const next = handed_over.contains(next_id) ? terms.seats.find(next_id) : nullptr;
         if (next == nullptr) return;
-        const Round settled_end = repeated_.contains(id) ? settled_below : 0;
+        const Round settled_end = end_of_settled_repeats(*giver, id, context);
         seat.rounds.end = shorten_seat(*giver, id, seat, std::max(next->rounds.first, settled_end));
       });
       seats.append(id, seat);
@@ -57,6 +55,14 @@ void SeatBook::recall_handovers(const SeatedLease& terms, const Handovers& hando
     context.leases.set_seats(token, std::move(seats));
     note_stand_ins(*giver, context);
   }
+}
+
+// A repeat stands once its own journal has sealed it, or its row has been complete.
+Round SeatBook::end_of_settled_repeats(const Lease& giver, SensorId sensor, const Context& context) const {
+  if (!repeated_.contains(sensor)) return 0;
+  const bool is_over = !giver.binds() && !may_revive(giver, context.view);
+  return std::min(giver.repeated_below, std::max({giver.seal.below, context.first_incomplete_round(sensor),
+                                                  is_over ? converted_repeats_end_ : 0}));
 }
 
 Round SeatBook::shorten_seat(const Lease& giver, SensorId sensor, const Seat& seat, Round end) {
