@@ -118,6 +118,15 @@ TEST_F(Remnants, OneThatRanOnTakesNoRoundOfALateSuccessorAndLosesNoneOfItsOwn) {
   EXPECT_EQ(room(), (RoundRange{0, 10}));
 }
 
+TEST_F(Remnants, NorDoesOneThatHadEndedItsSeatsPastTheSuccessorsStart) {
+  restore(backup);
+  come_back();
+  successor.tell();
+  ASSERT_TRUE(retired.tell().is_retired);
+  retire_unheard();
+  EXPECT_EQ(room(), (RoundRange{0, 10}));
+}
+
 TEST_F(Remnants, APersonCanGiveItUpAgain) {
   come_back();
   restore_on_same_disks(backup);

@@ -16,6 +16,15 @@ Seat logged_part(SensorId sensor, const Seat& told, bool is_converted, const Sea
   return seat;
 }
 
+// A retired lease keeps the end that its journal had told, but the rounds past its cells may be a
+// successor's.
+Seat logged_part(SensorId sensor, const Lease& retired) {
+  Seat seat = *retired.seating->seats.find(sensor);
+  const Round cells_end = std::max(retired.seating->rows.end(), retired.supplements_end);
+  seat.rounds.end = std::clamp(cells_end, seat.rounds.first, seat.rounds.end);
+  return seat;
+}
+
 }  // namespace
 
 void SeatBook::retire_again(Key key, const Context& context) {
@@ -91,7 +100,7 @@ void SeatBook::revive(Key key, SeatedLease terms, const Context& context) {
   if (!is_remnant || terms.order.history >= view.roll_call.history()) return;
 
   std::exchange(terms.seats, {}).for_each([&](SensorId id, const Seat& told) {
-    Seat seat = known != nullptr && known->seating ? *known->seating->seats.find(id)
+    Seat seat = known != nullptr && known->seating ? logged_part(id, *known)
                                                    : logged_part(id, told, terms.is_converted(), view);
     if (told.rounds.end > seat.rounds.end) {
       take_from_senders(id, context);
