@@ -1,6 +1,19 @@
 #include "gateway/host/errand.h"
 
 namespace grove::gateway {
+namespace {
+
+// Whether all its sensors are another's by answers from before this time. That one may have let go since.
+bool is_held_by_old_answers(const Batch& batch, Admission& admission, Micros since) {
+  return std::ranges::all_of(batch.offers, [&](const Batch::Offer& offer) {
+    const SensorId id = batch.table().id_of(offer.sensor);
+    const auto heard = admission.seats.all_heard().find(admission.campus().sensors[id].segment);
+    return heard != admission.seats.all_heard().end() && heard->second.held.contains(id) &&
+           heard->second.in_touch_at <= since;
+  });
+}
+
+}  // namespace
 
 Errand::Need Errand::advance(Instant now) {
   Admission& admission = host_.admission();
@@ -20,6 +33,10 @@ Errand::Need Errand::advance(Instant now) {
     if (!batch_.offers.empty()) {
       if (phase == Phase::handing_over) throw NotServing();
       if (phase == Phase::confirming || !admission.can_admit(batch_, now)) return Need::turn;
+      // Its writer would drop it after a refusal, and the collector is asked about such sensors every second.
+      if (batch_.can_be_resent && now.steady - began_at_ < patience / 2 &&
+          is_held_by_old_answers(batch_, admission, began_at_))
+        return Need::turn;
       if (admission.leaves_with_sender(batch_))
         throw NotServing("this gateway has no lease for these sensors yet");
       if (admission.awaits_time(batch_, now) || admission.awaits_edit_round(batch_)) {
