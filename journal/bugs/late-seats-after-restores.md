@@ -14,7 +14,7 @@ No offer, seat or wait begins before that round. `ReplacedLogsTest.NorDoesTheSea
 - **Dropped: only keep the mark from falling.** The late seat could then change a row that is shown as complete.
 - **Dropped: ignore empty seats.** That mends the first seed, but not a seat with readings, and not the second seed.
 - **A wrong guess.** The rule first covered leases of 0.7.0 too, and `test_upgrade_after_changes.py` then lacked three acknowledged readings.
-  A converted log can show rows as complete although nobody has given their gateway up. There the readings come first, so such a row can still reopen.
+  A converted log can show rows as complete although nobody has given their gateway up. There the readings come first, so such a row could still reopen. [That has since been mended](old-leases-reopen-rows.md).
 
 ## A seat came back with a later start, and lost a reading
 
@@ -48,7 +48,7 @@ A gateway now asks for as long as its running lease has a seat that has ended. T
 
 ## Open stalls
 
-None of these loses a reading. All fail on 4b35613f, and are read from their stories only.
+None of these loses a reading. All fail on 4b35613f, and are read from their stories only. [They were traced later](stalls-after-restores.md).
 
 | seed | what happens | likely cause |
 | --- | --- | --- |

@@ -89,6 +89,14 @@ TEST_F(RetirementTest, ALostGatewayIsRetiredBesideOneThatServesTheSameSegment) {
   EXPECT_EQ(objection(), 0);
 }
 
+TEST_F(RetirementTest, AGatewayThatHasGivenTheSegmentUpIsNotMeantThere) {
+  PlainJournal(*this, 1, 1).want({}).tell();
+  commit(GatewayReport{1, HostReport{.journal = 1, .proposal = 9, .host = {"a"}}});
+  wait_as("a", {"a", "b"});
+  ASSERT_FALSE(decide().kept.empty());
+  EXPECT_THAT(signs_of_life(sensor_range(4, 6), ledger, board, waiting, now), IsEmpty());
+}
+
 TEST(LifeCheck, ALostSenderExcusesOnlyTheGatewayOfItsOwnSegment) {
   const LifeCheck check{{1, 2}};
   const SignOfLife sender{.segment = 0, .incarnation = 1};
@@ -104,6 +112,14 @@ TEST(LifeCheck, ALostGatewayIsRetiredThoughItsSuccessorHasAllItsSensors) {
   const Retirement left = narrow_down(sensor_range(0, 4), {{1, 2}}, signs);
   EXPECT_THAT(left.journals, ElementsAre(7));
   EXPECT_EQ(left.sensors, sensor_range(0, 2));
+}
+
+TEST(LifeCheck, SoIsOneThatHasNoLease) {
+  const std::array signs{SignOfLife{.segment = 0, .journal = 7},
+                         SignOfLife{0, second, 2, sensor_range(0, 4), 8}};
+  const Retirement left = narrow_down(sensor_range(0, 4), {{2}}, signs);
+  EXPECT_THAT(left.journals, ElementsAre(7));
+  EXPECT_TRUE(left.ends_any());
 }
 
 // Only the first holder of a sensor is meant, for as long as its lease is open.

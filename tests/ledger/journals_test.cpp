@@ -293,5 +293,14 @@ TEST_F(JournalsTest, ASuccessorRemindsARestoredLogOfARetirement) {
   EXPECT_TRUE(journal.tell().is_retired);
 }
 
+// This pins a known issue. The log has nothing that the old copy lacks, so the gateway could go on.
+TEST_F(JournalsTest, KnownIssueAJournalThatHoldsNoRoundsGetsNoSeatOnceEveryCopyHasGoneBack) {
+  const SeatReport of_old_disk = journal.want(sensor_range(4, 6)).told;
+  journal.want({}).tell();
+  ASSERT_FALSE(ledger.seats().holds_rounds(1));
+  journal.told = of_old_disk;
+  EXPECT_FALSE(journal.tell().is_taken);
+}
+
 }  // namespace
 }  // namespace grove

@@ -250,5 +250,18 @@ TEST_F(GateTest, ANewGatewayGetsNoRoundThatANewerBackupMayHaveAsFinal) {
   }
 }
 
+// This pins a known issue. The journal's other sensors should deliver, and rounds should then go on.
+TEST_F(GateTest, KnownIssueALateGatewayMakesRoundsWaitWhileABindingSenderHasOneOfItsSensors) {
+  PlainJournal lower(*this, 2, 1);
+  lower.serve(2, downstairs);
+  restore(backup);
+  upper.tell();
+  retire_unheard();
+  wait_a_day();
+  ASSERT_EQ(claim(9, 4, 5, true).grant.state, LeaseState::active);
+  EXPECT_EQ(lower.tell().leases.at(0).state, LeaseStanding::State::waiting);
+  EXPECT_TRUE(ledger.seats().awaits_gateways());
+}
+
 }  // namespace
 }  // namespace grove

@@ -95,6 +95,8 @@ Retirement narrow_down(const SensorSet& sensors, const LifeCheck& check, std::sp
     // Naming them costs a journal that stays nothing, and they may be all that names this holder.
     sign->sensors.for_each([&](SensorId id) { staying.erase(id); });
   }
+  // A journal without a lease has no sensors of its own to be named by.
+  if (!left.journals.empty() && staying.size() >= sensors.size()) staying.clear();
   for (const SignOfLife& sign : signs) {
     if (sign.journal == 0 && stays(sign)) sign.sensors.for_each([&](SensorId id) { staying.insert(id); });
   }

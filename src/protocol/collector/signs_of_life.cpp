@@ -188,7 +188,10 @@ std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, const Ledger& le
   sensors.for_each([&](SensorId id) { segments.insert(ledger.campus()->sensors[id].segment); });
   for (const SegmentId segment : segments) {
     for (const auto& [key, account] : ledger.seats().accounts_in(segment)) {
-      if (SignOfLife sign = sign_of(key); account.leases.empty() && sign.survivors)
+      // One that has given this segment up is named by those in which it holds rounds.
+      const bool has_left = account.heard_in == ledger.roll_call().history() && account.wanted.empty() &&
+                            !account.holds_rounds() && ledger.seats().holds_rounds(key.journal);
+      if (SignOfLife sign = sign_of(key); account.leases.empty() && sign.survivors && !has_left)
         signs.push_back(std::move(sign));
     }
   }

@@ -1,0 +1,33 @@
+# Stalls after restores, and refusals that stay
+
+A model traced [the seven open seeds](late-seats-after-restores.md#open-stalls) of the gateway's simulator. None of them loses a reading.
+
+## Mended
+
+| seed | cause | fix and test |
+| --- | --- | --- |
+| 2000014112, and the new 2000100276 | `grove retire` refused for ever. A gateway that had once asked for the segment, and served others, passed for one whose copy had to be kept. | A journal that has given the segment up, and holds rounds elsewhere, is not meant there. `RetirementTest.AGatewayThatHasGivenTheSegmentUp…` |
+| 2000033961 | The lost journal had no lease in the segment, and its successor had all the sensors. No sensor was left to name it by, so the command did nothing. | The successor's sensors name it, which costs the successor nothing. `LifeCheck.SoIsOneThatHasNoLease` |
+| 2000007479, 2000034117 | Only spares were left of a journal, and the simulated operator never ran `grove retire`. | The operator now does. Grove was right to wait. |
+
+## Open
+
+Any change of a message gives a seed another story, so a pinned seed would soon pass by chance. Scripted tests with `KnownIssue` in their names pin these instead, and fail once the behaviour changes.
+
+| seed | cause | why it stays |
+| --- | --- | --- |
+| 2000015968 | A gateway that a person had given up as unheard reports late, and a binding sender now has one of its sensors. Rounds wait until that sender leaves, or until `grove retire --gateway`. | The ledger cannot tell that sender from one that the backup brought back, which must be awaited. It would need each sender's history in its lease. |
+| 24267, 2000084189 | A journal holds no rounds, and the copies that are left are behind the log's serial. One host refuses its spool. Two hosts each expect the other to know more, and wait. | The log cannot tell an old copy from a late duplicate of a report. The refusal of the spool names the remedy. |
+
+## Writes in a merger
+
+The gateway that stands by asks about another's sensors once a second, and refused writes by its last answer. A write that has only such sensors now waits for the next answer, for 2 s at most.
+`test_writes_in_a_merger.py` failed without that. A write that also has the gateway's own sensors does not wait: where a neighbour keeps its sensors for good, each such write would take a second.
+
+## Three refusals that stay
+
+Each tells its sender the truth, and has a strict expected failure.
+
+- **A retry after a newer write.** Ending it means to hold finality for 3 minutes after every 503 that is never retried. It concerns only a lateness that is shorter than the writer's back-off.
+- **An upload that ended before the others.** Ending it leaves the last rounds of the last upload provisional, with nothing to tell the last upload from one that others will follow.
+- **`grove send -` after an edit of bands.** The sensors have new ids. The stream would need a second client for the new campus, and would have to send again the rows that were on their way. That was not built.
