@@ -360,7 +360,8 @@ void Auditor::check_finality(Round final_below) {
   demand(final_below >= std::min(due, credible), "a round stays open though nobody is awaited", final_below);
   demand(final_below == due || !roll_.goes_by_clock() || due > clock_round_,
          "a round stays open though nobody is awaited and its time has come", final_below);
-  credible_ = std::max(credible_, reached_by_most_in_service());
+  // Readings whose time has come stay credible, even if the next leader's clock is slower.
+  credible_ = std::max({credible_, reached_by_most_in_service(), std::min(clock_round_ + 1, taken_end_)});
   note_credible({due, due});
   final_below_ = final_below;
   unbroken_end_ = std::max(unbroken_end_, final_below);

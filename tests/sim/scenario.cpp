@@ -62,16 +62,18 @@ void demand_calm_progress(World& world) {
   });
   const std::uint64_t first_tick = world.workload.tick_at(world.network.now()) + 1;
   const std::size_t first_client = world.clients.size();
+  const Round end = world.workload.round_of_tick(first_tick + calm_ticks - 1) + 1;
+  // A gap among their rounds may take them past the clock, just when the campus has begun to go by it.
+  const Round first = world.workload.round_of_tick(first_tick);
+  const bool may_pass_clock = world.auditor.needs_replay(first) || end - first > calm_ticks;
   // Rounds start later, so that all have attached first: those who said goodbye are not waited for.
   world.workload.start += 10 * second;
   for (const Segment& segment : world.campus->segments) {
     if (segment.sensors.empty()) continue;
     world.clients.emplace_back(world, world.workload, segment.sensors, first_tick, first_tick + calm_ticks,
                                0);
-    if (world.auditor.needs_replay(world.workload.round_of_tick(first_tick)))
-      world.clients.back().state_replay();
+    if (may_pass_clock) world.clients.back().state_replay();
   }
-  const Round end = world.workload.round_of_tick(first_tick + calm_ticks - 1) + 1;
   await(world, "new readings have verdicts",
         [&] { return std::ranges::all_of(world.clients, &Client::done); });
   await(world, "all rounds are final", [&] { return world.auditor.final_below() >= end; });
