@@ -1,6 +1,7 @@
 #include "store/chunk_codec.h"
 
 #include <array>
+#include <numeric>
 
 #include "base/assert.h"
 
@@ -40,8 +41,22 @@ struct Header {
   bool has(unsigned field) const { return (fields >> field & 1) != 0; }
 };
 
+// Divides by 1 for a count of 0. A division takes as long as all the rest of a cell's work, so the usual
+// counts have a reciprocal. It is 2^63 / count and at most 1 more, which is exact while sum * count is below
+// 2^63.
+Word divide(Word sum, Word count) {
+  constexpr unsigned count_bits = 10;
+  static constexpr auto reciprocals = [] {
+    std::array<Word, 1 << count_bits> all{};
+    for (Word i = 0; i < all.size(); ++i) all[i] = (Word{1} << 63) / std::max<Word>(i, 1) + 1;
+    return all;
+  }();
+  if (count >> count_bits != 0 || sum >> (63 - count_bits) != 0) return sum / std::max<Word>(count, 1);
+  return static_cast<Word>(Uint128{2 * sum} * reciprocals[count] >> 64);
+}
+
 struct Mean {
-  Mean(Word sum, Word count) : floor(sum / std::max<Word>(count, 1)) {
+  Mean(Word sum, Word count) : floor(divide(sum, count)) {
     const Word rest = sum - floor * count;
     least_squares = floor * (sum + rest) + rest;
   }
@@ -112,30 +127,50 @@ Word take_out_usual(std::span<const Word> counts, Column& column) {
 
 void join(const Columns& columns, const Header& header, std::size_t first, Cells& out) {
   static constexpr Column zeros{};
-  std::array<const Word*, field_count> in{};
-  for (unsigned field = 0; field < field_count; ++field)
-    in[field] = header.has(field) ? &columns[field][first] : zeros.data();
-  const bool has_extremes = header.has(min_sensor);
-  out.extremes.assign(has_extremes ? out.size() : 0, {});
-  for (std::size_t i = 0; i < out.size(); ++i) {
-    const Word readings = in[count][i];
-    const Word low_sum = in[sum][i] + header.usual_sum * readings;
+  const auto column = [&](Field field) { return header.has(field) ? &columns[field][first] : zeros.data(); };
+  const std::span<Sums> cells = out.sums;
+  const Word usual_sum = header.usual_sum;
+  const Word usual_half_spread = header.usual_half_spread;
+  const Word* const counts = column(count);
+  const Word* const sums = column(sum);
+  const Word* const half_spreads = column(half_spread);
+  Column means;
+  for (std::size_t i = 0; i < cells.size(); ++i) {
+    const Word readings = counts[i];
+    const Word low_sum = sums[i] + usual_sum * readings;
     const Mean mean(low_sum, readings);
-    const Word spread = 2 * (in[half_spread][i] + header.usual_half_spread * readings) + in[odd_spread][i];
-    out.sums[i] = {.sum = Uint128{in[sum_high][i]} << 64 | low_sum,
-                   .sum_squares = Uint128{in[squares_high][i]} << 64 | (mean.least_squares + spread),
-                   .sum_squares_carry = in[squares_carry][i],
-                   .count = readings};
-    if (!has_extremes || in[min_sensor][i] == 0) continue;
-    out.extremes[i] = {mean.floor - in[below_mean][i], mean.floor + in[above_mean][i],
-                       static_cast<SensorId>(in[min_sensor][i] - 1),
-                       static_cast<SensorId>(in[max_sensor][i] - 1)};
+    means[i] = mean.floor;
+    cells[i].sum = low_sum;
+    cells[i].sum_squares = mean.least_squares + 2 * (half_spreads[i] + usual_half_spread * readings);
+    cells[i].sum_squares_carry = 0;
+    cells[i].count = readings;
+  }
+  for (std::size_t i = 0; i < cells.size() && header.fields >> odd_spread != 0; ++i) {
+    const Word low_squares = static_cast<Word>(cells[i].sum_squares) + column(odd_spread)[i];
+    cells[i].sum |= Uint128{column(sum_high)[i]} << 64;
+    cells[i].sum_squares = Uint128{column(squares_high)[i]} << 64 | low_squares;
+    cells[i].sum_squares_carry = column(squares_carry)[i];
+  }
+
+  out.extremes.resize(header.has(min_sensor) ? cells.size() : 0);
+  const std::array in{column(below_mean), column(above_mean), column(min_sensor), column(max_sensor)};
+  for (std::size_t i = 0; Extremes & extremes : out.extremes) {
+    const auto [below, above, lowest, highest] = in;
+    extremes = lowest[i] == 0
+                   ? Extremes{}
+                   : Extremes{means[i] - below[i], means[i] + above[i], static_cast<SensorId>(lowest[i] - 1),
+                              static_cast<SensorId>(highest[i] - 1)};
+    ++i;
   }
 }
 
 // Turns the gaps into slots.
 void read_slots(ByteReader& in, const Header& header, SlotRange slots, std::span<Word> out) {
-  header.has(gap) ? decode_column(in, out.size(), out) : std::fill(out.begin(), out.end(), 0);
+  if (!header.has(gap)) {
+    require_format(slots.size() == out.size(), "a chunk's cells do not fill its slots");
+    return std::iota(out.begin(), out.end(), slots.first);
+  }
+  decode_column(in, out.size(), out);
   require_format(out.front() == 0, "a chunk starts late");
   for (Word& slot : out) {
     require_format(slot < slots.size(), "a cell is outside its chunk");

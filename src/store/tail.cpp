@@ -109,7 +109,8 @@ void Tail::read(SeriesId series, Run& out) const {
     link = label.previous;
   }
   std::ranges::reverse(labels);
-  if (!std::ranges::is_sorted(labels, {}, &Label::first)) std::ranges::sort(labels, {}, &Label::first);
+  const auto first_of = [](const Label* label) { return label->first(); };
+  if (!std::ranges::is_sorted(labels, {}, first_of)) std::ranges::sort(labels, {}, first_of);
 
   // Every round of every run gets a cell, so a run's cells lie side by side however the runs overlap.
   out.clear();

@@ -121,6 +121,27 @@ TEST(ChunkCodec, GivesBackAnyPartOfAnyCells) {
   }
 }
 
+// A wrong mean would still come back whole, since the decoder would err alike. But older blocks would not.
+TEST(ChunkCodec, StoresNoSpreadForReadingsAsEqualAsTheirSumAllows) {
+  sim::Random random(1);
+  for (std::uint64_t count = 1; count < 1100; ++count) {
+    for (unsigned bits = 1; bits < 64; ++bits) {
+      const std::uint64_t sum = ((std::uint64_t{1} << bits) / count + 1) * count - random.pick({0, 1, 1});
+      const std::uint64_t low = sum / count;
+      const std::uint64_t higher = sum % count;
+      store::Run run;
+      run.add(0, {{sum, (count - higher) * low * low + higher * (low + 1) * (low + 1), 0, count},
+                  {low, low, 0, 0}});
+      Bytes bytes;
+      encode_chunk(run, 0, 1, bytes);
+      // After the number of cells come the bits of the stored columns: the count, the sum and the two
+      // sensors.
+      ByteReader in(ByteView(bytes).subspan(1));
+      ASSERT_EQ(in.number(), 0b1100'0110) << sum << " / " << count;
+    }
+  }
+}
+
 TEST(ChunkCodec, RefusesChangedBytesOrGivesAnOrderedRun) {
   std::uint64_t refused = 0;
   const std::uint64_t seeds = fuzz::seed_count(20'000);
