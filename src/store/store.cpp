@@ -21,7 +21,9 @@ constexpr std::size_t max_sealed_tails = 16;
 bool is_due(const Tail& tail, const Tuning& tuning) {
   constexpr std::uint64_t min_cells = 200'000;
   constexpr std::uint64_t cells_per_series = 6'000;
-  return tail.bytes() >= tuning.tail_bytes ||
+  // Each thread of a flush unpacks a whole series at a time, to many times the size that it has here.
+  constexpr std::uint64_t max_cells_of_a_series = 1'000'000;
+  return tail.bytes() >= tuning.tail_bytes || tail.most_cells_of_a_series() >= max_cells_of_a_series ||
          tail.cell_count() >= std::max(min_cells, cells_per_series * tail.series_end());
 }
 

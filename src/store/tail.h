@@ -40,6 +40,8 @@ class Tail {
 
   std::size_t bytes() const { return size_; }
   std::uint64_t cell_count() const { return cell_count_; }
+  // It may be a few hundred too low.
+  std::uint64_t most_cells_of_a_series() const { return most_cells_of_a_series_; }
   RoundRange rounds() const { return rounds_; }
   // No series of the family from this number on has a cell.
   SeriesId series_end(std::size_t family = 0) const { return families_[family].end; }
@@ -91,6 +93,7 @@ class Tail {
   std::shared_ptr<TailMemory> memory_;  // The bytes below size_ never change.
   std::size_t size_ = 0;
   std::uint64_t cell_count_ = 0;
+  std::uint64_t most_cells_of_a_series_ = 0;
   std::array<Family, family_count> families_;
   RoundRange rounds_;
 };

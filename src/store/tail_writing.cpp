@@ -24,13 +24,14 @@ void copy_roughly(const std::uint8_t* from, std::size_t bytes, std::uint8_t* to)
 struct Tail::OpenSubtotals {
   struct Span {
     RoundRange rounds;
-    Round slot_end = 0;  // Of the latest slot that it reaches.
+    Round latest_end = 0;  // Of all runs of the series. The last label has it too, but is seldom in a cache.
     Link before = 0;
     std::uint32_t cell_count = 0;
   };
 
   std::vector<Span> spans;
   Cells cells;
+  std::vector<std::uint64_t> earlier_cell_counts;  // Of the runs before those.
 };
 
 // What a partial holds of one series, from the round `first` on.
@@ -58,6 +59,7 @@ void Tail::make_room_for(SeriesId series) {
   if (number < family.open->spans.size()) return;
   family.open->spans.resize(number + 1);
   family.open->cells.resize(number + 1);
+  family.open->earlier_cell_counts.resize(number + 1);
 }
 
 // Also moves slot_ there. No run crosses the end of a slot, so that subtotals need not.
@@ -81,7 +83,12 @@ void Tail::put(SeriesId series, RoundRange rounds, Packing packing, bool is_subt
   Family& family = families_[family_of(series)];
   std::atomic<Link>& newest = (*family.newest)[number_of(series)];
   const Link previous = newest.load(std::memory_order_relaxed);
-  const Round earlier_end = previous == 0 ? 0 : Label::at(*memory_, previous).latest_end(rounds_.end);
+  Round earlier_end = 0;
+  if (family.open) {
+    earlier_end = family.open->spans[number_of(series)].latest_end;
+  } else if (previous != 0) {
+    earlier_end = Label::at(*memory_, previous).latest_end(rounds_.end);
+  }
   const Round lead = std::max(earlier_end, rounds.end) - rounds.end;
   const auto round_count = static_cast<std::uint16_t>(is_subtotal ? 0 : rounds.size());
   const std::size_t bytes = Label::bytes_before(packing, round_count);
@@ -110,7 +117,9 @@ void Tail::put_subtotal(SeriesId series) {
     put_repeated(place, cell, 1, packing);
     new (label - sizeof(Label::Subtotal)) Label::Subtotal{span.rounds.first, span.before};
   });
-  span = {.before = newest(series)};
+  most_cells_of_a_series_ =
+      std::max(most_cells_of_a_series_, open.earlier_cell_counts[number] += span.cell_count);
+  span = {.latest_end = span.latest_end, .before = newest(series)};
   open.cells.sums[number] = {};
   if (!cell.extremes.empty()) open.cells.extremes[number] = {};
   std::ranges::fill(std::span(open.cells.bands).subspan(number * open.cells.band_count, cell.bands.size()),
@@ -119,13 +128,13 @@ void Tail::put_subtotal(SeriesId series) {
 
 // Counts a run that is about to be put, and that lies in slot_, towards the series' open subtotal. The caller
 // adds its cells to that.
-Cells& Tail::subtotals_with(SeriesId series, RoundRange rounds) {
+inline Cells& Tail::subtotals_with(SeriesId series, RoundRange rounds) {
   OpenSubtotals& open = *families_[family_of(series)].open;
   OpenSubtotals::Span& span = open.spans[number_of(series)];
-  if (span.cell_count >= (rounds.first >= span.slot_end ? min_subtotal_cells : max_subtotal_cells))
+  if (span.cell_count >= (slot_.first >= span.rounds.end ? min_subtotal_cells : max_subtotal_cells))
     put_subtotal(series);
   span.rounds = hull(span.rounds, rounds);
-  span.slot_end = std::max(span.slot_end, slot_.end);
+  span.latest_end = std::max(span.latest_end, rounds.end);
   span.cell_count += rounds.size();
   return open.cells;
 }

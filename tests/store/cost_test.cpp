@@ -211,6 +211,20 @@ TEST(Disk, SparseReadingsOfManySeriesInShortRoundsLeaveFewFiles) {
   EXPECT_LT(folder.list().size(), 50);
 }
 
+TEST(Memory, ATailIsSealedBeforeOneSeriesOfManyGrowsTooLongToUnpack) {
+  MemoryFolder folder;
+  Store store(folder);
+  LogIndex index = 0;
+  while (store.sealed() == 0) {
+    const RoundRange rounds{index * 10'000, (index + 1) * 10'000};
+    ASSERT_LE(rounds.end, 1'100'000);
+    ASSERT_TRUE(
+        store.append({++index}, [&](Batch& batch) { batch.add_to_each(50'000, rounds, {{.count = 1}}); }));
+  }
+  EXPECT_EQ(read_total(store.snapshot(), Columns({{50'000, 0}}, 1), {{{0, no_round}}}).sums[0].count,
+            index * 10'000);
+}
+
 TEST(Memory, EntriesAreRefusedWhileFlushesAreBehindAndNoneCanBeSkipped) {
   MemoryFolder folder;
   Store store(folder, {.tail_bytes = 1000});
