@@ -4,8 +4,8 @@ add_executable(grove ${sources})
 target_compile_definitions(grove PRIVATE GROVE_VERSION="${PROJECT_VERSION}")
 
 # The program links every module but the one for Python, and the linker keeps what its commands use.
-file(GLOB_RECURSE modules CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt)
-list(FILTER modules EXCLUDE REGEX "/gateway/.*/")  # grove_gateway brings its parts.
+file(GLOB_RECURSE modules RELATIVE ${PROJECT_SOURCE_DIR} CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt)
+list(FILTER modules EXCLUDE REGEX "^src/gateway/.*/")  # grove_gateway brings its parts.
 list(TRANSFORM modules REPLACE ".*/([^/]+)/CMakeLists.txt" "grove_\\1")
 list(REMOVE_ITEM modules grove_cli grove_python)
 target_link_libraries(grove PRIVATE ${modules})
