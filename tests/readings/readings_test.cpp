@@ -1,4 +1,7 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+
+#include <random>
 
 #include "model/campus/lookup.h"
 #include "model/campus/names.h"
@@ -59,6 +62,30 @@ TEST(MeasurementParser, AppliesACalibrationExactlyAndRoundsOnce) {
   // Each part alone would round down.
   EXPECT_EQ(calibrated("20.004", {"", {1, 0}, {4, 3}}), "20.01");
   EXPECT_EQ(calibrated("680 °F", {"", {1, 1}, {}}), "20.00");
+}
+
+// So many zeros take a number past 128 bits, and so to the other kind of arithmetic.
+TEST(MeasurementParser, TrailingZerosChangeNoConversion) {
+  const std::vector<std::pair<std::string_view, std::string_view>> units{
+      {"degC", "degF"}, {"degF", "K"}, {"hPa", "psi"}, {"kWh", "MJ"}, {"W", "kW"}, {"degC", "degC"}};
+  std::mt19937_64 dice(1);
+  int saved = 0;
+  for (int trial = 0; trial < 5000; ++trial) {
+    const auto [own, stated] = units[dice() % units.size()];
+    const auto decimal = [&] {
+      return Decimal{static_cast<std::int64_t>(dice()) >> (dice() % 2 == 0 ? 54 : dice() % 64),
+                     static_cast<std::uint32_t>(dice() % (dice() % 2 == 0 ? 4 : 22))};
+    };
+    const Calibration calibration{std::string(stated), decimal(), decimal()};
+    std::string text =
+        fmt::format("{}{}.{}", dice() % 4 == 0 ? "-" : "", dice() % 300, dice() >> dice() % 64);
+    const Calibration* const chosen = dice() % 2 == 0 ? &calibration : nullptr;
+    const std::string result = read(own, {.text = text, .unit = stated, .calibration = chosen});
+    ASSERT_EQ(read(own, {.text = text.append(45, '0'), .unit = stated, .calibration = chosen}), result)
+        << text;
+    saved += result.starts_with("refused") ? 0 : 1;
+  }
+  EXPECT_GT(saved, 2000);
 }
 
 TEST(MeasurementParser, RefusesAUnitThatContradictsTheDeclaredOne) {

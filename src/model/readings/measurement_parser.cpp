@@ -6,6 +6,7 @@
 #include <boost/multiprecision/cpp_int.hpp>
 
 #include "model/campus/json_value.h"
+#include "model/moments/bits.h"
 #include "model/readings/recall.h"
 #include "model/readings/vocabulary.h"
 
@@ -22,40 +23,99 @@ constexpr std::int64_t max_exponent = 2 * max_converted_digits;
 constexpr Unit same_as_metric;
 const Calibration no_calibration;
 
-Integer ten_to(std::int64_t exponent) { return pow(Integer(10), static_cast<unsigned>(exponent)); }
+// A whole number of 128 bits that knows when it may have overflowed. Nearly all conversions fit into it, and
+// are then many times as fast as with an Integer.
+class Bounded {
+ public:
+  Bounded(Int128 value) : value_(value), bits_(bits_of(value)) {}  // NOLINT(google-explicit-constructor)
+
+  static Bounded overflowed() { return {0, max_bits + 1}; }
+  bool has_overflowed() const { return bits_ > max_bits; }
+  Int128 value() const { return value_; }
+
+  friend Bounded operator*(Bounded one, Bounded other) {
+    return one.bits_ + other.bits_ > max_bits ? overflowed() : Bounded(one.value_ * other.value_);
+  }
+  friend Bounded operator+(Bounded one, Bounded other) {
+    return one.has_overflowed() || other.has_overflowed() ? overflowed() : Bounded(one.value_ + other.value_);
+  }
+
+ private:
+  // The sum of two such numbers still has room.
+  static constexpr unsigned max_bits = 125;
+
+  Bounded(Int128 value, unsigned bits) : value_(value), bits_(bits) {}
+  static unsigned bits_of(Int128 value) {
+    return bits_to_hold(static_cast<Uint128>(value < 0 ? -value : value));
+  }
+
+  Int128 value_;
+  unsigned bits_;
+};
+
+template <class Number>
+Number ten_to(std::int64_t exponent) {
+  if constexpr (std::is_same_v<Number, Bounded>) {
+    return exponent <= max_decimal_digits ? Bounded(power_of_ten(exponent)) : Bounded::overflowed();
+  } else {
+    return pow(Number(10), static_cast<unsigned>(exponent));
+  }
+}
+
+// All that is done to a number on its way into the metric's unit.
+struct Formula {
+  Decimal factor;
+  const Calibration& calibration;
+  const Unit& from;
+  const Unit& to;
+  std::uint32_t decimals = 0;
+
+  // The top and the bottom of a fraction that is the exact result, times ten to the `decimals`.
+  template <class Number>
+  std::pair<Number, Number> apply(const NumberText& number) const {
+    Number top(0);
+    for (const std::string_view part : {number.whole, number.fraction}) {
+      for (const char digit : part) top = top * 10 + (digit - '0');
+    }
+    top = top * (number.negative ? -factor.units : factor.units) * calibration.scale.units;
+    const std::int64_t exponent =
+        std::clamp(number.exponent - std::ssize(number.fraction) - factor.scale - calibration.scale.scale,
+                   -max_exponent, max_exponent);
+    top = top * ten_to<Number>(std::max<std::int64_t>(exponent, 0));
+    auto bottom = ten_to<Number>(std::max<std::int64_t>(-exponent, 0));
+
+    if (const Decimal offset = calibration.offset; offset.units != 0) {
+      top = top * power_of_ten(offset.scale) + bottom * offset.units;
+      bottom = bottom * power_of_ten(offset.scale);
+    }
+    top = top * from.multiplier + bottom * from.offset;
+    bottom = bottom * from.divisor;
+    top = top * to.divisor + bottom * -to.offset;
+    return {top * ten_to<Number>(decimals), bottom * to.multiplier};
+  }
+};
 
 // With `decimals` decimals, and one more unless they are exact, so it rounds as the exact result would.
-std::string converted(const NumberText& number, Decimal factor, const Calibration& calibration,
-                      const Unit& from, const Unit& to, std::uint32_t decimals) {
-  Integer top = 0;
-  for (const std::string_view part : {number.whole, number.fraction}) {
-    for (const char digit : part) top = top * 10 + (digit - '0');
+std::string converted(const NumberText& number, const Formula& formula) {
+  std::string text;
+  if (const auto [top, bottom] = formula.apply<Bounded>(number);
+      !top.has_overflowed() && !bottom.has_overflowed()) {
+    const Int128 size = top.value() < 0 ? -top.value() : top.value();
+    const Int128 quotient = size / bottom.value();
+    if (top.value() < 0) text += '-';
+    append_decimal(text, {quotient, formula.decimals});
+    if (quotient * bottom.value() != size) text += '1';
+    return text;
   }
-  top *= number.negative ? -factor.units : factor.units;
-  top *= calibration.scale.units;
-  const std::int64_t exponent =
-      std::clamp(number.exponent - std::ssize(number.fraction) - factor.scale - calibration.scale.scale,
-                 -max_exponent, max_exponent);
-  top *= ten_to(std::max<std::int64_t>(exponent, 0));
-  Integer bottom = ten_to(std::max<std::int64_t>(-exponent, 0));
 
-  if (const Decimal offset = calibration.offset; offset.units != 0) {
-    top = top * power_of_ten(offset.scale) + bottom * offset.units;
-    bottom *= power_of_ten(offset.scale);
-  }
-  top = top * from.multiplier + bottom * from.offset;
-  bottom *= from.divisor;
-  top = top * to.divisor - bottom * to.offset;
-  bottom *= to.multiplier;
-
+  const auto [top, bottom] = formula.apply<Integer>(number);
   Integer quotient;
   Integer remainder;
-  divide_qr(abs(top) * ten_to(decimals), bottom, quotient, remainder);
+  divide_qr(abs(top), bottom, quotient, remainder);
   std::string digits;
   for (; quotient != 0; quotient /= 10) digits += static_cast<char>('0' + integer_modulus(quotient, 10));
   std::ranges::reverse(digits);
-  std::string text;
-  append_digits(text, top < 0, digits, decimals);
+  append_digits(text, top < 0, digits, formula.decimals);
   if (remainder != 0) text += '1';
   return text;
 }
@@ -100,9 +160,9 @@ ParsedValue MeasurementParser::parse_with_unit(const Measurement& measurement) {
   if (!conversion.needless && conversion.from == nullptr) return unconvertible;
   if (text.size() > max_converted_digits) return {0, Verdict::not_a_number};
   if (is_sent_as_error_code(text, measurement, conversion.needless)) return {0, Verdict::error_code};
-  return values_.parse(converted(*number, measurement.factor, calibration,
-                                 conversion.needless ? same_as_metric : *conversion.from,
-                                 conversion.needless ? same_as_metric : *known_unit_, decimals_));
+  return values_.parse(converted(
+      *number, {measurement.factor, calibration, conversion.needless ? same_as_metric : *conversion.from,
+                conversion.needless ? same_as_metric : *known_unit_, decimals_}));
 }
 
 // Dashboards shorten a count of 1,200 to 1.20 K.
@@ -131,8 +191,9 @@ bool MeasurementParser::is_sent_as_error_code(std::string_view text, const Measu
   if (!only_corrects) return false;
   if (measurement.factor != Decimal{1, 0}) {
     return values_
-               .parse(converted(*NumberText::scan(text, measurement.decimal_mark), measurement.factor,
-                                no_calibration, same_as_metric, same_as_metric, decimals_))
+               .parse(
+                   converted(*NumberText::scan(text, measurement.decimal_mark),
+                             {measurement.factor, no_calibration, same_as_metric, same_as_metric, decimals_}))
                .refusal == Verdict::error_code;
   }
   return values_.parse(text, measurement.decimal_mark).refusal == Verdict::error_code;
