@@ -32,7 +32,17 @@ Reading parse_text(const Feed& feed, std::size_t sensor, py::handle text) {
   return {.refusal = Verdict::not_a_number};
 }
 
-// `as_text` takes the values that are no float, small int or text.
+// Rows from pandas and from databases are full of these types, so they are read without a call into Python.
+enum class Scalar : std::uint8_t { other, float32, numpy_integer, decimal };
+
+Scalar scalar_of(py::handle value) {
+  const std::string_view type = Py_TYPE(value.ptr())->tp_name;
+  if (type == "numpy.float32") return Scalar::float32;
+  if (type.starts_with("numpy.int") || type.starts_with("numpy.uint")) return Scalar::numpy_integer;
+  return type == "decimal.Decimal" ? Scalar::decimal : Scalar::other;
+}
+
+// `as_text` takes the values of all other types, and large ints.
 std::shared_ptr<Receipt> parse_values(const BackgroundSender& sender, const py::tuple& values,
                                       const py::function& as_text) {
   if (values.size() != sender.size()) throw py::value_error("a row needs one value for each sensor");
@@ -42,7 +52,10 @@ std::shared_ptr<Receipt> parse_values(const BackgroundSender& sender, const py::
         if (PyFloat_Check(value.ptr())) return feed.parse(sensor, PyFloat_AS_DOUBLE(value.ptr()));
         if (value.is_none()) return std::nullopt;
         if (PyUnicode_Check(value.ptr())) return parse_text(feed, sensor, value);
-        if (PyLong_Check(value.ptr())) {
+        const Scalar scalar = PyLong_Check(value.ptr()) ? Scalar::other : scalar_of(value);
+        if (scalar == Scalar::float32) return feed.parse_float(sensor, value.cast<float>());
+        if (scalar == Scalar::decimal) return parse_text(feed, sensor, py::str(value));
+        if (PyLong_Check(value.ptr()) || scalar == Scalar::numpy_integer) {
           int overflow = 0;
           const long long whole = PyLong_AsLongLongAndOverflow(value.ptr(), &overflow);
           if (overflow == 0 && whole > -max_exact_double && whole < max_exact_double)

@@ -238,7 +238,7 @@ class Sender:
         if refusal:
             self._native.refuse(row, VERDICT_BY_CODE.index(refusal))
         else:
-            if block:
+            if block and not self._native.has_room(row):
                 wait_for(self._native, lambda _: self._native.has_room(row), None)
             self._native.send(min(round_number, MAX_ROUND), row)
         return Receipt(round_number, self._native, row, self.sensors, strays)
