@@ -119,6 +119,8 @@ std::array<Bytes, 2> stored_spool() {
   const auto change = [&](Round round) {
     spool.set_wanted(0, sensor_range(0, 1 + round / 1000));
     spool.add_run({&lease, 0}, round, std::array<std::uint64_t, 3>{1, no_reading, 9});
+    spool.add_sheet(lease, {round + 20, round + 21}, std::array<std::uint32_t, 2>{0, 2},
+                    std::array<std::uint64_t, 2>{3, 300});
     spool.advance(lease, {.passed_below = round, .sealed_below = round - 90, .answered = {5}});
     spool.add({&lease, 1}, round - 2, 5), spool.add({&lease, 1}, round - 50, 5);
     spool.add(lease, {{round, round + 9}, 4, 2, Addition::Kind::repeat});

@@ -85,8 +85,9 @@ class HoldKeeperTest : public ::testing::Test {
   void deliver_rows() {
     LeaseProgress progress = lease().progress();
     lease().rows().for_each({0, progress.passed_below}, [&](const RowStore::Slice& slice) {
-      slice.for_each(
-          [&](Round row, std::uint64_t steps) { save(row - slice.strip.shift, steps), ++verdicts; });
+      slice.for_each([&](Round row, std::uint32_t, std::uint64_t steps) {
+        save(row - slice.strip.shift, steps), ++verdicts;
+      });
     });
     progress.answered.row = progress.passed_below;
     spool->advance(lease(), progress);

@@ -96,6 +96,7 @@ TEST(KnownLines, ChangeNoReadingAndNoVerdict) {
   std::mt19937 random(::testing::UnitTest::GetInstance()->random_seed());
   const auto one_of = [&](const auto& choices) { return choices.at(random() % choices.size()); };
   int linked_count = 0;
+  KnownLines::Bookmark bookmark;
   for (int trial = 0; trial < 600; ++trial) {
     KnownLines known(table);
     const std::array own_forms{one_of(forms), one_of(forms)};
@@ -114,7 +115,7 @@ TEST(KnownLines, ChangeNoReadingAndNoVerdict) {
       Batch in_full(twin, now);
       parse_lines(text, 1, {}, in_full);
       Batch by_memory(table, now);
-      parse_lines(text, 1, {}, by_memory, &known);
+      parse_lines(text, 1, {}, by_memory, &known, trial % 2 == 0 ? &bookmark : nullptr);
       ASSERT_EQ(described(by_memory), described(in_full)) << text;
     }
     linked_count += known.find(0) != nullptr && known.find(0)->next != nullptr ? 1 : 0;

@@ -54,8 +54,9 @@ class FeedRig final : public GatewayRig, FeedListener {
 
   void poll() { feed->source().poll(elapsed += 25 * millisecond); }
   void on_answered(const SpooledLease& /*lease*/, const RowStore::Slice& readings, Verdict verdict) override {
-    readings.for_each(
-        [&](Round row, std::uint64_t) { verdicts.emplace_back(row - readings.strip.shift, verdict); });
+    readings.for_each([&](Round row, std::uint32_t, std::uint64_t) {
+      verdicts.emplace_back(row - readings.strip.shift, verdict);
+    });
   }
   void on_answered(const SpooledLease& /*lease*/, std::span<const Addition> additions,
                    Verdict verdict) override {
@@ -119,6 +120,29 @@ TEST(RoundFeed, AfterARestoreTellsOnlyOfReadingsThatAreNewOrHaveLostTheirRounds)
   rig.attach();
   rig.deliver(70);
   EXPECT_THAT(rig.verdicts, ElementsAre(Pair(20, Verdict::late), Pair(60, Verdict::saved)));
+}
+
+TEST(RoundFeed, SensorsThatShareAStripGetVerdictsOfTheirOwn) {
+  FeedRig rig;
+  rig.attach();
+  rig.spool().add_sheet(rig.lease(), {20, 21}, std::array<std::uint32_t, 4>{0, 1, 2, 3},
+                        std::array<std::uint64_t, 4>{5, 6, 7, 8});
+  rig.write();
+  rig.collector.restore(testing::LedgerRig(rig.host->campus()).checkpoint());
+  // Other sources have gone past round 20 for the second sensor, and only to round 10 for the rest.
+  for (const SensorId sensor : {0, 1, 2, 3}) {
+    testing::Holder other = rig.collector.claim(1 + sensor, sensor, sensor + 1);
+    const Round reached = sensor == 1 ? 30 : 10;
+    rig.collector.ask(other, {reached, reached});
+  }
+  rig.exchange(0);
+  rig.host->membership.ask_again();
+  rig.settle(0);
+  rig.attach();
+  ASSERT_TRUE(rig.feed->source().attached());
+  rig.deliver(70);
+  EXPECT_THAT(rig.verdicts, ElementsAre(Pair(20, Verdict::saved), Pair(20, Verdict::late),
+                                        Pair(20, Verdict::saved), Pair(20, Verdict::saved)));
 }
 
 TEST(RoundFeed, FewWideRowsPassWithoutCreditHoweverSparseTheyAre) {

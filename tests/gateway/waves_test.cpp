@@ -38,8 +38,8 @@ struct WavesTest : ::testing::Test, GatewayRig {
   Rows rows() {
     Rows found;
     lease().rows().for_each({0, no_round}, [&](const RowStore::Slice& slice) {
-      slice.for_each([&](Round row, std::uint64_t steps) {
-        EXPECT_TRUE(found.emplace(std::tuple(row, slice.strip.shift, slice.strip.position), steps).second);
+      slice.for_each([&](Round row, std::uint32_t position, std::uint64_t steps) {
+        EXPECT_TRUE(found.emplace(std::tuple(row, slice.strip.shift, position), steps).second);
       });
     });
     return found;
@@ -51,6 +51,47 @@ struct WavesTest : ::testing::Test, GatewayRig {
   }
   Round end_row() { return lease().rows().end_before(no_round); }
 };
+
+TEST(Arrivals, SensorsThatArriveTogetherTravelAsTheyWouldAlone) {
+  constexpr std::uint32_t sensors = 6;
+  std::mt19937 dice(1);
+  const auto contents = [](const RowStore& rows, const std::vector<Addition>& rest) {
+    std::multiset<std::tuple<Round, Round, std::uint32_t, std::uint64_t>> found;
+    rows.skim([&](const RowStore::Slice& slice) {
+      slice.for_each([&](Round row, std::uint32_t position, std::uint64_t steps) {
+        found.emplace(row, row - slice.strip.shift, position, steps);
+      });
+    });
+    for (const Addition& each : rest) found.emplace(no_round, each.rounds.first, each.position, each.steps);
+    return found;
+  };
+  for (int trial = 0; trial < 300; ++trial) {
+    // The first of each pair takes a flush's sensors together, and the second takes them one at a time.
+    std::array<Arrivals, 2> arrivals;
+    std::array<RowStore, 2> rows;
+    std::array<std::vector<Addition>, 2> rest;
+    Arrivals::Rules rules{.passed_below = 60'000, .ladder = WaveLadder(period)};
+    const auto place = [&](std::size_t way) {
+      rules.unanswered_supplements = rest.at(way).size();
+      std::ranges::move(arrivals.at(way).place(rules, rows.at(way)), std::back_inserter(rest.at(way)));
+    };
+    for (int flush = 0; flush < 6; ++flush) {
+      rules.passed_below += dice() % 100;
+      rules.is_thrifty = dice() % 2 == 0;
+      rules.rows_end = dice() % 8 == 0 ? rules.passed_below + dice() % 20 : no_round;
+      const Round first = rules.passed_below + 10 - dice() % (Round{10} << dice() % 13);
+      std::vector<std::uint64_t> steps(1 + dice() % (dice() % 2 == 0 ? 3 : 90));
+      for (std::uint32_t position = 0; position < sensors; ++position) {
+        if (dice() % 5 == 0) continue;
+        for (std::uint64_t& value : steps) value = dice() % 6 == 0 ? no_reading : dice() % 1000;
+        for (Arrivals& way : arrivals) way.add(position, first, steps);
+        place(1);
+      }
+      place(0);
+    }
+    ASSERT_EQ(contents(rows[0], rest[0]), contents(rows[1], rest[1])) << trial;
+  }
+}
 
 TEST(WaveLadder, EveryLatenessHasANearRungAndRelaysTakeThemAll) {
   const WaveLadder ladder(period);

@@ -19,8 +19,8 @@ using CargoCells = std::multiset<std::tuple<Round, std::uint32_t, std::uint64_t>
 inline CargoCells readings_of(const SpooledLease& lease) {
   CargoCells found;
   lease.rows().for_each({0, no_round}, [&](const RowStore::Slice& slice) {
-    slice.for_each([&](Round row, std::uint64_t steps) {
-      found.emplace(row - slice.strip.shift, slice.strip.position, steps);
+    slice.for_each([&](Round row, std::uint32_t position, std::uint64_t steps) {
+      found.emplace(row - slice.strip.shift, position, steps);
     });
   });
   for (const Addition& each : lease.additions()) {

@@ -128,7 +128,8 @@ Outcome deliver(const Story& story, const LeaseCargo& cargo, const Log& log) {
   const gateway::ConvertedLease converted(token, cargo.sent, {log.lease});
   Outcome outcome{log.cells};
   cargo.rows.for_each({log.lease.rows.end(), no_round}, [&](const gateway::RowStore::Slice& slice) {
-    slice.for_each([&](Round round, std::uint64_t steps) { outcome.cells.emplace(round, steps); });
+    slice.for_each(
+        [&](Round round, std::uint32_t, std::uint64_t steps) { outcome.cells.emplace(round, steps); });
   });
   for (auto next = story.lease.progress.answered_supplements; const Addition& stored : cargo.additions) {
     const std::uint64_t number = next++;

@@ -141,6 +141,10 @@ class Admission {
   bool is_awaited(SensorId sensor, bool is_from_broker, Instant now) const;
 
   // These are in admission_batches.cpp.
+  bool is_plain(const Judging& judging, Slot slot) const;
+  std::size_t count_in_step(const Judging& judging, std::span<const Micros> times, Round first) const;
+  std::size_t store_sheet(Judging& judging, std::span<const SensorRuns::Run> runs);
+  void note_stored(Judging& judging, const SensorRuns::Run& run, std::size_t count);
   std::size_t store_run(Judging& judging, const SensorRuns::Run& run);
   void judge(Judging& judging, std::uint32_t place);
   void judge_held(Judging& judging, std::uint32_t place);
@@ -187,6 +191,7 @@ class Admission {
   WaitingReadings::Entry in_scale(SensorId sensor, WaitingReadings::Entry entry, const Metric& metric);
   void note_waiting();
 
+  std::vector<std::uint32_t> positions_;  // Those of the present sheet. This only keeps their memory.
   std::optional<SegmentId> overfilled_by_broker_;
   IdTable<Micros> newest_plain_;  // By number: the time of this term's newest reading without a hold.
   Micros followed_at_ = 0;        // The last edit that changed an id here was before this time.

@@ -108,10 +108,12 @@ void RoundFeed::take_verdicts(SpooledLease& lease) {
     const Round first = is_plain ? std::max(run.rounds.first, progress.reported.row) : run.rounds.first;
     lease.rows().for_each({first, run.rounds.end}, [&](const RowStore::Slice& readings) {
       const Strip& strip = readings.strip;
-      if (strip.position < run.first_sensor || strip.position >= run.end_sensor) return;
-      if (is_plain) return listener_.on_answered(lease, readings, run.verdict);
-      readings.for_each([&](Round row, std::uint64_t steps) {
-        report(lease, Addition::reading(row - strip.shift, strip.position, steps), run.verdict,
+      if (strip.positions_end() <= run.first_sensor || strip.position >= run.end_sensor) return;
+      if (is_plain && strip.position >= run.first_sensor && strip.positions_end() <= run.end_sensor)
+        return listener_.on_answered(lease, readings, run.verdict);
+      readings.for_each([&](Round row, std::uint32_t position, std::uint64_t steps) {
+        if (position < run.first_sensor || position >= run.end_sensor) return;
+        report(lease, Addition::reading(row - strip.shift, position, steps), run.verdict,
                row >= progress.reported.row);
       });
     });
@@ -291,9 +293,13 @@ void RoundFeed::submit_rows(const SpooledLease& lease, RoundRange rows) {
     Grid& grid = grid_for(readings.strip.shift);
     grid.rows |= readings.rows;
     filled |= readings.rows;
-    std::uint64_t* const column = grid.steps.data() + readings.strip.position;
-    readings.for_each([&](Round row, std::uint64_t steps) {
-      if (!is_barred(readings.strip.position, row - grid.shift)) column[(row - rows.first) * width] = steps;
+    const auto put = [cells = grid.steps.data(), first = rows.first, width](Round row, std::uint32_t position,
+                                                                            std::uint64_t steps) {
+      cells[(row - first) * width + position] = steps;
+    };
+    if (starts_.empty() && seats_.empty()) return readings.for_each(put);
+    readings.for_each([&](Round row, std::uint32_t position, std::uint64_t steps) {
+      if (!is_barred(position, row - grid.shift)) put(row, position, steps);
     });
   });
   for (; filled != 0; filled &= filled - 1) {

@@ -31,6 +31,11 @@ class SeatKeeper {
   // In increasing order, of the spool's campus.
   void want(std::span<const SensorId> sensors, Instant now);
   bool is_wanted(SensorNumber sensor) const { return wanted_[sensor] != 0; }
+  // Whether its sensor is wanted, and has not been out of service since it had this id.
+  bool goes_on(SensorId id) const {
+    const SensorId wanted = wanted_[spool_.number_of(id)];
+    return wanted != 0 && id + 1 >= wanted;
+  }
   // Whether its readings go to a seat of this very id.
   bool has_seat(SensorId sensor) const;
   bool has_open_seat(SensorNumber sensor) const;
@@ -99,10 +104,6 @@ class SeatKeeper {
   void end_unwanted(SegmentId segment, const SeatAnswer& answer, Instant now);
   void keep_handovers(std::uint64_t token, const Handovers& handovers);
   void adopt(SegmentId segment, const SeatOffer& offer, std::uint64_t token, Instant now);
-  // Whether its sensor is wanted, and has not been out of service since it had this id.
-  bool goes_on(SensorId id) const {
-    return id + 1 >= wanted_[spool_.number_of(id)] && is_wanted(spool_.number_of(id));
-  }
   Seat ended_for_next(Spool::SeatRef ref, Round earliest, Instant now) const;
   // Rounds from here on are taken only if a clock was wrong.
   Round credible_end(Instant now) const;

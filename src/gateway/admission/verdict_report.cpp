@@ -31,8 +31,8 @@ void VerdictReport::add(const SpooledLease& lease, const RowStore::Slice& readin
     counts_[verdict] += readings.size();
     return;
   }
-  const SensorId sensor = lease.sensors()[readings.strip.position];
-  readings.for_each([&](Round row, std::uint64_t) { add(row - readings.strip.shift, sensor, verdict); });
+  readings.for_each_reading(
+      [&](const Addition& each) { add(each.rounds.first, lease.sensors()[each.position], verdict); });
 }
 
 void VerdictReport::add(const SpooledLease& lease, std::span<const Addition> additions, Verdict verdict) {

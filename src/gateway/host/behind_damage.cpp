@@ -94,9 +94,7 @@ void Gleaner::add_cargo(const Lease& lease, UndeliveredReadings& readings) {
   RowStore rows;
   for (const auto& [start, strips] : lease.strips) {
     rows.add_stored(start, strips, lease.sensors.size(), [&](const RowStore::Slice& slice) {
-      slice.for_each([&](Round row, std::uint64_t /*steps*/) {
-        note_cell(slice.strip.position, row - slice.strip.shift);
-      });
+      slice.for_each_reading([&](const Addition& each) { note_cell(each.position, each.rounds.first); });
     });
   }
   rows.take_from(lease.rows_end, [](const RowStore::Slice& /*among_additions*/) {});

@@ -10,6 +10,12 @@ namespace {
 
 constexpr Micros listing_pause = 5 * second;
 
+// Finding out what may be forgotten walks all leases. With dozens of them, that costs more than a small
+// write.
+Micros forgetting_gap(const Spool& spool) {
+  return static_cast<Micros>(spool.accounts().size() / 32) * 5 * millisecond;
+}
+
 std::vector<Peer> peers_of(const HostRecord& record) {
   std::vector<Peer> peers;
   peers.reserve(record.others.size());
@@ -314,6 +320,8 @@ bool Scribe::end_write(Office& office, Host& host, Instant now) {
     if (refusals_->has_listed(office.refusals)) refusals_->skip_through(office.last_written->index);
     office.refusals = refusals_in(spool);
   }
+  if (now.steady < office.forgets_at) return true;
+  office.forgets_at = now.steady + forgetting_gap(spool);
   const bool is_crowded = is_crowded_ || journal_->any_other([](const journal::Stance& other) {
     return other.would_be_member() && other.intent.is_crowded;
   });

@@ -47,6 +47,7 @@ class Scribe {
     bool is_writing = false;
     bool ends_in_snapshot = true;  // Or may do so.
     Micros time_offset = 0;        // Of the snapshots' times from the steady clock.
+    Micros forgets_at = 0;         // Until then the end of a write forgets nothing.
     bool owes_write = false;       // These two are to free room.
     bool owes_snapshot = false;
     journal::RecordSpan refusals;  // As far as they are committed.

@@ -34,11 +34,7 @@ Uplink::Session::Session(const SpooledLease& lease, SegmentId way, Host& host, T
 void Uplink::Session::on_answered(const SpooledLease& lease, const RowStore::Slice& readings,
                                   Verdict verdict) {
   if (verdict == Verdict::saved) return admission.report.add(lease, readings, verdict);
-  readings.for_each([&](Round row, std::uint64_t steps) {
-    on_answered(lease,
-                std::array{Addition::reading(row - readings.strip.shift, readings.strip.position, steps)},
-                verdict);
-  });
+  readings.for_each_reading([&](const Addition& reading) { on_answered(lease, {&reading, 1}, verdict); });
 }
 
 void Uplink::Session::on_answered(const SpooledLease& lease, std::span<const Addition> additions,
@@ -73,7 +69,8 @@ void Uplink::on_closed(ConnectionId connection, Micros now) {
   for (auto& [token, session] : sessions_) session.feed.source().on_closed(connection, now);
 }
 
-Micros Uplink::exchange(Instant now) {
+Micros Uplink::exchange(Instant now, bool passes_rounds) {
+  awaits_write_ = false;
   const auto follow_era = [&] {
     const auto era = host_.leads() ? std::pair(host_.admission().term, host_.admission().seats.history())
                                    : decltype(era_)();
@@ -98,7 +95,7 @@ Micros Uplink::exchange(Instant now) {
   if (!host_.leads() || !host_.admission().spool.accounts().contains(segment_)) return never;
 
   Micros wake = host_.admission().holds.tend(now);
-  wake = std::min(host_.asks_through(segment_) ? wake : never, tend_leases(now));
+  wake = std::min(host_.asks_through(segment_) ? wake : never, tend_leases(now, passes_rounds));
   wake = std::min(wake, ask_for_seats(now));
   host_.report.flush();
   host_.request_write();
@@ -202,7 +199,7 @@ Micros Uplink::ask_for_seats(Instant now) {
   return never;
 }
 
-Micros Uplink::tend_leases(Instant now) {
+Micros Uplink::tend_leases(Instant now, bool passes_rounds) {
   SeatKeeper& seats = host_.admission().seats;
   Micros wake = never;
   bool has_turn = true;
@@ -220,7 +217,7 @@ Micros Uplink::tend_leases(Instant now) {
         (has_rows_left ? has_turn : ++of_its_kind <= sessions_of_each_kind) &&
         (sessions_.contains(lease.token()) || lease.has_durable_answers())) {
       Session& session = sessions_.try_emplace(lease.token(), lease, way_, host_, transport_).first->second;
-      wake = std::min(wake, tend(lease, session, now));
+      wake = std::min(wake, tend(lease, session, now, passes_rounds));
     } else {
       drop_session(lease.token(), now.steady);
     }
@@ -229,7 +226,7 @@ Micros Uplink::tend_leases(Instant now) {
   return wake;
 }
 
-Micros Uplink::tend(SpooledLease& lease, Session& session, Instant now) {
+Micros Uplink::tend(SpooledLease& lease, Session& session, Instant now, bool passes_rounds) {
   Admission& admission = host_.admission();
   RoundFeed& feed = session.feed;
   const Source& source = feed.source();
@@ -256,7 +253,10 @@ Micros Uplink::tend(SpooledLease& lease, Session& session, Instant now) {
     }
     admission.sealer.note_collector_time(source.collector_time(now.steady), now);
     feed.take_verdicts(lease);
-    wake = pass_and_seal(lease, feed, now);
+    if (passes_rounds) wake = pass_and_seal(lease, feed, now);
+    const LeaseProgress& durable = lease.durable().progress;
+    awaits_write_ |= durable.passed_below != lease.progress().passed_below ||
+                     durable.promised_below != lease.progress().promised_below;
   }
   feed.feed_source(lease);
   if (feed.has_delivered_all(lease)) {
@@ -311,11 +311,12 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, RoundFeed& feed, Instant now) 
 
 Micros Uplink::transmit(Micros now) {
   Micros wake = line_.poll(now);
-  for (auto& [token, session] : sessions_) {
-    wake = std::min(wake, session.feed.source().poll(now));
-    if (session.feed.has_verdicts()) wake = now;
-  }
-  return wake;
+  for (auto& [token, session] : sessions_) wake = std::min(wake, session.feed.source().poll(now));
+  return has_verdicts() ? now : wake;
+}
+
+bool Uplink::has_verdicts() const {
+  return std::ranges::any_of(sessions_, [](const auto& each) { return each.second.feed.has_verdicts(); });
 }
 
 bool Uplink::awaits_relay() const {

@@ -19,9 +19,15 @@ class Uplink {
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now);
   void on_closed(ConnectionId connection, Micros now);
   // The two halves of a poll. Only the first uses the host. It throws OldSpool.
-  Micros exchange(Instant now);
+  // Without `passes_rounds` it only takes verdicts and sends what is committed. Its time then says nothing of
+  // rounds that are due.
+  Micros exchange(Instant now, bool passes_rounds = true);
   Micros transmit(Micros now);
+  // Whether the last exchange left rows or a seal that can go once the spool's next write has ended.
+  bool awaits_write() const { return awaits_write_; }
 
+  // Whether an exchange would find verdicts to take.
+  bool has_verdicts() const;
   bool awaits_relay() const;
   // As for a Source. Poll it afterwards.
   bool tell_troubles(const std::vector<Trouble>& troubles);
@@ -43,8 +49,8 @@ class Uplink {
   void note(std::string_view text) const;
   void note_answer(const SeatAnswer& answer, bool lacked_cargo);
   Micros ask_for_seats(Instant now);
-  Micros tend_leases(Instant now);
-  Micros tend(SpooledLease& lease, Session& session, Instant now);
+  Micros tend_leases(Instant now, bool passes_rounds);
+  Micros tend(SpooledLease& lease, Session& session, Instant now, bool passes_rounds);
   Micros pass_and_seal(SpooledLease& lease, RoundFeed& feed, Instant now);
   void drop_session(std::uint64_t token, Micros now);
   void drop_sessions(Micros now);
@@ -56,6 +62,7 @@ class Uplink {
   ReportLine line_;
   std::uint64_t host_question_ = 0;
   std::uint64_t campus_question_ = 0;
+  bool awaits_write_ = false;
 
   // These are of one term and one history.
   std::pair<std::uint64_t, std::optional<HistoryId>> era_;

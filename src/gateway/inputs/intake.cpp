@@ -36,10 +36,14 @@ void Intake::offer(const Batch& batch, std::uint64_t term, const Errand::MakeNot
 void Intake::advance_until(Errand::Need enough, Errand& errand, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   Micros stopped_at = never;
-  for (Errand::Need need{}; (need = errand.advance(now())) < enough; written_.wait_for(lock, room_poll)) {
-    if (!is_stopped_ && !stop.stop_requested()) continue;
-    stopped_at = std::min(stopped_at, EventLoop::now());
-    if (need == Errand::Need::turn || EventLoop::now() - stopped_at > last_write_patience) throw NotServing();
+  for (Errand::Need need{}; (need = errand.advance(now())) < enough;) {
+    if (is_stopped_ || stop.stop_requested()) {
+      stopped_at = std::min(stopped_at, EventLoop::now());
+      if (need == Errand::Need::turn || EventLoop::now() - stopped_at > last_write_patience)
+        throw NotServing();
+    }
+    (need == Errand::Need::write ? written_[errand.writes_needed() % written_.size()] : changed_)
+        .wait_for(lock, room_poll);
   }
 }
 
@@ -63,7 +67,7 @@ void Intake::flush() {
   host_.admission().spool.flush();
   host_.request_write();
   const std::uint64_t needed = host_.admission().spool.writes_needed();
-  written_.wait_for(lock, std::chrono::microseconds(last_write_patience), [&] {
+  changed_.wait_for(lock, std::chrono::microseconds(last_write_patience), [&] {
     return !host_.leads() || !host_.role().can_write || host_.admission().term != term ||
            host_.admission().spool.writes_ended() >= needed;
   });

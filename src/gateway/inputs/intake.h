@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <mutex>
 #include <stop_token>
@@ -45,8 +46,13 @@ class Intake {
   // For the gateway.
   // The inputs' names are those of this term's campus.
   void open(std::uint64_t term);
-  // A write may have ended.
-  void notify() { written_.notify_all(); }
+  // The write with this number has ended, counting from 1.
+  void notify_written(std::uint64_t write) {
+    written_[write % written_.size()].notify_all();
+    notify();
+  }
+  // Something may have changed for those who wait for anything but a write.
+  void notify() { changed_.notify_all(); }
   // There is no room from now on, and a take() that waits for long throws.
   void stop_taking();
   // Returns once all changes are committed, or if that takes long.
@@ -72,7 +78,9 @@ class Intake {
 
   Host& host_;
   std::mutex mutex_;
-  std::condition_variable written_;
+  // A sender needs the write that is under way or the next, so the end of one wakes only its own senders.
+  std::array<std::condition_variable, 2> written_;
+  std::condition_variable changed_;
   std::uint64_t open_term_ = 0;
   bool is_stopped_ = false;
 };

@@ -66,9 +66,10 @@ std::shared_ptr<LineWriter::Edition> LineWriter::present_edition() {
 }
 
 Batch LineWriter::parse(const HttpRequest& request, Edition& edition) const {
+  thread_local KnownLines::Bookmark bookmark;  // Each connection has a thread of its own.
   Batch batch(*edition.table, unix_now());
   parse_lines(request.body, time_unit_ns(request).value_or(1), settings_.device_pattern, batch,
-              &edition.lines);
+              &edition.lines, &bookmark);
   return batch;
 }
 

@@ -17,6 +17,10 @@ constexpr std::string_view mark_name = "committed";
 constexpr std::uint64_t reserve_bytes = 3 * max_record_bytes;
 // A primary that gives way drops its uncommitted records, which must not bring its office back.
 constexpr std::chrono::seconds room_doubt{8};
+// Each write asks for room several times, and no disk fills so much in so short a time.
+constexpr std::uint64_t plenty_bytes = std::uint64_t{1} << 30;
+constexpr std::chrono::milliseconds plenty_lasts{20};
+static_assert(plenty_bytes > reserve_bytes + max_record_bytes);
 
 void make_durably(const std::filesystem::path& folder) {
   if (exists(folder)) return;
@@ -195,8 +199,10 @@ Record JournalFiles::read(LogIndex index) {
 }
 
 bool JournalFiles::has_room() {
-  const std::uint64_t available = space(files_.folder).available;
   const auto now = std::chrono::steady_clock::now();
+  if (now < has_plenty_until_ && unwritten_.empty()) return true;
+  const std::uint64_t available = space(files_.folder).available;
+  if (available > plenty_bytes) has_plenty_until_ = now + plenty_lasts;
   if (available <= reserve_bytes) doubts_room_until_ = now + room_doubt;
   return available > reserve_bytes + (now < doubts_room_until_ ? max_record_bytes : 0);
 }

@@ -65,6 +65,7 @@ class JournalFiles final : public JournalDisk {
   storage::SlotFile state_file_;
   State state_;
   std::chrono::steady_clock::time_point doubts_room_until_;
+  std::chrono::steady_clock::time_point has_plenty_until_;
   LogIndex last_scrubbed_ = 0;
   std::set<LogIndex> first_indexes_;
   std::optional<RecordFile> tail_;

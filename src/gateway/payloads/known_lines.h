@@ -31,10 +31,19 @@ struct KnownLine {
 // The lines that senders keep repeating, for one table and one device pattern. Thread-safe.
 class KnownLines {
  public:
+  // Where one sender's last text ended, so that even the first line of its next one is expected. It is only a
+  // hint, and so may be kept through a change of the table.
+  struct Bookmark {
+    Slot sensor = ~Slot{0};
+  };
+
   explicit KnownLines(const SensorTable& table) : by_sensor_(table.sensors().size()) {}
 
   // The latest whose first reading is of this sensor, or null.
   const KnownLine* find(Slot sensor) const { return by_sensor_[sensor].load(std::memory_order_acquire); }
+  const KnownLine* find(Bookmark bookmark) const {
+    return bookmark.sensor < by_sensor_.size() ? find(bookmark.sensor) : nullptr;
+  }
   // False once the sensor has had a few forms, or memory is used up. Its new forms are then read in full.
   bool has_room(Slot sensor) const;
   // Copies all that the arguments view.

@@ -118,7 +118,9 @@ class LineParser {
         batch_(batch),
         known_(known) {}
 
-  void parse() {
+  // Takes the last known line before the text, and returns the last one up to its end. Either may be null.
+  const KnownLine* parse(const KnownLine* last_known) {
+    last_known_ = last_known;
     if (rest().starts_with("\xEF\xBB\xBF")) at_ += 3;
     for (std::size_t line = 1; at_ < end_; ++line) {
       skip_blanks();
@@ -132,6 +134,7 @@ class LineParser {
       if (!at_end_of_line()) at_ = std::find(at_, end_, '\n');
       take('\n');
     }
+    return last_known_;
   }
 
  private:
@@ -385,7 +388,7 @@ class LineParser {
   std::string_view time_text_;
   DeviceTime time_;
   bool has_unescaped_ = false;
-  std::array<char, 1024> usual_unescaped_{};
+  std::array<char, 1024> usual_unescaped_;
   std::pmr::monotonic_buffer_resource unescaped_{usual_unescaped_.data(), usual_unescaped_.size()};
 };
 
@@ -408,10 +411,13 @@ std::optional<std::int64_t> precision_ns(std::string_view precision) {
 }
 
 void parse_lines(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
-                 Batch& batch, KnownLines* known) {
+                 Batch& batch, KnownLines* known, KnownLines::Bookmark* bookmark) {
   constexpr std::size_t usual_line_bytes = 40;
   batch.offers.reserve(batch.offers.size() + text.size() / usual_line_bytes);
-  LineParser(text, unit_ns, pattern, batch, known).parse();
+  const bool has_bookmark = known != nullptr && bookmark != nullptr;
+  const KnownLine* const last =
+      LineParser(text, unit_ns, pattern, batch, known).parse(has_bookmark ? known->find(*bookmark) : nullptr);
+  if (has_bookmark && last != nullptr) bookmark->sensor = last->blanks.front().sensor;
 }
 
 }  // namespace grove::gateway

@@ -17,6 +17,6 @@ std::optional<std::int64_t> precision_ns(std::string_view precision);
 // the line's mapping, else by the tag `sensor`. A line that lacks a needed tag is named by its measurement.
 // `known` only makes it faster. It must always be used with the same table and pattern.
 void parse_lines(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
-                 Batch& batch, KnownLines* known = nullptr);
+                 Batch& batch, KnownLines* known = nullptr, KnownLines::Bookmark* bookmark = nullptr);
 
 }  // namespace grove::gateway

@@ -13,7 +13,7 @@ class Batch;
 // after another. Each input turns its own batch around, so that none of that is done under the intake's lock.
 class SensorRuns {
  public:
-  // One sensor's offers, in their order.
+  // One sensor's offers, in their order. In memory its steps follow directly on those of the run before it.
   struct Run {
     Slot sensor = 0;
     std::span<const std::uint32_t> places;  // In the batch.
@@ -21,7 +21,7 @@ class SensorRuns {
     std::span<const std::uint64_t> steps;
   };
 
-  // It stays empty if there is too little to sort for this to pay.
+  // It stays empty for a single offer, and if some offer has no value.
   explicit SensorRuns(const Batch& batch);
   SensorRuns(SensorRuns&&) = default;
 

@@ -18,7 +18,7 @@ class Courier {
       : host_({.lacks_inputs = true},
               {"", former.journal != 0 ? former.journal : made_up_id(journal.spool())}, campus, 0,
               surroundings(former, of_host), Intake::now()),
-        links_(loop_, deployment, intake_, [] {}),
+        links_(loop_, deployment, intake_, wakes_, [] {}),
         followed_(std::move(campus)) {
     journal.lend_to(host_, Intake::now());
   }
@@ -34,7 +34,7 @@ class Courier {
     } catch (const UserError& error) {
       host_.around.note(error.what());
     }
-    for (const SegmentId segment : std::exchange(woken_, {})) links_.wake(segment);
+    wakes_.take_all([&](SegmentId segment) { links_.wake(segment); });
     loop_.run_once(EventLoop::now() + tick);
   }
 
@@ -46,12 +46,12 @@ class Courier {
             .verdict_lines = [](std::string_view /*lines*/) {},
             .request_campus = [] {},
             .wake_scribe = [] {},
-            .wake_uplink = [this](SegmentId segment) { woken_.insert(segment); },
+            .wake_uplink = [this](SegmentId segment) { wakes_.add(segment); },
             .has_key = of_host.has_key};
   }
 
   EventLoop loop_;
-  std::set<SegmentId> woken_;
+  LinkWakes wakes_;
   Host host_;
   Intake intake_{host_};
   SegmentLinks links_;

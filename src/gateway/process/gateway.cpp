@@ -116,8 +116,8 @@ class Gateway {
   SpoolFolder folder_;
   ServiceMark service_{settings_.spool_folder};
   RefusalFile refusal_file_{settings_.spool_folder};
-  std::set<SegmentId> woken_;  // Under the intake's lock.
-  Host host_;                  // Only through the intake.
+  LinkWakes wakes_;  // Under the intake's lock.
+  Host host_;        // Only through the intake.
   Intake intake_{host_};
   const InputContext context_;
   LineWriter line_writer_{settings_.http.value_or(HttpSettings()), context_};
@@ -197,7 +197,7 @@ Gateway::Gateway(const GatewaySettings& settings)
                [this](const std::exception_ptr& error) {
                  loop_.post([this, error] { rethrow_unless_stopped(error); });
                }},
-      links_(loop_, deployment_, intake_, [this] { watcher_.request(); }) {
+      links_(loop_, deployment_, intake_, wakes_, [this] { watcher_.request(); }) {
   for (const int signal : {SIGINT, SIGTERM}) {
     loop_.on_signal(signal, [this] {
       steward_.stop();
@@ -252,8 +252,7 @@ Surroundings Gateway::surroundings() {
           .wake_scribe = [this] { journal_->wake(); },
           .wake_uplink =
               [this](SegmentId segment) {
-                if (woken_.empty()) loop_.post([this] { wake_links(); });
-                woken_.insert(segment);
+                if (wakes_.add(segment)) loop_.post([this] { wake_links(); });
               },
           .has_key = [this](const std::string& segment) { return has_key_of(segment, deployment_); },
           .offer_slices = std::bind_front(&CampusWatcher::offer, &watcher_)};
@@ -261,7 +260,7 @@ Surroundings Gateway::surroundings() {
 
 void Gateway::wake_links() {
   const bool serves = intake_.with_host([&](Host& host) {
-    for (const SegmentId segment : std::exchange(woken_, {})) links_.wake(segment);
+    wakes_.take_all([&](SegmentId segment) { links_.wake(segment); });
     return host.phase(Intake::now()) == Phase::serving;
   });
   // The inputs need not wait for the tick.
@@ -351,6 +350,7 @@ bool Gateway::follow_side_readers() {
 
 void Gateway::review() {
   tick_.set(EventLoop::now() + tick);
+  links_.review_pace(EventLoop::now());
   printer_.catch_up();
   catch_up_log();
   const Steward::Brokers brokers{.one_is_away = follow_side_readers() ||

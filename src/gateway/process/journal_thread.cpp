@@ -108,7 +108,7 @@ bool JournalThread::exchange() {
     writes_ended_ = host.admission().spool.writes_ended();
     return has_more;
   });
-  if (writes_ended_ != before) intake_.notify();
+  if (writes_ended_ != before) intake_.notify_written(writes_ended_);
   return has_work;
 }
 

@@ -20,6 +20,7 @@ SegmentLinks::Link::Link(SegmentLinks& links, SegmentId segment, SegmentId id, c
                          Host& host)
     : links(links),
       intake(links.intake_),
+      segment(segment),
       id(id),
       name(campus.segments[id].name),
       relays(campus.segments[id].relays),
@@ -33,8 +34,21 @@ SegmentLinks::Link::Link(SegmentLinks& links, SegmentId segment, SegmentId id, c
 }
 
 Micros SegmentLinks::Link::poll(Micros now) {
-  const Micros wake = intake.with_host([&](Host&) { return uplink.exchange(Intake::now()); });
+  const Micros wake = exchange(now);
   return std::min({wake, uplink.transmit(now), look_for_edit(now), try_other_addresses(now)});
+}
+
+// Between its turns a link only sends what the last turn has passed, and takes the verdicts of that.
+Micros SegmentLinks::Link::exchange(Micros now) {
+  const bool has_turn = now >= passes_rounds_at;
+  if (!has_turn && !uplink.awaits_write() && !uplink.has_verdicts()) return passes_rounds_at;
+  if (has_turn) passes_rounds_at = links.pace_.next_turn(links.links_.size(), now);
+  const bool is_paced = passes_rounds_at > now;
+  return intake.with_host([&](Host&) {
+    const Micros due = uplink.exchange(Intake::now(), has_turn);
+    links.wakes_.set_resting(segment, is_paced && !uplink.awaits_write());
+    return is_paced ? passes_rounds_at : due;
+  });
 }
 
 void SegmentLinks::Link::set_network(NetworkSettings network, const Campus& campus) {
@@ -107,6 +121,10 @@ void SegmentLinks::follow_host() {
 
 void SegmentLinks::wake(SegmentId segment) {
   if (const auto link = links_.find(segment); link != links_.end()) link->second.transport.wake();
+}
+
+void SegmentLinks::review_pace(Micros now) {
+  if (const std::optional<double> use = use_.take(now)) pace_.note_use(*use);
 }
 
 void SegmentLinks::tell_troubles(const std::vector<Trouble>& troubles) {

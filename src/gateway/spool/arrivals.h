@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/codec.h"
@@ -14,6 +15,34 @@ namespace grove::gateway {
 // own if that is still open, and otherwise a later one, by the ladder.
 class Arrivals {
  public:
+  struct Run {
+    Round first = 0;
+    std::size_t offset = 0;  // Among the steps, where it may grow to `room`.
+    std::uint32_t position = 0;
+    std::uint32_t size = 0;
+    std::uint32_t room = 0;
+  };
+  // A lease needs memory for its arrivals only while one batch is admitted. So the leases of a spool pass it
+  // on to each other, and it stays in the processor's cache.
+  class Spares {
+   public:
+    // For arrivals that are empty, like the next.
+    void lend_to(Arrivals& arrivals);
+    void take_from(Arrivals& arrivals);
+
+   private:
+    struct Buffers {
+      std::vector<Run> runs;
+      std::vector<std::uint64_t> steps;
+
+      std::size_t bytes() const {
+        return runs.capacity() * sizeof(Run) + steps.capacity() * sizeof(std::uint64_t);
+      }
+    };
+
+    std::vector<Buffers> buffers_;
+    std::size_t bytes_ = 0;
+  };
   struct Rules {
     Round passed_below = 0;
     WaveLadder ladder;
@@ -30,33 +59,44 @@ class Arrivals {
   // Moves all into the rows, and returns those that no row should carry.
   std::vector<Addition> place(const Rules& rules, RowStore& rows);
 
-  bool empty() const { return run_count_ == 0; }
-  // Calls visit(its first round) for each run.
+  bool empty() const { return runs_.empty(); }
+  // Calls visit(its first round) for each run, but only once for neighbours that start together.
   template <class Visit>
   void for_each_start(Visit visit) const {
-    for (const Run& run : std::span(runs_).first(run_count_)) visit(run.first);
+    for (Round last = no_round; const Run& run : runs_) {
+      if (std::exchange(last, run.first) != run.first) visit(run.first);
+    }
   }
 
  private:
-  struct Run {
-    StripHead head;
-    Round first = 0;
-    std::vector<std::uint64_t> steps;
-  };
   // A long flush may come in several parts, which keep the shift of the first.
   struct Kept {
     Round shift = 0;
     Round until_passed = 0;
+
+    bool operator==(const Kept&) const = default;
+  };
+  // How a run travels. The ranges are of indexes into its steps.
+  struct Plan {
+    struct Part {
+      RoundRange indexes;
+      Round shift = 0;
+    };
+
+    std::vector<Part> parts;
+    bool has_spilled = false;  // Some of its rounds go into no row.
   };
 
-  void place_late(StripHead head, Round first, std::span<const std::uint64_t> steps, const Rules& rules,
-                  RowStore& rows, std::vector<Addition>& rest);
+  void extend(Run& run, Round first, std::span<const std::uint64_t> steps);
+  void plan_run(const Run& run, const Rules& rules, std::vector<Addition>& rest, Plan& plan);
+  void plan_late(const Run& run, Round count, const Rules& rules, std::vector<Addition>& rest, Plan& plan);
+  void spill(const Run& run, RoundRange indexes, std::vector<Addition>& rest, Plan& plan) const;
   Round thrifty_shift(std::uint32_t position, Round behind, const Rules& rules);
 
-  std::vector<Run> runs_;  // Those past run_count_ only keep their memory.
-  std::size_t run_count_ = 0;
-  std::vector<std::size_t> last_run_;  // By position. It may be stale.
-  std::vector<Kept> kept_;             // By position.
+  std::vector<Run> runs_;
+  std::vector<std::uint64_t> steps_;
+  std::vector<std::uint32_t> last_run_;  // By position. It may be stale.
+  std::vector<Kept> kept_;               // By position.
 };
 
 }  // namespace grove::gateway

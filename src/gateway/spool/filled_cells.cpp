@@ -59,6 +59,13 @@ Bytes FilledCells::packed_form(const Page& page) const {
   for (roaring_init_iterator(cells.get(), &next); next.has_value; roaring_advance_uint32_iterator(&next)) {
     const std::uint32_t cell = next.current_value;
     require_format(cell / rounds_per_page < ends_.size(), "a filled cell has no sensor");
+    if (cell % rounds_per_page == 0 &&
+        roaring_bitmap_contains_range(cells.get(), cell, cell + rounds_per_page)) {
+      for (Round round = 0; round < rounds_per_page; round += rounds_per_word)
+        word_in(page, round, cell / rounds_per_page) = ~Word{0};
+      roaring_move_uint32_iterator_equalorlarger(&next, cell | (rounds_per_page - 1));
+      continue;
+    }
     Word& word = word_in(page, cell, cell / rounds_per_page);
     if (!roaring_bitmap_contains_range(cells.get(), cell, (cell | (rounds_per_word - 1)) + 1)) {
       word |= bit_of(cell);
@@ -95,7 +102,7 @@ FilledCells::Word FilledCells::word_of(Round round, std::uint32_t position) {
   return (std::exchange(word, word | bit_of(round)) & bit_of(round)) == 0;
 }
 
-bool FilledCells::any_filled(RoundRange rounds, std::uint32_t position) {
+bool FilledCells::finds_filled(RoundRange rounds, std::uint32_t position) {
   static_assert(rounds_per_word == block_rows);
   for (Round start = rounds.first - rounds.first % rounds_per_word; start < rounds.end;
        start += rounds_per_word) {
@@ -104,11 +111,14 @@ bool FilledCells::any_filled(RoundRange rounds, std::uint32_t position) {
   return false;
 }
 
-void FilledCells::fill_all(RoundRange rounds, std::uint32_t position) {
-  ends_[position] = std::max(ends_[position], rounds.end);
+void FilledCells::fill_all(RoundRange rounds, std::span<const std::uint32_t> positions) {
+  for (const std::uint32_t position : positions) ends_[position] = std::max(ends_[position], rounds.end);
   for (Round start = rounds.first - rounds.first % rounds_per_word; start < rounds.end;
-       start += rounds_per_word)
-    word_in(page_of(start), start, position) |= mask_of(rounds, start);
+       start += rounds_per_word) {
+    Word* const words = &word_in(page_of(start), start, 0);
+    const Word bits = mask_of(rounds, start);
+    for (const std::uint32_t position : positions) words[position] |= bits;
+  }
 }
 
 void FilledCells::empty_all(RoundRange rounds, std::uint32_t position) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "model/moments/round_set.h"
@@ -18,12 +19,15 @@ class FilledCells {
 
   // False if the cell was filled already.
   bool fill(Round round, std::uint32_t position);
-  void fill_all(RoundRange rounds, std::uint32_t position);
+  void fill_all(RoundRange rounds, std::uint32_t position) { fill_all(rounds, {&position, 1}); }
+  void fill_all(RoundRange rounds, std::span<const std::uint32_t> positions);
   void empty_all(RoundRange rounds, std::uint32_t position);
   bool is_filled(Round round, std::uint32_t position) {
     return (word_of(round, position) & bit_of(round)) != 0;
   }
-  bool any_filled(RoundRange rounds, std::uint32_t position);
+  bool any_filled(RoundRange rounds, std::uint32_t position) {
+    return rounds.first < ends_[position] && finds_filled(rounds, position);
+  }
   // The first round from this one on that the sensor has not filled.
   Round first_empty(Round round, std::uint32_t position);
   RoundSet filled_from(Round round, std::uint32_t position);
@@ -51,6 +55,7 @@ class FilledCells {
   };
 
   static Word bit_of(Round round) { return Word{1} << round % rounds_per_word; }
+  bool finds_filled(RoundRange rounds, std::uint32_t position);
   Bytes packed_form(const Page& page) const;
   Page& unpack(std::uint64_t number);
   Page& page_of(Round round);

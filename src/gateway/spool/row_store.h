@@ -1,11 +1,13 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <set>
 #include <vector>
 
 #include "gateway/spool/strip.h"
+#include "protocol/source/supplement_queue.h"
 
 namespace grove::gateway {
 
@@ -19,20 +21,33 @@ class RowStore {
     Round start = 0;  // The block's first row.
     RowMask rows = 0;
 
-    std::size_t size() const { return std::popcount(rows); }
+    std::size_t size() const { return strip.count_in(rows); }
     Round first_round() const { return start + std::countr_zero(rows) - strip.shift; }
-    // Calls visit(row, steps).
+    // Calls visit(row, position, steps).
     template <class Visit>
     void for_each(Visit visit) const {
       strip.for_each(block, rows,
-                     [&](unsigned offset, std::uint64_t steps) { visit(start + offset, steps); });
+                     [&visit, first = start](unsigned offset, std::uint32_t position, std::uint64_t steps) {
+                       visit(first + offset, position, steps);
+                     });
+    }
+    // Calls visit(const Addition&) with each reading and its own round.
+    template <class Visit>
+    void for_each_reading(Visit visit) const {
+      for_each([&](Round row, std::uint32_t position, std::uint64_t steps) {
+        visit(Addition::reading(row - strip.shift, position, steps));
+      });
     }
   };
 
   // Takes steps, or no_reading, for the rows from `first_row` on.
-  void add(const StripHead& head, Round first_row, std::span<const std::uint64_t> steps);
+  void add(const StripHead& head, Round first_row, std::span<const std::uint64_t> steps) {
+    add(std::array{Column{head.position, steps.data()}}, {0, steps.size()}, first_row, head.shift);
+  }
+  // The same for several sensors, each with its steps at these indexes.
+  void add(std::span<const Column> columns, RoundRange indexes, Round first_row, Round shift);
 
-  // Takes what store_new()  gave, and shows it to `visit`. Throws MalformedInput.
+  // Takes what store_new() gave, and shows it to `visit`. Throws MalformedInput.
   void add_stored(Round start, ByteView strips, std::size_t sensor_count,
                   const std::function<void(const Slice&)>& visit);
   void drop_before(Round row);
@@ -98,7 +113,8 @@ class RowStore {
 
     Bytes bytes;
     std::size_t stored_bytes = 0;
-    std::size_t packed_bytes = 0;
+    std::size_t short_bytes = 0;  // Of the short strips that it has got since it was last packed.
+    std::size_t strip_count = 0;  // It only spares allocations, and may be too low.
     bool is_loose = false;
     bool has_dropped_rows = false;  // Only its strips know which.
     RowMask rows = 0;
@@ -110,7 +126,7 @@ class RowStore {
   };
   using Blocks = std::map<Round, Block>;
 
-  void note_added(Blocks::value_type& entry, Round shift, RowMask rows);
+  void note_added(Blocks::value_type& entry, Round shift, const StripWriter::Totals& added);
   void set_oldest_late_round(Block& block, Round round);
   Blocks::iterator erase(Blocks::iterator entry);
   void pack_backlog();

@@ -1,6 +1,7 @@
 #include "gateway/spool/spool.h"
 
 #include <ranges>
+#include <unordered_map>
 
 #include "base/assert.h"
 
@@ -75,9 +76,7 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   } else {
     log_cargo(*lease);
     lease->cargo_.rows.take_from(terms.lease.rows_end, [&](const RowStore::Slice& slice) {
-      slice.for_each([&](Round row, std::uint64_t steps) {
-        lease->push(Addition::reading(row - slice.strip.shift, slice.strip.position, steps));
-      });
+      slice.for_each_reading([&](const Addition& reading) { lease->push(reading); });
     });
     log_cargo(*lease);
     unlist_seats(*lease);
@@ -113,11 +112,17 @@ void Spool::note_changed(SpooledLease& lease) {
   if (!std::exchange(lease.changed_, true)) changed_.push_back(lease.token());
 }
 
+void Spool::expect_arrivals(SpooledLease& lease) {
+  if (!lease.arrivals_.empty()) return;
+  unplaced_.push_back(lease.token());
+  spares_.lend_to(lease.arrivals_);
+}
+
 bool Spool::add(SeatRef seat, Round round, std::uint64_t steps) {
   SpooledLease& lease = *seat.lease;
   if (lease.is_taken({round, round + 1}, seat.position) || !lease.filled_.fill(round, seat.position))
     return false;
-  if (lease.arrivals_.empty()) unplaced_.push_back(lease.token());
+  expect_arrivals(lease);
   lease.gather(seat.position, round, {&steps, 1});
   note_changed(lease);
   return true;
@@ -133,10 +138,22 @@ bool Spool::add_run(SeatRef seat, Round first, std::span<const std::uint64_t> st
       lease.filled_.fill_all({first + (next - steps.begin()), first + (gap - steps.begin())}, seat.position);
     next = gap == steps.end() ? gap : gap + 1;
   }
-  if (lease.arrivals_.empty()) unplaced_.push_back(lease.token());
+  expect_arrivals(lease);
   lease.gather(seat.position, first, steps);
   note_changed(lease);
   return true;
+}
+
+void Spool::add_sheet(SpooledLease& lease, RoundRange rounds, std::span<const std::uint32_t> positions,
+                      std::span<const std::uint64_t> steps) {
+  GROVE_ASSERT(rounds.first >= lease.all_open_from() && steps.size() == rounds.size() * positions.size());
+  lease.filled_.fill_all(rounds, positions);
+  expect_arrivals(lease);
+  for (const std::uint32_t position : positions) {
+    lease.gather(position, rounds.first, steps.first(rounds.size()));
+    steps = steps.subspan(rounds.size());
+  }
+  note_changed(lease);
 }
 
 void Spool::add(SpooledLease& lease, const Addition& addition) {
@@ -168,6 +185,7 @@ void Spool::settle_early(SeatRef seat, Round below) {
 void Spool::place(SpooledLease& lease, std::optional<Round> ended) {
   if (lease.arrivals_.empty()) return;
   for (const Addition& addition : lease.place(ended, old_rounds_end(lease))) lease.push(addition);
+  spares_.take_from(lease.arrivals_);
   recount(lease);
 }
 

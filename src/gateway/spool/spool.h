@@ -1,10 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
 #include <map>
 #include <memory>
 #include <set>
-#include <unordered_map>
 
 #include "base/round_clock.h"
 #include "gateway/spool/held_sensor.h"
@@ -93,6 +94,10 @@ class Spool {
   bool add(SeatRef seat, Round round, std::uint64_t steps);
   // The same for the rounds from `first` on, which may have no_reading. If it is false, nothing has changed.
   bool add_run(SeatRef seat, Round first, std::span<const std::uint64_t> steps);
+  // Takes a reading of each of these sensors in each of these rounds, one sensor after another. The rounds
+  // must be open to all of the lease's sensors, and the cells must be empty.
+  void add_sheet(SpooledLease& lease, RoundRange rounds, std::span<const std::uint32_t> positions,
+                 std::span<const std::uint64_t> steps);
   // For a repeat or a receipt.
   void add(SpooledLease& lease, const Addition& addition);
   // The cell has a reading that travels as a repeat.
@@ -129,8 +134,8 @@ class Spool {
     Bytes changes;
   };
   Write begin_write();
-  // It is committed. Returns the segments that it changed.
-  std::set<SegmentId> end_write();
+  // It is committed. Returns the segments that it changed, in order.
+  std::vector<SegmentId> end_write();
   // All changes so far are committed once this many writes have ended.
   std::uint64_t writes_needed() const { return writes_begun_ + (needs_write_ ? 1 : 0); }
   std::uint64_t writes_ended() const { return writes_ended_; }
@@ -161,6 +166,7 @@ class Spool {
   void list_seats(SpooledLease& lease);
   void unlist_seats(SpooledLease& lease);
   void note_changed(SpooledLease& lease);
+  void expect_arrivals(SpooledLease& lease);
   void recount(SpooledLease& lease);
   static void amend(SeatRef seat, RoundRange rounds, std::uint64_t steps);
   static void reopen(SeatRef seat, const RoundSet& rounds, RepeatRuns repeats);
@@ -176,7 +182,7 @@ class Spool {
   std::map<SensorNumber, HeldSensor> holds_;
   std::map<std::string, std::vector<Bytes>> notes_;
 
-  std::unordered_map<std::uint64_t, SpooledLease*> by_token_;
+  absl::flat_hash_map<std::uint64_t, SpooledLease*> by_token_;
   IdTable<SensorNumber> numbers_;
   IdTable<std::vector<SeatRef>> seats_;  // By number.
   std::set<std::uint64_t> lacking_;      // The tokens of the leases that lack cargo.
@@ -184,6 +190,7 @@ class Spool {
   std::size_t size_bytes_ = 0;
   std::size_t waiting_reports_ = 0;
 
+  Arrivals::Spares spares_;
   Bytes changes_;
   UndeliveredReadings undelivered_;
   std::vector<std::uint64_t> unplaced_;  // Tokens, like the next.

@@ -5,6 +5,9 @@
 namespace grove::gateway {
 namespace {
 
+// The next write's changes begin with room for as many as the last had, up to this.
+constexpr std::size_t max_reserved_bytes = std::size_t{64} << 10;
+
 std::shared_ptr<const Campus> read_campus(ByteReader& in) {
   return std::make_shared<const Campus>(decode_numbered(as_text(in.blob())));
 }
@@ -34,22 +37,28 @@ Spool::Write Spool::begin_write() {
     serials_being_written_.emplace_back(segment, accounts_.at(segment).serial);
   needs_write_ = has_refusals_ = false;
   ++writes_begun_;
-  return {std::exchange(undelivered_, {}), std::exchange(changes_, {})};
+  Write write{std::exchange(undelivered_, {}), std::exchange(changes_, {})};
+  changes_.reserve(std::min(write.changes.size(), max_reserved_bytes));
+  return write;
 }
 
-std::set<SegmentId> Spool::end_write() {
+std::vector<SegmentId> Spool::end_write() {
   ++writes_ended_;
-  std::set<SegmentId> segments;
-  for (const auto& [token, durable] : std::exchange(leases_being_written_, {})) {
+  std::vector<SegmentId> segments;
+  segments.reserve(leases_being_written_.size());
+  for (const auto& [token, durable] : leases_being_written_) {
     SpooledLease* const lease = find(token);
     if (lease == nullptr) continue;
     lease->durable_ = durable;
-    segments.insert(lease->terms().segment);
+    segments.push_back(lease->terms().segment);
   }
+  leases_being_written_.clear();
   for (const auto& [segment, serial] : std::exchange(serials_being_written_, {})) {
     accounts_.at(segment).durable_serial = serial;
-    segments.insert(segment);
+    segments.push_back(segment);
   }
+  std::ranges::sort(segments);
+  segments.erase(std::ranges::unique(segments).begin(), segments.end());
   return segments;
 }
 
@@ -148,6 +157,10 @@ void Spool::replay(Change kind, SpooledLease& lease, ByteReader& in) {
   if (kind == Change::strips) {
     const Round start = in.number();
     RowStore().add_stored(start, in.rest(), sensor_count, [&](const RowStore::Slice& slice) {
+      if (slice.strip.runs_across()) {
+        return slice.for_each_reading(
+            [&](const Addition& reading) { lease.filled_.fill(reading.rounds.first, reading.position); });
+      }
       const Round first = slice.start - slice.strip.shift;
       for (RowMask rows = slice.rows; rows != 0;) {
         const int from = std::countr_zero(rows);

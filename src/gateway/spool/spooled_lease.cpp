@@ -16,10 +16,13 @@ void SpooledLease::set_terms(const LeaseTerms& terms) {
   sensors_.clear();
   seats_.clear();
   span_ = {no_round, 0};
+  all_seated_from_ = 0;
   terms.lease.seats.for_each([&](SensorId sensor, const Seat& seat) {
     sensors_.push_back(sensor);
     seats_.push_back(seat);
     span_ = {std::min(span_.first, seat.rounds.first), std::max(span_.end, seat.rounds.end)};
+    all_seated_from_ =
+        seat.is_open() ? std::max({all_seated_from_, seat.rounds.first, seat.taken.end()}) : no_round;
   });
   if (!terms.is_closed) return;
   filled_ = FilledCells();

@@ -81,6 +81,12 @@ class SpooledLease {
   RoundRange open_rounds(std::uint32_t position) const {
     return {std::max(seats_[position].rounds.first, progress_.sealed_below), seats_[position].rounds.end};
   }
+  // From this round on every sensor may fill any round that it has not filled yet. It is no_round if some
+  // seat has ended.
+  Round all_open_from() const { return std::max(all_seated_from_, progress_.sealed_below); }
+  bool has_filled_any(RoundRange rounds, std::uint32_t position) {
+    return filled_.any_filled(rounds, position);
+  }
   bool is_filled(Round round, std::uint32_t position) {
     return is_taken({round, round + 1}, position) || filled_.is_filled(round, position);
   }
@@ -166,6 +172,7 @@ class SpooledLease {
   std::vector<SensorId> sensors_;
   std::vector<Seat> seats_;
   RoundRange span_;
+  Round all_seated_from_ = no_round;
   Round repeats_end_ = no_round;  // At most.
   mutable std::optional<Round> old_rounds_end_;
   Cargo cargo_;

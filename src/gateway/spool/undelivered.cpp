@@ -24,8 +24,8 @@ void UndeliveredReadings::for_each(const std::function<void(const Undelivered&)>
     Round start = 0;
     lease.rows.skim([&](const RowStore::Slice& slice) {
       if (std::exchange(start, slice.start) != slice.start) end_block();
-      slice.for_each([&](Round row, std::uint64_t steps) {
-        of_block.emplace_back(row - slice.strip.shift, lease.sensors[slice.strip.position], steps);
+      slice.for_each([&](Round row, std::uint32_t position, std::uint64_t steps) {
+        of_block.emplace_back(row - slice.strip.shift, lease.sensors[position], steps);
       });
     });
     end_block();

@@ -15,6 +15,7 @@ namespace {
 constexpr Micros evicted = never - 1;
 constexpr Micros acknowledgment_time = second;
 constexpr Micros look_period = 50 * millisecond;
+constexpr std::size_t usual_head_bytes = 256;
 
 // Otherwise `wildcards` holds nothing of use.
 bool path_fits(std::string_view pattern, std::string_view path, std::vector<std::string>& wildcards) {
@@ -206,8 +207,10 @@ bool HttpSession::send(const HttpHead& asked, const HttpResponse& response) {
   const bool has_body = response.status != 204 && response.status != 304;
   const bool goes_on = asked.keeps_alive && !is_stopped_ && !shared_.sheds_connections &&
                        (asked.knows_chunks || !response.stream);
-  std::string head = fmt::format(FMT_COMPILE("HTTP/1.1 {} {}\r\nConnection: {}\r\n"), response.status,
-                                 reason_phrase(response.status), goes_on ? "keep-alive" : "close");
+  std::string head;
+  head.reserve(usual_head_bytes);
+  fmt::format_to(std::back_inserter(head), FMT_COMPILE("HTTP/1.1 {} {}\r\nConnection: {}\r\n"),
+                 response.status, reason_phrase(response.status), goes_on ? "keep-alive" : "close");
   append_headers(shared_.service.headers, head);
   append_headers(response.headers, head);
   if (has_body) head += "X-Content-Type-Options: nosniff\r\n";

@@ -237,7 +237,10 @@ Micros LoggedSegment::deliver(Logger& logger, Micros now) {
 
 void LoggedSegment::on_answered(const SpooledLease& /*lease*/, const gateway::RowStore::Slice& readings,
                                 Verdict verdict) {
-  score(readings.strip.position, readings.first_round(), readings.size(), verdict);
+  if (!readings.strip.runs_across())
+    return score(readings.strip.position, readings.first_round(), readings.size(), verdict);
+  readings.for_each_reading(
+      [&](const Addition& each) { score(each.position, each.rounds.first, 1, verdict); });
 }
 
 void LoggedSegment::on_answered(const SpooledLease& /*lease*/, std::span<const Addition> readings,
