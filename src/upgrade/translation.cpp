@@ -1,11 +1,78 @@
 #include "upgrade/translation.h"
 
+#include <array>
+
 #include "upgrade/former_owners.h"
 
 // Each function mirrors the `save` of the servers' class of that name. A part whose layout is still that of
 // format 9 saves itself.
 namespace grove::upgrade {
 namespace {
+
+template <class Part>
+Bytes stored_form_of(const Part& part) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  part.save(out);
+  return bytes;
+}
+
+// Format 9 has a row for each sensor, and the servers store neighbours with equal rows as one run. Calls
+// next_row() for each sensor in order, and then write_run(SensorRange, row) for each run.
+template <class NextRow, class WriteRun>
+void write_runs(ByteWriter& out, std::size_t sensor_count, NextRow next_row, WriteRun write_run) {
+  std::vector<std::pair<SensorRange, std::invoke_result_t<NextRow, SensorId>>> runs;
+  for (SensorId id = 0; id < sensor_count; ++id) {
+    const auto row = next_row(id);
+    if (runs.empty() || runs.back().second != row) runs.emplace_back(SensorRange{id}, row);
+    runs.back().first.end = id + 1;
+  }
+  out.number(runs.size());
+  for (const auto& [sensors, row] : runs) write_run(sensors, row);
+}
+
+void write_frontiers(ByteWriter& out, const format_9::Frontiers& frontiers) {
+  const Bytes stored = stored_form_of(frontiers);
+  ByteReader in(stored);
+  const auto starts = decoded<std::vector<Round>>(in);
+  const auto incarnations = decoded<std::vector<std::uint64_t>>(in);
+  const auto expected = decoded<Bytes>(in);
+  write_runs(
+      out, starts.size(), [&](SensorId id) { return std::tuple(starts[id], incarnations[id], expected[id]); },
+      [&](SensorRange sensors, const auto& row) {
+        encode_all(out, sensors.end - sensors.first, std::get<0>(row), std::get<1>(row), std::get<2>(row));
+      });
+  out.raw(in.rest());
+}
+
+void write_leases(ByteWriter& out, const format_9::Leases& leases) {
+  const Bytes stored = stored_form_of(leases);
+  ByteReader in(stored);
+  encode(out, decoded<std::vector<format_9::Lease>>(in));
+  const auto holders = decoded<std::vector<std::uint64_t>>(in);
+  write_runs(
+      out, holders.size(), [&](SensorId id) { return holders[id]; },
+      [&](SensorRange sensors, std::uint64_t token) {
+        encode_all(out, sensors.end - sensors.first, token != 0, token);
+      });
+  out.raw(in.rest());
+}
+
+void write_activity(ByteWriter& out, const format_9::Activity& activity) {
+  using History = std::array<std::uint64_t, 12>;
+  const Bytes stored = stored_form_of(activity);
+  ByteReader in(stored);
+  const auto next_history = [&](SensorId) {
+    History history;
+    for (std::uint64_t& field : history) field = in.number();
+    return history;
+  };
+  write_runs(out, in.number(), next_history, [&](SensorRange sensors, const History& history) {
+    out.number(sensors.end);
+    for (const std::uint64_t field : history) out.number(field);
+  });
+  out.raw(in.rest());
+}
 
 // Of the leases that have ended.
 Round end_of_settled_repeats(const format_9::Ledger& ledger) {
@@ -24,7 +91,7 @@ Bytes Translation::checkpoint(const format_9::Replay& state, std::uint32_t versi
   out.number(written_format);
   write(out, state.ledger);
   state.reader.save(out);
-  state.activity.save(out);
+  write_activity(out, state.activity);
   state.tokens.save(out);
   write_unknown_owners(out, state, state.ledger.pace_, version_at_log_start);
   state.tags.save(out);
@@ -36,8 +103,8 @@ Bytes Translation::checkpoint(const format_9::Replay& state, std::uint32_t versi
 void Translation::write(ByteWriter& out, const format_9::Ledger& ledger) {
   constexpr bool has_campus = true;
   encode_all(out, has_campus, ledger.campus_, ledger.effective_rounds_, ledger.clock_);
-  ledger.frontiers_.save(out);
-  ledger.leases_.save(out);
+  write_frontiers(out, ledger.frontiers_);
+  write_leases(out, ledger.leases_);
   encode_all(out, ledger.plan_, ledger.present_, ledger.readings_end_, ledger.strays_, ledger.roll_call_,
              ledger.founded_unix_, ledger.may_lack_edits_, ledger.journals_, ledger.editable_from_,
              ledger.complete_at_restore_);

@@ -38,7 +38,7 @@ class Portfolio {
     state.view = logged_.view();
     state.now = logged_.unix_time;
     state.states = sensor_states(logged_.ledger());
-    state.site_names = std::make_shared<std::vector<std::string>>(site_names(state.view.campus()));
+    state.outline = std::make_shared<CampusOutline>(state.view.campus());
     state.activity.begin_entry(state.now, logged_.ledger());
     log_after(0, 1);
   }
@@ -46,8 +46,10 @@ class Portfolio {
   // Their gateways sent last at the start.
   void lose_segments(SegmentId count) {
     for (SensorId id = 0; id < count; ++id)
-      state.states[id] = {.expected = true, .leased = true, .bound = true, .incarnation = id + 1};
+      state_of(id) = {.expected = true, .leased = true, .bound = true, .incarnation = id + 1};
   }
+  // Each sensor has a segment, and so a run, of its own.
+  SensorState& state_of(SensorId id) { return state.states.runs_in({id, id + 1}).front().value; }
   void log_after(Micros time, std::uint64_t term) { state.activity.note_term(term, state.now += time); }
   Health health() { return {state, logged_.store(), std::nullopt}; }
 
@@ -87,11 +89,10 @@ TEST(Absence, HidesNoOtherGatewayThatDeliversButDoesNotSeal) {
   Portfolio portfolio(2);
   portfolio.lose_segments(3);
   portfolio.log_after(hour, 1);
-  std::vector<SensorState>& states = portfolio.state.states;
   const Round present = portfolio.state.view.timeline->first_round_at(portfolio.state.now);
-  states[1].frontier = states[2].frontier = present + 1;
-  states[1].closed_below = states[2].closed_below = present - 600;
-  states[2].lateness = 600 * second;
+  portfolio.state_of(1).frontier = portfolio.state_of(2).frontier = present + 1;
+  portfolio.state_of(1).closed_below = portfolio.state_of(2).closed_below = present - 600;
+  portfolio.state_of(2).lateness = 600 * second;
   EXPECT_THAT(portfolio.health().problems, Contains(HasSubstr("has not sealed them: s1.")));
   EXPECT_THAT(metrics_of(portfolio.health()), HasSubstr(R"(grove_unsealed_seconds{segment="s1"} 57)"));
   portfolio.state.clock_doubt = {600 * second, 300 * second};

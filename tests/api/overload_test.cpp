@@ -15,7 +15,8 @@ TEST(Overload, IsAProblemOnAnyReplicaThoughNoLinkIsFull) {
     LoopState state{.leader = {.findings = decoded<Bulletin>(in).findings},
                     .now = logged.unix_time,
                     .view = logged.view(),
-                    .states = sensor_states(logged.ledger())};
+                    .states = sensor_states(logged.ledger()),
+                    .outline = std::make_shared<CampusOutline>(*logged.ledger().campus())};
     state.activity.begin_entry(logged.unix_time, logged.ledger());
     const Health health(std::move(state), logged.store(), std::nullopt);
     EXPECT_THAT(health.problems,

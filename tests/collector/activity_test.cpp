@@ -48,6 +48,19 @@ TEST_F(ActivityTest, ASilentSensorIsNotHeardThoughSingleSkipsWereDropped) {
   EXPECT_EQ(of(1).heard_at, std::nullopt);
 }
 
+TEST_F(ActivityTest, EachSensorKeepsItsOwnLastReadingWhicheverNeighboursAreHeard) {
+  std::array<std::optional<Micros>, 6> heard_at;
+  for (unsigned heard = 0; heard < 64; ++heard) {
+    activity.begin_entry(now += second, ledger);
+    for (SensorId id = 0; id < heard_at.size(); ++id) {
+      EXPECT_EQ(of(id).heard_at, heard_at.at(id));
+      if ((heard >> id & 1) == 0) continue;
+      activity.on_partial(uniform_partial(sensor_range(id, id + 1), {0, 1}));
+      heard_at.at(id) = now;
+    }
+  }
+}
+
 TEST_F(ActivityTest, OneOutageIsNoHabitAndTwoLongGapsAre) {
   for (const Micros gap_s : {0, 1, 1, 1800, 1}) hear_after(gap_s * second);
   EXPECT_EQ(of(0).usual_gap, second);

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "protocol/collector/credit_floor.h"
 #include "protocol/collector/credit_window.h"
 #include "protocol/collector/lag_memory.h"
@@ -75,6 +77,26 @@ TEST(CreditFloor, ASourceThatFillsItsHoleSlowlyStillGainsGround) {
                  static_cast<Micros>(step) * standing_time);
     EXPECT_LT(floor.front() - floor.rear(), behind);
     behind = floor.front() - floor.rear();
+  }
+}
+
+TEST(CreditFloor, RemembersEachSourceWhereverItStandsInTheList) {
+  CreditFloor in_order;
+  CreditFloor shuffled;
+  std::mt19937 random(1);
+  std::vector<RoundSet> rounds(6, RoundSet({0, 1}));
+  for (Micros step = 1; step < 2000; ++step) {
+    std::vector<CreditFloor::Source> sources;
+    for (std::uint32_t key = 0; key < rounds.size(); ++key) {
+      if (random() % 6 >= key) rounds[key].add({0, rounds[key].end() + random() % 200});
+      if (key == 0 || random() % 8 != 0) sources.push_back({key, 1 + key, &rounds[key]});
+    }
+    const CreditFloor::Terms terms{tempo, tempo.window_rounds, step / 100 % 2 == 1, step % 3 == 0, 1000};
+    in_order.update(sources, terms, step * standing_time);
+    std::ranges::shuffle(sources, random);
+    shuffled.update(sources, terms, step * standing_time);
+    ASSERT_EQ(std::tuple(shuffled.floor(), shuffled.front(), shuffled.rear(), shuffled.next_change()),
+              std::tuple(in_order.floor(), in_order.front(), in_order.rear(), in_order.next_change()));
   }
 }
 

@@ -197,6 +197,18 @@ TEST(Orders, GiveALargeSiteAmongManySmallOnesALargeShare) {
   EXPECT_EQ(orders[2].parent_links, 200);
 }
 
+TEST_F(LeaderTest, DecodesNoEditThatItHasProposedInItsStoredForm) {
+  auto next = std::make_shared<Campus>(*ledger.campus());
+  ++next->version;
+  rig.collector.propose_campus(next, {}, 0, {},
+                               std::make_shared<PreparedCampus>(next, encode_numbered(*next)));
+  pass(100 * millisecond);
+  EXPECT_EQ(ledger.campus(), next);
+  testing::CollectorRig copy(testing::six_sensors());
+  copy.collector.restore(9, rig.collector.checkpoint());
+  EXPECT_EQ(encode_numbered(*copy.collector.ledger().campus()), encode_numbered(*next));
+}
+
 TEST_F(LeaderTest, ACheckpointKeepsTheTagsThatEditsHaveOverwritten) {
   for (const char* tenant : {"acme", "beta"}) {
     auto next = std::make_shared<Campus>(*ledger.campus());

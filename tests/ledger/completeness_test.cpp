@@ -46,30 +46,51 @@ TEST(Completeness, IsTheLeastSealOfEachSeriesThroughAnyChanges) {
   }
 }
 
-TEST(Cohorts, OnlyAChangeOfLeasesLooksAtSensorsAndOnlyAtThoseNearIt) {
+TEST(Cohorts, AskOnlyAboutWhatHasChanged) {
+  constexpr SensorId sensor_count = 100'000;
+  Campus campus;
+  campus.series.push_back({});
+  // The first rounds of sensors that an edit has added are asked for one by one.
+  campus.sensors = IdTable<Sensor>(std::vector<Sensor>(sensor_count, {.added_in = 2}));
+  const std::array ends{sensor_count};
   Frontiers frontiers;
-  frontiers.grow(100'000, 0);
-  std::size_t looks = 0;
-  const Cohorts::Rules rules{[&](SensorId one, SensorId other) {
-                               ++looks;
-                               return frontiers.are_alike(one, other);
-                             },
-                             [](SensorId) { return Completeness::Stake{}; }};
+  frontiers.grow(sensor_count, 50);
+  frontiers.bring_back(10, 0);
+  LeaseTable leases;
+  std::size_t sensors_asked = 0;
+  std::size_t cohorts_asked = 0;
+  const auto standing_of = [&](const Cohort& cohort) {
+    ++cohorts_asked;
+    const Lease* const holder = leases.at(cohort.holder);
+    return Cohorts::Standing{
+        std::min(frontiers.frontier(cohort.place), holder ? holder->seal.below : no_round)};
+  };
+  const auto first_round_of = [&](SensorId) {
+    ++sensors_asked;
+    return Round{0};
+  };
+  const Cohorts::Rules rules{frontiers, leases, campus, ends, standing_of, first_round_of};
   Cohorts cohorts;
-  cohorts.completeness().set_series_count(1);
-  cohorts.update(frontiers, rules);
+  EXPECT_EQ(cohorts.closed_by_series(rules).at(0), 0);
 
-  looks = 0;
-  frontiers.open(sensor_range(10, 20), 1);
+  sensors_asked = 0;
+  frontiers.open(sensor_range(10, 11), 1);
+  leases.set_holder(10, leases.add({.token = 7, .sensors = sensor_range(10, 11), .seal = {3}}));
+  cohorts.closed_by_series(rules);
+  cohorts_asked = 0;
   for (Round round = 0; round < 5; ++round) {
-    ASSERT_TRUE(frontiers.take(testing::uniform_partial(sensor_range(10, 20), {round, round + 1}, 1)));
-    cohorts.update(frontiers, rules);
+    ASSERT_TRUE(frontiers.take(testing::uniform_partial(sensor_range(10, 11), {round, round + 1}, 1)));
+    EXPECT_EQ(cohorts.closed_by_series(rules).at(0), std::min<Round>(round + 1, 3));
   }
-  EXPECT_LT(looks, 1000);
+  leases.edit(7)->seal = {4};
+  EXPECT_EQ(cohorts.closed_by_series(rules).at(0), 4);
+  cohorts.closed_by_series(rules);
+  EXPECT_EQ(cohorts_asked, 6);
+  EXPECT_LT(sensors_asked, 1000);
   std::vector<SensorRange> ranges;
-  cohorts.for_each([&](const Cohorts::Cohort& cohort) { ranges.push_back(cohort.sensors); });
-  EXPECT_EQ(ranges.at(1), (SensorRange{10, 20}));
-  EXPECT_EQ(ranges.back().end, 100'000);
+  cohorts.for_each(rules, [&](const Cohort& cohort) { ranges.push_back(cohort.sensors); });
+  EXPECT_EQ(ranges.at(1), (SensorRange{10, 11}));
+  EXPECT_EQ(ranges.back().end, sensor_count);
 }
 
 TEST(Frontiers, DoNotDependOnWhenTheyWereLastAsked) {

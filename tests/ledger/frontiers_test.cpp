@@ -135,7 +135,7 @@ class Comparison {
     frontiers_.save(out);
     ByteReader in(bytes);
     frontiers_ = {};
-    frontiers_.load(in);
+    frontiers_.load(in, sensor_count);
   }
 
   std::array<PlainSensor, sensor_count> plain_;

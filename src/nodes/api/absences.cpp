@@ -41,21 +41,20 @@ struct AbsentSource : Absence {
   std::vector<std::string> segments;
 };
 
-bool are_of_one_gateway(const Absence& one, const Absence& other, const Health& health) {
-  const auto state_of = [&](SegmentId segment) {
-    return std::tuple(health.copies.journals.at(segment), health.is_cut_off(segment),
-                      health.has_copy_left(segment));
-  };
-  return one.bound && other.bound && health.copies.journals.contains(one.segment) &&
-         health.copies.journals.contains(other.segment) && state_of(one.segment) == state_of(other.segment);
-}
-
 std::vector<AbsentSource> absent_sources(const Health& health) {
   std::vector<AbsentSource> sources;
+  // The places of gateways in `sources`, by their journals and by what their remedy depends on.
+  std::map<std::tuple<std::vector<JournalId>, bool, bool>, std::size_t> gateways;
   for (const Absence& absence : health.sensors.absences) {
-    auto source = std::ranges::find_if(
-        sources, [&](const Absence& other) { return are_of_one_gateway(absence, other, health); });
-    if (source == sources.end()) source = sources.insert(source, {absence});
+    const SegmentId segment = absence.segment;
+    std::size_t place = sources.size();
+    if (const auto journals = health.copies.journals_of(segment); absence.bound && !journals.empty()) {
+      place =
+          gateways.try_emplace({journals, health.is_cut_off(segment), health.has_copy_left(segment)}, place)
+              .first->second;
+    }
+    AbsentSource* const source =
+        place < sources.size() ? &sources[place] : &sources.emplace_back(AbsentSource{absence});
     source->closed_below = std::min(source->closed_below, absence.closed_below);
     source->segments.push_back(health.view.campus().segments[absence.segment].name);
   }
@@ -74,10 +73,11 @@ bool is_in_live_segment(const Absence& absence, const Health& health) {
 
 // A segment does not tell which of several gateways is meant.
 std::string ids_for(SegmentId segment, const Health& health) {
-  const auto journals = health.copies.journals.find(segment);
-  if (journals == health.copies.journals.end() || journals->second.size() < 2) return "";
+  const std::vector<JournalId> journals = health.copies.journals_of(segment);
+  if (journals.size() < 2) return "";
   std::vector<std::string> texts;
-  for (const JournalId journal : journals->second) texts.push_back(health.copies.names.at(journal));
+  texts.reserve(journals.size());
+  for (const JournalId journal : journals) texts.push_back(health.copies.names.at(journal));
   return fmt::format(" That segment has the gateways {}, and `grove retire --gateway ID` gives up just one.",
                      some_of(texts));
 }
@@ -165,7 +165,7 @@ std::vector<std::string> site_names(const Campus& campus) {
 
 std::vector<AwaySite> away_sites(const Health& health) {
   if (health.sensors.absences.empty()) return {};
-  const std::vector<std::string>& names = *health.site_names;
+  const std::vector<std::string>& names = health.outline->site_names;
   std::vector<AwaySite> sites;
   std::map<std::string, std::size_t> places;
   for (const Absence& absence : health.sensors.absences) {

@@ -128,7 +128,7 @@ std::pair<SensorSet, LeaseNumbers> holdings_of(JournalId journal, const Backend&
 }
 
 nlohmann::json preview_retiring(const Retirement& retirement, const Timeline& timeline,
-                                const std::vector<SensorState>& states) {
+                                const SensorStates& states) {
   std::size_t expected = 0;
   std::map<std::pair<SegmentId, bool>, Round> first_open;  // By segment, and whether a gateway holds them.
   retirement.sensors.for_each([&](SensorId id) {
@@ -326,6 +326,7 @@ nlohmann::json unsent_rounds(const Backend& backend, const std::shared_ptr<const
 
 void apply(const Backend& backend, const Request& request, Response& response) {
   const std::shared_ptr<const Campus> next = campus_in(request.body);
+  const std::string stored = encode_numbered(*next);
   const SensorId lost_ids = std::min(number_parameter(request, "lost_ids").value_or(0), next->sensors.size());
   const std::optional<Round> lost_round = number_parameter(request, "lost_round");
   if (lost_round >= no_round) throw UserError("lost_round is no round");
@@ -339,10 +340,12 @@ void apply(const Backend& backend, const Request& request, Response& response) {
       return response.set_content(answer.dump(), json_type);
     }
     if (lost_ids == 0) require_date_for(backend, view.campus(), *next);
+    // The event loop is spared all that can be done here.
+    const auto prepared = std::make_shared<const PreparedCampus>(next, stored);
     make_change(request, [&](const std::stop_source& withdrawal) {
-      require_leading(backend.on_loop([next, lost_ids, lost_round, token = withdrawal.get_token()](
+      require_leading(backend.on_loop([next, lost_ids, lost_round, prepared, token = withdrawal.get_token()](
                                           Collector& collector, const ReplicaStatus&) {
-        return collector.propose_campus(next, token, lost_ids, lost_round);
+        return collector.propose_campus(next, token, lost_ids, lost_round, prepared);
       }));
       wait_for_commit(request, [&] {
         view = backend.store.view();
@@ -355,7 +358,7 @@ void apply(const Backend& backend, const Request& request, Response& response) {
     });
   }
   // A request that is sent again finds its own campus here.
-  if (encode_numbered(view.campus()) != encode_numbered(*next)) {
+  if (encode_numbered(view.campus()) != stored) {
     throw HttpError(409, fmt::format("the running campus is version {}, which this edit was not made from",
                                      view.campus().version));
   }

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "model/campus/alike_sensors.h"
 #include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
 #include "nodes/api/phrases.h"
@@ -76,7 +77,7 @@ std::string explain_doubt(const ClockDoubt& doubt) {
 std::string explain_wait(const Health& health) {
   const Campus& campus = health.view.campus();
   const Round round = health.view.final_below;
-  const std::vector<SensorId>& awaited = health.sensors.awaited;
+  const std::vector<SensorStates::Run>& awaited = health.sensors.awaited;
   if (health.replica.leader == 0)
     return fmt::format("Round {} waits for the replicas to elect a leader.", round);
   if (!sees_saving(health.replica))
@@ -96,11 +97,19 @@ std::string explain_wait(const Health& health) {
     return fmt::format("No reading of round {} or later is due.", round);
 
   std::set<SegmentId> segments;
-  for (const SensorId sensor : awaited) segments.insert(campus.sensors[sensor].segment);
+  const auto segment_of = [&](const SensorStates::Run& run) {
+    return campus.sensors[run.sensors.first].segment;
+  };
+  for (const SensorStates::Run& run : awaited) segments.insert(segments.end(), segment_of(run));
   const std::string names = some_of(names_of(segments, campus.segments));
-  const auto count_if = [&](auto holds) { return std::ranges::count_if(awaited, holds); };
+  const auto count_if = [&](auto holds) {
+    std::size_t count = 0;
+    for (const SensorStates::Run& run : awaited)
+      count += holds(run) ? run.sensors.end - run.sensors.first : 0;
+    return count;
+  };
   const auto is_absent = [&](const Absence& absence) { return segments.contains(absence.segment); };
-  if (count_if([&](SensorId id) { return health.states[id].frontier <= round; }) == 0 &&
+  if (count_if([&](const auto& run) { return run.value.frontier <= round; }) == 0 &&
       std::ranges::none_of(health.sensors.absences, is_absent)) {
     if (health.sensors.stalled_for > 0) {
       return fmt::format(
@@ -112,10 +121,10 @@ std::string explain_wait(const Health& health) {
         "Round {} stays open for late readings of {}, for as long as the gateway's --lateness.", round,
         names);
   }
-  const auto cut_off = count_if([&](SensorId id) { return health.is_cut_off(campus.sensors[id].segment); });
-  const auto sourceless = count_if([&](SensorId id) { return !health.states[id].leased; });
-  std::string why =
-      fmt::format("Round {} waits for {} of {}.", round, counted(awaited.size(), "sensor"), names);
+  const auto cut_off = count_if([&](const auto& run) { return health.is_cut_off(segment_of(run)); });
+  const auto sourceless = count_if([&](const auto& run) { return !run.value.leased; });
+  const auto all = count_if([](const auto&) { return true; });
+  std::string why = fmt::format("Round {} waits for {} of {}.", round, counted(all, "sensor"), names);
   if (cut_off != 0) why += fmt::format(" No path leads from {} of them to the collector.", cut_off);
   if (sourceless != 0) why += fmt::format(" No source has attached for {} of them.", sourceless);
   return why;
@@ -345,6 +354,9 @@ void list_silence(Health& health) {
 
 }  // namespace
 
+CampusOutline::CampusOutline(const Campus& campus)
+    : site_names(grove::site_names(campus)), ends_of_alike_sensors(grove::ends_of_alike_sensors(campus)) {}
+
 Health::Health(LoopState state, const ResultStore& store, const std::optional<Bound>& bound)
     : LoopState(std::move(state)), final_per_s(store.rounds_per_s()), disk(store.disk_outlook()) {
   list_replica_problems(replica, problems);
@@ -358,7 +370,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   if (!view.timeline) return;
   if (bound) bound_rounds_per_s = bound->rounds_per_s;
   network = NetworkHealth(view.campus(), plan, link_rates, link_use, bound);
-  sensors = SensorHealth(view, states, activity, now, last_outage(*this));
+  sensors = SensorHealth(view, outline->ends_of_alike_sensors, states, activity, now, last_outage(*this));
   if (clock_doubt.is_worth_telling()) sensors.unsealed.clear();
   set_apart_heard_gateways(*this);
   list_disk_outlook(*this);
@@ -391,13 +403,14 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   list_silence(*this);
 }
 
-std::set<std::pair<std::uint64_t, SegmentId>> Health::binding_leases() const {
-  std::set<std::pair<std::uint64_t, SegmentId>> leases;
-  auto last = leases.end();
-  for (SensorId id = 0; id < states.size(); ++id) {
-    if (states[id].incarnation != 0)
-      last = leases.insert(last, {states[id].incarnation, view.campus().sensors[id].segment});
+std::vector<std::pair<std::uint64_t, SegmentId>> Health::binding_leases() const {
+  std::vector<std::pair<std::uint64_t, SegmentId>> leases;
+  for (const auto& [ids, state] : states.runs()) {
+    if (state.incarnation != 0)
+      leases.emplace_back(state.incarnation, view.campus().sensors[ids.first].segment);
   }
+  std::ranges::sort(leases);
+  leases.erase(std::ranges::unique(leases).begin(), leases.end());
   return leases;
 }
 

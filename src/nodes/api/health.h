@@ -18,6 +18,14 @@
 
 namespace grove {
 
+// What health needs of a campus and takes a look at every sensor to find, so it is kept until an edit.
+struct CampusOutline {
+  explicit CampusOutline(const Campus& campus);
+
+  std::vector<std::string> site_names;  // By segment.
+  std::vector<SensorId> ends_of_alike_sensors;
+};
+
 // What the event loop knows, copied out of it.
 struct LoopState {
   ReplicaStatus replica;
@@ -35,13 +43,13 @@ struct LoopState {
   Plan plan;  // No trees while a new campus waits for its first plan.
   LinkRates link_rates;
   Detours::ByRelay detours;
-  std::vector<SensorState> states;
+  SensorStates states;
   CopyHealth copies;
   RollCall roll_call;
   std::vector<std::string> restore_waits;
   Activity activity;
   std::vector<Outlier> outliers;
-  std::shared_ptr<const std::vector<std::string>> site_names;  // By segment.
+  std::shared_ptr<const CampusOutline> outline;
 };
 
 // One replica's account of the whole system.
@@ -58,8 +66,8 @@ struct Health : LoopState {
   bool has_copy_left(SegmentId segment) const {
     return std::ranges::binary_search(leader.findings.segments_with_survivor, segment);
   }
-  // Their numbers and segments.
-  std::set<std::pair<std::uint64_t, SegmentId>> binding_leases() const;
+  // Their numbers and segments, in order.
+  std::vector<std::pair<std::uint64_t, SegmentId>> binding_leases() const;
   // The segments whose home has failed.
   std::vector<SegmentId> displaced_segments() const;
   // Those whose readings passed this failed relay, and now go around it.

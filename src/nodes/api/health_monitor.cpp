@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "io/net/event_loop.h"
-#include "nodes/api/absences.h"
 #include "nodes/api/bulletin.h"
 #include "nodes/api/restore_health.h"
 #include "protocol/collector/collector.h"
@@ -78,18 +77,16 @@ std::shared_ptr<const Health> HealthMonitor::current(const Backend& backend, Log
   const std::optional<Bound> bound = bound_of(state);
   Pace pace(backend.store.turns(), {});  // No reader that has a turn waits for this mutex.
   pace.step();
-  name_sites(state);
+  outline_campus(state);
   health_ = std::make_shared<Health>(std::move(state), backend.store, bound);
   gathered_ = std::chrono::steady_clock::now();
   return health_;
 }
 
-void HealthMonitor::name_sites(LoopState& state) const {
+void HealthMonitor::outline_campus(LoopState& state) const {
   if (!state.view.timeline) return;
   const bool is_same = health_ && health_->view.timeline && &health_->view.campus() == &state.view.campus();
-  state.site_names = is_same
-                         ? health_->site_names
-                         : std::make_shared<const std::vector<std::string>>(site_names(state.view.campus()));
+  state.outline = is_same ? health_->outline : std::make_shared<const CampusOutline>(state.view.campus());
 }
 
 std::optional<Bound> HealthMonitor::bound_of(const LoopState& state) {

@@ -23,8 +23,7 @@ class HealthMonitor {
   // Nothing until the bound of this version of the campus has been computed.
   std::optional<Bound> bound_of(const LoopState& state);
 
-  // They take a look at every sensor, so they are kept until an edit.
-  void name_sites(LoopState& state) const;
+  void outline_campus(LoopState& state) const;
 
   std::mutex mutex_;
   std::shared_ptr<const Health> health_;

@@ -19,7 +19,8 @@ std::vector<std::string> own_problems(const Health& health, const VisibleSeries&
   const Campus& campus = health.view.campus();
   std::set<SegmentId> segments;
   Round reached = 0;
-  for (SensorId id = 0; id < health.states.size(); ++id) {
+  for (const auto& [sensors, record] : health.sensors.records.runs()) {
+    const SensorId id = sensors.first;
     const Sensor& sensor = campus.sensors[id];
     if (sensor.retired() || !visible.has_now(sensor.series)) continue;
     segments.insert(sensor.segment);

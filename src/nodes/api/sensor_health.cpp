@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "model/campus/patterns.h"
 #include "results/row_writer.h"
 
 namespace grove {
@@ -27,16 +26,17 @@ bool is_overdue(Micros moved_at, Micros patience, Micros now, Outage outage) {
          (outage.from - moved_at > patience || std::abs(now - outage.until) > patience);
 }
 
-Freshness freshness_of(const Activity::Record& record, bool silent, Micros now) {
-  Freshness one{.sensors = 1, .silent = silent ? 1U : 0U};
+Freshness freshness_of(const Activity::Record& record, std::size_t sensors, bool silent, Micros now) {
+  Freshness one{.sensors = sensors, .silent = silent ? sensors : 0};
   if (record.heard_at) one.age = std::max<Micros>(0, now - *record.heard_at);
   if (!silent) one.span = std::max(record.usual_gap.value_or(0) * 5 / 4, one.age.value_or(0));
   return one;
 }
 
 // An edit of a metric gives its sensors new ids, and their last readings stay with the former ones.
-void date_by_former_ids(const Campus& campus, const Activity& activity, Micros now,
-                        std::vector<Freshness>& series) {
+void date_by_former_ids(const Campus& campus, std::span<const SensorId> retired, const Activity& activity,
+                        Micros now, std::vector<Freshness>& series) {
+  if (retired.empty()) return;
   std::map<std::pair<std::string_view, const Tags&>, std::vector<SeriesId>> unheard;
   const auto key_of = [&](SeriesId id) {
     return decltype(unheard)::key_type(campus.metrics[campus.series[id].metric].name,
@@ -45,72 +45,49 @@ void date_by_former_ids(const Campus& campus, const Activity& activity, Micros n
   for (SeriesId id = 0; id < series.size(); ++id) {
     if (series[id].sensors != 0 && !series[id].age) unheard[key_of(id)].push_back(id);
   }
-  for (SensorId id = 0; id < campus.sensors.size() && !unheard.empty(); ++id) {
-    if (!campus.sensors[id].retired()) continue;
+  for (const SensorId id : retired) {
     const auto heirs = unheard.find(key_of(campus.sensors[id].series));
     if (heirs == unheard.end()) continue;
-    const Freshness former{.age = freshness_of(activity.of(id, 0), true, now).age};
+    const Freshness former{.age = freshness_of(activity.of(id, 0), 1, true, now).age};
     for (const SeriesId heir : heirs->second) series[heir] += former;
   }
 }
 
-Micros stall_of(const View& view, const std::vector<SensorState>& states,
-                const std::vector<SensorId>& awaited, Micros now) {
+Micros stall_of(const View& view, std::span<const SensorStates::Run> awaited, Micros now) {
   if (view.present_end <= view.final_below || view.waiting_since == 0) return 0;
   const Micros open_for = now - view.waiting_since;
   const Micros ended_for = now - std::min(now, view.timeline->start_of(view.final_below + 1));
   Micros unexplained = open_for;
-  for (const SensorId id : awaited) {
-    if (!states[id].bound) continue;
-    unexplained = std::min(
-        unexplained, std::min(open_for, ended_for - std::min(now, states[id].lateness)) - gateway_allowance);
+  for (const auto& [sensors, state] : awaited) {
+    if (!state.bound) continue;
+    unexplained = std::min(unexplained,
+                           std::min(open_for, ended_for - std::min(now, state.lateness)) - gateway_allowance);
   }
   return std::max<Micros>(0, unexplained - least_patience(view.timeline->period));
 }
 
-}  // namespace
-
-std::vector<SensorState> sensor_states(const Ledger& ledger) {
-  std::vector<SensorState> states(ledger.campus()->sensors.size());
-  for (SensorId id = 0; id < states.size(); ++id) {
-    const Round frontier = ledger.frontier(id);
-    states[id] = {frontier, frontier, ledger.expected(id), ledger.leased(id)};
-  }
-  const auto bind = [&](SensorId id, Round closed_below) -> SensorState& {
-    SensorState& state = states[id];
-    state.closed_below = state.bound ? std::min(state.closed_below, closed_below) : closed_below;
-    state.bound = state.expected = true;
-    return state;
-  };
-  // The lease that sends rows comes last, and so names the holder.
-  for (const Leases::ByToken* some : {&ledger.leases().off_track(), &ledger.leases().active()}) {
-    for (const Lease& lease : std::views::values(*some)) {
-      if (!lease.binding) continue;
-      const Round closed_below = ledger.closed_below(lease);
-      const bool waits = lease.seating && ledger.seats().keeps_waiting(lease, ledger.seat_view());
-      lease.sensors.for_each([&](SensorId id) {
-        if (lease.seating && lease.seating->seats.find(id)->rounds.end <= closed_below) return;
-        states[id].is_kept_waiting = waits && (!states[id].bound || states[id].is_kept_waiting);
-        SensorState& state = bind(id, closed_below);
-        state.lateness = lease.seal.lateness;
-        state.incarnation = lease.incarnation;
-      });
+// Calls visit(SensorRange, const SensorState&) for runs whose sensors differ in nothing that health looks at.
+template <class Visit>
+void for_each_alike(std::span<const SensorId> alike_ends, const SensorStates& states,
+                    const Activity& activity, Visit visit) {
+  auto alike_end = alike_ends.begin();
+  for (const auto& [sensors, state] : states.runs()) {
+    SensorId same_record_end = 0;
+    for (SensorId first = sensors.first; first < sensors.end;) {
+      if (*alike_end == first) ++alike_end;
+      if (same_record_end <= first) same_record_end = activity.end_of_alike(first, sensors.end);
+      const SensorRange run{first, std::min(*alike_end, same_record_end)};
+      visit(run, state);
+      first = run.end;
     }
   }
-  for (const auto& [key, account] : ledger.seats().accounts()) {
-    if (account.offer)
-      account.offer->seats.for_each([&](SensorId id, const Seat& seat) { bind(id, seat.rounds.first); });
-  }
-  const SeatBook& seats = ledger.seats();
-  if (seats.unheard().empty()) return states;
-  for (const auto& [segment, count] : gateway_counts(*ledger.campus())) {
-    if (seats.has_heard_gateway_in(segment, ledger.seat_view())) continue;
-    for (const SensorId id : ledger.campus()->segments[segment].sensors) {
-      if (seats.unheard().has(id)) bind(id, ledger.final_below());
-    }
-  }
-  return states;
 }
+
+void append_ids(std::vector<SensorId>& ids, SensorRange sensors) {
+  for (SensorId id = sensors.first; id < sensors.end; ++id) ids.push_back(id);
+}
+
+}  // namespace
 
 Freshness& Freshness::operator+=(const Freshness& other) {
   sensors += other.sensors;
@@ -132,19 +109,22 @@ bool is_silent(const Activity::Record& record, bool leased, Micros round_period,
   return now - record.heard_at.value_or(record.added_at) > patience_with(record, leased, round_period);
 }
 
-SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& states, const Activity& activity,
-                           Micros now, Outage outage)
-    : records(states.size()), series(view.campus().series.size()) {
+SensorHealth::SensorHealth(const View& view, std::span<const SensorId> alike_ends, const SensorStates& states,
+                           const Activity& activity, Micros now, Outage outage)
+    : series(view.campus().series.size()) {
   const Micros period = view.timeline->period;
   const Round present_round = view.timeline->first_round_at(now);
   std::map<SegmentId, Absence> absent;
   std::vector<UnevenSeries> rates(series.size());
-  for (SensorId id = 0; id < states.size(); ++id) {
-    const Sensor& sensor = view.campus().sensors[id];
-    const SensorState& state = states[id];
-    if (sensor.retired() && !state.bound) continue;
-    const Activity::Record& record = records[id] = activity.of(id, state.frontier);
-    if (state.expected && state.closed_below <= view.final_below) awaited.push_back(id);
+  std::vector<SensorId> retired;  // The first of each run.
+  for_each_alike(alike_ends, states, activity, [&](SensorRange run, const SensorState& state) {
+    const Sensor& sensor = view.campus().sensors[run.first];
+    const std::size_t count = run.end - run.first;
+    if (sensor.retired()) retired.push_back(run.first);
+    if (sensor.retired() && !state.bound) return records.append(run.end, {});
+    const Activity::Record record = activity.of(run.first, state.frontier);
+    records.append(run.end, record);
+    if (state.expected && state.closed_below <= view.final_below) awaited.push_back({run, state});
     // A gateway owes every round as it ends, but a clock that was put back leaves it ahead. Other sources
     // hold nothing up until someone has gone past them.
     const bool owes_rounds =
@@ -154,7 +134,7 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
         owes_rounds && !state.is_kept_waiting && is_overdue(record.moved_at, patience, now, outage);
     if (is_absent) {
       Absence& absence = absent[sensor.segment];
-      absence = {sensor.segment, absence.sensors + 1, absence.bound || state.bound,
+      absence = {sensor.segment, absence.sensors + count, absence.bound || state.bound,
                  std::max(absence.since, record.moved_at),
                  std::min(absence.closed_below, state.closed_below)};
     } else if (state.bound && !state.is_kept_waiting && state.closed_below < present_round) {
@@ -162,21 +142,21 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
           now - view.timeline->start_of(state.closed_below + 1) - std::min(now, state.lateness) - patience;
       if (overdue > 0) unsealed[sensor.segment] = std::max(unsealed[sensor.segment], overdue);
     }
-    if (sensor.retired()) continue;
-    expected_count += state.expected ? 1 : 0;
+    if (sensor.retired()) return;
+    expected_count += state.expected ? count : 0;
     const bool is_quiet = is_silent(record, state.leased && !is_absent, period, now);
-    if (is_quiet) silent.push_back(id);
-    series[sensor.series] += freshness_of(record, is_quiet, now);
-    if (is_quiet || !record.usual_gap) continue;
+    if (is_quiet) append_ids(silent, run);
+    series[sensor.series] += freshness_of(record, count, is_quiet, now);
+    if (is_quiet || !record.usual_gap) return;
     UnevenSeries& rate = rates[sensor.series];
     rate = {sensor.series, std::min(rate.shortest_gap, *record.usual_gap),
             std::max(rate.longest_gap, sensor.hold == 0 ? *record.usual_gap : 0)};
-  }
+  });
   std::ranges::copy_if(rates, std::back_inserter(uneven), [](const UnevenSeries& rate) {
     return rate.longest_gap / uneven_ratio >= rate.shortest_gap;
   });
-  date_by_former_ids(view.campus(), activity, now, series);
-  stalled_for = stall_of(view, states, awaited, now);
+  date_by_former_ids(view.campus(), retired, activity, now, series);
+  stalled_for = stall_of(view, awaited, now);
   for (const Freshness& one : series) campus += one;
   for (const auto& [segment, absence] : absent) absences.push_back(absence);
   std::ranges::sort(absences, {}, [](const Absence& one) { return std::pair(one.since, one.segment); });

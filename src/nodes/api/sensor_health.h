@@ -5,25 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "nodes/api/sensor_states.h"
 #include "protocol/collector/activity.h"
 #include "results/view.h"
 
 namespace grove {
-
-// The ledger's word on one sensor.
-struct SensorState {
-  Round frontier = 0;
-  Round closed_below = 0;
-  bool expected = false;
-  bool leased = false;
-  bool bound = false;   // Its lease is binding, as a gateway's is.
-  Micros lateness = 0;  // Of that lease, like the next.
-  std::uint64_t incarnation = 0;
-  bool is_kept_waiting = false;  // Its gateway has reported since a restore, and may not deliver yet.
-};
-
-// By sensor. For the event loop.
-std::vector<SensorState> sensor_states(const Ledger& ledger);
 
 // How recent the readings of some sensors are.
 struct Freshness {
@@ -60,15 +46,18 @@ struct Outage {
 // Which sensors are silent and whom rounds wait for, by the clock.
 struct SensorHealth {
   SensorHealth() = default;
-  SensorHealth(const View& view, const std::vector<SensorState>& states, const Activity& activity, Micros now,
-               Outage outage);
+  // `alike_ends` are the campus's ends_of_alike_sensors().
+  SensorHealth(const View& view, std::span<const SensorId> alike_ends, const SensorStates& states,
+               const Activity& activity, Micros now, Outage outage);
 
-  std::vector<Activity::Record> records;  // By sensor.
+  // The sensors of a run also have one series and one state, and either all of them are silent or none is.
+  SensorRuns<Activity::Record> records;
   std::vector<Freshness> series;
   Freshness campus;  // Of all sensors in service.
   std::size_t expected_count = 0;
   std::vector<SensorId> silent;
-  std::vector<SensorId> awaited;  // Those that keep the round final_below open.
+  // Those that keep the round final_below open, in the runs of their states.
+  std::vector<SensorStates::Run> awaited;
   std::vector<UnevenSeries> uneven;
   std::vector<Absence> absences;  // The oldest first.
   Micros stalled_for = 0;  // How much longer the round final_below has been open than anything explains.

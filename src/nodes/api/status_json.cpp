@@ -116,6 +116,19 @@ Json away_json(const Health& health) {
   return list;
 }
 
+Json awaited_json(const Health& health) {
+  std::size_t count = 0;
+  std::vector<SensorId> listed;
+  for (const auto& [sensors, state] : health.sensors.awaited) {
+    count += sensors.end - sensors.first;
+    for (SensorId id = sensors.first; id < sensors.end && listed.size() < max_listed; ++id)
+      listed.push_back(id);
+  }
+  Json awaited = names_json(listed, health.view.campus().sensors);
+  awaited["count"] = count;
+  return awaited;
+}
+
 Json rounds_json(const Health& health) {
   return {{"first_kept", health.view.first_round},
           {"final_below", health.view.final_below},
@@ -127,7 +140,7 @@ Json rounds_json(const Health& health) {
           {"planned_per_s", health.plan.rounds_per_s},
           {"stalled_s", health.sensors.stalled_for / second},
           {"why_not_final", health.why_not_final},
-          {"waiting_for", names_json(health.sensors.awaited, health.view.campus().sensors)},
+          {"waiting_for", awaited_json(health)},
           {"absent", absences_json(health)},
           {"away", away_json(health)}};
 }
@@ -351,10 +364,11 @@ Json metric_json(const Metric& metric) {
 std::size_t awaited_first_readings(const Health& health, const VisibleSeries& visible) {
   const std::vector<Sensor>& sensors = health.view.campus().sensors;
   std::size_t count = 0;
-  for (SensorId id = 0; id < health.sensors.records.size(); ++id) {
-    if (!health.sensors.records[id].heard_at && !sensors[id].retired() &&
-        visible.has_now(sensors[id].series) && !std::ranges::binary_search(health.sensors.silent, id))
-      ++count;
+  for (const auto& [run, record] : health.sensors.records.runs()) {
+    const SensorId id = run.first;
+    if (!record.heard_at && !sensors[id].retired() && visible.has_now(sensors[id].series) &&
+        !std::ranges::binary_search(health.sensors.silent, id))
+      count += run.end - run.first;
   }
   return count;
 }

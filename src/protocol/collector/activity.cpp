@@ -5,6 +5,18 @@ namespace {
 
 constexpr std::uint32_t rate_span_s = 3;
 
+SensorSet set_of(const boost::dynamic_bitset<>& bits) {
+  // A range begins or ends wherever a bit differs from the one before it.
+  const boost::dynamic_bitset<> edges = bits ^ (bits << 1);
+  SensorSet sensors;
+  for (std::size_t first = edges.find_first(); first < edges.size();) {
+    const std::size_t end = std::min(edges.find_next(first), edges.size());
+    sensors.append({static_cast<SensorId>(first), static_cast<SensorId>(end)});
+    first = edges.find_next(end);
+  }
+  return sensors;
+}
+
 }  // namespace
 
 void Activity::begin_entry(Micros unix_time, const Ledger& ledger) {
@@ -12,7 +24,7 @@ void Activity::begin_entry(Micros unix_time, const Ledger& ledger) {
   if (entry_s == present_s_) return;
   std::vector<FrontierRun> frontiers;
   ledger.for_each_cohort(
-      [&](SensorRange cohort) { frontiers.push_back({cohort.end, ledger.frontier(cohort.first)}); });
+      [&](const Cohort& cohort) { frontiers.push_back({cohort.sensors.end, ledger.frontier(cohort)}); });
   begin_second(entry_s, frontiers);
 }
 
@@ -27,12 +39,16 @@ void Activity::begin_second(std::uint32_t entry_s, std::span<const FrontierRun> 
   const std::vector<Run> before = std::exchange(runs_, {});
   runs_.reserve(before.size());
   auto run = before.begin();
+  const SensorSet all_heard = set_of(heard_);
+  std::span<const SensorRange> heard = all_heard.ranges();
   SensorId sensor = 0;
   for (const auto& [end, frontier] : frontiers) {
     while (sensor < end) {
       if (run->end == sensor) ++run;
-      const bool was_heard = is_heard(sensor);
-      while (sensor < std::min(end, run->end) && is_heard(sensor) == was_heard) ++sensor;
+      if (!heard.empty() && heard.front().end == sensor) heard = heard.subspan(1);
+      const SensorRange next_heard = heard.empty() ? SensorRange{end, end} : heard.front();
+      const bool was_heard = next_heard.first <= sensor;
+      sensor = std::min({end, run->end, was_heard ? next_heard.end : next_heard.first});
       History history = with_present_second(run->history, frontier, was_heard);
       // A new leader's clock may be behind, and a time in the future would hide a silence.
       for (std::uint32_t* time_s : {&history.added_s, &history.moved_s, &history.heard_s})
@@ -103,31 +119,27 @@ Activity::Record Activity::of(SensorId sensor, Round frontier) const {
   return record;
 }
 
-void Activity::save(ByteWriter& out) const {
-  SensorSet heard;
-  for (SensorId sensor = 0; sensor < heard_.size(); ++sensor) {
-    if (heard_[sensor]) heard.append(sensor);
-  }
-  out.number(runs_.empty() ? 0 : runs_.back().end);
-  Bytes bytes;
-  for (SensorId sensor = 0; const auto& [end, history] : runs_) {
-    bytes.clear();
-    ByteWriter one(bytes);
-    encode(one, history);
-    for (; sensor < end; ++sensor) out.raw(bytes);
-  }
-  encode(out, present_s_);
-  encode(out, heard);
+SensorId Activity::end_of_alike(SensorId sensor, SensorId limit) const {
+  if (const auto run = std::ranges::upper_bound(runs_, sensor, {}, &Run::end); run != runs_.end())
+    limit = std::min(limit, run->end);
+  SensorId end = sensor + 1;
+  while (end < limit && is_heard(end) == is_heard(sensor)) ++end;
+  return end;
 }
+
+void Activity::save(ByteWriter& out) const { encode_all(out, runs_, present_s_, set_of(heard_)); }
 
 void Activity::load(ByteReader& in) {
   *this = {};
-  const auto sensor_count = in.number<SensorId>(max_sensor_ids);
-  for (SensorId sensor = 0; sensor < sensor_count; ++sensor) append(sensor + 1, decoded<History>(in));
+  for (const Run& run : decoded<std::vector<Run>>(in)) {
+    require_format(run.end > (runs_.empty() ? 0 : runs_.back().end) && run.end <= max_sensor_ids,
+                   "a checkpoint has the sensors' histories out of order");
+    append(run.end, run.history);
+  }
   decode(in, present_s_);
   const auto heard = decoded<SensorSet>(in);
   heard_.resize(heard.end_id());
-  heard.for_each([&](SensorId sensor) { heard_.set(sensor); });
+  for (const SensorRange range : heard.ranges()) heard_.set(range.first, range.end - range.first, true);
 }
 
 }  // namespace grove

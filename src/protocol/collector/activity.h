@@ -31,6 +31,9 @@ class Activity {
 
   // `frontier` is the sensor's in the ledger.
   Record of(SensorId sensor, Round frontier) const;
+  // The sensors from this one up to the one returned, which is at most `limit`, have the same record if they
+  // have the same frontier.
+  SensorId end_of_alike(SensorId sensor, SensorId limit) const;
 
   // With each entry. A restart forgets what came before its checkpoint.
   void note_term(std::uint64_t term, Micros unix_time) { outage_.on_entry(term, unix_time); }
@@ -59,6 +62,8 @@ class Activity {
   struct Run {
     SensorId end = 0;
     History history;
+
+    GROVE_FIELDS(end, history)
   };
   struct FrontierRun {
     SensorId end = 0;

@@ -143,7 +143,8 @@ bool Collector::propose_token(ChangeToken change) {
 }
 
 bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal,
-                               SensorId lost_ids_end, std::optional<Round> lost_round) {
+                               SensorId lost_ids_end, std::optional<Round> lost_round,
+                               std::shared_ptr<const PreparedCampus> prepared) {
   if (!leads()) return false;
   // An edit that waits may do so for the very link that this one corrects.
   const Campus& logged = *leader_->ahead().campus();
@@ -162,24 +163,32 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::
   };
   if (lost_ids_end != 0) require_detours(*next_version, leader_->ahead());
   require_ways_for_unheard(*next_version, leader_->ahead(), lost_ids_end != 0);
+  // The search by name is slow, and a segment that stays mostly keeps its id.
+  const auto require_stays = [&](SegmentId id) {
+    const std::string& name = present.segments[id].name;
+    if (!is_in(*next_version, id) || next_version->segments[id].name != name)
+      require_segment_stays(*next_version, name);
+  };
   const Leases& leases = leader_->ahead().leases();
   for (const Leases::ByToken* some : {&leases.active(), &leases.off_track()}) {
     for (const auto& [token, lease] : *some) {
       if (lease.binding && !(lease.seating && is_restored(lease.seating->order)))
-        require_segment_stays(*next_version, present.segments[lease.segment].name);
+        require_stays(lease.segment);
     }
   }
   // A gateway acknowledges under an offer before the log hears that it has adopted it.
   for (const auto& [key, account] : leader_->ahead().seats().accounts()) {
-    if (account.offer && !is_restored(account.offer->order))
-      require_segment_stays(*next_version, present.segments[key.segment].name);
+    if (account.offer && !is_restored(account.offer->order)) require_stays(key.segment);
   }
   // A log that has lost nothing was begun after that edit, and may have numbered the rounds anew.
   const bool is_first_history =
       forks_.empty() && ledger_.roll_call().history() == history_of(leader_->term());
   if (lost_round && is_first_history && !present.origin) lost_round = 0;
   if (replaces) leader_->drop_waiting_edits();
-  leader_->submit(SetCampus{std::move(next_version), lost_ids_end, lost_round}, std::move(withdrawal));
+  SetCampus edit =
+      SetCampus{std::move(next_version), lost_ids_end, lost_round, std::move(prepared)}.with_preparation();
+  proposed_campus_ = edit.prepared;
+  leader_->submit(std::move(edit), std::move(withdrawal));
   return true;
 }
 

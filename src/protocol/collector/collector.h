@@ -33,7 +33,8 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   // It is not made if it is withdrawn while it waits to go into the log.
   // Throws UserError for a campus that cannot follow the present one.
   bool propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal = {},
-                      SensorId lost_ids_end = 0, std::optional<Round> lost_round = {});
+                      SensorId lost_ids_end = 0, std::optional<Round> lost_round = {},
+                      std::shared_ptr<const PreparedCampus> prepared = nullptr);
   bool propose_expiry(Expire command, std::stop_token withdrawal = {});
   bool propose_copy(KeepCopy command, std::stop_token withdrawal);
   bool propose_loss(AcceptLoss command, std::stop_token withdrawal = {});

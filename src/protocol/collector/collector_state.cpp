@@ -4,7 +4,7 @@ namespace grove {
 
 CollectorState::Step CollectorState::apply_entry(LogIndex index, ByteView bytes,
                                                  const std::function<void()>& on_plan) {
-  Step step{reader_.read(bytes), {index}};
+  Step step{reader_.read(bytes, proposed_campus_.lock()), {index}};
   const LogEntry& entry = step.entry;
   AppliedEntry& applied = step.applied;
   std::vector<Ledger::Outcome>& outcomes = step.outcomes;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "model/moments/round_set.h"
@@ -18,9 +19,16 @@ namespace grove {
 class CreditFloor {
  public:
   struct Source {
-    std::uint32_t key = 0;  // Small, and the same for as long as its lease lasts.
+    std::uint32_t key = 0;  // The same for as long as its lease lasts.
     std::uint32_t sensors = 0;
     const RoundSet* rounds = nullptr;  // Those that the log holds.
+    // Their number and their end. Few sources have holes, and the set of any other need not be looked at.
+    Round count = rounds->size();
+    Round end = rounds->end();
+
+    Round first_missing(Round from = 0) const {
+      return count == end ? std::max(end, from) : rounds->first_missing(from);
+    }
   };
   struct Terms {
     Tempo tempo;
@@ -30,6 +38,7 @@ class CreditFloor {
     double rounds_per_s = 0;  // The most that the campus has lately made.
   };
 
+  // It is quickest if most sources have the same place in the list as at the last call.
   void update(std::span<const Source> sources, const Terms& terms, Micros now);
   // For when nobody is far enough from this round to matter.
   void set_all_at(Round round);
@@ -44,6 +53,7 @@ class CreditFloor {
 
  private:
   struct Motion {
+    std::uint32_t key = 0;
     Round position = no_round;  // Past its newest round. Holes before that are filled on the side.
     Round count = 0;            // Of its rounds in the log.
     Micros moved_at = 0;
@@ -54,11 +64,14 @@ class CreditFloor {
     double usual_pace = 0;
   };
 
-  void observe(const Source& source, const Tempo& tempo, Micros now);
+  void match_motions(std::span<const Source> sources);
+  static void observe(const Source& source, Motion& motion, const Tempo& tempo, Micros now);
   Round find_front(std::span<const Source> sources, const Tempo& tempo, Micros now);
-  Round allowed_by(const Source& source, const Terms& terms) const;
+  Round allowed_by(const Source& source, const Motion& motion, const Terms& terms) const;
 
-  std::vector<Motion> motions_;  // By key.
+  std::vector<Motion> motions_;  // In the order of the last call's sources.
+  // By key, for the sources that the last call lacked. A lease that resumes goes on with its own.
+  std::unordered_map<std::uint32_t, Motion> set_aside_;
   std::vector<WeightedRound> moving_;
   Round floor_ = 0;
   Round front_ = 0;

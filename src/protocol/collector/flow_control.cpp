@@ -31,8 +31,7 @@ FlowControl::Heard FlowControl::sum_up_reports(const Surroundings& around, Micro
 void FlowControl::count_crowds(const Ledger& ledger) {
   const Campus& campus = *ledger.campus();
   std::vector<std::size_t> sources(campus.segments.size());
-  for (const Leases::Mover& lease : ledger.leases().movers())
-    ++sources[campus.sensors[lease.first_starter].segment];
+  for (const auto& [token, lease] : ledger.leases().active()) ++sources[lease.segment];
   longest_turn_ = 0;
   for (SegmentId id = 0; id < sources.size(); ++id)
     longest_turn_ = std::max(longest_turn_, crowd_turn(sources[id], Pacer(campus.segments[id].mbps)));
@@ -49,12 +48,12 @@ void FlowControl::move_floor(const Ledger& ledger, const Tempo& tempo, Micros no
   const Round slowest = ledger.spoken_below();
   const Round window = window_rounds(tempo);
   // Then the sources need not be looked at one by one.
-  if (ledger.leases().movers().empty() || ledger.frontiers().foremost() <= slowest + window / credit_steps)
+  if (ledger.leases().active().empty() || ledger.frontiers().foremost() <= slowest + window / credit_steps)
     return floor_.set_all_at(slowest);
   sources_.clear();
-  for (const Leases::Mover& lease : ledger.leases().movers())
-    sources_.push_back(
-        {lease.first_starter, lease.sensor_count, &ledger.frontiers().rounds_of(lease.first_starter)});
+  ledger.frontiers().for_each_track([&](const Frontiers::Progress& lease, const RoundSet& rounds) {
+    sources_.push_back({lease.first_sensor, lease.sensor_count, &rounds, lease.round_count, lease.end});
+  });
   floor_.update(sources_, {tempo, window, is_loaded(), has_queue_, peak_rate_}, now);
 }
 
@@ -101,7 +100,7 @@ void FlowControl::adjust(const Surroundings& around, Round foremost, Micros now)
 }
 
 Framing FlowControl::framing(const Ledger& ledger, std::uint32_t window) const {
-  const bool is_crowd = ledger.leases().movers().size() > crowd_size * ledger.campus()->segments.size();
+  const bool is_crowd = ledger.leases().active().size() > crowd_size * ledger.campus()->segments.size();
   const Micros least = is_crowd ? crowd_frame_gap : is_loaded() ? longest_batch_interval : 0;
   const Micros gap = std::clamp(frame_per_lag * lag_.lag(), least, longest_frame_gap);
   const double rounds =
@@ -121,7 +120,7 @@ void FlowControl::update(const Ledger& ledger, const Surroundings& around, Micro
   move_floor(ledger, around.tempo, now);
   Credit next = credit_;
   const bool adjusts = now - adjusted_at_ >= standing_time;
-  const std::size_t sources = ledger.leases().movers().size();
+  const std::size_t sources = ledger.leases().active().size();
   if (adjusts && std::exchange(counted_sources_, sources) != sources) count_crowds(ledger);
   if (adjusts) adjust(around, ledger.frontiers().foremost(), now);
   next.is_loaded = is_loaded();

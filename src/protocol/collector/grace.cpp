@@ -11,28 +11,29 @@ bool has_left(const Lease* last_holder) {
 }
 
 // The silence of a source that has left, or has heard of its lease's end, shows no outage.
-bool is_awaited_under_lease(const Ledger& ledger, SensorId sensor) {
-  const Lease* const lease = ledger.leases().last_holder_of(sensor);
-  return ledger.expected(sensor) && lease != nullptr && !lease->is_end_known && !has_left(lease);
+bool is_awaited_under_lease(const Ledger& ledger, const Cohort& cohort) {
+  // An active lease has not ended, so it need not be looked at.
+  if (cohort.place.is_leased()) return true;
+  const Lease* const lease = ledger.last_holder_of(cohort);
+  return cohort.place.expected && lease != nullptr && !lease->is_end_known && !has_left(lease);
 }
 
 // The leased, and those that left after going further than the rest.
-bool has_been_reporting(const Ledger& ledger, SensorId sensor) {
-  const bool is_retired = ledger.campus()->sensors[sensor].retired();
-  return is_awaited_under_lease(ledger, sensor) || (ledger.frontier(sensor) > ledger.final_below() &&
-                                                    !is_retired && ledger.leases().was_ever_leased(sensor));
+bool has_been_reporting(const Ledger& ledger, const Cohort& cohort) {
+  return is_awaited_under_lease(ledger, cohort) ||
+         (ledger.frontier(cohort) > ledger.final_below() && !cohort.is_retired && cohort.was_ever_leased());
 }
 
 // Whether most of those are awaited, apart from the number `attended` in each segment.
 bool most_are_awaited(std::vector<std::size_t> attended, const Ledger& ledger) {
   std::size_t reporting = 0;
   std::size_t awaited = 0;
-  ledger.for_each_cohort([&](SensorRange cohort) {
-    if (!has_been_reporting(ledger, cohort.first)) return;
-    const std::size_t count = cohort.end - cohort.first;
+  ledger.for_each_cohort([&](const Cohort& cohort) {
+    if (!has_been_reporting(ledger, cohort)) return;
+    const std::size_t count = cohort.size();
     reporting += count;
-    if (!is_awaited_under_lease(ledger, cohort.first)) return;
-    std::size_t& left = attended[ledger.campus()->sensors[cohort.first].segment];
+    if (!is_awaited_under_lease(ledger, cohort)) return;
+    std::size_t& left = attended[cohort.segment];
     awaited += count - std::min(count, left);
     left -= std::min(count, left);
   });
@@ -42,8 +43,8 @@ bool most_are_awaited(std::vector<std::size_t> attended, const Ledger& ledger) {
 // The time of the last goodbye.
 Micros end_of_uploads(const Ledger& ledger) {
   Micros end = 0;
-  ledger.for_each_cohort([&](SensorRange cohort) {
-    const Lease* const last = ledger.leases().last_holder_of(cohort.first);
+  ledger.for_each_cohort([&](const Cohort& cohort) {
+    const Lease* const last = ledger.last_holder_of(cohort);
     if (has_left(last)) end = std::max(end, last->changed_unix);
   });
   return end;
@@ -72,7 +73,6 @@ Round Grace::Milestones::reached_at(Micros time) const {
 
 // A lease that resumes where it stood earns a new grace, or it would lapse again at once.
 Grace::Motion& Grace::observe(const Ledger& ledger, const Lease& lease, Micros now) {
-  motions_.resize(ledger.campus()->sensors.size());
   Motion& motion = motions_[lease.first_starter];
   const Round rounds = ledger.frontiers().rounds_of(lease.first_starter).size();
   if (motion.rounds != rounds || motion.incarnation != lease.incarnation)
@@ -81,10 +81,10 @@ Grace::Motion& Grace::observe(const Ledger& ledger, const Lease& lease, Micros n
 }
 
 void Grace::on_attach(const Ledger& ledger, const Attach& attach, Micros now) {
-  const auto lease = ledger.leases().active().find(attach.token);
-  if (lease == ledger.leases().active().end()) return;
-  Motion& motion = observe(ledger, lease->second, now);
-  if (attach.offered.end > ledger.frontier(lease->second.first_starter)) motion.moved_at = now;
+  const Lease* const lease = ledger.leases().find(attach.token);
+  if (lease == nullptr || !lease->has_track()) return;
+  Motion& motion = observe(ledger, *lease, now);
+  if (attach.offered.end > ledger.frontier(lease->first_starter)) motion.moved_at = now;
 }
 
 void Grace::restart(Micros now) {
@@ -95,11 +95,11 @@ void Grace::restart(Micros now) {
 
 Round Grace::reached_by_most(const Ledger& ledger) {
   std::vector<WeightedRound> frontiers;
-  ledger.for_each_cohort([&](SensorRange cohort) {
-    if (!has_been_reporting(ledger, cohort.first)) return;
-    const Round frontier = ledger.frontier(cohort.first);
+  ledger.for_each_cohort([&](const Cohort& cohort) {
+    if (!has_been_reporting(ledger, cohort)) return;
+    const Round frontier = ledger.frontier(cohort);
     if (frontiers.empty() || frontiers.back().round != frontier) frontiers.push_back({frontier});
-    frontiers.back().sensors += cohort.end - cohort.first;
+    frontiers.back().sensors += cohort.size();
   });
   return weighted_median(frontiers);
 }
@@ -158,20 +158,20 @@ Grace::Overdue Grace::overdue(const Ledger& ledger, const Tempo& tempo, const Ro
                                      ? std::min(unix_time, end_of_uploads(ledger) + grace) - 2 * grace
                                      : never;
   Overdue overdue{.excused = {.below = dues_after_goodbye.first}};
-  ledger.for_each_cohort([&](SensorRange cohort) {
-    const SensorId first = cohort.first;
-    if (!ledger.expected(first)) return;
-    const Round frontier = ledger.frontier(first);
-    const bool has_path = now - cut_off_at_[campus.sensors[first].segment] >= grace;
-    const Lease* const last = ledger.leases().last_holder_of(first);
-    const auto [due_with_path, due_without] = has_left(last) ? dues_after_goodbye : dues;
-    if (has_left(last) && frontier < replayed) return overdue.expired.append(cohort);
+  ledger.for_each_cohort([&](const Cohort& cohort) {
+    if (!cohort.place.expected) return;
+    const Round frontier = ledger.frontier(cohort);
+    const bool has_path = now - cut_off_at_[cohort.segment] >= grace;
+    const Lease* const last = ledger.last_holder_of(cohort);
+    const bool is_gone = !cohort.place.is_leased() && has_left(last);
+    const auto [due_with_path, due_without] = is_gone ? dues_after_goodbye : dues;
+    if (is_gone && frontier < replayed) return overdue.expired.append(cohort.sensors);
     if (frontier >= (has_path ? due_with_path : due_without)) return;
     // If it were no longer awaited, whoever uploads first next time would close all of its rounds.
-    if (has_left(last) && last->changed_unix >= took_part_since)
-      return overdue.excused.sensors.append(cohort);
-    const Lease* const lease = ledger.leases().active_holder_of(first);
-    if (lease == nullptr || std::ranges::binary_search(idle, lease->token)) overdue.expired.append(cohort);
+    if (is_gone && last->changed_unix >= took_part_since)
+      return overdue.excused.sensors.append(cohort.sensors);
+    if (!cohort.place.is_leased() || std::ranges::binary_search(idle, last->token))
+      overdue.expired.append(cohort.sensors);
   });
   return overdue;
 }

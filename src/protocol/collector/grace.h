@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 #include <vector>
 
 #include "model/moments/weighted_median.h"
@@ -64,7 +65,7 @@ class Grace {
   bool is_paused_ = false;
   Round spoken_below_seen_ = 0;
   std::vector<Micros> cut_off_at_;  // By segment: when it last had no path.
-  std::vector<Motion> motions_;
+  std::unordered_map<SensorId, Motion> motions_;
   Milestones of_most_;
   // For the sensors that have said goodbye. They would otherwise be the majority that sets their own grace.
   Milestones of_present_;

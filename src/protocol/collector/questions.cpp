@@ -199,11 +199,10 @@ std::set<std::uint64_t> Questions::ended_by(const Command& command) const {
   if (const auto* expire = std::get_if<Expire>(&command); expire != nullptr && !expire->only_unheard)
     return leases.holders_of(expire->sensors);
   if (!std::holds_alternative<SetCampus>(command)) return {};
-  const std::vector<Sensor>& sensors = std::get<SetCampus>(command).campus->sensors;
   SensorSet retired;
-  for (SensorId id = 0; id < sensors.size(); ++id) {
-    if (sensors[id].retired() && leases.binder_of(id) == nullptr) retired.append(id);
-  }
+  std::get<SetCampus>(command).with_preparation().prepared->retired.for_each([&](SensorId id) {
+    if (leases.binder_of(id) == nullptr) retired.append(id);
+  });
   return leases.holders_of(retired);
 }
 

@@ -10,10 +10,13 @@ void SlowSources::observe(const Ledger& ledger, Round front, Micros now) {
   front_ = front;
   const auto before = std::exchange(counts_, {});
   std::set<SegmentId> slow;
+  counts_.reserve(before.size());
+  auto earlier = before.begin();
   for (const auto& [token, lease] : ledger.leases().active()) {
-    const Round count = counts_[token] = ledger.frontiers().rounds_of(lease.first_starter).size();
-    const auto earlier = before.find(token);
-    if (earlier == before.end() || count <= earlier->second) continue;
+    const Round count = ledger.frontiers().round_count(ledger.frontiers().place_of(lease.first_starter));
+    counts_.emplace_back(token, count);
+    while (earlier != before.end() && earlier->first < token) ++earlier;
+    if (earlier == before.end() || earlier->first != token || count <= earlier->second) continue;
     if (4 * (count - earlier->second) < 3 * usual_gain && count + usual_gain < front)
       slow.insert(lease.segment);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <set>
-#include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "protocol/ledger/ledger.h"
@@ -17,7 +17,8 @@ class SlowSources {
   const std::vector<SegmentId>& segments() const { return segments_; }
 
  private:
-  std::unordered_map<std::uint64_t, Round> counts_;  // By token: how many rounds the log held.
+  // Each lease's token, in order, with how many of its rounds the log held.
+  std::vector<std::pair<std::uint64_t, Round>> counts_;
   Round front_ = 0;
   Micros next_sample_ = 0;
   std::set<SegmentId> suspects_;  // Slow in the last sample.

@@ -1,42 +1,77 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "protocol/ledger/completeness.h"
-#include "protocol/ledger/frontiers.h"
+#include "protocol/ledger/lease_table.h"
 
 namespace grove {
 
-// Cuts the sensors into cohorts: runs of ids that the ledger treats alike, so that the first can stand for
-// all. They are cut anew only in the pages whose leases have changed.
+// A run of sensors that the ledger treats alike, so that the first can stand for all.
+struct Cohort {
+  SensorRange sensors;
+  Frontiers::Place place;
+  LeaseTable::Slot holder = LeaseTable::nobody;  // The last one.
+  SegmentId segment = 0;
+  bool is_retired = false;
+
+  SensorId size() const { return sensors.end - sensors.first; }
+  bool was_ever_leased() const { return holder != LeaseTable::nobody; }
+};
+
+// Cuts the sensors into cohorts, and keeps what the ledger has worked out for each. It cuts anew only the
+// pages whose leases have changed, and asks again only about the cohorts whose lease or rounds have changed.
 class Cohorts {
  public:
-  struct Cohort {
-    SensorRange sensors;
-    Completeness::SourceId source = 0;
+  // Both may depend only on the cohort, its last holder and the rounds of its track.
+  struct Standing {
+    Round closed_below = 0;     // The cohort can add nothing before this round.
+    Round published_below = 0;  // No row from here on has been complete on its account.
   };
   struct Rules {
-    std::function<bool(SensorId, SensorId)> are_alike;
-    std::function<Completeness::Stake(SensorId)> stake_of;
+    const Frontiers& frontiers;
+    const LeaseTable& leases;
+    const Campus& campus;
+    std::span<const SensorId> ends_of_alike_sensors;
+    std::function<Standing(const Cohort&)> standing_of;
+    std::function<Round(SensorId)> first_round_of;  // The sensor adds nothing to its series before it.
   };
-
-  void update(const Frontiers& frontiers, const Rules& rules);
 
   // Calls visit(const Cohort&), in order of id.
   template <class Visit>
-  void for_each(Visit visit) const {
-    for (const Page& page : pages_) std::ranges::for_each(page.cohorts, std::ref(visit));
+  void for_each(const Rules& rules, Visit visit) {
+    cut_changed_pages(rules);
+    for (const Page& page : pages_) {
+      for (const Entry& entry : page.entries) visit(entry.cohort);
+    }
   }
-  // Each cohort is one of its sources.
-  Completeness& completeness() { return completeness_; }
+  // The highest of any cohort.
+  Round published_below(const Rules& rules);
+  // By series: no cohort can add anything before this round. It is no_round for a series without sensors.
+  const std::vector<Round>& closed_by_series(const Rules& rules);
 
  private:
+  static constexpr Completeness::SourceId no_source = ~Completeness::SourceId{0};
+
+  struct Entry {
+    Cohort cohort;
+    // The version of its holder and the number of its track's rounds, when its standing was worked out.
+    std::uint64_t holder_version = ~std::uint64_t{0};
+    Round track_rounds = 0;
+    Standing standing;
+    // It becomes a source only when completeness is asked for, which a leader's second ledger never does.
+    Completeness::SourceId source = no_source;
+  };
   struct Page {
     std::uint64_t version = 0;
-    std::vector<Cohort> cohorts;
+    std::vector<Entry> entries;
   };
 
-  std::vector<Cohort> cut(SensorRange sensors, const Rules& rules);
+  void cut_changed_pages(const Rules& rules);
+  static std::vector<Entry> cut(SensorRange sensors, const Rules& rules);
+  void update_standing(Entry& entry, const Rules& rules);
+  void make_source(Entry& entry, const Rules& rules);
 
   std::vector<Page> pages_;
   Completeness completeness_;

@@ -35,8 +35,8 @@ std::vector<OldLease> Leases::old_leases_of(const SensorSet& sensors, const Camp
     SensorId last_id = 0;
     namesakes.for_all(sensor, [&](SensorId id) {
       const SegmentId segment = campus.sensors[id].segment;
-      const auto end = ended_.upper_bound(record_token(segment, id));
-      for (auto next = ended_.lower_bound(record_token(segment, 0)); next != end; ++next) {
+      const auto end = ended().upper_bound(record_token(segment, id));
+      for (auto next = ended().lower_bound(record_token(segment, 0)); next != end; ++next) {
         if (id >= last_id && is_record(next->second) && next->second.sensors.contains(id))
           std::tie(last, last_id) = std::pair(&next->second, id);
       }
@@ -45,7 +45,7 @@ std::vector<OldLease> Leases::old_leases_of(const SensorSet& sensors, const Camp
   });
   std::vector<OldLease> found;
   found.reserve(by_record.size());
-  for (auto& [token, own] : by_record) found.push_back(from_record(ended_.at(token), std::move(own)));
+  for (auto& [token, own] : by_record) found.push_back(from_record(ended().at(token), std::move(own)));
   return found;
 }
 
@@ -65,11 +65,11 @@ const Lease& Leases::seat_converted(SeatedLease terms, JournalId journal, const 
     seat.rounds = {std::max(seat.rounds.first, first), std::max(seat.rounds.end, first)};
     terms.seats.append(id, seat);
   });
-  end(*find(terms.token), LeaseState::released, context);
-  ended_.erase(terms.token);
+  end(*table_.edit(terms.token), LeaseState::released, context);
+  table_.erase(terms.token);
   context.frontiers.pass_on_holes(former.sensors, false);
 
-  Lease& lease = *find(seat(terms, journal, former.segment, context).token);
+  Lease& lease = *table_.edit(seat(terms, journal, former.segment, context).token);
   lease.seating->rows.add_all(rows);
   lease.supplements = former.supplements;
   lease.seal = {std::max(lease.seal.below, former.seal.below), former.seal.trails, former.seal.lateness};
@@ -85,10 +85,11 @@ bool Leases::has_ended_unseated(const SeatedLease& terms, SegmentId segment,
 }
 
 const Lease& Leases::seat_ended(const SeatedLease& terms, JournalId journal, const Context& context) {
-  const Lease former = std::move(ended_.extract(terms.token).mapped());
+  const Lease former = *find(terms.token);
+  table_.erase(terms.token);
   RoundSet rows({0, former.end_frontier});
   for (const RoundRange hole : former.late) rows.remove(hole);
-  Lease& lease = *find(seat(terms, journal, former.segment, context).token);
+  Lease& lease = *table_.edit(seat(terms, journal, former.segment, context).token);
   lease.seating->rows.add_all(rows);
   lease.supplements = former.supplements;
   lease.seal = {std::max(lease.seal.below, former.seal.below), true};

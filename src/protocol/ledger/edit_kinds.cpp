@@ -5,7 +5,6 @@
 
 #include "model/campus/lookup.h"
 #include "model/campus/restored_ids.h"
-#include "protocol/ledger/namesakes.h"
 
 namespace grove {
 
@@ -16,17 +15,23 @@ bool changes_ids(const Campus& campus) {
 }
 
 bool changes_tags(const Campus& present, const Campus& next) {
-  const Namesakes namesakes(next);
+  return changes_tags(present, next, Namesakes(next));
+}
+
+bool changes_tags(const Campus& present, const Campus& next, const Namesakes& namesakes_in_next) {
   std::optional<std::array<std::uint32_t, 4>> compared;
   bool changes = false;
   present.sensors.for_each([&](SensorId id, const Sensor& before) {
-    namesakes.for_all(id, [&](SensorId next_id) {
+    namesakes_in_next.for_all(id, [&](SensorId next_id) {
       const Sensor& after = next.sensors[next_id];
       if (changes || before.retired() || after.retired()) return;
       // Neighbours mostly have the same tags.
       const std::array sources{before.segment, before.own_tags, after.segment, after.own_tags};
-      changes = std::exchange(compared, sources) != sources &&
-                sensor_tags(present, id) != sensor_tags(next, next_id);
+      if (std::exchange(compared, sources) == sources) return;
+      const bool has_same_sources =
+          present.tag_sets[before.own_tags] == next.tag_sets[after.own_tags] &&
+          present.segments[before.segment].tags == next.segments[after.segment].tags;
+      changes = !has_same_sources && sensor_tags(present, id) != sensor_tags(next, next_id);
     });
   });
   return changes;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "model/campus/campus.h"
+#include "protocol/ledger/namesakes.h"
 
 namespace grove {
 
@@ -8,6 +9,7 @@ namespace grove {
 bool changes_ids(const Campus& campus);
 // Whether a sensor that stays in service gets other tags, under whichever id.
 bool changes_tags(const Campus& present, const Campus& next);
+bool changes_tags(const Campus& present, const Campus& next, const Namesakes& namesakes_in_next);
 // Whether rounds must wait for the edits that lead to `later`. An edit of ids gets its date again only while
 // no later round is complete, and puts off each one after it.
 bool has_changed_hands(const Campus& restored, const Campus& later);

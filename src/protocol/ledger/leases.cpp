@@ -69,8 +69,7 @@ Round latest_start_of_holders(const SensorSet& sensors, const Leases& leases, co
   sensors.for_each([&](SensorId id) {
     const Lease* const holder = leases.last_holder_of(id);
     // A new id may have taken over the frontier of a former one.
-    if (holder == nullptr ? leases.was_ever_leased(id) || namesakes.has_any(id)
-                          : holder->seating || !holder->sensors.contains(id))
+    if (holder == nullptr ? leases.was_ever_leased(id) || namesakes.has_any(id) : holder->seating.has_value())
       latest = no_round;
     if (holder == nullptr || !seen.insert(holder).second) return;
     for (const LeaseRun& run : holder->runs) latest = std::max(latest, run.start);
@@ -102,6 +101,17 @@ Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& front
     grant.frontier = frontiers.final_below();
   }
   return grant;
+}
+
+void require_possible(const Lease& lease, const Frontiers& frontiers) {
+  require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter) &&
+                     (!lease.seating || lease.seating->seats.sensors() == lease.sensors),
+                 "a checkpoint has a lease outside its campus");
+  require_format(lease.binds() || lease.seating ||
+                     (!lease.seal.trails && !(lease.binding && lease.state == LeaseState::lapsed)),
+                 "a checkpoint has a binding lease in an impossible state");
+  require_format(!lease.has_track() || frontiers.is_lease(lease.sensors, lease.incarnation),
+                 "a checkpoint's leases do not match its sensors");
 }
 
 }  // namespace
@@ -136,7 +146,7 @@ void bring_back_if_astray(SensorId sensor, const Leases::Context& context) {
 Grant Leases::attach(const AttachSource& request, bool is_seated, const Context& context) {
   const Attach& attach = request.attach;
   Frontiers& frontiers = context.frontiers;
-  Lease* lease = find(attach.token);
+  Lease* lease = table_.edit(attach.token);
   if (lease == nullptr && attach.goodbye) {
     if (request.binding && may_claim(context.campus, request)) bar(request, LeaseState::released, context);
     return {LeaseState::released};
@@ -201,8 +211,8 @@ bool Leases::is_bound_by_sender(SensorId sensor, const Namesakes& namesakes) con
 
 bool Leases::knows_binding_lease() const {
   const auto is_binding = [](const auto& each) { return each.second.binding; };
-  return !off_track_.empty() || std::ranges::any_of(active_, is_binding) ||
-         std::ranges::any_of(ended_, is_binding);
+  return !off_track().empty() || std::ranges::any_of(active(), is_binding) ||
+         std::ranges::any_of(ended(), is_binding);
 }
 
 bool Leases::any_bound(const SensorSet& sensors, const Namesakes& namesakes) const {
@@ -236,16 +246,16 @@ Round Leases::spoken_end(SensorId sensor, const Frontiers& frontiers) const {
 // ends.
 void Leases::bar(const AttachSource& request, LeaseState reason, const Context& context) {
   const Attach& attach = request.attach;
-  ended_[attach.token] = {.token = attach.token,
-                          .segment = request.segment,
-                          .sensors = attach.sensors,
-                          .first_starter = attach.sensors.ranges().front().first,
-                          .state = reason,
-                          .changed_unix = context.unix_time};
+  table_.add({.token = attach.token,
+              .segment = request.segment,
+              .sensors = attach.sensors,
+              .first_starter = attach.sensors.ranges().front().first,
+              .state = reason,
+              .changed_unix = context.unix_time});
 }
 
 bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
-  Lease* const lease = find(supplement.token);
+  Lease* const lease = table_.edit(supplement.token);
   if (lease == nullptr || !lease->binds() || lease->segment != supplement.segment) return false;
   if (supplement.first != lease->supplements ||
       supplement.end < supplement.first + supplement.reading_count() + supplement.repeats.size())
@@ -279,21 +289,26 @@ bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
 }
 
 void Leases::set_seal(Lease& lease, Seal seal) {
-  if (lease.seal.trails && lease.has_track()) trailing_seals_.erase(trailing_seals_.find(lease.seal.below));
-  if (seal.trails && lease.has_track()) trailing_seals_.insert(seal.below);
+  if (lease.has_track()) {
+    count_seal(seal);
+    uncount_seal(lease.seal);
+  }
   lease.seal = seal;
 }
 
-const Lease* Leases::find(std::uint64_t token) const {
-  for (const ByToken* leases : {&active_, &off_track_, &ended_}) {
-    if (const auto found = leases->find(token); found != leases->end()) return &found->second;
-  }
-  return nullptr;
+void Leases::count_seal(Seal seal) {
+  if (seal.trails) ++trailing_seals_[seal.below];
+}
+
+void Leases::uncount_seal(Seal seal) {
+  if (!seal.trails) return;
+  const auto counted = trailing_seals_.find(seal.below);
+  if (--counted->second == 0) trailing_seals_.erase(counted);
 }
 
 const Lease* Leases::active_holder_of(SensorId sensor) const {
-  const auto found = was_ever_leased(sensor) ? active_.find(holder_[sensor]) : active_.end();
-  return found != active_.end() && found->second.sensors.contains(sensor) ? &found->second : nullptr;
+  const Lease* const lease = last_holder_of(sensor);
+  return lease != nullptr && lease->has_track() ? lease : nullptr;
 }
 
 const Lease* Leases::binder_of(SensorId sensor) const {
@@ -303,9 +318,8 @@ const Lease* Leases::binder_of(SensorId sensor) const {
 
 std::set<std::uint64_t> Leases::holders_of(const SensorSet& sensors) const {
   std::set<std::uint64_t> tokens;
-  sensors.for_each([&](SensorId id) {
-    if (!was_ever_leased(id) || tokens.contains(holder_[id])) return;
-    if (const Lease* lease = active_holder_of(id)) tokens.insert(lease->token);
+  for_each_holding(sensors, [&](SensorRange, const Lease* lease) {
+    if (lease != nullptr && lease->has_track()) tokens.insert(lease->token);
   });
   return tokens;
 }
@@ -325,9 +339,12 @@ std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const 
 
 Lease& Leases::claim(const AttachSource& request, const Context& context) {
   const Attach& attach = request.attach;
-  Lease lease{attach.token, 0, request.segment, attach.sensors};
-  lease.stints = Stints(request.dating.run);
-  holder_.resize(context.campus.sensors.size());
+  // A new lease is one that lapsed before round 0.
+  Lease& lease = table_.add({.token = attach.token,
+                             .segment = request.segment,
+                             .sensors = attach.sensors,
+                             .state = LeaseState::lapsed,
+                             .stints = Stints(request.dating.run)});
   const Round begun_by = latest_start_of_holders(attach.sensors, *this, context.namesakes);
   const Round left_by = latest_goodbye_of_holders(attach.sensors, *this, context.namesakes);
   bool any_strayed = false;
@@ -335,7 +352,7 @@ Lease& Leases::claim(const AttachSource& request, const Context& context) {
     start_after_namesakes(id, context);
     end_holder_of(id, LeaseState::fenced, context);
     any_strayed |= is_astray(id, context);
-    holder_[id] = attach.token;
+    table_.set_holder(id, lease);
   });
   // A binding source takes no rounds as reported, and a lease at the present must not stand far ahead too.
   lease.reported = context.frontiers.pass_on_holes(attach.sensors, !request.binding && !any_strayed);
@@ -346,10 +363,8 @@ Lease& Leases::claim(const AttachSource& request, const Context& context) {
     bring_back_if_astray(id, context);
     lease.append(id, first_run_of(id, *this, context), first_start);
   });
-  // A new lease is one that lapsed before round 0.
-  Lease& stored = ended_[attach.token] = std::move(lease);
-  resume(stored, context);
-  return stored;
+  resume(lease, context);
+  return lease;
 }
 
 void Leases::begin_stint(Lease& lease, RunId run, Frontiers& frontiers) {
@@ -368,15 +383,12 @@ void Leases::resume(Lease& lease, const Context& context) {
   context.frontiers.pass_on_holes(lease.sensors, false);
   context.frontiers.open(lease.sensors, lease.incarnation, lease.reported);
   lease.state = LeaseState::active;
-  active_.insert(ended_.extract(lease.token));
-  movers_.clear();
+  table_.file_anew(lease);
 }
 
 void Leases::end_holder_of(SensorId sensor, LeaseState reason, const Context& context) {
-  if (!was_ever_leased(sensor)) return;
-  // A token that was forgotten may since have been used for other sensors.
-  Lease* lease = find(holder_[sensor]);
-  if (lease != nullptr && !lease->seating && lease->sensors.contains(sensor)) end(*lease, reason, context);
+  const Lease* const lease = last_holder_of(sensor);
+  if (lease != nullptr && !lease->seating) end(*table_.edit(lease->token), reason, context);
 }
 
 void Leases::end(Lease& lease, LeaseState reason, const Context& context, bool may_return) {
@@ -388,8 +400,6 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context, bool m
     lease.end_frontier = rounds.end();
     rounds.for_each_gap_in({0, rounds.end()}, [&](RoundRange hole) { lease.late.push_back(hole); });
     context.frontiers.close(lease.sensors);
-    ended_.insert(active_.extract(lease.token));
-    movers_.clear();
   }
   // Only a goodbye or a retirement speaks for all its sensors. Otherwise each keeps its own grace.
   if (reason == LeaseState::released || lease.binding) {
@@ -399,11 +409,11 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context, bool m
   }
   lease.state = reason;
   lease.changed_unix = context.unix_time;
+  table_.file_anew(lease);
 }
 
 void Leases::forget_old(const Context& context) {
-  std::erase_if(ended_, [&](const auto& item) {
-    const Lease& lease = item.second;
+  const auto is_needless = [&](const Lease& lease) {
     // After a restore, the open rounds before its seats would be taken for a sender's.
     if (lease.seating && lease.closed_below(context.frontiers) > context.frontiers.final_below())
       return false;
@@ -412,44 +422,27 @@ void Leases::forget_old(const Context& context) {
     const Micros retention = context.campus.retention;
     return age > min_lease_memory && (lease.state == LeaseState::released ||
                                       lease.state == LeaseState::held || (retention > 0 && age > retention));
-  });
-}
-
-const std::vector<Leases::Mover>& Leases::movers() const {
-  if (!movers_.empty()) return movers_;
-  for (const auto& [token, lease] : active_) movers_.push_back({lease.first_starter, lease.sensors.size()});
-  std::ranges::sort(movers_, {}, &Mover::first_starter);
-  return movers_;
+  };
+  for (auto next = ended().begin(); next != ended().end();) {
+    const Lease& lease = next++->second;
+    if (!is_needless(lease)) continue;
+    context.frontiers.touch(lease.sensors);
+    table_.erase(lease.token);
+  }
 }
 
 void Leases::save(ByteWriter& out) const {
-  out.number(active_.size() + off_track_.size() + ended_.size());
-  for (const ByToken* leases : {&active_, &off_track_, &ended_}) {
-    for (const auto& [token, lease] : *leases) encode(out, lease);
-  }
-  encode_all(out, holder_, last_incarnation_);
+  table_.save(out);
+  encode(out, last_incarnation_);
 }
 
 void Leases::load(ByteReader& in, const Frontiers& frontiers) {
-  for (std::size_t left = in.count(); left > 0; --left) {
-    auto lease = decoded<Lease>(in);
-    if (lease.seal.trails && lease.has_track()) trailing_seals_.insert(lease.seal.below);
-    require_format(lease.sensors.end_id() <= frontiers.size() &&
-                       lease.sensors.contains(lease.first_starter) &&
-                       (!lease.seating || lease.seating->seats.sensors() == lease.sensors),
-                   "a checkpoint has a lease outside its campus");
-    require_format(lease.binds() || lease.seating ||
-                       (!lease.seal.trails && !(lease.binding && lease.state == LeaseState::lapsed)),
-                   "a checkpoint has a binding lease in an impossible state");
-    require_format(!lease.has_track() || frontiers.is_lease(lease.sensors, lease.incarnation),
-                   "a checkpoint's leases do not match its sensors");
-    ByToken& leases = lease.has_track() ? active_ : lease.binds() ? off_track_ : ended_;
-    const std::uint64_t token = lease.token;
-    require_format(find(token) == nullptr, "a checkpoint has a lease twice");
-    leases.emplace(token, std::move(lease));
-  }
-  decode(in, holder_);
+  table_.load(in, static_cast<SensorId>(frontiers.size()));
   decode(in, last_incarnation_);
+  for (const ByToken* const some : {&active(), &off_track(), &ended()}) {
+    for (const auto& [token, lease] : *some) require_possible(lease, frontiers);
+  }
+  for (const auto& [token, lease] : active()) count_seal(lease.seal);
   for (SensorId sensor = 0; sensor < frontiers.size(); ++sensor) {
     require_format(frontiers.leased(sensor) == (active_holder_of(sensor) != nullptr),
                    "a checkpoint's leases do not match its sensors");

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/ledger/lease.h"
+#include "protocol/ledger/lease_table.h"
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/namesakes.h"
 #include "protocol/ledger/strays.h"
@@ -17,7 +17,7 @@ namespace grove {
 // gateways get.
 class Leases {
  public:
-  using ByToken = std::map<std::uint64_t, Lease>;
+  using ByToken = LeaseTable::ByToken;
 
   // What a change of leases reads and moves.
   struct Context {
@@ -59,7 +59,7 @@ class Leases {
   Seat make_way(SensorId sensor, const Context& context);
   const Lease& seat(const SeatedLease& terms, JournalId journal, SegmentId segment, const Context& context);
   void set_ends(const SeatedLease& terms);
-  void set_seats(std::uint64_t token, Seats seats) { find(token)->seating->seats = std::move(seats); }
+  void set_seats(std::uint64_t token, Seats seats) { table_.edit(token)->seating->seats = std::move(seats); }
   // A retired one goes on from where it stood.
   const Lease& reopen(const SeatedLease& terms);
   // It gets the track of its sensors if it has rows left, so no earlier lease of theirs may have any.
@@ -85,18 +85,27 @@ class Leases {
   std::vector<OldLease> old_leases_of(const SensorSet& sensors, const Campus& campus,
                                       const Namesakes& namesakes) const;
 
-  // Those that have a track.
-  const ByToken& active() const { return active_; }
-  // Gateways' leases that wait for their track, or have sent all their rows.
-  const ByToken& off_track() const { return off_track_; }
-  const ByToken& ended() const { return ended_; }
-  const Lease* find(std::uint64_t token) const;
+  const LeaseTable& table() const { return table_; }
+  // As in the LeaseTable.
+  const ByToken& active() const { return table_.active(); }
+  const ByToken& off_track() const { return table_.off_track(); }
+  const ByToken& ended() const { return table_.ended(); }
+  const Lease* find(std::uint64_t token) const { return table_.find(token); }
   // The lease that has this sensor's track, or null. The second gives it only if it is binding.
   const Lease* active_holder_of(SensorId sensor) const;
   const Lease* binder_of(SensorId sensor) const;
   // The same, or the one that had it last, unless it is forgotten.
-  const Lease* last_holder_of(SensorId sensor) const {
-    return was_ever_leased(sensor) ? find(holder_[sensor]) : nullptr;
+  const Lease* last_holder_of(SensorId sensor) const { return table_.at(table_.holder_of(sensor)); }
+  // Calls visit(SensorRange, const Lease*) for runs of these sensors that have the same last holder.
+  template <class Visit>
+  void for_each_holding(const SensorSet& sensors, Visit visit) const {
+    for (auto [first, end] : sensors.ranges()) {
+      while (first < end) {
+        const SensorRange run{first, table_.end_of_holding(first, end)};
+        visit(run, last_holder_of(first));
+        first = run.end;
+      }
+    }
   }
   // Whether a binding source that is no gateway has the sensor, under any of its ids.
   bool is_bound_by_sender(SensorId sensor, const Namesakes& namesakes) const;
@@ -107,15 +116,10 @@ class Leases {
   std::set<std::uint64_t> disturbed_by(const AttachSource& request, const Campus& campus,
                                        const Namesakes& namesakes) const;
   // The first round that a supplement of a lease with a track may still reach, or no_round.
-  Round lowest_trailing_seal() const { return trailing_seals_.empty() ? no_round : *trailing_seals_.begin(); }
-
-  // The active leases again, in a form that is quick to walk hundreds of times a second.
-  struct Mover {
-    SensorId first_starter = 0;
-    std::uint32_t sensor_count = 0;
-  };
-  const std::vector<Mover>& movers() const;
-  bool was_ever_leased(SensorId sensor) const { return sensor < holder_.size() && holder_[sensor] != 0; }
+  Round lowest_trailing_seal() const {
+    return trailing_seals_.empty() ? no_round : trailing_seals_.begin()->first;
+  }
+  bool was_ever_leased(SensorId sensor) const { return table_.holder_of(sensor) != LeaseTable::nobody; }
   // The end of the last round that its leases have reported or skipped.
   Round spoken_end(SensorId sensor, const Frontiers& frontiers) const;
 
@@ -123,8 +127,10 @@ class Leases {
   void load(ByteReader& in, const Frontiers& frontiers);
 
  private:
-  Lease* find(std::uint64_t token) { return const_cast<Lease*>(std::as_const(*this).find(token)); }
   void set_seal(Lease& lease, Seal seal);
+  // Call these for a lease that has a track: after its seal is set, and before it changes.
+  void count_seal(Seal seal);
+  void uncount_seal(Seal seal);
   bool any_bound(const SensorSet& sensors, const Namesakes& namesakes) const;
   void start_after_namesakes(SensorId sensor, const Context& context);
   void bar(const AttachSource& request, LeaseState reason, const Context& context);
@@ -137,14 +143,9 @@ class Leases {
   void take_track(Lease& lease, const Context& context);
   void leave_track(Lease& lease, Frontiers& frontiers);
 
-  // Leases move between these by node, so references to them stay valid.
-  ByToken active_;
-  ByToken off_track_;
-  ByToken ended_;
-  std::vector<std::uint64_t> holder_;    // By sensor: the token that last claimed it.
-  std::multiset<Round> trailing_seals_;  // Of the active leases.
+  LeaseTable table_;
+  std::map<Round, std::size_t> trailing_seals_;  // How many active leases have each.
   std::uint64_t last_incarnation_ = 0;
-  mutable std::vector<Mover> movers_;  // Emptied by any change.
 };
 
 // Whether these are sensors of the segment, and mean what their source takes them for.

@@ -29,9 +29,9 @@ bool fits(const SetPlan& command, const Campus& campus) {
          std::ranges::all_of(command.plan.trees, spans);
 }
 
-bool is_of_real_gateway(const Lease* lease, const Journals& journals) {
-  if (lease == nullptr || !lease->seating) return false;
-  const auto entry = journals.all().find(lease->seating->journal);
+bool is_of_real_gateway(const Lease& lease, const Journals& journals) {
+  if (!lease.seating) return false;
+  const auto entry = journals.all().find(lease.seating->journal);
   return entry == journals.all().end() ||
          std::ranges::count(entry->second.hosts, replaying_host, &journal::HostEntry::name) == 0;
 }
@@ -150,12 +150,14 @@ bool Ledger::doubt_leap_of_gateways(const SensorSet& sensors, Round to, const Pr
   if (seats_.accounts().empty() || to <= settled.clock_round + max_credible_lead / clock_.period + 2)
     return false;
   SensorSet seated;
-  const Lease* lease = nullptr;
+  // Neighbouring leases are mostly of one gateway.
+  std::optional<JournalId> journal;
   bool is_real = false;
-  sensors.for_each([&](SensorId id) {
-    if (const Lease* const own = leases_.last_holder_of(id); std::exchange(lease, own) != own)
-      is_real = is_of_real_gateway(own, journals_);
-    if (is_real) seated.append(id);
+  leases_.for_each_holding(sensors, [&](SensorRange run, const Lease* lease) {
+    if (lease == nullptr || !lease->seating) return;
+    if (std::exchange(journal, lease->seating->journal) != lease->seating->journal)
+      is_real = is_of_real_gateway(*lease, journals_);
+    if (is_real) seated.append(run);
   });
   strays_.doubt_leap(seated, to);
   return !seated.empty();
@@ -182,48 +184,38 @@ Round Ledger::closed_below(SensorId sensor) const {
                                                                   : std::max(frontier(sensor), final_below());
 }
 
-bool Ledger::are_alike(SensorId one, SensorId other) const {
-  const auto traits = [&](SensorId id) {
-    return std::tuple(campus()->sensors[id].segment, campus()->sensors[id].retired(),
-                      leases_.was_ever_leased(id), leases_.last_holder_of(id));
-  };
-  return frontiers_.are_alike(one, other) && traits(one) == traits(other);
+Cohorts::Rules Ledger::cohort_rules() const {
+  return {frontiers_,
+          leases_.table(),
+          *campus(),
+          campus_.prepared->ends_of_alike_sensors,
+          [this](const Cohort& cohort) { return standing_of(cohort); },
+          [this](SensorId sensor) { return first_round_of(sensor); }};
 }
 
-Cohorts& Ledger::cohorts() const {
-  const auto stake_of = [this](SensorId id) {
-    return Completeness::Stake{campus()->sensors[id].series, first_round_of(id)};
-  };
-  cohorts_.update(frontiers_, {std::bind_front(&Ledger::are_alike, this), stake_of});
-  return cohorts_;
-}
-
-void Ledger::for_each_cohort(const std::function<void(SensorRange)>& visit) const {
-  cohorts().for_each([&](const Cohorts::Cohort& cohort) { visit(cohort.sensors); });
+Cohorts::Standing Ledger::standing_of(const Cohort& cohort) const {
+  const Lease* const holder = cohort.place.is_leased() ? last_holder_of(cohort) : nullptr;
+  const bool reports = holder != nullptr || !cohort.is_retired;
+  return {holder != nullptr && holder->binding ? closed_below(*holder)
+          : reports                            ? frontier(cohort)
+                                               : no_round,
+          published_below(cohort.sensors.first)};
 }
 
 Round Ledger::first_round_of(SensorId sensor) const {
   // Any earlier seats have their own waits.
   const Round start = frontiers_.start_of(sensor);
   const Round added = service_of(campus()->sensors[sensor], effective_rounds_).first;
+  if (start >= added) return leased(sensor) ? start : added;
   // Until the edit a sender's rows count in the former id's series. A seat's count in its own.
   const Lease* const binder = leased(sensor) ? leases_.binder_of(sensor) : nullptr;
   const bool is_seated = binder != nullptr && binder->seating;
-  if (start < added && !is_seated && leases_.predecessor_of(sensor, *campus(), *namesakes_)) return added;
-  return leased(sensor) ? start : start < added && stand_ins_.stands_in(sensor, start) ? start : added;
+  if (!is_seated && leases_.predecessor_of(sensor, *campus(), *namesakes_)) return added;
+  return leased(sensor) || stand_ins_.stands_in(sensor, start) ? start : added;
 }
 
 std::vector<Round> Ledger::complete_below() const {
-  Completeness& completeness = cohorts().completeness();
-  cohorts_.for_each([&](const Cohorts::Cohort& each) {
-    const SensorId id = each.sensors.first;
-    const Lease* const binder = leases_.binder_of(id);
-    const bool reports = leased(id) || !campus()->sensors[id].retired();
-    completeness.set_seal(each.source, binder != nullptr ? closed_below(*binder)
-                                       : reports         ? frontier(id)
-                                                         : no_round);
-  });
-  std::vector<Round> rounds = completeness.complete_below();
+  std::vector<Round> rounds = cohorts_.closed_by_series(cohort_rules());
   await_former_rounds(rounds);
   const std::vector<Round>& of_seats = seats_.complete_below(*campus());
   const std::vector<bool> awaited = awaited_series();
@@ -238,14 +230,9 @@ std::vector<Round> Ledger::complete_below() const {
 
 Round Ledger::first_editable_round() const {
   const Round latest = std::min(present(), roll_call_.held_present());
-  Round round =
+  const Round round =
       std::max({final_below(), editable_from_, effective_rounds_.empty() ? 0 : effective_rounds_.back()});
-  if (round >= latest) return latest;
-  for_each_cohort([&](SensorRange cohort) {
-    const SensorId id = cohort.first;
-    if (round < latest && frontier(id) > round) round = std::max(round, published_below(id));
-  });
-  return std::min(round, latest);
+  return round >= latest ? latest : std::clamp(cohorts_.published_below(cohort_rules()), round, latest);
 }
 
 Round Ledger::published_below(SensorId sensor) const {
@@ -272,17 +259,14 @@ Round Ledger::shared_present(Micros unix_time) const {
   if (!campus()) return 0;
   const Round timely = timely_below(unix_time);
   if (present() <= timely || final_below() > timely) return present();
+  const auto is_seated = [](const auto& each) { return each.second.seating.has_value(); };
+  if (seats_.knows_gateway() && std::ranges::any_of(leases_.active(), is_seated)) return timely;
   std::size_t on_time = 0;
-  bool has_gateway = false;
-  for_each_cohort([&](SensorRange cohort) {
-    const SensorId id = cohort.first;
-    const Lease* const binder = leases_.binder_of(id);
-    has_gateway |= binder != nullptr && binder->seating;
-    if (frontier(id) <= timely && frontier(id) >= final_below() && leases_.was_ever_leased(id) &&
-        !retired_.contains(id))
-      on_time += cohort.end - id;
+  for_each_cohort([&](const Cohort& cohort) {
+    if (frontier(cohort) <= timely && frontier(cohort) >= final_below() && cohort.was_ever_leased() &&
+        !cohort.is_retired)
+      on_time += cohort.size();
   });
-  if (has_gateway) return timely;
   return on_time == 0 ? present()
                       : std::clamp(frontiers_.reached_by(on_time + 1, retired_), timely, present());
 }
@@ -355,7 +339,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
     Grant grant = seats_.attach(attach, seat_context(unix_time));
     if (const Lease* const lease = leases().find(attach.token);
         lease != nullptr && lease->seating && lease->has_track())
-      replays_.hear(lease->sensors, !is_of_real_gateway(lease, journals_), frontiers_);
+      replays_.hear(lease->sensors, !is_of_real_gateway(*lease, journals_), frontiers_);
     doubt_leap_of_gateways(attach.sensors, grant.frontier, outlook(unix_time - doubted_leap_));
     return dated(std::move(grant), request.segment, unix_time);
   }
@@ -424,7 +408,8 @@ bool Ledger::run(const Excuse& command, Micros /*unix_time*/) {
   return true;
 }
 
-bool Ledger::run(const SetCampus& command, Micros unix_time) {
+bool Ledger::run(const SetCampus& edit, Micros unix_time) {
+  const SetCampus command = edit.with_preparation();
   const Campus& next = *command.campus;
   if (!campus()) {
     // By default whole periods since 1970, so that rounds of a minute or an hour start on the minute or hour.
@@ -471,14 +456,9 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
 
 void Ledger::adopt(const SetCampus& command) {
   campus_ = command;
-  encoded_campus_.reset();
-  namesakes_ = std::make_shared<const Namesakes>(*campus());
-  retired_ = {};
+  namesakes_ = command.prepared->namesakes;
+  retired_ = command.prepared->retired;
   cohorts_ = {};
-  cohorts_.completeness().set_series_count(campus()->series.size());
-  for (SensorId id = 0; id < campus()->sensors.size(); ++id) {
-    if (campus()->sensors[id].retired()) retired_.append(id);
-  }
 }
 
 bool Ledger::run(const SetPlan& command, Micros /*unix_time*/) {
@@ -506,13 +486,7 @@ void Ledger::stop_awaiting_edit(Micros unix_time) {
 void Ledger::save(ByteWriter& out) const {
   encode(out, campus() != nullptr);
   if (!campus()) return;
-  if (!encoded_campus_) {
-    Bytes bytes;
-    ByteWriter campus_out(bytes);
-    encode(campus_out, campus_);
-    encoded_campus_ = std::make_shared<const Bytes>(std::move(bytes));
-  }
-  out.raw(*encoded_campus_);
+  encode(out, campus_);
   encode(out, effective_rounds_);
   encode(out, clock_);
   frontiers_.save(out);
@@ -531,7 +505,7 @@ void Ledger::load(ByteReader& in) {
   adopt(decoded<SetCampus>(in));
   decode(in, effective_rounds_);
   decode(in, clock_);
-  frontiers_.load(in);
+  frontiers_.load(in, campus()->sensors.size());
   leases_.load(in, frontiers_);
   decode_all(in, plan_, present_, readings_end_, strays_, roll_call_, founded_unix_, may_lack_edits_,
              journals_, editable_from_, shown_complete_);

@@ -82,8 +82,14 @@ class Ledger {
   Round closed_below(const Lease& lease) const { return lease.closed_below(frontiers_); }
   // The same for each series.
   std::vector<Round> complete_below() const;
-  // Cuts all sensors into runs that share their segment, leases and rounds, and visits those in order.
-  void for_each_cohort(const std::function<void(SensorRange)>& visit) const;
+  // Cuts all sensors into runs that share their segment, leases and rounds, and calls visit(const Cohort&)
+  // for each, in order.
+  template <class Visit>
+  void for_each_cohort(Visit visit) const {
+    if (campus()) cohorts_.for_each(cohort_rules(), visit);
+  }
+  Round frontier(const Cohort& cohort) const { return frontiers_.frontier(cohort.place); }
+  const Lease* last_holder_of(const Cohort& cohort) const { return leases_.table().at(cohort.holder); }
   const Leases& leases() const { return leases_; }
   const SeatBook& seats() const { return seats_; }
   SeatBook::View seat_view() const {
@@ -140,8 +146,8 @@ class Ledger {
     return {seat_view(), leases_, context(unix_time), stand_ins_, roll_call_, shown_complete_};
   }
   Present::Outlook outlook(Micros unix_time) const;
-  bool are_alike(SensorId one, SensorId other) const;
-  Cohorts& cohorts() const;
+  Cohorts::Rules cohort_rules() const;
+  Cohorts::Standing standing_of(const Cohort& cohort) const;
   // A sensor gets no reading from before its lease, or before it was added.
   Round first_round_of(SensorId sensor) const;
   Round closed_below_all(Micros unix_time) const;
@@ -185,7 +191,7 @@ class Ledger {
   Grant run(const AttachSource& request, Micros unix_time);
   bool run(const Expire& command, Micros unix_time);
   bool run(const Excuse& command, Micros unix_time);
-  bool run(const SetCampus& command, Micros unix_time);
+  bool run(const SetCampus& edit, Micros unix_time);
   static bool run(const ChangeToken&, Micros) { return true; }  // It is for the TokenList.
   bool run(const SetPlan& command, Micros unix_time);
   GatewayAnswer run(const GatewayReport& report, Micros unix_time);
@@ -196,7 +202,7 @@ class Ledger {
   bool run(const DoubtClock& command, Micros unix_time);
   bool run(const AwaitEdit& command, Micros unix_time);
 
-  SetCampus campus_;
+  SetCampus campus_;  // With its preparation.
   std::vector<Round> effective_rounds_;
   RoundClock clock_;
   Micros founded_unix_ = 0;
@@ -225,7 +231,6 @@ class Ledger {
   bool has_advanced_ = false;  // The present, in this entry.
   SensorSet retired_;
   mutable Cohorts cohorts_;
-  mutable std::shared_ptr<const Bytes> encoded_campus_;  // Checkpoints are made on the event loop.
   std::shared_ptr<const Namesakes> namesakes_;
 };
 

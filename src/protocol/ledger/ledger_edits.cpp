@@ -6,19 +6,20 @@ namespace grove {
 namespace {
 
 // Then its new ids need not wait for the next round. Only a binding lease goes on under an old id until then.
-bool changes_no_bound_series(const Campus& present, const Campus& next, const Leases& leases) {
-  const Namesakes namesakes(next);
+bool changes_no_bound_series(const Campus& present, const PreparedCampus& edited, const Leases& leases) {
+  const Campus& next = *edited.campus;
+  if (next.sensors.size() <= present.sensors.size()) return false;
   for (SensorId id = 0; id < present.sensors.size(); ++id) {
     const Lease* const last = leases.last_holder_of(id);
     if (present.sensors[id].retired() || last == nullptr || !last->binding) continue;
     bool changes = false;
-    namesakes.for_all(id, [&](SensorId each) {
+    edited.namesakes->for_all(id, [&](SensorId each) {
       const Sensor& sensor = next.sensors[each];
       changes |= !sensor.retired() && sensor.series != present.sensors[id].series;
     });
     if (changes) return false;
   }
-  return next.sensors.size() > present.sensors.size();
+  return true;
 }
 
 // Whether the new id has the quantity, the unit and the group of the one that it replaces.
@@ -56,8 +57,8 @@ Ledger::EditRounds Ledger::rounds_of(const SetCampus& edit, Micros unix_time) co
   }
   const Round round = clock_.round_at(unix_time - (doubted_leap_ > max_credible_lead ? doubted_leap_ : 0));
   // The present round may have readings of a former tenant.
-  const bool begins_at_once =
-      changes_no_bound_series(*campus(), *edit.campus, leases_) && !changes_tags(*campus(), *edit.campus);
+  const bool begins_at_once = changes_no_bound_series(*campus(), *edit.prepared, leases_) &&
+                              !changes_tags(*campus(), *edit.campus, *edit.prepared->namesakes);
   return {std::max(earliest, begins_at_once ? round : round + 1), std::max(earliest, round), earliest};
 }
 
@@ -111,11 +112,12 @@ void Ledger::start_new_id(SensorId id, EditRounds rounds) {
 
 void Ledger::await_former_rounds(std::vector<Round>& complete_below) const {
   if (final_below() >= effective_rounds_.back()) return;
-  for_each_cohort([&](SensorRange cohort) {
-    const Lease* const last = leases_.last_holder_of(cohort.first);
-    const Round closed = closed_below(cohort.first);
-    if (closed >= effective_rounds_.back() || (last != nullptr && last->seating)) return;
-    for (SensorId id = cohort.first; id < cohort.end; ++id) {
+  for_each_cohort([&](const Cohort& cohort) {
+    const Lease* const last = last_holder_of(cohort);
+    if (last != nullptr && last->seating) return;
+    const Round closed = closed_below(cohort.sensors.first);
+    if (closed >= effective_rounds_.back()) return;
+    for (SensorId id = cohort.sensors.first; id < cohort.sensors.end; ++id) {
       Round first = closed;
       for (const FormerSeries& former :
            leases_.former_series_of(id, closed, *campus(), *namesakes_, effective_rounds_))

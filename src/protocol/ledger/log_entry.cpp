@@ -3,12 +3,21 @@
 namespace grove {
 
 void encode(ByteWriter& out, const SetCampus& command) {
-  out.text(encode_numbered(*command.campus));
+  const bool is_encoded = command.prepared && !command.prepared->stored.empty();
+  is_encoded ? out.text(command.prepared->stored) : out.text(encode_numbered(*command.campus));
   encode_all(out, command.lost_ids_end, command.lost_round);
 }
 
-void decode(ByteReader& in, SetCampus& command) {
-  command.campus = std::make_shared<const Campus>(decode_numbered(as_text(in.blob())));
+void decode(ByteReader& in, SetCampus& command, std::shared_ptr<const PreparedCampus> expected) {
+  const std::string_view stored = as_text(in.blob());
+  if (expected && !stored.empty() && expected->stored == stored) {
+    command.prepared = std::move(expected);
+  } else {
+    auto campus = std::make_shared<const Campus>(decode_numbered(stored));
+    require_format(!campus->is_slice(), "the log has only one site's slice of a campus");
+    command.prepared = std::make_shared<const PreparedCampus>(std::move(campus), std::string(stored));
+  }
+  command.campus = command.prepared->campus;
   decode_all(in, command.lost_ids_end, command.lost_round);
 }
 
@@ -67,7 +76,7 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
   return bytes;
 }
 
-LogEntry EntryReader::read(ByteView bytes) {
+LogEntry EntryReader::read(ByteView bytes, const std::shared_ptr<const PreparedCampus>& expected_campus) {
   ByteReader in(bytes);
   require_format(in.number() == entry_format_version, "a log entry was written by another release of Grove");
   LogEntry entry;
@@ -78,6 +87,8 @@ LogEntry EntryReader::read(ByteView bytes) {
     decode_with(in, entry.commands.emplace_back(), [&]<class Kind>(Kind& content) {
       if constexpr (std::is_same_v<Kind, Partial>) {
         partials_.decode(in, content);
+      } else if constexpr (std::is_same_v<Kind, SetCampus>) {
+        decode(in, content, expected_campus);
       } else {
         decode(in, content);
       }

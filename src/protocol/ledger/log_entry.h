@@ -12,6 +12,7 @@
 #include "planner/plan.h"
 #include "protocol/ledger/change_token.h"
 #include "protocol/ledger/lost_log.h"
+#include "protocol/ledger/prepared_campus.h"
 #include "protocol/ledger/survivor.h"
 #include "protocol/seats/reports.h"
 
@@ -24,6 +25,11 @@ struct SetCampus {
   // If it brings back edits that a restore has undone: the end of the ids that those had.
   SensorId lost_ids_end = 0;
   std::optional<Round> lost_round;  // Where this very version began before the restore, if that is known.
+  std::shared_ptr<const PreparedCampus> prepared;  // Of this very campus, or null. It only saves work.
+
+  SetCampus with_preparation() const {
+    return {campus, lost_ids_end, lost_round, prepared ? prepared : std::make_shared<PreparedCampus>(campus)};
+  }
 };
 
 struct SetPlan {
@@ -127,7 +133,8 @@ struct LogEntry {
 };
 
 void encode(ByteWriter& out, const SetCampus& command);
-void decode(ByteReader& in, SetCampus& command);
+// If the bytes are those of the `expected` campus, it takes that one and decodes none.
+void decode(ByteReader& in, SetCampus& command, std::shared_ptr<const PreparedCampus> expected = nullptr);
 void encode(ByteWriter& out, const SetPlan& command);
 void decode(ByteReader& in, SetPlan& command);
 
@@ -158,7 +165,7 @@ class EntryWriter {
 // Decodes entries in order, from the start of any chapter. Throws MalformedInput.
 class EntryReader {
  public:
-  LogEntry read(ByteView bytes);
+  LogEntry read(ByteView bytes, const std::shared_ptr<const PreparedCampus>& expected_campus = nullptr);
 
   void save(ByteWriter& out) const;
   void load(ByteReader& in);

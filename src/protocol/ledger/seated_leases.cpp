@@ -25,18 +25,21 @@ Seat Leases::make_way(SensorId sensor, const Context& context) {
 
 const Lease& Leases::seat(const SeatedLease& terms, JournalId journal, SegmentId segment,
                           const Context& context) {
-  Lease& lease = off_track_[terms.token] = {terms.token, ++last_incarnation_, segment, terms.seats.sensors()};
+  Lease& lease = table_.add({.token = terms.token,
+                             .incarnation = ++last_incarnation_,
+                             .segment = segment,
+                             .sensors = terms.seats.sensors(),
+                             .binding = true,
+                             .seating = Seating{journal, terms.order, terms.seats, terms.rows_end}});
   Round first_start = ~Round{0};
-  holder_.resize(context.campus.sensors.size());
   terms.seats.for_each([&](SensorId id, const Seat& seat) {
     lease.append(id, run_of(id, seat, context.campus), first_start);
     if (context.frontiers.leased(id)) return;
-    holder_[id] = terms.token;
+    table_.set_holder(id, lease);
     context.frontiers.set_expected(id, false);
   });
-  lease.binding = true;
   lease.seal = {first_start};
-  lease.seating = {journal, terms.order, terms.seats, terms.rows_end, false, RoundSet({0, first_start})};
+  lease.seating->rows.add({0, first_start});
   if (!terms.is_converted()) return lease;
   // If it is retired, its successor must not get the rounds that those have filled.
   for (const OldLease& old : old_leases_of(lease.sensors, context.campus, context.namesakes))
@@ -45,7 +48,7 @@ const Lease& Leases::seat(const SeatedLease& terms, JournalId journal, SegmentId
 }
 
 void Leases::set_ends(const SeatedLease& terms) {
-  Seating& seating = *find(terms.token)->seating;
+  Seating& seating = *table_.edit(terms.token)->seating;
   seating.rows_end = std::min(seating.rows_end, terms.rows_end);
   std::exchange(seating.seats, {}).for_each([&](SensorId id, Seat seat) {
     if (const Seat* const told = terms.seats.find(id);
@@ -58,8 +61,9 @@ void Leases::set_ends(const SeatedLease& terms) {
 }
 
 const Lease& Leases::reopen(const SeatedLease& terms) {
-  Lease& lease = off_track_.insert(ended_.extract(terms.token)).position->second;
+  Lease& lease = *table_.edit(terms.token);
   lease.state = LeaseState::active;
+  table_.file_anew(lease);
   lease.seating->seats = terms.seats;
   lease.seating->rows_end = terms.rows_end;
   return lease;
@@ -67,7 +71,7 @@ const Lease& Leases::reopen(const SeatedLease& terms) {
 
 Grant Leases::attach_seated(const Attach& attach, const Context& context) {
   Frontiers& frontiers = context.frontiers;
-  Lease& lease = *find(attach.token);
+  Lease& lease = *table_.edit(attach.token);
   if (lease.has_rows_left(frontiers)) {
     if (!lease.has_track()) take_track(lease, context);
     frontiers.skip_to(lease.first_starter, std::min(attach.offered.first, lease.seating->rows_end));
@@ -83,17 +87,16 @@ Grant Leases::attach_seated(const Attach& attach, const Context& context) {
 
 void Leases::take_track(Lease& lease, const Context& context) {
   Frontiers& frontiers = context.frontiers;
-  for (const std::uint64_t token : holders_of(lease.sensors)) leave_track(active_.at(token), frontiers);
+  for (const std::uint64_t token : holders_of(lease.sensors)) leave_track(*table_.edit(token), frontiers);
   Seating& seating = *lease.seating;
   seating.seats.for_each([&](SensorId id, const Seat& seat) {
-    holder_[id] = lease.token;
+    table_.set_holder(id, lease);
     frontiers.bring_back(id, std::max(seat.rounds.first, frontiers.final_below()));
   });
   frontiers.open(lease.sensors, lease.incarnation = ++last_incarnation_, std::exchange(seating.rows, {}));
   seating.has_track = true;
-  if (lease.seal.trails) trailing_seals_.insert(lease.seal.below);
-  active_.insert(off_track_.extract(lease.token));
-  movers_.clear();
+  count_seal(lease.seal);
+  table_.file_anew(lease);
 }
 
 void Leases::leave_track(Lease& lease, Frontiers& frontiers) {
@@ -105,15 +108,14 @@ void Leases::leave_track(Lease& lease, Frontiers& frontiers) {
     frontiers.set_expected(id, false);
     frontiers.postpone(id, lease.closed_below(frontiers));
   });
-  if (lease.seal.trails) trailing_seals_.erase(trailing_seals_.find(lease.seal.below));
-  off_track_.insert(active_.extract(lease.token));
-  movers_.clear();
+  uncount_seal(lease.seal);
+  table_.file_anew(lease);
 }
 
 // A sensor's next source starts where its seat ends, however many empty rows have passed that.
 void Leases::unseat(std::uint64_t token, LeaseState reason, const Context& context) {
   Frontiers& frontiers = context.frontiers;
-  Lease& lease = *find(token);
+  Lease& lease = *table_.edit(token);
   if (lease.has_track()) leave_track(lease, frontiers);
   Seating& seating = *lease.seating;
   const Round closed_below = std::max(lease.closed_below(frontiers), frontiers.final_below());
@@ -125,11 +127,11 @@ void Leases::unseat(std::uint64_t token, LeaseState reason, const Context& conte
     context.strays.take(id, seat.ahead);
     if (frontiers.leased(id)) return;
     const Round next = std::max(seat.rounds.end, closed_below);
-    holder_[id] == token ? frontiers.bring_back(id, next) : frontiers.postpone(id, next);
+    last_holder_of(id) == &lease ? frontiers.bring_back(id, next) : frontiers.postpone(id, next);
   });
   lease.state = reason;
   lease.changed_unix = context.unix_time;
-  ended_.insert(off_track_.extract(token));
+  table_.file_anew(lease);
 }
 
 }  // namespace grove

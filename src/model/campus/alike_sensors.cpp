@@ -1,0 +1,20 @@
+#include "model/campus/alike_sensors.h"
+
+#include <tuple>
+
+namespace grove {
+
+std::vector<SensorId> ends_of_alike_sensors(const Campus& campus) {
+  const IdTable<Sensor>& sensors = campus.sensors;
+  const auto traits_of = [&](SensorId id) {
+    const Sensor& sensor = sensors[id];
+    return std::tie(sensor.series, sensor.segment, sensor.hold, sensor.added_in, sensor.retired_in);
+  };
+  std::vector<SensorId> ends;
+  for (SensorId end = 1; end <= sensors.size(); ++end) {
+    if (end == sensors.size() || traits_of(end) != traits_of(end - 1)) ends.push_back(end);
+  }
+  return ends;
+}
+
+}  // namespace grove
