@@ -48,13 +48,18 @@ void write_frontiers(ByteWriter& out, const format_9::Frontiers& frontiers) {
 void write_leases(ByteWriter& out, const format_9::Leases& leases) {
   const Bytes stored = stored_form_of(leases);
   ByteReader in(stored);
-  encode(out, decoded<std::vector<format_9::Lease>>(in));
+  auto all = decoded<std::vector<format_9::Lease>>(in);
+  std::ranges::sort(all, {}, &format_9::Lease::token);
+  encode(out, all);
   const auto holders = decoded<std::vector<std::uint64_t>>(in);
-  write_runs(
-      out, holders.size(), [&](SensorId id) { return holders[id]; },
-      [&](SensorRange sensors, std::uint64_t token) {
-        encode_all(out, sensors.end - sensors.first, token != 0, token);
-      });
+  // The servers keep no token of a holder that is forgotten.
+  const auto holding_of = [&](SensorId id) {
+    const format_9::Lease* const lease = leases.last_holder_of(id);
+    return std::pair(holders[id] != 0, lease != nullptr && lease->sensors.contains(id) ? holders[id] : 0);
+  };
+  write_runs(out, holders.size(), holding_of, [&](SensorRange sensors, const auto& holding) {
+    encode_all(out, sensors.end - sensors.first, holding.first, holding.second);
+  });
   out.raw(in.rest());
 }
 

@@ -41,7 +41,7 @@ plant_bug(offer_is_not_awaited protocol/ledger/seat_changes.cpp
           "waits_.set(offer.order, offer.seats, 0, context.view.campus);" ""
           "a complete row|${loss}")
 plant_bug(old_seat_is_not_expected protocol/ledger/ledger.cpp
-          "seats_.follow_edit(seat_context(unix_time));" ""
+          "seats_.follow_edit(command.prepared->edited, seat_context(unix_time));" ""
           "${surplus}|${loss}")
 plant_bug(late_reading_keeps_new_scale gateway/admission/admission_edits.cpp
           "reading.offer.value = values[former - ids.begin()];" ""

@@ -4,11 +4,12 @@
 
 namespace grove {
 
-std::vector<SensorId> ends_of_alike_sensors(const Campus& campus) {
+std::vector<SensorId> ends_of_alike_sensors(const Campus& campus, OwnTags own_tags) {
   const IdTable<Sensor>& sensors = campus.sensors;
   const auto traits_of = [&](SensorId id) {
     const Sensor& sensor = sensors[id];
-    return std::tie(sensor.series, sensor.segment, sensor.hold, sensor.added_in, sensor.retired_in);
+    return std::tuple(sensor.series, sensor.segment, sensor.hold, sensor.added_in, sensor.retired_in,
+                      own_tags == OwnTags::matter ? sensor.own_tags : 0);
   };
   std::vector<SensorId> ends;
   for (SensorId end = 1; end <= sensors.size(); ++end) {

@@ -9,7 +9,9 @@ namespace {
 struct Bond {
   SensorRange sensors;
   Round closed_below = 0;
-  const Lease* lease = nullptr;
+  // The rest is as in a SensorState, and only a lease has it.
+  std::uint64_t incarnation = 0;
+  Micros lateness = 0;
   bool is_kept_waiting = false;
 };
 
@@ -32,13 +34,15 @@ void for_each_run(const Seats& seats, Visit visit) {
 void add_bonds_of(const Lease& lease, const Ledger& ledger, std::vector<Bond>& bonds) {
   const Round closed_below = ledger.closed_below(lease);
   if (!lease.seating) {
-    for (const SensorRange sensors : lease.sensors.ranges()) bonds.push_back({sensors, closed_below, &lease});
+    for (const SensorRange sensors : lease.sensors.ranges())
+      bonds.push_back({sensors, closed_below, lease.incarnation, lease.seal.lateness});
     return;
   }
   const SeatBook& seats = ledger.seats();
   const bool waits = seats.awaits_gateways() && seats.keeps_waiting(lease, ledger.seat_view());
   for_each_run(lease.seating->seats, [&](SensorRange sensors, const Seat& seat) {
-    if (seat.rounds.end > closed_below) bonds.push_back({sensors, closed_below, &lease, waits});
+    if (seat.rounds.end > closed_below)
+      bonds.push_back({sensors, closed_below, lease.incarnation, lease.seal.lateness, waits});
   });
 }
 
@@ -57,12 +61,11 @@ void add_bonds_of_unheard(const Ledger& ledger, std::vector<Bond>& bonds) {
 
 std::vector<Bond> bonds_in(const Ledger& ledger) {
   std::vector<Bond> bonds;
+  for (const auto& [token, lease] : ledger.leases().off_track()) add_bonds_of(lease, ledger, bonds);
   // The lease that sends rows comes last, and so names the holder.
-  for (const Leases::ByToken* some : {&ledger.leases().off_track(), &ledger.leases().active()}) {
-    for (const auto& [token, lease] : *some) {
-      if (lease.binding) add_bonds_of(lease, ledger, bonds);
-    }
-  }
+  ledger.leases().table().for_each_active([&](const Lease& lease, LeaseTable::Slot) {
+    if (lease.binding) add_bonds_of(lease, ledger, bonds);
+  });
   for (const auto& [key, account] : ledger.seats().accounts()) {
     if (!account.offer) continue;
     for_each_run(account.offer->seats, [&](SensorRange sensors, const Seat& seat) {
@@ -92,10 +95,10 @@ SensorStates unbound_states(const Ledger& ledger, const std::vector<Bond>& bonds
 }
 
 void bind(SensorState& state, const Bond& bond) {
-  if (bond.lease != nullptr) {
+  if (bond.incarnation != 0) {
     state.is_kept_waiting = bond.is_kept_waiting && (!state.bound || state.is_kept_waiting);
-    state.lateness = bond.lease->seal.lateness;
-    state.incarnation = bond.lease->incarnation;
+    state.lateness = bond.lateness;
+    state.incarnation = bond.incarnation;
   }
   state.closed_below = state.bound ? std::min(state.closed_below, bond.closed_below) : bond.closed_below;
   state.bound = state.expected = true;

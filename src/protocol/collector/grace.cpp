@@ -143,9 +143,10 @@ Grace::Overdue Grace::overdue(const Ledger& ledger, const Tempo& tempo, const Ro
 
   // A source that is still filling in its rounds keeps its grace, however far behind it is.
   std::vector<std::uint64_t> idle;  // Tokens, in order.
-  for (const auto& [token, lease] : ledger.leases().active()) {
-    if (!lease.binding && now - observe(ledger, lease, now).moved_at >= grace) idle.push_back(token);
-  }
+  ledger.leases().table().for_each_active([&](const Lease& lease, LeaseTable::Slot) {
+    if (!lease.binding && now - observe(ledger, lease, now).moved_at >= grace) idle.push_back(lease.token);
+  });
+  std::ranges::sort(idle);
   const auto dues_by = [&](const Milestones& milestones) {
     return std::pair(due_after(milestones, grace, now), due_after(milestones, outage, now));
   };

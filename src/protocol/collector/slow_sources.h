@@ -1,7 +1,6 @@
 #pragma once
 
 #include <set>
-#include <utility>
 #include <vector>
 
 #include "protocol/ledger/ledger.h"
@@ -17,8 +16,12 @@ class SlowSources {
   const std::vector<SegmentId>& segments() const { return segments_; }
 
  private:
-  // Each lease's token, in order, with how many of its rounds the log held.
-  std::vector<std::pair<std::uint64_t, Round>> counts_;
+  struct Count {
+    std::uint64_t token = 0;
+    Round rounds = 0;  // How many the log held.
+  };
+
+  std::vector<Count> counts_;  // By the slots of the leases that were active.
   Round front_ = 0;
   Micros next_sample_ = 0;
   std::set<SegmentId> suspects_;  // Slow in the last sample.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <span>
 
@@ -42,9 +43,7 @@ class Cohorts {
   template <class Visit>
   void for_each(const Rules& rules, Visit visit) {
     cut_changed_pages(rules);
-    for (const Page& page : pages_) {
-      for (const Entry& entry : page.entries) visit(entry.cohort);
-    }
+    for (const Entry& entry : entries_) visit(entry.cohort);
   }
   // The highest of any cohort.
   Round published_below(const Rules& rules);
@@ -63,18 +62,19 @@ class Cohorts {
     // It becomes a source only when completeness is asked for, which a leader's second ledger never does.
     Completeness::SourceId source = no_source;
   };
-  struct Page {
-    std::uint64_t version = 0;
-    std::vector<Entry> entries;
-  };
 
   void cut_changed_pages(const Rules& rules);
-  static std::vector<Entry> cut(SensorRange sensors, const Rules& rules);
-  void update_standing(Entry& entry, const Rules& rules);
+  void cut(SensorRange sensors, const Rules& rules);
+  void update_standings(const Rules& rules);
   void make_source(Entry& entry, const Rules& rules);
 
-  std::vector<Page> pages_;
+  std::vector<Entry> entries_;  // None crosses from one page into the next.
   Completeness completeness_;
+  bool lacks_sources_ = false;
+  Round published_below_ = 0;
+  // The counts of changes when the entries were cut, and when their standings were updated.
+  std::uint64_t cut_in_ = 0;
+  std::array<std::uint64_t, 3> updated_in_{};
 };
 
 }  // namespace grove

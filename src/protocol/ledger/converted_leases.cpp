@@ -113,8 +113,8 @@ bool Leases::awaits_converted_gateway(HistoryId history) const {
     const Lease* const lease = is_record(record) ? binder_of(record.first_starter) : nullptr;
     return lease != nullptr && is_converted_gateways(*lease) && from_record(record, {}).history < history;
   };
-  return history != 0 && std::any_of(ended_.lower_bound(record_token(0, 0)),
-                                     ended_.upper_bound(record_token(last >> 8, last)), is_awaited);
+  return history != 0 && std::any_of(ended().lower_bound(record_token(0, 0)),
+                                     ended().upper_bound(record_token(last >> 8, last)), is_awaited);
 }
 
 std::optional<Round> Leases::reopen_old_rounds(SensorId sensor, const Context& context) const {

@@ -7,6 +7,35 @@
 #include "model/campus/restored_ids.h"
 
 namespace grove {
+namespace {
+
+bool has_same_tag_sources(const Campus& present, const Sensor& before, const Campus& next,
+                          const Sensor& after) {
+  return present.tag_sets[before.own_tags] == next.tag_sets[after.own_tags] &&
+         present.segments[before.segment].tags == next.segments[after.segment].tags;
+}
+
+bool changes_tags_of(const SensorSet& sensors, const Campus& present, const Campus& next,
+                     const Namesakes& namesakes_in_next) {
+  std::optional<std::array<std::uint32_t, 4>> compared;
+  bool changes = false;
+  sensors.for_each([&](SensorId id) {
+    const Sensor& before = present.sensors[id];
+    if (before.retired()) return;
+    namesakes_in_next.for_all(id, [&](SensorId next_id) {
+      const Sensor& after = next.sensors[next_id];
+      if (changes || after.retired()) return;
+      // Neighbours mostly have the same tags.
+      const std::array sources{before.segment, before.own_tags, after.segment, after.own_tags};
+      changes = std::exchange(compared, sources) != sources &&
+                !has_same_tag_sources(present, before, next, after) &&
+                sensor_tags(present, id) != sensor_tags(next, next_id);
+    });
+  });
+  return changes;
+}
+
+}  // namespace
 
 bool changes_ids(const Campus& campus) {
   return std::ranges::any_of(campus.sensors, [&](const Sensor& sensor) {
@@ -15,26 +44,32 @@ bool changes_ids(const Campus& campus) {
 }
 
 bool changes_tags(const Campus& present, const Campus& next) {
-  return changes_tags(present, next, Namesakes(next));
+  SensorSet all;
+  all.append({0, static_cast<SensorId>(present.sensors.size())});
+  return changes_tags_of(all, present, next, Namesakes(next));
 }
 
-bool changes_tags(const Campus& present, const Campus& next, const Namesakes& namesakes_in_next) {
-  std::optional<std::array<std::uint32_t, 4>> compared;
-  bool changes = false;
-  present.sensors.for_each([&](SensorId id, const Sensor& before) {
-    namesakes_in_next.for_all(id, [&](SensorId next_id) {
-      const Sensor& after = next.sensors[next_id];
-      if (changes || before.retired() || after.retired()) return;
-      // Neighbours mostly have the same tags.
-      const std::array sources{before.segment, before.own_tags, after.segment, after.own_tags};
-      if (std::exchange(compared, sources) == sources) return;
-      const bool has_same_sources =
-          present.tag_sets[before.own_tags] == next.tag_sets[after.own_tags] &&
-          present.segments[before.segment].tags == next.segments[after.segment].tags;
-      changes = !has_same_sources && sensor_tags(present, id) != sensor_tags(next, next_id);
-    });
-  });
-  return changes;
+bool changes_tags(const Campus& present, const PreparedCampus& next, const SensorSet& suspects) {
+  return changes_tags_of(suspects, present, *next.campus, *next.namesakes);
+}
+
+SensorSet suspects_of_edit(const PreparedCampus& present, const PreparedCampus& next) {
+  SensorSet suspects;
+  auto next_end = next.ends_of_alike_sensors.begin();
+  for (SensorId first = 0; const SensorId present_end : present.ends_of_alike_sensors) {
+    while (first < present_end) {
+      if (*next_end == first) ++next_end;
+      const SensorId end = std::min(present_end, *next_end);
+      const Sensor& before = present.campus->sensors[first];
+      const Sensor& after = next.campus->sensors[first];
+      const bool differs = before.series != after.series ||
+                           !has_same_tag_sources(*present.campus, before, *next.campus, after);
+      for (; first < end; ++first) {
+        if (differs || next.namesakes->has_any(first)) suspects.append(first);
+      }
+    }
+  }
+  return suspects;
 }
 
 bool has_changed_hands(const Campus& restored, const Campus& later) {

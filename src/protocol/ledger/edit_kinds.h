@@ -1,7 +1,7 @@
 #pragma once
 
 #include "model/campus/campus.h"
-#include "protocol/ledger/namesakes.h"
+#include "protocol/ledger/prepared_campus.h"
 
 namespace grove {
 
@@ -9,7 +9,10 @@ namespace grove {
 bool changes_ids(const Campus& campus);
 // Whether a sensor that stays in service gets other tags, under whichever id.
 bool changes_tags(const Campus& present, const Campus& next);
-bool changes_tags(const Campus& present, const Campus& next, const Namesakes& namesakes_in_next);
+// The same, but much quicker, since it looks only at the `suspects` that the next function gives.
+bool changes_tags(const Campus& present, const PreparedCampus& next, const SensorSet& suspects);
+// The present ids that the edit may give another series or other tags, under whichever id.
+SensorSet suspects_of_edit(const PreparedCampus& present, const PreparedCampus& next);
 // Whether rounds must wait for the edits that lead to `later`. An edit of ids gets its date again only while
 // no later round is complete, and puts off each one after it.
 bool has_changed_hands(const Campus& restored, const Campus& later);

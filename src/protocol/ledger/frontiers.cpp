@@ -105,6 +105,7 @@ std::optional<RoundSet> Frontiers::held_of(const CoverRef& cover, const RoundSet
 void Frontiers::add_rounds(TrackId track, RoundRange rounds) {
   RoundSet& all = tracks_[track].rounds;
   all.add(rounds);
+  ++round_changes_;
   progress_[track].round_count = all.size();
   progress_[track].end = all.end();
   foremost_ = std::max(foremost_, rounds.end);
@@ -114,7 +115,7 @@ void Frontiers::add_rounds(TrackId track, RoundRange rounds) {
 }
 
 void Frontiers::set_place(SensorId sensor, const Place& place) {
-  ++page_versions_[sensor / page_sensors];
+  page_versions_[sensor / page_sensors] = ++page_changes_;
   idle_.reset();
   places_.set(sensor, place);
 }
@@ -124,12 +125,11 @@ void Frontiers::set_start(SensorId sensor, Round start) {
 }
 
 void Frontiers::touch(const SensorSet& sensors) {
-  sensors.for_each([&](SensorId id) { ++page_versions_[id / page_sensors]; });
+  sensors.for_each([&](SensorId id) { page_versions_[id / page_sensors] = ++page_changes_; });
 }
 
 void Frontiers::touch_all_pages() {
-  page_versions_.resize((size() + page_sensors - 1) / page_sensors);
-  for (std::uint64_t& version : page_versions_) ++version;
+  page_versions_.assign((size() + page_sensors - 1) / page_sensors, ++page_changes_);
 }
 
 void Frontiers::grow(std::size_t sensor_count, Round first_round, bool expected) {

@@ -73,6 +73,9 @@ class Frontiers {
   std::size_t size() const { return places_.size(); }
   // For each page of sensors. It rises when the lease, the start or the expectation of any of them changes.
   const std::vector<std::uint64_t>& page_versions() const { return page_versions_; }
+  // The first rises with the version of any page, and the second whenever a track gains rounds.
+  std::uint64_t page_changes() const { return page_changes_; }
+  std::uint64_t round_changes() const { return round_changes_; }
   SensorRange sensors_in_page(SensorId page) const {
     return {page * page_sensors, std::min((page + 1) * page_sensors, places_.size())};
   }
@@ -164,6 +167,8 @@ class Frontiers {
   std::vector<Progress> progress_;
   std::vector<Round> track_frontiers_;  // no_round for one that is unused.
   std::vector<TrackId> unused_tracks_;
+  std::uint64_t page_changes_ = 0;
+  std::uint64_t round_changes_ = 0;
   std::uint64_t lease_changes_ = 0;
   Round final_below_ = 0;
   Round taken_end_ = 0;

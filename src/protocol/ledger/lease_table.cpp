@@ -14,6 +14,15 @@ struct StoredHolding {
   GROVE_FIELDS(sensors, was_leased, token)
 };
 
+constexpr std::size_t prefetch_distance = 8;
+
+void prefetch(const Lease& lease) {
+  constexpr std::size_t line_bytes = 64;
+  const auto bytes = std::as_bytes(std::span(&lease, 1));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += line_bytes)
+    __builtin_prefetch(&bytes[offset]);
+}
+
 }  // namespace
 
 LeaseTable::LeaseTable(const LeaseTable& other)
@@ -23,7 +32,8 @@ LeaseTable::LeaseTable(const LeaseTable& other)
       slots_(other.slots_),
       unused_slots_(other.unused_slots_),
       slot_by_token_(other.slot_by_token_),
-      holders_(other.holders_) {
+      holders_(other.holders_),
+      change_count_(other.change_count_) {
   for (ByToken* const shelf : {&active_, &off_track_, &ended_}) {
     for (auto& [token, lease] : *shelf) slots_[slot_of(token)].lease = &lease;
   }
@@ -31,7 +41,7 @@ LeaseTable::LeaseTable(const LeaseTable& other)
 
 Lease* LeaseTable::edit(std::uint64_t token) {
   Entry& entry = slots_[slot_of(token)];
-  if (entry.lease != nullptr) ++entry.version;
+  if (entry.lease != nullptr) entry.version = ++change_count_;
   return entry.lease;
 }
 
@@ -44,7 +54,8 @@ Lease& LeaseTable::add(Lease lease) {
   const bool is_new = slot_by_token_.emplace(token, unused_slots_.back()).second;
   GROVE_ASSERT(is_new);
   ByToken& shelf = shelf_for(lease);
-  slots_[unused_slots_.back()].lease = &shelf.emplace(token, std::move(lease)).first->second;
+  Lease& stored = shelf.emplace(token, std::move(lease)).first->second;
+  slots_[unused_slots_.back()] = {.lease = &stored, .has_track = stored.has_track()};
   unused_slots_.pop_back();
   return *edit(token);
 }
@@ -56,7 +67,10 @@ LeaseTable::ByToken::node_type LeaseTable::extract(std::uint64_t token) {
       .extract(token);
 }
 
-void LeaseTable::file_anew(const Lease& lease) { shelf_for(lease).insert(extract(lease.token)); }
+void LeaseTable::file_anew(const Lease& lease) {
+  shelf_for(lease).insert(extract(lease.token));
+  slots_[slot_of(lease.token)].has_track = lease.has_track();
+}
 
 void LeaseTable::erase(std::uint64_t token) {
   const Slot slot = slot_of(token);
@@ -64,7 +78,7 @@ void LeaseTable::erase(std::uint64_t token) {
     if (holder_of(id) == slot) holders_.set(id, forgotten);
   });
   extract(token);
-  slots_[slot].lease = nullptr;
+  slots_[slot] = {.version = slots_[slot].version};
   slot_by_token_.erase(token);
   unused_slots_.push_back(slot);
 }
@@ -75,13 +89,21 @@ void LeaseTable::set_holder(SensorId sensor, const Lease& lease) {
 }
 
 void LeaseTable::save(ByteWriter& out) const {
-  out.number(slot_by_token_.size());
-  for (const ByToken* const shelf : {&active_, &off_track_, &ended_}) {
-    for (const auto& [token, lease] : *shelf) encode(out, lease);
+  // Knowing the addresses ahead lets the processor fetch several leases at once.
+  std::vector<std::pair<std::uint64_t, Slot>> in_order(slot_by_token_.begin(), slot_by_token_.end());
+  std::ranges::sort(in_order);
+  std::vector<std::uint64_t> tokens(slots_.size());
+  out.number(in_order.size());
+  for (std::size_t index = 0; index < in_order.size(); ++index) {
+    if (index + prefetch_distance < in_order.size())
+      prefetch(*at(in_order[index + prefetch_distance].second));
+    const auto [token, slot] = in_order[index];
+    tokens[slot] = token;
+    encode(out, *at(slot));
   }
   std::vector<StoredHolding> holdings;
   holders_.for_each_run({0, holders_.size()}, [&](SensorRange run, Slot slot) {
-    holdings.push_back({run.end - run.first, slot != nobody, at(slot) != nullptr ? at(slot)->token : 0});
+    holdings.push_back({run.end - run.first, slot != nobody, tokens[slot]});
   });
   encode(out, holdings);
 }

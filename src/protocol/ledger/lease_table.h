@@ -43,6 +43,18 @@ class LeaseTable {
   // While this stays the same, so does the lease in the slot.
   std::uint64_t version_of(Slot slot) const { return slots_[slot].version; }
 
+  // It rises with the version of any slot.
+  std::uint64_t change_count() const { return change_count_; }
+  // Calls visit(const Lease&, Slot) for each that has a track, in no particular order. With thousands of
+  // leases it is several times as quick as a walk over active(), whose every step waits for memory.
+  template <class Visit>
+  void for_each_active(Visit visit) const {
+    for (Slot slot = 0; slot < slots_.size(); ++slot) {
+      if (slots_[slot].has_track) visit(*slots_[slot].lease, slot);
+    }
+  }
+  std::size_t slot_count() const { return slots_.size(); }
+
   // Its token must be new.
   Lease& add(Lease lease);
   // Call it once a lease has ended or begun, or has got or left its track.
@@ -65,6 +77,7 @@ class LeaseTable {
   struct Entry {
     Lease* lease = nullptr;
     std::uint64_t version = 0;
+    bool has_track = false;
   };
 
   Slot slot_of(std::uint64_t token) const {
@@ -84,6 +97,7 @@ class LeaseTable {
   std::vector<Slot> unused_slots_;
   absl::flat_hash_map<std::uint64_t, Slot> slot_by_token_;
   RunTable<Slot> holders_;
+  std::uint64_t change_count_ = 0;
 };
 
 }  // namespace grove

@@ -199,7 +199,7 @@ Cohorts::Standing Ledger::standing_of(const Cohort& cohort) const {
   return {holder != nullptr && holder->binding ? closed_below(*holder)
           : reports                            ? frontier(cohort)
                                                : no_round,
-          published_below(cohort.sensors.first)};
+          published_below(cohort.sensors.first, last_holder_of(cohort), frontier(cohort))};
 }
 
 Round Ledger::first_round_of(SensorId sensor) const {
@@ -235,12 +235,13 @@ Round Ledger::first_editable_round() const {
   return round >= latest ? latest : std::clamp(cohorts_.published_below(cohort_rules()), round, latest);
 }
 
-Round Ledger::published_below(SensorId sensor) const {
-  const Lease* const last = leases_.last_holder_of(sensor);
+Round Ledger::published_below(SensorId sensor, const Lease* last_holder, Round its_frontier) const {
+  if (last_holder == nullptr) return its_frontier;
+  const Round closed = closed_below(*last_holder);
   // Where a seat starts is no seal, and may lie past an early reading.
-  const Seat* const seat = last != nullptr && last->seating ? last->seating->seats.find(sensor) : nullptr;
-  if (seat != nullptr && closed_below(*last) <= seat->rounds.first) return 0;
-  return std::min(last != nullptr && last->binds() ? closed_below(*last) : no_round, frontier(sensor));
+  const Seat* const seat = last_holder->seating ? last_holder->seating->seats.find(sensor) : nullptr;
+  if (seat != nullptr && closed <= seat->rounds.first) return 0;
+  return last_holder->binds() ? std::min(closed, its_frontier) : its_frontier;
 }
 
 void Ledger::keep_editable_round(const SensorSet& changing) {
@@ -249,7 +250,8 @@ void Ledger::keep_editable_round(const SensorSet& changing) {
   Round round = editable_from_;
   changing.for_each([&](SensorId sensor) {
     namesakes_->for_all(sensor, [&](SensorId id) {
-      if (round < latest && frontier(id) > round) round = std::max(round, published_below(id));
+      if (round < latest && frontier(id) > round)
+        round = std::max(round, published_below(id, leases_.last_holder_of(id), frontier(id)));
     });
   });
   editable_from_ = std::min(round, latest);
@@ -448,7 +450,7 @@ bool Ledger::run(const SetCampus& edit, Micros unix_time) {
   // Undone edits come back one by one, and a later one may bring a gateway's segment.
   command.lost_round ? seats_.await_later_edits(seat_context(unix_time))
                      : seats_.stop_awaiting_removed(seat_view());
-  seats_.follow_edit(seat_context(unix_time));
+  seats_.follow_edit(command.prepared->edited, seat_context(unix_time));
   if (command.lost_ids_end != 0) seats_.note_lost_campus(command.lost_ids_end, seat_view());
   plan_ = {};
   return true;

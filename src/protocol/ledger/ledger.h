@@ -159,7 +159,7 @@ class Ledger {
   void keep_editable_round() { editable_from_ = first_editable_round(); }
   void keep_editable_round(const SensorSet& changing);
   // No row from here on has been complete on this sensor's account.
-  Round published_below(SensorId sensor) const;
+  Round published_below(SensorId sensor, const Lease* last_holder, Round its_frontier) const;
   // These three are in ledger_edits.cpp.
   EditRounds rounds_of(const SetCampus& edit, Micros unix_time) const;
   void start_new_id(SensorId id, EditRounds rounds);

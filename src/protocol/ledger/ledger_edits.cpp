@@ -6,20 +6,18 @@ namespace grove {
 namespace {
 
 // Then its new ids need not wait for the next round. Only a binding lease goes on under an old id until then.
-bool changes_no_bound_series(const Campus& present, const PreparedCampus& edited, const Leases& leases) {
-  const Campus& next = *edited.campus;
-  if (next.sensors.size() <= present.sensors.size()) return false;
-  for (SensorId id = 0; id < present.sensors.size(); ++id) {
+bool changes_no_bound_series(const Campus& present, const PreparedCampus& next, const SensorSet& suspects,
+                             const Leases& leases) {
+  bool changes = false;
+  suspects.for_each([&](SensorId id) {
     const Lease* const last = leases.last_holder_of(id);
-    if (present.sensors[id].retired() || last == nullptr || !last->binding) continue;
-    bool changes = false;
-    edited.namesakes->for_all(id, [&](SensorId each) {
-      const Sensor& sensor = next.sensors[each];
+    if (present.sensors[id].retired() || last == nullptr || !last->binding) return;
+    next.namesakes->for_all(id, [&](SensorId each) {
+      const Sensor& sensor = next.campus->sensors[each];
       changes |= !sensor.retired() && sensor.series != present.sensors[id].series;
     });
-    if (changes) return false;
-  }
-  return true;
+  });
+  return !changes && next.campus->sensors.size() > present.sensors.size();
 }
 
 // Whether the new id has the quantity, the unit and the group of the one that it replaces.
@@ -56,9 +54,10 @@ Ledger::EditRounds Ledger::rounds_of(const SetCampus& edit, Micros unix_time) co
     return {round, round, round};
   }
   const Round round = clock_.round_at(unix_time - (doubted_leap_ > max_credible_lead ? doubted_leap_ : 0));
+  const SensorSet suspects = suspects_of_edit(*campus_.prepared, *edit.prepared);
   // The present round may have readings of a former tenant.
-  const bool begins_at_once = changes_no_bound_series(*campus(), *edit.prepared, leases_) &&
-                              !changes_tags(*campus(), *edit.campus, *edit.prepared->namesakes);
+  const bool begins_at_once = changes_no_bound_series(*campus(), *edit.prepared, suspects, leases_) &&
+                              !changes_tags(*campus(), *edit.prepared, suspects);
   return {std::max(earliest, begins_at_once ? round : round + 1), std::max(earliest, round), earliest};
 }
 

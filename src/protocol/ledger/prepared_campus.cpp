@@ -10,9 +10,13 @@ PreparedCampus::PreparedCampus(std::shared_ptr<const Campus> whole, std::string 
     : campus(std::move(whole)),
       stored(std::move(stored_form)),
       namesakes(std::make_shared<const Namesakes>(*campus)),
-      ends_of_alike_sensors(grove::ends_of_alike_sensors(*campus)) {
+      ends_of_alike_sensors(grove::ends_of_alike_sensors(*campus, OwnTags::matter)) {
   for (SensorId first = 0; const SensorId end : ends_of_alike_sensors) {
-    if (campus->sensors[first].retired()) retired.append({first, end});
+    const Sensor& sensor = campus->sensors[first];
+    if (sensor.retired()) retired.append({first, end});
+    for (SensorId id = first; id < end; ++id) {
+      if (sensor.retired() || sensor.added_in > 1 || namesakes->has_any(id)) edited.append(id);
+    }
     first = end;
   }
 }

@@ -19,7 +19,8 @@ struct PreparedCampus {
   std::string stored;  // If it is not empty, decode_numbered() makes exactly this campus of it.
   std::shared_ptr<const Namesakes> namesakes;
   SensorSet retired;
-  std::vector<SensorId> ends_of_alike_sensors;
+  SensorSet edited;  // The ids that any edit has added, retired or given a namesake.
+  std::vector<SensorId> ends_of_alike_sensors;  // Their own tags matter.
 };
 
 }  // namespace grove

@@ -77,7 +77,8 @@ class SeatBook {
   Grant attach(const Attach& attach, const Context& context);
   void follow_seal(const Lease& lease, const View& view);
   void note_repeat(SensorId sensor) { repeated_.add({sensor, Round{sensor} + 1}); }
-  void follow_edit(const Context& context);
+  // `edited` is as in a PreparedCampus. No other id can stand in for anything.
+  void follow_edit(const SensorSet& edited, const Context& context);
   void expire(Micros unix_time);
   void forget_below(Round final_below);
 
