@@ -102,30 +102,43 @@ std::optional<Round> Tail::last_round(SeriesId series, RoundRange rounds) const 
 void Tail::read(SeriesId series, Run& out) const {
   std::vector<const Label*> labels;
   labels.reserve(64);
+  RoundRange all_rounds;
+  std::size_t cell_count = 0;
   for (Link link = newest(series); link != 0;) {
     const Label& label = Label::at(*memory_, link);
     prefetch_next_series(label.run().bytes, label.place());
-    if (!label.is_subtotal()) labels.push_back(&label);
     link = label.previous;
+    if (label.is_subtotal()) continue;
+    labels.push_back(&label);
+    all_rounds = hull(all_rounds, {label.first(), label.end});
+    cell_count += label.round_count;
   }
-  std::ranges::reverse(labels);
-  const auto first_of = [](const Label* label) { return label->first(); };
-  if (!std::ranges::is_sorted(labels, {}, first_of)) std::ranges::sort(labels, {}, first_of);
 
-  // Every round of every run gets a cell, so a run's cells lie side by side however the runs overlap.
+  // Every round of a stretch gets a cell, so a run's cells lie side by side however the runs overlap.
   out.clear();
-  for (auto next = labels.begin(); next != labels.end();) {
-    const auto first = next;
-    RoundRange joined{(*first)->first(), (*first)->end};
-    for (; next != labels.end() && (*next)->first() <= joined.end; ++next)
-      joined.end = std::max(joined.end, Round{(*next)->end});
+  const auto add_stretch = [&](RoundRange rounds, std::span<const Label* const> runs) {
     const std::size_t start = out.size();
-    out.slots.resize(start + joined.size());
-    std::iota(out.slots.begin() + start, out.slots.end(), joined.first);
+    out.slots.resize(start + rounds.size());
+    std::iota(out.slots.begin() + start, out.slots.end(), rounds.first);
     out.cells.resize(out.size());
-    for (const Label* label : std::span(first, next)) {
+    for (const Label* label : runs) {
       const PackedRun run = label->run();
-      run.add_to(out.cells, run.rounds, start + (run.rounds.first - joined.first), 1);
+      run.add_to(out.cells, run.rounds, start + (run.rounds.first - rounds.first), 1);
+    }
+  };
+  std::ranges::reverse(labels);
+  if (all_rounds.size() <= cell_count) {
+    // Late readings make many short runs in no order, and one stretch for all of them saves sorting those.
+    add_stretch(all_rounds, labels);
+  } else {
+    const auto first_of = [](const Label* label) { return label->first(); };
+    if (!std::ranges::is_sorted(labels, {}, first_of)) std::ranges::sort(labels, {}, first_of);
+    for (auto next = labels.begin(); next != labels.end();) {
+      const auto first = next;
+      RoundRange joined{(*first)->first(), (*first)->end};
+      for (; next != labels.end() && (*next)->first() <= joined.end; ++next)
+        joined.end = std::max(joined.end, Round{(*next)->end});
+      add_stretch(joined, {first, next});
     }
   }
   drop_empty_cells(out);
