@@ -20,6 +20,9 @@ plant_bug(success_before_commit gateway/host/errand.cpp
 plant_bug(filled_cells_forgotten gateway/spool/spool_log.cpp
           "lease.filled_.fill_all({first + from, first + to}, slice.strip.position);" ""
           ${surplus})
+plant_bug(shared_strip_forgotten gateway/spool/spool_log.cpp
+          "lease.filled_.fill(reading.rounds.first, reading.position);" "static_cast<void>(reading);"
+          ${surplus})
 plant_bug(row_sent_before_commit gateway/admission/round_feed.cpp
           "passed_below = durable.progress.passed_below" "passed_below = lease.progress().passed_below"
           "this spool is older")
