@@ -2,6 +2,8 @@
 
 The gateway syncs before each answer, and is timed until the collector has saved the last reading.
 VictoriaMetrics does not sync, and is timed until its last answer. Both have seen every sensor before.
+The lines are late, so the last of them wait up to a second for their wave. A second ratio therefore times
+the gateway until its last answer too.
 
 Run: PYTHONPATH=tests/e2e/support python3 bench/gateway/line_rate.py [--cores N] [--repeats N] [SHAPE ...]
 """
@@ -136,8 +138,12 @@ def compare(cleanup: ExitStack, shape: Shape, pin: list[str], peer: str) -> list
     posts = make_posts(shape, first_ns, range(WARM_ROUNDS, WARM_ROUNDS + shape.rounds), samples)
     time.sleep(max(0, first_ns / 1e9 + (WARM_ROUNDS + shape.rounds) * ROUND_MS / 1e3 - time.time()))
 
+    posting_s: list[float] = []
+
     def save(requests: list[list[bytes]], rounds: int) -> None:
+        began = time.monotonic()
         post_all(int(gateway.url().rsplit(":", 1)[1]), requests)
+        posting_s.append(time.monotonic() - began)
         wait_until(lambda: gateway.metric('verdicts_total.*"saved"') == rounds * SENSORS, "the verdicts", 120)
 
     save(warm_up, WARM_ROUNDS)
@@ -151,7 +157,8 @@ def compare(cleanup: ExitStack, shape: Shape, pin: list[str], peer: str) -> list
     wait_until(lambda: is_listening(port), peer)
     post_all(port, warm_up)
     time.sleep(2)
-    return [*ours, *timed(process.pid, shape.rounds * SENSORS, lambda: post_all(port, posts))]
+    theirs = timed(process.pid, shape.rounds * SENSORS, lambda: post_all(port, posts))
+    return [*ours, *theirs, shape.rounds * SENSORS / posting_s[-1] / 1e6 / theirs[0]]
 
 
 def main() -> None:
@@ -170,10 +177,11 @@ def main() -> None:
         for _ in range(options.repeats):
             with ExitStack() as cleanup:
                 runs.append(compare(cleanup, SHAPES[name], pin, options.peer))
-        ours, our_cpu, theirs, their_cpu = map(median, zip(*runs))
+        ours, our_cpu, theirs, their_cpu, by_answers = map(median, zip(*runs))
         ratios = sorted(run[0] / run[2] for run in runs)
         print(f"{name:10} Grove {ours:5.2f} ({our_cpu:5.2f})  peer {theirs:5.2f} ({their_cpu:5.2f})  "
-              f"ratio {median(ratios):.2f}, from {ratios[0]:.2f} to {ratios[-1]:.2f}", flush=True)
+              f"ratio {median(ratios):.2f}, from {ratios[0]:.2f} to {ratios[-1]:.2f}; "
+              f"{by_answers:.2f} until the last answer", flush=True)
 
 
 if __name__ == "__main__":
