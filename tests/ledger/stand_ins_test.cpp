@@ -35,5 +35,12 @@ TEST(StandIns, ASensorKeepsItsNewestIdUntilAnEditThatWasAppliedAgainBegins) {
   }
 }
 
+TEST(StandIns, AnAddedSensorStaysExpectedUntilThenToo) {
+  const testing::LedgerRig rig;
+  StandIns stand_ins;
+  stand_ins.follow_seat(0, {{8, 20}}, {70, no_round}, 0, *rig.ledger.namesakes());
+  EXPECT_EQ(*stand_ins.rounds().at(0).second, RoundSet({8, 70}));
+}
+
 }  // namespace
 }  // namespace grove

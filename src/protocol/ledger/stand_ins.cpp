@@ -56,8 +56,9 @@ void StandIns::follow_seat(SensorId sensor, const Seat& seat, RoundRange service
   }
   if (is_open) open_seats_[sensor] = rounds.first;
   RoundSet cells = seat.cells();
-  // An edit that is applied again begins later. Until then the sensor must not go back to a former id.
-  if (!rounds.empty() && rounds.end < service.first && namesakes.has_any(sensor)) {
+  // An edit that is applied again begins later. Until then the sensor must not go back to a former id, or to
+  // having none.
+  if (!rounds.empty() && rounds.end < service.first) {
     RoundSet rest = difference(RoundSet({rounds.end, service.first}), seat.taken);
     namesakes.for_each(sensor, [&](SensorId other) {
       if (other > sensor && rounds_.contains(other)) rest = difference(rest, rounds_.at(other).rounds);
