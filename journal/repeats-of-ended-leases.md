@@ -20,6 +20,9 @@ its former series became complete while the successor was still awaited. An awai
 0.9.0 settled these repeats at once, and its checkpoints must not be read by the new rule, or a round would count twice. I first wanted the converter to raise the seals of ended leases.
 That could have made such a lease revivable, so the checkpoint has one more number instead: the round before which those repeats lie.
 
+My first version also left the repeats of an ordinary handover open, since a lease's last seal need not reach the log. Three of 20,000 seeds showed that, as rounds that the simulator had not waited for.
+A lease whose own journal has told the log its end is settled at once again, and the simulator now waits for previews too.
+
 **What no fix can reach.** A backup can have the row as complete or final, because a person retired the giver in that history and nothing else was awaited. It takes a second history,
 in which the giver came back and handed over at an earlier round. A restore reopens no complete row, so the successor's reading of such a round is listed in `undelivered.csv`, and nothing counts twice.
 

@@ -156,7 +156,15 @@ TEST_F(ForgottenWithdrawal, AndIfTheSensorHasMovedToAnotherSegment) {
   expect_round_4_to_be_the_successors(6);
 }
 
-TEST_F(ForgottenWithdrawal, ButNotOnceItsRoundIsFinal) {
+TEST_F(ForgottenWithdrawal, ALeaseWhoseJournalHasEndedItIsSettledAtOnce) {
+  on_commit = keep_book();
+  report(given, {0, 5});
+  giver.want({}).end(1, 5).tell();
+  giver.mark_delivered(1).tell();
+  EXPECT_EQ(written, RoundSet({0, 5}));
+}
+
+TEST_F(ForgottenWithdrawal, ARepeatStandsOnceItsRoundIsFinal) {
   load(hand_over_after_backup());
   on_commit = keep_book();
   commit(Expire{sensors, true, {1}});

@@ -222,10 +222,7 @@ std::uint64_t Site::close_down() {
   devices_->stop();
   operator_->close_down();
   await("the gateways have left", [&] { return operator_->is_idle(); });
-  await("all rounds are final", [&] {
-    const Reader::Results& results = reader_.results();
-    return results.rows.empty() || results.final_below > results.rows.rbegin()->first.first;
-  });
+  await("all rounds are final", [&] { return !reader_.has_open_rows(); });
   scene_.contract.finish();
   tally(Sight::repeat, scene_.contract.repeat_count());
   return scene_.contract.success_count();

@@ -48,6 +48,12 @@ contract::Rows Reader::rows_by_round() const {
   return rounds;
 }
 
+bool Reader::has_open_rows() const {
+  const RoundRange open{results_.final_below, no_round};
+  return results_.rows.lower_bound({open.first, 0}) != results_.rows.end() ||
+         (previews_ && !previews_->occupied(open, [](SeriesId) { return true; }).empty());
+}
+
 void Reader::restore(const Results& backup) {
   results_ = backup;
   results_.complete_below.clear();

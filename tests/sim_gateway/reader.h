@@ -33,6 +33,8 @@ class Reader {
 
   const Results& results() const { return results_; }
   contract::Rows rows_by_round() const;
+  // Whether a round that is not final has a reading or a repeat.
+  bool has_open_rows() const;
   void restore(const Results& backup);
 
   // For each command of a person, with the results of its entry, before any of those is final.

@@ -16,10 +16,13 @@ bool may_revive(const Lease& lease, const Ledger& ledger) {
 }
 
 // It has ended, but its repeats can still change. Its journal may have withdrawn those that it had not
-// sealed, in a log that is lost. Its successor can say so until their rounds are final.
+// sealed, in a log that is lost. Its successor can say so until their rounds are final, unless the journal
+// has told this log where the lease ended.
 bool is_dormant(const Lease& lease, const Ledger& ledger) {
+  const bool has_own_word = lease.state == LeaseState::released && lease.seating->rows_end != no_round;
   return may_revive(lease, ledger) ||
-         (!lease.binds() && lease.repeated_below > std::max(lease.seal.below, ledger.final_below()));
+         (!lease.binds() && !has_own_word &&
+          lease.repeated_below > std::max(lease.seal.below, ledger.final_below()));
 }
 
 // A revival prolongs the seats that the retirement has ended.
