@@ -99,6 +99,8 @@ inline constexpr Micros shortest_batch_interval = 4 * millisecond;
 inline constexpr Micros longest_batch_interval = 20 * millisecond;
 // The most that sleeping until one input arrives adds to an alarm's way through a relay.
 inline constexpr Micros longest_doze = 5 * millisecond;
+// With long rounds, a relay with few links may sleep for this part of the time that an answer may take.
+inline constexpr Micros dozes_per_round_patience = 40;
 // With more sources than this at a relay, their verdicts would be half of all messages.
 inline constexpr std::size_t crowd_size = 16;
 // A crowd may have this much of its segment's rate on the way.
@@ -280,6 +282,12 @@ inline constexpr Micros lapsed_hello_gap = 250 * millisecond;
 inline constexpr Micros held_hello_gap = second;
 // A seal on its own costs an entry of the log, and delays only the word "final".
 inline constexpr Micros lone_seal_gap = second;
+// A seal or an enquiry goes this much early, or an enquiry this much late, in order to ride with rows.
+inline constexpr Micros ride_leeway = 200 * millisecond;
+// It waits at a node for this long at most, and then goes on without its rows.
+inline constexpr Micros rider_patience = 500 * millisecond;
+// A rider's links are not watched as the control tree's are, so without an answer it is repeated after this.
+inline constexpr Micros rider_answer_time = 2 * rider_patience;
 // Brings news of edits, of the clock and of a retirement to a source that is quiet.
 inline constexpr Micros enquiry_gap = 3 * second;
 // A source that refuses readings says so this often, which its relay believes for a few times as long.

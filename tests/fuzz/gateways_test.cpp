@@ -168,7 +168,7 @@ TEST(BadFrames, OfGatewaysMeanTheSameWhenTheyArePassedOn) {
   PlainJournal journal(rig, 1, 0);
   journal.serve(1, sensor_range(0, 2));
   const GatewayReply reply{{}, 1, {{}, journal.want(sensor_range(0, 4)).tell()}};
-  LateReadings late{0, 5, {3, true}, {{4, 0, 7}}};
+  LateReadings late{0, 5, {3, true}, {{4, 0, 7}}, Ride{9, 5}};
   late.of_gateway = LateReadings::OfGateway{3, {{1, {4, 20}, 7}, {2, {4, 9}}}, 9};
   const auto pass_on = []<class Message>(const Message& message) {
     fuzz([&](sim::Random& random) {

@@ -30,8 +30,11 @@ plant_bug(supplement_doubled protocol/ledger/leases.cpp
           "supplement.first != lease->supplements" "false"
           ${surplus})
 plant_bug(seal_passes_late_reading gateway/admission/round_feed.cpp
-          "std::min(progress.sealed_below, lease.rows().oldest_late_round())" "progress.sealed_below"
+          "std::min(step_.sealed_below, lease.rows().oldest_late_round())" "step_.sealed_below"
           "${loss}|a complete row changes|.* >= given_.sealed")
+plant_bug(seal_overtakes_its_rows protocol/collector/questions.cpp
+          ">= rider.ride->rows_end" ">= 0"
+          "${loss}|a complete row changes")
 
 # Seats.
 plant_bug(taker_is_offered_at_once protocol/ledger/seat_book.cpp

@@ -164,7 +164,11 @@ Round RoundFeed::pass_and_seal(SpooledLease& lease, const RoundLimits& limits, M
   progress.repeated_below =
       std::max({progress.repeated_below, limits.repeated,
                 std::min(progress.sealed_below, lease.repeats_end(progress.sealed_below))});
-  progress.promised_below = promise(lease, progress, limits.ended, now);
+  const Round passed_before = lease.progress().passed_below;
+  const bool rides = !is_ending && progress.answered.row >= passed_before &&
+                     progress.passed_below > passed_before && progress.passed_below >= due;
+  step_seal(lease, progress, limits.ended, rides, now);
+  progress.promised_below = promise(lease, progress);
   spool_.advance(lease, progress);
 
   thrift_.set_allowance(source_.window(), lease.ladder().rounds_per_second());
@@ -216,17 +220,29 @@ Round RoundFeed::first_unfilled_round(SpooledLease& lease) {
   return filled_below_[least_filled_];
 }
 
-Round RoundFeed::promise(const SpooledLease& lease, const LeaseProgress& progress, Round ended, Micros now) {
-  Round safe = std::min(progress.sealed_below, lease.rows().oldest_late_round());
-  if (safe <= progress.promised_below) return progress.promised_below;
+// A seal that rides with the rows just passed may pass their waves, and so need not wait for their verdict.
+void RoundFeed::step_seal(const SpooledLease& lease, const LeaseProgress& progress, Round ended, bool rides,
+                          Micros now) {
+  const RowStore& rows = lease.rows();
+  const Round reach =
+      std::min(progress.sealed_below,
+               rides ? rows.oldest_late_round_from(progress.passed_below) : rows.oldest_late_round());
+  if (reach <= std::max(step_.sealed_below, progress.promised_below)) return;
   // Rows that a leap of the clock has passed do not make it trail.
-  const Round front = std::clamp(ended, safe, std::max(safe, progress.passed_below));
-  const Round trail_seconds = (front - safe) / std::max<Round>(lease.ladder().rounds_per_second(), 1);
+  const Round front = std::clamp(ended, reach, std::max(reach, progress.passed_below));
+  const Round trail_seconds = (front - reach) / std::max<Round>(lease.ladder().rounds_per_second(), 1);
   const Micros gap =
       std::min<Round>(trail_seconds / trail_per_promise_gap, longest_promise_gap / second) * second;
-  if (promised_at_ && now < *promised_at_ + gap && lease.rows_end() == no_round)
-    return progress.promised_below;
-  promised_at_ = now;
+  if (stepped_at_ && now + (rides ? ride_leeway : 0) < *stepped_at_ + gap && lease.rows_end() == no_round)
+    return;
+  stepped_at_ = now;
+  step_ = {progress.passed_below, reach};
+}
+
+// As much of the step as is safe whatever becomes of the rows on their way.
+Round RoundFeed::promise(const SpooledLease& lease, const LeaseProgress& progress) const {
+  Round safe = std::min(step_.sealed_below, lease.rows().oldest_late_round());
+  if (safe <= progress.promised_below) return progress.promised_below;
   for (const Addition& waiting : lease.additions().subspan(fed_supplements_ - progress.answered.addition))
     safe = std::min(safe, waiting.rounds.first);
   return std::max(safe, progress.promised_below);
@@ -253,6 +269,9 @@ void RoundFeed::feed_source(SpooledLease& lease) {
     source_.supplement(to_send(lease, fed_supplements_, addition));
   }
   source_.seal(durable.progress.promised_below, durable.progress.repeated_below);
+  if (fed_supplements_ >= lease.additions_end() && fed_below_ >= step_.rows_end &&
+      step_.sealed_below <= std::min(durable.progress.sealed_below, fed_below_))
+    source_.seal_with_rows(step_.sealed_below);
 }
 
 // One that adds nothing still uses up its number.

@@ -33,8 +33,8 @@ struct RoundLimits {
 // spool has made durable, and takes the verdicts back. A new one goes on from the spool. It does no I/O.
 //
 // A late reading counts once because the spool puts it into one row, durably and before that row is passed,
-// and the log takes each row of a lease once. It is in its round's final result because no seal that the
-// collector hears passes it before that row's verdict.
+// and the log takes each row of a lease once. It is in its round's final result because a seal passes it
+// only after that row's verdict, or on the condition that the log has that row.
 class RoundFeed {
  public:
   // Keeps the spool, the listener and the transport.
@@ -69,7 +69,9 @@ class RoundFeed {
 
   Round limit_by_credit(const SpooledLease& lease, Round settled, Round due) const;
   Round first_unfilled_round(SpooledLease& lease);
-  Round promise(const SpooledLease& lease, const LeaseProgress& progress, Round ended, Micros now);
+  void step_seal(const SpooledLease& lease, const LeaseProgress& progress, Round ended, bool rides,
+                 Micros now);
+  Round promise(const SpooledLease& lease, const LeaseProgress& progress) const;
   void note_starts(const SpooledLease& lease);
   bool is_barred(std::uint32_t position, Round round) const {
     return (!starts_.empty() && round < starts_[position]) || is_past_seat(position, round);
@@ -99,7 +101,9 @@ class RoundFeed {
   std::vector<Seat> seats_;  // By position, if a restored log may end them earlier than it has filled them.
   Thrift thrift_;
   ReadyTimes supplement_times_;
-  std::optional<Micros> promised_at_;
+  // The seal's latest step. No wave in the rows from its `rows_end` on reaches back past it.
+  Ride step_;
+  std::optional<Micros> stepped_at_;
 };
 
 }  // namespace grove::gateway

@@ -115,6 +115,22 @@ void RowStore::set_oldest_late_round(Block& block, Round round) {
   block.oldest_late_round = round;
 }
 
+Round RowStore::oldest_late_round_from(Round row) const {
+  Round oldest = no_round;
+  for (auto entry = blocks_.lower_bound(start_of(row)); entry != blocks_.end(); ++entry) {
+    const auto& [start, block] = *entry;
+    if (start >= row || block.oldest_late_round == no_round) {
+      oldest = std::min(oldest, block.oldest_late_round);
+      continue;
+    }
+    for (const Strip& strip : block.strips()) {
+      if (const RowMask rows = strip.rows & mask_of({row, no_round}, start); rows != 0)
+        oldest = std::min(oldest, oldest_round_of(start, strip.shift, rows));
+    }
+  }
+  return oldest;
+}
+
 RowStore::Blocks::iterator RowStore::erase(Blocks::iterator entry) {
   set_oldest_late_round(entry->second, no_round);
   size_bytes_ -= entry->second.bytes.size();

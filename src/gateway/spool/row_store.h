@@ -99,6 +99,8 @@ class RowStore {
   Round end_before(Round row) const;
   // The oldest round of the readings that travel in waves, or no_round.
   Round oldest_late_round() const { return late_rounds_.empty() ? no_round : *late_rounds_.begin(); }
+  // The same of the waves in the rows from this one on. It looks at all of those.
+  Round oldest_late_round_from(Round row) const;
 
   static Round start_of(Round row) { return row - row % block_rows; }
 

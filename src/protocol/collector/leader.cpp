@@ -73,7 +73,7 @@ void Leader::on_message(LinkId link, MessageType type, ByteReader& in, Micros no
     if (ahead().campus()) segments_.post(decoded<SegmentNews>(in), *ahead().campus());
     return;
   }
-  questions_.on_message(type, in, now);
+  questions_.on_message(link, type, in, now);
 }
 
 void Leader::note_report(const GatewayReport& report, Micros now) {
@@ -136,6 +136,7 @@ void Leader::update_credit(Micros now) {
 Micros Leader::poll(Micros now) {
   for (auto last = arrivals_.rbegin(); last != arrivals_.rend() && last->time == never; ++last)
     last->time = now;
+  const Micros riders_due = questions_.give_up_on_rows(now);
   Micros wake = now + room_check_gap;
   if (around_.log.has_room()) {
     // The links change when an edit commits, and a survey that straddles that must begin again.
@@ -151,7 +152,7 @@ Micros Leader::poll(Micros now) {
         around_.committed.roll_call().history() < history_of(term_))
       feed_.propose(now);
   }
-  return std::min(wake, feedback_.send(flow_.credit(), now));
+  return std::min({wake, riders_due, feedback_.send(flow_.credit(), now)});
 }
 
 // Other sources' readings may have merged into it. The relays will sort those out.
@@ -175,7 +176,7 @@ Micros Leader::feed_log(Micros now) {
   if (now < feed_.next_entry()) return feed_.next_entry();
   feed_arrivals(now);
   questions_.answer_inquiries_about_old_leaders();
-  questions_.answer_supplements();
+  questions_.answer_supplements(now);
   questions_.answer_reports();
   const bool knows_all = epochs_.state() == Epochs::State::ordered && arrivals_before_orders_ == 0;
   const bool judges_grace = knows_all && arrivals_.empty();

@@ -45,7 +45,7 @@ void Questions::send(const Answer& answer) {
   if (Channel* channel = mesh_.channel_down_to(answer.ticket.relay)) channel->send(answer);
 }
 
-void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
+void Questions::on_message(LinkId link, MessageType type, ByteReader& in, Micros now) {
   require_format(
       requests_.size() + supplements_.size() + reports_.size() + inquiries_.size() + early_drains_.size() <
           max_sensor_ids,
@@ -65,16 +65,49 @@ void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
     default:
       require_format(type == MessageType::supplement_request, "a message that is not for the collector");
   }
-  auto request = decoded<SupplementRequest>(in);
+  on_supplement(link, decoded<SupplementRequest>(in), now);
+}
+
+void Questions::on_supplement(LinkId link, SupplementRequest request, Micros now) {
   Supplement& supplement = request.supplement;
   supplement.segment = committed_.segment_of(supplement.token, supplement.segment);
   require_format(supplement.token != 0, "a supplement has no lease");
-  const Lease* lease = committed_.leases().find(supplement.token);
-  // One with no news only asks how things stand, which needs no entry.
-  if (lease != nullptr && supplement.end == supplement.first && supplement.seal <= lease->seal &&
-      supplement.repeated_below <= lease->repeated_below)
-    return answer_supplement(request.ticket, supplement.token);
+  request.note_link(link);
+  request.ride ? riders_.add(std::move(request), now) : take(std::move(request));
+}
+
+// One with no news only asks how things stand, which needs no command.
+bool Questions::has_news(const Supplement& supplement) const {
+  const Lease* const lease = committed_.leases().find(supplement.token);
+  return lease == nullptr || supplement.end != supplement.first || supplement.seal > lease->seal ||
+         supplement.repeated_below > lease->repeated_below;
+}
+
+void Questions::take(SupplementRequest request) {
+  if (!has_news(request.supplement))
+    return answer_supplement(request.ticket, request.supplement.token, request.way);
   supplements_.push_back(std::move(request));
+}
+
+bool Questions::has_rows_of(const SupplementRequest& rider) const {
+  const Lease* const lease = feed_.ahead().leases().find(rider.supplement.token);
+  return lease != nullptr && lease->frontier(feed_.ahead().frontiers()) >= rider.ride->rows_end;
+}
+
+// The rows stand earlier in the log than this seal will, so no replica ever has the seal without them.
+void Questions::take_with_rows(SupplementRequest& rider) {
+  if (!has_rows_of(rider)) return take(std::move(rider));
+  Seal& seal = rider.supplement.seal;
+  if (seal.trails) seal.below = std::max(seal.below, rider.ride->sealed_below);
+  if (has_news(rider.supplement)) return supplements_.push_back(std::move(rider));
+  feed_.after_commit([this, ticket = rider.ticket, token = rider.supplement.token, way = rider.way] {
+    answer_supplement(ticket, token, way);
+  });
+}
+
+Micros Questions::give_up_on_rows(Micros now) {
+  return riders_.release([](const SupplementRequest&) { return false; },
+                         [&](SupplementRequest& rider) { take(std::move(rider)); }, now);
 }
 
 // The readings that an earlier request waits for may have been refused.
@@ -105,6 +138,7 @@ void Questions::on_survey(Survey& survey, bool restarts) {
   answered_in_survey_.clear();
   if (!restarts) return;
   supplements_.clear();
+  riders_.clear();
   barrier_.on_restart();
 }
 
@@ -125,24 +159,26 @@ void Questions::inherit_leases() {
     barrier_.presume_granted(token, ahead.campus()->segments[lease.segment].relays);
 }
 
-void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token) {
-  if (!mesh_.surveyed() && !mesh_.survey_is_local()) answered_in_survey_.emplace_back(ticket, token);
-  SupplementReply reply{ticket};
+void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token, Way way) {
+  if (way.empty() && !mesh_.surveyed() && !mesh_.survey_is_local())
+    answered_in_survey_.emplace_back(ticket, token);
+  SupplementReply reply{ticket, {}, std::move(way)};
   if (const Lease* lease = committed_.leases().find(token)) {
     reply.answer = {lease->binds(), lease->binding_state(*committed_.campus(), host_.unix_time())};
     reply.answer.is_outdated = has_retired(lease->sensors, *committed_.campus());
   }
-  send(reply);
+  if (Channel* const channel = next_channel_of(reply, mesh_)) channel->send(reply);
 }
 
-void Questions::answer_supplements() {
+void Questions::answer_supplements(Micros now) {
+  riders_.release(std::bind_front(&Questions::has_rows_of, this),
+                  std::bind_front(&Questions::take_with_rows, this), now);
   for (std::uint64_t readings = 0; readings < target_entry_supplements && !supplements_.empty();
        supplements_.pop_front()) {
-    auto& [ticket, supplement] = supplements_.front();
+    auto& [ticket, supplement, ride, way] = supplements_.front();
     readings += supplement.reading_count() + supplement.repeats.size() + 1;
-    LogFeed::Answer answer = [this, ticket = ticket, token = supplement.token](Ledger::Outcome&) {
-      answer_supplement(ticket, token);
-    };
+    LogFeed::Answer answer = [this, ticket = ticket, token = supplement.token, way = std::move(way)](
+                                 Ledger::Outcome&) { answer_supplement(ticket, token, way); };
     feed_.add(std::move(supplement), std::move(answer));
   }
 }

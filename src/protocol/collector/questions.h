@@ -7,6 +7,7 @@
 #include "protocol/collector/grace.h"
 #include "protocol/collector/log_feed.h"
 #include "protocol/collector/signs_of_life.h"
+#include "protocol/mesh/riders.h"
 
 namespace grove {
 
@@ -23,7 +24,7 @@ class Questions {
       : committed_(committed), feed_(feed), mesh_(mesh), host_(host), grace_(grace), barrier_(mesh) {}
 
   // Throws MalformedInput.
-  void on_message(MessageType type, ByteReader& in, Micros now);
+  void on_message(LinkId link, MessageType type, ByteReader& in, Micros now);
   // The answer comes from the log as it is after this call, unless the leader is deposed or resets first.
   void answer(GatewayReport report, std::function<void(GatewayAnswer)> on_answer);
   // An edit of the campus or a retirement.
@@ -42,9 +43,12 @@ class Questions {
   // After a term's first orders, if the relays have kept the leases that earlier leaders granted.
   void inherit_leases();
 
+  // Those supplements that have waited too long for their rows go on without them, even while the log is
+  // full. Returns when to call it again.
+  Micros give_up_on_rows(Micros now);
   // These put into the log what may go there now.
   void answer_inquiries_about_old_leaders();
-  void answer_supplements();
+  void answer_supplements(Micros now);
   void answer_reports();
   void pass_edits_that_end_no_lease();
   // These three need the findings, and all partials that came before those to be in the log.
@@ -79,9 +83,14 @@ class Questions {
   void end_leases(Command command, const std::set<std::uint64_t>& tokens);
   void on_request(Request request);
   void on_report(GatewayRequest request);
+  void on_supplement(LinkId link, SupplementRequest request, Micros now);
+  bool has_news(const Supplement& supplement) const;
+  bool has_rows_of(const SupplementRequest& rider) const;
+  void take(SupplementRequest request);
+  void take_with_rows(SupplementRequest& rider);
   void answer(const Inquiry& inquiry);
   bool try_to_answer(Request& request, Micros now);
-  void answer_supplement(const Ticket& ticket, std::uint64_t token);
+  void answer_supplement(const Ticket& ticket, std::uint64_t token, Way way = {});
   template <class Answer>
   void send(const Answer& answer);
 
@@ -97,6 +106,7 @@ class Questions {
   std::deque<Request> requests_;
   std::set<std::uint64_t> with_gaps_;  // The tokens of those requests that name a gap.
   std::deque<SupplementRequest> supplements_;
+  Riders riders_;
   std::deque<GatewayRequest> reports_;
   std::map<ReportKey, GatewayRequest*> report_places_;
   std::deque<WaitingInquiry> inquiries_;

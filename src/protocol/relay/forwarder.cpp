@@ -230,6 +230,23 @@ bool Forwarder::is_behind(Round end) const {
   return end <= credit_.floor || end + credit_.window / out_of_step < credit_.front();
 }
 
+const Branch* Forwarder::branch_of(Round round) const {
+  return has_orders() ? &branches_.at(orders_.first_tree + schedule_->tree_of(round)) : nullptr;
+}
+
+bool Forwarder::holds(Round round) const {
+  const Branch* const branch = branch_of(round);
+  return branch != nullptr && branch->merger.first_held_round() <= round;
+}
+
+std::optional<LinkId> Forwarder::link_up_for(Round round) const {
+  const Branch* const branch = branch_of(round);
+  for (const auto& [link, uplink] : uplinks_) {
+    if (std::ranges::count(uplink.branches, branch) > 0 && mesh_.channel(link) != nullptr) return link;
+  }
+  return std::nullopt;
+}
+
 std::optional<Round> Forwarder::mark_of(const Branch& branch) const {
   if (branch.leads_into != branch.tree) return std::nullopt;
   const Round mark = branch.merger.mark();

@@ -58,6 +58,10 @@ class Forwarder {
 
   // Whether live rounds that end here are too far behind most sources' to travel with them.
   bool is_behind(Round end) const;
+  // Whether something of this round or an earlier one, in step with the others, has yet to leave on its tree.
+  bool holds(Round round) const;
+  // The link by which this round leaves, if it is live.
+  std::optional<LinkId> link_up_for(Round round) const;
   // Whether some of what the source sent has yet to be committed.
   bool is_draining(InputId source) const { return open_by_source_.contains(source); }
 
@@ -77,6 +81,7 @@ class Forwarder {
   bool is_known(TreeId tree) const;
   TreeId stand_in_for(TreeId tree) const;
   Branch& branch_for(TreeId tree);
+  const Branch* branch_of(Round round) const;
   void connect_branches();
   std::optional<Round> mark_of(const Branch& branch) const;
   void add(Route route, const Partial& partial, InputId input, std::uint32_t receipt, Micros now);

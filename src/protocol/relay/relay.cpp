@@ -13,7 +13,7 @@ Relay::Relay(RelayConfig config, Transport& transport, std::uint32_t life)
     : transport_(transport),
       tickets_(config.id, life),
       mesh_(config.id, transport, *this),
-      sources_(tickets_, transport, mesh_, forwarder_, samples_) {
+      sources_(tickets_, transport, mesh_, forwarder_, samples_, supplements_) {
   Relay::on_restart(0);
   reconfigure(std::move(config), 0);
 }
@@ -42,6 +42,7 @@ void Relay::on_closed(ConnectionId connection, Micros now) {
 Micros Relay::poll(Micros now) {
   Micros wake = mesh_.tend(now);
   wake = std::min(wake, forwarder_->poll(now));
+  wake = std::min(wake, supplements_.poll(*forwarder_, now));
   wake = std::min(wake, sources_.poll(now));
   wake = std::min(wake, samples_.send(mesh_.channel_up(), now, mesh_.round_patience()));
   if (const auto input = forwarder_->awaited_input()) {
@@ -61,10 +62,13 @@ void Relay::rest_if_hub(Micros now) {
 
 // A round needs all its inputs, so waking only for one of those that are missing delays nothing.
 void Relay::doze_for(InputId input, Micros now) {
+  // A hub would have too much to read afterwards.
+  const Micros patience = mesh_.link_count() < least_links_of_hub ? mesh_.round_patience() : 0;
+  const Micros until = now + std::max(longest_doze, patience / dozes_per_round_patience);
   if (input >= first_source_input) {
-    transport_.doze(sources_.connection_of(input), now + longest_doze);
+    transport_.doze(sources_.connection_of(input), until);
   } else if (const Channel* channel = mesh_.channel(static_cast<LinkId>(input))) {
-    transport_.doze(channel->connection(), now + longest_doze);
+    transport_.doze(channel->connection(), until);
   }
 }
 
@@ -72,6 +76,7 @@ void Relay::on_restart(Micros /*now*/) {
   forwarder_.emplace(mesh_, tickets_, [this](InputId source, RoundRange rounds, bool are_saved) {
     are_saved ? sources_.on_saved(source, rounds) : sources_.on_refused(source);
   });
+  supplements_.on_restart();
   sources_.on_restart();
 }
 
@@ -99,7 +104,7 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
     case MessageType::request:
       return mesh_.send_up(decoded<Request>(in), now);
     case MessageType::supplement_request:
-      return mesh_.send_up(decoded<SupplementRequest>(in), now);
+      return supplements_.pass_up_from(link, decoded<SupplementRequest>(in), now);
     case MessageType::gateway_request:
       return mesh_.send_up(decoded<GatewayRequest>(in), now);
     case MessageType::campus_request:
@@ -122,6 +127,8 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
   // All that comes from the leader begins with the relay that it is for.
   const auto relay = ByteReader(in).number<NodeId>();
   if (relay == tickets_.relay()) return on_word_from_leader(type, in, now);
+  if (type == MessageType::supplement_reply)
+    return supplements_.pass_down_from(link, decoded<SupplementReply>(in));
   Channel* down = mesh_.channel_down_to(relay);
   if (down == nullptr || down == &*link.channel) return;
   down->send(type, [&](ByteWriter& out) { out.raw(in.rest()); });

@@ -42,6 +42,7 @@ class Relay final : public Machine, private MeshListener {
   Mesh mesh_;
   std::optional<Forwarder> forwarder_;  // Never empty. A restart makes a new one.
   SampleOutbox samples_;
+  SupplementRouter supplements_{mesh_};
   SourceSessions sources_;
 };
 

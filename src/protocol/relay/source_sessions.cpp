@@ -153,9 +153,24 @@ void SourceSessions::on_late_readings(Session& session, const LateReadings& late
   session.supplement = {tickets_.ticket(tickets_.next_serial()),
                         {session.segment, session.hello->attach.token, late.first, late.first + more.numbers,
                          late.seal, session.stream->adder().add_up(late.readings), std::move(more.repeats),
-                         more.repeated_below, more.has_gap}};
+                         more.repeated_below, more.has_gap},
+                        late.ride};
   session.stream->sampler().look_at(late.readings, now);
-  mesh_.send_up(*session.supplement, now);
+  session.ride_ends_at = now + rider_answer_time;
+  supplements_.pass_up(*session.supplement, now);
+}
+
+// Along the control tree, where it is lost only if this relay moves, and is then repeated once more.
+void SourceSessions::repeat_supplement(Session& session, Micros now) {
+  session.supplement->leave_ride();
+  supplements_.pass_up(*session.supplement, now);
+}
+
+Micros SourceSessions::watch_ride(Session& session, Micros now) {
+  if (!session.supplement || !session.supplement->ride) return never;
+  if (now < session.ride_ends_at) return session.ride_ends_at;
+  repeat_supplement(session, now);
+  return never;
 }
 
 std::optional<Ticket> SourceSessions::ticket_for_report(Session& session, Micros now) {
@@ -210,6 +225,8 @@ void SourceSessions::on_reply(const SupplementReply& reply) {
   for (auto& [connection, session] : sessions_) {
     if (!session.supplement || session.supplement->ticket.serial != reply.ticket.serial) continue;
 
+    // A seal that rode with rows counts here only now.
+    if (session.stream && reply.answer.state.seal.trails) session.stream->on_seal(reply.answer.state.seal);
     session.supplement.reset();
     session.channel.send(reply.answer);
   }
@@ -273,7 +290,7 @@ void SourceSessions::ask_again(Micros now) {
   for (auto& [connection, session] : sessions_) {
     session.told_no_route = false;
     if (session.standing == Standing::asked) session.standing = Standing::to_ask;
-    if (session.supplement) mesh_.send_up(*session.supplement, now);
+    if (session.supplement) repeat_supplement(session, now);
   }
 }
 
@@ -424,7 +441,7 @@ Micros SourceSessions::poll(Micros now) {
       close(connection);
       wake = now;  // The forwarder may have been waiting for it.
     } else if (session.has_spoken()) {
-      wake = std::min(wake, speak(session, no_route_at, now));
+      wake = std::min({wake, watch_ride(session, now), speak(session, no_route_at, now)});
       wake = std::min(wake, session.channel.flush(now));
       set_attending(session, session.stream && !session.has_all_rows && !session.channel.silent(now));
     } else {

@@ -9,6 +9,7 @@
 #include "protocol/relay/sample_outbox.h"
 #include "protocol/relay/segment_reporter.h"
 #include "protocol/relay/source_stream.h"
+#include "protocol/relay/supplement_router.h"
 #include "protocol/relay/unanswered_requests.h"
 
 namespace grove {
@@ -18,10 +19,15 @@ namespace grove {
 // way from here.
 class SourceSessions {
  public:
-  // `forwarder` and `samples` are the relay's.
+  // `forwarder`, `samples` and `supplements` are the relay's.
   SourceSessions(TicketBook& tickets, Transport& transport, Mesh& mesh, std::optional<Forwarder>& forwarder,
-                 SampleOutbox& samples)
-      : tickets_(tickets), transport_(transport), mesh_(mesh), forwarder_(forwarder), samples_(samples) {}
+                 SampleOutbox& samples, SupplementRouter& supplements)
+      : tickets_(tickets),
+        transport_(transport),
+        mesh_(mesh),
+        forwarder_(forwarder),
+        samples_(samples),
+        supplements_(supplements) {}
 
   void set_segments(std::vector<ServedSegment> segments);
   void on_connected(ConnectionId connection, const Peer& peer, Micros now);
@@ -69,6 +75,7 @@ class SourceSessions {
     bool just_acked = false;  // Since the last poll.
     bool told_no_route = false;
     std::optional<SupplementRequest> supplement;  // Until it is answered.
+    Micros ride_ends_at = 0;                      // If that has a ride.
 
     bool has_all_rows = false;  // As in its grant.
     bool attends = false;       // As of the last poll.
@@ -83,6 +90,8 @@ class SourceSessions {
   void on_hello(ConnectionId connection, Session& session, Hello hello);
   void on_mark(Session& session, const Mark& mark, Micros now);
   void on_late_readings(Session& session, const LateReadings& late, Micros now);
+  void repeat_supplement(Session& session, Micros now);
+  Micros watch_ride(Session& session, Micros now);
   void on_trouble_news(Session& session, TroubleNews news, Micros now);
   // Nothing if the gateway has sent too many of late.
   std::optional<Ticket> ticket_for_report(Session& session, Micros now);
@@ -114,6 +123,7 @@ class SourceSessions {
   Mesh& mesh_;
   std::optional<Forwarder>& forwarder_;
   SampleOutbox& samples_;
+  SupplementRouter& supplements_;
   std::vector<ServedSegment> segments_;
   std::map<ConnectionId, Session> sessions_;
   std::map<std::uint64_t, ConnectionId> connections_;  // By serial.

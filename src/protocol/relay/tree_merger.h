@@ -39,6 +39,8 @@ class TreeMerger {
   Round ready_round(bool aside) const;
   // As PendingRounds::take, from the lane of outgoing.route, which has a ready round.
   bool take(std::size_t max_bytes, Outgoing& outgoing, Micros now);
+  // The oldest round in step that has yet to leave, or no_round.
+  Round first_held_round() const { return main_.pending().first_round(); }
   // This relay's own mark, for its parent.
   Round mark() const { return std::min(awaited_, std::max(taken_end_, main_.pending().first_round())); }
 

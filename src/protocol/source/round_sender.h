@@ -24,6 +24,7 @@ class RoundSender {
 
   // Committed, by this source or before it.
   Round settled_below() const { return settled_below_; }
+  Round sent_below() const { return sent_below_; }
   bool is_all_answered() const { return sent_below_ == settled_below_; }
   // How far its own verdicts let it go, and how far the others' do.
   Round own_limit() const { return std::max(settled_below_, live_saved_below_) + window_; }

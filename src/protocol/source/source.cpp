@@ -81,6 +81,11 @@ void Source::seal(Round round, Round repeated_below) {
   supplements_->seal(round, repeated_below);
 }
 
+void Source::seal_with_rows(Round round) {
+  GROVE_ASSERT(supplements_ && round <= next_round_);
+  supplements_->seal_with_rows({next_round_, round});
+}
+
 void Source::abandon(Micros now) {
   state_ = State::stopped;
   connection_.close(now);
@@ -281,9 +286,7 @@ Micros Source::speak(Channel& channel, Micros now) {
     next_hello_ = now + lapsed_hello_gap;
     send_hello(Purpose::request);
   } else {
-    const Micros wake = std::min(send_supplements(channel, now), has_unknown_end ? next_hello_ : never);
-    // A move waits until all is answered, so the rounds that it leapt over must still go.
-    return std::min(wake, sender_.send(channel, connection_.is_moving() ? 0 : send_end(), now));
+    return std::min(send_rows_and_supplements(channel, now), has_unknown_end ? next_hello_ : never);
   }
   return never;
 }
@@ -295,9 +298,23 @@ void Source::tell_of_refusals(Channel& channel, Micros now) {
   next_refusing_ = now + refusing_gap;
 }
 
-Micros Source::send_supplements(Channel& channel, Micros now) {
+// A supplement rides with rows only if all earlier ones are answered. Otherwise rows may be standing in
+// queues, and it goes ahead of them.
+Micros Source::send_rows_and_supplements(Channel& channel, Micros now) {
+  // A move waits until all is answered, so the rounds that it leapt over must still go.
+  const auto send_rows = [&] { return sender_.send(channel, connection_.is_moving() ? 0 : send_end(), now); };
+  if (!sender_.is_all_answered()) {
+    const Micros wake = send_supplements(channel, std::nullopt, now);
+    return std::min(wake, send_rows());
+  }
+  const Micros wake = send_rows();
+  const auto ridden_end = sender_.is_all_answered() ? std::nullopt : std::optional(sender_.sent_below());
+  return std::min(wake, send_supplements(channel, ridden_end, now));
+}
+
+Micros Source::send_supplements(Channel& channel, std::optional<Round> ridden_end, Micros now) {
   if (!supplements_) return never;
-  if (std::optional<LateReadings> message = supplements_->next_message(next_round_, config_.sensors, now)) {
+  if (auto message = supplements_->next_message(next_round_, config_.sensors, now, ridden_end)) {
     message->generation = sender_.generation();
     channel.send(*message);
     channel.expect_traffic(now);

@@ -94,6 +94,9 @@ class Source final : public Machine {
   void supplement(const Addition& addition);
   // For a binding source: nothing more will come before this round, so it may become final.
   void seal(Round round, Round repeated_below = 0);
+  // The same, but waves in the rows that it has submitted may still reach before this round. So this seal
+  // takes effect only with those rows. It may come to nothing: call seal() too once they have their verdicts.
+  void seal_with_rows(Round round);
   // For a gateway: it has no row from this round on, not even an empty one.
   void end_rows(Round round) {
     rows_end_ = round;
@@ -181,7 +184,9 @@ class Source final : public Machine {
   void tell_dating_before(Round round);
   void send_hello(Purpose purpose, RoundRange gap_ahead = {});
   void tell_of_refusals(Channel& channel, Micros now);
-  Micros send_supplements(Channel& channel, Micros now);
+  Micros send_rows_and_supplements(Channel& channel, Micros now);
+  // `ridden_end` is the end of the rows that have just left, if a supplement may ride with them.
+  Micros send_supplements(Channel& channel, std::optional<Round> ridden_end, Micros now);
   Round skip_end() const {
     return std::min(
         {next_round_, rows_end_, leaps_.stop(), supplements_ ? supplements_->send_limit() : no_round});

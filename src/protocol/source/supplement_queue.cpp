@@ -47,7 +47,7 @@ SupplementQueue::Limits SupplementQueue::limits_after(std::uint64_t number) cons
 }
 
 void SupplementQueue::on_state(const BindingState& state, bool is_answer, Micros now) {
-  if (std::exchange(awaits_answer_, false) && !additions_.empty()) {
+  if (std::exchange(awaits_answer_, false) && !additions_.empty() && !has_ridden_) {
     batch_size_ = std::clamp(now - sent_at_ < supplement_time ? batch_size_ * 2 : batch_size_ / 2,
                              min_batch_size, max_supplement_readings);
   }
@@ -83,8 +83,17 @@ Round SupplementQueue::send_limit() const {
   return given_.repeated > 0 ? seal.below : std::max(settled_.sealed, seal.below);
 }
 
+// A seal on the condition of its rows may not pass an addition either, so the message must take them all.
+std::optional<Ride> SupplementQueue::ride_with(std::optional<Round> ridden_end, const Seal& seal) const {
+  if (!ridden_end || additions_.size() > batch_size_) return std::nullopt;
+  const bool has_news = seal.trails && committed_.seal.trails && ride_.rows_end <= *ridden_end &&
+                        ride_.sealed_below > seal.below;
+  return Ride{*ridden_end, has_news ? ride_.sealed_below : 0};
+}
+
 std::optional<LateReadings> SupplementQueue::next_message(Round next_round,
-                                                          std::span<const SourceSensor> sensors, Micros now) {
+                                                          std::span<const SourceSensor> sensors, Micros now,
+                                                          std::optional<Round> ridden_end) {
   if (next_round > sealed_below() || !additions_.empty())
     trail_until_ = std::max(trail_until_, now + lone_seal_gap);
   if (awaits_answer_) return std::nullopt;
@@ -95,10 +104,17 @@ std::optional<LateReadings> SupplementQueue::next_message(Round next_round,
   // A successor that is further on keeps the log ahead of this queue.
   const bool has_new_repeats = limits.repeated > repeated_below_ && committed_.supplements <= first_;
   const bool is_urgent = count > 0 || has_new_repeats || (has_new_seal && next_round > send_limit());
-  next_due_ = sent_at_ + (has_new_seal ? lone_seal_gap : enquiry_gap);
-  if (!is_urgent && now < next_due_) return std::nullopt;
+  const std::optional<Ride> ride = ride_with(ridden_end, seal);
+  // The gap counts from the last ride, or a seal that had once gone alone could stay out of step for ever.
+  const bool seal_rides = ride && (has_new_seal || ride->sealed_below > 0) && now >= next_ride_;
+  const bool enquiry_rides = ride && now >= sent_at_ + enquiry_gap - ride_leeway;
+  next_due_ = sent_at_ + (has_new_seal ? lone_seal_gap : enquiry_gap + (has_ridden_ ? ride_leeway : 0));
+  if (!is_urgent && !seal_rides && !enquiry_rides && now < next_due_) return std::nullopt;
 
   LateReadings message = message_of(count, limits.repeated, sensors);
+  message.ride = ride;
+  has_ridden_ = ride.has_value();
+  if (ride) next_ride_ = now + lone_seal_gap - ride_leeway;
   message.seal = has_new_seal ? seal : committed_.seal;
   if (!message.seal.trails) last_plain_seal_ = std::max(last_plain_seal_, message.seal.below);
   awaits_answer_ = true;

@@ -36,6 +36,8 @@ struct Addition {
 // The log seals each round as it comes unless it has been told that the seal trails. So a round that may
 // still get a reading is sent only once the log is known to trail, with no older word to the contrary on its
 // way. A seal never passes the round of an addition that the log lacks.
+//
+// A message on its own wakes every relay on its way twice. So one that is nearly due goes when rows do.
 class SupplementQueue {
  public:
   struct Numbers {
@@ -51,6 +53,8 @@ class SupplementQueue {
   void add(const Addition& addition);
   // Both only rise. Repeats are settled by seals alone, so with any the seal always trails.
   void seal(Round round, Round repeated_below = 0);
+  // This seal holds only once the log has those rows, so it goes only as a message's ride.
+  void seal_with_rows(Ride ride) { ride_ = ride; }
   void keep_trailing() { trail_until_ = never; }
 
   // From a Welcome or an answer. Either way, nothing is on its way any more.
@@ -59,9 +63,10 @@ class SupplementQueue {
   Numbers take_saved();
   Numbers take_rest();
 
-  // What to send now, if anything. The source has passed the rounds before `next_round`.
+  // What to send now, if anything. The source has passed the rounds before `next_round`. If it has just sent
+  // rows that a message may ride with, they end at `ridden_end`.
   std::optional<LateReadings> next_message(Round next_round, std::span<const SourceSensor> sensors,
-                                           Micros now);
+                                           Micros now, std::optional<Round> ridden_end = std::nullopt);
   Micros next_due() const { return awaits_answer_ ? never : next_due_; }
   // Rounds before this may be sent.
   Round send_limit() const;
@@ -87,6 +92,7 @@ class SupplementQueue {
 
   std::uint64_t end() const { return first_ + additions_.size(); }
   Limits limits_after(std::uint64_t number) const;
+  std::optional<Ride> ride_with(std::optional<Round> ridden_end, const Seal& seal) const;
   LateReadings message_of(std::size_t count, Round repeated_below,
                           std::span<const SourceSensor> sensors) const;
 
@@ -99,12 +105,15 @@ class SupplementQueue {
   Limits given_;
   Limits settled_;         // The log holds every addition before these.
   Round last_plain_seal_;  // The highest that may have told the log to stop trailing.
+  Ride ride_;
   BindingState committed_;
   Round repeated_below_ = 0;  // As the log has it, at least.
   PendingLimits sent_;
   Micros heard_at_ = 0;
   Micros sent_at_ = 0;
   Micros next_due_ = 0;
+  Micros next_ride_ = 0;     // For a seal.
+  bool has_ridden_ = false;  // The last message.
   Micros trail_until_ = 0;
   bool awaits_answer_ = false;
   std::size_t batch_size_ = 256;

@@ -33,6 +33,7 @@ struct LateReadings {
   std::uint64_t first = 0;
   Seal seal;
   std::vector<LateReading> readings;  // In order of cells.
+  std::optional<Ride> ride;
   Trailing<OfGateway> of_gateway;
 };
 
@@ -41,7 +42,7 @@ inline void encode(ByteWriter& out, const LateReadings& message) {
   Round previous = 0;
   for (const LateReading& reading : message.readings)
     encode_all(out, reading.round - std::exchange(previous, reading.round), reading.position, reading.steps);
-  encode(out, message.of_gateway);
+  encode_all(out, message.ride, message.of_gateway);
 }
 
 inline void decode(ByteReader& in, LateReadings& message) {
@@ -52,6 +53,7 @@ inline void decode(ByteReader& in, LateReadings& message) {
     round += in.number(no_round - 1 - round);
     reading = {round, in.number<std::uint32_t>(), in.number()};
   }
+  decode(in, message.ride);
   // Clang cannot default-construct a nested struct in an optional member.
   message.of_gateway.reset();
   if (!in.done()) message.of_gateway = decoded<LateReadings::OfGateway>(in);

@@ -501,18 +501,47 @@ inline void decode(ByteReader& in, Reply& reply) {
   decode(in, reply.grant);
 }
 
+// A supplement has left its source right behind a frame of rows, and is to stay with them on their way.
+struct Ride {
+  Round rows_end = 0;
+  // The seal may move up to here, but only once the log has all of the lease's rows before `rows_end`.
+  Round sealed_below = 0;
+
+  bool operator==(const Ride&) const = default;
+};
+inline void encode(ByteWriter& out, const Ride& ride) {
+  encode_all(out, ride.rows_end - 1, ride.rows_end - ride.sealed_below);
+}
+inline void decode(ByteReader& in, Ride& ride) {
+  ride.rows_end = in.number(no_round - 2) + 1;
+  ride.sealed_below = ride.rows_end - in.number(ride.rows_end);
+}
+
+// The links by which a rider has come, each as the node at its upper end numbers it, and the lowest first.
+using Way = std::vector<std::uint32_t>;
+
 struct SupplementRequest {
   static constexpr auto type = MessageType::supplement_request;
   Ticket ticket;
   Supplement supplement;
-  GROVE_FIELDS(ticket, supplement)
+  std::optional<Ride> ride;
+  Way way;
+
+  void leave_ride() { std::tie(ride, way) = std::pair(std::nullopt, Way()); }
+  // While orders change, relays can disagree about the trees so that a rider goes in a circle.
+  void note_link(std::uint32_t link) {
+    constexpr std::size_t longest_way = 64;
+    ride&& way.size() < longest_way ? way.push_back(link) : leave_ride();
+  }
+  GROVE_FIELDS(ticket, supplement, ride, way)
 };
 
 struct SupplementReply {
   static constexpr auto type = MessageType::supplement_reply;
   Ticket ticket;
   LateAnswer answer;
-  GROVE_FIELDS(ticket, answer)
+  Way way;  // What is left of its request's. If that had none, it takes the control tree.
+  GROVE_FIELDS(ticket, answer, way)
 };
 
 // The gateway repeats it until it is answered. Its relay fills in the ticket and the segment.
