@@ -82,6 +82,63 @@ TEST_F(LeaderTest, AnswersNothingBeforeItCommits) {
   EXPECT_THAT(rig.transport.take<Reply>(relay), SizeIs(1));
 }
 
+// The lease of `most` is binding, its seal trails at round 0, and a seal of round 1 is to ride with rows 0
+// and 1.
+struct LeaderWithRiderTest : LeaderTest {
+  LeaderWithRiderTest() {
+    const Attach attach{token, false, false, most, sensors_digest(*ledger.campus(), most)};
+    hear(testing::frame(Request{{relay}, 0, attach, {}, true}));
+    incarnations[token] = rig.transport.take<Reply>(relay).at(0).grant.incarnation;
+    hear(testing::frame(SupplementRequest{{relay}, trailing}));
+    rig.transport.take<SupplementReply>(relay);
+    report(most, {0, 1});
+    rig.transport.take<Ack>(relay);
+  }
+  Bytes rider(Round sealed_below = 1) const {
+    return testing::frame(SupplementRequest{{relay}, trailing, Ride{2, sealed_below}, {7}});
+  }
+  Round sealed_below() const { return ledger.leases().find(token)->seal.below; }
+
+  const SensorId token = most.end_id();
+  const Supplement trailing{.token = token, .seal = {0, true}};
+};
+
+TEST_F(LeaderWithRiderTest, ASealWaitsForItsRowsAndSharesTheirEntry) {
+  hear(rider());
+  pass(100 * millisecond);
+  EXPECT_EQ(sealed_below(), 0);
+  EXPECT_THAT(rig.transport.take<SupplementReply>(relay), IsEmpty());
+
+  commits = false;
+  report(most, {1, 2});
+  rig.commit_one();
+  EXPECT_EQ(sealed_below(), 1);
+  pass(2 * millisecond);
+  EXPECT_THAT(rig.transport.take<Ack>(relay), SizeIs(1));
+  const SupplementReply reply = rig.transport.take<SupplementReply>(relay).at(0);
+  EXPECT_EQ(reply.answer.state.seal.below, 1);
+  EXPECT_EQ(reply.way, Way{7});
+}
+
+TEST_F(LeaderWithRiderTest, ASealWhoseRowsDoNotComeIsAnsweredAndComesToNothing) {
+  hear(rider());
+  pass(rider_patience);
+  EXPECT_EQ(rig.transport.take<SupplementReply>(relay).at(0).answer.state.seal.below, 0);
+  report(most, {1, 2});
+  EXPECT_EQ(sealed_below(), 0);
+}
+
+TEST_F(LeaderWithRiderTest, AnEnquiryIsAnsweredOnlyWithTheAck) {
+  commits = false;
+  hear(rider(0));
+  report(most, {1, 2});
+  EXPECT_THAT(rig.transport.take<SupplementReply>(relay), IsEmpty());
+  rig.commit_one();
+  pass(2 * millisecond);
+  EXPECT_THAT(rig.transport.take<Ack>(relay), SizeIs(1));
+  EXPECT_THAT(rig.transport.take<SupplementReply>(relay), SizeIs(1));
+}
+
 struct LeaderWithRetentionTest : LeaderTest {
   LeaderWithRetentionTest() : LeaderTest(with_retention(*testing::six_sensors())) {}
   static std::shared_ptr<const Campus> with_retention(Campus campus) {

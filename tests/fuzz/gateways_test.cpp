@@ -181,6 +181,8 @@ TEST(BadFrames, OfGatewaysMeanTheSameWhenTheyArePassedOn) {
     });
   };
   pass_on(GatewayRequest{{}, 1, journal.report()}), pass_on(reply), pass_on(late);
+  pass_on(SupplementRequest{{}, {.token = 1, .seal = {3, true}}, Ride{9, 5}, {2, 300}});
+  pass_on(SupplementReply{{}, {true, {{5, true}}}, {2, 300}});
 }
 
 }  // namespace

@@ -45,6 +45,9 @@ class FeedRig final : public GatewayRig, FeedListener {
     write();
   }
 
+  void poll() { feed->source().poll(elapsed += 25 * millisecond); }
+  std::vector<LateReadings> sent_supplements() { return transport_.take<LateReadings>(connection); }
+
   SpooledLease& lease() const { return spool().leases_in(0).front(); }
 
   std::vector<std::pair<Round, Verdict>> verdicts;
@@ -52,7 +55,6 @@ class FeedRig final : public GatewayRig, FeedListener {
  private:
   static constexpr ConnectionId connection = testing::RecordingTransport::first_dial;
 
-  void poll() { feed->source().poll(elapsed += 25 * millisecond); }
   void on_answered(const SpooledLease& /*lease*/, const RowStore::Slice& readings, Verdict verdict) override {
     readings.for_each([&](Round row, std::uint32_t, std::uint64_t) {
       verdicts.emplace_back(row - readings.strip.shift, verdict);
@@ -92,6 +94,30 @@ TEST(RoundFeed, NoPromisePassesAWaveOrASupplementThatHasYetToGo) {
     EXPECT_EQ(rig.lease().progress().sealed_below, 88);
     EXPECT_EQ(rig.lease().progress().promised_below, late);
   }
+}
+
+TEST(RoundFeed, OnlyASealThatRidesWithItsRowPassesAWave) {
+  FeedRig rig;
+  rig.attach();
+  rig.hear(LateAnswer{true, {rig.sent_supplements().at(0).seal}});
+  const auto pass = [&](Round ended, Round sealable) {
+    rig.elapsed += 10 * second;
+    rig.feed->pass_and_seal(rig.lease(), {.ended = ended, .quiet = ended, .sealable = sealable}, rig.elapsed);
+    rig.write();
+    rig.feed->feed_source(rig.lease());
+    rig.poll();
+    return rig.sent_supplements().at(0);
+  };
+  rig.hear(LateAnswer{true, {pass(90, 80).seal}});
+  rig.hear(Progress{90, 1000});
+  rig.offer("t.0", 85);
+
+  const LateReadings message = pass(91, 88);
+  EXPECT_EQ(message.seal.below, 85);
+  EXPECT_EQ(message.ride, (Ride{91, 88}));
+  rig.hear(Progress{91, 1000});
+  rig.feed->pass_and_seal(rig.lease(), {.ended = 91, .sealable = 88}, rig.elapsed);
+  EXPECT_EQ(rig.lease().progress().promised_below, 88);
 }
 
 TEST(RoundFeed, SealsFullRoundsWithoutWaitingForTheLateness) {

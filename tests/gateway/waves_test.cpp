@@ -127,6 +127,9 @@ TEST_F(WavesTest, AFreshFlushLeavesWithinASecond) {
   EXPECT_EQ(lease().rows().next_row(0), 1000);
   EXPECT_EQ(end_row(), 1040);
   EXPECT_EQ(lease().rows().oldest_late_round(), 880);
+  EXPECT_EQ(lease().rows().oldest_late_round_from(0), 880);
+  EXPECT_EQ(lease().rows().oldest_late_round_from(1010), 890);
+  EXPECT_EQ(lease().rows().oldest_late_round_from(1040), no_round);
   pass(1010, 1010);
   EXPECT_EQ(lease().rows().oldest_late_round(), 890);
 }

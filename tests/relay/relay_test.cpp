@@ -131,6 +131,54 @@ TEST_F(RelayTest, HoldsARoundForItsSiblingAndAcksBothOnlyAfterItsParent) {
     EXPECT_EQ(transport.take<Ack>(child).at(0).partials, ack_of(0).partials);
 }
 
+SupplementRequest rider_from(NodeId child, Round rows_end) { return {{child}, {.token = 1}, Ride{rows_end}}; }
+
+TEST_F(RelayTest, ARiderLeavesWithItsRowsAndItsAnswerTakesTheSameWayBack) {
+  give_orders({left, right});
+  hear_round(left, 0);
+  // The control tree knows of no way to this relay.
+  hear(left, rider_from(9, 1));
+  EXPECT_THAT(transport.take<SupplementRequest>(parent), IsEmpty());
+  hear_round(right, 0);
+  const SupplementRequest request = transport.take<SupplementRequest>(parent).at(0);
+
+  hear(parent, SupplementReply{request.ticket, {}, request.way});
+  EXPECT_THAT(transport.take<SupplementReply>(left).at(0).way, IsEmpty());
+  hear(parent, SupplementReply{request.ticket, {}, {1000}});
+  EXPECT_THAT(transport.closed, IsEmpty());
+}
+
+TEST_F(RelayTest, ARiderTakesTheLinkOfItsRowsAndAnyOtherSupplementTheControlTree) {
+  give_orders({left}, right);
+  hear_round(left, 0);
+  hear(left, rider_from(left, 1));
+  hear(left, SupplementRequest{{left}, {.token = 1}});
+  EXPECT_TRUE(transport.take<SupplementRequest>(right).at(0).ride);
+  EXPECT_FALSE(transport.take<SupplementRequest>(parent).at(0).ride);
+}
+
+TEST_F(RelayTest, ARiderThatHasGoneInCirclesTakesTheControlTree) {
+  give_orders({left}, right);
+  SupplementRequest rider = rider_from(left, 1);
+  rider.way.resize(1000);
+  hear(left, rider);
+  const SupplementRequest request = transport.take<SupplementRequest>(parent).at(0);
+  EXPECT_FALSE(request.ride);
+  EXPECT_THAT(request.way, IsEmpty());
+}
+
+TEST_F(RelayTest, RepeatsItsSourcesRiderOnceWithoutTheRideIfNoAnswerComes) {
+  const std::uint64_t generation = attach();
+  hear_readings(generation, {0, 1});
+  hear(source, LateReadings{.generation = generation, .seal = {0, true}, .ride = Ride{1, 1}});
+  EXPECT_EQ(transport.take<SupplementRequest>(parent).at(0).ride, (Ride{1, 1}));
+  pass(3 * rider_answer_time);
+  const std::vector<SupplementRequest> repeats = transport.take<SupplementRequest>(parent);
+  ASSERT_THAT(repeats, SizeIs(1));
+  EXPECT_FALSE(repeats[0].ride);
+  EXPECT_EQ(repeats[0].supplement.seal.below, 0);
+}
+
 TEST_F(RelayTest, DozesOnlyWhileOneRoundWaitsAndOnlyForAMissingInput) {
   const auto dozes_for = [&] {
     transport.dozed_for = 0;

@@ -54,5 +54,67 @@ TEST(SupplementQueue, TellsALogThatLacksWhatTheJournalHasForgotten) {
   EXPECT_EQ(queue.committed().supplements, 11);
 }
 
+// A lease whose seal trails at round 8, and that has just sent the rows before `next_round`.
+struct RidingSealTest : ::testing::Test {
+  RidingSealTest() {
+    queue.seal(8);
+    queue.on_state({{8, true}}, false, 0);
+  }
+  std::optional<LateReadings> with_rows(Round next_round, Micros now) {
+    return queue.next_message(next_round, sensors, now, next_round);
+  }
+  std::optional<LateReadings> alone(Round next_round, Micros now) {
+    return queue.next_message(next_round, sensors, now);
+  }
+
+  SupplementQueue queue{{}};
+};
+
+TEST_F(RidingSealTest, GoesOnlyWithItsRowsAndThenNeedsNoOtherMessage) {
+  queue.seal_with_rows({10, 9});
+  EXPECT_FALSE(alone(10, second));
+  EXPECT_FALSE(queue.next_message(10, sensors, second, 9));
+  const LateReadings message = with_rows(10, second).value();
+  EXPECT_EQ(message.seal.below, 8);
+  EXPECT_EQ(message.ride, (Ride{10, 9}));
+
+  queue.on_state({{9, true}}, true, second);
+  queue.seal(9);
+  EXPECT_FALSE(alone(10, 3 * second));
+}
+
+TEST_F(RidingSealTest, GoesAloneIfTheRideHasFailedAndThenRidesAgain) {
+  queue.seal_with_rows({10, 9});
+  ASSERT_TRUE(with_rows(10, second));
+  queue.on_state({{8, true}}, true, 2 * second);
+  queue.seal(9);
+  const LateReadings message = alone(10, 2500 * millisecond).value();
+  EXPECT_EQ(message.seal.below, 9);
+  EXPECT_FALSE(message.ride);
+
+  queue.on_state({{9, true}}, true, 2600 * millisecond);
+  queue.seal_with_rows({12, 11});
+  EXPECT_EQ(with_rows(12, 3 * second).value().ride, (Ride{12, 11}));
+}
+
+TEST_F(RidingSealTest, PassesNoAdditionThatStaysBehind) {
+  for (int count = 0; count < 1000; ++count) queue.add(Addition::reading(8, 0, 1));
+  queue.seal_with_rows({10, 9});
+  const LateReadings message = with_rows(10, second).value();
+  ASSERT_LT(message.readings.size(), 1000);
+  EXPECT_FALSE(message.ride);
+}
+
+TEST_F(RidingSealTest, EnquiriesKeepToTheRowsThoughThoseComeALittleEarlyOrLate) {
+  Micros now = enquiry_gap;
+  for (const Micros jitter : {-50, 50, 100, -100}) {
+    EXPECT_EQ(with_rows(10, now).value().ride, (Ride{10, 0}));
+    queue.on_state({{8, true}}, true, now);
+    EXPECT_FALSE(with_rows(10, now + 2 * second));
+    now += enquiry_gap + jitter * millisecond;
+    EXPECT_GT(queue.next_due(), now);
+  }
+}
+
 }  // namespace
 }  // namespace grove
