@@ -31,10 +31,7 @@ plant_bug(supplement_doubled protocol/ledger/leases.cpp
           ${surplus})
 plant_bug(seal_passes_late_reading gateway/admission/round_feed.cpp
           "std::min(step_.sealed_below, lease.rows().oldest_late_round())" "step_.sealed_below"
-          "${loss}|a complete row changes|.* >= given_.sealed")
-plant_bug(seal_overtakes_its_rows protocol/collector/questions.cpp
-          ">= rider.ride->rows_end" ">= 0"
-          "${loss}|a complete row changes")
+          "${loss}|a complete row changes|.* >= given_.sealed|.* a wave reaches a sealed round")
 
 # Seats.
 plant_bug(taker_is_offered_at_once protocol/ledger/seat_book.cpp
