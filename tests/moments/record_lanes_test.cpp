@@ -214,6 +214,28 @@ TEST_F(RecordLanes, ASavedDecoderCarriesOn) {
   }
 }
 
+TEST_F(RecordLanes, ADecoderThatTakesEchoesEndsAsOneThatDecodes) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    RandomStream stream(seed, RandomStream::Values::wild);
+    Link link;
+    Link echoed;
+    for (int left = 15; left > 0; --left) {
+      const Partial partial = stream.next();
+      const Bytes bytes = link.encode(partial);
+      ASSERT_TRUE(link.decode(bytes));
+      if (random() % 3 == 0) {
+        ASSERT_TRUE(echoed.decode(bytes));
+      } else {
+        ByteReader in(bytes);
+        echoed.decoder.decode(in, echoed.reused, partial, link.encoder.echo());
+        ASSERT_TRUE(in.done());
+      }
+      ASSERT_TRUE(same_readings(echoed.reused, partial)) << "seed " << seed;
+      ASSERT_EQ(echoed.saved(), link.saved()) << "seed " << seed;
+    }
+  }
+}
+
 TEST_F(RecordLanes, TheLargestRecordsThatALaneHoldsComeBack) {
   // Those of the last two are just too wide.
   const std::array<std::pair<std::uint32_t, std::uint64_t>, 6> shapes{{{1, 0xffffffff},

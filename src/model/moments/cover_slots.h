@@ -34,6 +34,7 @@ class CoverSlots {
   std::optional<std::size_t> find(const CoverRef& cover) const;
   // Each of the series as the last used cover has it that has it at all, or null.
   std::vector<const CoverSeries*> last_of(const SensorSet& series) const;
+  const Slot& last_used() const { return slots_.front(); }
   // These two return the slot, which is now the first.
   Slot& use(std::size_t position);
   Slot& add(CoverRef cover);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/assert.h"
 #include "model/moments/band_codec.h"
 #include "model/moments/cover_codec.h"
 #include "model/moments/extremes_codec.h"
@@ -61,7 +62,8 @@ PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& p
   out.raw(extremes);
   out.raw(bands);
 
-  std::size_t coded_bytes = records.bytes.size() + extremes.size() + bands.size();
+  last_coded_bytes_ = records.bytes.size() + extremes.size() + bands.size();
+  std::size_t coded_bytes = last_coded_bytes_;
   std::size_t record_bytes = partial.cover->plain_bytes_per_round() * partial.round_count();
   if (!partial.waves.empty()) {
     const std::size_t before = out.size();
@@ -80,7 +82,7 @@ std::size_t PartialEncoder::record_bytes_for(std::size_t coded_bytes) const {
                     coded_bytes * max_expected_gain);
 }
 
-void PartialDecoder::decode(ByteReader& in, Partial& partial) {
+PartialDecoder::Head PartialDecoder::decode_head(ByteReader& in, Partial& partial) {
   const auto flags = in.number<unsigned>(all_flags);
   const Round first = last_end_ + static_cast<Round>(unzigzag(in.number()));
   partial.rounds = {first, last_end_ = first + in.number(max_partial_rounds)};
@@ -104,13 +106,35 @@ void PartialDecoder::decode(ByteReader& in, Partial& partial) {
   partial.skips.clear();
   if ((flags & has_skips) != 0) decode_single_skips(in, partial);
   const bool follows = std::exchange(slot.next_round, partial.rounds.end) == first;
-  decode_records(in, static_cast<RecordForm>(flags & form_mask), slot.models, follows, partial,
-                 (flags & has_waves) != 0);
+  return {slot, static_cast<RecordForm>(flags & form_mask), follows, (flags & has_waves) != 0};
+}
+
+void PartialDecoder::decode_waves(ByteReader& in, const Head& head, Partial& partial) {
+  if (!head.has_waves) return partial.waves.clear();
+  head.slot.waves.decode(in, partial, head.slot.models, head.follows, max_record_bytes);
+}
+
+void PartialDecoder::decode(ByteReader& in, Partial& partial) {
+  const Head head = decode_head(in, partial);
+  decode_records(in, head.form, head.slot.models, head.follows, partial, head.has_waves);
   partial.extremes.clear();
   if (!partial.cover->with_extremes.empty()) decode_extremes(in, partial);
   decode_bands(in, partial);
-  if ((flags & has_waves) == 0) return partial.waves.clear();
-  slot.waves.decode(in, partial, slot.models, follows, max_record_bytes);
+  decode_waves(in, head, partial);
+}
+
+// Waves are decoded all the same. They have no plain form, so a faulty relay's might not come back as they
+// were, and this decoder would then differ from the others.
+void PartialDecoder::decode(ByteReader& in, Partial& partial, Partial original, PartialEcho echo) {
+  const Head head = decode_head(in, partial);
+  GROVE_ASSERT(partial.rounds == original.rounds && partial.cover->hash == original.cover->hash &&
+               head.slot.models.size() == echo.models.size());
+  in.raw(echo.coded_bytes);
+  head.slot.models = std::move(echo.models);
+  partial.records = std::move(original.records);
+  partial.extremes = std::move(original.extremes);
+  partial.band_counts = std::move(original.band_counts);
+  decode_waves(in, head, partial);
 }
 
 void PartialDecoder::save(ByteWriter& out) const {

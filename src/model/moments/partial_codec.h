@@ -8,6 +8,13 @@
 // once, and sends records as their differences from what it has come to expect.
 namespace grove {
 
+// With this and the partial itself, a decoder in the encoder's own process need not decode the partial's
+// records, extremes and bands. It ends in the same state as a decoder that does.
+struct PartialEcho {
+  std::size_t coded_bytes = 0;  // Of those three.
+  SeriesModels models;          // As the partial has left them.
+};
+
 class PartialEncoder {
  public:
   struct Written {
@@ -23,12 +30,16 @@ class PartialEncoder {
   Written encode(ByteWriter& out, const Partial& partial,
                  std::size_t max_skip_bytes = std::numeric_limits<std::size_t>::max());
 
+  // Of the partial that it has just encoded.
+  PartialEcho echo() const { return {last_coded_bytes_, slots_.last_used().models}; }
+
   // How many bytes of records in memory have lately come to `coded_bytes`.
   std::size_t record_bytes_for(std::size_t coded_bytes) const;
 
  private:
   CoverSlots slots_;
   Round last_end_ = 0;
+  std::size_t last_coded_bytes_ = 0;
   // Both fade, so they tell of the last few partials.
   std::size_t recent_record_bytes_ = 0;
   std::size_t recent_coded_bytes_ = 0;
@@ -44,12 +55,25 @@ class PartialDecoder {
 
   // Reuses the memory of `partial`.
   void decode(ByteReader& in, Partial& partial);
+  // The same, if `in` is at the bytes that its encoder has made of `original`.
+  void decode(ByteReader& in, Partial& partial, Partial original, PartialEcho echo);
 
   void save(ByteWriter& out) const;
   // What was saved before there were waves has no state of theirs.
   void load(ByteReader& in, bool has_waves = true);
 
  private:
+  // All that comes before a partial's records.
+  struct Head {
+    CoverSlots::Slot& slot;
+    RecordForm form;
+    bool follows;
+    bool has_waves;
+  };
+
+  Head decode_head(ByteReader& in, Partial& partial);
+  static void decode_waves(ByteReader& in, const Head& head, Partial& partial);
+
   CoverSlots slots_;
   Round last_end_ = 0;
 };
