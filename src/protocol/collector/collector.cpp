@@ -119,7 +119,9 @@ void Collector::on_message(MeshLink& link, MessageType type, ByteReader& in, Mic
 }
 
 void Collector::apply(LogIndex index, ByteView bytes) {
-  auto [entry, applied, outcomes] = apply_entry(index, bytes, [this] { detours_.on_plan(ledger_.plan()); });
+  auto [entry, applied, outcomes] = apply_entry(
+      index, bytes, [this] { detours_.on_plan(ledger_.plan()); },
+      leader_ ? leader_->next_to_apply() : nullptr);
   host_.on_applied(applied, entry, ledger_);
   if (leader_ && leader_->term() == entry.term) leader_->on_applied(std::move(outcomes));
 }

@@ -3,8 +3,8 @@
 namespace grove {
 
 CollectorState::Step CollectorState::apply_entry(LogIndex index, ByteView bytes,
-                                                 const std::function<void()>& on_plan) {
-  Step step{reader_.read(bytes, proposed_campus_.lock()), {index}};
+                                                 const std::function<void()>& on_plan, OwnEntry* own) {
+  Step step{reader_.read(bytes, proposed_campus_.lock(), own), {index}};
   const LogEntry& entry = step.entry;
   AppliedEntry& applied = step.applied;
   std::vector<Ledger::Outcome>& outcomes = step.outcomes;

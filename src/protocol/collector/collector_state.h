@@ -20,8 +20,9 @@ class CollectorState {
     std::vector<Ledger::Outcome> outcomes;  // One for each command.
   };
 
-  // Calls `on_plan` after each SetPlan. These two throw MalformedInput.
-  Step apply_entry(LogIndex index, ByteView bytes, const std::function<void()>& on_plan = [] {});
+  // Calls `on_plan` after each SetPlan. `own` is for EntryReader::read. These two throw MalformedInput.
+  Step apply_entry(
+      LogIndex index, ByteView bytes, const std::function<void()>& on_plan = [] {}, OwnEntry* own = nullptr);
   void load(ByteView checkpoint);
   Bytes save() const;
 

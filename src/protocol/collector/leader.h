@@ -79,6 +79,7 @@ class Leader final : private Epochs::Listener {
   std::uint64_t term() const { return term_; }
   // With all that has been proposed or queued.
   const Ledger& ahead() const { return feed_.ahead(); }
+  OwnEntry* next_to_apply() { return feed_.next_to_apply(); }
   // The same, with the edits that wait.
   const Campus& newest_campus() const;
   LeaderStatus status() const;

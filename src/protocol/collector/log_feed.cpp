@@ -44,8 +44,8 @@ void LogFeed::propose(Micros now) {
     writer_ = {};
   if (writer_.opens_chapter()) chapter_start_ = now;
   ahead_.finish_entry(writer_.opens_chapter(), *unix_time_);
-  log_.propose(writer_.write(term_, *std::exchange(unix_time_, std::nullopt), commands_));
-  commands_.clear();
+  OwnEntry& entry = unapplied_.emplace_back(OwnEntry{term_, std::exchange(commands_, {})});
+  log_.propose(writer_.write(entry, *std::exchange(unix_time_, std::nullopt)));
   proposed_.push_back(std::exchange(waiters_, {}));
   last_entry_ = now;
 }
@@ -54,6 +54,7 @@ void LogFeed::on_applied(std::vector<Ledger::Outcome> outcomes,
                          const std::function<void(const Feedback::Origin&, bool)>& confirm) {
   const Waiters waiters = std::move(proposed_.front());
   proposed_.pop_front();
+  unapplied_.pop_front();
   for (std::size_t index = 0; index < waiters.by_command.size(); ++index) {
     const Waiter& waiter = waiters.by_command[index];
     if (const auto* origin = std::get_if<Feedback::Origin>(&waiter))

@@ -32,6 +32,8 @@ class LogFeed {
   Micros next_entry() const;
   void propose(Micros now);
   bool is_idle() const { return proposed_.empty(); }
+  // The oldest that is proposed and not yet applied, if any is.
+  OwnEntry* next_to_apply() { return unapplied_.empty() ? nullptr : &unapplied_.front(); }
   // For each of this term's entries. Calls confirm(origin, whether the partial was taken).
   void on_applied(std::vector<Ledger::Outcome> outcomes,
                   const std::function<void(const Feedback::Origin&, bool)>& confirm);
@@ -54,6 +56,7 @@ class LogFeed {
   std::vector<Command> commands_;
   Waiters waiters_;
   std::deque<Waiters> proposed_;
+  std::deque<OwnEntry> unapplied_;   // The same entries.
   std::optional<Micros> unix_time_;  // Of the entry that is being filled, if one is.
   Micros last_entry_ = 0;
   Micros chapter_start_ = 0;

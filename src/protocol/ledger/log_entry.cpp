@@ -1,5 +1,7 @@
 #include "protocol/ledger/log_entry.h"
 
+#include "base/assert.h"
+
 namespace grove {
 
 void encode(ByteWriter& out, const SetCampus& command) {
@@ -44,6 +46,16 @@ void decode(ByteReader& in, SetPlan& command) {
 }
 
 Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands) {
+  return write(term, unix_time, commands, nullptr);
+}
+
+Bytes EntryWriter::write(OwnEntry& entry, Micros unix_time) {
+  entry.echoes.resize(entry.commands.size());
+  return write(entry.term, unix_time, entry.commands, &entry.echoes);
+}
+
+Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands,
+                         std::vector<std::optional<PartialEcho>>* echoes) {
   if (opens_chapter()) *this = {};
   Bytes bytes;
   ByteWriter out(bytes);
@@ -58,6 +70,9 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
         [&]<class Kind>(const Kind& content) {
           if constexpr (std::is_same_v<Kind, Partial>) {
             partials_.encode(out, content);
+            // An echo copies the models, which costs about as much as decoding one round.
+            if (echoes != nullptr && content.round_count() > 1)
+              (*echoes)[&command - commands.data()] = partials_.echo();
             chapter_bytes_ += content.size_bytes();
             series_end_ = std::max(series_end_, content.cover->series.back().series + 1);
           } else {
@@ -76,17 +91,23 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
   return bytes;
 }
 
-LogEntry EntryReader::read(ByteView bytes, const std::shared_ptr<const PreparedCampus>& expected_campus) {
+LogEntry EntryReader::read(ByteView bytes, const std::shared_ptr<const PreparedCampus>& expected_campus,
+                           OwnEntry* own) {
   ByteReader in(bytes);
   require_format(in.number() == entry_format_version, "a log entry was written by another release of Grove");
   LogEntry entry;
   decode_all(in, entry.opens_chapter, entry.term, entry.unix_time);
   require_format(entry.unix_time < never / 2, "an entry has an impossible time");  // Waits are added to it.
   if (entry.opens_chapter) *this = {};
-  for (std::size_t left = in.count(); left > 0; --left) {
+  const std::size_t count = in.count();
+  const bool is_own = own != nullptr && own->term == entry.term;
+  GROVE_ASSERT(!is_own || own->echoes.size() == count);
+  for (std::size_t index = 0; index < count; ++index) {
     decode_with(in, entry.commands.emplace_back(), [&]<class Kind>(Kind& content) {
       if constexpr (std::is_same_v<Kind, Partial>) {
-        partials_.decode(in, content);
+        if (!is_own || !own->echoes[index]) return partials_.decode(in, content);
+        partials_.decode(in, content, std::get<Partial>(std::move(own->commands[index])),
+                         std::move(*own->echoes[index]));
       } else if constexpr (std::is_same_v<Kind, SetCampus>) {
         decode(in, content, expected_campus);
       } else {

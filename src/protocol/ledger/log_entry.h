@@ -138,6 +138,14 @@ void decode(ByteReader& in, SetCampus& command, std::shared_ptr<const PreparedCa
 void encode(ByteWriter& out, const SetPlan& command);
 void decode(ByteReader& in, SetPlan& command);
 
+// What a leader keeps of an entry until it applies it, so that it need not decode the records that it has
+// encoded.
+struct OwnEntry {
+  std::uint64_t term = 0;
+  std::vector<Command> commands;
+  std::vector<std::optional<PartialEcho>> echoes;  // For each command.
+};
+
 // Encodes one leader's entries, and starts a chapter whenever the last has grown long.
 class EntryWriter {
  public:
@@ -154,8 +162,13 @@ class EntryWriter {
            chapter_bytes_ >= std::max(least_chapter_bytes, series_end_ * chapter_bytes_per_series);
   }
   Bytes write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands);
+  // The same, and it fills in the echoes.
+  Bytes write(OwnEntry& entry, Micros unix_time);
 
  private:
+  Bytes write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands,
+              std::vector<std::optional<PartialEcho>>* echoes);
+
   PartialEncoder partials_;
   std::size_t chapter_entries_ = 0;
   std::size_t chapter_bytes_ = 0;
@@ -165,7 +178,9 @@ class EntryWriter {
 // Decodes entries in order, from the start of any chapter. Throws MalformedInput.
 class EntryReader {
  public:
-  LogEntry read(ByteView bytes, const std::shared_ptr<const PreparedCampus>& expected_campus = nullptr);
+  // `own` is the next entry of its term. If the bytes are of that term, its partials are used up.
+  LogEntry read(ByteView bytes, const std::shared_ptr<const PreparedCampus>& expected_campus = nullptr,
+                OwnEntry* own = nullptr);
 
   void save(ByteWriter& out) const;
   void load(ByteReader& in);
