@@ -47,8 +47,8 @@ Rice parameters then followed 16 values, not 8.
 - The real stream adds 2.2 bits at one round a partial of 16 series. Blocks of 8 on four trees add 0.4 bits to room values and
   2.1 to motes.csv. Half skipped, a record takes 32.5 bits for room values and 47.4 for uniform ones; the flow model allows 72.
 - **It is twice the roofline in cycles:** 16 ns to encode and 14 to decode, and 27 each where counts change. The profile
-  has no hot spot. Building for x86-64-v3 gained 5%, so there is one plain path. Coding across series in vectors is
-  untried, since kestrel has two. Reading old rounds from the log pays the 14 ns too.
+  has no hot spot. Building for x86-64-v3 gained 5%, so there is one plain path. Coding across series in vectors came
+  later, in [records-in-lanes.md](records-in-lanes.md). Reading old rounds from the log pays the 14 ns too.
 - **I guessed that covers would not matter.** On the busy machine stragglers made 5.5 new covers a round in kestrel-floors' log,
   which took 5,234 bytes a round, 2,250 of them records. With unchanged series given by id, the same partials take 2,616.
 - **The log misses its 8 GB a day.** Over 20 s at 40 rounds/s, kestrel-floors took 9.8 GB a day with eight processes a core, and

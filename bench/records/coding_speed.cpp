@@ -24,6 +24,7 @@ struct Load {
   Round trees = 1;  // With more than one, no partial follows the last.
   bool has_extremes = false;
   bool has_wave = false;
+  bool has_new_covers = false;  // No two partials have the same.
 };
 
 constexpr std::array loads{
@@ -48,6 +49,14 @@ constexpr std::array loads{
     Load{.name = "1% skipped", .series = 840, .rounds = 8, .skipped_of_1000 = 10},
     Load{.name = "half skipped", .series = 840, .rounds = 8, .skipped_of_1000 = 500},
     Load{.name = "a wave", .series = 840, .rounds = 8, .skipped_of_1000 = 1, .has_wave = true},
+    Load{.name = "a sparse wave",
+         .series = 840,
+         .rounds = 8,
+         .sensors = 2,
+         .skipped_of_1000 = 950,
+         .has_wave = true},
+    Load{.name = "new covers", .series = 10, .rounds = 1, .has_new_covers = true},
+    Load{.name = "new covers", .series = 840, .rounds = 1, .has_new_covers = true},
     Load{.name = "extremes", .series = 10, .rounds = 1, .has_extremes = true},
     Load{.name = "extremes", .series = 840, .rounds = 1, .has_extremes = true},
     Load{.name = "extremes", .series = 840, .rounds = 8, .has_extremes = true},
@@ -75,7 +84,8 @@ std::vector<Partial> partials_of(const Load& load) {
                                                                   levels[sensor] + random() % load.noise, {});
       }
     }
-    Partial partial{.rounds = rounds, .cover = cover};
+    Partial partial{.rounds = rounds,
+                    .cover = load.has_new_covers ? make_cover(cover->sensors, rounds.first, series) : cover};
     pack_running_records(partial, [&](std::size_t index, std::uint32_t offset) -> const RunningRecord& {
       return records[index * load.rounds + offset];
     });
