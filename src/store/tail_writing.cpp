@@ -18,6 +18,15 @@ void copy_roughly(const std::uint8_t* from, std::size_t bytes, std::uint8_t* to)
     std::memcpy(to + done, from + done, packing_slack);
 }
 
+// A faulty sender's record may have bits above its fields. They are no part of it, and a tail reads whole
+// bytes.
+Bytes without_excess_bits(const std::uint8_t* records, std::size_t count, RecordShape shape) {
+  Bytes clean(count * shape.bytes + Partial::padding_bytes);
+  for (std::size_t start = 0; start < count * shape.bytes; start += shape.bytes)
+    store_record(&clean[start], shape, load_record<Uint128>(records + start, shape));
+  return clean;
+}
+
 }  // namespace
 
 // For each series, by number: the runs since its last subtotal.
@@ -38,6 +47,7 @@ struct Tail::OpenSubtotals {
 struct Tail::SeriesPart {
   SeriesId series;
   Round first;
+  const RecordShape* shape;
   Packing packing;  // It has no widths for extremes and bands, which each run chooses.
   const std::uint8_t* sums;
   const Extremes* extremes;  // Null if the series has none.
@@ -174,8 +184,8 @@ void Tail::add(const Partial& partial, std::span<std::uint64_t> counts) {
       packing.sum_bytes = shape.squares_at - shape.sum_at;
       packing.squares_bytes = shape.bytes - shape.squares_at;
       packing.band_count = series.band_count;
-      add_part({series.series, partial.rounds.first, packing, &partial.records[partial.start_of(shape)],
-                series.has_extremes ? extremes : nullptr, bands},
+      add_part({series.series, partial.rounds.first, &shape, packing,
+                &partial.records[partial.start_of(shape)], series.has_extremes ? extremes : nullptr, bands},
                rounds, counts.data());
       if (series.has_extremes) extremes += round_count;
       bands += round_count * series.band_count;
@@ -191,12 +201,23 @@ void Tail::add_part(const SeriesPart& part, RoundRange rounds, std::uint64_t* co
   with_sums_loader(part.packing, [&](auto load) {
     using Loaded = decltype(load(records));
     Loaded total;
+    Loaded used_bits;
     bool is_full = true;
     for (std::size_t next = first; next < end; ++next) {
       const Loaded sums = load(records + next * bytes);
       total += sums;
       counts[next] += sums.count;
       is_full &= sums.count != 0;
+      used_bits.sum |= sums.sum;
+      used_bits.sum_squares |= sums.sum_squares;
+    }
+    if (bits_to_hold(used_bits.sum) > part.shape->sum_bits ||
+        bits_to_hold(used_bits.sum_squares) > part.shape->square_bits) [[unlikely]] {
+      const Bytes clean = without_excess_bits(records, end, *part.shape);
+      SeriesPart clean_part = part;
+      clean_part.sums = clean.data();
+      std::vector<std::uint64_t> counted_already(end);
+      return add_part(clean_part, rounds, counted_already.data());
     }
     if (is_full) [[likely]]
       return void(add_run(part, rounds) += total);

@@ -58,7 +58,12 @@ Partial random_partial(RoundRange rounds, sim::Random& random, Cells& expected, 
     partial.band_counts.insert(partial.band_counts.end(), bands.begin(), bands.end());
     expected.add((rounds.first + offset) * columns + series.series,
                  {{record.sum, record.sum_squares, 0, count}, extremes, bands});
-    // A faulty sender may give sums without a reading.
+    // A faulty sender may give sums without a reading, or bits above their fields.
+    const RecordShape shape = partial.cover->shapes[index];
+    if (random.one_in(50))
+      return Record{count, record.sum | Uint128{1} << shape.sum_bits, record.sum_squares};
+    if (random.one_in(50))
+      return Record{count, record.sum, record.sum_squares | Uint128{1} << shape.square_bits};
     return count == 0 && random.one_in(9) ? Record{0, 1, 1} : record;
   });
   return partial;
