@@ -20,7 +20,7 @@ for up to 50 ms at a time. This rule is the only change.
 | both | 9 | 0 | 2,526 | 844 | 351 | 342 |
 | both, with four replicas | 5 | 0 | 1,202 | 777 | 396 | 396 |
 
-The elections of 0.8 s that remain have no split, and were not traced. The gain has not been measured on real processes.
+The elections of 0.8 s that remain have no split, and were not traced. On real processes, none of the dozen elections of [elections.md](elections.md) used more than one term, which is too few to show the gain.
 
 **Not built.** A wider gap between candidates would slow every election, and a busier loop would defeat it. A quick second try after a
 split is needless while there are no splits.

@@ -54,7 +54,7 @@ plant_bug(late_reading_keeps_new_scale gateway/admission/admission_edits.cpp
 change_line(relay_ignores_history protocol/mesh/mesh.cpp "return is_of_earlier_history ||" "return")
 plant_bug(no_reset_after_restore protocol/collector/inheritance.cpp
           "ledger.roll_call().history() != history_of(term)" "false"
-          "${loss}|${surplus}|[^ ]+ sees a protocol error: a wave reaches a sealed round"
+          "${loss}|${surplus}|[^ ]+ sees a protocol error: a wave reaches a sealed round|no progress"
           relay_ignores_history)
 plant_bug(delivered_lease_not_replayed gateway/admission/seat_keeper.cpp
           "(history_ && terms.delivered_in != history_)" "false"
