@@ -166,8 +166,8 @@ inline constexpr std::uint32_t lagging = 16;
 inline constexpr std::uint32_t out_of_step = 8;
 // A child that gets no acks hears of small changes of credit this often.
 inline constexpr Micros small_credit_gap = second;
-// Enough that every tree has its share of each window.
-inline constexpr std::uint32_t blocks_per_window = 16;
+// Each tree has its share of every block, so this many keep all trees busy at once.
+inline constexpr std::uint32_t blocks_per_window = 4;
 // A source is healthy if it usually makes this share of the campus's rate. In overload the floor waits for
 // it.
 inline constexpr double healthy_pace = 0.25;
@@ -229,6 +229,25 @@ inline constexpr Micros frame_per_lag = 4;
 inline constexpr Micros longest_frame_gap = 400 * millisecond;
 // ...and in a crowd at least this far, which its verdicts wait anyway.
 inline constexpr Micros crowd_frame_gap = 60 * millisecond;
+// A frame and its answer cost a relay or a source about this much processor time, mostly in being woken. In
+// convoys, frames need be no further apart than makes all these costs together take one core.
+inline constexpr Micros frame_cost_per_node = 250;
+// A campus for which that is less than this gains nothing by convoys.
+inline constexpr Micros shortest_convoy_gap = 3 * longest_batch_interval;
+// With processors to spare, frames are this many times closer, so that full links stay busy.
+inline constexpr double short_convoys_per_long = 3;
+// Busy processors make frames this many times the wait for them apart...
+inline constexpr Micros convoy_gap_per_lag = 8;
+// ...up to this.
+inline constexpr Micros longest_convoy_gap = 1200 * millisecond;
+// The window grows to hold this many frames, so that every stage of the way has one to work on...
+inline constexpr std::uint32_t convoys_per_window = 8;
+// ...or at least this many, where relays can afford no more.
+inline constexpr std::uint32_t least_convoys_per_window = 4;
+// A record in a partial of fewer rounds than this costs every node above much more, the leader too.
+inline constexpr std::uint32_t convoy_partial_rounds = 16;
+// To hold that many, a partial may take this part of the time between frames on its link.
+inline constexpr Micros partials_per_quiet_time = 16;
 // A tempo is in every relay's orders, so it changes only when it, or a hold, is out by this factor.
 inline constexpr double rough_tolerance = 1.5;
 

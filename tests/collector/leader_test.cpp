@@ -215,7 +215,7 @@ TEST_F(LeaderTest, ALogThatFallsBehindIsOverloadAndStillGrantsLeases) {
 TEST(Allowance, LastsASecondAtAHundredRoundsASecondOfManySeries) {
   Campus campus;
   while (campus.series.size() < 200'000) campus.series.push_back({});
-  EXPECT_GE(most_window_rounds(campus), 100);
+  EXPECT_GE(window_limits(campus).usual, 100);
 }
 
 TEST(Allowance, WeighsBands) {
@@ -226,7 +226,7 @@ TEST(Allowance, WeighsBands) {
     campus.series.push_back({});
     campus.segments[0].sensors.push_back(id);
   }
-  EXPECT_LT(std::size_t{most_window_rounds(campus)} * 1000 * 64 * sizeof(std::uint32_t), 200'000'000);
+  EXPECT_LT(std::size_t{window_limits(campus).most} * 1000 * 64 * sizeof(std::uint32_t), 200'000'000);
 }
 
 TEST(Orders, GiveALargeSiteAmongManySmallOnesALargeShare) {

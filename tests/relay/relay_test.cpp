@@ -399,6 +399,44 @@ TEST_F(RelayTest, RepeatsAChallengedRequestOnlyOnceItsSourceHasAnsweredSince) {
   EXPECT_EQ(transport.take<Request>(parent).at(0).challenge, 5);
 }
 
+Credit convoy_credit(std::uint64_t serial, Round floor) {
+  return {.serial = serial, .floor = floor, .window = 64, .is_loaded = true, .framing = {16, 500, true}};
+}
+
+TEST_F(RelayTest, InConvoysAnAckRidesWithTheNextStrideOfCreditOrGoesAfterTheQuietTime) {
+  give_orders({left});
+  hear(parent, convoy_credit(2, 0));
+  hear_round(left, 0);
+  pass(30 * millisecond);
+  hear(parent, ack_of(0));
+  hear(parent, convoy_credit(3, 15));
+  pass(30 * millisecond);
+  EXPECT_THAT(transport.take<Ack>(left), IsEmpty());
+  hear(parent, convoy_credit(4, 16));
+  EXPECT_THAT(transport.take<Ack>(left), SizeIs(1));
+
+  hear_round(left, 16);
+  pass(30 * millisecond);
+  hear(parent, ack_of(1));
+  EXPECT_THAT(transport.take<Ack>(left), IsEmpty());
+  pass(510 * millisecond);
+  EXPECT_THAT(transport.take<Ack>(left), SizeIs(1));
+}
+
+TEST_F(RelayTest, InConvoysRoundsGatherOnlyWhileMoreOfTheirFrameIsAwaited) {
+  give_orders({left, right});
+  hear(parent, convoy_credit(2, 0));
+  for (Round round = 0; round < 6; ++round) hear_round(left, round);
+  for (Round round = 0; round < 3; ++round) hear_round(right, round);
+  EXPECT_THAT(forwarded(), IsEmpty());
+  hear_round(right, 3);
+  EXPECT_THAT(forwarded(), SizeIs(1));
+  hear_round(right, 4);
+  EXPECT_THAT(forwarded(), IsEmpty());
+  hear_round(right, 5);
+  EXPECT_THAT(forwarded(), SizeIs(1));
+}
+
 TEST_F(RelayTest, SendsAParentOfManyLinksOnlyItsShareUntilItAcks) {
   parent_links = 1 << 20;
   give_orders({left});

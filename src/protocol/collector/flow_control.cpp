@@ -1,7 +1,6 @@
 #include "protocol/collector/flow_control.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "protocol/collector/orders.h"
@@ -11,7 +10,8 @@
 namespace grove {
 
 FlowControl::Heard FlowControl::sum_up_reports(const Surroundings& around, Micros now) {
-  const Micros memory = std::max(around.tempo.window_time() / 2, standing_time);
+  const Micros memory =
+      std::max(around.tempo.window_time() / 2, standing_time) + credit_.framing.quiet_time();
   std::erase_if(reports_, [&](const auto& item) { return now - item.second.time > memory; });
   if (reports_.empty()) return {};
   Heard heard;
@@ -41,7 +41,15 @@ void FlowControl::count_crowds(const Ledger& ledger) {
 std::uint32_t FlowControl::window_rounds(const Tempo& tempo) const {
   const std::uint32_t own = window_.rounds(tempo, most_window_rounds_);
   const double for_turns = tempo.rounds_per_s() * static_cast<double>(2 * longest_turn_) / second;
-  return std::max(own, static_cast<std::uint32_t>(std::min<double>(own + for_turns, most_window_rounds_)));
+  return std::max({own, frames_.least_window(most_window_rounds_),
+                   static_cast<std::uint32_t>(std::min<double>(own + for_turns, most_window_rounds_))});
+}
+
+Tempo FlowControl::stretched(Tempo tempo) const {
+  const auto times = static_cast<std::uint32_t>(1 + 2 * credit_.framing.quiet_time() / tempo.window_time());
+  tempo.window_rounds *= times;
+  tempo.window_ms *= times;
+  return tempo;
 }
 
 void FlowControl::move_floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
@@ -54,7 +62,7 @@ void FlowControl::move_floor(const Ledger& ledger, const Tempo& tempo, Micros no
   ledger.frontiers().for_each_track([&](const Frontiers::Progress& lease, const RoundSet& rounds) {
     sources_.push_back({lease.first_sensor, lease.sensor_count, &rounds, lease.round_count, lease.end});
   });
-  floor_.update(sources_, {tempo, window, is_loaded(), has_queue_, peak_rate_}, now);
+  floor_.update(sources_, {stretched(tempo), window, is_loaded(), has_queue_, peak_rate_}, now);
 }
 
 void FlowControl::measure_rate(const Tempo& tempo, Micros span) {
@@ -68,12 +76,13 @@ void FlowControl::measure_rate(const Tempo& tempo, Micros span) {
   // Sources have skipped to the present.
   if (rate > impossible_pace * tempo.rounds_per_s()) return;
   // On long paths rounds come in lumps.
-  rate_ += (rate - rate_) * sample_weight(span, tempo.window_time() / 2 + 2 * lag_.lag() + 1);
+  rate_ += (rate - rate_) *
+           sample_weight(span, tempo.window_time() / 2 + 2 * lag_.lag() + credit_.framing.quiet_time() + 1);
   peak_rate_ =
       std::max(rate_, peak_rate_ * (1 - sample_weight(span, std::max(peak_memory, tempo.window_time()))));
 }
 
-void FlowControl::adjust(const Surroundings& around, Round foremost, Micros now) {
+void FlowControl::adjust(const Ledger& ledger, const Surroundings& around, Micros now) {
   const Micros span = now - std::exchange(adjusted_at_, now);
   Heard heard = sum_up_reports(around, now);
   heard.worst_queue += around.log_queue;
@@ -89,32 +98,35 @@ void FlowControl::adjust(const Surroundings& around, Round foremost, Micros now)
   const bool rear_loses_ground = spread > least_spread_ + credit_.window / out_of_step;
   // Busy processors are no overload until they make sources drift apart.
   const bool lacks_processors =
-      lag_.lag() >= full_lag && foremost > floor_.floor() + credit_.window / drifting;
-  overload_.observe({heard.usual_queue >= full_queue || lacks_processors,
+      lag_.lag() >= full_lag && ledger.frontiers().foremost() > floor_.floor() + credit_.window / drifting;
+  const std::size_t sources = ledger.leases().active().size();
+  const std::size_t nodes = ledger.campus()->nodes.size() + sources;
+  // Or until they hold back the sources of a campus that longer frames would relieve.
+  const bool needs_convoys =
+      heard.wants_credit && lag_.lag() >= busy_lag && FrameSizer::gains_by_convoys(nodes);
+  overload_.observe({heard.usual_queue >= full_queue || lacks_processors || needs_convoys,
                      !around.is_crippled && (heard.worst_queue >= full_queue || rear_loses_ground),
                      heard.wants_credit && window_.can_grow()},
                     now);
   window_.adjust({is_loaded(), is_loaded() ? rate_ : peak_rate_,
-                  heard.worst_queue + (lacks_processors ? lag_.lag() : 0), lag_.lag()},
+                  heard.worst_queue + (lacks_processors || needs_convoys ? lag_.lag() : 0), lag_.lag()},
                  around.tempo);
-}
-
-Framing FlowControl::framing(const Ledger& ledger, std::uint32_t window) const {
-  const bool is_crowd = ledger.leases().active().size() > crowd_size * ledger.campus()->segments.size();
-  const Micros least = is_crowd ? crowd_frame_gap : is_loaded() ? longest_batch_interval : 0;
-  const Micros gap = std::clamp(frame_per_lag * lag_.lag(), least, longest_frame_gap);
-  const double rounds =
-      std::min<double>(rate_ * static_cast<double>(gap) / second, static_cast<double>(window) / out_of_step);
-  const std::uint32_t stride = std::bit_floor(static_cast<std::uint32_t>(rounds));
-  if (stride <= 1 || gap <= shortest_batch_interval) return {};
-  // Sources are told of each change, so the time is rough.
-  return {stride, std::bit_ceil(static_cast<std::uint32_t>(gap / millisecond))};
+  frames_.adjust({.nodes = nodes,
+                  .is_crowd = sources > crowd_size * ledger.campus()->segments.size(),
+                  .is_loaded = is_loaded(),
+                  .wants_credit = heard.wants_credit,
+                  .rounds_per_s = rate_,
+                  .peak_rounds_per_s = peak_rate_,
+                  .lag = lag_.lag(),
+                  .window = window_.rounds(around.tempo, most_window_rounds_),
+                  .most_window = most_window_rounds_},
+                 now);
 }
 
 void FlowControl::update(const Ledger& ledger, const Surroundings& around, Micros now) {
   const Campus& campus = *ledger.campus();
   if (std::exchange(campus_version_, campus.version) != campus.version) {
-    most_window_rounds_ = most_window_rounds(campus);
+    most_window_rounds_ = window_limits(campus).most;
     counted_sources_ = 0;
   }
   move_floor(ledger, around.tempo, now);
@@ -122,14 +134,14 @@ void FlowControl::update(const Ledger& ledger, const Surroundings& around, Micro
   const bool adjusts = now - adjusted_at_ >= standing_time;
   const std::size_t sources = ledger.leases().active().size();
   if (adjusts && std::exchange(counted_sources_, sources) != sources) count_crowds(ledger);
-  if (adjusts) adjust(around, ledger.frontiers().foremost(), now);
+  if (adjusts) adjust(ledger, around, now);
   next.is_loaded = is_loaded();
   next.floor = floor_.floor();
   // In overload the front is not told, so that nobody above the floor passes for a straggler.
   next.lead = next.is_loaded ? 0 : front() - next.floor;
   next.window = window_rounds(around.tempo);
   next.lag_ms = static_cast<std::uint32_t>(lag_.lag() / millisecond);
-  if (adjusts) next.framing = framing(ledger, next.window);
+  next.framing = frames_.framing();
   if (next == credit_) return;
   credit_ = next;
   ++credit_.serial;

@@ -5,6 +5,7 @@
 #include "base/history_id.h"
 #include "protocol/collector/credit_floor.h"
 #include "protocol/collector/credit_window.h"
+#include "protocol/collector/frame_sizer.h"
 #include "protocol/collector/lag_memory.h"
 #include "protocol/collector/overload.h"
 #include "protocol/ledger/ledger.h"
@@ -39,6 +40,8 @@ class FlowControl {
   // How fast most sources have lately moved. It is remembered through the stall that a failure causes.
   double rounds_per_s() const { return peak_rate_; }
   bool is_loaded() const { return overload_.holds(); }
+  // The same rate, with a window long enough that a source is not taken for idle between two frames.
+  Tempo stretched(Tempo tempo) const;
   // When credit may change with no help from the log.
   Micros next_change() const;
 
@@ -61,12 +64,12 @@ class FlowControl {
   std::uint32_t window_rounds(const Tempo& tempo) const;
   void move_floor(const Ledger& ledger, const Tempo& tempo, Micros now);
   void measure_rate(const Tempo& tempo, Micros span);
-  void adjust(const Surroundings& around, Round foremost, Micros now);
-  Framing framing(const Ledger& ledger, std::uint32_t window) const;
+  void adjust(const Ledger& ledger, const Surroundings& around, Micros now);
 
   Credit credit_{.serial = 1};
   CreditFloor floor_;
   CreditWindow window_;
+  FrameSizer frames_;
   std::uint32_t campus_version_ = 0;
   std::uint32_t most_window_rounds_ = 0;  // In that version.
   std::size_t counted_sources_ = 0;

@@ -130,7 +130,7 @@ Credit Leader::on_orders(const Orders& own, Micros now) {
 void Leader::update_credit(Micros now) {
   flow_.update(ahead(), {epochs_.tempo(), epochs_.is_crippled(), around_.mesh.own_lag(), log_queue_.time()},
                now);
-  around_.mesh.set_campus_lag(flow_.credit().lag());
+  around_.mesh.set_credit(flow_.credit());
 }
 
 Micros Leader::poll(Micros now) {
@@ -198,8 +198,8 @@ Micros Leader::feed_log(Micros now) {
 void Leader::check_grace(Micros now) {
   const Micros grace = ahead().campus()->grace;
   reached_ = around_.mesh.findings().members;
-  const auto [overdue, excused] =
-      grace_.overdue(ahead(), epochs_.tempo(), reached_, segments_, now, around_.host.unix_time());
+  const auto [overdue, excused] = grace_.overdue(ahead(), flow_.stretched(epochs_.tempo()), reached_,
+                                                 segments_, now, around_.host.unix_time());
   if (!excused.sensors.empty()) feed_.add(excused);
   troubles_.expire(now);
   slow_sources_.observe(ahead(), flow_.front(), now);

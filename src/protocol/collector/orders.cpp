@@ -15,8 +15,6 @@
 namespace grove {
 namespace {
 
-constexpr std::uint32_t max_block_rounds = 256;
-
 std::uint64_t pair_key(NodeId from, NodeId to) { return std::uint64_t{from} << 32 | to; }
 
 class PacketTimes {
@@ -66,11 +64,11 @@ Micros add_tree(const Tree& tree, const PacketTimes& packet_times, std::vector<O
 Tempo tempo_for(const Campus& campus, double rounds_per_s, Micros path_time) {
   const double wanted_s = static_cast<double>(base_window_time + window_per_path_time * path_time) / second;
   const double rounds =
-      std::clamp<double>(rounds_per_s * wanted_s, min_window_rounds, most_window_rounds(campus));
+      std::clamp<double>(rounds_per_s * wanted_s, min_window_rounds, window_limits(campus).usual);
   Tempo tempo;
   tempo.window_rounds = static_cast<std::uint32_t>(rounds);
   tempo.block_rounds =
-      std::clamp(std::bit_floor(tempo.window_rounds / blocks_per_window), 1U, max_block_rounds);
+      std::clamp(std::bit_floor(tempo.window_rounds / blocks_per_window), 1U, max_partial_rounds);
   tempo.window_ms =
       static_cast<std::uint32_t>(std::clamp<double>(rounds / rounds_per_s * 1000, 1, max_window_ms));
   return tempo;
@@ -96,7 +94,7 @@ std::vector<std::size_t> round_bytes_by_relay(const Campus& campus) {
 // only as many as would bring the parent's load if all were like itself.
 void count_parent_links(const Campus& campus, std::vector<Orders>& orders) {
   constexpr std::size_t least_links =
-      8;  // That share is ample, and a failure then changes few relays' orders.
+      4;  // That share is ample, and a failure then changes few relays' orders.
   std::vector<std::uint32_t> links(orders.size());
   for (const Link& link : campus.links) {
     for (const NodeId end : {link.a, link.b}) ++links[end];
@@ -120,14 +118,21 @@ void count_parent_links(const Campus& campus, std::vector<Orders>& orders) {
 
 }  // namespace
 
-std::uint32_t most_window_rounds(const Campus& campus) {
+// What children send is bounded in bytes by their shares of a node's memory, however long the window is. What
+// a relay's own sources send is bounded only by the window, so the larger limit must suit the least memory.
+WindowLimits window_limits(const Campus& campus) {
   const std::size_t series = std::max<std::size_t>(campus.series.size(), 1);
   // A source that leaps may have two windows on the way.
   constexpr std::size_t bytes_per_record = 54;
+  const std::size_t round_bytes = std::ranges::max(round_bytes_by_relay(campus));
   const std::size_t records = most_window_records(series);
-  const std::size_t rounds =
-      std::min(records / series, records * bytes_per_record / std::ranges::max(round_bytes_by_relay(campus)));
-  return static_cast<std::uint32_t>(std::clamp<std::size_t>(rounds, min_window_rounds, max_window_rounds));
+  const std::size_t usual = std::min(records / series, records * bytes_per_record / round_bytes);
+  const std::size_t most =
+      std::clamp(most_window_records(0) * bytes_per_record / round_bytes, usual, most_window_gain * usual);
+  const auto in_range = [](std::size_t rounds) {
+    return static_cast<std::uint32_t>(std::clamp<std::size_t>(rounds, min_window_rounds, max_window_rounds));
+  };
+  return {in_range(usual), in_range(most)};
 }
 
 LinkRates rates_from_survey(const Campus& campus, const Echo& findings) {

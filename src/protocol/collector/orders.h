@@ -7,8 +7,13 @@
 
 namespace grove {
 
-// The largest window whose records a relay can afford to hold.
-std::uint32_t most_window_rounds(const Campus& campus);
+// The largest window whose records a relay can afford to hold. A tempo has at most the usual one, and credit
+// may grow to the other when the measured rate or long frames call for that.
+struct WindowLimits {
+  std::uint32_t usual = 0;
+  std::uint32_t most = 0;
+};
+WindowLimits window_limits(const Campus& campus);
 
 // A link counts only if both its ends were reached and each heard the other.
 LinkRates rates_from_survey(const Campus& campus, const Echo& findings);

@@ -42,6 +42,7 @@ class Feedback {
     bool is_child = false;
     Credit told;
     Micros sent_at = 0;
+    std::uint64_t read_bytes = 0;  // Of the link, at that time.
   };
 
   Mesh& mesh_;

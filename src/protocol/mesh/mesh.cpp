@@ -417,6 +417,7 @@ Micros Mesh::tend(Micros now) {
     wake = std::min(wake, links_.redial(link, now));
     if (!link.channel) continue;
     link.channel->set_campus_lag(campus_lag_);
+    link.channel->set_quiet_time(quiet_time_);
     link.channel->set_round_period(survey_.round_period());
     if (link.channel->silent(now)) {
       lose(link, Cause::link_silent, now);

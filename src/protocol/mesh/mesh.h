@@ -44,7 +44,11 @@ class Mesh {
   Micros tend(Micros now);
   // How long messages wait for processors: here, and on the whole way to the log.
   Micros own_lag() const { return transport_.lag(); }
-  void set_campus_lag(Micros lag) { campus_lag_ = lag; }
+  // The links' patience follows from the credit's lag and framing.
+  void set_credit(const Credit& credit) {
+    campus_lag_ = credit.lag();
+    quiet_time_ = credit.framing.quiet_time();
+  }
   Micros flush(Micros now);
 
   void raise(Alarm::Cause cause, NodeId neighbour = collector_node) { pass_on({cause, self_, neighbour}); }
@@ -156,6 +160,7 @@ class Mesh {
   std::optional<Alarm> alarm_;  // The gravest of this epoch.
   bool alarm_unsent_ = false;
   Micros campus_lag_ = 0;
+  Micros quiet_time_ = 0;
   bool has_rate_news_ = false;
   std::uint64_t rate_news_count_ = 0;
   UseMeter use_meter_;

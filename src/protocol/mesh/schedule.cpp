@@ -10,6 +10,9 @@ namespace grove {
 
 namespace {
 
+// A block makes 1.236 laps, which is twice the golden ratio's 0.618. No fraction is close to that.
+constexpr Uint128 places_per_block = Uint128{0x9E37'79B9'7F4A'7C15} * 2;
+
 std::vector<std::uint32_t> checked_turns(const Orders& orders) {
   const Tempo& tempo = orders.tempo;
   require_format(tempo.block_rounds > 0 && tempo.block_rounds <= max_partial_rounds &&
@@ -29,28 +32,39 @@ std::vector<std::uint32_t> checked_turns(const Orders& orders) {
 
 }  // namespace
 
-Schedule::Schedule(const Orders& orders) : block_rounds_(orders.tempo.block_rounds) {
+Schedule::Schedule(const Orders& orders) {
   const std::vector<std::uint32_t> turns = checked_turns(orders);
-  turns_by_tree_.resize(turns.size());
-  const std::int64_t total = std::accumulate(turns.begin(), turns.end(), std::int64_t{0});
-  std::vector<std::int64_t> owed(turns.size());
-  for (std::int64_t turn = 0; turn < total; ++turn) {
-    for (std::size_t tree = 0; tree < turns.size(); ++tree) owed[tree] += turns[tree];
-    const auto chosen = static_cast<std::size_t>(std::ranges::max_element(owed) - owed.begin());
-    owed[chosen] -= total;
-    tree_by_turn_.push_back(static_cast<std::uint8_t>(chosen));
-    turns_by_tree_[chosen].push_back(static_cast<std::uint16_t>(turn));
+  const std::uint32_t total = std::accumulate(turns.begin(), turns.end(), 0U);
+  for (Uint128 before = 0; const std::uint32_t own : turns) {
+    arc_starts_.push_back(static_cast<Place>((before << 64) / total));
+    before += own;
   }
+  set_block_rounds(orders.tempo.block_rounds);
 }
 
+void Schedule::set_block_rounds(std::uint32_t rounds) {
+  block_rounds_ = rounds;
+  step_ = static_cast<Place>(places_per_block / rounds);
+}
+
+std::uint32_t Schedule::tree_of(Round round) const {
+  const auto next_arc = std::ranges::upper_bound(arc_starts_, place_of(round));
+  return static_cast<std::uint32_t>(next_arc - arc_starts_.begin() - 1);
+}
+
+// How many rounds later the place is reached or passed. It is at least one.
+Round Schedule::steps_to(Place place, Round round) const { return (place - place_of(round) - 1) / step_ + 1; }
+
+Round Schedule::run_end(Round round) const {
+  const Round block_end = round - round % block_rounds_ + block_rounds_;
+  if (arc_starts_.size() == 1) return block_end;
+  return std::min(block_end, round + steps_to(arc_starts_[(tree_of(round) + 1) % arc_starts_.size()], round));
+}
+
+// An arc that is shorter than a step is passed over in some laps.
 Round Schedule::next_round_of(std::uint32_t tree, Round round) const {
-  if (round >= no_round || tree_of(round) == tree) return std::min(round, no_round);
-  const Round block = round / block_rounds_;
-  const Round turn = block % tree_by_turn_.size();
-  const std::vector<std::uint16_t>& turns = turns_by_tree_[tree];
-  const auto next = std::ranges::lower_bound(turns, turn);
-  const Round next_turn = next != turns.end() ? *next : turns.front() + tree_by_turn_.size();
-  return std::min((block - turn + next_turn) * block_rounds_, no_round);
+  while (round < no_round && tree_of(round) != tree) round += steps_to(arc_starts_[tree], round);
+  return std::min(round, no_round);
 }
 
 }  // namespace grove

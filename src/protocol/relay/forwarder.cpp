@@ -133,15 +133,17 @@ void Forwarder::answer(const Feedback::Origin& origin, const RoundSet& refused, 
 void Forwarder::on_credit(const Credit& credit) {
   require_format(credit.is_in_range(), "credit out of range");
   if (credit.is_newer_than(credit_)) credit_ = credit;
-  mesh_.set_campus_lag(credit_.lag());
+  mesh_.set_credit(credit_);
+  if (schedule_) schedule_->set_block_rounds(credit_.block_rounds(orders_.tempo));
 }
 
-// It covers the credit, in steps, since sources are told of each change.
+// It covers the credit, in steps, since sources are told of each change. In convoys, verdicts may come a
+// frame later than the credit that they have freed.
 Round Forwarder::window() const {
   const Round planned = orders_.tempo.window_rounds;
   const Round step = planned / 2 + 1;
-  return credit_.window <= planned ? planned
-                                   : std::min<Round>((credit_.window / step + 1) * step, max_window_rounds);
+  const Round needed = credit_.window + (credit_.framing.is_convoy ? credit_.framing.stride : 0);
+  return needed <= planned ? planned : std::min<Round>((needed / step + 1) * step, max_window_rounds);
 }
 
 void Forwarder::on_link_live(MeshLink& link) {
@@ -288,7 +290,9 @@ Micros Forwarder::poll(Micros now) {
   const std::size_t records = most_window_records(most_series_);
   has_overflowed_ |= pending_bytes > records * pending_bytes_per_record + 2 * links_bytes;
 
-  const bool is_short_of_memory = pending_bytes > records * held_bytes_per_record;
+  const std::size_t held_records =
+      std::clamp(most_series_ * credit_.window, records, most_window_gain * records);
+  const bool is_short_of_memory = pending_bytes > held_records * held_bytes_per_record;
   Micros wake = has_orders() && !has_overflowed_ ? forward(is_short_of_memory, now) : never;
   for (const auto& [link, uplink] : uplinks_) {
     if (std::optional<Channel>& channel = mesh_.link(link).channel)

@@ -53,7 +53,7 @@ class Forwarder {
   void set_source_mark(InputId source, Round mark);
   void set_source_strain(InputId source, const Strain& strain, Micros now);
   void remove_source(InputId source);
-  // The partial lies within one block.
+  // The schedule gives all rounds of the partial to one tree.
   void add_from_source(InputId source, const Partial& partial, bool aside, Micros now);
 
   // Whether live rounds that end here are too far behind most sources' to travel with them.

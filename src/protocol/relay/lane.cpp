@@ -1,8 +1,20 @@
 #include "protocol/relay/lane.h"
 
+#include <bit>
+
 namespace grove {
+namespace {
+
+// A table of sums with more cells than this would not stay in a processor's cache.
+constexpr std::size_t most_table_cells = 1 << 17;
+
+}  // namespace
 
 void Lane::add(const Partial& partial, std::uint32_t receipt, std::uint32_t block_rounds) {
+  most_series_ = std::max({most_series_, pending_.series_count(), partial.cover->series.size()});
+  const std::size_t table_rounds =
+      std::max<std::size_t>(std::bit_floor(most_table_cells / most_series_), convoy_partial_rounds);
+  block_rounds = static_cast<std::uint32_t>(std::min<std::size_t>(block_rounds, table_rounds));
   if (pending_.empty() && block_rounds != block_rounds_)
     pending_ = PendingRounds(block_rounds_ = block_rounds);
   held_.push({partial.rounds, receipt});

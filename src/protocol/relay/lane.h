@@ -32,6 +32,7 @@ class Lane {
     bool operator<(const Held& other) const { return rounds.first > other.rounds.first; }
   };
 
+  std::size_t most_series_ = 1;
   std::uint32_t block_rounds_ = 1;
   PendingRounds pending_{block_rounds_};
   std::priority_queue<Held> held_;

@@ -491,6 +491,7 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   const Micros wake = session.told_no_route ? never : no_route_at;
 
   if (!session.stream) return wake;
+  session.channel.set_quiet_time(forwarder_->credit().framing.quiet_time());
   const Micros turn = turn_of(session);
   // The gaps differ, or the sources would keep sending all at once.
   session.stream->set_frame_gap(turn * static_cast<Micros>(24 + session.serial % 16) / 32);

@@ -72,7 +72,7 @@ std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& fo
   const bool aside = !is_live || forwarder.is_behind(rounds.end);
   saved_.for_each_gap_in(rounds, [&](RoundRange gap) {
     for (; !gap.empty(); gap.first = partial.rounds.end) {
-      adder_.add_up(readings, {gap.first, std::min(gap.end, forwarder.schedule().block_of(gap.first).end)},
+      adder_.add_up(readings, {gap.first, std::min(gap.end, forwarder.schedule().run_end(gap.first))},
                     partial, namer_.wants_single_skips(now), waves);
       check_waves(partial);
       namer_.name(partial, now);

@@ -97,7 +97,7 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
     sender.mark = std::max(sender.mark, partial.rounds.first);
     aside = is_far_ahead(partial.rounds.first, credit) || is_long_overtaken(partial.rounds.end, credit, now);
   }
-  (aside ? aside_ : main_).add(partial, receipt, tempo_.block_rounds);
+  (aside ? aside_ : main_).add(partial, receipt, credit.block_rounds(tempo_));
   if (!aside && (arrivals_.empty() || arrivals_.back().end < partial.rounds.end))
     arrivals_.push({partial.rounds.end, now});
 }
@@ -106,9 +106,11 @@ Strain TreeMerger::strain_below(const Credit& credit, Micros now) const {
   const auto of = [&](const Input& input) {
     // Marks come seldom over a full thin link. Other news soon goes stale, as when a victim stops again.
     const Micros memory = tempo_.window_time() / (input.strain.worst_queue_ms > 0 ? 1 : drifting);
-    Strain strain = now - input.strain_at <= std::max(memory, 2 * standing_time) ? input.strain : Strain{};
+    Strain strain = now - input.strain_at <= std::max(memory, 2 * standing_time) + credit.framing.quiet_time()
+                        ? input.strain
+                        : Strain{};
     if (input.id >= first_source_input)
-      strain.wants_credit = credit.is_loaded && input.mark + credit.window / drifting >= credit.end();
+      strain.wants_credit = input.mark + credit.window / drifting > credit.end();
     return strain;
   };
   Strain below;
@@ -147,9 +149,17 @@ Micros TreeMerger::decide(const Credit& credit, bool short_of_memory, Micros now
   if (!credit.is_loaded && oldest.end < no_round && oldest.end <= awaited_)
     hold_.note_wait(std::min({now - oldest.time, hold_.for_child(credit), hold_.planned()}));
   const Micros deadline = excuse_overdue(credit, short_of_memory, now);
+  ready_below_ = ready_end(credit.framing);
   if (ready_round(false) != no_round)
-    ready_times_.on_ready(std::min(awaited_, main_.pending().end_round()), now);
+    ready_times_.on_ready(std::min(ready_below_, main_.pending().end_round()), now);
   return deadline;
+}
+
+// In convoys, the rounds of a frame that is still coming in gather into longer partials. They do so only
+// while later rounds wait for an input, so the deadline for that input frees them too.
+Round TreeMerger::ready_end(const Framing& framing) const {
+  if (!framing.is_convoy || main_.pending().end_round() <= awaited_) return awaited_;
+  return awaited_ - awaited_ % std::clamp(framing.stride / 4, 1U, convoy_partial_rounds);
 }
 
 Micros TreeMerger::excuse_overdue(const Credit& credit, bool short_of_memory, Micros now) {
@@ -186,13 +196,13 @@ std::optional<InputId> TreeMerger::likely_last_input(const Credit& credit) {
 
 Round TreeMerger::ready_round(bool aside) const {
   const Round first = (aside ? aside_ : main_).pending().first_round();
-  return aside || first < awaited_ ? first : no_round;
+  return aside || first < ready_below_ ? first : no_round;
 }
 
 bool TreeMerger::take(std::size_t max_bytes, Outgoing& outgoing, Micros now) {
   GROVE_ASSERT(ready_round(outgoing.route.aside) != no_round);
   if (outgoing.route.aside) return aside_.take(no_round, max_bytes, outgoing);
-  if (!main_.take(awaited_, max_bytes, outgoing)) return false;
+  if (!main_.take(ready_below_, max_bytes, outgoing)) return false;
   if (outgoing.partial.rounds.end <= taken_end_) return true;
   departures_.push({taken_end_ = outgoing.partial.rounds.end, now});
   while (departures_.size() > 1 &&

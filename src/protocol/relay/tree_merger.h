@@ -76,6 +76,7 @@ class TreeMerger {
   Micros overtaken_in_overload() const { return tempo_.window_time() / 2; }
   bool is_long_overtaken(Round end, const Credit& credit, Micros now) const;
   void find_awaited(Round floor);
+  Round ready_end(const Framing& framing) const;
   Micros excuse_overdue(const Credit& credit, bool short_of_memory, Micros now);
 
   Tempo tempo_{.block_rounds = 32, .window_rounds = max_window_rounds};  // Until there are orders.
@@ -86,6 +87,7 @@ class TreeMerger {
   Fifo<Arrival> arrivals_;     // When rounds that are not ready first had something.
   Fifo<Arrival> departures_;   // When taken_end_ rose, lately.
   Round awaited_ = 0;          // The lowest mark that is waited for.
+  Round ready_below_ = 0;      // As of the last decision. It is at most awaited_.
   InputId last_input_ = 0;
   Round taken_end_ = 0;
   Micros decided_at_ = 0;

@@ -113,7 +113,7 @@ Micros Uplink::send(MeshLink& link, const Credit& credit, const MarkOf& mark_of,
                               credit.is_loaded ? longest_batch_interval : shortest_batch_interval);
   const Micros aside_until = now + std::max(gap, channel.pacer().packet_time() / least_aside_write);
   send_alone(link, credit.is_loaded, now);
-  send_in_step(link, credit.is_loaded, now);
+  send_in_step(link, credit, now);
   const bool is_full =
       oldest_ready(false) != nullptr ||
       std::ranges::any_of(branches, [](const Branch* branch) { return !branch->alone.empty(); });
@@ -138,14 +138,18 @@ void Uplink::send_alone(MeshLink& link, bool is_loaded, Micros now) {
 }
 
 // What is aside gets its share too.
-void Uplink::send_in_step(MeshLink& link, bool is_loaded, Micros now) {
+void Uplink::send_in_step(MeshLink& link, const Credit& credit, Micros now) {
   const Channel& channel = *link.channel;
+  const bool is_loaded = credit.is_loaded;
+  const std::size_t least_room =
+      std::min(channel.pacer().bytes_in(credit.framing.quiet_time() / partials_per_quiet_time),
+               channel.window_bytes() / 2);
   for (Branch* main = nullptr; can_send(channel, now) && (main = oldest_ready(false)) != nullptr;) {
     Branch* aside = oldest_ready(true);
     if (aside == nullptr) owed_aside_ = 0;
     const bool pays = owed_aside_ >= std::int64_t{Pacer::packet_header_bytes};
-    const std::size_t room =
-        std::min(channel.room(now), pays ? static_cast<std::size_t>(owed_aside_) : SIZE_MAX);
+    const std::size_t room = std::min(std::max(channel.room(now), least_room),
+                                      pays ? static_cast<std::size_t>(owed_aside_) : SIZE_MAX);
     const std::uint64_t before = channel.accepted_bytes();
     send_merged(link, pays ? *aside : *main, pays, room, is_loaded, now);
     const auto size = static_cast<std::int64_t>(channel.accepted_bytes() - before);

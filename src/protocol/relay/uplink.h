@@ -48,7 +48,7 @@ class Uplink {
   }
   Branch* oldest_ready(bool aside) const;
   void send_alone(MeshLink& link, bool is_loaded, Micros now);
-  void send_in_step(MeshLink& link, bool is_loaded, Micros now);
+  void send_in_step(MeshLink& link, const Credit& credit, Micros now);
   void send_aside(MeshLink& link, bool is_loaded, Micros until, Micros now);
   void send_merged(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, bool is_loaded,
                    Micros now);

@@ -103,7 +103,9 @@ Round RoundSender::send_frame(Channel& channel, RoundRange rounds, Micros now) {
 RoundRange RoundSender::live_rounds(Round end, Micros now) {
   const bool is_at_gap = next_row(sent_below_, end) > sent_below_ + max_framed_gap;
   const RoundRange all{sent_below_, is_at_gap ? 0 : std::min(end, credit_end())};
-  const RoundRange whole{all.first, all.end - all.end % framing_.stride};
+  // In convoys, credit ends within a stride only for a crowd, and no more comes until it is used.
+  const bool uses_all_credit = framing_.is_convoy && all.end == credit_end_;
+  const RoundRange whole{all.first, uses_all_credit ? all.end : all.end - all.end % framing_.stride};
   linger_until_ = all.empty() || !whole.empty() ? never : std::min(linger_until_, now + framing_.linger());
   return now >= linger_until_ || has_just_leapt() ? all : whole;
 }
@@ -119,6 +121,7 @@ void RoundSender::report_queue(Channel& channel, Micros wait, Micros now) {
 }
 
 Micros RoundSender::send(Channel& channel, Round end, Micros now) {
+  channel.set_quiet_time(framing_.quiet_time());
   // The first frame after a leap tells the relay of it, so that must be able to go.
   if (now >= next_frame_ && channel.room(now) > 0) leap_if_behind(end);
   for (bool has_sent = false;; has_sent = true) {

@@ -58,8 +58,12 @@ ByteView Channel::begin_input(ByteView bytes, Micros now) {
   liveness_.on_heard(pacer_, now);
   pacer_.on_read(bytes.size(), now);
   unreported_bytes_ += bytes.size();
-  const bool report_is_stale = unreported_bytes_ > Pacer::packet_bytes && now - reported_at_ >= report_gap;
-  report_wanted_ |= report_is_stale || unreported_bytes_ >= window_bytes_ / 4;
+  read_bytes_ += bytes.size();
+  // In convoys a report rides with the answer to a frame, unless the sender's window needs it sooner.
+  const Micros quiet_time = liveness_.quiet_time();
+  const bool report_is_stale =
+      unreported_bytes_ > Pacer::packet_bytes && now - reported_at_ >= report_gap + 2 * quiet_time;
+  report_wanted_ |= report_is_stale || unreported_bytes_ >= window_bytes_ / (quiet_time > 0 ? 2 : 4);
   if (inbox_.empty()) return bytes;
   inbox_.insert(inbox_.end(), bytes.begin(), bytes.end());
   return inbox_;

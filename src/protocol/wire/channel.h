@@ -62,6 +62,7 @@ class Channel {
   // What others have measured. The channel knows its own machine's.
   void set_campus_lag(Micros lag) { campus_lag_ = lag; }
   void set_round_period(Micros period) { liveness_.set_round_period(period); }
+  void set_quiet_time(Micros time) { liveness_.set_quiet_time(time); }
   void expect_traffic(Micros now) { liveness_.expect_traffic(now); }
   void expect_more(Micros now) { liveness_.expect_more(now); }
   Micros last_heard() const { return liveness_.last_heard(); }
@@ -95,6 +96,7 @@ class Channel {
   const Pacer& pacer() const { return pacer_; }
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
+  std::uint64_t read_bytes() const { return read_bytes_; }
   std::uint64_t data_bytes() const { return data_bytes_; }
   std::uint64_t accepted_bytes() const { return written_bytes_ + queued_bytes(); }
   std::size_t window_bytes() const { return window_bytes_; }
@@ -124,6 +126,7 @@ class Channel {
   std::size_t outbox_written_ = 0;
 
   std::uint64_t written_bytes_ = 0;
+  std::uint64_t read_bytes_ = 0;
   std::uint64_t data_bytes_ = 0;  // Of partials.
   std::uint64_t delivered_bytes_ = 0;
   std::uint64_t unreported_bytes_ = 0;

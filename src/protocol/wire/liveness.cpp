@@ -60,7 +60,7 @@ void Liveness::on_probe(bool is_suspect, Micros possible, const Pacer& pacer, Mi
 
 // Probes are work too, so a slow peer gets fewer.
 Micros Liveness::probe_gap(const Pacer& pacer, Micros now) const {
-  return std::max(vigilance_.probe_gap, answer_time(now) * 3 / 8) + 3 * pacer.packet_time();
+  return std::max(vigilance_.probe_gap, answer_time(now) * 3 / 8) + 3 * pacer.packet_time() + quiet_time_;
 }
 
 Micros Liveness::next_probe(const Pacer& pacer, Micros now) const {

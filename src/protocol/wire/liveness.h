@@ -23,6 +23,9 @@ class Liveness {
   void set_distance(Micros round_trip) { distance_ = round_trip; }
   Micros distance() const { return distance_; }
   void set_round_period(Micros period) { round_patience_ = round_patience_for(period); }
+  // A healthy peer may say nothing for this long, so an earlier probe would only be work for both.
+  void set_quiet_time(Micros time) { quiet_time_ = time; }
+  Micros quiet_time() const { return quiet_time_; }
   // The peer owes an answer to data, or no longer does. While it does, silence is noticed at once.
   void set_owed(bool is_owed, Micros now) { owed_since_ = is_owed ? std::min(owed_since_, now) : never; }
   // A message has gone that may have an answer, so silence should be noticed in a fraction of a second.
@@ -64,6 +67,7 @@ class Liveness {
   Micros lag_ = 0;
   Micros distance_ = 0;
   Micros round_patience_ = 0;
+  Micros quiet_time_ = 0;
   Micros owed_since_ = never;
   Micros hot_until_ = 0;
   Micros asked_at_ = never;  // Of the first message since the peer last spoke that may have an answer.

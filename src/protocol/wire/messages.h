@@ -146,10 +146,15 @@ struct LiveProgress {
 struct Framing {
   std::uint32_t stride = 1;
   std::uint32_t linger_ms = 0;
+  // In overload, a large campus moves in convoys, a stride at a time. Credit then ends on a multiple of the
+  // stride, and each link carries one frame up and one answer down in about the time of `linger_ms`.
+  bool is_convoy = false;
 
   Micros linger() const { return Micros{linger_ms} * millisecond; }
+  // For how long a healthy peer may have nothing to say.
+  Micros quiet_time() const { return is_convoy ? linger() : 0; }
   bool operator==(const Framing&) const = default;
-  GROVE_FIELDS(stride, linger_ms)
+  GROVE_FIELDS(stride, linger_ms, is_convoy)
 };
 
 struct Progress {
@@ -377,7 +382,7 @@ inline constexpr std::uint32_t min_window_rounds = 16;
 inline constexpr std::uint32_t max_window_rounds = 1 << 16;
 inline constexpr std::uint32_t max_window_ms = 600'000;
 
-// How many records a window of so many series may hold. Limits on memory follow from it.
+// How many records the tempo's window may hold, with so many series. Limits on memory follow from it.
 inline std::size_t most_window_records(std::size_t series) {
   constexpr std::size_t rounds = 128;
   return rounds * std::clamp<std::size_t>(series, 20'000, 200'000);
@@ -412,15 +417,20 @@ struct Credit {
     return std::pair(term, serial) > std::pair(other.term, other.serial);
   }
   Round front() const { return floor + lead; }
-  Round end() const { return floor + window; }
+  Round end() const { return floor + window - (framing.is_convoy ? (floor + window) % framing.stride : 0); }
   Micros lag() const { return Micros{lag_ms} * millisecond; }
+  // In convoys a frame is one block, or a few if it is too long for a partial.
+  std::uint32_t block_rounds(const Tempo& tempo) const {
+    return std::max(tempo.block_rounds, framing.is_convoy ? std::min(framing.stride, max_partial_rounds) : 1);
+  }
   // A deadline that suits a campus with room, made long enough for this one's load.
   Micros stretched(Micros time) const {
     return (time + patience_per_lag * lag()) * (is_loaded ? overload_patience : 1);
   }
   bool is_in_range() const {
     return floor < no_round && lead < no_round && window > 0 && window <= max_window_rounds &&
-           lag_ms <= max_window_ms && framing.stride > 0 && framing.linger_ms <= max_window_ms;
+           lag_ms <= max_window_ms && framing.stride > 0 && framing.linger_ms <= max_window_ms &&
+           (!framing.is_convoy || framing.stride <= window);
   }
   bool operator==(const Credit&) const = default;
   GROVE_FIELDS(serial, floor, lead, window, is_loaded, lag_ms, framing, term)
@@ -666,7 +676,7 @@ struct Strain {
   std::uint16_t usual_queue_ms = 0;  // On the path of most sensors.
   std::uint16_t lag_ms = 0;          // Likewise, for processors.
   bool has_any_queue = false;  // Some link has a standing queue, if only of rounds that are out of step.
-  bool wants_credit = false;   // In overload: most sources have sent about all that they may.
+  bool wants_credit = false;   // Most sources have sent about all that they may.
 
   bool operator==(const Strain&) const = default;
   GROVE_FIELDS(worst_queue_ms, usual_queue_ms, lag_ms, has_any_queue, wants_credit)
