@@ -84,8 +84,10 @@ Micros TreeMerger::time_since_left(Round end, Micros now) const {
 }
 
 // A child cannot know that its link held these back. Being the oldest, they would go before all live rounds.
+// Rounds that are still about level with most sensors' are live ones, and aside they might wait behind a
+// backlog.
 bool TreeMerger::is_long_overtaken(Round end, const Credit& credit, Micros now) const {
-  return !credit.is_loaded && end <= credit.front() &&
+  return !credit.is_loaded && end + credit.window / lagging <= credit.front() &&
          time_since_left(end, now) > overtaken_time + hold_.planned() / 2;
 }
 
