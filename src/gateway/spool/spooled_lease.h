@@ -28,7 +28,8 @@ struct LeaseTerms {
 struct LeaseProgress {
   Round passed_below = 0;  // These rounds' rows are fixed. Further readings for them are late.
   Round sealed_below = 0;  // These take no more readings.
-  // The seal that the collector may hear. It passes neither sealed_below nor a reading in an unanswered wave.
+  // The seal that the collector may hear with no condition. It passes neither sealed_below nor a reading in
+  // an unanswered wave. A seal that rides with its rows may take the log further.
   Round promised_below = 0;
   Round repeated_below = 0;  // As in a Supplement.
   CargoMark answered;
