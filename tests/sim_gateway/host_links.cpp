@@ -22,7 +22,8 @@ void HostLinks::follow_host() {
   });
   Network& network = machine_.scene.world.network;
   for (const SegmentId id : host_.segments()) {
-    if (!links_.contains(id))
+    // A link needs its segment's name, and a host's campus can be older than its journal's.
+    if (!links_.contains(id) && !host_.campus()->segments[id].is_foreign())
       links_.try_emplace(id, *this, id,
                          network.add_host({Peer::Role::source, host_.campus()->segments[id].name}));
   }
