@@ -1,6 +1,6 @@
 # Stalls after restores, and refusals that stay
 
-A model traced [the seven open seeds](late-seats-after-restores.md#open-stalls) of the gateway's simulator. None of them loses a reading.
+A model traced [the seven open seeds](late-seats-after-restores.md#open-stalls) of the gateway's simulator. None of them loses a reading. Three more turned up meanwhile.
 
 ## Mended
 
@@ -10,6 +10,7 @@ A model traced [the seven open seeds](late-seats-after-restores.md#open-stalls) 
 | 2000033961 | The lost journal had no lease in the segment, and its successor had all the sensors. No sensor was left to name it by, so the command did nothing. | The successor's sensors name it, which costs the successor nothing. `LifeCheck.SoIsOneThatHasNoLease` |
 | 2000007479, 2000034117 | Only spares were left of a journal, and the simulated operator never ran `grove retire`. | The operator now does. Grove was right to wait. |
 | 2003009580, which is new | A simulated host took over with a campus that lacked one of its journal's segments, and kept a link without a name for good. | It makes that link once it has the segment. The real process makes its links anew at an edit. |
+| 6477, which is new | A journal's hosts had all put their copies aside. One joined it again as an empty spare, which made it unsure. That passed for a live copy, so the couriers were dismissed for good, and only a retirement could have ended the wait, with a loss. | A courier waits while its journal is unsure. `JournalsTest.NorIsItDismissed…` |
 
 ## Open
 
@@ -19,10 +20,6 @@ Any change of a message gives a seed another story, so a pinned seed would soon 
 | --- | --- | --- |
 | 2000015968 | A gateway that a person had given up as unheard reports late, and a binding sender now has one of its sensors. Rounds wait until that sender leaves, or until `grove retire --gateway`. | The ledger cannot tell that sender from one that the backup brought back, which must be awaited. It would need each sender's history in its lease. |
 | 24267, 2000084189 | A journal holds no rounds, and the copies that are left are behind the log's serial. One host refuses its spool. Two hosts each expect the other to know more, and wait. | The log cannot tell an old copy from a late duplicate of a report. The refusal of the spool names the remedy. |
-
-Seed 6477 of 33a6c7d0 is new, and is read from its story only. After three restores, a journal is awaited whose hosts have all put their copies aside. One of them is its spare again, with no copy.
-The couriers end without a report that the log takes, probably because that host passes for a live copy in `Journals::has_live_copy`. Rounds wait, and no test pins it yet.
-A person who retired that journal would give up readings that the copies still have, so this one should be traced first.
 
 ## Writes in a merger
 

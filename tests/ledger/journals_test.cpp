@@ -234,6 +234,20 @@ TEST_F(JournalsTest, ACopyThatWasPutAsideIsNotTakenForAnOldDisk) {
   EXPECT_EQ(std::get<SeatAnswer>(answer.content).serial, first_report.serial);
 }
 
+TEST_F(JournalsTest, NorIsItDismissedForAnEmptySpareThatHasJoinedItsJournal) {
+  journal.serve(1, sensor_range(4, 6));
+  restore(checkpoint());
+  HostReport spare{1, 7, "east", 1, {"c"}};
+  spare.is_doubtful = true;
+  send(spare);
+  ASSERT_TRUE(ledger.seats().is_unsure(1));
+  journal.want({}).end(1, 5).told.pass = {ledger.roll_call().history(), former_copys_roster};
+  journal.told.newest_lease = journal.lease(1).order;
+  EXPECT_FALSE(journal.tell().is_taken);
+  retire_unheard();
+  EXPECT_EQ(journal.tell().leases.at(0).state, LeaseStanding::State::open);
+}
+
 TEST_F(JournalsTest, TheRollCallLastsWhileAMemberOfAnUnknownOneWaitsForItsPartner) {
   HostReport member{5, 7, "west", 2, {"b"}};
   member.roster.roster = {{0, 5}, {{"b"}, {"c"}}, {{}, 9}};

@@ -163,7 +163,8 @@ GatewayAnswer Ledger::answer(HostAnswer content, const HostReport& report, Micro
 
 GatewayAnswer Ledger::answer(const SeatReport& report, SegmentId segment, Micros unix_time) const {
   if (is_current(report, segment)) return {news(unix_time), seats_.answer(report, segment, seat_view())};
-  if (is_outlived(report, segment, *this)) {
+  // A dismissal is for good, and the host that has made a journal unsure may have no copy of it.
+  if (is_outlived(report, segment, *this) && !seats_.is_unsure(report.journal)) {
     SeatAnswer dismissal{report.serial, true};
     for (const SeatedLease& lease : report.leases)
       dismissal.leases.push_back({lease.token, LeaseStanding::State::delivered});
