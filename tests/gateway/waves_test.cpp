@@ -273,6 +273,19 @@ TEST(Thrift, WhereThePlanHasRoomOnlyALongQueueBeginsIt) {
   EXPECT_TRUE(is_ever_on([](Round row) { return row / 2; }));
 }
 
+TEST(Thrift, TakesNoBusyProcessorsForFullLinks) {
+  const auto is_on_with = [](Micros linger, Round answer_s) {
+    Thrift thrift;
+    thrift.set_linger(linger);
+    for (Round row = 10; row < 100; ++row)
+      thrift.note(row, row - answer_s, static_cast<Micros>(row) * second);
+    return thrift.is_on(100 * second);
+  };
+  EXPECT_TRUE(is_on_with(0, 3));
+  EXPECT_FALSE(is_on_with(512 * millisecond, 3));
+  EXPECT_TRUE(is_on_with(512 * millisecond, 8));
+}
+
 TEST(Thrift, TakesNoOutageAndItsBacklogForFullLinks) {
   Thrift thrift;
   Round answered = 0;

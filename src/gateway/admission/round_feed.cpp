@@ -172,6 +172,7 @@ Round RoundFeed::pass_and_seal(SpooledLease& lease, const RoundLimits& limits, M
   spool_.advance(lease, progress);
 
   thrift_.set_allowance(source_.window(), lease.ladder().rounds_per_second());
+  thrift_.set_linger(source_.linger());
   thrift_.note(due, progress.answered.row, now);
   lease.set_thrifty(thrift_.is_on(now));
   supplement_times_.on_ready(progress.answered.addition + lease.additions().size(), now);

@@ -31,6 +31,7 @@ class RoundSender {
   Round common_limit() const { return credit_end_; }
   Round credit_end() const { return std::max(settled_below_, std::min(credit_end_, own_limit())); }
   Round window() const { return window_; }
+  const Framing& framing() const { return framing_; }
   std::uint64_t generation() const { return generation_; }
   std::uint64_t resent_rounds() const { return resent_rounds_; }
 

@@ -133,6 +133,8 @@ class Source final : public Machine {
   }
   Round credit_end() const;
   Round window() const { return sender_.window(); }
+  // How long a round may wait for its frame. It grows with the campus's wait for processors.
+  Micros linger() const { return sender_.framing().linger(); }
   bool is_beyond_horizon(Round round) const;
   bool attached() const { return grant_.has_value() && !stopped(); }
   bool settled() const { return backlog_.empty() && (!supplements_ || supplements_->empty()); }
