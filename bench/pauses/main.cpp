@@ -108,6 +108,7 @@ class TwoLedgers : testing::LedgerRig {
     }
     std::vector<CoverSeries> series;
     const Campus& campus = *ledger.campus();
+    series.reserve(campus.series.size());
     for (SeriesId id = 0; id < campus.series.size(); ++id)
       series.push_back(
           CoverSeries::of(id, campus.series[id].sensor_count, campus.metrics[campus.series[id].metric]));

@@ -67,10 +67,12 @@ TEST(SensorStates, AreThoseOfEachSensorAloneThroughAHandover) {
 
 auto figures_of(const SensorHealth& health, SensorId sensor_count) {
   std::vector<std::tuple<std::optional<Micros>, std::optional<Micros>, Micros>> records;
+  records.reserve(sensor_count);
   for (SensorId id = 0; id < sensor_count; ++id)
     records.emplace_back(health.records[id].heard_at, health.records[id].usual_gap,
                          health.records[id].moved_at);
   std::vector<std::pair<SegmentId, std::size_t>> absences;
+  absences.reserve(health.absences.size());
   for (const Absence& absence : health.absences) absences.emplace_back(absence.segment, absence.sensors);
   return std::tuple(records, absences, health.silent, health.expected_count, health.campus.sensors,
                     health.campus.silent, health.campus.age, health.campus.span, health.uneven.size());
