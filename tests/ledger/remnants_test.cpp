@@ -127,6 +127,19 @@ TEST_F(Remnants, NorDoesOneThatHadEndedItsSeatsPastTheSuccessorsStart) {
   EXPECT_EQ(room(), (RoundRange{0, 10}));
 }
 
+TEST_F(Remnants, ItKeepsTheRoundsOfItsEarlyReadingsThatNoOtherSeatHas) {
+  retired.want({}).end(1, 15);
+  std::exchange(retired.lease(1).seats, {}).for_each([&](SensorId id, Seat seat) {
+    seat.ahead = RoundSet({18, 22});
+    retired.lease(1).seats.append(id, seat);
+  });
+  retired.tell();
+  successor.want({}).end(2, 20).tell();
+  restore_on_same_disks(backup);
+  successor.tell();
+  EXPECT_EQ(retired.tell().leases.at(0).seats.find(4)->ahead, RoundSet({20, 22}));
+}
+
 TEST_F(Remnants, APersonCanGiveItUpAgain) {
   come_back();
   restore_on_same_disks(backup);

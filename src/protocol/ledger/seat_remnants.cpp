@@ -106,6 +106,16 @@ void SeatBook::revive(Key key, SeatedLease terms, const Context& context) {
       take_from_senders(id, context);
       seat.rounds.end = std::min(told.rounds.end, end_of_room(key.journal, id, seat, view));
     }
+    if (RoundSet early = difference(told.ahead, seat.ahead); !early.empty()) {
+      // The rounds of its early readings come back too, unless another source may have filled them.
+      take_from_senders(id, context);
+      early.drop_before(context.first_incomplete_round(id));
+      for (const Holding& other : holdings_of(id, view)) early = difference(early, other.seat.cells());
+      view.namesakes.for_all(id, [&](SensorId each) {
+        if (const auto used = used_.find(each); used != used_.end()) early = difference(early, used->second);
+      });
+      seat.ahead.add_all(early);
+    }
     terms.seats.append(id, seat);
   });
   if (known == nullptr) return seat_replayed(key, std::move(terms), context);
