@@ -54,7 +54,10 @@ the full size's relays from 17 cores to 4.5. Forwarding 16 rounds at a time show
 against 47% at full size, in a run that also dozed longer, and 227% against 218% at a scale of 0.1. Frames of up to 2 s gave 187%, so 1.2 s stays. The schedule, the credit's steps and the quiet probes were not timed apart.
 
 **The price** is the wait at full speed, which is the allowance. Its median went from 0.55 to 1.0 s on kestrel-floors, and from 0.26 to 0.38 s on kestrel. The full size waits 3.3 s, as it did before. A frozen
-peer is also noticed later in convoys, by one and a half frames. Relays hold up to four times as many rounds, and their peak memory was not measured.
+peer is also noticed later in convoys, by one and a half frames. Relays also hold up to four times as many rounds.
+
+**Through faults.** kestrel-floors ran at full speed on 8 cores of a busy machine, while the busiest relay was killed, another paused, and the leader killed. With all of this release's work it made 123% with a p99 of 2.3 s,
+against 44% and 3.2 s before. No result was wrong. The largest relay peaked at 108 MB against 44 MB, and was level. The full size's peak was not recorded.
 
 At 40 rounds/s the p99 until saved was 11 ms on kestrel and 14 ms on kestrel-thin-tenants. The portfolio's loggers at 40 rounds/s and a scale of 0.3 had a p99 of 2.2 s, after a warm-up of only 15 s.
 
