@@ -21,6 +21,21 @@ Any change of a message gives a seed another story, so a pinned seed would soon 
 | 2000015968 | A gateway that a person had given up as unheard reports late, and a binding sender now has one of its sensors. Rounds wait until that sender leaves, or until `grove retire --gateway`. | The ledger cannot tell that sender from one that the backup brought back, which must be awaited. It would need each sender's history in its lease. |
 | 24267, 2000084189 | A journal holds no rounds, and the copies that are left are behind the log's serial. One host refuses its spool. Two hosts each expect the other to know more, and wait. | The log cannot tell an old copy from a late duplicate of a report. The refusal of the spool names the remedy. |
 
+## Seeds that were run, and three that are not traced to the end
+
+| code | seeds | failures |
+| --- | --- | --- |
+| the first fixes, up to 31656c66 | about 45,000 | The overlapping remnant, the added sensor's `expected`, three stalls, and several in which the simulator had not waited for previews. All are mended. |
+| 33a6c7d0 and the two commits after it | about 65,000 | The remnant's early readings, which are mended, and 2007025409 and 7038809 below. |
+| c4725592 | 95,000 | 8074943 |
+
+These are read from their stories only, and no test pins them.
+
+- **8074943 of c4725592 lacks an acknowledged reading.** A person had retired its gateway, which came back and gave the reading up as `refused:retired`. A restore then undid the retirement, and the reading was not sent again.
+  It lies in the last round of the seat. `SeatKeeper::close_retired` ends the seat after the repeats that were sent, but the rows at the last that was passed, which may be a round earlier. That is the likely cause. Trace this one first.
+- **7038809 of the code before that** ends with "this spool is older", though no disk went back. It is probably a courier whose copy is behind the one that has delivered.
+- **2007025409 of the same code** looks like 2000015968: a retired gateway reports late, and a binding sender has one of its sensors.
+
 ## Writes in a merger
 
 The gateway that stands by asks about another's sensors once a second, and refused writes by its last answer. A write that has only such sensors now waits for the next answer, for 2 s at most.
