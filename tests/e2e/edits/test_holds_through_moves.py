@@ -88,7 +88,8 @@ def test_rounds_stay_open_through_a_handover_of_other_parts(
 
     def post(gateway: Gateway, kind: str, stamps: range) -> None:
         lines = [f"{kind}{n} value=1 {stamp}" for n in numbers for stamp in stamps]
-        assert gateway.request("/write?precision=ms", "\n".join(lines))[0] == 204
+        status, answer = gateway.request("/write?precision=ms", "\n".join(lines))
+        assert status == 204, answer
 
     holders = [start(f"holder{number}", sensors).fully_ready() for number, sensors in enumerate(before)]
     for holder in holders:
