@@ -1,5 +1,27 @@
 # Where the time goes
 
+## After the work on speed
+
+These are **single runs** of 20 to 30 s at full size, on idle machines of 32 cores, and of different commits between c0e85d3d and 6dbcd70d. They lack the quantiles and the threads' times of
+[the first table](#before-the-work-on-speed), which should be taken again. [Convoys](convoys.md), [seals](seals-that-ride.md) and [walks](walks-on-the-loop.md) have the runs.
+
+| | before | now | the limit |
+| --- | --- | --- | --- |
+| full speed: share of the bound | 31% | 195% | 273%, by the links with coded sizes |
+| time for a round | 36 ms | **5.8 ms** | 4.1 ms |
+| cores: relays, replicas, load | 17.2, 3.5, 3.0 | 10.4, 6.0, 3.3 | |
+| processor time for a round | 0.86 s | 0.11 s | 0.008 s, with no wake-ups |
+| use of the fullest link | 13% | 57% | |
+| half of the readings are saved after | 3.5 s | 3.3 s | |
+| one round a second: cores of relays; of replicas | 7.9; 1.2 | 4.8; 0.8 | |
+| p99 until saved, with 4 cores for the replicas | 1.75 s | 1.31 s | 1 s, the wait for a row |
+| the longest turn of the leader's loop | 246 ms | 111 ms | |
+
+A round now takes 1.4 times what the links need. Machines no longer wait for processors, since 12 of the 32 cores are free. They wait for credit: the allowance is at its limit of 512 rounds,
+and a frame needs 3 s for its way, because all nodes of one level work at the same moment. The cause of the longest turns has not been traced.
+
+## Before the work on speed
+
 This is the main job at full size: the portfolio's million sensors, 12,043 relays, 47,500 series and three replicas, **all on one machine** of 32 AMD EPYC cores
 that did nothing else. The load ran there too. *Before* is dd4331c2, and *after* is 0ef80f81, which has most of the fixes of 0.10.0. They ran in turns, three times each.
 A cell gives the median and then the worst run. Figures are measured unless they are marked *inferred*. No result was wrong, nothing was refused, and no run had an epoch.
@@ -10,7 +32,7 @@ A cell gives the median and then the worst run. Figures are measured unless they
 - **The fixes may cost about 5% at full speed, which is not settled.** The median rate is 6% lower, but the ranges overlap: 27.6 to 29.8 rounds/s before, and 27.5 to 29.9 after.
   On kestrel-floors it is 5% lower too. At one round a second relays take 5% less, and those ranges do not overlap.
 
-## A round, beside the limit
+### A round, beside the limit
 
 | | full speed, before | after | one round a second, before | after |
 | --- | --- | --- | --- | --- |
@@ -31,7 +53,7 @@ A cell gives the median and then the worst run. Figures are measured unless they
 7 in each of three hops, 10 in the leader's loop, 6 in each follower's, 9 in each replica's log and store, and 5 in the reader. A million readings and 47,500 records make 8 ms of one core,
 or 0.25 ms of 32. The leader's loop cannot be shared out, and needs 0.5 ms. This counts nothing for waking a process. Grove and its load use about a hundred times as much.
 
-## When each phase had finished
+### When each phase had finished
 
 Times run from when a reading was due, which for a logger's reading is when the logger delivers it. At full speed a reading is due when credit admits it, so offering takes no time.
 *Offered* and *saved* count readings. *Final* counts rounds, from when each was first due, and may sample them, so its last can come before the last of *saved*.
@@ -52,7 +74,7 @@ Times run from when a reading was due, which for a logger's reading is when the 
 The last two rows are only lower bounds. A round cannot be final until the loggers of 60 s have delivered it, but the load stopped after 30 s, and all loggers then delivered at once.
 The figures are just what that gives: the time left until the stop, and 3 s more (5 s before). In a long run a round would be final after about a minute (*inferred*).
 
-## What the threads did
+### What the threads did
 
 The unit is a core, so 1.00 is all of one thread's time. *Kernel* is all system time, which is mostly sending, receiving and waking (*inferred* from earlier profiles).
 *For a core* is time in which a thread was ready and had no processor. For the rest of its time a thread slept until a message or a timer came. Here the worst run is the highest.
@@ -85,7 +107,7 @@ At one round a second the loop sleeps for 47%, and the busiest relay runs for 18
 Rounds overlap, so these shares are of the whole time and not only of the time up to the 90%. The disk was sampled only for the leader's busiest threads. At full speed the processes account for
 24 of the 32 cores. Whether the other 8 were idle between bursts or went to the kernel's own work was not measured.
 
-## Why the last were last
+### Why the last were last
 
 No reading was traced, so the causes are *inferred* from the figures that are given with them.
 
@@ -96,7 +118,7 @@ No reading was traced, so the causes are *inferred* from the figures that are gi
 - **The slowest 1% are probably the benchmark's own doing.** In all six runs the mean wait was 0.7 to 0.9 s in each of the 19 seconds before the last, and 1.3 to 1.7 s in the last. That second holds
   3% of the readings, and they meet all that the slow loggers deliver at the stop. So the 99% and the last say little about a steady load, or about the two commits.
 
-## A smaller campus, with cores to spare
+### A smaller campus, with cores to spare
 
 This is kestrel-floors at full speed, with room values and links that the kernel enforces. Here *after* is the later 20ba828e. No result was wrong, and nothing was refused.
 
@@ -113,7 +135,7 @@ This is kestrel-floors at full speed, with room values and links that the kernel
 Half of the machine is unused, and the links could carry about twice as much. The leader's loop runs for 92% of the time and one other thread nearly as long, so these two set the rate (*inferred*).
 *After* was slower in each of the three turns, by 5, 7 and 3%, though the ranges overlap.
 
-## What to do next
+### What to do next
 
 **Give the machines less to do.** They were busy. The tail is short, and neither links nor disks are waited for. Twice the limit is 122 rounds/s, which needs both of the first two steps (*inferred*).
 
@@ -125,7 +147,7 @@ Half of the machine is unused, and the links could carry about twice as much. Th
 
 One machine overstates the first and the third, since real relays have a processor each. The second would remain, as kestrel-floors shows.
 
-## The commands
+### The commands
 
 ```sh
 scripts/build
