@@ -47,6 +47,26 @@ the last answer, which is how the peer is timed.
 
 Together they took a post of 100 lines from 295 and 258 µs to 226 and 178, in runs in turn.
 
+## Results
+
+These are from an idle machine with 32 AMD EPYC cores: c4e7195a and c4725592 in turn, three runs each. Each ratio is to VictoriaMetrics in the same run, and
+each figure is the median unless it says otherwise. The later commit has other changes too, of which seals that ride with their rows spare the gateway frames.
+The small shape ran alone. The others ran four at a time on cores of their own, and shared the disk. The gateway had one copy.
+
+| shape | before: ratio, and its worst | after: ratio, and its worst | after, until the last answer | million readings for each second of processor time, before and after |
+| --- | --- | --- | --- | --- |
+| 100 lines a post | 0.68, 0.61 | **0.95, 0.91** | 1.16 | 0.39, 0.66 |
+| 1,000 lines | 1.03, 0.88 | **1.65, 1.62** | 2.03 | 1.16, 1.88 |
+| 100 rounds of a sensor in a row | 1.72, 1.69 | **1.83, 1.68** | 2.63 | 3.74, 4.88 |
+| 5,000 lines | 2.04, 1.96 | 2.91, 2.56 | 3.68 | 2.40, 4.32 |
+| gzip | 1.79, 1.77 | 2.82, 2.58 | 3.47 | 2.11, 3.17 |
+| 200,000 lines | not run | 3.58, 2.97 | 4.79 | after: 5.58 |
+| four tags | not run | 3.68, 3.57 | 4.64 | after: 4.16 |
+| four tags and four fields | not run | 3.82, 3.27 | 5.62 | after: 6.08 |
+| a tag with the unit | not run | 3.01, 2.87 | 3.73 | after: 3.21 |
+
+The aim of twice the peer's rate is met in six shapes, and missed in the three in bold. A small post still takes 150 µs, which is about twice the roofline.
+
 ## What failed, and wrong guesses
 
 - An earlier attempt had passed rows every 100 ms under load, and gained nothing. A full core already visited each link only every 130 ms, and every write still
