@@ -58,6 +58,13 @@ The levers are on the branch `seals-levers`.
   that must always find it, so `leader_test.cpp` tests the check directly.
 - **Merging seals.** I expected to need it. But a seal is some 40 bytes in a packet that goes anyway, and the cost was all in the wake-ups.
 
+## An old bug that rides brought out
+
+With rides, one test of a handover failed in about one run of six: the successor refused a reading of 3 s ago as late. A gateway that leaves ends an idle sensor's seat at its first open round.
+The later rounds then looked full, so it sealed them, and the ledger starts a successor's seat past its predecessor's seal. The test had passed only because its handover came within a second of
+the last seal, so that the lease ended before the next could go. With a pause of 1.3 s, the programs from before rides failed 20 runs of 20. Now a gateway that is leaving seals no round for being full,
+and the test has the pause. Whether a gateway that gives up only *some* sensors can do the same to their successor was not tested.
+
 ## The roofline, and what is in the way
 
 The floor is two wake-ups a second, one for the rows and one for the ack. A floor's relay has 2.15. A building has 5.0, since its floors' rows come at different times, and a spare uplink is probed every 4 s.

@@ -286,13 +286,16 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, RoundFeed& feed, Instant now) 
   const bool awaits_values = sealer.kept_open_from() != never && !admission.spool.holds().empty();
   const Round complete =
       awaits_values ? std::min(ended + 1, clock.round_at(sealer.kept_open_from())) : ended + 1;
+  // A gateway that leaves has ended an idle sensor's seat early, so that the successor gets its open rounds.
+  // Those rounds then look full, but a seal of them would hold for the successor too.
+  const bool is_leaving = !admission.seats.wants_any() && !admission.seats.has_only_ended_seats();
   const RoundLimits limits{.ended = ended,
                            .quiet = has_kept_up ? clock.round_at(sealer.empty_before(now)) : 0,
                            .sealable = has_kept_up ? std::min(clock.round_at(sealer.sealable_before(now)),
                                                               admission.holds.told_below())
                                                    : 0,
                            // A sensor that moves in needs the rounds that are not overdue.
-                           .complete = admission.seats.expects_seats() ? 0 : complete,
+                           .complete = admission.seats.expects_seats() || is_leaving ? 0 : complete,
                            .repeated = std::min(std::max(repeated, lease.receipts_end()), repeats_end)};
   const Round sealed_before = lease.progress().sealed_below;
   const Round due = feed.pass_and_seal(lease, limits, now.steady);
