@@ -105,7 +105,7 @@ def test_rounds_stay_open_through_a_handover_of_other_parts(
     post(holders[0], "fast", range(stamp - 100 * late, now_ms(), 100))
     wait_until(lambda: any(row["count"] for row in site.results("--from", late + 10)), "the prompt rows")
     # Seals are a second apart, so after this one that the handover brings about would go at once.
-    await_round(site, present(site) + 13)
+    await_round(site, 13)
     for holder in holders:
         holder.hand_over()
     for standby in standbys:
