@@ -2,23 +2,37 @@
 
 ## After the work on speed
 
-These are **single runs** of 20 to 30 s at full size, on idle machines of 32 cores, and of different commits between c0e85d3d and 6dbcd70d. They lack the quantiles and the threads' times of
-[the first table](#before-the-work-on-speed), which should be taken again. [Convoys](convoys.md), [seals](seals-that-ride.md) and [walks](walks-on-the-loop.md) have the runs.
+This is cf26443e at full size, on an idle machine of 32 AMD EPYC cores. A cell gives the median and the worst of three runs. *Before* is from [the first table](#before-the-work-on-speed), on another machine.
+No result was wrong, nothing was refused, and no run had a reset. The commands were `bench/where_time_goes.py 20 p.json --values room --rate max --warm-up 15`, and
+`grove bench p.json --portfolio troubled --replica-cores 4 --warm-up 10 --seconds 40`.
 
-| | before | now | the limit |
+| full speed | before | now | the limit |
 | --- | --- | --- | --- |
-| full speed: share of the bound | 31% | 195% | 273%, by the links with coded sizes |
-| time for a round | 36 ms | **5.8 ms** | 4.1 ms |
-| cores: relays, replicas, load | 17.2, 3.5, 3.0 | 10.4, 6.0, 3.3 | |
-| processor time for a round | 0.86 s | 0.11 s | 0.008 s, with no wake-ups |
-| use of the fullest link | 13% | 57% | |
-| half of the readings are saved after | 3.5 s | 3.3 s | |
-| one round a second: cores of relays; of replicas | 7.9; 1.2 | 4.8; 0.8 | |
-| p99 until saved, with 4 cores for the replicas | 1.75 s | 1.31 s | 1 s, the wait for a row |
-| the longest turn of the leader's loop | 246 ms | 111 ms | |
+| share of the bound | 31, 31% | **165, 164%** | 273%, by the links with the coded sizes of the first table |
+| time for a round, ms | 36, 36 | **6.8, 6.9** | 4.1 |
+| cores: relays; replicas; load | 17.2; 3.5; 3.0 | 10.3; 5.0; 3.0 | |
+| use of the fullest link | 12, 13% | 50, 48% | |
+| saved, s: half; 90%; 99%; the last | 3.5; 4.0; 4.3; 4.6 | 3.8; 4.6; 5.4; 6.9 | |
+| the same, in the worst run | 3.8; 4.1; 4.5; 4.9 | 4.0; 5.0; 6.0; 7.5 | |
+| all relays: computing; kernel; waiting for a core | 8.4; 8.0; 143 | 7.1; 3.0; 47 | |
+| the leader's loop: the same | 0.41; 0.06; 0.52 | 0.60; 0.04; 0.36 | |
+| the largest relay, MB | | 274, 347 | |
 
-A round now takes 1.4 times what the links need. Machines no longer wait for processors, since 12 of the 32 cores are free. They wait for credit: the allowance is at its limit of 512 rounds,
-and a frame needs 3 s for its way, because all nodes of one level work at the same moment. The cause of the longest turns has not been traced.
+| troubled, at one round a second | now |
+| --- | --- |
+| saved, s: half; 90%; 99%; the last | 0.80; 1.21; 1.39; 1.70 |
+| the same, in the worst run | 0.82; 1.23; 1.39; 2.56 |
+| p99 after the leader is killed, s | 1.34, 1.44 |
+| the storm's 13 s drain in, s | 1.4, 1.5 |
+| cores: relays; replicas | 5.7; 0.64 |
+| the longest turn of the leader's loop, ms | 219, 278 |
+
+- **A round takes 1.7 times what the links need.** The best of the three runs made 185%, and a single run on another machine 195%. In the two slower runs the machine's own cores waited for their host four to seven times as long.
+- **The leader's loop never sleeps at full speed,** though 40% of the machine is idle. It waits for a core for a third of its time, since a convoy wakes all relays at once. It does not wait for the disk. So the loop is
+  the next limit (*inferred*), together with the allowance, which stands at its 512 rounds.
+- **The tail has grown** from 0.6 s to 2.3 s. No reading was traced. Thin trees' long runs and the loop's turns of 0.3 s are the likely causes.
+- **At one round a second,** the wait for the row is 1 s of the 1.39, and the herd at the start of each second is the rest. A lost leader no longer shows. The cause of the longest turns has not been traced.
+- The script's sum for the replicas is about half of the benchmark's. It reads only threads that live throughout, and the store's helpers do not (*inferred*).
 
 ## Before the work on speed
 
