@@ -11,7 +11,7 @@ The old seeds cannot be replayed, since each change of a message shifts them. Of
 | row | fault | state | evidence |
 | --- | --- | --- | --- |
 | K1 | Two gateways serve after a restore. | fixed | `RestoreTest.AGatewayThatWasAwayWaitsForTheOneThatWasServing`; ran it and the script. A gateway that misses the whole roll call is a [limit](restores.md#what-cannot-be-known). |
-| K2 | A restore drops acknowledged readings. | fixed | `test_a_gateway_goes_on_from_a_restored_collector`; ran the script. [The manual](../docs/operations.md#back-up-and-restore) names two cases that still go to `undelivered.csv`. |
+| K2 | A restore drops acknowledged readings. | fixed | `test_a_gateway_goes_on_from_a_restored_collector`; ran the script. [The manual](../docs/backup.md) names two cases that still go to `undelivered.csv`. |
 | K3 | A takeover refuses a segment. | fixed | `test_a_successor_keeps_the_readings_of_a_segment_that_is_out_of_reach`; ran the script. |
 | K4 | A handover loses the births. | fixed for an edit; known issue after a crash | `test_births_reach_a_successor`; ran the script. Expected to fail: `test_a_known_birth_reads_the_backlog_after_a_crash`. [A rarer case](one-estate.md#not-solved) has no test of its own. |
 | K5 | A retired gateway serves on. | fixed | `test_a_retired_gateway_that_restarts_in_an_outage_takes_nothing`; ran the script. One that never stopped [cannot know](bugs/retired-gateway-serves-on.md). |

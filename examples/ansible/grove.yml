@@ -5,7 +5,7 @@
 # The machines are those that have a bundle, so no inventory is needed. One may be given all the same, for logins.
 # Each machine needs current package lists, on Debian 12 with its backports.
 # Leave out `package` to keep what is installed. A new package restarts the machine's units, so follow
-# docs/operations.md for an upgrade.
+# docs/upgrade.md for an upgrade.
 - name: Find the machines
   hosts: localhost
   gather_facts: false

@@ -152,7 +152,7 @@ class SiteChaos(GatewayChaos):
             yield
 
     def restore(self, dice: random.Random) -> None:
-        """By the steps of docs/operations.md. It may fall into any handover or return."""
+        """By the steps of docs/backup.md. It may fall into any handover or return."""
         with self.reserve("a disk"), self.noted("restore", list(range(len(SEGMENTS)))) as event:
             self.backups += 1
             backup = self.lab.folder / f"backup-{self.backups}"

@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, on nodes started from their own folders, while readings flow."""
+"""The manual's procedures for operators, on nodes started from their own folders, while readings flow."""
 import json
 import shutil
 import signal

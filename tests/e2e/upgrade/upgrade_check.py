@@ -1,4 +1,4 @@
-"""Upgrades a loaded deployment of 0.3.0 or later by the steps of docs/operations.md, with systemd and not.
+"""Upgrades a loaded deployment of 0.3.0 or later by the steps of docs/upgrade.md, with systemd and not.
 
 It needs that release's package and the libraries that it depends on, so it runs only when named, as
 scripts/test-upgrades does:
