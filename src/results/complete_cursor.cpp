@@ -30,7 +30,7 @@ Numbers decode_numbers(ByteReader& in, std::size_t most) {
   std::size_t size = 0;
   for (std::span rest(numbers); !rest.empty(); rest = rest.subspan(size)) {
     size = std::min(rest.size(), store::max_column_size);
-    store::decode_column(in, size, rest.first(size));
+    store::decode_column(in, {size}, rest.first(size));
   }
   return numbers;
 }

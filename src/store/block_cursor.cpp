@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "store/chunk_codec.h"
+#include "store/decoded_chunk.h"
 
 namespace grove::store {
 
@@ -65,8 +65,14 @@ void BlockCursor::parse_chunk() try {
   block_.fail(error.what());
 }
 
-void BlockCursor::read(SlotRange wanted, Run& out) const try {
-  decode_chunk(coded().bytes, slots_, wanted, out);
+void BlockCursor::read(SlotRange wanted, Run& out) const {
+  DecodedChunk cells;
+  read(wanted, cells);
+  cells.copy_to(out);
+}
+
+void BlockCursor::read(SlotRange wanted, DecodedChunk& out) const try {
+  out.decode(coded().bytes, slots_, wanted);
 } catch (const MalformedInput& error) {
   block_.fail(error.what());
 }

@@ -5,6 +5,8 @@
 
 namespace grove::store {
 
+class DecodedChunk;
+
 // Finds chunks in a block. It keeps the pages on its path, so rising keys read each page once.
 // For one thread. Throws DamagedBlock, and is of no use after that.
 class BlockCursor {
@@ -28,8 +30,9 @@ class BlockCursor {
   CodedChunk coded() const {
     return {series_, slots_, ByteView(page_).first(parsed_bytes_).last(chunk_bytes_)};
   }
-  // Replaces `out`.
+  // These replace `out`.
   void read(SlotRange wanted, Run& out) const;
+  void read(SlotRange wanted, DecodedChunk& out) const;
 
   // Of the series' cells within these slots.
   std::optional<Slot> first_slot(SeriesId series, SlotRange slots);

@@ -29,6 +29,15 @@ class Prediction {
     slope_ += error * gains_.slope;
     level_ += error * gains_.level + slope_;
   }
+  // As one by one, with two additions for each.
+  void learn(std::span<const std::uint64_t> errors) {
+    std::uint64_t total = 0;
+    std::uint64_t total_of_totals = 0;
+#pragma GCC unroll 4
+    for (const std::uint64_t error : errors) total_of_totals += total += error;
+    level_ += total * gains_.level + errors.size() * slope_ + total_of_totals * gains_.slope;
+    slope_ += total * gains_.slope;
+  }
 
  private:
   std::uint64_t first_;

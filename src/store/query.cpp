@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "store/block_cursor.h"
+#include "store/decoded_chunk.h"
 #include "store/packed_run.h"
 
 namespace grove::store {
@@ -102,22 +103,18 @@ class Plan {
   }
 
   void add_chunk(Pieces pieces, std::size_t column) {
-    if (chunk_.empty()) return;
-    std::size_t next = 0;
-    const auto pass = [&](Slot slot) {
-      while (next < chunk_.size() && chunk_.slots[next] < slot) ++next;
-      return next;
-    };
-    for (const Piece& piece : ending_after(pieces, chunk_.slots.front())) {
-      const std::size_t first = pass(piece.slots.first);
+    if (chunk_.size() == 0) return;
+    for (const Piece& piece : ending_after(pieces, chunk_.slot(0))) {
+      const std::size_t first = chunk_.count_before(piece.slots.first);
       if (first == chunk_.size()) return;
-      const std::size_t end = pass(piece.slots.end);
-      if (!piece.has_row_per_slot) {
-        out_.add(place(piece.row, column), chunk_.cells, first, end);
-        continue;
+      const std::size_t end = chunk_.count_before(piece.slots.end);
+      if (first == end) continue;
+      const std::size_t index = place(piece.row_of(chunk_.slot(first)), column);
+      if (piece.has_row_per_slot) {
+        chunk_.add_each(first, end, out_, index, columns_.count());
+      } else {
+        chunk_.add_total(first, end, out_, index);
       }
-      for (std::size_t i = first; i < end; ++i)
-        out_.add(place(piece.row_of(chunk_.slots[i]), column), chunk_.cells[i]);
     }
   }
 
@@ -160,7 +157,7 @@ class Plan {
   std::vector<Piece> in_tails_;                           // They have only rounds.
   std::array<std::vector<Piece>, max_levels> in_blocks_;  // The same rounds, each at one level.
   std::array<bool, max_levels> has_reached_kept_{};
-  Run chunk_;
+  DecodedChunk chunk_;
 };
 
 }  // namespace

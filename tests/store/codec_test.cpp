@@ -2,6 +2,7 @@
 
 #include "fuzz/mutation.h"
 #include "store/chunk_codec.h"
+#include "store/column_decoder.h"
 #include "store/column_encoder.h"
 
 namespace grove::store {
@@ -45,17 +46,26 @@ store::Run random_run(std::size_t size, sim::Random& random) {
 
 SlotRange span_of(const store::Run& run) { return {run.slots.front(), run.slots.back() + 1}; }
 
-TEST(ColumnCodec, GivesBackAnyStartOfAnyNumbers) {
+TEST(ColumnCodec, GivesBackAnyPartOfAnyNumbersWithEveryInstructionSet) {
   for (std::uint64_t seed = 0; seed < fuzz::seed_count(5000); ++seed) {
     sim::Random random(seed);
     const auto values = random_column(random.pick<std::size_t>({1, 2, 3, 57, 300, max_column_size}), random);
     Bytes bytes;
     encode_column(values, bytes);
-    std::vector<std::uint64_t> back(
-        random.pick<std::size_t>({values.size(), 1 + random.below(values.size())}));
-    ByteReader in(bytes);
-    decode_column(in, values.size(), back);
-    ASSERT_TRUE(in.done() && std::equal(back.begin(), back.end(), values.begin())) << "seed " << seed;
+    bytes.shrink_to_fit();
+    const ColumnPart part{values.size(), random.pick<std::size_t>({0, random.below(values.size())}),
+                          random.one_in(2)};
+    const std::size_t left = values.size() - part.skipped;
+    std::vector<std::uint64_t> wanted(values.begin() + part.skipped, values.end());
+    wanted.resize(random.pick<std::size_t>({left, 1 + random.below(left)}));
+    if (part.is_reversed) std::ranges::reverse(wanted);
+    for (const ColumnDecoder& decoder : supported_column_decoders()) {
+      std::vector<std::uint64_t> back(wanted.size());
+      ByteReader in(bytes);
+      const bool are_equal = decoder.decode(in, part, back);
+      ASSERT_TRUE(in.done() && back == wanted) << decoder.instruction_set << ", seed " << seed;
+      ASSERT_TRUE(!are_equal || std::ranges::count(back, back[0]) == std::ssize(back)) << "seed " << seed;
+    }
   }
 }
 
@@ -138,6 +148,26 @@ TEST(ChunkCodec, StoresNoSpreadForReadingsAsEqualAsTheirSumAllows) {
       // sensors.
       ByteReader in(ByteView(bytes).subspan(1));
       ASSERT_EQ(in.number(), 0b1100'0110) << sum << " / " << count;
+    }
+  }
+}
+
+// With one count, the decoder divides by a reciprocal, which is exact only up to some size.
+TEST(ChunkCodec, GivesBackEqualCountsAndSumsOfAnyWidths) {
+  sim::Random random(1);
+  for (unsigned count_bits = 0; count_bits <= 64; ++count_bits) {
+    for (unsigned sum_bits = 1; sum_bits <= 64; ++sum_bits) {
+      const std::uint64_t count = count_bits == 0 ? 0 : (random.bits() | 1ULL << 63) >> (64 - count_bits);
+      store::Run run, back;
+      for (Slot slot = 0; slot < 20; ++slot) {
+        const std::uint64_t sum = random.bits() >> (64 - sum_bits);
+        run.add(slot,
+                {{sum - std::min(sum, sum % std::max<std::uint64_t>(count, 1) + slot % 2), slot, 0, count}});
+      }
+      Bytes bytes;
+      encode_chunk(run, 0, run.size(), bytes);
+      decode_chunk(bytes, span_of(run), span_of(run), back);
+      ASSERT_EQ(back.cells.sums, run.cells.sums) << count_bits << " and " << sum_bits << " bits";
     }
   }
 }
