@@ -27,8 +27,8 @@ std::string name_of(const RowBands::Band& band) {
 
 BandColumns::BandColumns(const Selection& selection, std::optional<Decimal> quantile) : quantile_(quantile) {
   const Campus& campus = *selection.timeline().campus;
-  for (const SeriesId id : selection.series())
-    most_edges_ = std::max(most_edges_, campus.metrics[campus.series[id].metric].bands.size());
+  for (const MetricId id : selection.definitions())
+    most_edges_ = std::max(most_edges_, campus.metrics[id].bands.size());
   if (quantile && !any() && !selection.series().empty())
     throw UserError("a quantile needs a metric that has \"bands\" in the campus file");
 }

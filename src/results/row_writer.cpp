@@ -1,10 +1,12 @@
 #include "results/row_writer.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/chrono.h>
 #include <fmt/compile.h>
 
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "io/tabular/cell_text.h"
 #include "model/campus/json_value.h"
@@ -33,23 +35,88 @@ constexpr Punctuation json_punctuation = {R"(, "expected": )",
                                           "null"};
 constexpr Punctuation csv_punctuation = {",", ",", ",", ",", ",", ",", ""};
 
-template <class Number>
-void append_number(std::string& out, Number number) {
-  char text[32];
-  out.append(text, fmt::format_to(text, FMT_COMPILE("{}"), number));
+// A few numbers and their marks. Appending each to a string would take as long as formatting it.
+class ShortText {
+ public:
+  template <class Number>
+  void add_number(Number number) {
+    end_ = fmt::format_to(end_, FMT_COMPILE("{}"), number);
+  }
+  void add(std::string_view mark) {
+    if (mark.size() == 1) {
+      *end_++ = mark.front();
+    } else {
+      end_ = std::ranges::copy(mark, end_).out;
+    }
+  }
+  void move_to(std::string& out) {
+    out.append(text_.data(), std::exchange(end_, text_.data()) - text_.data());
+  }
+
+ private:
+  std::array<char, 256> text_;
+  char* end_ = text_.data();
+};
+
+// These need no quotes, escapes or guards in any format.
+bool is_plain(std::string_view text) {
+  return std::ranges::all_of(
+      text, [](unsigned char letter) { return absl::ascii_isalnum(letter) || letter == '_'; });
 }
 
-std::string json_label(const Campus& campus, const Selection::Group& group) {
-  std::vector<std::string> tags;
-  for (const auto& [name, value] : *group.tags) tags.push_back(json_string(name) + ": " + json_string(value));
+void append_json_label(const Campus& campus, const Selection::Group& group, std::string& out) {
+  const auto add = [&](std::string_view before, const std::string& text) {
+    out += before;
+    is_plain(text) ? ((out += '"') += text) += '"' : out += json_string(text);
+  };
   const Metric& metric = campus.metrics[group.metric];
-  return fmt::format(R"("metric": {}, "unit": {}, "group": {{{}}})", json_string(metric.name),
-                     json_string(metric.unit), fmt::join(tags, ", "));
+  add(R"("metric": )", metric.name);
+  add(R"(, "unit": )", metric.unit);
+  out += R"(, "group": {)";
+  for (std::string_view separator; const auto& [name, value] : *group.tags) {
+    add(std::exchange(separator, ", "), name);
+    add(": ", value);
+  }
+  out += '}';
 }
 
-std::string tag_or_empty(const Tags& tags, const std::string& name) {
+void append_time(Micros unix_time, absl::TimeZone zone, std::string& out) {
+  namespace chrono = std::chrono;
+  constexpr Micros year_9999 = 253'370'764'800 * second;
+  const bool is_utc = zone == absl::UTCTimeZone();
+  if (unix_time < 0 || unix_time >= year_9999) {
+    out += is_utc ? fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_time / second),
+                                unix_time % second / millisecond)
+                  : absl::FormatTime("%Y-%m-%d%ET%H:%M:%E3S%Ez", absl::FromUnixMicros(unix_time), zone);
+    return;
+  }
+  // Those take longer than all the rest of a row.
+  const chrono::seconds offset(is_utc ? 0 : zone.At(absl::FromUnixMicros(unix_time)).offset);
+  const auto time = chrono::sys_days() + chrono::milliseconds(unix_time / millisecond) + offset;
+  const chrono::year_month_day date(chrono::floor<chrono::days>(time));
+  const chrono::hh_mm_ss clock(time - chrono::floor<chrono::days>(time));
+  auto text = std::to_array("0000-00-00T00:00:00.000+00:00");
+  const auto put = [&](std::size_t end, std::uint64_t number) {
+    for (; number != 0; number /= 10) text[--end] = static_cast<char>('0' + number % 10);
+  };
+  put(4, static_cast<int>(date.year()));
+  put(7, static_cast<unsigned>(date.month()));
+  put(10, static_cast<unsigned>(date.day()));
+  put(13, clock.hours().count());
+  put(16, clock.minutes().count());
+  put(19, clock.seconds().count());
+  put(23, clock.subseconds().count());
+  const std::int64_t minutes = offset / chrono::minutes(1);
+  text[23] = is_utc ? 'Z' : minutes < 0 ? '-' : '+';
+  put(26, std::abs(minutes) / 60);
+  put(29, std::abs(minutes) % 60);
+  out.append(text.data(), is_utc ? 24 : 29);
+}
+
+const std::string& tag_or_empty(const Tags& tags, const std::string& name) {
+  static const std::string none;
   const auto found = tags.find(name);
-  return found == tags.end() ? "" : found->second;
+  return found == tags.end() ? none : found->second;
 }
 
 // A tag gives way to Grove's own columns, also to those that this query lacks.
@@ -84,36 +151,31 @@ std::string printable(std::string text) {
 }
 
 std::string time_text(Micros unix_time, absl::TimeZone zone) {
-  if (zone != absl::UTCTimeZone())
-    return absl::FormatTime("%Y-%m-%d%ET%H:%M:%E3S%Ez", absl::FromUnixMicros(unix_time), zone);
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_time / second), unix_time % second / millisecond);
+  std::string text;
+  append_time(unix_time, zone, text);
+  return text;
 }
 
 RowWriter::RowWriter(Selection selection, Format format, bool windows, absl::TimeZone zone,
                      const std::string& zone_name, RowChoice choice)
     : selection_(std::move(selection)), format_(format), windows_(windows), zone_(zone), choice_(choice) {
   for (const Metric& metric : timeline().campus->metrics) converters_.emplace_back(metric);
-  if (format == Format::json) label_json();
-  if (format == Format::packed) label_packed();
-  if (format == Format::csv) label_csv(zone_name);
-  if (format == Format::table) label_table();
+  if (format == Format::packed) begin_packed();
+  if (format == Format::csv) begin_csv(zone_name);
+  if (format == Format::table) begin_table();
 }
 
-void RowWriter::label_json() {
-  for (const Selection::Group& group : selection_.groups())
-    labels_.push_back(fmt::format(R"({}, "count": )", json_label(*timeline().campus, group)));
+void RowWriter::begin_packed() {
+  header_ = fmt::format(R"({{"fields": [{}{}{}], "labels": [)", PackedRow::fields,
+                        has_extremes_ ? extremes_packed_fields : "", bands_.packed_fields());
+  for (std::string_view opening = "{"; const Selection::Group& group : selection_.groups()) {
+    append_json_label(*timeline().campus, group, header_ += std::exchange(opening, ", {"));
+    header_ += '}';
+  }
+  header_ += "]}";
 }
 
-void RowWriter::label_packed() {
-  std::vector<std::string> labels;
-  for (const Selection::Group& group : selection_.groups())
-    labels.push_back(fmt::format("{{{}}}", json_label(*timeline().campus, group)));
-  header_ = fmt::format(R"({{"fields": [{}{}{}], "labels": [{}]}})", PackedRow::fields,
-                        has_extremes_ ? extremes_packed_fields : "", bands_.packed_fields(),
-                        fmt::join(labels, ", "));
-}
-
-void RowWriter::label_csv(const std::string& zone_name) {
+void RowWriter::begin_csv(const std::string& zone_name) {
   header_ = windows_ ? "round,end_round,time,status,metric," : "round,time,status,metric,";
   for (const std::string& name : selection_.tag_names())
     header_ += csv_text(csv_title_of(name, selection_.tag_names())) + ',';
@@ -126,23 +188,18 @@ void RowWriter::label_csv(const std::string& zone_name) {
   const std::string zone = zone_name.empty() ? "" : ',' + csv_text(zone_name);
   for (const Metric& metric : timeline().campus->metrics)
     csv_units_.push_back(',' + csv_text(metric.unit) + zone);
-  for (const Selection::Group& group : selection_.groups()) {
-    std::string& label = labels_.emplace_back(csv_text(timeline().campus->metrics[group.metric].name) + ',');
-    for (const std::string& name : selection_.tag_names())
-      label += csv_text(tag_or_empty(*group.tags, name)) + ',';
-  }
 }
 
-void RowWriter::label_table() {
+void RowWriter::begin_table() {
   const std::vector<Selection::Group>& groups = selection_.groups();
   header_ = fmt::format(table_opening, "round", "time", time_text(0, zone_).size(), "status");
-  labels_.resize(groups.size());
+  std::vector<std::string> labels(groups.size());
   const auto add_column = [&](const std::string& title, const auto& cell_of) {
     std::size_t width = title.size();
     for (const Selection::Group& group : groups) width = std::max(width, cell_of(group).size());
     header_ += fmt::format("{:<{}}  ", printable(title), width);
     for (std::size_t i = 0; i < groups.size(); ++i) {
-      labels_[i] += fmt::format("{:<{}}  ", printable(cell_of(groups[i])), width);
+      labels[i] += fmt::format("{:<{}}  ", printable(cell_of(groups[i])), width);
     }
   };
   const std::vector<Metric>& metrics = timeline().campus->metrics;
@@ -156,22 +213,58 @@ void RowWriter::label_table() {
   header_ += "  complete";
   if (has_extremes_) header_ += extremes_table_titles();
   header_ += bands_.table_titles();
+  for (std::size_t i = 0; i < groups.size(); ++i) {
+    label_places_[i] = {labels_.size(), labels[i].size()};
+    labels_ += labels[i];
+  }
 }
 
-std::string RowWriter::opening_of(const Item& item) const {
+std::string_view RowWriter::label_of(std::uint32_t place) {
+  auto& [start, size] = label_places_[place];
+  if (size != 0) return {&labels_[start], size};
+  start = labels_.size();
+  const Campus& campus = *timeline().campus;
+  const Selection::Group& group = selection_.groups()[place];
+  if (format_ == Format::json) {
+    append_json_label(campus, group, labels_);
+    labels_ += R"(, "count": )";
+  } else {
+    const auto add = [&](const std::string& text) {
+      (is_plain(text) ? labels_ += text : labels_ += csv_text(text)) += ',';
+    };
+    add(campus.metrics[group.metric].name);
+    for (const std::string& name : selection_.tag_names()) add(tag_or_empty(*group.tags, name));
+  }
+  size = labels_.size() - start;
+  return {&labels_[start], size};
+}
+
+void RowWriter::append_opening(const Item& item, std::string& out) const {
   const auto [first, end] = item.rounds;
   const std::string_view status = item.final ? "final" : "provisional";
-  if (format_ == Format::json && !windows_) {
-    return fmt::format(FMT_COMPILE(R"({{"round": {}, "status": "{}", )"), first, status);
+  if (format_ == Format::table) {
+    const std::string time = time_text(timeline().start_of(first), zone_);
+    out += fmt::format(table_opening, first, time, time.size(), status);
+    return;
   }
-  const std::string time = time_text(timeline().start_of(first), zone_);
-  if (format_ == Format::table) return fmt::format(table_opening, first, time, time.size(), status);
-  if (format_ == Format::json) {
-    return fmt::format(R"({{"round": {}, "end_round": {}, "time": "{}", "status": "{}", )", first, end, time,
-                       status);
+  const bool is_json = format_ == Format::json;
+  ShortText text;
+  if (is_json) text.add(R"({"round": )");
+  text.add_number(first);
+  if (windows_) {
+    text.add(is_json ? R"(, "end_round": )" : ",");
+    text.add_number(end);
   }
-  return windows_ ? fmt::format("{},{},{},{},", first, end, time, status)
-                  : fmt::format(FMT_COMPILE("{},{},{},"), first, time, status);
+  if (windows_ || !is_json) {
+    text.add(is_json ? R"(, "time": ")" : ",");
+    text.move_to(out);
+    append_time(timeline().start_of(first), zone_, out);
+    if (is_json) text.add("\"");
+  }
+  text.add(is_json ? R"(, "status": ")" : ",");
+  text.add(status);
+  text.add(is_json ? R"(", )" : ",");
+  text.move_to(out);
 }
 
 void RowWriter::write_packed(const Item& item, std::size_t group, const GroupTotals& totals,
@@ -211,21 +304,26 @@ void RowWriter::write_numbers(const GroupTotals& totals, std::uint64_t expected,
     return;
   }
   const Punctuation& marks = format_ == Format::json ? json_punctuation : csv_punctuation;
-  const auto append_statistic = [&](std::string_view mark, std::optional<double> value) {
-    out += mark;
-    value ? append_number(out, *value) : void(out += marks.nothing);
-  };
-  append_number(out, narrow.count);
-  append_number(out += marks.expected, expected);
+  ShortText text;
+  text.add_number(narrow.count);
+  text.add(marks.expected);
+  text.add_number(expected);
+  text.add(marks.sum);
+  text.move_to(out);
   if (wide) {
-    out.append(marks.sum).append(wide->sum()).append(marks.sum_squares).append(wide->sum_squares());
+    out.append(wide->sum()).append(marks.sum_squares).append(wide->sum_squares());
   } else {
-    converters_[metric].append_sum(out += marks.sum, narrow);
+    converters_[metric].append_sum(out, narrow);
     converters_[metric].append_sum_squares(out += marks.sum_squares, narrow);
   }
-  append_statistic(marks.mean, statistics.mean);
-  append_statistic(marks.variance, statistics.variance);
-  append_statistic(marks.sample_variance, statistics.sample_variance);
+  const auto add_statistic = [&](std::string_view mark, std::optional<double> value) {
+    text.add(mark);
+    value ? text.add_number(*value) : text.add(marks.nothing);
+  };
+  add_statistic(marks.mean, statistics.mean);
+  add_statistic(marks.variance, statistics.variance);
+  add_statistic(marks.sample_variance, statistics.sample_variance);
+  text.move_to(out);
 }
 
 void RowWriter::write_ending(std::uint64_t missing, bool complete, std::string& out) const {
@@ -233,13 +331,17 @@ void RowWriter::write_ending(std::uint64_t missing, bool complete, std::string& 
     if (windows_) out += fmt::format(table_missing, missing);
     out += fmt::format("  {:<{}}", complete ? "yes" : "no",
                        has_extremes_ || bands_.any() ? std::size("complete") - 1 : 0);
-  } else if (format_ == Format::csv) {
-    if (windows_) append_number(out += ',', missing);
-    out += complete ? ",true" : ",false";
-  } else {
-    if (windows_) append_number(out += R"(, "missing": )", missing);
-    out += complete ? R"(, "complete": true)" : R"(, "complete": false)";
+    return;
   }
+  const bool is_json = format_ == Format::json;
+  ShortText text;
+  if (windows_) {
+    text.add(is_json ? R"(, "missing": )" : ",");
+    text.add_number(missing);
+  }
+  text.add(is_json ? R"(, "complete": )" : ",");
+  text.add(complete ? "true" : "false");
+  text.move_to(out);
 }
 
 void RowWriter::write_extremes(const GroupTotals& totals, std::string& out) const {
@@ -259,6 +361,7 @@ void RowWriter::write_bands(const GroupTotals& totals, std::string& out) const {
 
 void RowWriter::choose_rows(const View& view, const Item& item) {
   rows_.clear();
+  rows_.reserve(places_.size());
   std::uint32_t column = 0;
   for (const std::uint32_t place : places_) {
     const Selection::Group& group = selection_.groups()[place];
@@ -272,19 +375,33 @@ void RowWriter::choose_rows(const View& view, const Item& item) {
 
 // Values of different metrics or units cannot be compared. A tie goes to the earlier row.
 void RowWriter::keep_top(const Item& item) {
-  std::map<std::pair<std::string_view, std::string_view>, std::vector<std::pair<double, std::size_t>>> ranks;
+  using Ranked = std::vector<std::pair<double, std::size_t>>;  // A heap, with the worst of the best in front.
+  std::map<std::pair<std::string_view, std::string_view>, Ranked> ranks;
+  std::vector<Ranked*> ranks_by_metric(converters_.size());
   for (std::size_t i = 0; i < rows_.size(); ++i) {
     const Selection::Group& group = selection_.groups()[rows_[i].place];
+    const store::Sums& sums = item.table->sums(item.row)[rows_[i].column];
+    const std::optional<double> rank =
+        choice_.rank_of(group.definitions.size() == 1 && sums.sum_squares_carry == 0
+                            ? converters_[group.metric].statistics({sums.count, sums.sum, sums.sum_squares})
+                            : add_up_group(selection_, group, item, rows_[i].column).statistics(converters_));
+    if (!rank) continue;
     const Metric& metric = timeline().campus->metrics[group.metric];
-    const GroupTotals totals = add_up_group(selection_, group, item, rows_[i].column);
-    if (const std::optional<double> rank = choice_.rank_of(totals.statistics(converters_)))
-      ranks[{metric.name, metric.unit}].emplace_back(*rank, i);
+    if (ranks_by_metric[group.metric] == nullptr)
+      ranks_by_metric[group.metric] = &ranks[{metric.name, metric.unit}];
+    Ranked& ranked = *ranks_by_metric[group.metric];
+    if (ranked.size() == choice_.top) {
+      if (*rank >= ranked.front().first) continue;
+      std::ranges::pop_heap(ranked);
+      ranked.pop_back();
+    }
+    ranked.emplace_back(*rank, i);
+    std::ranges::push_heap(ranked);
   }
   std::vector<Row> kept;
   for (auto& [quantity, ranked] : ranks) {
-    const auto end = ranked.begin() + static_cast<std::ptrdiff_t>(std::min(choice_.top, ranked.size()));
-    std::ranges::partial_sort(ranked, end);
-    for (auto one = ranked.begin(); one != end; ++one) kept.push_back(rows_[one->second]);
+    std::ranges::sort_heap(ranked);
+    for (const auto& [rank, row] : ranked) kept.push_back(rows_[row]);
   }
   rows_ = std::move(kept);
 }
@@ -320,7 +437,7 @@ std::uint32_t RowWriter::digest_of(const Item& item) {
 std::size_t RowWriter::write(const View& view, const Item& item, std::string_view before,
                              std::string_view after, std::string& out,
                              const std::function<void()>& send_part) {
-  const std::string opening = format_ == Format::packed ? "" : std::string(before) + opening_of(item);
+  if (format_ != Format::packed) append_opening(item, opening_ = before);
   const std::vector<std::uint64_t>& expected = selection_.expected(item.rounds);
   std::size_t row_count = 0;
   choose_rows(view, item);
@@ -338,8 +455,8 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
       if (bands_.any()) write_bands(totals, out);
       continue;
     }
-    out += opening;
-    out += labels_[i];
+    out += opening_;
+    out += label_of(i);
     write_numbers(totals, expected[i], out);
     // A sensor that an edit removed still counts until its gateway has heard of that.
     write_ending(expected[i] - std::min(expected[i], totals.sums.count), complete, out);

@@ -45,13 +45,14 @@ class RowWriter {
 
   void choose_rows(const View& view, const Item& item);
   void keep_top(const Item& item);
-  void label_json();
-  void label_packed();
-  void label_csv(const std::string& zone_name);
-  void label_table();
+  void begin_packed();
+  void begin_csv(const std::string& zone_name);
+  void begin_table();
+  // The group's metric and tags. It is valid until the next call.
+  std::string_view label_of(std::uint32_t place);
   void write_packed(const Item& item, std::size_t group, const GroupTotals& totals, std::uint64_t expected,
                     bool complete, std::string& out) const;
-  std::string opening_of(const Item& item) const;
+  void append_opening(const Item& item, std::string& out) const;
   void write_ending(std::uint64_t missing, bool complete, std::string& out) const;
   void write_extremes(const GroupTotals& totals, std::string& out) const;
   void write_bands(const GroupTotals& totals, std::string& out) const;
@@ -69,7 +70,11 @@ class RowWriter {
   BandColumns bands_{selection_, choice_.quantile};
   std::vector<UnitConverter> converters_;  // By metric.
   std::vector<std::string> csv_units_;     // By metric: the end of its rows.
-  std::vector<std::string> labels_;        // By group: its metric and tags, ready to be copied.
+  // The labels that rows have needed, since a ranking needs few of them. By group: where each is in that
+  // text.
+  std::string labels_;
+  std::vector<std::pair<std::size_t, std::size_t>> label_places_{selection_.groups().size()};
+  std::string opening_;  // Of the item at hand.
   std::string header_;
 };
 

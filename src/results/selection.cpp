@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <ranges>
 #include <unordered_map>
 #include <utility>
 
@@ -34,9 +36,20 @@ Tags tags_of(const Part& part, const std::vector<std::string>& names, const Seri
 // Splits the parts' groups by `key_of`. Groups are numbered in order of their first series.
 template <class KeyOf>
 void split_groups(std::span<const Part> parts, std::vector<std::uint32_t>& places, KeyOf key_of) {
-  absl::flat_hash_map<std::pair<std::uint32_t, std::invoke_result_t<KeyOf, Part>>, std::uint32_t> numbers;
-  for (std::size_t i = 0; i < parts.size(); ++i)
-    places[i] = numbers.try_emplace({places[i], key_of(parts[i])}, numbers.size()).first->second;
+  using Key = std::pair<std::uint32_t, std::invoke_result_t<KeyOf, const Part&>>;
+  // Neighbours mostly have the same key.
+  std::vector<std::pair<Key, std::size_t>> runs;  // With their ends.
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    if (const Key key{places[i], key_of(parts[i])}; runs.empty() || runs.back().first != key)
+      runs.emplace_back(key, 0);
+    runs.back().second = i + 1;
+  }
+  absl::flat_hash_map<Key, std::uint32_t> numbers;
+  numbers.reserve(runs.size());
+  for (std::size_t i = 0; const auto& [key, end] : runs) {
+    const std::uint32_t place = numbers.try_emplace(key, numbers.size()).first->second;
+    for (; i < end; ++i) places[i] = place;
+  }
 }
 
 // Metrics of the same name and unit share the id of the first of them.
@@ -173,7 +186,10 @@ void Selection::add_groups(const Filter& filter, SeriesParts& chosen) {
   };
   std::ranges::for_each(filter.group_by.value_or(campus.group_by), add_tag_name);
   const std::vector<std::uint32_t> places = places_of(chosen, *timeline_, filter);
+  const bool has_other_names = !filter.group_by && timeline_->index->has_former_group_by(campus);
   std::vector<std::pair<std::size_t, SeriesId>> members;
+  members.reserve(places.size());
+  groups_.reserve(places.empty() ? 0 : std::ranges::max(places) + 1);
   for (std::size_t i = 0; i < places.size(); ++i) {
     Part& part = chosen.parts[i];
     members.emplace_back(places[i], part.series);
@@ -182,7 +198,7 @@ void Selection::add_groups(const Filter& filter, SeriesParts& chosen) {
       const Tags& kept = filter.group_by
                              ? contents_->tags.emplace_back(tags_of(part, *filter.group_by, chosen))
                              : series.group;
-      for (const auto& [name, value] : kept) add_tag_name(name);
+      if (has_other_names) std::ranges::for_each(std::views::keys(kept), add_tag_name);
       groups_.push_back({.metric = series.metric, .tags = &kept});
     }
     if (part.left_out.empty()) continue;
@@ -206,7 +222,7 @@ void Selection::choose_hours(const Filter& filter) {
 }
 
 void Selection::fill_groups(std::vector<std::pair<std::size_t, SeriesId>> members) {
-  std::ranges::sort(members);
+  if (!std::ranges::is_sorted(members)) std::ranges::sort(members);
   contents_->series.reserve(members.size());
   for (const auto& [place, id] : members) {
     const std::size_t count = groups_[place].series.size() + 1;
@@ -217,22 +233,28 @@ void Selection::fill_groups(std::vector<std::pair<std::size_t, SeriesId>> member
   definitions.reserve(members.size());
   for (Group& group : groups_) {
     const auto start = std::ssize(definitions);
-    for (const SeriesId id : group.series) definitions.push_back(timeline_->campus->series[id].metric);
-    std::sort(definitions.begin() + start, definitions.end());
-    definitions.erase(std::unique(definitions.begin() + start, definitions.end()), definitions.end());
+    for (const SeriesId id : group.series) {
+      const MetricId metric = timeline_->campus->series[id].metric;
+      const auto place = std::lower_bound(definitions.begin() + start, definitions.end(), metric);
+      if (place == definitions.end() || *place != metric) definitions.insert(place, metric);
+    }
     group.definitions = std::span(definitions).subspan(start);
-    contents_->places.push_back(contents_->places.size());
   }
+  contents_->places.resize(groups_.size());
+  std::iota(contents_->places.begin(), contents_->places.end(), 0);
 }
 
 ChosenColumns Selection::columns(std::span<const std::uint32_t> places) const {
   std::vector<store::Columns::Member> members;
+  if (places.size() == groups_.size()) members.reserve(series().size());
   ChosenColumns::LeftOut left_out;
   std::size_t count = 0;
   for (const std::uint32_t place : places) {
     const std::span<const MetricId> definitions = groups_[place].definitions;
     for (const SeriesId id : groups_[place].series) {
-      const auto own = std::ranges::lower_bound(definitions, timeline_->campus->series[id].metric);
+      const auto own = definitions.size() == 1
+                           ? definitions.begin()
+                           : std::ranges::lower_bound(definitions, timeline_->campus->series[id].metric);
       members.push_back({id, static_cast<std::uint32_t>(count + (own - definitions.begin()))});
       if (const RoundSet& rounds = groups_[place].left_out_of(id); !rounds.empty())
         left_out[{id, members.back().column}] = rounds;
@@ -244,8 +266,7 @@ ChosenColumns Selection::columns(std::span<const std::uint32_t> places) const {
 
 bool Selection::has_extremes() const {
   const Campus& campus = *timeline_->campus;
-  return std::ranges::any_of(
-      contents_->series, [&](SeriesId id) { return campus.metrics[campus.series[id].metric].has_extremes; });
+  return std::ranges::any_of(definitions(), [&](MetricId id) { return campus.metrics[id].has_extremes; });
 }
 
 const std::vector<std::uint32_t>& Selection::sensors_in(std::uint32_t version) {
@@ -279,13 +300,21 @@ Round Selection::left_out_rounds(const Group& group, SeriesId series, RoundRange
 
 const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
   if (std::exchange(expected_rounds_, rounds) == rounds && !expected_.empty()) return expected_;
-  const bool is_plain = rounds.size() == 1 && !hours_ && timeline_->corrections_for(rounds).empty();
-  if (is_plain && intersection(rounds, expected_alike_) == rounds) return expected_;
-  const auto edge = edges_.upper_bound(rounds.first);
-  const Round alike_end = std::min(timeline_->rounds_of(timeline_->version_of(rounds.first)).end,
-                                   edge == edges_.end() ? no_round : *edge);
-  expected_alike_ = is_plain ? RoundRange{rounds.first, alike_end} : RoundRange{};
-  return expected_ = expected(rounds, places());
+  const bool is_plain = !rounds.empty() && !hours_ && timeline_->corrections_for(rounds).empty();
+  if (is_plain && intersection(rounds, alike_rounds_) != rounds) {
+    const auto edge = edges_.upper_bound(rounds.first);
+    const Round end = std::min(timeline_->rounds_of(timeline_->version_of(rounds.first)).end,
+                               edge == edges_.end() ? no_round : *edge);
+    if (rounds.end <= end) {
+      alike_rounds_ = {rounds.first, end};
+      expected_in_each_ = expected({rounds.first, rounds.first + 1}, places());
+    }
+  }
+  if (!is_plain || intersection(rounds, alike_rounds_) != rounds)
+    return expected_ = expected(rounds, places());
+  expected_ = expected_in_each_;
+  for (std::uint64_t& count : expected_) count *= rounds.size();
+  return expected_;
 }
 
 std::vector<std::uint64_t> Selection::expected(RoundRange rounds, std::span<const std::uint32_t> places) {
@@ -302,7 +331,8 @@ std::vector<std::uint64_t> Selection::expected(RoundRange rounds, std::span<cons
     const std::vector<Round> counted = counted_rounds(part);
     const std::vector<std::uint32_t>& sensors = sensors_in(version);
     add([&](const Group& group, SeriesId series) {
-      return sensors[series] * (counted[zone_of(series)] - left_out_rounds(group, series, part));
+      const Round left_out = group.left_out == nullptr ? 0 : left_out_rounds(group, series, part);
+      return sensors[series] * (counted[zone_of(series)] - left_out);
     });
   }
   std::unordered_map<SeriesId, std::vector<std::pair<RoundRange, std::int64_t>>> more;

@@ -38,6 +38,7 @@ class Selection {
   const std::vector<Group>& groups() const { return groups_; }
   // Those of all groups. A series whose tags have changed may be in several.
   std::span<const SeriesId> series() const { return contents_->series; }
+  std::span<const MetricId> definitions() const { return contents_->definitions; }  // Likewise.
   // The places of all groups: 0, 1, 2 and so on.
   std::span<const std::uint32_t> places() const { return contents_->places; }
   // What a table needs for the groups at these places: the columns of one after those of the other.
@@ -107,7 +108,8 @@ class Selection {
   std::vector<std::string> tag_names_;
   std::uint32_t counted_version_ = 0;
   std::shared_ptr<const std::vector<std::uint32_t>> sensor_counts_;  // In that version.
-  RoundRange expected_alike_;  // Each single round of these has the counts of expected_.
+  RoundRange alike_rounds_;  // Each of these expects the same, unless it has a correction.
+  std::vector<std::uint64_t> expected_in_each_;
   RoundRange expected_rounds_;
   std::vector<std::uint64_t> expected_;
 };

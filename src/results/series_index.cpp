@@ -52,6 +52,28 @@ std::span<const Tags* const> SeriesIndex::groups(const Campus& campus) {
   return groups_;
 }
 
+void SeriesIndex::survey_groups(const Campus& campus) {
+  std::call_once(surveyed_, [&] {
+    label_bytes_.resize(campus.series.size());
+    for (SeriesId id = 0; id < campus.series.size(); ++id) {
+      for (const auto& [name, value] : campus.series[id].group) {
+        label_bytes_[id] += name.size() + value.size() + punctuation_per_tag;
+        has_former_group_by_ |= std::ranges::count(campus.group_by, name) == 0;
+      }
+    }
+  });
+}
+
+bool SeriesIndex::has_former_group_by(const Campus& campus) {
+  survey_groups(campus);
+  return has_former_group_by_;
+}
+
+std::span<const std::uint32_t> SeriesIndex::label_bytes(const Campus& campus) {
+  survey_groups(campus);
+  return label_bytes_;
+}
+
 std::shared_ptr<const std::vector<std::uint32_t>> SeriesIndex::sensor_counts(const Campus& campus,
                                                                              std::uint32_t version) {
   return sensor_counts_.get(version, [&] {

@@ -19,6 +19,11 @@ class SeriesIndex {
   std::shared_ptr<const TagColumn> column(const Timeline& timeline, const std::string& name);
   // By series: its group. Equal ones have the same address.
   std::span<const Tags* const> groups(const Campus& campus);
+  // Whether a series' group has a tag that the campus's group_by no longer has.
+  bool has_former_group_by(const Campus& campus);
+  // By series: the bytes of its group's names and values, and so many more for each tag.
+  static constexpr std::size_t punctuation_per_tag = 8;
+  std::span<const std::uint32_t> label_bytes(const Campus& campus);
   // By series: its sensors in service in a version of the campus.
   std::shared_ptr<const std::vector<std::uint32_t>> sensor_counts(const Campus& campus,
                                                                   std::uint32_t version);
@@ -45,11 +50,16 @@ class SeriesIndex {
     std::map<Key, std::shared_ptr<Entry>> entries_;
   };
 
+  void survey_groups(const Campus& campus);
+
   Memo<std::string, TagColumn, 32> columns_;
   Memo<std::uint32_t, std::vector<std::uint32_t>, 64> sensor_counts_;
   Memo<TagChoice, VisiblePart, 4096> visible_parts_;
   std::once_flag grouped_;
   std::vector<const Tags*> groups_;
+  std::once_flag surveyed_;
+  bool has_former_group_by_ = false;
+  std::vector<std::uint32_t> label_bytes_;
   std::once_flag checked_;
   std::shared_ptr<const std::vector<std::uint32_t>> name_checks_;
   std::once_flag ended_;

@@ -61,7 +61,10 @@ SeriesParts::SeriesParts(const Timeline& timeline, const Filter& filter, const V
   }
   const std::vector<SeriesId> series = candidates();
   parts.reserve(series.size());
-  for (const SeriesId id : series) add_parts(id);
+  const bool are_whole = visible.hidden.empty() && std::ranges::all_of(tags_, [](const auto& each) {
+                           return each.second.column().pasts.empty();
+                         });
+  for (const SeriesId id : series) are_whole ? parts.push_back({id}) : add_parts(id);
 }
 
 std::vector<SeriesId> SeriesParts::candidates() const {

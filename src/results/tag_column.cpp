@@ -9,7 +9,7 @@ namespace grove {
 namespace {
 
 void sort_distinct(std::vector<SeriesId>& series) {
-  std::ranges::sort(series);
+  if (!std::ranges::is_sorted(series)) std::ranges::sort(series);
   series.erase(std::ranges::unique(series).begin(), series.end());
 }
 

@@ -187,6 +187,28 @@ RC_GTEST_PROP(Statistics, SumsAreExactAndStatisticsAreTheNearestDoubles, (std::u
   }
 }
 
+// Small sums take a quicker way, which must end where doubles stop being exact.
+TEST(UnitConverter, GivesTheStatisticsOfExactSumsOnBothSidesOf53Bits) {
+  std::mt19937_64 random(1);
+  for (const Metric& metric : {temperature, metric_of("0", "4000000000", "1"),
+                               metric_of("-3000", "3000", "0.003"), metric_of("0", "1", "0.0000001")}) {
+    const UnitConverter converter(metric);
+    for (int trial = 0; trial < 5000; ++trial) {
+      StepSums sums;
+      const std::uint64_t most_steps = (metric.steps >> random() % 16) + 1;
+      for (int values = 0; values < 2; ++values) {
+        const std::uint64_t repeats = any_size(random, 28) + 1 - values;
+        const Uint128 steps = random() % most_steps;
+        sums = {sums.count + repeats, sums.sum + steps * repeats, sums.sum_squares + steps * steps * repeats};
+      }
+      const Statistics quick = converter.statistics(sums);
+      const Statistics exact = ExactSums(metric, sums.count, sums.sum, sums.sum_squares).statistics();
+      ASSERT_EQ(std::tie(quick.mean, quick.variance, quick.sample_variance),
+                std::tie(exact.mean, exact.variance, exact.sample_variance));
+    }
+  }
+}
+
 TEST(ExactSums, AddsAcrossDefinitionsAndPast128Bits) {
   ExactSums sums(metric_of("0", "100", "1"), 1, 20, 400);
   sums += ExactSums(temperature, 1, 6150, 6150 * 6150);

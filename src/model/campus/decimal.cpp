@@ -116,12 +116,19 @@ void append_digits(std::string& out, bool negative, std::string_view digits, std
 
 void append_decimal(std::string& out, Decimal number) {
   const auto magnitude = static_cast<unsigned __int128>(number.units < 0 ? -number.units : number.units);
-  if (magnitude >> 64 == 0) {
-    const fmt::format_int digits(static_cast<std::uint64_t>(magnitude));
-    append_digits(out, number.units < 0, {digits.data(), digits.size()}, number.scale);
-  } else {
-    append_digits(out, number.units < 0, fmt::to_string(magnitude), number.scale);
-  }
+  if (magnitude >> 64 != 0 || number.scale > max_decimal_digits)
+    return append_digits(out, number.units < 0, fmt::to_string(magnitude), number.scale);
+  // Rows have two of these each, and one append takes as long as all of the digits.
+  std::array<char, max_decimal_digits + 24> text;
+  char* first = text.data() + text.size();
+  auto whole = static_cast<std::uint64_t>(magnitude);
+  for (std::uint32_t left = number.scale; left > 0; --left, whole /= 10)
+    *--first = static_cast<char>('0' + whole % 10);
+  if (number.scale != 0) *--first = '.';
+  const fmt::format_int digits(whole);
+  first = std::copy_backward(digits.data(), digits.data() + digits.size(), first);
+  if (number.units < 0) *--first = '-';
+  out.append(first, text.data() + text.size() - first);
 }
 
 std::string to_string(Decimal number) {

@@ -31,6 +31,29 @@ double nearest_to(Decimal number) {
          static_cast<double>(static_cast<std::int64_t>(power_of_ten(number.scale)));
 }
 
+// The variance in steps, times the square of the count.
+Uint128 spread_of(const StepSums& sums) { return sums.count * sums.sum_squares - sums.sum * sums.sum; }
+
+// Doubles hold whole numbers exactly up to 2^53, so their quotients are rounded once. Nothing for larger
+// ones.
+std::optional<Statistics> small_statistics(std::uint64_t readings, Int128 sum_units, Uint128 spread,
+                                           Int128 step_units, std::uint32_t scale) {
+  constexpr std::int64_t exact_below = std::int64_t{1} << 53;
+  constexpr std::uint32_t max_scale = 7;
+  if (scale > max_scale || readings >= exact_below || spread >= exact_below || step_units >= exact_below ||
+      sum_units >= exact_below || sum_units <= -exact_below)
+    return std::nullopt;
+  const auto exact = [](Int128 number) { return static_cast<double>(static_cast<std::int64_t>(number)); };
+  const double count = exact(readings);
+  const double unit = exact(power_of_ten(scale));
+  // A product that was rounded is no less than the limit.
+  const double deviations = exact(static_cast<Int128>(spread)) * exact(step_units) * exact(step_units);
+  const double divisor = count * unit * unit;
+  if (deviations >= exact_below || divisor * count >= exact_below) return std::nullopt;
+  return Statistics{exact(sum_units) / (count * unit), deviations / (divisor * count),
+                    readings > 1 ? std::optional(deviations / (divisor * (count - 1))) : std::nullopt};
+}
+
 }  // namespace
 
 double nearest_double(std::string_view decimal) {
@@ -92,11 +115,13 @@ double UnitConverter::nearest_sum_squares(const StepSums& sums) const {
 Statistics UnitConverter::statistics(const StepSums& sums) const {
   if (sums.count == 0) return {};
   if (sums.count <= max_narrow_count_) {
+    if (const auto small =
+            small_statistics(sums.count, sum_units(sums), spread_of(sums), step_units_, scale_))
+      return *small;
     const auto count = static_cast<long double>(sums.count);
     const auto unit = static_cast<long double>(power_of_ten(scale_));
     const long double step = static_cast<long double>(step_units_) / unit;
-    const long double deviations =
-        static_cast<long double>(sums.count * sums.sum_squares - sums.sum * sums.sum) * step * step / count;
+    const long double deviations = static_cast<long double>(spread_of(sums)) * step * step / count;
     const Statistics quick{certain_double(static_cast<long double>(sum_units(sums)) / (count * unit)),
                            certain_double(deviations / count),
                            sums.count > 1 ? certain_double(deviations / (count - 1)) : std::nullopt};

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "io/http/access_check.h"
+#include "results/series_index.h"
 #include "results/visible_series.h"
 
 namespace grove {
@@ -21,19 +22,18 @@ constexpr std::size_t bytes_per_series = 512;
 constexpr std::size_t bytes_per_sensor = 256;
 // Its label, and its rows in two rounds.
 constexpr std::size_t rows_per_series = 3;
-constexpr std::size_t punctuation_per_tag = 8;
 // A text that grows is there twice while it moves.
 constexpr std::size_t copies_of_text = 2;
 
 template <class Ids>
-std::size_t longest_row_bytes(const Campus& campus, const Ids& ids) {
+std::size_t longest_row_bytes(const Timeline& timeline, const Ids& ids) {
+  const Campus& campus = *timeline.campus;
+  const std::span<const std::uint32_t> label_bytes = timeline.index->label_bytes(campus);
   std::size_t longest = 0;
   for (const std::size_t id : ids) {
-    const Series& series = campus.series[id];
-    const Metric& metric = campus.metrics[series.metric];
-    std::size_t bytes = metric.name.size() + metric.unit.size() + metric.bands.size() * bytes_per_band;
-    for (const auto& [name, value] : series.group) bytes += name.size() + value.size() + punctuation_per_tag;
-    longest = std::max(longest, bytes);
+    const Metric& metric = campus.metrics[campus.series[id].metric];
+    longest = std::max(longest, metric.name.size() + metric.unit.size() +
+                                    metric.bands.size() * bytes_per_band + label_bytes[id]);
   }
   return bare_row_bytes + longest;
 }
@@ -66,9 +66,9 @@ bool Reading::try_room(const Size& size) {
   const Campus& campus = view_.campus();
   const std::size_t series = size.series ? size.series->size() : campus.series.size();
   const std::size_t sensor_rows = std::min(size.sensor_rows.value_or(0), campus.sensors.size());
-  const std::size_t row_bytes = size.series
-                                    ? longest_row_bytes(campus, *size.series)
-                                    : longest_row_bytes(campus, std::views::iota(std::size_t{0}, series));
+  const std::size_t row_bytes =
+      size.series ? longest_row_bytes(*view_.timeline, *size.series)
+                  : longest_row_bytes(*view_.timeline, std::views::iota(std::size_t{0}, series));
   page_bytes_ = std::min(size.page_rows * (row_bytes + extremes_bytes), max_page_bytes);
   bytes_ = series * (bytes_per_series + rows_per_series * row_bytes) +
            copies_of_text * (page_bytes_ + sensor_rows * row_bytes) +
