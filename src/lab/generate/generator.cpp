@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::size_t max_sensors_per_segment = 120;
 
-struct MetricKind {
+struct UsualMetric {
   const char* name;
   const char* unit;
   const char* abbreviation;
@@ -25,7 +25,7 @@ struct MetricKind {
   std::size_t weight;
 };
 
-constexpr std::array<MetricKind, max_generated_metrics> metric_kinds{{
+constexpr std::array<UsualMetric, max_generated_metrics> metric_kinds{{
     {"temperature", "degC", "t", {-40}, {125}, {1, 2}, 6},
     {"humidity", "%RH", "rh", {0}, {100}, {1, 2}, 4},
     {"co2", "ppm", "co2", {0}, {10'000}, {1}, 2},
@@ -107,7 +107,7 @@ CampusFile generate_campus(const CampusShape& shape) {
   file.name = fmt::format("generated-{}", shape.seed);
   file.group_by = tags_of(shape.grouping);
   for (std::size_t i = 0; i < shape.metrics; ++i) {
-    const MetricKind& kind = metric_kinds[i];
+    const UsualMetric& kind = metric_kinds[i];
     file.metrics.push_back({kind.name, kind.unit, kind.min, kind.max, kind.resolution, {}});
   }
   Dice dice(shape.seed);

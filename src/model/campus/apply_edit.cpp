@@ -70,7 +70,7 @@ auto definition_of(const Metric& metric) {
   bands.reserve(metric.bands.size());
   for (const Decimal edge : metric.bands) bands.push_back(to_string(edge));
   return std::tuple(metric.name, metric.unit, to_string(metric.min), to_string(metric.resolution),
-                    metric.steps, metric.has_extremes, bands);
+                    metric.steps, metric.has_extremes, bands, metric.kind, metric.per_sensor);
 }
 
 // The lasting names of the other sensors in service, if a newcomer or a retired id has them too.
@@ -156,8 +156,10 @@ void merge_sensors(Campus& next, const Campus& current, Campus& edited,
   Numbering numbering(next);
   std::vector<SeriesId> series_ids;
   series_ids.reserve(edited.series.size());
-  for (const Series& series : edited.series)
-    series_ids.push_back(numbering.series(metric_ids[series.metric], series.group));
+  const std::vector<std::string_view> sensors = a_sensor_of_each_series(edited);
+  edited.series.for_each([&](SeriesId id, const Series& series) {
+    series_ids.push_back(numbering.series(metric_ids[series.metric], series.group, sensors[id]));
+  });
   for (Sensor& sensor : next.sensors) {
     if (!sensor.retired()) sensor.retired_in = next.version;
   }

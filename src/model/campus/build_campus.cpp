@@ -110,6 +110,8 @@ class CampusBuilder {
   // By metric, a segment's last entry and its sensor. The next mostly differs in nothing but its name.
   using Likenesses = std::map<std::string_view, std::pair<const CampusFile::SensorEntry*, Sensor>>;
 
+  static constexpr SeriesId own_series = std::numeric_limits<SeriesId>::max();
+
   void check_sizes() {
     std::size_t sensors = 0;
     for (const auto& segment : file_.segments) {
@@ -197,7 +199,8 @@ class CampusBuilder {
       const std::uint64_t steps = count_steps(entry.min, entry.max, entry.resolution);
       campus_.metrics.push_back({entry.name, entry.unit, entry.min, entry.resolution, steps,
                                  entry.error_codes, entry.max, entry.has_extremes, entry.bands,
-                                 band_edges_of(entry.bands, entry.min, entry.resolution, steps)});
+                                 band_edges_of(entry.bands, entry.min, entry.resolution, steps), entry.kind,
+                                 entry.per_sensor});
     } catch (const UserError& error) {
       subject.fail(error.what());
     }
@@ -268,10 +271,37 @@ class CampusBuilder {
     last = &entry;
     sensor.name = entry.name;
     if (entry.count) sensor.name += '.';
+    const std::size_t first = campus_.sensors.size();
     append_sensors(campus_, sensor, 0, entry.count.value_or(0));
+    for (std::size_t id = first; id < campus_.sensors.size() && sensor.series == own_series; ++id)
+      campus_.sensors[id].series = series_of_its_own(campus_.sensors[id].name, entry, segment);
   }
 
-  // Without its name.
+  SeriesId series_of_its_own(const std::string& name, const CampusFile::SensorEntry& entry,
+                             const Segment& segment) {
+    const Subject subject{"sensor", name};
+    const MetricId metric = metrics_.at(normalized(entry.metric));
+    Tags group = group_of(forms_.first(entry.tags), segment, subject);
+    if (campus_.metrics[metric].per_sensor && group.try_emplace(sensor_tag, name).first->second != name) {
+      subject.fail(R"(with "per_sensor", the tag "sensor" in "group_by" must be its name: rename that tag)");
+    }
+    return numbering_.series(metric, group, name);
+  }
+
+  Tags group_of(const Tags& own_tags, const Segment& segment, const Subject& subject) const {
+    Tags group;
+    for (const std::string& tag : campus_.group_by) {
+      const Tags& holder = own_tags.contains(tag) ? own_tags : segment.tags;
+      if (!holder.contains(tag)) {
+        subject.fail(fmt::format("the \"group_by\" tag {} is missing, from it and from its segment {}",
+                                 shown(tag), shown(segment.name)));
+      }
+      group[tag] = holder.at(tag);
+    }
+    return group;
+  }
+
+  // Without its name, and without its series if that goes by its name.
   Sensor sensor_of(const CampusFile::SensorEntry& entry, const Segment& segment) {
     const Subject subject{"sensor", entry.name};
     subject.check_tags(entry.tags);
@@ -288,16 +318,9 @@ class CampusBuilder {
     } catch (const UserError& error) {
       subject.fail(error.what());
     }
-    Tags group;
-    for (const std::string& tag : campus_.group_by) {
-      const Tags& holder = own_tags.contains(tag) ? own_tags : segment.tags;
-      if (!holder.contains(tag)) {
-        subject.fail(fmt::format("the \"group_by\" tag {} is missing, from it and from its segment {}",
-                                 shown(tag), shown(segment.name)));
-      }
-      group[tag] = holder.at(tag);
-    }
-    return {.series = numbering_.series(metric->second, group),
+    return {.series = campus_.metrics[metric->second].has_series_per_sensor()
+                          ? own_series
+                          : numbering_.series(metric->second, group_of(own_tags, segment, subject), {}),
             .segment = static_cast<SegmentId>(campus_.segments.size()),
             .own_tags = numbering_.tag_set(own_tags),
             .hold = entry.hold.value_or(file_.metrics[metric->second].hold.value_or(0)),

@@ -20,6 +20,12 @@ namespace grove {
 
 using Tags = std::map<std::string, std::string>;
 
+// "kind". Sensors of an additive metric add up, as kW do. Each sensor of a counter counts up, as kWh do.
+enum class MetricKind : std::uint8_t { plain, additive, counter };
+
+// The tag in which a series of a metric with "per_sensor" has its sensor's name.
+inline constexpr const char* sensor_tag = "sensor";
+
 struct Metric {
   std::string name;
   std::string unit;
@@ -31,8 +37,14 @@ struct Metric {
   bool has_extremes = false;   // "extremes"
   std::vector<Decimal> bands;  // The edges between them, as the file gives them.
   std::vector<std::uint64_t> band_edges;  // For each of those, the least reading that is not below it.
+  MetricKind kind = MetricKind::plain;
+  bool per_sensor = false;
+
+  // A counter's rises follow from each meter's own readings, even if its results show only groups.
+  bool has_series_per_sensor() const { return per_sensor || kind == MetricKind::counter; }
 };
 
+// Only a counter has several series with the same metric and group: one for each sensor's name.
 struct Series {
   MetricId metric = 0;
   Tags group;
@@ -149,6 +161,9 @@ struct Campus {
   bool has_extremes() const { return std::ranges::any_of(metrics, &Metric::has_extremes); }
   bool has_bands() const {
     return std::ranges::any_of(metrics, [](const Metric& metric) { return !metric.bands.empty(); });
+  }
+  bool has_meters() const {
+    return std::ranges::any_of(metrics, [](const Metric& one) { return one.kind != MetricKind::plain; });
   }
 };
 

@@ -23,6 +23,8 @@ struct CampusFile {
     std::optional<Micros> hold;
     bool has_extremes = false;
     std::vector<Decimal> bands;
+    MetricKind kind = MetricKind::plain;
+    bool per_sensor = false;
   };
   struct LinkEntry {
     std::string a;
@@ -69,6 +71,10 @@ CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unkn
 
 // Checks everything else, and gives out ids in file order. Throws likewise.
 Campus build_campus(const CampusFile& file);
+
+// The values of "kind".
+std::string_view name_of(MetricKind kind);
+std::optional<MetricKind> metric_kind_named(std::string_view name);
 
 // RFC 3339 in UTC, as "origin" is written.
 std::string origin_text(Micros unix_time);

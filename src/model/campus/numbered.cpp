@@ -15,7 +15,8 @@
 namespace grove {
 namespace {
 
-constexpr std::uint64_t format_version = 8;
+constexpr std::uint64_t format_version = 9;
+constexpr std::uint64_t last_format_without_meters = 8;
 constexpr std::uint64_t last_format_without_bands = 4;
 constexpr std::uint64_t slice_format = 7;
 
@@ -75,6 +76,9 @@ class Encoder : ByteWriter {
     for (const Metric& metric : campus.metrics) put(metric.bands);
     for (const GatewayEntry& gateway : campus.gateways) put(gateway.hosts);
     put_all(campus.minute_retention, campus.hour_retention, campus.backup_folder);
+    if (format < 9) return;
+    for (const Metric& metric : campus.metrics)
+      put_all(static_cast<unsigned>(metric.kind), metric.per_sensor);
   }
 
  private:
@@ -146,7 +150,8 @@ class Decoder : ByteReader {
 
   Campus campus() && {
     const std::uint64_t format = number();
-    require_format((format >= 1 && format <= last_format_without_bands) || format == format_version,
+    require_format((format >= 1 && format <= last_format_without_bands) ||
+                       format == last_format_without_meters || format == format_version,
                    "the stored campus has an unknown format version");
     campus_.name = text();
     campus_.version = number<std::uint32_t>();
@@ -183,6 +188,7 @@ class Decoder : ByteReader {
       campus_.hour_retention = number<Micros>(max_duration);
       campus_.backup_folder = text();
     }
+    if (format >= 9) add_kinds();
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
     require_format(campus_.round_period >= min_round_period, "the stored round period is too short");
@@ -250,6 +256,13 @@ class Decoder : ByteReader {
     }
   } catch (const UserError& error) {
     throw MalformedInput(error.what());
+  }
+
+  void add_kinds() {
+    for (Metric& metric : campus_.metrics) {
+      metric.kind = static_cast<MetricKind>(number(static_cast<unsigned>(MetricKind::counter)));
+      metric.per_sensor = number(1) == 1;
+    }
   }
 
   std::vector<std::string> texts() {
@@ -360,10 +373,12 @@ PackedSlice decode_slice(ByteReader& in) {
 // Programs of 0.3.0 read format 2. They must stop at a calibration, since they would not apply it.
 std::string encode_numbered(const Campus& campus) {
   if (campus.is_slice()) return encode_slice(packed(campus));
+  if (campus.has_meters() || std::ranges::any_of(campus.metrics, &Metric::per_sensor))
+    return encode_in(format_version, campus);
   const auto has_hosts = [](const GatewayEntry& gateway) { return !gateway.hosts.empty(); };
   if (campus.has_bands() || campus.minute_retention != 0 || !campus.backup_folder.empty() ||
       std::ranges::any_of(campus.gateways, has_hosts))
-    return encode_in(format_version, campus);
+    return encode_in(last_format_without_meters, campus);
   if (!campus.lasting_names.empty()) return encode_in(last_format_without_bands, campus);
   return encode_in(std::ranges::any_of(campus.sensors, is_calibrated) ? 3 : 2, campus);
 }

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "model/campus/limits.h"
+#include "model/campus/names.h"
 
 namespace grove {
 namespace {
@@ -21,13 +22,19 @@ void require_storable_size(std::size_t bytes) {
 }  // namespace
 
 Numbering::Numbering(Campus& campus) : campus_(campus) {
-  for (const Series& series : campus.series)
-    series_.try_emplace({series.metric, series.group}, series_.size());
+  const std::vector<std::string_view> sensors = a_sensor_of_each_series(campus);
+  campus.series.for_each([&](SeriesId id, const Series& series) {
+    series_.try_emplace(key_of(series.metric, series.group, sensors[id]), id);
+  });
   for (const Tags& tags : campus.tag_sets) tag_sets_.try_emplace(tags, tag_sets_.size());
 }
 
-SeriesId Numbering::series(MetricId metric, const Tags& group) {
-  const auto [entry, added] = series_.try_emplace({metric, group}, campus_.series.size());
+Numbering::SeriesKey Numbering::key_of(MetricId metric, const Tags& group, std::string_view sensor) const {
+  return {metric, group, campus_.metrics[metric].kind == MetricKind::counter ? normalized(sensor) : ""};
+}
+
+SeriesId Numbering::series(MetricId metric, const Tags& group, std::string_view sensor) {
+  const auto [entry, added] = series_.try_emplace(key_of(metric, group, sensor), campus_.series.size());
   if (added) {
     require_at_most(++series_count_, max_series, "series");
     count_bytes(group);
@@ -48,6 +55,12 @@ std::uint32_t Numbering::tag_set(const Tags& tags) {
   const auto [entry, added] = tag_sets_.try_emplace(tags, campus_.tag_sets.size());
   if (added) campus_.tag_sets.push_back(tags);
   return entry->second;
+}
+
+std::vector<std::string_view> a_sensor_of_each_series(const Campus& campus) {
+  std::vector<std::string_view> names(campus.series.size());
+  campus.sensors.for_each([&](SensorId, const Sensor& sensor) { names[sensor.series] = sensor.name; });
+  return names;
 }
 
 void append_sensors(Campus& campus, const Sensor& sensor, std::size_t first, std::size_t count) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "model/campus/campus.h"
@@ -16,19 +17,26 @@ class Numbering {
  public:
   explicit Numbering(Campus& campus);
 
-  SeriesId series(MetricId metric, const Tags& group);
+  // The name of one of its sensors tells a counter's series apart.
+  SeriesId series(MetricId metric, const Tags& group, std::string_view sensor);
   std::uint32_t tag_set(const Tags& tags);
 
  private:
+  using SeriesKey = std::tuple<MetricId, Tags, std::string>;
+
+  SeriesKey key_of(MetricId metric, const Tags& group, std::string_view sensor) const;
   void count_bytes(const Tags& tags);
 
   Campus& campus_;
   // Of what it has appended.
   std::size_t series_count_ = 0;
   std::size_t tag_bytes_ = 0;
-  std::map<std::pair<MetricId, Tags>, SeriesId> series_;
+  std::map<SeriesKey, SeriesId> series_;
   std::map<Tags, std::uint32_t> tag_sets_;
 };
+
+// By series, the name of one of its sensors.
+std::vector<std::string_view> a_sensor_of_each_series(const Campus& campus);
 
 // Appends `count` sensors like this one, with numbers from `first` on after its name, or with 0 just this
 // one.

@@ -34,8 +34,9 @@ const Level campus_level{"the campus",
                          {"name", "origin", "round_ms", "grace_s", "outage_s", "retention_s",
                           "minute_retention_s", "hour_retention_s", "backup_folder", "metrics", "group_by",
                           "collector", "relays", "links", "segments", "addresses", "gateways"}};
-const Level metric_level{
-    "a metric", {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s", "extremes", "bands"}};
+const Level metric_level{"a metric",
+                         {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s", "extremes",
+                          "bands", "kind", "per_sensor"}};
 const Level link_level{"a link", {"a", "b", "mbps"}};
 const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
 const Level gateway_level{"a gateway", {"name", "host", "hosts", "segments", "options"}};
@@ -192,6 +193,16 @@ class Entry {
   std::size_t index_;
 };
 
+MetricKind read_kind(const Entry& entry) {
+  if (!entry.has("kind")) return MetricKind::plain;
+  const std::optional<MetricKind> kind = metric_kind_named(entry.text("kind"));
+  if (!kind) {
+    entry.fail(
+        fmt::format(R"("kind" must be "additive", "counter" or "plain", not {})", shown(entry.text("kind"))));
+  }
+  return *kind;
+}
+
 CampusFile::MetricEntry read_metric(const Entry& entry) {
   return {entry.text("name"),
           entry.has("unit") ? entry.text("unit") : "",
@@ -201,7 +212,9 @@ CampusFile::MetricEntry read_metric(const Entry& entry) {
           entry.has("error_codes") ? entry.numbers("error_codes") : std::vector<Decimal>{},
           entry.duration("hold_s", 6),
           entry.flag("extremes"),
-          entry.has("bands") ? entry.numbers("bands") : std::vector<Decimal>{}};
+          entry.has("bands") ? entry.numbers("bands") : std::vector<Decimal>{},
+          read_kind(entry),
+          entry.flag("per_sensor")};
 }
 
 CampusFile::LinkEntry read_link(const Entry& entry) {

@@ -54,10 +54,12 @@ std::string write_numbers(std::string_view key, const std::vector<Decimal>& numb
 
 std::string write_metric(const CampusFile::MetricEntry& metric) {
   return fmt::format(
-      R"({{"name": {}, "unit": {}, "min": {}, "max": {}, "resolution": {}{}{}{}{}}})",
+      R"({{"name": {}, "unit": {}, "min": {}, "max": {}, "resolution": {}{}{}{}{}{}{}}})",
       json_string(metric.name), json_string(metric.unit), to_string(metric.min), to_string(metric.max),
       to_string(metric.resolution), write_numbers("error_codes", metric.error_codes), write_hold(metric.hold),
-      metric.has_extremes ? R"(, "extremes": true)" : "", write_numbers("bands", metric.bands));
+      metric.has_extremes ? R"(, "extremes": true)" : "", write_numbers("bands", metric.bands),
+      metric.kind == MetricKind::plain ? "" : fmt::format(R"(, "kind": "{}")", name_of(metric.kind)),
+      metric.per_sensor ? R"(, "per_sensor": true)" : "");
 }
 
 std::string write_link(const CampusFile::LinkEntry& link) {
@@ -94,6 +96,17 @@ std::string write_gateway(const GatewayEntry& gateway) {
 }
 
 }  // namespace
+
+std::string_view name_of(MetricKind kind) {
+  return kind == MetricKind::additive ? "additive" : kind == MetricKind::counter ? "counter" : "plain";
+}
+
+std::optional<MetricKind> metric_kind_named(std::string_view name) {
+  for (const MetricKind kind : {MetricKind::plain, MetricKind::additive, MetricKind::counter}) {
+    if (name == name_of(kind)) return kind;
+  }
+  return std::nullopt;
+}
 
 std::string origin_text(Micros unix_time) {
   return absl::FormatTime("%Y-%m-%d%ET%H:%M:%E*SZ", absl::FromUnixMicros(unix_time), absl::UTCTimeZone());

@@ -48,7 +48,8 @@ bool keeps_ids(const Campus& current, const Campus& next) {
   return keeps(current.metrics, next.metrics,
                [](const Metric& a, const Metric& b) {
                  return a.min == b.min && a.resolution == b.resolution && a.steps == b.steps &&
-                        a.has_extremes == b.has_extremes && a.bands == b.bands;
+                        a.has_extremes == b.has_extremes && a.bands == b.bands && a.kind == b.kind &&
+                        a.per_sensor == b.per_sensor;
                }) &&
          keeps(current.series, next.series,
                [](const Series& a, const Series& b) { return a.metric == b.metric && a.group == b.group; }) &&
