@@ -229,7 +229,13 @@ bool ResultStore::is_current() const { return parts_->views.is_current(); }
 void ResultStore::refresh_completeness(const Ledger& ledger) {
   if (!ledger.campus() || !std::exchange(parts_->completeness_is_stale, false)) return;
   auto by_series = std::make_shared<const std::vector<Round>>(ledger.complete_below());
-  parts_->views.update([&](View& view) { view.complete_below = std::move(by_series); });
+  Micros lateness = 0;
+  ledger.leases().table().for_each_active(
+      [&](const Lease& lease, LeaseTable::Slot) { lateness = std::max(lateness, lease.seal.lateness); });
+  parts_->views.update([&](View& view) {
+    view.complete_below = std::move(by_series);
+    view.longest_lateness = lateness;
+  });
   parts_->completeness_due = EventLoop::now() + completeness_period;
 }
 

@@ -125,24 +125,10 @@ void Selection::require_exact_from(Round first, Round end) const {
 
 void Selection::require_whole(const View& view, RoundRange rounds,
                               std::span<const std::uint32_t> places) const {
-  visible_.require_known(rounds);
-  RoundSet mixed;
-  RoundSet met;
-  const auto check = [&](SeriesId series) {
-    const auto own = visible_.mixed.find(series);
-    if (own == visible_.mixed.end()) return;
-    mixed.add_all(own->second);
-    met.add_all(intersection(own->second, RoundSet(intersection(rounds, {0, view.complete_end(series)}))));
-  };
+  std::vector<SeriesId> chosen = only_mixed_;
   for (std::size_t i = 0; i < places.size() && !visible_.mixed.empty(); ++i)
-    std::ranges::for_each(groups_[places[i]].series, check);
-  std::ranges::for_each(only_mixed_, check);
-  if (met.empty()) return;
-  const Round first = met.ranges().front().first;
-  const Round end = mixed.first_missing(first);
-  throw UserError(fmt::format(
-      "from round {} {} a series added up this token's sensors with others, so ask for other rounds", first,
-      end >= unsettled_end ? "until a source has followed an edit" : fmt::format("to before round {}", end)));
+    chosen.insert(chosen.end(), groups_[places[i]].series.begin(), groups_[places[i]].series.end());
+  visible_.require_whole(view, rounds, chosen);
 }
 
 void Selection::require_exact_now() const {

@@ -15,7 +15,7 @@ void sort_distinct(std::vector<SeriesId>& series) {
 
 }  // namespace
 
-TagColumn::TagColumn(const Timeline& timeline, const std::string& name)
+TagColumn::TagColumn(const Timeline& timeline, const std::string& name, const std::vector<bool>& ignored)
     : labels(timeline, name), values(timeline.campus->series.size()) {
   const Campus& campus = *timeline.campus;
   // Series from before a tag joined group_by lack it.
@@ -26,7 +26,7 @@ TagColumn::TagColumn(const Timeline& timeline, const std::string& name)
     own == group.end() ? void(is_in_every_group = false) : void(values[id] = add_value(id, own->second));
   }
   if (is_in_every_group) return;
-  ask_sensors(campus, name);
+  ask_sensors(campus, name, ignored);
   if (!pasts.empty()) add_stretches(campus);
 }
 
@@ -40,10 +40,11 @@ const std::string* TagColumn::add_value(SeriesId series, std::string_view value)
   return &found->first;
 }
 
-void TagColumn::ask_sensors(const Campus& campus, const std::string& name) {
+void TagColumn::ask_sensors(const Campus& campus, const std::string& name, const std::vector<bool>& ignored) {
   std::vector<bool> has_voted(values.size());
   for (SensorId id = 0; id < campus.sensors.size(); ++id) {
     const SeriesId series = campus.sensors[id].series;
+    if (!ignored.empty() && ignored[series]) continue;
     if (labels.is_like_the_one_before(id) || campus.series[series].group.contains(name)) continue;
     for (const SensorLabels::Label& label : labels.of(id)) {
       const std::string* const value = label.value.empty() ? nullptr : add_value(series, label.value);

@@ -21,7 +21,9 @@ struct TagColumn {
     std::set<Stretch> stretches;
   };
 
-  TagColumn(const Timeline& timeline, const std::string& name);
+  // `ignored` is by series, or empty. The sensors of those series have no say, which saves much where they
+  // differ.
+  TagColumn(const Timeline& timeline, const std::string& name, const std::vector<bool>& ignored = {});
   TagColumn(const TagColumn&) = delete;
 
   // Those that may have had one of the values, in any Unicode form. In order.
@@ -40,7 +42,7 @@ struct TagColumn {
 
  private:
   const std::string* add_value(SeriesId series, std::string_view value);
-  void ask_sensors(const Campus& campus, const std::string& name);
+  void ask_sensors(const Campus& campus, const std::string& name, const std::vector<bool>& ignored);
   void add_stretches(const Campus& campus);
 
   std::multimap<std::string, const std::string*> values_by_normal_form_;  // Only those that are not ASCII.

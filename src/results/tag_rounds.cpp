@@ -25,7 +25,7 @@ void fill_gaps(TagRounds::ByValue& by_value) {
 }  // namespace
 
 TagRounds::TagRounds(const Timeline& timeline, const std::string& name, const VisibleSeries& visible)
-    : timeline_(timeline), visible_(visible), column_(timeline.index->column(timeline, name)) {}
+    : TagRounds(timeline, timeline.index->column(timeline, name), visible) {}
 
 // A value that was given after a series left a limited reader may tell of the next tenant.
 std::string_view TagRounds::shown_value(const SensorLabels::Label& label) const {

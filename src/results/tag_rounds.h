@@ -19,6 +19,8 @@ class TagRounds {
   using ByValue = std::map<const std::string*, RoundSet, InOrder>;
 
   TagRounds(const Timeline& timeline, const std::string& name, const VisibleSeries& visible);
+  TagRounds(const Timeline& timeline, std::shared_ptr<const TagColumn> column, const VisibleSeries& visible)
+      : timeline_(timeline), visible_(visible), column_(std::move(column)) {}
 
   const TagColumn& column() const { return *column_; }
   // Null if the series has had only one value.

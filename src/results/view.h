@@ -40,6 +40,7 @@ struct View {
   std::shared_ptr<const Timeline> timeline;  // Null until the log has a campus.
   // By series, as of this entry or a recent one: no reading can be added before that round.
   std::shared_ptr<const std::vector<Round>> complete_below;
+  Micros longest_lateness = 0;  // Likewise: how long any gateway keeps a round open after its end.
   std::shared_ptr<const store::Snapshot> snapshot;  // The sums. Null without a timeline.
   std::shared_ptr<const Previews> previews;         // Repeats to add to those. May be null.
   std::shared_ptr<const RecentChanges> changes;     // It also learns of later entries.

@@ -137,6 +137,25 @@ void VisibleSeries::require(RoundRange rounds) const {
                   " a series added up this token's sensors with others, so start there");
 }
 
+void VisibleSeries::require_whole(const View& view, RoundRange rounds,
+                                  std::span<const SeriesId> chosen) const {
+  require_known(rounds);
+  RoundSet all;
+  RoundSet met;
+  for (const SeriesId id : chosen) {
+    const auto own = mixed.find(id);
+    if (own == mixed.end()) continue;
+    all.add_all(own->second);
+    met.add_all(intersection(own->second, RoundSet(intersection(rounds, {0, view.complete_end(id)}))));
+  }
+  if (met.empty()) return;
+  const Round start = met.ranges().front().first;
+  const Round end = all.first_missing(start);
+  throw UserError(fmt::format(
+      "from round {} {} a series added up this token's sensors with others, so ask for other rounds", start,
+      end >= unsettled_end ? "until a source has followed an edit" : fmt::format("to before round {}", end)));
+}
+
 std::string VisibleSeries::hint() const {
   if (!unknown.empty()) return doubt_about(unknown.ranges().back()) + ", so no answer has those rounds.";
   if (mixed.empty()) return "";

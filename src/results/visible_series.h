@@ -30,6 +30,9 @@ struct VisibleSeries {
   void require_known(RoundRange rounds) const;
   // Likewise, and if they start before `first`.
   void require(RoundRange rounds) const;
+  // Like require_known(), and if the limit hides readings of the reader's own in complete rounds of these
+  // series.
+  void require_whole(const View& view, RoundRange rounds, std::span<const SeriesId> chosen) const;
   // Where a query starts that names no rounds: after those of unknown owners, unless a reading comes first.
   Round first_unasked(const View& view) const;
   // Tells of rounds that answers lack. Mostly empty.

@@ -45,14 +45,18 @@ std::string escape(std::string_view text) {
 
 void parse_target(std::string_view target, HttpRequest& request) {
   request.path = unescape(take_until('?', target), '+');
-  while (!target.empty()) {
-    std::string_view parameter = take_until('&', target);
+  parse_parameters(target, request.params);
+}
+
+void parse_parameters(std::string_view text, std::multimap<std::string, std::string>& parameters) {
+  while (!text.empty()) {
+    std::string_view parameter = take_until('&', text);
     if (parameter.empty()) continue;
-    if (request.params.size() == max_url_parameters) {
+    if (parameters.size() == max_url_parameters) {
       throw HttpError(414, fmt::format("a URL may have {} parameters at most", max_url_parameters));
     }
     const std::string_view name = take_until('=', parameter);
-    request.params.emplace(unescape(name, ' '), unescape(parameter, ' '));
+    parameters.emplace(unescape(name, ' '), unescape(parameter, ' '));
   }
 }
 

@@ -41,6 +41,13 @@ void TagHistory::add_edit(const Campus& before, const Campus& after) {
   }
 }
 
+std::vector<std::string> TagHistory::tags() const {
+  std::vector<std::string> names;
+  names.reserve(by_tag_.size());
+  for (const auto& [name, changes] : by_tag_) names.push_back(name);
+  return names;
+}
+
 std::span<const TagHistory::Change> TagHistory::changes_of(const std::string& tag) const {
   const auto found = by_tag_.find(tag);
   return found == by_tag_.end() ? std::span<const Change>() : found->second;

@@ -20,6 +20,8 @@ class TagHistory {
 
   void add_edit(const Campus& before, const Campus& after);
 
+  // Those that have changes.
+  std::vector<std::string> tags() const;
   // In order of version, and then of id.
   std::span<const Change> changes_of(const std::string& tag) const;
   std::string_view value_in(std::uint32_t version, const Campus& campus, SensorId sensor,

@@ -73,10 +73,15 @@ bool Reading::try_room(const Size& size) {
   bytes_ = series * (bytes_per_series + rows_per_series * row_bytes) +
            copies_of_text * (page_bytes_ + sensor_rows * row_bytes) +
            (size.sensor_rows ? campus.sensors.size() * bytes_per_sensor : 0);
-  bytes_ = std::min(bytes_, WorkingRoom::max_bytes);
+  return try_bytes(bytes_, sensor_rows > max_short_work || reads_long(series, size.cells_per_series));
+}
 
-  const bool is_long = sensor_rows > max_short_work ||
-                       (size.cells_per_series > 2 && series * size.cells_per_series > max_short_work);
+bool Reading::reads_long(std::size_t series, std::size_t cells_per_series) {
+  return cells_per_series > 2 && series * cells_per_series > max_short_work;
+}
+
+bool Reading::try_bytes(std::size_t bytes, bool is_long) {
+  bytes_ = std::min(bytes, WorkingRoom::max_bytes);
   if (is_long && !long_answer_.try_take_for(token_, 1))
     throw HttpError(503, "too many queries are in progress; try again");
   room_.emplace(is_long ? backend_.room.long_bytes : backend_.room.short_bytes);

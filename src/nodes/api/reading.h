@@ -20,6 +20,10 @@ class Reading {
 
   // Takes room for such an answer, if it is free. Throws a 503 if too many long ones are being made.
   bool try_room(const Size& size);
+  // The same for one whose memory is known.
+  bool try_bytes(std::size_t bytes, bool is_long);
+  // Whether an answer is long that reads so many cells of so many series.
+  static bool reads_long(std::size_t series, std::size_t cells_per_series);
   // For when it was not free. Throws Cancelled.
   void wait_for_room();
 
