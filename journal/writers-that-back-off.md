@@ -30,3 +30,21 @@ client that sends newer values ahead, whose later retries all met a closed port,
 - A write for a segment with no lease can be refused for days while others are taken. Its wait ends after `outage_s`.
 
 The note is written within 0.3 s of the answer, and not before it. A crash in that time loses only a first refusal, whose retry the 15 s after a start cover.
+
+## A needless wait of 3 minutes after a retirement
+
+CI failed once in the site's audit: no round became final for 120 s. Run eight to 24 at a time on a busy machine, the same audit failed in 29 of 56 runs, and on an idle one it had always passed.
+In all eleven failures that I read, the status said that the gateway kept rounds open for a writer.
+
+The journal's notes showed the cause. After a retirement both hosts answer 503 for a second or so. The standby tells the primary whom it has refused only once it is connected, which may be after the retry
+has been taken. For that order there was a rule: a later write of the same sensor ends the wait if the refused reading's round is filled or sealed. But the new lease has no seat for a round from before it began,
+so that round was neither, and the wait ran its 3 minutes. A sensor that had moved to another gateway had the same effect, since no later write could show it.
+
+| option | verdict |
+| --- | --- |
+| Give the audit more patience than 3 minutes. | It would hide this very bug. |
+| Let the primary remember every write that it has taken, so that late news can be matched. | Exact, but it costs each post a lookup and memory, for a rare order of events. |
+| Count a round from before the lease as settled, and give up a write whose sensor has left after a first retry and the lateness. | Chosen. It is the assumption that was already made for sealed rounds. A write is now known by a departed sensor only if it has no other that can count. |
+
+With the fix the audit passed 40 of 40 runs on the busy machine. My first guess from the message alone was a replica that did not answer, since it said "final below 0". That figure was one which this audit never sets.
+The message now has each replica's figure and the status's last problems.

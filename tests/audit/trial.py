@@ -57,8 +57,10 @@ class Trial:
         if not self.watchers:
             return load
         progress = self.sources.progress()
+        status = self.lab.leader_status() or {}
+        finals = [self.lab.final_below(replica) for replica in self.lab.replicas]
         return (f"{load}, round {progress.due} is due, saved below {progress.saved_end}, "
-                f"final below {self.readers.final_below}")
+                f"final below {finals}, the last problems are {status.get('problems', [])[-2:]}")
 
     def begin(self, rounds_per_s: float, max_buffer_bytes: int = 256 << 20, gaps: bool = False) -> None:
         self.begin_with(SourceProcess(self.lab, self.record, rounds_per_s, max_buffer_bytes, gaps),

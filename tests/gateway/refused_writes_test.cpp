@@ -10,7 +10,14 @@ namespace {
 constexpr Micros lateness = 2 * second;
 
 struct RefusedWritesTest : ::testing::Test, GatewayRig {
-  RefusedWritesTest() : GatewayRig({.lateness = lateness}) {
+  // Another gateway has had the first segment in the rounds below `first_round`.
+  explicit RefusedWritesTest(Round first_round = 0) : GatewayRig({.lateness = lateness}) {
+    if (first_round > 0) {
+      collector.now = now().unix_time;
+      testing::PlainJournal former(collector, 5, 0);
+      former.serve(1, testing::sensor_range(0, 4));
+      former.end(1, first_round).want({}).tell();
+    }
     settle(0);
     settle(1);
     run(20 * second);
@@ -90,6 +97,46 @@ TEST_F(RefusedWritesTest, ALateLineShortensNoWaitForTheRestOfItsWrite) {
   host->note_taken_write(batch);
   run(2 * lateness);
   EXPECT_FALSE(is_open(time));
+}
+
+// The other host tells whom it has refused only once it has a connection, which may be after the retry.
+struct LateNewsTest : RefusedWritesTest {
+  LateNewsTest() : RefusedWritesTest(90) {}
+
+  void hear_of_two_refusals(std::string_view sensor, Micros time) const {
+    RefusedWrites writes;
+    for (int count = 0; count < 2; ++count)
+      with_batch(sensor, time, [&](const Batch& batch) { writes.note_refused(batch); });
+    host->refused_writes.add_all(writes);
+    host->review(now());
+  }
+};
+
+TEST_F(LateNewsTest, AWriterIsSeenToBeBackThoughItsWriteWasFromBeforeTheLease) {
+  const Round first = spool().leases_in(0).back().seats().front().rounds.first;
+  ASSERT_GT(first, 0);
+  const Micros time = spool().collector()->clock.start_of(first - 1);
+  hear_of_two_refusals("t.0", time);
+  run(60 * second);
+  EXPECT_TRUE(is_open(time));
+  take("t.0", now().unix_time);
+  run(16 * second);
+  EXPECT_FALSE(is_open(now().unix_time - 2 * lateness));
+}
+
+TEST_F(RefusedWritesTest, AWriteOfASensorThatHasLeftIsAwaitedForAFirstRetryOnly) {
+  const Micros time = now().unix_time;
+  const RefusedWrites writes = RefusedWrites::load([&] {
+    Bytes bytes;
+    ByteWriter out(bytes);
+    encode_all(out, std::string("elsewhere"), time, RefusedWrites::back_off, true);
+    return bytes;
+  }());
+  host->refused_writes.add_all(writes);
+  run(14 * second);
+  EXPECT_TRUE(is_open(time));
+  run(10 * second);
+  EXPECT_FALSE(is_open(now().unix_time - 2 * lateness));
 }
 
 TEST_F(RefusedWritesTest, TheWaitBeginsAnewAfterARestart) {

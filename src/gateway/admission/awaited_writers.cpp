@@ -11,6 +11,8 @@ constexpr Micros note_gap_per_byte = 20;
 constexpr std::size_t max_writes_on_full_disk = 16;
 // After a longer gap between two reviews the process was frozen.
 constexpr Micros longest_review_gap = second;
+// Each look lists all the gateway's sensors.
+constexpr Micros departures_period = 5 * second;
 
 }  // namespace
 
@@ -34,6 +36,10 @@ void AwaitedWriters::review(bool takes_writes, bool has_disk_room, Micros now) {
   const Micros since = std::exchange(serves_since_, takes_writes ? now : never);
   if (!writes_.empty() && takes_writes && since < now) {
     writes_.note_service(std::min(now - since, longest_review_gap), spool_.campus()->outage);
+    if (now >= next_look_for_departures_) {
+      writes_.note_departures(departure_test(), lateness_);
+      next_look_for_departures_ = now + departures_period;
+    }
     keep_rounds_open();
   }
   if (noted_version_ == writes_.version() || now < next_note_ ||
@@ -51,26 +57,61 @@ void AwaitedWriters::keep_rounds_open() {
   sealer_.keep_open_from(oldest == never ? never : std::max<Micros>(oldest - lateness_, 0));
 }
 
-bool AwaitedWriters::is_settled(SensorId sensor, Micros unix_time) const {
-  if (!spool_.collector() || unix_time < spool_.collector()->clock.origin_unix || !spool_.campus() ||
-      !spool_.campus()->sensors.stores(sensor))
-    return false;
-  const Round round = spool_.collector()->clock.round_at(unix_time);
-  const Spool::SeatRef* const seat = spool_.seat_for(spool_.number_of(sensor), round);
-  return seat != nullptr &&
-         (round < seat->lease->progress().sealed_below || seat->lease->is_filled(round, seat->position));
+bool AwaitedWriters::can_count(const SensorTable& table, const Batch::Offer& offer) const {
+  const SensorId sensor = table.id_of(offer.sensor);
+  return !is_settled(sensor, offer.unix_time) &&
+         (!table.has_departed(offer.sensor) || seat_for(sensor, offer.unix_time) != nullptr);
 }
 
-RefusedWrites::IsSettled AwaitedWriters::settled_test() const {
-  // The names are looked up only if it is asked at all.
-  return [this, ids = std::map<std::string_view, SensorId>()](const std::string& sensor,
-                                                              Micros unix_time) mutable {
-    if (ids.empty()) {
-      for (const auto& [segment, account] : spool_.accounts())
-        account.wanted.for_each([&](SensorId id) { ids[spool_.campus()->sensors[id].name] = id; });
+std::optional<Round> AwaitedWriters::round_at(Micros unix_time) const {
+  if (!spool_.collector() || unix_time < spool_.collector()->clock.origin_unix) return std::nullopt;
+  return spool_.collector()->clock.round_at(unix_time);
+}
+
+const Spool::SeatRef* AwaitedWriters::seat_for(SensorId sensor, Micros unix_time) const {
+  const std::optional<Round> round = round_at(unix_time);
+  if (!round || !spool_.campus() || !spool_.campus()->sensors.stores(sensor)) return nullptr;
+  return spool_.seat_for(spool_.number_of(sensor), *round);
+}
+
+bool AwaitedWriters::is_settled(SensorId sensor, Micros unix_time) const {
+  if (!spool_.campus() || !spool_.campus()->sensors.stores(sensor)) return false;
+  const std::optional<Round> round = round_at(unix_time);
+  if (const Spool::SeatRef* const seat = seat_for(sensor, unix_time))
+    return *round < seat->lease->progress().sealed_below || seat->lease->is_filled(*round, seat->position);
+  // A further seat can only follow the last.
+  const std::span<const Spool::SeatRef> seats = spool_.seats_of(spool_.number_of(sensor));
+  return !seats.empty() && (!round || *round < seats.back().seat().rounds.first);
+}
+
+AwaitedWriters::KnownSensors AwaitedWriters::known_sensors() const {
+  KnownSensors known;
+  const auto name_of = [&](SensorId id) -> std::string_view { return spool_.campus()->sensors[id].name; };
+  for (const auto& [segment, account] : spool_.accounts())
+    account.wanted.for_each([&](SensorId id) { known[name_of(id)] = {id, true}; });
+  spool_.for_each_lease([&](const SpooledLease& lease) {
+    for (const SensorId id : lease.sensors()) {
+      if (spool_.campus()->sensors.stores(id)) known.try_emplace(name_of(id), KnownSensor{id, false});
     }
-    const auto id = ids.find(sensor);
-    return id != ids.end() && is_settled(id->second, unix_time);
+  });
+  return known;
+}
+
+// These two look the names up only if they are asked at all.
+RefusedWrites::IsSettled AwaitedWriters::settled_test() const {
+  return [this, known = KnownSensors()](const std::string& sensor, Micros unix_time) mutable {
+    if (known.empty()) known = known_sensors();
+    const auto found = known.find(sensor);
+    return found != known.end() && is_settled(found->second.id, unix_time);
+  };
+}
+
+RefusedWrites::HasLeft AwaitedWriters::departure_test() const {
+  return [this, known = KnownSensors()](const std::string& sensor, Micros unix_time) mutable {
+    if (known.empty()) known = known_sensors();
+    const auto found = known.find(sensor);
+    return found == known.end() ||
+           (!found->second.is_wanted && seat_for(found->second.id, unix_time) == nullptr);
   };
 }
 

@@ -83,6 +83,13 @@ void RefusedWrites::note_taken(const Batch& batch, Micros lateness, const IsSett
   }
 }
 
+void RefusedWrites::note_departures(const HasLeft& has_left, Micros lateness) {
+  for (auto& [key, wait] : writes_) {
+    if (wait.waited >= first_retry && !key.first.empty() && has_left(key.first, key.second))
+      shorten(wait, lateness);
+  }
+}
+
 void RefusedWrites::shorten(Wait& wait, Micros time_left) {
   if (wait.waited + time_left >= wait.length) return;
   wait.length = time_left;

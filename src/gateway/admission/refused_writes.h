@@ -21,8 +21,11 @@ class RefusedWrites {
   // Further ones are awaited together, for the whole of that time.
   static constexpr std::size_t max_writes = 16'384;
 
-  // Whether the sensor's round at this time takes no reading any more, since it has one or is sealed.
+  // Whether the sensor's round at this time takes no reading any more, since it has one, is sealed, or lies
+  // before the lease.
   using IsSettled = std::function<bool(const std::string& sensor, Micros unix_time)>;
+  // Whether the sensor is no longer the gateway's, not even for a late reading of this time.
+  using HasLeft = std::function<bool(const std::string& sensor, Micros unix_time)>;
 
   bool empty() const { return writes_.empty(); }
   std::size_t size() const { return writes_.size(); }
@@ -38,6 +41,9 @@ class RefusedWrites {
   void add_all(const RefusedWrites& others, const IsSettled& is_settled = {});
   // The batch has been judged, which may show that writers are back.
   void note_taken(const Batch& batch, Micros lateness, const IsSettled& is_settled);
+  // No write can show that the writer of such a reading is back, since the gateway would not know its sensor.
+  // It gets the time for a first retry, and then the lateness.
+  void note_departures(const HasLeft& has_left, Micros lateness);
   // The gateway has taken writes for this much longer. A writer that it still refuses after `longest` is
   // given up too.
   void note_service(Micros time, Micros longest);

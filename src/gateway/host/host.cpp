@@ -144,7 +144,7 @@ bool Host::has_room(Instant now, std::optional<std::uint64_t> term) {
 
 void Host::note_refused_write(const Batch& batch) {
   refused_writes.note_refused(batch, [&](const Batch::Offer& offer) {
-    return !leads_ || !admission_->writers.is_settled(batch.table().id_of(offer.sensor), offer.unix_time);
+    return !leads_ || admission_->writers.can_count(batch.table(), offer);
   });
 }
 
