@@ -2,7 +2,8 @@
 """Dashboards on one replica. Prints Markdown.
 
 peer: queries a second beside VictoriaMetrics, on the same cells and cores, with answers checked equal.
-The peer is asked only for the sums. Needs victoria-metrics and wrk.
+The peer is asked only for the sums. Both are timed with their caches and without.
+Needs victoria-metrics and wrk.
 portfolio: the waits of 200 queries a second and 500 streams, while a million sensors report.
 """
 import argparse
@@ -31,9 +32,11 @@ DAY = 86_400
 SHAPES = {"peer": Shape(10_000, 1000, DAY, DAY - 1800),
           "portfolio": Shape(50_000, 1000, 396 * DAY, 396 * DAY - 600, 395 * DAY)}
 WRK_SCRIPT = """
-local paths, at = {}, 0
-for line in io.lines("paths") do paths[#paths + 1] = line end
-function request() at = at % #paths + 1; return wrk.format("GET", paths[at]) end
+local requests, at = {}, 0
+function init()
+  for line in io.lines("paths") do requests[#requests + 1] = wrk.format("GET", line) end
+end
+function request() at = at % #requests + 1; return requests[at] end
 """
 
 
@@ -110,18 +113,19 @@ def check_equal(panel: Panel, estate: Estate, peer: HTTPConnection) -> None:
         raise SystemExit(f"the answers differ for {panel}")
 
 
-def hammer(pid: int, server: HTTPConnection, paths: list[str], readers: int,
+def hammer(pid: int, server: HTTPConnection, paths: list[str], readers: int, is_fresh: bool,
            options: argparse.Namespace) -> str:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "paths").write_text("\n".join(paths))
         Path(folder, "ask.lua").write_text(WRK_SCRIPT)
         before_ms = processor_ms(pid)
         said = subprocess.check_output(
-            ["wrk", "-t1", f"-c{readers}", f"-d{options.seconds}", "--timeout", "60", "-s", "ask.lua",
+            ["wrk", "-t5", f"-c{readers}", f"-d{options.seconds}", "--timeout", "60", "-s", "ask.lua",
+             *(["-H", "Cache-Control: no-cache"] if is_fresh else []),
              f"http://{server.host}:{server.port}"], cwd=folder, text=True)
     assert "Non-2xx" not in said and "Socket errors" not in said, said
     count = int(re.findall(r"(\d+) requests in", said)[0])
-    return f"{count / options.seconds:.0f} | {(processor_ms(pid) - before_ms) / max(count, 1):.2f}"
+    return f"{count / options.seconds:.0f} | {(processor_ms(pid) - before_ms) / max(count, 1):.3f}"
 
 
 def compare(estate: Estate, options: argparse.Namespace, stack: ExitStack) -> None:
@@ -136,13 +140,14 @@ def compare(estate: Estate, options: argparse.Namespace, stack: ExitStack) -> No
     mix = list(panels(estate.shape, random.Random(options.seed), 20_000))
     for panel in mix[:300]:
         check_equal(panel, estate, peer)
-    print("| readers | Grove, queries/s | processor ms each | VictoriaMetrics | ms each |")
-    print("| --- " * 5 + "|")
-    for readers in 3 * [50, 200]:
-        ours = hammer(estate.pid, estate.server, [one.path(estate.shape.end) for one in mix],
-                      readers, options)
-        theirs = hammer(pid, peer, [one.peer_path(estate.shape.end) for one in mix], readers, options)
-        print(f"| {readers} | {ours} | {theirs} |", flush=True)
+    print("| caches | readers | Grove, queries/s | processor ms each | VictoriaMetrics | ms each |")
+    print("| --- " * 6 + "|")
+    end = estate.shape.end
+    for is_fresh, readers in options.repeats * [(False, 50), (False, 200), (True, 50), (True, 200)]:
+        ours = hammer(estate.pid, estate.server, [one.path(end) for one in mix], readers, is_fresh, options)
+        theirs = hammer(pid, peer, [one.peer_path(end) + is_fresh * "&nocache=1" for one in mix], readers,
+                        False, options)
+        print(f"| {'off' if is_fresh else 'on'} | {readers} | {ours} | {theirs} |", flush=True)
 
 
 async def browse(estate: Estate, options: argparse.Namespace) -> None:
@@ -151,7 +156,8 @@ async def browse(estate: Estate, options: argparse.Namespace) -> None:
 
     async def ask(path: str, patience_s: float) -> bytes:
         reader, writer = await asyncio.open_connection(estate.server.host, estate.server.port)
-        writer.write(f"GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".encode())
+        headers = "Host: localhost\r\nConnection: close\r\n" + options.fresh * "Cache-Control: no-cache\r\n"
+        writer.write(f"GET {path} HTTP/1.1\r\n{headers}\r\n".encode())
         asyncio.get_running_loop().call_later(patience_s, writer.close)
         answer = await reader.read()
         writer.close()
@@ -199,6 +205,8 @@ def main() -> None:
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("case", choices=SHAPES)
     parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--repeats", type=int, default=3, help="of the peer case")
+    parser.add_argument("--fresh", action="store_true", help="the portfolio's queries refuse Grove's caches")
     parser.add_argument("--victoria-metrics", default="victoria-metrics")
     add_options(parser)
     options = parser.parse_args()

@@ -4,7 +4,7 @@
 Needs DuckDB's program, such as conda-forge's duckdb-cli, and about 2 GB for each shape. Prints Markdown.
 DuckDB gets the cells in order of time and in order of series, and a table for each rollup. Each of its times
 is that of its best table and number of threads, within its own process. Grove's are through HTTP. Both give
-CSV with the sums, the mean and the variances.
+CSV with the sums, the mean and the variances. Only in the last column may Grove use its caches.
 """
 import argparse
 import re
@@ -48,11 +48,13 @@ class Timing(NamedTuple):
     wall_ms: float
     cpu_ms: float
     cold_ms: float
+    repeated_ms: float
 
     @staticmethod
-    def of(runs: list[tuple[float, float]]) -> "Timing":
+    def of(runs: list[tuple[float, float]], repeated: list[tuple[float, float]] | None = None) -> "Timing":
         walls, cpus = zip(*runs[1:])
-        return Timing(statistics.median(walls), statistics.median(cpus), runs[0][0])
+        return Timing(statistics.median(walls), statistics.median(cpus), runs[0][0],
+                      statistics.median(wall for wall, _ in repeated or runs[1:]))
 
 
 @dataclass
@@ -158,12 +160,17 @@ class Comparison:
 
     def time_grove(self, query: Query) -> tuple[Timing, list[bytes]]:
         evict(self.estate.blocks.iterdir())
-        runs = []
-        for _ in range(1 + query.repeats):
+        runs: dict[bool, list[tuple[float, float]]] = {True: [], False: []}
+        answers = set()
+        for is_fresh in (1 + query.repeats) * [True] + query.repeats * [False]:
             cpu_ms, started_s = processor_ms(self.estate.pid), time.perf_counter()
-            pages = fetch(self.estate.server, query.path(self.case.shape))
-            runs.append((1e3 * (time.perf_counter() - started_s), processor_ms(self.estate.pid) - cpu_ms))
-        return Timing.of(runs), pages
+            pages = fetch(self.estate.server, query.path(self.case.shape), is_fresh)
+            runs[is_fresh].append((1e3 * (time.perf_counter() - started_s),
+                                   processor_ms(self.estate.pid) - cpu_ms))
+            answers.add(hash(tuple(pages)))
+        if len(answers) != 1:
+            raise SystemExit(f"Grove's answers differ from each other for {query.title}")
+        return Timing.of(runs[True], runs[False]), pages
 
     def time_duck(self, query: Query, table: str, threads: int, answer: list[tuple[bytes, ...]]) -> Timing:
         sql = query.sql(table)
@@ -204,7 +211,8 @@ def main() -> None:
                 comparison.load()
             comparison.estate.start()
             print(f"\n{name}: {case.shape}")
-            print("\n| Grove / DuckDB, ms | wall | processor | cold wall |\n| --- | --- | --- | --- |")
+            print("\n| Grove / DuckDB, ms | wall | processor | wall from the disk | wall when repeated |")
+            print("| --- " * 5 + "|")
             ratios = [comparison.compare(query) for query in queries(case)]
             print("| geometric mean of the ratios |",
                   *(f"{statistics.geometric_mean(column):.2f} |" for column in zip(*ratios)))

@@ -76,15 +76,15 @@ def evict(files: Iterable[Path]) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def fetch(server: HTTPConnection, path: str) -> list[bytes]:
-    """All pages of an answer."""
-    pages, headers = list[bytes](), dict[str, str]()
+def fetch(server: HTTPConnection, path: str, is_fresh: bool = False) -> list[bytes]:
+    """All pages of an answer. A fresh one uses nothing that earlier queries have left in Grove's caches."""
+    pages, headers = list[bytes](), {"Cache-Control": "no-cache"} if is_fresh else {}
     while not pages or headers["Last-Event-ID"]:
         server.request("GET", path, headers=headers)
         answer = server.getresponse()
         pages.append(answer.read())
         assert answer.status == 200, (path, pages[-1])
-        headers["Last-Event-ID"] = answer.headers.get("Grove-Next-From", "")
+        headers = {"Last-Event-ID": answer.headers.get("Grove-Next-From", "")}
     return pages
 
 

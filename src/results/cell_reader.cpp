@@ -49,7 +49,7 @@ void add_shown_rounds(const View& view, const PartlyRead& some, store::Table& ou
   const store::Columns columns(std::move(members), own_columns.size());
   store::Table part;
   try {
-    store::read_windows(*view.snapshot, columns, pieces, part, [&] { view.step(); });
+    store::read_windows(*view.snapshot, columns, pieces, part, [&] { view.step(); }, view.reuse);
   } catch (const store::RoundsDropped& dropped) {
     throw UserError(
         "a series changed hands within a minute or hour that is kept only whole, so ask for the times "
@@ -58,7 +58,7 @@ void add_shown_rounds(const View& view, const PartlyRead& some, store::Table& ou
   }
   add_previews(view, columns, part);
   for (std::size_t piece = 0; piece < rows.size(); ++piece) {
-    for (const auto [column, own] : own_columns)
+    for (const auto& [column, own] : own_columns)
       out.cells.add(rows[piece] * out.column_count + column, part.at(piece, own));
   }
 }
@@ -73,6 +73,12 @@ RoundSet left_out_of(const View& view, const ChosenColumns& columns, Member memb
   add(columns.left_out, std::pair(member.series, member.column));
   if (view.hidden) add(*view.hidden, member.series);
   return rounds;
+}
+
+store::Reuse reuse_for(const View& view, const ChosenColumns& columns) {
+  store::Reuse reuse = view.reuse;
+  reuse.rows_ahead = columns.rows_ahead;
+  return reuse;
 }
 
 // read(const store::Columns&) fills `out` from the store with rows for these ranges.
@@ -107,7 +113,8 @@ void read_shown(const View& view, const ChosenColumns& columns, std::span<const 
 void read_rounds(const View& view, const ChosenColumns& columns, const RoundSet& rounds, store::Table& out) {
   if (!rounds.empty()) require_kept(view, rounds.ranges().front().first);
   read_shown(view, columns, rounds.ranges(), out, [&](const store::Columns& shown) {
-    store::read_rounds(*view.snapshot, shown, rounds.ranges(), out, [&] { view.step(); });
+    store::read_rounds(
+        *view.snapshot, shown, rounds.ranges(), out, [&] { view.step(); }, reuse_for(view, columns));
   });
 }
 
@@ -118,7 +125,7 @@ void read_windows(const View& view, const ChosenColumns& columns, std::span<cons
     require_edge(view, window.end);
   }
   read_shown(view, columns, windows, out, [&](const store::Columns& shown) {
-    store::read_windows(*view.snapshot, shown, windows, out, [&] { view.step(); });
+    store::read_windows(*view.snapshot, shown, windows, out, [&] { view.step(); }, reuse_for(view, columns));
   });
 }
 

@@ -22,6 +22,7 @@ struct ChosenColumns {
 
   store::Columns all;
   LeftOut left_out;
+  std::size_t rows_ahead = 0;  // See store::Reuse.
 };
 
 // These replace `out` with a row for each round, or for each window. Windows are in order and do not overlap.

@@ -95,6 +95,7 @@ void Listing::require_start(const View& view, RoundRange rounds) const {
 std::size_t Listing::next_table_rows(RoundRange rounds, const View& view, std::optional<Quota::Share>& room) {
   const std::size_t width = std::max<std::size_t>(1, columns_.count());
   const std::size_t own_rows = std::max<std::size_t>(1, own_cells / width);
+  const Round most_items = 1 + (rounds.size() - 1) / std::max<Round>(1, window_ / view.timeline->period);
   std::size_t rows = std::max<std::size_t>(
       1, std::min({std::max(own_rows, efficient_rows), likely_items_, max_table_cells / width,
                    max_cells_read / std::max<std::size_t>(1, columns_.members().size()),
@@ -103,6 +104,8 @@ std::size_t Listing::next_table_rows(RoundRange rounds, const View& view, std::o
   if (spare_bytes_ != nullptr) room.emplace(*spare_bytes_);
   while (rows > own_rows && !(room && room->try_take(rows * width * cell_bytes)))
     rows = std::max(own_rows, rows / 2);
+  columns_.rows_ahead =
+      hours_ ? 0 : std::clamp<Round>(most_items, rows, std::max(rows, efficient_rows)) - rows;
   return rows;
 }
 

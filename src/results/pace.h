@@ -30,7 +30,7 @@ class Pace {
   std::stop_token cancellation_;
   std::function<void()> keep_alive_;
   bool has_turn_ = false;
-  Clock::time_point turn_began_;
+  Clock::time_point since_;  // Its turn or its rest began then.
   Clock::duration used_{};
 };
 

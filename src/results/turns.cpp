@@ -38,17 +38,36 @@ std::size_t half_of_the_processors() {
   return std::max<std::size_t>(1, std::min<std::size_t>(CPU_COUNT(&allowed), quota) / 2);
 }
 
-bool Turns::take(Clock::time_point rank, Clock::duration patience) {
+void Turns::hand_out() {
+  while (taken_ < most_ && !(short_.empty() && long_.empty())) {
+    const bool is_long = !long_.empty() && (short_.empty() || (!was_long_ && Clock::now() >= long_is_due_));
+    was_long_ = is_long;
+    if (is_long) long_is_due_ = Clock::now() + Clock::duration(longest) * long_share / most_;
+    Queue& queue = is_long ? long_ : short_;
+    Waiter& next = *queue.begin()->second;
+    queue.erase(queue.begin());
+    ++taken_;
+    next.has_turn = true;
+    next.woken.notify_one();
+  }
+}
+
+bool Turns::take(Clock::time_point rank, Clock::duration patience, bool is_long) {
   const std::size_t most = count();
-  std::condition_variable woken;
+  Waiter waiter;
   std::unique_lock lock(mutex_);
-  const auto place = waiting_.emplace(rank, &woken);
-  const auto is_next = [&] { return place == waiting_.begin() && taken_ < most; };
-  const bool has_come = is_next() || (patience.count() > 0 && woken.wait_for(lock, patience, is_next));
-  waiting_.erase(place);
-  if (has_come) ++taken_;
-  if (!waiting_.empty() && taken_ < most) waiting_.begin()->second->notify_one();
-  return has_come;
+  most_ = most;
+  Queue& queue = is_long ? long_ : short_;
+  const auto place = queue.emplace(rank, &waiter);
+  hand_out();
+  if (patience.count() > 0) waiter.woken.wait_for(lock, patience, [&] { return waiter.has_turn; });
+  if (!waiter.has_turn) queue.erase(place);
+  return waiter.has_turn;
+}
+
+std::size_t Turns::waiting() {
+  const std::lock_guard lock(mutex_);
+  return short_.size() + long_.size();
 }
 
 void Turns::run_soon(const std::function<void()>& work) {
@@ -60,7 +79,7 @@ void Turns::run_soon(const std::function<void()>& work) {
 void Turns::give_back() {
   const std::lock_guard lock(mutex_);
   --taken_;
-  if (!waiting_.empty()) waiting_.begin()->second->notify_one();
+  hand_out();
 }
 
 }  // namespace grove

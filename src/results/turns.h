@@ -21,22 +21,40 @@ std::size_t half_of_the_processors();
 class Turns {
  public:
   using Clock = std::chrono::steady_clock;
+  static constexpr std::chrono::milliseconds longest{5};
+  // However many short readers wait, long ones get about one in so many of all turns' time.
+  static constexpr int long_share = 4;
 
   explicit Turns(std::function<std::size_t()> count = half_of_the_processors) : count_(std::move(count)) {}
 
   std::size_t count() const { return count_(); }
-  // Waiters get theirs in order of `rank`. Returns false if none came within `patience`.
-  bool take(Clock::time_point rank, Clock::duration patience);
+  // Returns false if none came within `patience`. Short readers go before long ones, except for a share that
+  // keeps those moving. Among each kind, waiters get theirs in order of `rank`.
+  bool take(Clock::time_point rank, Clock::duration patience, bool is_long = false);
   bool take_spare() { return take(Clock::time_point::max(), {}); }
   void give_back();
+  std::size_t waiting();
   // For brief work that does not throw. It runs without a turn rather than let a client go without word.
   void run_soon(const std::function<void()>& work);
 
  private:
+  struct Waiter {
+    std::condition_variable woken;
+    bool has_turn = false;
+  };
+  using Queue = std::multimap<Clock::time_point, Waiter*>;
+
+  // While anyone waits, all turns are taken.
+  void hand_out();
+
   const std::function<std::size_t()> count_;
   std::mutex mutex_;
   std::size_t taken_ = 0;
-  std::multimap<Clock::time_point, std::condition_variable*> waiting_;
+  std::size_t most_ = 0;  // As of the last take().
+  Queue short_;
+  Queue long_;
+  Clock::time_point long_is_due_;
+  bool was_long_ = false;  // The last to get a turn.
 };
 
 }  // namespace grove

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "results/pace.h"
 #include "results/timeline.h"
+#include "store/reuse.h"
 
 namespace grove {
 
@@ -45,6 +46,7 @@ struct View {
   std::shared_ptr<const Previews> previews;         // Repeats to add to those. May be null.
   std::shared_ptr<const RecentChanges> changes;     // It also learns of later entries.
   Pace* pace = nullptr;                             // Of the reader, if it is a client's.
+  store::Reuse reuse;                               // Likewise.
   // If set, only the readings of these series make a round occupied.
   std::shared_ptr<const std::vector<SeriesId>> visible;
   std::shared_ptr<const HiddenRounds> hidden;  // Reads leave them out. Null if there are none.

@@ -1,9 +1,18 @@
 #include "store/block.h"
 
 namespace grove::store {
+namespace {
+
+std::uint64_t next_serial() {
+  static std::atomic<std::uint64_t> opened = 0;
+  return ++opened;
+}
+
+}  // namespace
 
 Block::Block(const Folder& folder, const BlockInfo& info)
     : info_(info),
+      serial_(next_serial()),
       seed_(extend_digest(0, block_header(info.scope))),
       file_(folder.open(info.name())),
       is_damaged_(!file_ || file_->size() != info.bytes) {}

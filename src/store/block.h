@@ -27,6 +27,8 @@ class Block {
   Block(const Folder& folder, const BlockInfo& info);
 
   const BlockInfo& info() const { return info_; }
+  // No other in this process has the same.
+  std::uint64_t serial() const { return serial_; }
   bool is_damaged() const { return is_damaged_; }
 
   // Replaces `content`.
@@ -42,6 +44,7 @@ class Block {
 
  private:
   BlockInfo info_;
+  std::uint64_t serial_;
   std::uint64_t seed_;
   std::unique_ptr<InputFile> file_;
   mutable std::atomic<bool> is_damaged_;

@@ -12,7 +12,7 @@ void encode_column(std::span<const std::uint64_t> values, Bytes& out) {
   fastest.encode(values, out);
 }
 
-bool decode_column(ByteReader& in, ColumnPart part, std::span<std::uint64_t> out) {
+bool decode_column(ByteReader& in, const ColumnPart& part, std::span<std::uint64_t> out) {
   GROVE_ASSERT(!out.empty() && part.skipped + out.size() <= part.size && part.size <= max_column_size);
   static const ColumnDecoder fastest = supported_column_decoders().front();
   return fastest.decode(in, part, out);

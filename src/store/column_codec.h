@@ -21,6 +21,6 @@ struct ColumnPart {
 
 // Reads past a column, and fills `out`, which is not empty. Returns true only if its values are all equal.
 // Throws MalformedInput.
-bool decode_column(ByteReader& in, ColumnPart part, std::span<std::uint64_t> out);
+bool decode_column(ByteReader& in, const ColumnPart& part, std::span<std::uint64_t> out);
 
 }  // namespace grove::store

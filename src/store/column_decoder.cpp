@@ -185,7 +185,7 @@ constexpr std::array restore_with{restore<0>, restore<1>, restore<2>, restore<3>
                                   restore<4>, restore<5>, restore<6>, restore<7>};
 static_assert(restore_with.size() == predictors.size());
 
-bool decode(ByteReader& in, ColumnPart part, std::span<Word> out) {
+bool decode(ByteReader& in, const ColumnPart& part, std::span<Word> out) {
   const auto first = static_cast<Word>(unzigzag(in.number()));
   const std::size_t predictor = part.size == 1 ? 0 : in.number(predictors.size());
   if (predictor == 0) {

@@ -7,7 +7,7 @@ namespace grove::store {
 // decode_column() for one instruction set.
 struct ColumnDecoder {
   const char* instruction_set;
-  bool (*decode)(ByteReader& in, ColumnPart part, std::span<std::uint64_t> out);
+  bool (*decode)(ByteReader& in, const ColumnPart& part, std::span<std::uint64_t> out);
 };
 
 // Those that this processor can run, the fastest first.

@@ -1,6 +1,7 @@
 #include "store/decoded_chunk.h"
 
 #include <numeric>
+#include <utility>
 
 namespace grove::store {
 
@@ -79,8 +80,9 @@ void DecodedChunk::join(bool has_one_count) {
   if (has_one_count && std::bit_width(std::reduce(sums.begin(), sums.end(), Word{1}, std::bit_or())) +
                                std::bit_width(first_count | 1) <
                            64) {
+    if (std::exchange(last_count_, first_count) != first_count) reciprocal_ = reciprocal_of(first_count);
     join_with([=](std::size_t) { return first_count; },
-              [reciprocal = reciprocal_of(first_count)](Word total, Word readings) {
+              [reciprocal = reciprocal_](Word total, Word readings) {
                 return Mean(total, readings, divide_by_reciprocal(total, reciprocal));
               });
   } else {

@@ -60,6 +60,8 @@ class DecodedChunk {
   std::size_t first_ = 0;  // Among all cells of the chunk.
   std::size_t size_ = 0;
   Slot first_slot_ = 0;
+  Word last_count_ = 1;  // The next chunk mostly has it too.
+  Word reciprocal_ = chunk::reciprocal_of(last_count_);
   // That of the gaps has the slots of all cells, and the others begin at `first_`.
   chunk::FieldColumns columns_;
   chunk::Column squares_;

@@ -1,28 +1,10 @@
 #include "store/query.h"
 
-#include "base/assert.h"
-#include "store/block_cursor.h"
-#include "store/decoded_chunk.h"
+#include "store/block_sums.h"
 #include "store/packed_run.h"
 
 namespace grove::store {
 namespace {
-
-// Slots of one level that go to one row, or each to a row of its own from that one on.
-struct Piece {
-  SlotRange slots;
-  std::size_t row = 0;
-  bool has_row_per_slot = false;
-
-  std::size_t row_of(Slot slot) const { return has_row_per_slot ? row + (slot - slots.first) : row; }
-};
-using Pieces = std::span<const Piece>;  // In order, and apart.
-
-Pieces ending_after(Pieces pieces, Slot slot) {
-  if (pieces.empty() || pieces.front().slots.end > slot) return pieces;
-  return {std::ranges::upper_bound(pieces, slot, {}, [](const Piece& piece) { return piece.slots.end; }),
-          pieces.end()};
-}
 
 // Says which cells go to which row, and then adds them up.
 class Plan {
@@ -43,15 +25,19 @@ class Plan {
     split(snapshot_.levels().count() - 1, rounds.slots, rounds.row);
   }
 
-  void run(std::size_t row_count) {
+  void run(std::size_t row_count, Reuse reuse = {}) {
     out_.clear();
     out_.resize(row_count * columns_.count());
     if (in_tails_.empty()) return;
+    // Rows that take slots of several levels are too unlike each other to guess the next.
+    if (std::ranges::count_if(in_blocks_, [](Pieces pieces) { return !pieces.empty(); }) > 1)
+      reuse.rows_ahead = 0;
+    BlockSums blocks(columns_, reuse, step_);
     for (std::size_t level = 0; level < max_levels; ++level) {
       const Pieces pieces = in_blocks_[level];
       if (pieces.empty()) continue;
       for (const Block* block : snapshot_.blocks_in(level, hull(pieces.front().slots, pieces.back().slots)))
-        read_block(*block, ending_after(pieces, block->info().slots.first));
+        blocks.add(*block, pieces, out_);
     }
     for (const Tail& tail : snapshot_.tails()) read_tail(tail);
   }
@@ -59,7 +45,7 @@ class Plan {
  private:
   void add_piece(std::size_t level, const Piece& piece) {
     if (!has_reached_kept_[level]) require_kept(level, piece.slots);
-    in_blocks_[level].push_back(piece);
+    append_piece(in_blocks_[level], piece);
   }
 
   void require_kept(std::size_t level, SlotRange slots) {
@@ -80,42 +66,6 @@ class Plan {
     split(level - 1, {rounds.first, whole.first}, row);
     add_piece(level, {slots, row});
     split(level - 1, {whole.end, rounds.end}, row);
-  }
-
-  void read_block(const Block& block, Pieces pieces) {
-    if (pieces.front().slots.first >= block.info().slots.end) return;
-    BlockCursor cursor(block);
-    for (const auto [series, column] : columns_.members()) {
-      SlotRange wanted{0, pieces.back().slots.end};
-      for (Pieces rest = pieces; !rest.empty(); rest = ending_after(rest, wanted.first)) {
-        step_();
-        wanted.first = std::max(wanted.first, rest.front().slots.first);
-        if (!cursor.seek(series, wanted)) break;
-        const auto starts_in_time = [&](const Piece& piece) {
-          return piece.slots.first < cursor.slots().end;
-        };
-        cursor.read({wanted.first, std::prev(std::ranges::partition_point(rest, starts_in_time))->slots.end},
-                    chunk_);
-        add_chunk(rest, column);
-        wanted.first = cursor.slots().end;
-      }
-    }
-  }
-
-  void add_chunk(Pieces pieces, std::size_t column) {
-    if (chunk_.size() == 0) return;
-    for (const Piece& piece : ending_after(pieces, chunk_.slot(0))) {
-      const std::size_t first = chunk_.count_before(piece.slots.first);
-      if (first == chunk_.size()) return;
-      const std::size_t end = chunk_.count_before(piece.slots.end);
-      if (first == end) continue;
-      const std::size_t index = place(piece.row_of(chunk_.slot(first)), column);
-      if (piece.has_row_per_slot) {
-        chunk_.add_each(first, end, out_, index, columns_.count());
-      } else {
-        chunk_.add_total(first, end, out_, index);
-      }
-    }
   }
 
   void read_tail(const Tail& tail) {
@@ -157,32 +107,12 @@ class Plan {
   std::vector<Piece> in_tails_;                           // They have only rounds.
   std::array<std::vector<Piece>, max_levels> in_blocks_;  // The same rounds, each at one level.
   std::array<bool, max_levels> has_reached_kept_{};
-  DecodedChunk chunk_;
 };
 
 }  // namespace
 
-Columns::Columns(std::vector<Member> members, std::size_t count)
-    : members_(std::move(members)), count_(count) {
-  GROVE_ASSERT(std::ranges::all_of(members_, [&](Member member) { return member.column < count; }));
-  if (!std::ranges::is_sorted(members_, {}, &Member::series))
-    std::ranges::sort(members_, {}, &Member::series);
-}
-
-Columns Columns::each_of(std::span<const SeriesId> series) {
-  std::vector<Member> members;
-  for (const SeriesId one : series) members.push_back({one, static_cast<std::uint32_t>(members.size())});
-  return {std::move(members), series.size()};
-}
-
-Columns Columns::sum_of(std::span<const SeriesId> series) {
-  std::vector<Member> members;
-  for (const SeriesId one : series) members.push_back({one, 0});
-  return {std::move(members), 1};
-}
-
 void read_rounds(const Snapshot& snapshot, const Columns& columns, std::span<const RoundRange> ranges,
-                 Table& out, Step step) {
+                 Table& out, Step step, const Reuse& reuse) {
   Plan plan(snapshot, columns, out.cells, step);
   out.column_count = columns.count();
   out.rows.clear();
@@ -190,16 +120,16 @@ void read_rounds(const Snapshot& snapshot, const Columns& columns, std::span<con
     plan.add({.slots = rounds, .row = out.rows.size(), .has_row_per_slot = true});
     for (Round round = rounds.first; round < rounds.end; ++round) out.rows.push_back({round, round + 1});
   }
-  plan.run(out.rows.size());
+  plan.run(out.rows.size(), reuse);
 }
 
 void read_windows(const Snapshot& snapshot, const Columns& columns, std::span<const RoundRange> windows,
-                  Table& out, Step step) {
+                  Table& out, Step step, const Reuse& reuse) {
   Plan plan(snapshot, columns, out.cells, step);
   for (std::size_t row = 0; row < windows.size(); ++row) plan.add({windows[row], row});
   out.column_count = columns.count();
   out.rows.assign(windows.begin(), windows.end());
-  plan.run(windows.size());
+  plan.run(windows.size(), reuse);
 }
 
 Cells read_total(const Snapshot& snapshot, const Columns& columns, std::span<const RoundRange> windows,

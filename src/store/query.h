@@ -1,39 +1,11 @@
 #pragma once
 
-#include <numeric>
-
+#include "store/columns.h"
+#include "store/reuse.h"
 #include "store/snapshot.h"
 
 // Any thread may call these. They throw RoundsDropped, DamagedBlock, and what `step` throws.
 namespace grove::store {
-
-// The series that a query reads, and the column to which each is added. Sums are in steps, so the series of a
-// column must have the same definition of their metric.
-class Columns {
- public:
-  struct Member {
-    SeriesId series;
-    std::uint32_t column;
-  };
-
-  Columns(std::vector<Member> members, std::size_t count);
-  static Columns each_of(std::span<const SeriesId> series);
-  // Each of the series before this one.
-  static Columns first(std::size_t series_end) {
-    std::vector<SeriesId> series(series_end);
-    std::iota(series.begin(), series.end(), 0);
-    return each_of(series);
-  }
-  static Columns sum_of(std::span<const SeriesId> series);
-
-  std::size_t count() const { return count_; }
-  // In order of series.
-  std::span<const Member> members() const { return members_; }
-
- private:
-  std::vector<Member> members_;
-  std::size_t count_;
-};
 
 // A cell for each row and column. One without a reading has a count of 0.
 struct Table {
@@ -58,11 +30,11 @@ class RoundsDropped : public UserError {
 
 // Replaces `out` with a row for each round. Scan cuts a long range into tables of a bounded size.
 void read_rounds(const Snapshot& snapshot, const Columns& columns, std::span<const RoundRange> ranges,
-                 Table& out, Step step = uninterrupted);
+                 Table& out, Step step = uninterrupted, const Reuse& reuse = {});
 
 // Replaces `out` with a row for each window. Each is added up from the coarsest slots that fit in it.
 void read_windows(const Snapshot& snapshot, const Columns& columns, std::span<const RoundRange> windows,
-                  Table& out, Step step = uninterrupted);
+                  Table& out, Step step = uninterrupted, const Reuse& reuse = {});
 
 // By column, the sum of the windows, such as the office hours in a month.
 Cells read_total(const Snapshot& snapshot, const Columns& columns, std::span<const RoundRange> windows,

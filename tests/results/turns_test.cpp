@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <atomic>
 #include <fstream>
 #include <thread>
@@ -61,6 +62,43 @@ TEST(Turns, AReaderThatNeverEndsLetsOthersPass) {
   });
   while (!has_passed) endless.step();
   EXPECT_FALSE(turns.take_spare());
+}
+
+TEST(Turns, AShortReaderWaitsForAtMostOneOfAllLongOnesThatCameFirst) {
+  Turns turns([] { return 1; });
+  ASSERT_TRUE(turns.take_spare());
+  std::vector<bool> were_long;
+  std::vector<std::jthread> readers;
+  for (std::size_t number = 0; number <= 20; ++number) {
+    readers.emplace_back([&, is_long = number < 20] {
+      ASSERT_TRUE(turns.take(Turns::Clock::now(), std::chrono::hours(1), is_long));
+      were_long.push_back(is_long);
+      turns.give_back();
+    });
+    while (turns.waiting() <= number) std::this_thread::yield();
+  }
+  turns.give_back();
+  readers.clear();
+  EXPECT_LE(std::ranges::find(were_long, false) - were_long.begin(), 1);
+}
+
+TEST(Turns, ALongReaderGetsOnThoughShortOnesAlwaysWait) {
+  Turns turns([] { return 1; });
+  std::vector<std::jthread> readers(4);
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        ASSERT_TRUE(turns.take({}, std::chrono::hours(1)));
+        while (turns.waiting() < 2 && !stop.stop_requested()) std::this_thread::yield();
+        turns.give_back();
+      }
+    });
+  }
+  for (int turn = 0; turn < 5; ++turn) {
+    ASSERT_TRUE(turns.take(Turns::Clock::now(), std::chrono::hours(1), /*is_long=*/true));
+    turns.give_back();
+  }
+  for (std::jthread& reader : readers) reader.request_stop();
 }
 
 TEST(Turns, AReaderThatWaitsKeepsItsClientAndCanLeave) {

@@ -16,6 +16,7 @@ std::shared_ptr<const std::string> UnsentAnswers::keep(std::string text,
   if (text.size() > max_uncounted_bytes &&
       !counted->share.try_take_for(limited_token, std::min(text.size(), max_bytes)))
     throw HttpError(503, "too many large answers wait for their readers; try again");
+  if (text.capacity() / 2 > text.size()) text.shrink_to_fit();
   counted->text = std::move(text);
   return {counted, &counted->text};
 }

@@ -4,10 +4,12 @@
 #include <memory>
 
 #include "io/http/http_message.h"
+#include "nodes/api/answer_cache.h"
 #include "nodes/api/answer_room.h"
 #include "nodes/api/api_host.h"
 #include "results/result_store.h"
 #include "results/view.h"
+#include "store/sum_cache.h"
 
 namespace grove {
 
@@ -20,18 +22,19 @@ struct Backend {
   ApiHost& host;
   mutable WorkingRoom room;
   mutable UnsentAnswers unsent;
+  mutable AnswerCache answers{std::size_t{64} << 20};
+  mutable store::SumCache sums{std::size_t{256} << 20};
 
   // Later views have everything that was committed when the call began. Throws a 503.
-  void require_current() const {
+  void require_current() const { current_view(); }
+
+  View current_view() const {
     if (!host.read_barrier(barrier_timeout)) {
       throw HttpError(503, "this replica has no leader or is catching up; ask another or try again");
     }
-    if (!store.view().timeline) throw HttpError(503, "the collector is starting; try again");
-  }
-
-  View current_view() const {
-    require_current();
-    return store.view();
+    View view = store.view();
+    if (!view.timeline) throw HttpError(503, "the collector is starting; try again");
+    return view;
   }
 
   // The answer of work(Collector&, const ReplicaStatus&), run on the event loop. Throws a 503, after which

@@ -17,11 +17,12 @@ constexpr std::size_t max_short_work = 1 << 16;
 constexpr std::size_t bare_row_bytes = 384;
 constexpr std::size_t extremes_bytes = 384;
 constexpr std::size_t bytes_per_band = 32;
-// A series' group and totals, or a sensor's sample and its place in a list.
-constexpr std::size_t bytes_per_series = 512;
+// A series' places in lists, a group's tags and totals, or a sensor's sample and its place in a list.
+constexpr std::size_t bytes_per_series = 128;
+constexpr std::size_t bytes_per_group = 384;
 constexpr std::size_t bytes_per_sensor = 256;
-// Its label, and its rows in two rounds.
-constexpr std::size_t rows_per_series = 3;
+// A group's label, and its rows in two rounds.
+constexpr std::size_t texts_per_group = 3;
 // A text that grows is there twice while it moves.
 constexpr std::size_t copies_of_text = 2;
 
@@ -38,6 +39,16 @@ std::size_t longest_row_bytes(const Timeline& timeline, const Ids& ids) {
   return bare_row_bytes + longest;
 }
 
+std::size_t largest_cell_bytes(const Campus& campus) {
+  bool has_extremes = false;
+  std::size_t bands = 0;
+  for (const Metric& metric : campus.metrics) {
+    has_extremes |= metric.has_extremes;
+    if (!metric.bands.empty()) bands = std::max(bands, metric.bands.size() + 1);
+  }
+  return sizeof(store::Sums) + (has_extremes ? sizeof(Extremes) : 0) + bands * sizeof(std::uint64_t);
+}
+
 }  // namespace
 
 Reading::Reading(const Backend& backend, const HttpRequest& request)
@@ -45,6 +56,7 @@ Reading::Reading(const Backend& backend, const HttpRequest& request)
       cancellation_(request.cancellation),
       limit_(request.limit),
       token_(limited_token_of(request)),
+      forget_before_(refuses_cached(request) ? backend.sums.clock() : 0),
       long_answer_(backend.room.long_answers),
       pace_(backend.store.turns(), request.cancellation) {
   take_view();
@@ -59,6 +71,7 @@ void Reading::take_view() {
   pace_.step();
   view_ = backend_.store.view();
   view_.pace = &pace_;
+  if (view_.timeline) view_.reuse = {&backend_.sums, largest_cell_bytes(view_.campus()), forget_before_};
   keep_to_limit(view_, limit_.get());
 }
 
@@ -70,7 +83,9 @@ bool Reading::try_room(const Size& size) {
       size.series ? longest_row_bytes(*view_.timeline, *size.series)
                   : longest_row_bytes(*view_.timeline, std::views::iota(std::size_t{0}, series));
   page_bytes_ = std::min(size.page_rows * (row_bytes + extremes_bytes), max_page_bytes);
-  bytes_ = series * (bytes_per_series + rows_per_series * row_bytes) +
+  const std::size_t groups = size.groups.value_or(series);
+  bytes_ = series * bytes_per_series + groups * bytes_per_group +
+           size.round_rows.value_or(groups) * texts_per_group * row_bytes +
            copies_of_text * (page_bytes_ + sensor_rows * row_bytes) +
            (size.sensor_rows ? campus.sensors.size() * bytes_per_sensor : 0);
   return try_bytes(bytes_, sensor_rows > max_short_work || reads_long(series, size.cells_per_series));

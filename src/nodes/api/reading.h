@@ -9,9 +9,11 @@ class Reading {
  public:
   struct Size {
     std::optional<std::span<const SeriesId>> series;  // Those that it reads, if not all.
-    std::size_t page_rows = 0;  // The most that the answer may have, besides two for each series.
+    std::size_t page_rows = 0;  // The most that the answer may have, besides those of two rounds.
     std::optional<std::size_t> sensor_rows;  // If it looks at each sensor.
     std::size_t cells_per_series = 0;        // That it reads, on this page and on those that follow.
+    std::optional<std::size_t> groups;       // That they add up to, unless each is one.
+    std::optional<std::size_t> round_rows;   // The most that a round has, unless each group has one.
   };
 
   // These wait for a turn, and the second for room too. They throw Cancelled.
@@ -41,6 +43,7 @@ class Reading {
   std::stop_token cancellation_;
   std::shared_ptr<const TagChoice> limit_;
   std::optional<std::string> token_;  // If it is limited.
+  std::uint64_t forget_before_;       // See store::Reuse.
   std::size_t page_bytes_ = 0;
   std::size_t bytes_ = 0;
   Quota::Share long_answer_;

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <utility>
 
 #include "io/net/event_loop.h"
 #include "model/campus/json_value.h"
@@ -59,17 +60,56 @@ Question with_room(Reading& reading, absl::FunctionRef<Question()> ask,
   return ask();
 }
 
-Reading::Size page_size(const Question& question, const View& view, std::size_t limit) {
-  const std::size_t items = std::min<Round>(item_count(question.query, view), max_page_cells);
-  return {.series = question.selection.series(),
-          .page_rows = std::min(limit, items * question.selection.groups().size()),
-          .cells_per_series = items * cells_per_item(question.query, view)};
+Reading::Size page_size(const Query& query, const Selection& selection, const View& view, std::size_t limit) {
+  const std::size_t items = std::min<Round>(item_count(query, view), max_page_cells);
+  const std::size_t groups = selection.groups().size();
+  // These two formats have the labels of all groups, whichever rank first.
+  const bool is_ranked =
+      query.choice.top != 0 && query.format != Format::table && query.format != Format::packed;
+  const std::size_t round_rows =
+      is_ranked ? std::min(groups, std::min(groups, query.choice.top) * view.campus().metrics.size())
+                : groups;
+  return {.series = selection.series(),
+          .page_rows = std::min(limit, items * round_rows),
+          .cells_per_series = items * cells_per_item(query, view),
+          .groups = groups,
+          .round_rows = round_rows};
+}
+
+// What follows the rows of a page in JSON. `rest` is what further pages would list.
+std::string json_ending(const View& view, RoundRange rest, std::string_view hint) {
+  const std::optional<Round> newest = newest_round(view);
+  return fmt::format(
+      "\n], \"final_below\": {}, \"newest_round\": {}, \"newest_time\": {}, \"next_from\": {}, "
+      "\"next_to\": {}{}}}\n",
+      view.final_below, json_round(newest.value_or(no_round)),
+      newest ? json_string(time_text(view.timeline->start_of(*newest))) : "null",
+      json_round(rest.empty() ? no_round : rest.first), json_round(rest.empty() ? no_round : rest.end),
+      hint.empty() ? "" : ", \"hint\": " + json_string(hint));
+}
+
+std::string_view hint_of(const Response& response) {
+  return find_header(response.headers, "Grove-Hint").value_or("");
+}
+
+// Whether the request names an end, and the same rounds, whenever it is made.
+bool has_fixed_rounds(const Request& request, const View& view) {
+  const auto until = text_parameter(request, "until");
+  const Round end = std::min(
+      number_parameter(request, "to").value_or(no_round),
+      until ? view.timeline->first_round_at(parse_time(*until, "until", zone_of(request))) : no_round);
+  return end <= view.final_below && !request.params.contains("last");
 }
 
 class Page {
  public:
-  Page(const Query& query, Selection selection, const Reading& reading, std::size_t limit)
-      : query_(query), view_(reading.view()), writer_(query.writer(std::move(selection))), limit_(limit) {
+  Page(const Query& query, Selection selection, const Reading& reading, std::size_t limit,
+       std::size_t likely_rows = 0)
+      : query_(query),
+        view_(reading.view()),
+        writer_(query.writer(std::move(selection))),
+        limit_(limit),
+        likely_rows_(likely_rows) {
     if (query.as_array) body_ = R"({"results": [)";
     if (!writer_.header().empty()) body_ = writer_.header() + '\n';
     max_bytes_ = body_.size() + reading.page_bytes();
@@ -84,16 +124,17 @@ class Page {
     view_.step();
     row_count_ += query_.as_array ? writer_.write(view_, item, "\n", ",", body_)
                                   : writer_.write(view_, item, "", "\n", body_);
+    // A text that grows by doubling is copied as often as it is written.
+    if (std::exchange(is_first_item_, false) && row_count_ != 0)
+      body_.reserve(std::min(max_bytes_, body_.size() / row_count_ * likely_rows_ / 8 * 9));
     cell_count_ += selection().series().size() * cells_per_item(query_, view_);
     return has_room();
   }
 
   const std::string& header() const { return writer_.header(); }
 
-  // `rest` is what further pages would list.
-  void send(RoundRange rest, std::optional<Round> newest, Response& response) {
-    const Round next_from = rest.empty() ? no_round : rest.first;
-    const Round next_to = rest.empty() ? no_round : rest.end;
+  // In JSON it still lacks its ending.
+  void send(Response& response) {
     const std::string hint = printable(selection().hint());
     if (!hint.empty()) response.set_header("Grove-Hint", hint);
     const char* type = "application/x-ndjson";
@@ -103,12 +144,6 @@ class Page {
     if (query_.as_array) {
       type = json_type;
       if (row_count_ != 0) body_.pop_back();
-      body_ += fmt::format(
-          "\n], \"final_below\": {}, \"newest_round\": {}, \"newest_time\": {}, \"next_from\": {}, "
-          "\"next_to\": {}{}}}\n",
-          view_.final_below, json_round(newest.value_or(no_round)),
-          newest ? json_string(time_text(view_.timeline->start_of(*newest))) : "null", json_round(next_from),
-          json_round(next_to), hint.empty() ? "" : ", \"hint\": " + json_string(hint));
     }
     response.set_header("Content-Type", type);
     response.body = std::move(body_);
@@ -119,6 +154,8 @@ class Page {
   const View& view_;
   RowWriter writer_;
   std::size_t limit_;
+  std::size_t likely_rows_;
+  bool is_first_item_ = true;
   std::size_t max_bytes_ = 0;
   std::size_t row_count_ = 0;
   std::size_t cell_count_ = 0;
@@ -178,23 +215,36 @@ Round steadiest_round(const View& view, Round newest) {
 
 }  // namespace
 
+bool give_kept_page(const Backend& backend, const View& view, const Request& request, Response& response) {
+  const std::shared_ptr<const AnswerCache::Answer> kept = backend.answers.find(request, view);
+  if (!kept) return false;
+  response.headers = kept->headers;
+  if (find_header(kept->headers, "Content-Type") == json_type) {
+    const Reading reading(backend, request);
+    response.body = kept->text + json_ending(reading.view(), {}, hint_of(response));
+  } else {
+    response.shared_body = {kept, &kept->text};
+  }
+  return true;
+}
+
 ResultsPage results_page(const Backend& backend, const Request& request, Response& response) {
   const std::size_t limit = number_parameter(request, "limit").value_or(default_page_rows);
   if (limit == 0 || limit > max_page_rows) {
     throw UserError(fmt::format("limit must be from 1 to {}", max_page_rows));
   }
-  backend.require_current();
   Reading reading(backend, request);
   const View& view = reading.view();
   auto [query, selection] = with_room(
       reading, [&] { return Question(request, view, {"limit"}); },
-      [&](const Question& question) { return page_size(question, view, limit); });
+      [&](const Question& question) { return page_size(question.query, question.selection, view, limit); });
   selection.require_exact_from(query.rounds.first, query.rounds.end);
   selection.require_whole(view, query.rounds);
   Listing listing = query.listing(&backend.room.spare_bytes);
   listing.choose(selection, selection.places(),
                  1 + (limit - 1) / std::max<std::size_t>(1, selection.groups().size()));
-  Page page(query, std::move(selection), reading, limit);
+  const std::size_t likely_rows = page_size(query, selection, view, limit).page_rows;
+  Page page(query, std::move(selection), reading, limit, likely_rows);
   const auto add = [&](const Item& item) { return page.add(item); };
   RoundRange rest = query.rounds;
   rest.first = listing.list_final(view, rest, add);
@@ -203,7 +253,11 @@ ResultsPage results_page(const Backend& backend, const Request& request, Respons
   const Round listed_end =
       std::min(query.horizon, query.only_final ? view.final_below : view.open_rounds().end);
   rest.end = page.has_room() || rest.first >= listed_end ? rest.first : query.pinned_end(view);
-  page.send(rest, query.as_array ? newest_round(view) : std::nullopt, response);
+  page.send(response);
+  const bool is_settled =
+      rest.empty() && query.rounds.end <= view.final_below && has_fixed_rounds(request, view);
+  if (is_settled) backend.answers.keep(request, view, response.headers, response.body);
+  if (query.as_array) response.body += json_ending(view, rest, hint_of(response));
   return {rest, page.header()};
 }
 
@@ -228,7 +282,8 @@ void latest(const Backend& backend, const Request& request, Response& response) 
   if (const auto last_final = last_occupied(view, view.final_rounds())) add(*last_final);
   const std::optional<Round> newest = newest_round(view);
   if (newest >= view.final_below) add(steadiest_round(view, *newest));
-  page.send({}, newest, response);
+  page.send(response);
+  if (query.as_array) response.body += json_ending(view, {}, hint_of(response));
 }
 
 void missing(const Backend& backend, const Request& request, Response& response) {

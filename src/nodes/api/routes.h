@@ -16,7 +16,9 @@ struct ResultsPage {
   std::string header;  // The line with which the page begins, if its format has one.
 };
 
-// Streams::results answers with one or all of these.
+// Returns false if the cache lacks the answer. The view must be current.
+bool give_kept_page(const Backend& backend, const View& view, const Request& request, Response& response);
+// Streams::results answers with one or all of these. The replica must be current.
 ResultsPage results_page(const Backend& backend, const Request& request, Response& response);
 void latest(const Backend& backend, const Request& request, Response& response);
 void missing(const Backend& backend, const Request& request, Response& response);

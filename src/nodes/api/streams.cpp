@@ -55,8 +55,10 @@ void write_sums(Stream& stream, SumsListing listing, View view, RoundRange rest)
 
 // If a page fails, the reader sees a broken answer, and never a short one that looks whole.
 void write_pages(Stream& stream, const Backend& backend, HttpRequest request, routes::ResultsPage page) {
-  std::erase_if(request.headers,
-                [](const auto& one) { return absl::EqualsIgnoreCase(one.first, "Last-Event-ID"); });
+  std::erase_if(request.headers, [](const auto& one) {
+    return absl::EqualsIgnoreCase(one.first, "Last-Event-ID") ||
+           absl::EqualsIgnoreCase(one.first, "Cache-Control");
+  });
   const auto set = [&](const char* name, Round round) {
     request.params.erase(name);
     if (round != no_round) request.params.emplace(name, std::to_string(round));
@@ -66,6 +68,7 @@ void write_pages(Stream& stream, const Backend& backend, HttpRequest request, ro
     set("from", page.rest.first);
     set("to", page.rest.end);
     HttpResponse next;
+    backend.require_current();
     page = routes::results_page(backend, request, next);
     if (page.header != header) throw UserError("an edit has changed the columns");
     if (!stream.send(std::string_view(next.body).substr(header.empty() ? 0 : header.size() + 1))) return;
@@ -118,6 +121,7 @@ void Streams::open(const Backend& backend, const HttpRequest& request, const cha
 }
 
 void Streams::results(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
+  if (routes::give_kept_page(backend, backend.current_view(), request, response)) return;
   const routes::ResultsPage page = routes::results_page(backend, request, response);
   if (page.rest.empty()) return;
   const std::string_view format = request.param("format");

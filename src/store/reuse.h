@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace grove::store {
+
+class SumCache;
+
+// How a read shares its work with others. It never changes the answer.
+struct Reuse {
+  SumCache* cache = nullptr;
+  std::size_t cell_bytes = 0;  // The most that a cell takes, with its extremes and bands.
+  // The cache forgets what it had of these columns before its SumCache::clock() came to this.
+  std::uint64_t forget_before = 0;
+  std::size_t rows_ahead = 0;  // The reader will probably want so many more rows, like its last.
+};
+
+}  // namespace grove::store
