@@ -46,5 +46,5 @@ so that round was neither, and the wait ran its 3 minutes. A sensor that had mov
 | Let the primary remember every write that it has taken, so that late news can be matched. | Exact, but it costs each post a lookup and memory, for a rare order of events. |
 | Count a round from before the lease as settled, and give up a write whose sensor has left after a first retry and the lateness. | Chosen. It is the assumption that was already made for sealed rounds. A write is now known by a departed sensor only if it has no other that can count. |
 
-With the fix the audit passed 40 of 40 runs on the busy machine. My first guess from the message alone was a replica that did not answer, since it said "final below 0". That figure was one which this audit never sets.
+With the fix none of 40 runs on the busy machine stalled. One of them found [another bug](bugs/old-queue-revived-a-dead-value.md). My first guess from the message alone was a replica that did not answer, since it said "final below 0". That figure was one which this audit never sets.
 The message now has each replica's figure and the status's last problems.

@@ -90,6 +90,7 @@ void BrokerReader::restore(const Admission& admission) {
 void BrokerReader::prepare(const Admission& admission) {
   starts_with_mark_ = needs_mark(admission);
   held_at_connection_.clear();
+  suspended_in_connection_.clear();
   // Repeats go on while a connection is dead, and stand still for any backlog. So they date only a restart.
   const bool is_restart = !std::exchange(has_connected_, true);
   if (!is_restart && !sparkplug_.host.awaits_births()) {
@@ -473,18 +474,23 @@ void BrokerReader::Burst::note_strays(std::string_view segment, std::size_t firs
   }
 }
 
-// A will and the value behind it may both come again, and must then leave that value held.
+// A will and the value behind it may both come again, and must then leave that value held. They come in one
+// connection then. A broker that has returned to an old state may send the value without the will behind it.
 void BrokerReader::Burst::mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
                                           std::size_t first_offer) {
   using enum Batch::HoldEnd::Kind;
   for (Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(first_end)) {
-    if (end.kind == unstamped) end.kind = repeated;
+    if (end.kind != unstamped) continue;
+    end.kind = repeated;
+    reader_.suspended_in_connection_.insert(table->sensors()[end.sensor].name);
   }
   // A bridge publishes a dead device's retained value again.
   if (message.is_retained && !message.doubt.may_be_redelivered) return;
   for (std::size_t offer = first_offer; offer < batch.offers.size(); ++offer) {
     const Micros time = batch.offers[offer].unix_time;
-    if (time != batch.arrival()) batch.announce(offer, before_repeat, time);
+    if (time != batch.arrival() &&
+        reader_.suspended_in_connection_.contains(table->sensors()[batch.offers[offer].sensor].name))
+      batch.announce(offer, before_repeat, time);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <string>
 
 #include "gateway/admission/admission.h"
@@ -170,6 +172,8 @@ class BrokerReader {
   KeptMessages kept_;
   Returns returns_;
   absl::flat_hash_map<std::string, Micros> held_at_connection_;  // With the times of their values.
+  // The sensors whose holds a message of this connection has ended, though it may be a copy.
+  absl::flat_hash_set<std::string> suspended_in_connection_;
   // No end of a held value that is yet to come from this broker was published before that time.
   absl::flat_hash_map<std::string, Micros> well_until_;
   DoubtedHolds ended_in_doubt_;

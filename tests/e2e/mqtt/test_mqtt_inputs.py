@@ -175,6 +175,31 @@ def test_a_will_and_a_timed_value_that_come_twice_leave_it_held(
     assert is_held(site, broker, "hall")
 
 
+def test_a_value_that_a_crashed_broker_sends_again_without_its_will_revives_no_device(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = held_site(cleanup, clusters, "hall")
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    broker.publish("site/hall/status", "offline")  # So the next will may be a copy.
+    assert not is_held(site, broker, "hall")
+    stop(site.gateway)
+    broker.publish("site/hall", json.dumps({"value": 21, "ts": now_ms()}))
+    broker.process.terminate()  # It saves the queue, with the value.
+    broker.process.wait()
+    broker.start()
+    site.gateway.start()
+    site.gateway.ready()
+    assert is_held(site, broker, "hall", mark=2)
+    broker.publish("site/hall/status", "offline")
+    assert not is_held(site, broker, "hall", mark=3)
+    broker.process.kill()
+    broker.process.wait()
+    broker.start()
+    site.gateway.logged("returned to an old state")
+    site.gateway.ready()
+    assert not is_held(site, broker, "hall", mark=4)
+
+
 def test_a_retained_copy_after_a_second_will_revives_no_device(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:

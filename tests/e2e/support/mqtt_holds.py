@@ -19,8 +19,13 @@ def held_site(cleanup: ExitStack, clusters: Clusters, sensor: str) -> Site:
     return Site(cleanup, clusters, {"temperature": [sensor, "witness"]}, hold_s=3600)
 
 
-def is_held(site: Site, broker: Broker, sensor: str, witness_topic: str = "site/witness") -> bool:
-    """Whether it counts a few rounds after all that was published so far."""
-    broker.publish(witness_topic, 1)
-    wait_until(lambda: len(site.rounds("witness")) > 6, "the witness to be held")
-    return sorted(site.rounds("witness"))[4] in site.rounds(sensor)
+def is_held(site: Site, broker: Broker, sensor: str, witness_topic: str = "site/witness",
+            mark: int = 1) -> bool:
+    """Whether it counts a few rounds after all that was published so far. Each call needs a new mark."""
+    def marked_rounds() -> list[int]:
+        return sorted(row["round"] for row in site.rows()
+                      if row["group"]["sensor"] == "witness" and float(row["sum"]) == mark)
+
+    broker.publish(witness_topic, mark)
+    wait_until(lambda: len(marked_rounds()) > 6, "the witness to be held")
+    return marked_rounds()[4] in site.rounds(sensor)
