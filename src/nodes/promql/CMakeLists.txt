@@ -1,0 +1,5 @@
+find_package(absl REQUIRED)
+find_package(pegtl REQUIRED)
+pkg_check_modules(PROMQL_RE2 REQUIRED IMPORTED_TARGET GLOBAL re2)
+grove_module(promql grove_campus absl::flat_hash_map absl::strings absl::time fmt::fmt PkgConfig::PROMQL_RE2)
+target_link_libraries(grove_promql PRIVATE taocpp::pegtl)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "nodes/promql/budget.h"
+#include "nodes/promql/matcher.h"
+#include "nodes/promql/series.h"
+
+namespace grove::promql {
+
+// What a query takes from the samples of each range. A source may give fewer samples if that stays the same,
+// such as one with the sum of an hour.
+enum class Need : std::uint8_t { all, latest, sum, min, max, presence };
+
+// The samples that one selector needs. Each range includes both its ends.
+struct Read {
+  const std::vector<Matcher>* matchers = nullptr;
+  Steps ends;
+  Millis range = 0;
+  Need need = Need::all;
+};
+
+// Takes one series with its samples in order of time. It may change the labels or move from them.
+using SampleSink = absl::FunctionRef<void(Labels&, std::span<const Sample>)>;
+
+class SampleSource {
+ public:
+  virtual ~SampleSource() = default;
+
+  // Gives the series in order of their labels, whose text lasts as long as the source.
+  virtual void read(const Read& read, Budget& budget, SampleSink sink) = 0;
+};
+
+}  // namespace grove::promql
