@@ -9,7 +9,7 @@ install(TARGETS ${programs})
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md packaging/copyright TYPE DOC)
 install(DIRECTORY docs examples journal TYPE DOC)
 # These libraries are compiled in, so their notices must come with the programs.
-foreach(library libcli11-dev libprotozero-dev nlohmann-json3-dev pybind11-dev)
+foreach(library libcli11-dev libprotozero-dev nlohmann-json3-dev pybind11-dev tao-pegtl-dev)
   install(FILES /usr/share/doc/${library}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/notices RENAME ${library}
           OPTIONAL)
 endforeach()

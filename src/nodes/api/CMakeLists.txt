@@ -1,1 +1,1 @@
-grove_module(api grove_http grove_results grove_hours grove_planner grove_remote_read grove_web grove_keys)
+grove_module(api grove_http grove_results grove_hours grove_planner grove_remote_read grove_samples grove_web grove_keys)

@@ -3,6 +3,7 @@
 #include "io/http/access_check.h"
 #include "io/http/http_server.h"
 #include "nodes/api/health_routes.h"
+#include "nodes/api/query_api.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/site_routes.h"
 #include "nodes/api/streams.h"
@@ -20,7 +21,9 @@ class ApiServer::Routes {
  public:
   Routes(const ApiSettings& settings, ResultStore& store, ApiHost& host)
       : backend_{store, host},
-        server_(settings, {.routes = all_routes(),
+        server_(settings, {.routes = with_query_api(all_routes()),
+.find_login = QueryApi::find_login,
+.write_error = QueryApi::write_error,
                            .limits = {.connections = HttpLimits().connections + Streams::max_narrow_streams},
                            .run_large_write = std::bind_front(&Turns::run_soon, &store.turns())}) {}
 
@@ -66,6 +69,28 @@ class ApiServer::Routes {
     };
   }
 
+  std::vector<HttpRoute> with_query_api(std::vector<HttpRoute> routes) {
+    const std::array paths{std::pair{"query", &QueryApi::query},
+                           std::pair{"query_range", &QueryApi::query_range},
+                           std::pair{"series", &QueryApi::series},
+                           std::pair{"labels", &QueryApi::labels},
+                           std::pair{"label/*/values", &QueryApi::label_values},
+                           std::pair{"metadata", &QueryApi::metadata},
+                           std::pair{"status/buildinfo", &QueryApi::build_info},
+                           std::pair{"rules", &QueryApi::rules},
+                           std::pair{"query_exemplars", &QueryApi::exemplars}};
+    for (const auto& [path, answer] : paths) {
+      for (const std::string method : {"GET", "POST"}) {
+        // Before the page, which takes any path.
+        routes.insert(routes.end() - 1,
+                      open_to_limited({method, std::string(QueryApi::prefix) + path,
+                                       handler(std::bind_front(answer, &query_api_)), Access::token,
+                                       method == "POST" ? QueryApi::max_body_bytes : 0, /*is_query=*/true}));
+      }
+    }
+    return routes;
+  }
+
   // For a route that keeps to HttpRequest::limit in all that it says, errors too.
   HttpRoute open_to_limited(HttpRoute route) {
     route.access = Access::limited;
@@ -104,6 +129,7 @@ class ApiServer::Routes {
   HealthRoutes health_;
   SiteRoutes sites_;
   Streams streams_;
+  QueryApi query_api_;
   HttpServer server_;  // Last, so that its threads end first.
 };
 

@@ -20,7 +20,7 @@ namespace grammar {
 using namespace tao::pegtl;
 using Build = ExpressionBuilder;
 
-// Gives the text of the rules to a step of the builder.
+// Gives the text of the rules to a step of the builder. A rule that derives from it takes no step.
 template <void (Build::*Step)(Build::Text), class... Rules>
 struct Then : seq<Rules...> {};
 
@@ -94,18 +94,18 @@ struct MatcherSign
     : Token<Then<&Build::set_matcher_kind, sor<string<'=', '~'>, string<'!', '~'>, string<'!', '='>, one<'='>>>> {
   static constexpr const char* wanted = "=, !=, =~ or !~";
 };
-struct LabelMatcher : Then<&Build::add_matcher, Token<Then<&Build::set_matcher_label, identifier>>,
-                           must<MatcherSign>, must<Quoted>> {};
+using LabelMatcher = Then<&Build::add_matcher, Token<Then<&Build::set_matcher_label, identifier>>,
+                           must<MatcherSign>, must<Quoted>>;
 struct Matchers : seq<Mark<'{'>, ItemsUntil<LabelMatcher, '}'>> {};
 struct Reserved : sor<KEYWORD("bool"), KEYWORD("on"), KEYWORD("ignoring"), KEYWORD("group_left"),
                       KEYWORD("group_right"), KEYWORD("atan2")> {};
-struct Selector : Then<&Build::end_selector, not_at<Reserved>,
-                       Token<Then<&Build::begin_selector, sor<Name, at<one<'{'>>>>>, opt<Matchers>> {
+struct Selector : seq<Then<&Build::end_selector, not_at<Reserved>,
+                       Token<Then<&Build::begin_selector, sor<Name, at<one<'{'>>>>>, opt<Matchers>>> {
   static constexpr const char* wanted = "a selector";
 };
 
 struct Whole;
-struct Argument : Then<&Build::add_argument, Whole> {};
+using Argument = Then<&Build::add_argument, Whole>;
 struct Arguments : seq<Mark<'('>, sor<Mark<')'>, seq<list<Argument, Mark<','>>, must<Mark<')'>>>>> {
   static constexpr const char* wanted = "'('";
 };

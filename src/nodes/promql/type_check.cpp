@@ -21,9 +21,9 @@ void check_arguments(const Expression& call, std::string_view pattern) {
   std::string letters(pattern);
   std::erase_if(letters, [](char letter) { return letter == '|' || letter == '*'; });
   const std::size_t count = call.operands.size();
-  if (count < least) throw UserError(fmt::format("{} needs {} arguments, not {}", call.text, least, count));
+  if (count < least) throw UserError(fmt::format("{} has too few arguments: it needs {}", call.text, least));
   if (count > letters.size() && !pattern.ends_with('*'))
-    throw UserError(fmt::format("{} takes at most {} arguments, not {}", call.text, letters.size(), count));
+    throw UserError(fmt::format("{} has too many arguments: it takes {}", call.text, letters.size()));
   for (std::size_t i = 0; i < count; ++i) {
     const std::size_t wanted = type_letters.find(letters[std::min(i, letters.size() - 1)]);
     const auto given = static_cast<std::size_t>(call.operands[i].type);

@@ -1,2 +1,2 @@
-pkg_check_modules(REMOTE_READ_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL snappy re2)
-grove_module(remote_read grove_base PkgConfig::REMOTE_READ_LIBRARIES)
+pkg_check_modules(REMOTE_READ_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL snappy)
+grove_module(remote_read grove_promql PkgConfig::REMOTE_READ_LIBRARIES)

@@ -1,11 +1,9 @@
 #include "nodes/remote_read/read_request.h"
 
 #include <fmt/format.h>
-#include <re2/re2.h>
 #include <snappy.h>
 
 #include <algorithm>
-#include <memory>
 #include <protozero/pbf_reader.hpp>
 
 #include "base/errors.h"
@@ -13,6 +11,7 @@
 namespace grove::remote_read {
 namespace {
 
+using promql::Matcher;
 using protozero::pbf_reader;
 
 constexpr std::size_t max_queries = 16;
@@ -33,20 +32,6 @@ Micros time_in(pbf_reader& in) {
 
 Micros length_in(pbf_reader& in) { return std::max<Micros>(0, time_in(in)); }
 
-Matcher matcher_of(int type, std::string label, const std::string& wanted) {
-  enum : std::uint8_t { equal, unequal, matching, not_matching };
-  if (type == equal || type == unequal)
-    return {std::move(label), [=](const std::string& value) { return (value == wanted) == (type == equal); }};
-  if (type != matching && type != not_matching) throw UserError("a matcher has an unknown type");
-  RE2::Options options(RE2::Quiet);
-  options.set_max_mem(std::int64_t{1} << 20);
-  const auto pattern = std::make_shared<const RE2>(wanted, options);
-  if (!pattern->ok())
-    throw UserError(fmt::format("the pattern for {} is wrong: {}", label, pattern->error()));
-  return {std::move(label),
-          [=](const std::string& value) { return RE2::FullMatch(value, *pattern) == (type == matching); }};
-}
-
 Matcher read_matcher(pbf_reader in) {
   int type = 0;
   std::string label;
@@ -66,7 +51,8 @@ Matcher read_matcher(pbf_reader in) {
         in.skip();
     }
   }
-  return matcher_of(type, std::move(label), value);
+  if (type < 0 || type > static_cast<int>(Matcher::Kind::not_matching)) throw UserError("a matcher has an unknown type");
+  return {static_cast<Matcher::Kind>(type), std::move(label), std::move(value)};
 }
 
 // The query's own times span all selectors of an expression, and those of its hints are this one's.
@@ -126,15 +112,15 @@ ReadQuery read_query(pbf_reader in) {
 bool ReadQuery::admits_apart_from(std::initializer_list<std::string_view> ignored,
                                   const Labels& labels) const {
   return std::ranges::all_of(matchers, [&](const Matcher& matcher) {
-    if (std::ranges::count(ignored, matcher.label) != 0) return true;
-    const auto found = std::ranges::find(labels, matcher.label, &Labels::value_type::first);
+    if (std::ranges::count(ignored, matcher.label()) != 0) return true;
+    const auto found = std::ranges::find(labels, matcher.label(), &Labels::value_type::first);
     return matcher.admits(found == labels.end() ? "" : found->second);
   });
 }
 
 bool ReadQuery::admits(const std::string& label, const std::string& value) const {
   return std::ranges::all_of(
-      matchers, [&](const Matcher& matcher) { return matcher.label != label || matcher.admits(value); });
+      matchers, [&](const Matcher& matcher) { return matcher.label() != label || matcher.admits(value); });
 }
 
 std::vector<ReadQuery> parse_request(const std::string& body) try {

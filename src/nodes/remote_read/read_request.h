@@ -1,10 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <string>
 #include <vector>
 
 #include "base/units.h"
+#include "nodes/promql/matcher.h"
 
 // Prometheus's remote read: protocol buffers in Snappy's block format.
 namespace grove::remote_read {
@@ -14,18 +14,13 @@ inline constexpr const char* name_label = "__name__";
 
 using Labels = std::vector<std::pair<std::string, std::string>>;
 
-struct Matcher {
-  std::string label;
-  std::function<bool(const std::string& value)> admits;
-};
-
 struct ReadQuery {
   Micros start = 0;
   Micros end = 0;        // It is included.
   Micros step = 0;       // Between the times at which Prometheus evaluates it. 0 if there is one.
   Micros range = 0;      // That of a selector such as [1h].
   std::string function;  // The innermost that takes the selector, such as max_over_time.
-  std::vector<Matcher> matchers;
+  std::vector<promql::Matcher> matchers;
 
   // A label that a series lacks is empty.
   bool admits_apart_from(std::initializer_list<std::string_view> ignored, const Labels& labels) const;

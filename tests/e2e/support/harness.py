@@ -12,7 +12,7 @@ PEERS = ROOT / "tests/e2e/peers"  # Other makers' devices, from npm.
 STORED_SAMPLES = ROOT / "tests/e2e/samples"  # What earlier releases stored.
 GROVE = Path(os.environ.get("GROVE", ROOT / "build" / "grove"))
 SERVERS = ROOT / "build" / "servers"  # Where scripts/test unpacks them.
-os.environ["PATH"] = f"{SERVERS}/prometheus/usr/bin:{os.environ['PATH']}"
+os.environ["PATH"] = f"{SERVERS}/prometheus/usr/bin:{SERVERS}/victoria-metrics/usr/bin:{os.environ['PATH']}"
 
 # By directory. A lab that chose its own ports could lose them to another while it is down.
 first_ports: dict[Path, int] = {}

@@ -10,12 +10,13 @@ from harness import Json, wait_until
 
 
 class Prometheus:
-    def __init__(self, cleanup: ExitStack, folder: Path, config: Json) -> None:
+    def __init__(self, cleanup: ExitStack, folder: Path, config: Json, *options: str) -> None:
         port = free_port()
         self.url = f"http://127.0.0.1:{port}"
         (folder / "prometheus.yml").write_text(json.dumps(config))
         spawn(cleanup, ["prometheus", f"--config.file={folder}/prometheus.yml",
-                        f"--storage.tsdb.path={folder}/tsdb", f"--web.listen-address=127.0.0.1:{port}"])
+                        f"--storage.tsdb.path={folder}/tsdb", f"--web.listen-address=127.0.0.1:{port}",
+                        *options])
         wait_until(lambda: is_listening(port) and self._is_ready(), "Prometheus")
 
     def _is_ready(self) -> bool:

@@ -1,0 +1,1 @@
+grove_module(samples grove_promql grove_results)

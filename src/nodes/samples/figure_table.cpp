@@ -1,0 +1,103 @@
+#include "nodes/samples/figure_table.h"
+
+#include "model/campus/exact_sums.h"
+#include "nodes/promql/arithmetic.h"
+
+namespace grove {
+namespace {
+
+ExactSums exact_sums(const Metric& metric, const store::Sums& sums) {
+  return {metric, sums.count, sums.sum, (BigInteger(sums.sum_squares_carry) << 128) + sums.sum_squares};
+}
+
+double figure_of(const Statistics& statistics, Figure figure) {
+  return figure == Figure::mean ? *statistics.mean : std::sqrt(*statistics.variance);
+}
+
+}  // namespace
+
+FigureTable::FigureTable(const View& view, const CampusLabels& labels)
+    : view_(view), labels_(labels), converters_(labels.definitions.size()) {}
+
+void FigureTable::choose(std::span<const Pick> picks) {
+  picks_ = picks;
+  first_columns_.clear();
+  std::vector<store::Columns::Member> members;
+  members.reserve(picks.size());
+  ChosenColumns::LeftOut left_out;
+  std::uint32_t count = 0;
+  for (const Pick& pick : picks) {
+    const Line& line = *pick.line;
+    first_columns_.push_back(count);
+    for (const SeriesId id : line.series) {
+      std::uint32_t column = count;
+      if (line.definitions.size() > 1)
+        column += std::ranges::find(line.definitions, labels_.campus->series[id].metric) - line.definitions.begin();
+      members.push_back({id, column});
+      if (const auto own = line.left_out.find(id); own != line.left_out.end()) left_out[{id, column}] = own->second;
+    }
+    count += line.definitions.size();
+  }
+  columns_ = {{std::move(members), count}, std::move(left_out)};
+}
+
+const UnitConverter& FigureTable::converter(MetricId definition) {
+  std::unique_ptr<UnitConverter>& own = converters_[definition];
+  if (!own) own = std::make_unique<UnitConverter>(labels_.campus->metrics[definition]);
+  return *own;
+}
+
+double FigureTable::of_one(const Pick& pick, MetricId definition, const store::Cell& cell) {
+  const StepSums sums{cell.sums.count, cell.sums.sum, cell.sums.sum_squares};
+  switch (pick.figure()) {
+    case Figure::count:
+      return static_cast<double>(sums.count);
+    case Figure::sum:
+      return converter(definition).nearest_sum(sums);
+    case Figure::min:
+    case Figure::max:
+      if (cell.extremes.empty()) return promql::no_value;
+      return converter(definition).nearest_sum({1, pick.figure() == Figure::min ? cell.extremes.min : cell.extremes.max});
+    case Figure::band: {
+      const std::vector<std::string>& edges = labels_.definitions[definition].edges;
+      const auto found = std::search(edges.begin(), edges.end(), pick.edges, pick.edges + 2);
+      if (found == edges.end()) return promql::no_value;
+      const auto band = static_cast<std::size_t>(found - edges.begin());
+      return band < cell.bands.size() ? static_cast<double>(cell.bands[band]) : 0;
+    }
+    default:
+      return figure_of(cell.sums.sum_squares_carry == 0
+                           ? converter(definition).statistics(sums)
+                           : exact_sums(labels_.campus->metrics[definition], cell.sums).statistics(),
+                       pick.figure());
+  }
+}
+
+// Extremes and bands of only a part of the readings would pass for those of all, so such a row has none.
+double FigureTable::of_several(const Pick& pick, std::size_t row, std::size_t first_column) {
+  const auto& definitions = pick.line->definitions;
+  absl::InlinedVector<std::pair<MetricId, store::Cell>, 2> parts;
+  for (std::size_t i = 0; i < definitions.size(); ++i) {
+    if (table_.sums(row)[first_column + i].count != 0) parts.emplace_back(definitions[i], table_.at(row, first_column + i));
+  }
+  if (parts.empty()) return promql::no_value;
+  const Figure figure = pick.figure();
+  if (parts.size() > 1 && (figure == Figure::mean || figure == Figure::sum || figure == Figure::stddev)) {
+    ExactSums all;
+    for (const auto& [id, cell] : parts) all += exact_sums(labels_.campus->metrics[id], cell.sums);
+    return figure == Figure::sum ? nearest_double(all.sum()) : figure_of(all.statistics(), figure);
+  }
+  double all = promql::no_value;
+  for (const auto& [id, cell] : parts) {
+    const double own = of_one(pick, id, cell);
+    if (!promql::has_value(own)) return own;
+    if (figure == Figure::min || figure == Figure::max) {
+      all = (figure == Figure::min ? promql::lower_of : promql::higher_of)(all, own);
+    } else {
+      all = promql::has_value(all) ? all + own : own;
+    }
+  }
+  return all;
+}
+
+}  // namespace grove

@@ -1,0 +1,1 @@
+grove_test(promql grove_samples)
