@@ -572,10 +572,102 @@ paths:
       responses:
         "200": {description: A ReadResponse of samples., content: {application/x-protobuf: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Error"}
+  # Prometheus's query API, as grafana.md describes. A POST may give the parameters as a form of up to 1 MiB.
+  /api/v1/query:
+    get: &query
+      summary: The value of an expression at one time
+      parameters:
+        - $ref: "#/components/parameters/query"
+        - {name: time, in: query, description: "Unix seconds or RFC 3339. Default is now.", schema: {type: string}}
+        - $ref: "#/components/parameters/lookback_delta"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        default: {$ref: "#/components/responses/Prometheus"}
+    post: *query
+  /api/v1/query_range:
+    get: &query_range
+      summary: The values of an expression at up to 11,001 times
+      parameters:
+        - $ref: "#/components/parameters/query"
+        - {name: start, in: query, required: true, description: "Unix seconds or RFC 3339.", schema: {type: string}}
+        - {name: end, in: query, required: true, description: "Unix seconds or RFC 3339.", schema: {type: string}}
+        - {name: step, in: query, required: true, description: "Seconds, or such as 5m.", schema: {type: string}}
+        - $ref: "#/components/parameters/lookback_delta"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        default: {$ref: "#/components/responses/Prometheus"}
+    post: *query_range
+  /api/v1/series:
+    get: &series
+      summary: The labels of each series that matches and has a sample. It needs match[].
+      parameters:
+        - $ref: "#/components/parameters/match"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        default: {$ref: "#/components/responses/Prometheus"}
+    post: *series
+  /api/v1/labels:
+    get: &labels
+      summary: The names of those series' labels
+      parameters:
+        - $ref: "#/components/parameters/match"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        default: {$ref: "#/components/responses/Prometheus"}
+    post: *labels
+  /api/v1/label/{name}/values:
+    get: &values
+      summary: The values of one of those labels
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/match"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        default: {$ref: "#/components/responses/Prometheus"}
+    post: *values
+  /api/v1/metadata:
+    get: &metadata
+      summary: The type, help and unit of each name
+      parameters:
+        - {name: metric, in: query, description: "Only this name.", schema: {type: string}}
+        - {name: limit, in: query, description: At most so many names., schema: {type: integer}}
+      responses:
+        default: {$ref: "#/components/responses/Prometheus"}
+    post: *metadata
+  /api/v1/status/buildinfo:
+    get: &buildinfo
+      summary: The version of Prometheus whose language Grove has, and as the revision Grove's own
+      responses:
+        default: {$ref: "#/components/responses/Prometheus"}
+    post: *buildinfo
+  /api/v1/rules:
+    get: &rules
+      summary: Always empty, since Grove runs no rules
+      responses:
+        default: {$ref: "#/components/responses/Prometheus"}
+    post: *rules
+  /api/v1/query_exemplars:
+    get: &exemplars
+      summary: Always empty
+      responses:
+        default: {$ref: "#/components/responses/Prometheus"}
+    post: *exemplars
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
   parameters:
+    query: {name: query, in: query, required: true, description: "In Prometheus's language.", schema: {type: string}}
+    lookback_delta: {name: lookback_delta, in: query, description: "How old a sample may be for a selector without a range, in seconds or such as 5m.", schema: {type: string}}
+    timeout: {name: timeout, in: query, description: "The query ends with 503 after this long.", schema: {type: string}}
+    match: {name: "match[]", in: query, description: A selector. Repeat it for the series that match any., schema: {type: array, items: {type: string}}}
+    start: {name: start, in: query, description: "Only series with a sample from this time on. Unix seconds or RFC 3339.", schema: {type: string}}
+    end: {name: end, in: query, description: "Only series with a sample up to this time.", schema: {type: string}}
     from:
       name: from
       in: query
@@ -653,6 +745,16 @@ components:
       description: "`packed` is binary, as dev/results.md describes, and not for events."
       schema: {type: string, enum: [json, jsonl, csv, table, packed], default: json}
   responses:
+    Prometheus:
+      description: >
+        As Prometheus 2.42 answers. 200 has `data`. 400 a wrong request, 401 and 403 as elsewhere, 422 a query that has no
+        answer or is too large, 503 ask another replica.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties: {status: {enum: [success, error]}, data: {}, errorType: {type: string}, error: {type: string}}
     Error:
       description: >
         400 a wrong request, 401 a missing or wrong token, 403 a request from another site or beyond its token, 404 no such

@@ -27,7 +27,7 @@ class Asker {
   promql::Millis time_of(Round round) const { return view_.timeline->start_of(round) / millisecond; }
 
   Answer ask(std::string_view text, promql::Steps steps, promql::Millis lookback = 1) {
-    const promql::Query query{promql::parse(text), steps, steps.last(), lookback, /*is_instant=*/false};
+    const promql::Query query{promql::parse(text), steps, lookback, /*is_instant=*/false};
     StoredSamples samples(view_, *catalog_);
     const auto json = nlohmann::json::parse(promql::answer_to(query, samples, budget_));
     Answer answer;
@@ -43,12 +43,13 @@ class Asker {
   }
   std::map<std::string, double> at(Round round, std::string_view text, promql::Millis lookback = 1) {
     std::map<std::string, double> values;
-    for (const auto& [name, points] : ask(text, {time_of(round)}, lookback)) values[name] = points.begin()->second;
+    for (const auto& [name, points] : ask(text, {time_of(round)}, lookback))
+      values[name] = points.begin()->second;
     return values;
   }
 
   StoredSamples::Cost cost_at(Round round, std::string_view text) {
-    const promql::Query query{promql::parse(text), {time_of(round)}, time_of(round), 1};
+    const promql::Query query{promql::parse(text), {time_of(round)}, 1};
     return StoredSamples(view_, *catalog_).cost_of(query.reads().front(), budget_);
   }
 

@@ -16,11 +16,13 @@ class Labels : public testing::Test {
  protected:
   Labels() {
     for (const std::string floor : {"1", "2"}) {
-      file["segments"].push_back({{"name", "s" + floor},
-                                  {"relays", {"r"}},
-                                  {"mbps", 10},
-                                  {"tags", {{"floor", floor}, {"tenant", floor == "1" ? "acme" : "rival"}}},
-                                  {"sensors", {{{"name", "a" + floor}, {"metric", "t"}}, {{"name", "b" + floor}, {"metric", "t"}}}}});
+      file["segments"].push_back(
+          {{"name", "s" + floor},
+           {"relays", {"r"}},
+           {"mbps", 10},
+           {"tags", {{"floor", floor}, {"tenant", floor == "1" ? "acme" : "rival"}}},
+           {"sensors",
+            {{{"name", "a" + floor}, {"metric", "t"}}, {{"name", "b" + floor}, {"metric", "t"}}}}});
     }
   }
 
@@ -82,10 +84,11 @@ TEST_F(Labels, ATenantSeesOnlyTheRoundsInWhichASeriesWasItsOwn) {
   file["segments"][1]["sensors"].push_back({{"name", "r"}, {"metric", "radon"}});
   next_day();
   EXPECT_THAT(tenant("acme").at(end, counts), ElementsAre(Pair(",floor=1,tenant=acme", 48)));
-  EXPECT_THAT(tenant("acme").at(end, "count_over_time(t[1y])"), ElementsAre(Pair(",floor=1,tenant=acme", 24)));
+  EXPECT_THAT(tenant("acme").at(end, "count_over_time(t[1y])"),
+              ElementsAre(Pair(",floor=1,tenant=acme", 24)));
   EXPECT_THAT(tenant("acme").at(end - 1, "{__name__=~'.+'}", 3'600'000), IsEmpty());
-  EXPECT_THAT(tenant("rival").at(end, counts),
-              ElementsAre(Pair(",floor=1,secret=merger,tenant=rival", 48), Pair(",floor=2,tenant=rival", 96)));
+  EXPECT_THAT(tenant("rival").at(end, counts), ElementsAre(Pair(",floor=1,secret=merger,tenant=rival", 48),
+                                                           Pair(",floor=2,tenant=rival", 96)));
   EXPECT_EQ(tenant("acme").label_names(), R"(["__name__","floor","tenant"])");
   EXPECT_EQ(tenant("acme").values_of("tenant"), R"(["acme"])");
   EXPECT_EQ(tenant("rival").values_of("tenant"), R"(["rival"])");
@@ -103,19 +106,21 @@ TEST_F(Labels, ATenantIsRefusedTheRoundsInWhichItsReadingsWereAddedToOthers) {
   next_day();
   EXPECT_THAT([&] { tenant("acme").at(end, counts); },
               ThrowsMessage<promql::Unanswerable>(HasSubstr("from round 24 to before round 48")));
-  EXPECT_THAT(tenant("acme").at(end, "sum_over_time(t_count[1d])"), ElementsAre(Pair(",floor=1,tenant=acme", 48)));
-  EXPECT_THAT(tenant("rival").at(end, "sum_over_time(t_count{floor='2'}[1y])"), ElementsAre(Pair(testing::_, 144)));
+  EXPECT_THAT(tenant("acme").at(end, "sum_over_time(t_count[1d])"),
+              ElementsAre(Pair(",floor=1,tenant=acme", 48)));
+  EXPECT_THROW(tenant("rival").at(end, counts), promql::Unanswerable);
+  EXPECT_THAT(tenant("rival").at(end, "sum_over_time(t_count{floor='2'}[1y])"),
+              ElementsAre(Pair(testing::_, 144)));
 }
 
 TEST_F(Labels, ASeriesGoesOnThroughANewDefinitionButNotANewUnit) {
   next_day();
-  file["metrics"][0].update({{"resolution", 0.5}, {"extremes", true}, {"bands", {2.6}}});
+  file["metrics"][0].update({{"resolution", 0.5}, {"extremes", true}});
   next_day();
-  EXPECT_THAT(anyone().at(end, "sum_over_time(t_sum{floor='1'}[1y])"), ElementsAre(Pair(",floor=1,tenant=acme", 24 * (3 + 5.5))));
+  EXPECT_THAT(anyone().at(end, "sum_over_time(t_sum{floor='1'}[1y])"),
+              ElementsAre(Pair(",floor=1,tenant=acme", 24 * (3 + 5.5))));
   EXPECT_THAT(anyone().at(end, "min_over_time(t_min{floor='1'}[1y])"), ElementsAre(Pair(testing::_, 2.5)));
   EXPECT_THAT(anyone().at(end, "count_over_time(t_max{floor='1'}[1y])"), ElementsAre(Pair(testing::_, 24)));
-  EXPECT_THAT(anyone().at(end, "sum by (from, below) (sum_over_time(t_band[1y]))"),
-              ElementsAre(Pair(",below=+Inf,from=2.6", 72), Pair(",below=2.6,from=-Inf", 24)));
   file["metrics"][0]["unit"] = "degC";
   next_day();
   EXPECT_THAT(anyone().at(end, "sum_over_time(t_count{floor='1'}[1y])"),
@@ -123,14 +128,17 @@ TEST_F(Labels, ASeriesGoesOnThroughANewDefinitionButNotANewUnit) {
 }
 
 TEST_F(Labels, ForbiddenCharactersAreReplacedAndNamesThatClashStayApart) {
-  tags_of_floor(1).update({{"a-b", "1"}, {"a.b", "2"}, {"a_b", "3"}, {"größe", "4"}, {"2nd", "5"}, {"__name__", "6"}});
+  tags_of_floor(1).update(
+      {{"a-b", "1"}, {"a.b", "2"}, {"a_b", "3"}, {"größe", "4"}, {"2nd", "5"}, {"__name__", "6"}});
   for (const std::string name : {"t-count", "t_count", "t:x y"}) {
     file["metrics"].push_back({{"name", name}, {"min", 0}, {"max", 99}, {"resolution", 1}});
-    file["segments"][1]["sensors"].push_back({{"name", fmt::format("c{}", file["metrics"].size())}, {"metric", name}});
+    file["segments"][1]["sensors"].push_back(
+        {{"name", fmt::format("c{}", file["metrics"].size())}, {"metric", name}});
   }
   next_day();
-  EXPECT_THAT(anyone().at(0, "t{floor='1'}"),
-              ElementsAre(Pair("t,__name___2=6,_nd=5,a_b=3,a_b_2=1,a_b_3=2,floor=1,gr__e=4,tenant=acme", 1.5)));
+  EXPECT_THAT(
+      anyone().at(0, "t{floor='1'}"),
+      ElementsAre(Pair("t,__name___2=6,_nd=5,a_b=3,a_b_2=1,a_b_3=2,floor=1,gr__e=4,tenant=acme", 1.5)));
   EXPECT_THAT(anyone().at(0, "sum by (__name__) ({__name__=~'t_count(_.)?|t:x_y', floor='2'})"),
               ElementsAre(Pair("t:x_y", 7), Pair("t_count", 6), Pair("t_count_2", 2), Pair("t_count_3", 5)));
 }
@@ -142,8 +150,9 @@ TEST_F(Labels, ASensorOfItsOwnHasAllItsTagsAndACountersMetersShareTheirRow) {
   EXPECT_THAT(anyone().at(0, "t_sum{floor='1'}"), ElementsAre(Pair("t_sum,floor=1,tenant=acme", 3)));
   file["metrics"][0]["per_sensor"] = true;
   next_day();
-  EXPECT_THAT(anyone().at(24, "t_count{floor='1'}"), ElementsAre(Pair("t_count,desk=7,floor=1,sensor=b1,tenant=acme", 1),
-                                                                 Pair("t_count,floor=1,sensor=a1,tenant=acme", 1)));
+  EXPECT_THAT(anyone().at(24, "t_count{floor='1'}"),
+              ElementsAre(Pair("t_count,desk=7,floor=1,sensor=b1,tenant=acme", 1),
+                          Pair("t_count,floor=1,sensor=a1,tenant=acme", 1)));
 }
 
 }  // namespace

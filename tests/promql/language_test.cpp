@@ -1,4 +1,5 @@
-// The limits of the query language. tests/e2e/api/test_query_language.py compares its answers with Prometheus's.
+// The limits of the query language. tests/e2e/api/test_query_language.py compares its answers with
+// Prometheus's.
 #include <gmock/gmock.h>
 
 #include <cstdlib>
@@ -26,11 +27,14 @@ class Floors : public SampleSource {
     for (const std::string_view name : {"a", "b"}) {
       for (std::size_t floor = 0; floor < names_.size(); ++floor) {
         Labels labels{{name_label, name}, {"floor", names_[floor]}};
-        const auto admits = [&](const Matcher& matcher) { return matcher.admits(value_of(labels, matcher.label())); };
+        const auto admits = [&](const Matcher& matcher) {
+          return matcher.admits(value_of(labels, matcher.label()));
+        };
         if (!std::ranges::all_of(*read.matchers, admits)) continue;
         std::vector<Sample> samples;
         for (Millis time = 0; time <= std::min<Millis>(read.ends.last(), 200'000); time += 1000) {
-          if (time >= read.ends.first - read.range) samples.push_back({time, static_cast<double>(floor) + static_cast<double>(time) / 1000});
+          if (time >= read.ends.first - read.range)
+            samples.push_back({time, static_cast<double>(floor) + static_cast<double>(time) / 1000});
         }
         budget.spend(samples.size());
         if (!samples.empty()) sink(labels, samples);
@@ -45,7 +49,7 @@ class Floors : public SampleSource {
 };
 
 Query over_range(std::string_view text, std::size_t steps) {
-  return {parse(text), {0, 1000, steps}, static_cast<Millis>(steps) * 1000, 5000, /*is_instant=*/false};
+  return {parse(text), {0, 1000, steps}, 5000, /*is_instant=*/false};
 }
 
 std::string repeated(std::string_view text, std::size_t times) {
@@ -66,7 +70,8 @@ TEST(Parser, SaysWhereAndWhatItExpected) {
 }
 
 TEST(Parser, RefusesEveryWayToADeepOrLargeQuery) {
-  for (const char* const opening : {"(", "abs(", "sum("}) expect_refusal(repeated(opening, 50'000), "levels deep");
+  for (const char* const opening : {"(", "abs(", "sum("})
+    expect_refusal(repeated(opening, 50'000), "levels deep");
   expect_refusal("a" + repeated("+a", 1000), "levels deep");
   expect_refusal("a" + repeated("^a", 1000), "levels deep");
   expect_refusal(repeated("-", 1000) + "a", "levels deep");
@@ -81,7 +86,8 @@ TEST(Parser, RefusesEveryWayToADeepOrLargeQuery) {
 
 TEST(Parser, TakesAVariableWithThousandsOfBuildings) {
   std::string pattern = "building-0";
-  for (int number = 1; number < 10'000; ++number) pattern += "|" + std::to_string(number * 7919) + "-high-street";
+  for (int number = 1; number < 10'000; ++number)
+    pattern += "|" + std::to_string(number * 7919) + "-high-street";
   const Matcher matcher = parse_selector("{building=~'(" + pattern + ")'}").front();
   EXPECT_TRUE(matcher.admits("15838-high-street"));
   EXPECT_FALSE(matcher.admits("15839-high-street"));
@@ -107,7 +113,8 @@ TEST(Evaluator, AddsUpMoreSeriesThanItCouldHold) {
 TEST(Evaluator, BoundsLabelsThatGrowAtEachLevel) {
   Floors source(1);
   Budget budget(64 << 20, [] {});
-  const std::string text = repeated("label_join(", 40) + "a" + repeated(", 'floor', '', 'floor', 'floor')", 40);
+  const std::string text =
+      repeated("label_join(", 40) + "a" + repeated(", 'floor', '', 'floor', 'floor')", 40);
   EXPECT_THROW(answer_to(over_range(text, 1), source, budget), Unanswerable);
 }
 
@@ -118,7 +125,8 @@ TEST(Evaluator, GivesWayBetweenShortPiecesOfWork) {
   Budget budget(128 << 20, [&] {
     if (++steps == 100) throw Stop();
   });
-  EXPECT_THROW(answer_to(over_range("stddev_over_time(vector(time())[1d:1s])", 10'000), source, budget), Stop);
+  EXPECT_THROW(answer_to(over_range("stddev_over_time(vector(time())[1d:1s])", 10'000), source, budget),
+               Stop);
 }
 
 constexpr std::array fuzz_seeds{
@@ -154,13 +162,15 @@ TEST(Fuzz, AChangedQueryGetsAnAnswerOrAReason) {
     try {
       Query query = over_range(text, 1 + seed % 4);
       query.is_instant = query.expression.type > Type::vector || query.steps.count == 1;
-      if (query.is_instant) query.steps.count = 1;
+      if (query.is_instant) query.steps = {9000};
       const std::vector<Read> planned = query.reads();
       Floors source(3);
       Budget budget(1 << 20, [] {});
       ASSERT_TRUE(nlohmann::json::accept(answer_to(query, source, budget))) << text;
       // The limits go by the plan.
-      const auto key = [](const Read& read) { return std::tuple(read.matchers, read.ends.first, read.ends.count, read.range); };
+      const auto key = [](const Read& read) {
+        return std::tuple(read.matchers, read.ends.first, read.ends.count, read.range);
+      };
       ASSERT_TRUE(std::ranges::is_permutation(planned, source.reads, {}, key, key)) << text;
       ++answered;
     } catch (const UserError& error) {

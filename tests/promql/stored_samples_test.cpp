@@ -13,7 +13,8 @@ using testing::Pair;
 
 // Floor 1 has gaps of all lengths, and floor 2 reports seldom.
 std::optional<std::uint64_t> uneven_value(SensorId sensor, Round round) {
-  const bool is_away = sensor < 3 ? round % 997 < round / 997 * 41 % 700 : round % 397 != 5 || round / 3600 == 1;
+  const bool is_away =
+      sensor < 3 ? round % 997 < round / 997 * 41 % 700 : round % 397 != 5 || round / 3600 == 1;
   return is_away ? std::nullopt : mixed_value(sensor, round);
 }
 
@@ -31,7 +32,8 @@ class KeptHistory : public testing::Test {
     std::vector<Micros> times;
     for (Round first = 0; first < end; first += 3600) {
       logged.unix_time += 3600 * second;
-      for (Round part = first; part < first + 3600; part += 900) report_all(logged, {part, part + 900}, uneven_value);
+      for (Round part = first; part < first + 3600; part += 900)
+        report_all(logged, {part, part + 900}, uneven_value);
       if (first + 3600 < end) logged.store().keep_up();
       times.push_back(logged.unix_time + 1);
     }
@@ -47,21 +49,27 @@ class KeptHistory : public testing::Test {
     const Round oldest = first_kept(view, store::hour);
     for (Round round = oldest; round < end; ++round) {
       const Millis time = asker.time_of(round);
-      const Millis length = round >= view.first_round ? 1 : round >= first_kept(view, store::minute) ? 60'000 : 3'600'000;
+      const Millis length = round >= view.first_round                  ? 1
+                            : round >= first_kept(view, store::minute) ? 60'000
+                                                                       : 3'600'000;
       if (round == oldest || time / length != stamp / length) stamp = time;
       for (SensorId sensor = first; sensor < sensors_end; ++sensor) {
-        if (const auto steps = uneven_value(sensor, round)) samples[stamp].push_back(static_cast<std::int64_t>(*steps) - 4000);
+        if (const auto steps = uneven_value(sensor, round))
+          samples[stamp].push_back(static_cast<std::int64_t>(*steps) - 4000);
       }
     }
     return samples;
   }
 
-  LoggedCampus logged{two_floors(metric_with_extremes, 2,
-                                 R"("round_ms": 1000, "origin": "2023-11-14T22:10:07.25Z", "retention_s": 3600,)"),
-                      scratch_folder()};
+  LoggedCampus logged{
+      two_floors(metric_with_extremes, 2,
+                 R"("round_ms": 1000, "origin": "2023-11-14T22:10:07.25Z", "retention_s": 3600,)"),
+      scratch_folder()};
 };
 
-double sum_of(const Readings& readings) { return static_cast<double>(std::reduce(readings.begin(), readings.end())) / 100; }
+double sum_of(const Readings& readings) {
+  return static_cast<double>(std::reduce(readings.begin(), readings.end())) / 100;
+}
 double mean_of(const Readings& readings) { return sum_of(readings) / static_cast<double>(readings.size()); }
 
 TEST_F(KeptHistory, EachRoundMinuteOrHourThatIsLeftIsOneSample) {
@@ -76,11 +84,14 @@ TEST_F(KeptHistory, EachRoundMinuteOrHourThatIsLeftIsOneSample) {
   const std::map<std::string, Take> queries{
       {"last_over_time(t[{}ms]) + 0", [](double, double, const Readings& next) { return mean_of(next); }},
       {"t_count + 0", [](double, double, const Readings& next) { return static_cast<double>(next.size()); }},
-      {"sum_over_time(t_sum[{}ms])", [](double all, double, const Readings& next) { return all + sum_of(next); }},
+      {"sum_over_time(t_sum[{}ms])",
+       [](double all, double, const Readings& next) { return all + sum_of(next); }},
       {"count_over_time(t_count[{}ms])", [](double all, double, const Readings&) { return all + 1; }},
       {"present_over_time(t[{}ms])", [](double, double, const Readings&) { return 1.0; }},
       {"avg_over_time(t[{}ms])",
-       [](double all, double count, const Readings& next) { return (all * count + mean_of(next)) / (count + 1); }},
+       [](double all, double count, const Readings& next) {
+         return (all * count + mean_of(next)) / (count + 1);
+       }},
       {"max_over_time(t_max[{}ms])", [](double all, double count, const Readings& next) {
          return std::max(count == 0 ? -100 : all, sum_of({std::ranges::max(next)}));
        }}};
@@ -112,7 +123,8 @@ TEST_F(KeptHistory, EachRoundMinuteOrHourThatIsLeftIsOneSample) {
 
 TEST_F(KeptHistory, SumsCountsAndExtremesReadNoSingleRoundsBetweenTheirEnds) {
   Asker asker(logged);
-  for (const char* const text : {"sum_over_time(t_sum[1h])", "sum_over_time(t_count[1h])", "min_over_time(t_min[1h])"})
+  for (const char* const text :
+       {"sum_over_time(t_sum[1h])", "sum_over_time(t_count[1h])", "min_over_time(t_min[1h])"})
     EXPECT_EQ(asker.cost_at(end - 1, text).rows, 1) << text;
   EXPECT_EQ(asker.cost_at(end - 1, "sum_over_time(t[1h])").rows, 3601);
 }
@@ -124,7 +136,9 @@ TEST(StoredSamples, EachSeriesHasOnlyItsCompleteRounds) {
   logged.report(0, {0, 9}, same);
   logged.report(1, {0, 3}, same);
   logged.report(1, {5, 9}, same);
-  const auto values = [&](std::string_view text) { return Asker(logged).at(20, fmt::format("sum by (floor) ({})", text), 60'000); };
+  const auto values = [&](std::string_view text) {
+    return Asker(logged).at(20, fmt::format("sum by (floor) ({})", text), 60'000);
+  };
   EXPECT_THAT(values("t"), ElementsAre(Pair(",floor=1", 8), Pair(",floor=2", 2)));
   EXPECT_THAT(values("sum_over_time(t_count[1m])"), ElementsAre(Pair(",floor=1", 27), Pair(",floor=2", 6)));
   EXPECT_THAT(values("count_over_time(t[1m])"), ElementsAre(Pair(",floor=1", 9), Pair(",floor=2", 3)));

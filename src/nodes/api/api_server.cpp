@@ -22,8 +22,8 @@ class ApiServer::Routes {
   Routes(const ApiSettings& settings, ResultStore& store, ApiHost& host)
       : backend_{store, host},
         server_(settings, {.routes = with_query_api(all_routes()),
-.find_login = QueryApi::find_login,
-.write_error = QueryApi::write_error,
+                           .find_login = QueryApi::find_login,
+                           .write_error = QueryApi::write_error,
                            .limits = {.connections = HttpLimits().connections + Streams::max_narrow_streams},
                            .run_large_write = std::bind_front(&Turns::run_soon, &store.turns())}) {}
 

@@ -14,8 +14,9 @@ namespace {
 
 using promql::Budget;
 
-// Most answers fit their estimate, and one that does not is made again with all the room that any may have. So
-// an estimate need not be high enough, and a query over many series that adds them up takes no room from others.
+// Most answers fit their estimate, and one that does not is made again with all the room that any may have.
+// So an estimate need not be high enough, and a query over many series that adds them up takes no room from
+// others.
 constexpr std::size_t least_estimate = std::size_t{128} << 10;
 constexpr std::size_t most_estimate = WorkingRoom::max_bytes / 4;
 constexpr std::size_t bytes_to_estimate = std::size_t{4} << 20;
@@ -71,7 +72,8 @@ class Attempts {
   std::optional<std::string> try_as_estimated(Estimating estimate, Making make) try {
     Reading reading(backend_, request_);
     const Estimate needed = run(estimate, reading.view(), bytes_to_estimate);
-    const auto bytes = static_cast<std::size_t>(std::min<double>(least_estimate + needed.bytes, most_estimate));
+    const auto bytes =
+        static_cast<std::size_t>(std::min<double>(least_estimate + needed.bytes, most_estimate));
     if (!reading.try_bytes(bytes, needed.is_long)) reading.wait_for_room();
     return run(make, reading.view(), bytes);
   } catch (const promql::OutOfRoom&) {
@@ -116,7 +118,8 @@ Estimate estimate_of(const promql::Query& query, const Context& context) {
     series = std::max(series, cost.series);
     cells += cost.cells;
   }
-  all.is_long = Reading::reads_long(series, static_cast<std::size_t>(cells) / std::max<std::size_t>(1, series));
+  all.is_long =
+      Reading::reads_long(series, static_cast<std::size_t>(cells) / std::max<std::size_t>(1, series));
   return all;
 }
 
@@ -194,7 +197,8 @@ void QueryApi::metadata(const Backend& backend, const Request& request, Response
   const auto make = [&](const Context& context) {
     return promql::success_with(metadata_of(context.catalog, form.text("metric"), limit));
   };
-  Attempts(backend, request, form, catalogs_).answer([](const Context&) { return Estimate(); }, make, response);
+  Attempts(backend, request, form, catalogs_)
+      .answer([](const Context&) { return Estimate(); }, make, response);
 }
 
 // Grafana chooses its requests by the version, so that is the one whose language Grove has.

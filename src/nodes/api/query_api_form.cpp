@@ -37,7 +37,8 @@ Millis required(std::optional<Millis> given, const char* name) {
 QueryApiForm::QueryApiForm(const HttpRequest& request) {
   // The body comes first, so it wins over the URL.
   if (!request.body.empty()) {
-    if (!absl::StartsWithIgnoreCase(std::string(request.header("Content-Type")), "application/x-www-form-urlencoded"))
+    if (!absl::StartsWithIgnoreCase(std::string(request.header("Content-Type")),
+                                    "application/x-www-form-urlencoded"))
       throw UserError("a body must have the type application/x-www-form-urlencoded");
     parse_parameters(request.body, parameters_);
   }
@@ -54,11 +55,12 @@ std::optional<Millis> QueryApiForm::time(const std::string& name) const {
   const std::string given(text(name));
   if (given.empty()) return std::nullopt;
   if (const std::optional<double> seconds = seconds_in(given))
-    return promql::time_from_seconds(*seconds).value_or(*seconds < 0 ? -promql::furthest_time : promql::furthest_time);
+    return promql::time_from_seconds(*seconds).value_or(*seconds < 0 ? -promql::furthest_time
+                                                                     : promql::furthest_time);
   absl::Time stamp;
   if (!absl::ParseTime(absl::RFC3339_full, given, &stamp, nullptr)) {
-    throw UserError(
-        fmt::format("{} must be Unix seconds or a time such as 2030-01-31T08:00:00Z, not {}", name, shown(given)));
+    throw UserError(fmt::format("{} must be Unix seconds or a time such as 2030-01-31T08:00:00Z, not {}",
+                                name, shown(given)));
   }
   return std::clamp(absl::ToUnixMillis(stamp), -promql::furthest_time, promql::furthest_time);
 }
@@ -69,9 +71,11 @@ std::optional<Millis> QueryApiForm::duration(const std::string& name) const {
   if (given.empty()) return std::nullopt;
   const std::optional<double> seconds = seconds_in(given);
   // Prometheus goes through whole nanoseconds, and drops the rest of a millisecond.
-  if (seconds && *seconds >= 0 && *seconds <= longest_s) return static_cast<Millis>(*seconds * 1e9) / 1'000'000;
+  if (seconds && *seconds >= 0 && *seconds <= longest_s)
+    return static_cast<Millis>(*seconds * 1e9) / 1'000'000;
   if (const std::optional<Millis> length = promql::duration_in(given)) return length;
-  throw UserError(fmt::format("{} must be seconds or a length of time such as 5m, not {}", name, shown(given)));
+  throw UserError(
+      fmt::format("{} must be seconds or a length of time such as 5m, not {}", name, shown(given)));
 }
 
 std::size_t QueryApiForm::limit() const {
@@ -81,15 +85,15 @@ std::size_t QueryApiForm::limit() const {
   return limit < 0 ? SIZE_MAX : limit;
 }
 
-promql::Query QueryApiForm::query_at(promql::Steps steps, Millis end) const {
-  if (std::max(std::abs(steps.first), std::abs(end)) == promql::furthest_time)
+promql::Query QueryApiForm::query_at(promql::Steps steps) const {
+  if (std::max(std::abs(steps.first), std::abs(steps.end)) == promql::furthest_time)
     throw UserError("a query's times must be within 30,000 years of 1970");
-  return {promql::parse(text("query")), steps, end, duration("lookback_delta").value_or(0)};
+  return {promql::parse(text("query")), steps, duration("lookback_delta").value_or(0)};
 }
 
 promql::Query QueryApiForm::instant_query() const {
   const Millis at = time("time").value_or(absl::ToUnixMillis(absl::Now()));
-  return query_at({at}, at);
+  return query_at({at});
 }
 
 promql::Query QueryApiForm::range_query() const {
@@ -101,7 +105,7 @@ promql::Query QueryApiForm::range_query() const {
   const Millis later_steps = (end - start) / step;
   if (later_steps > max_steps)
     throw UserError(fmt::format("a range may have at most {} steps: choose a longer step", max_steps));
-  promql::Query query = query_at({start, step, static_cast<std::size_t>(later_steps) + 1}, end);
+  promql::Query query = query_at({start, step, static_cast<std::size_t>(later_steps) + 1, end});
   if (query.expression.type != promql::Type::scalar && query.expression.type != promql::Type::vector)
     throw UserError("a query over a range must give a scalar or an instant vector");
   query.is_instant = false;
@@ -117,8 +121,8 @@ LabelLists::Scope QueryApiForm::scope() const {
     patterns += std::ranges::count_if(scope.selectors.emplace_back(promql::parse_selector(next->second)),
                                       &promql::Matcher::has_pattern);
     if (scope.selectors.size() > max_selectors || patterns > max_patterns) {
-      throw UserError(
-          fmt::format("a request may have at most {} selectors, with {} regular expressions", max_selectors, max_patterns));
+      throw UserError(fmt::format("a request may have at most {} selectors, with {} regular expressions",
+                                  max_selectors, max_patterns));
     }
   }
   return scope;

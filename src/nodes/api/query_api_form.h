@@ -26,7 +26,7 @@ class QueryApiForm {
  private:
   // In Unix seconds, or by RFC 3339.
   std::optional<promql::Millis> time(const std::string& name) const;
-  promql::Query query_at(promql::Steps steps, promql::Millis end) const;
+  promql::Query query_at(promql::Steps steps) const;
 
   std::multimap<std::string, std::string> parameters_;
 };

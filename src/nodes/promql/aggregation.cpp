@@ -60,7 +60,8 @@ double result_of(Aggregator kind, const Running& all) {
 }
 
 // For the aggregations that need no series twice.
-void add_up(const Expression& aggregation, std::size_t steps, Operand operand, Budget& budget, SeriesSink sink) {
+void add_up(const Expression& aggregation, std::size_t steps, Operand operand, Budget& budget,
+            SeriesSink sink) {
   LabelNumbers numbers(budget, steps * sizeof(Running));
   std::vector<std::pair<Labels, std::vector<Running>>> groups;
   const auto take = taker_for(aggregation.aggregator);
@@ -75,7 +76,8 @@ void add_up(const Expression& aggregation, std::size_t steps, Operand operand, B
   for (auto& [labels, running] : groups) {
     result.labels = std::move(labels);
     result.values.resize(steps);
-    std::ranges::transform(running, result.values.begin(), std::bind_front(result_of, aggregation.aggregator));
+    std::ranges::transform(running, result.values.begin(),
+                           std::bind_front(result_of, aggregation.aggregator));
     sink(result);
   }
 }
@@ -144,8 +146,9 @@ void take_quantiles(const Expression& aggregation, std::span<const double> share
   });
 }
 
-// The best values of one step. Which of several equal ones stay depends on how the heap moves them, and counts
-// are often equal. So this is the textbook's heap, which Prometheus has, and not the standard library's.
+// The best values of one step. Which of several equal ones stay depends on how the heap moves them, and
+// counts are often equal. So this is the textbook's heap, which Prometheus has, and not the standard
+// library's.
 class Podium {
  public:
   struct Entry {

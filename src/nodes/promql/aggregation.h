@@ -4,8 +4,8 @@
 
 namespace grove::promql {
 
-// `parameters` has a value for each step, which only quantile, topk and bottomk read. Groups come in the order
-// of their first series. Throws Unanswerable.
+// `parameters` has a value for each step, which only quantile, topk and bottomk read. Groups come in the
+// order of their first series. Throws Unanswerable.
 void aggregate(const Expression& aggregation, std::span<const double> parameters, Operand operand,
                Budget& budget, SeriesSink sink);
 

@@ -86,7 +86,8 @@ std::string answer_at_instant(const Query& query, Evaluator& evaluator, Budget& 
     });
   } else {
     std::string value = expression.text;
-    if (expression.type == Type::scalar) append_plain(value = "", evaluator.scalar(expression, query.steps).front());
+    if (expression.type == Type::scalar)
+      append_plain(value = "", evaluator.scalar(expression, query.steps).front());
     out.add_only(time, value);
   }
   return std::move(out).finish();
@@ -114,7 +115,8 @@ std::string answer_over_range(const Query& query, Evaluator& evaluator, Budget& 
 
 std::string answer_to(const Query& query, SampleSource& source, Budget& budget) {
   Evaluator evaluator(query, source, budget);
-  return query.is_instant ? answer_at_instant(query, evaluator, budget) : answer_over_range(query, evaluator, budget);
+  return query.is_instant ? answer_at_instant(query, evaluator, budget)
+                          : answer_over_range(query, evaluator, budget);
 }
 
 std::string success_with(std::string_view data) { return fmt::format("{}{}}}", success_start, data); }

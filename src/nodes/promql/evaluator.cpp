@@ -21,7 +21,8 @@ constexpr std::size_t bytes_per_step = 4 * sizeof(double);
 
 std::vector<double> seconds_of(Steps steps) {
   std::vector<double> seconds(steps.count);
-  for (std::size_t step = 0; step < steps.count; ++step) seconds[step] = static_cast<double>(steps.at(step)) / 1000;
+  for (std::size_t step = 0; step < steps.count; ++step)
+    seconds[step] = static_cast<double>(steps.at(step)) / 1000;
   return seconds;
 }
 
@@ -63,16 +64,18 @@ std::vector<double> Evaluator::scalar(const Expression& expression, Steps steps)
   budget_.spend(steps.count);
   const auto everywhere = [&](double value) { return std::vector<double>(steps.count, value); };
   if (expression.kind == Kind::number) return everywhere(expression.number);
-  if (const Steps distinct = Query::distinct_steps(expression, steps); distinct.count < steps.count)
-    return everywhere(scalar(expression, distinct).front());
+  if (expression.is_alike_at_all_steps && steps.end != steps.first)
+    return everywhere(scalar(expression, Query::distinct_steps(expression, steps)).front());
   if (expression.kind == Kind::call) {
     if (expression.function->way == Way::pi) return everywhere(std::numbers::pi);
-    return expression.function->way == Way::time ? seconds_of(steps) : only_values(expression.operands[0], steps);
+    return expression.function->way == Way::time ? seconds_of(steps)
+                                                 : only_values(expression.operands[0], steps);
   }
   std::vector<double> values = scalar(expression.operands[0], steps);
   if (expression.kind == Kind::binary) {
-    std::ranges::transform(values, scalar(expression.operands[1], steps), values.begin(),
-                           [&](double left, double right) { return apply_operator(expression, left, right, left); });
+    std::ranges::transform(
+        values, scalar(expression.operands[1], steps), values.begin(),
+        [&](double left, double right) { return apply_operator(expression, left, right, left); });
   } else if (expression.op == Operator::subtract) {
     std::ranges::transform(values, values.begin(), std::negate());
   }
@@ -84,7 +87,8 @@ std::vector<double> Evaluator::only_values(const Expression& operand, Steps step
   std::vector<double> values(steps.count, no_value);
   vector(operand, steps, [&](Series& series) {
     for (std::size_t step = 0; step < steps.count; ++step) {
-      if (has_value(series.values[step])) values[step] = has_value(values[step]) ? not_a_number : series.values[step];
+      if (has_value(series.values[step]))
+        values[step] = has_value(values[step]) ? not_a_number : series.values[step];
     }
   });
   std::ranges::replace_if(values, std::not_fn(has_value), not_a_number);
@@ -92,15 +96,14 @@ std::vector<double> Evaluator::only_values(const Expression& operand, Steps step
 }
 
 void Evaluator::vector(const Expression& expression, Steps steps, SeriesSink sink) {
-  if (steps.count == 0) return;
   const Budget::Hold hold(budget_, steps.count * bytes_per_step);
   const Steps distinct = Query::distinct_steps(expression, steps);
-  if (distinct.count == steps.count) return vector_at_each(expression, steps, sink);
+  if (distinct.count == steps.count) return vector_at_each(expression, distinct, sink);
   vector_at_each(expression, distinct, [&](Series& series) {
     budget_.spend_on_series(steps.count);
     const double value = series.values.front();
     series.values.assign(steps.count, value);
-    sink(series);
+    if (steps.count != 0) sink(series);
   });
 }
 
@@ -111,8 +114,8 @@ void Evaluator::vector_at_each(const Expression& expression, Steps steps, Series
       return apply_to_windows(expression, steps, latest_value, {}, sink);
     case Kind::sign:
       if (expression.op == Operator::add) return last_operand(sink);
-      return change_values(expression.operands[0], steps, /*keeps_name=*/false, /*clashes_at_any_steps=*/true, sink,
-                           [](double value, std::size_t) { return -value; });
+      return change_values(expression.operands[0], steps, /*keeps_name=*/false, /*clashes_at_any_steps=*/true,
+                           sink, [](double value, std::size_t) { return -value; });
     case Kind::binary:
       return operation(expression, steps, sink);
     case Kind::aggregation: {
@@ -127,7 +130,10 @@ void Evaluator::vector_at_each(const Expression& expression, Steps steps, Series
 }
 
 void Evaluator::samples(const Expression& selection, Steps steps, SampleSink sink) {
-  if (selection.kind == Kind::selector) return source_.read(query_.read_of(selection, steps), budget_, sink);
+  if (selection.kind == Kind::selector) {
+    if (steps.count != 0) source_.read(query_.read_of(selection, steps), budget_, sink);
+    return;
+  }
   const Steps within = query_.steps_within(selection, steps);
   std::vector<Sample> found;
   vector(selection.operands[0], within, [&](Series& series) {
@@ -163,8 +169,8 @@ void Evaluator::apply_to_windows(const Expression& selection, Steps steps, OfWin
 }
 
 template <class Change>
-void Evaluator::change_values(const Expression& operand, Steps steps, bool keeps_name, bool clashes_at_any_steps,
-                              SeriesSink sink, Change change) {
+void Evaluator::change_values(const Expression& operand, Steps steps, bool keeps_name,
+                              bool clashes_at_any_steps, SeriesSink sink, Change change) {
   const auto changed = [&](SeriesSink out) {
     vector(operand, steps, [&](Series& series) {
       budget_.spend_on_series(steps.count);
@@ -175,7 +181,8 @@ void Evaluator::change_values(const Expression& operand, Steps steps, bool keeps
     });
   };
   if (keeps_name) return changed(sink);
-  drop_names(operand, clashes_at_any_steps ? Clash::at_any_steps : Clash::at_one_step, budget_, changed, sink);
+  drop_names(operand, clashes_at_any_steps ? Clash::at_any_steps : Clash::at_one_step, budget_, changed,
+             sink);
 }
 
 void Evaluator::operation(const Expression& expression, Steps steps, SeriesSink sink) {
@@ -215,7 +222,7 @@ void Evaluator::call(const Expression& expression, Steps steps, SeriesSink sink)
     }
     case Way::vector: {
       Series series{{}, scalar(expression.operands[0], steps)};
-      return sink(series);
+      return steps.count == 0 ? void() : sink(series);
     }
     default:
       return relabel(expression, first_operand, budget_, sink);
@@ -227,7 +234,7 @@ void Evaluator::call_of_value(const Expression& call, Steps steps, SeriesSink si
   if (call.operands.empty()) {
     Series series{{}, seconds_of(steps)};
     for (double& value : series.values) value = function(value, {});
-    return sink(series);
+    return steps.count == 0 ? void() : sink(series);
   }
   const Arguments arguments(*this, call, steps);
   change_values(call.operands[0], steps, false, false, sink,

@@ -22,8 +22,8 @@ class Evaluator {
   class Arguments;
 
   void vector_at_each(const Expression& expression, Steps steps, SeriesSink sink);
-  void apply_to_windows(const Expression& selection, Steps steps, OfWindow function, const Arguments& arguments,
-                        SeriesSink sink);
+  void apply_to_windows(const Expression& selection, Steps steps, OfWindow function,
+                        const Arguments& arguments, SeriesSink sink);
   // `change` sets the value of a step from the one that it has.
   template <class Change>
   void change_values(const Expression& operand, Steps steps, bool keeps_name, bool clashes_at_any_steps,

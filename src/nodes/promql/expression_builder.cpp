@@ -14,9 +14,22 @@ namespace {
 using Kind = Expression::Kind;
 
 // In the order of their enumerations. An operator of higher rank binds more tightly.
-constexpr std::array<std::pair<std::string_view, int>, 16> operators{
-    {{"or", 1}, {"and", 2}, {"unless", 2}, {"==", 3}, {"!=", 3}, {"<=", 3}, {">=", 3}, {"<", 3},
-     {">", 3}, {"+", 4}, {"-", 4}, {"*", 5}, {"/", 5}, {"%", 5}, {"atan2", 5}, {"^", 6}}};
+constexpr std::array<std::pair<std::string_view, int>, 16> operators{{{"or", 1},
+                                                                      {"and", 2},
+                                                                      {"unless", 2},
+                                                                      {"==", 3},
+                                                                      {"!=", 3},
+                                                                      {"<=", 3},
+                                                                      {">=", 3},
+                                                                      {"<", 3},
+                                                                      {">", 3},
+                                                                      {"+", 4},
+                                                                      {"-", 4},
+                                                                      {"*", 5},
+                                                                      {"/", 5},
+                                                                      {"%", 5},
+                                                                      {"atan2", 5},
+                                                                      {"^", 6}}};
 constexpr std::array<std::string_view, 12> aggregators{"sum",      "avg",   "count",   "min",
                                                        "max",      "group", "stddev",  "stdvar",
                                                        "quantile", "topk",  "bottomk", "count_values"};
@@ -78,7 +91,8 @@ void ExpressionBuilder::apply_operators_from(int rank) {
 
 void ExpressionBuilder::add_sign(Text sign) {
   count_part();
-  waiting_.push_back({rank_of_sign, {.kind = Kind::sign, .op = sign == "-" ? Operator::subtract : Operator::add}});
+  waiting_.push_back(
+      {rank_of_sign, {.kind = Kind::sign, .op = sign == "-" ? Operator::subtract : Operator::add}});
 }
 
 void ExpressionBuilder::add_operator(Text name) {
@@ -104,7 +118,10 @@ void ExpressionBuilder::add_escape(Text escape) {
 }
 
 void ExpressionBuilder::add_text(Text) {
-  push({.kind = Kind::text, .type = Type::text, .is_alike_at_all_steps = true, .text = std::exchange(quoted_, {})});
+  push({.kind = Kind::text,
+        .type = Type::text,
+        .is_alike_at_all_steps = true,
+        .text = std::exchange(quoted_, {})});
 }
 
 void ExpressionBuilder::list_label(Text name) {
@@ -170,14 +187,16 @@ void ExpressionBuilder::add_matcher(Text) {
   if (!selector_name_.empty() && matcher_label_ == name_label)
     throw UserError("a selector names its metric twice");
   std::vector<Matcher>& matchers = operands_.back().matchers;
-  if (matchers.emplace_back(matcher_kind_, std::string(matcher_label_), std::exchange(quoted_, {})).has_pattern())
+  if (matchers.emplace_back(matcher_kind_, std::string(matcher_label_), std::exchange(quoted_, {}))
+          .has_pattern())
     count_pattern();
 }
 
 void ExpressionBuilder::end_selector(Text) {
   Expression& selector = operands_.back();
   if (!selector_name_.empty())
-    selector.matchers.emplace_back(Matcher::Kind::equal, std::string(name_label), std::string(selector_name_));
+    selector.matchers.emplace_back(Matcher::Kind::equal, std::string(name_label),
+                                   std::string(selector_name_));
   if (std::ranges::all_of(selector.matchers, [](const Matcher& matcher) { return matcher.admits(""); }))
     throw UserError("a selector needs a name, or a label that cannot be empty");
   selector.may_mix_names = std::ranges::none_of(selector.matchers, [](const Matcher& matcher) {
@@ -209,7 +228,8 @@ void ExpressionBuilder::add_range(Text) {
 }
 
 void ExpressionBuilder::begin_subquery(Text) {
-  Expression subquery{.kind = Kind::subquery, .type = Type::range, .range = duration_, .step = usual_subquery_step};
+  Expression subquery{
+      .kind = Kind::subquery, .type = Type::range, .range = duration_, .step = usual_subquery_step};
   const Expression& inner = subquery.operands.emplace_back(pop());
   if (inner.type != Type::vector) throw UserError("a subquery needs an instant vector");
   subquery.may_mix_names = inner.may_mix_names;

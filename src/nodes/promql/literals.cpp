@@ -37,8 +37,13 @@ std::optional<double> number_in(std::string_view text) {
 
 std::optional<Millis> duration_in(std::string_view text) {
   constexpr Millis day = 86'400'000;
-  constexpr std::array<std::pair<std::string_view, Millis>, 7> units{
-      {{"y", 365 * day}, {"w", 7 * day}, {"d", day}, {"h", 3'600'000}, {"m", 60'000}, {"s", 1000}, {"ms", 1}}};
+  constexpr std::array<std::pair<std::string_view, Millis>, 7> units{{{"y", 365 * day},
+                                                                      {"w", 7 * day},
+                                                                      {"d", day},
+                                                                      {"h", 3'600'000},
+                                                                      {"m", 60'000},
+                                                                      {"s", 1000},
+                                                                      {"ms", 1}}};
   constexpr std::string_view digits = "0123456789";
   if (text.empty()) return std::nullopt;
   Millis total = 0;

@@ -119,7 +119,8 @@ void combine_values(const Expression& operation, std::size_t steps, Operand many
   many([&](Series& series) {
     for (std::size_t step = 0; step < repeats.size(); ++step) {
       if (repeats[step] == nullptr || !has_value(series.values[step])) continue;
-      throw Unanswerable(std::string("several series on the ") + (operation.many == Many::right ? "left" : "right") +
+      throw Unanswerable(std::string("several series on the ") +
+                         (operation.many == Many::right ? "left" : "right") +
                          " side match in the same way as " + to_text(repeats[step]->labels) +
                          ", but that side may have only one");
     }
@@ -185,8 +186,8 @@ double apply_operator(const Expression& operation, double left, double right, do
   }
 }
 
-void match_vectors(const Expression& operation, std::size_t steps, Operand left, Operand right, Budget& budget,
-                   SeriesSink sink) {
+void match_vectors(const Expression& operation, std::size_t steps, Operand left, Operand right,
+                   Budget& budget, SeriesSink sink) {
   if (is_of_sets(operation.op)) return combine_sets(operation, steps, left, right, budget, sink);
   if (operation.many == Many::right) return combine_values(operation, steps, right, left, budget, sink);
   combine_values(operation, steps, left, right, budget, sink);

@@ -9,7 +9,7 @@ namespace grove::promql {
 double apply_operator(const Expression& operation, double left, double right, double kept);
 
 // An operator between two instant vectors of so many steps. Throws Unanswerable if the matching is ambiguous.
-void match_vectors(const Expression& operation, std::size_t steps, Operand left, Operand right, Budget& budget,
-                   SeriesSink sink);
+void match_vectors(const Expression& operation, std::size_t steps, Operand left, Operand right,
+                   Budget& budget, SeriesSink sink);
 
 }  // namespace grove::promql

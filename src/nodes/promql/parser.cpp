@@ -41,8 +41,9 @@ struct Control : normal<Rule> {
   template <class Input>
   [[noreturn]] static void raise(const Input& in, Build& /*builder*/, std::size_t& place) {
     place = in.current() - in.begin();
-    throw UserError(fmt::format("expected {}, but found {}", Rule::wanted,
-                                in.empty() ? "the end" : shown({in.current(), std::min<std::size_t>(in.size(), 20)})));
+    throw UserError(
+        fmt::format("expected {}, but found {}", Rule::wanted,
+                    in.empty() ? "the end" : shown({in.current(), std::min<std::size_t>(in.size(), 20)})));
   }
 };
 
@@ -69,9 +70,9 @@ struct Duration : Token<Then<&Build::note_duration, digit, star<sor<alnum, one<'
 };
 
 template <char Quote>
-struct EscapeCode : sor<one<'a', 'b', 'f', 'n', 'r', 't', 'v', '\\', Quote>, rep<3, odigit>,
-                        seq<one<'x'>, rep<2, xdigit>>, seq<one<'u'>, rep<4, xdigit>>,
-                        seq<one<'U'>, rep<8, xdigit>>> {
+struct EscapeCode
+    : sor<one<'a', 'b', 'f', 'n', 'r', 't', 'v', '\\', Quote>, rep<3, odigit>, seq<one<'x'>, rep<2, xdigit>>,
+          seq<one<'u'>, rep<4, xdigit>>, seq<one<'U'>, rep<8, xdigit>>> {
   static constexpr const char* wanted = "an escape such as \\n or \\\\";
 };
 template <char Quote>
@@ -90,17 +91,17 @@ struct LabelList : seq<Mark<'('>, ItemsUntil<Token<Then<&Build::list_label, iden
   static constexpr const char* wanted = "a list of labels in parentheses";
 };
 
-struct MatcherSign
-    : Token<Then<&Build::set_matcher_kind, sor<string<'=', '~'>, string<'!', '~'>, string<'!', '='>, one<'='>>>> {
+struct MatcherSign : Token<Then<&Build::set_matcher_kind,
+                                sor<string<'=', '~'>, string<'!', '~'>, string<'!', '='>, one<'='>>>> {
   static constexpr const char* wanted = "=, !=, =~ or !~";
 };
 using LabelMatcher = Then<&Build::add_matcher, Token<Then<&Build::set_matcher_label, identifier>>,
-                           must<MatcherSign>, must<Quoted>>;
+                          must<MatcherSign>, must<Quoted>>;
 struct Matchers : seq<Mark<'{'>, ItemsUntil<LabelMatcher, '}'>> {};
 struct Reserved : sor<KEYWORD("bool"), KEYWORD("on"), KEYWORD("ignoring"), KEYWORD("group_left"),
                       KEYWORD("group_right"), KEYWORD("atan2")> {};
 struct Selector : seq<Then<&Build::end_selector, not_at<Reserved>,
-                       Token<Then<&Build::begin_selector, sor<Name, at<one<'{'>>>>>, opt<Matchers>>> {
+                           Token<Then<&Build::begin_selector, sor<Name, at<one<'{'>>>>>, opt<Matchers>>> {
   static constexpr const char* wanted = "a selector";
 };
 
@@ -111,10 +112,11 @@ struct Arguments : seq<Mark<'('>, sor<Mark<')'>, seq<list<Argument, Mark<','>>, 
 };
 struct By : Token<KEYWORD("by")> {};
 struct Without : Token<KEYWORD("without")> {};
-struct Grouping
-    : sor<Then<&Build::group_by, By, must<LabelList>>, Then<&Build::group_without, Without, must<LabelList>>> {};
-struct Call : seq<at<Name, Gap, sor<one<'('>, By, Without>>, Token<Then<&Build::begin_call, Name>>,
-                  Then<&Build::end_call, sor<seq<Grouping, must<Arguments>>, seq<Arguments, opt<Grouping>>>>> {};
+struct Grouping : sor<Then<&Build::group_by, By, must<LabelList>>,
+                      Then<&Build::group_without, Without, must<LabelList>>> {};
+struct Call
+    : seq<at<Name, Gap, sor<one<'('>, By, Without>>, Token<Then<&Build::begin_call, Name>>,
+          Then<&Build::end_call, sor<seq<Grouping, must<Arguments>>, seq<Arguments, opt<Grouping>>>>> {};
 
 struct Primary : sor<Token<Then<&Build::add_number, Number>>, Then<&Build::add_text, Quoted>,
                      Then<&Build::close_parentheses, Mark<'('>, Whole, must<Mark<')'>>>, Call, Selector> {
@@ -133,9 +135,8 @@ struct AnchorTime : sor<Then<&Build::anchor_at_start, Token<KEYWORD("start")>, M
 struct Term : seq<star<Token<Then<&Build::add_sign, one<'+', '-'>>>>, must<Primary>,
                   star<sor<Brackets, Offset, seq<Mark<'@'>, must<AnchorTime>>>>> {};
 
-struct OperatorName
-    : sor<seq<one<'=', '!', '<', '>'>, one<'='>>, one<'<', '>', '+', '-', '*', '/', '%', '^'>, KEYWORD("and"),
-          KEYWORD("or"), KEYWORD("unless"), KEYWORD("atan2")> {};
+struct OperatorName : sor<seq<one<'=', '!', '<', '>'>, one<'='>>, one<'<', '>', '+', '-', '*', '/', '%', '^'>,
+                          KEYWORD("and"), KEYWORD("or"), KEYWORD("unless"), KEYWORD("atan2")> {};
 struct Matching : seq<sor<Then<&Build::match_on, Token<KEYWORD("on")>, must<LabelList>>,
                           Then<&Build::match_ignoring, Token<KEYWORD("ignoring")>, must<LabelList>>>,
                       opt<sor<Then<&Build::group_left, Token<KEYWORD("group_left")>, opt<LabelList>>,

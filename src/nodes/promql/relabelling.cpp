@@ -15,7 +15,8 @@ namespace {
 constexpr std::size_t max_value_bytes = 1 << 20;
 
 const std::string& label_name_in(const Expression& argument) {
-  if (!is_label_name(argument.text)) throw Unanswerable(shown(argument.text) + " cannot be the name of a label");
+  if (!is_label_name(argument.text))
+    throw Unanswerable(shown(argument.text) + " cannot be the name of a label");
   return argument.text;
 }
 
@@ -26,10 +27,11 @@ void append(std::string& value, std::string_view more) {
 
 class Replacement {
  public:
-  explicit Replacement(const Expression& call) try : form_(call.operands[2].text),
-      source_(call.operands[3].text),
-      pattern_(compile_pattern("^(?:" + call.operands[4].text + ")$", call.text)),
-      groups_(pattern_->NumberOfCapturingGroups() + 1) {
+  explicit Replacement(const Expression& call) try
+      : form_(call.operands[2].text),
+        source_(call.operands[3].text),
+        pattern_(compile_pattern("^(?:" + call.operands[4].text + ")$", call.text)),
+        groups_(pattern_->NumberOfCapturingGroups() + 1) {
   } catch (const UserError& error) {
     throw Unanswerable(error.what());
   }
@@ -38,7 +40,8 @@ class Replacement {
   std::optional<std::string> value_for(const Labels& labels, Budget& budget) {
     const std::string_view source = value_of(labels, source_);
     budget.spend(form_.size() + source.size() * groups_.size());
-    if (!pattern_->Match(source, 0, source.size(), RE2::UNANCHORED, groups_.data(), static_cast<int>(groups_.size())))
+    if (!pattern_->Match(source, 0, source.size(), RE2::UNANCHORED, groups_.data(),
+                         static_cast<int>(groups_.size())))
       return std::nullopt;
     std::string value;
     for (std::string_view rest = form_; !rest.empty();) append(value, take_piece(rest));
@@ -48,7 +51,9 @@ class Replacement {
  private:
   // The form has $1, $name, ${1} and ${name} for groups, and $$ for a dollar sign. Any other $ stays.
   std::string_view take_piece(std::string_view& rest) const {
-    const auto take = [&](std::size_t size) { return std::exchange(rest, rest.substr(size)).substr(0, size); };
+    const auto take = [&](std::size_t size) {
+      return std::exchange(rest, rest.substr(size)).substr(0, size);
+    };
     if (!rest.starts_with('$')) return take(std::min(rest.find('$'), rest.size()));
     if (rest.starts_with("$$")) return take(2).substr(1);
     const bool has_braces = rest.starts_with("${");
@@ -56,7 +61,8 @@ class Replacement {
     const auto* const end = std::find_if_not(
         start, rest.end(), [](char letter) { return absl::ascii_isalnum(letter) || letter == '_'; });
     if (end != rest.end() && !absl::ascii_isascii(*end))
-      throw Unanswerable("in label_replace, write a group as ${1} if a character that is not ASCII follows it");
+      throw Unanswerable(
+          "in label_replace, write a group as ${1} if a character that is not ASCII follows it");
     if (start == end || (has_braces && (end == rest.end() || *end != '}'))) return take(1);
     take(end - rest.begin() + (has_braces ? 1 : 0));
     return group_named({start, end});
@@ -113,7 +119,8 @@ Labels labels_of_absent(const Expression& argument) {
   Labels labels;
   std::vector<std::string_view> fixed;
   for (const Matcher& matcher : argument.matchers) {
-    const bool is_first = matcher.kind() == Matcher::Kind::equal && std::ranges::count(fixed, matcher.label()) == 0;
+    const bool is_first =
+        matcher.kind() == Matcher::Kind::equal && std::ranges::count(fixed, matcher.label()) == 0;
     if (is_first) fixed.emplace_back(matcher.label());
     set_label(labels, matcher.label(), is_first ? std::string_view(matcher.wanted()) : "");
   }

@@ -23,6 +23,7 @@ struct Steps {
   Millis first = 0;
   Millis length = 1;
   std::size_t count = 1;
+  Millis end = last();  // As it was asked for, which may be after the last step.
 };
 
 struct Sample {

@@ -28,8 +28,8 @@ void check_arguments(const Expression& call, std::string_view pattern) {
     const std::size_t wanted = type_letters.find(letters[std::min(i, letters.size() - 1)]);
     const auto given = static_cast<std::size_t>(call.operands[i].type);
     if (given != wanted) {
-      throw UserError(fmt::format("argument {} of {} must be {}, not {}", i + 1, call.text, type_names[wanted],
-                                  type_names[given]));
+      throw UserError(fmt::format("argument {} of {} must be {}, not {}", i + 1, call.text,
+                                  type_names[wanted], type_names[given]));
     }
   }
 }
@@ -69,13 +69,16 @@ void check_operation(Expression& operation) {
     return;
   }
   check_matching(operation);
-  operation.may_mix_names = operation.op == Operator::either || !operation.copied_labels.empty() ||
-                            (!drops_name(operation) && std::ranges::any_of(operands, &Expression::may_mix_names));
+  operation.may_mix_names =
+      operation.op == Operator::either || !operation.copied_labels.empty() ||
+      (!drops_name(operation) && std::ranges::any_of(operands, &Expression::may_mix_names));
 }
 
 void check_aggregation(Expression& aggregation) {
   const Aggregator kind = aggregation.aggregator;
-  check_arguments(aggregation, kind == Aggregator::count_values ? "tv" : kind >= Aggregator::quantile ? "sv" : "v");
+  check_arguments(aggregation, kind == Aggregator::count_values ? "tv"
+                               : kind >= Aggregator::quantile   ? "sv"
+                                                                : "v");
   // Prometheus 2.42 does not hold such a parameter at its time.
   require(kind < Aggregator::quantile || !aggregation.operands.front().has_anchor_within,
           "Grove takes no '@' in the parameter of an aggregation");
@@ -91,9 +94,10 @@ void check_call(Expression& call) {
   call.type = function.result;
   call.is_alike_at_all_steps =
       !function.reads_clock && std::ranges::all_of(call.operands, &Expression::is_alike_at_all_steps);
-  const bool sets_label = function.way == Function::Way::label_join || function.way == Function::Way::label_replace;
-  call.may_mix_names =
-      function.keeps_name && (call.operands[0].may_mix_names || (sets_label && call.operands[1].text == name_label));
+  const bool sets_label =
+      function.way == Function::Way::label_join || function.way == Function::Way::label_replace;
+  call.may_mix_names = function.keeps_name && (call.operands[0].may_mix_names ||
+                                               (sets_label && call.operands[1].text == name_label));
   for (Expression& operand : call.operands) {
     if (operand.type == Type::range) operand.need = function.need;
     // Prometheus 2.42 forgets the offset there.

@@ -87,7 +87,8 @@ double stretched_change(const Window& window) {
     lead = std::min(lead, span * (first.value / change));
   const auto reach = [&](double to_end) { return to_end < gap * longest_usual_gap ? to_end : gap / 2; };
   const double stretch = (span + reach(lead) + reach(seconds(window.end - samples.back().time))) / span;
-  return change * (Kind == Change::of_counter_per_second ? stretch / seconds(window.end - window.start) : stretch);
+  return change *
+         (Kind == Change::of_counter_per_second ? stretch / seconds(window.end - window.start) : stretch);
 }
 
 double last_change(const Window& window) {

@@ -51,7 +51,8 @@ Matcher read_matcher(pbf_reader in) {
         in.skip();
     }
   }
-  if (type < 0 || type > static_cast<int>(Matcher::Kind::not_matching)) throw UserError("a matcher has an unknown type");
+  if (type < 0 || type > static_cast<int>(Matcher::Kind::not_matching))
+    throw UserError("a matcher has an unknown type");
   return {static_cast<Matcher::Kind>(type), std::move(label), std::move(value)};
 }
 

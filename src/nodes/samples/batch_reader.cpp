@@ -31,7 +31,8 @@ void BatchReader::choose(std::span<const Job> jobs) {
   for (const auto& [pick, samples] : jobs) {
     picks_.push_back(pick);
     column_count_ += pick.line->definitions.size();
-    for (const MetricId id : pick.line->definitions) bands = std::max(bands, labels_.definitions[id].edges.size());
+    for (const MetricId id : pick.line->definitions)
+      bands = std::max(bands, labels_.definitions[id].edges.size());
   }
   cell_bytes_ = Listing::cell_bytes + bands * sizeof(std::uint64_t);
   table_.choose(picks_);
@@ -59,7 +60,8 @@ void BatchReader::add_rows(std::span<const Job> jobs) {
   const std::span<const RoundRange> rows = table_.rows();
   for (std::size_t job = 0; job < jobs.size(); ++job) {
     for (std::size_t row = 0; row < rows.size(); ++row) {
-      if (const double value = table_.at(row, job); promql::has_value(value)) add(*jobs[job].second, rows[row], value);
+      if (const double value = table_.at(row, job); promql::has_value(value))
+        add(*jobs[job].second, rows[row], value);
     }
   }
 }
@@ -107,18 +109,20 @@ void BatchReader::read_latest(std::span<const RoundRange> stretches, std::span<c
   for (std::size_t first = 0; first < stretches.size(); first += most)
     search(stretches.subspan(first, std::min(most, stretches.size() - first)), jobs, /*is_first=*/true);
   for (const auto& [pick, samples] : jobs) {
-    if (!std::ranges::is_sorted(*samples, {}, &promql::Sample::time)) std::ranges::sort(*samples, {}, &promql::Sample::time);
+    if (!std::ranges::is_sorted(*samples, {}, &promql::Sample::time))
+      std::ranges::sort(*samples, {}, &promql::Sample::time);
   }
 }
 
-// Most series have a sample at the very end of each stretch, so the first pass looks only there. Each later one
-// narrows a stretch down to its last window that has a reading. Series that are left with the same stretches go
-// on together.
+// Most series have a sample at the very end of each stretch, so the first pass looks only there. Each later
+// one narrows a stretch down to its last window that has a reading. Series that are left with the same
+// stretches go on together.
 void BatchReader::search(std::span<const RoundRange> stretches, std::span<const Job> jobs, bool is_first) {
   std::vector<RoundRange> windows;
   std::vector<std::size_t> starts{0};  // Of each stretch's windows.
   for (const RoundRange stretch : stretches) {
-    is_first ? windows.push_back(samples_.last_sample(stretch)) : samples_.divide(stretch, windows_per_pass, windows);
+    is_first ? windows.push_back(samples_.last_sample(stretch))
+             : samples_.divide(stretch, windows_per_pass, windows);
     starts.push_back(windows.size());
   }
   choose(jobs);

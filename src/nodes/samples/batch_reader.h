@@ -19,7 +19,12 @@ class BatchReader {
   static constexpr std::size_t work_per_cell = 8;
 
   BatchReader(const View& view, const CampusLabels& labels, promql::Budget& budget)
-      : labels_(labels), samples_(view), budget_(budget), table_(view, labels), of_table_(budget), of_samples_(budget) {}
+      : labels_(labels),
+        samples_(view),
+        budget_(budget),
+        table_(view, labels),
+        of_table_(budget),
+        of_samples_(budget) {}
 
   // Appends the samples in order of time. The memory of their lists counts for as long as the reader lasts.
   void read(ReadPlan::Way way, std::span<const RoundRange> stretches, std::span<const Job> jobs);

@@ -51,7 +51,8 @@ std::vector<std::string> edges_of(const Metric& metric) {
 std::vector<CampusLabels::Definition> definitions_of(const Campus& campus, const SampleNames& names) {
   std::map<std::string_view, CampusLabels::Definition> by_metric;
   for (const auto& [name, meaning] : names) {
-    if (meaning.figure == Figure::mean) by_metric[campus.metrics[meaning.metric].name] = {meaning.metric, name};
+    if (meaning.figure == Figure::mean)
+      by_metric[campus.metrics[meaning.metric].name] = {meaning.metric, name};
   }
   std::map<std::string_view, std::string_view> present_units;
   for (const bool is_in_service : {false, true}) {

@@ -11,7 +11,7 @@ struct CampusLabels {
 
   std::shared_ptr<const Campus> campus;
   SampleNames sample_names;
-  std::vector<std::string> tags;  // All that the campus has ever had.
+  std::vector<std::string> tags;  // All that the campus has ever had, in order.
   LabelNames label_names;
   std::vector<std::shared_ptr<const TagColumn>> columns;  // For each of those.
 

@@ -11,7 +11,8 @@ namespace grove {
 class Catalogs {
  public:
   // Throws SplitSeries.
-  std::shared_ptr<const SeriesCatalog> of(const std::shared_ptr<const Timeline>& timeline, const TagChoice* limit);
+  std::shared_ptr<const SeriesCatalog> of(const std::shared_ptr<const Timeline>& timeline,
+                                          const TagChoice* limit);
 
  private:
   template <class Value>

@@ -32,9 +32,11 @@ void FigureTable::choose(std::span<const Pick> picks) {
     for (const SeriesId id : line.series) {
       std::uint32_t column = count;
       if (line.definitions.size() > 1)
-        column += std::ranges::find(line.definitions, labels_.campus->series[id].metric) - line.definitions.begin();
+        column +=
+            std::ranges::find(line.definitions, labels_.campus->series[id].metric) - line.definitions.begin();
       members.push_back({id, column});
-      if (const auto own = line.left_out.find(id); own != line.left_out.end()) left_out[{id, column}] = own->second;
+      if (const auto own = line.left_out.find(id); own != line.left_out.end())
+        left_out[{id, column}] = own->second;
     }
     count += line.definitions.size();
   }
@@ -57,7 +59,8 @@ double FigureTable::of_one(const Pick& pick, MetricId definition, const store::C
     case Figure::min:
     case Figure::max:
       if (cell.extremes.empty()) return promql::no_value;
-      return converter(definition).nearest_sum({1, pick.figure() == Figure::min ? cell.extremes.min : cell.extremes.max});
+      return converter(definition)
+          .nearest_sum({1, pick.figure() == Figure::min ? cell.extremes.min : cell.extremes.max});
     case Figure::band: {
       const std::vector<std::string>& edges = labels_.definitions[definition].edges;
       const auto found = std::search(edges.begin(), edges.end(), pick.edges, pick.edges + 2);
@@ -78,7 +81,8 @@ double FigureTable::of_several(const Pick& pick, std::size_t row, std::size_t fi
   const auto& definitions = pick.line->definitions;
   absl::InlinedVector<std::pair<MetricId, store::Cell>, 2> parts;
   for (std::size_t i = 0; i < definitions.size(); ++i) {
-    if (table_.sums(row)[first_column + i].count != 0) parts.emplace_back(definitions[i], table_.at(row, first_column + i));
+    if (table_.sums(row)[first_column + i].count != 0)
+      parts.emplace_back(definitions[i], table_.at(row, first_column + i));
   }
   if (parts.empty()) return promql::no_value;
   const Figure figure = pick.figure();

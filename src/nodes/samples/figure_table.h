@@ -7,7 +7,8 @@
 
 namespace grove {
 
-// Reads the figures of some of Prometheus's series, for some rounds or windows at a time. Keeps the references.
+// Reads the figures of some of Prometheus's series, for some rounds or windows at a time. Keeps the
+// references.
 class FigureTable {
  public:
   using Pick = SeriesCatalog::Pick;

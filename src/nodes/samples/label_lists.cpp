@@ -23,12 +23,14 @@ constexpr std::size_t copies_of_text = 3;
 
 }  // namespace
 
-LabelLists::LabelLists(const Scope& scope, const View& view, const SeriesCatalog& catalog, promql::Budget& budget)
+LabelLists::LabelLists(const Scope& scope, const View& view, const SeriesCatalog& catalog,
+                       promql::Budget& budget)
     : scope_(scope), catalog_(catalog), samples_(view, catalog), budget_(budget), hold_(budget) {
   if (scope.start > scope.end) return;
   if (scope.selectors.size() <= 1) {
-    picks_ = catalog.select(scope.selectors.empty() ? std::span<const promql::Matcher>() : scope.selectors.front(),
-                            budget, hold_);
+    picks_ =
+        catalog.select(scope.selectors.empty() ? std::span<const promql::Matcher>() : scope.selectors.front(),
+                       budget, hold_);
     return;
   }
   absl::flat_hash_set<std::tuple<const void*, const void*, const void*>> seen;
@@ -43,17 +45,21 @@ LabelLists::LabelLists(const Scope& scope, const View& view, const SeriesCatalog
   std::ranges::sort(picks_, {}, [](const Pick& pick) { return std::tie(pick.name->first, pick.line); });
 }
 
-std::size_t LabelLists::most_series(const Scope& scope, const SeriesCatalog& catalog, promql::Budget& budget) {
+std::size_t LabelLists::most_series(const Scope& scope, const SeriesCatalog& catalog,
+                                    promql::Budget& budget) {
   std::size_t count = scope.selectors.empty() ? catalog.count({}, budget) : 0;
-  for (const std::vector<promql::Matcher>& matchers : scope.selectors) count += catalog.count(matchers, budget);
+  for (const std::vector<promql::Matcher>& matchers : scope.selectors)
+    count += catalog.count(matchers, budget);
   return count;
 }
 
 std::vector<LabelLists::Pick> LabelLists::with_samples(std::span<const Pick> picks) const {
-  const promql::Read read{.ends = {scope_.end}, .range = scope_.end - scope_.start, .need = promql::Need::presence};
+  const promql::Read read{
+      .ends = {scope_.end}, .range = scope_.end - scope_.start, .need = promql::Need::presence};
   std::vector<Pick> found;
-  samples_.read_picks(read, picks, budget_,
-                      [&](std::size_t place, std::span<const promql::Sample>) { found.push_back(picks[place]); });
+  samples_.read_picks(read, picks, budget_, [&](std::size_t place, std::span<const promql::Sample>) {
+    found.push_back(picks[place]);
+  });
   return found;
 }
 
@@ -125,10 +131,10 @@ std::string metadata_of(const SeriesCatalog& catalog, std::string_view name, std
     const Metric* const metric = name.empty() || own == name ? catalog.definition_of(meaning) : nullptr;
     if (metric == nullptr || entries.size() == limit) continue;
     const bool is_count = meaning.figure == Figure::count || meaning.figure == Figure::band;
-    entries.push_back(
-        fmt::format(R"("{}":[{{"type":"gauge","help":{},"unit":{}}}])", own,
-                    json_string(fmt::format("{} of {}.", helps[static_cast<std::size_t>(meaning.figure)], metric->name)),
-                    json_string(is_count ? "" : metric->unit)));
+    entries.push_back(fmt::format(
+        R"("{}":[{{"type":"gauge","help":{},"unit":{}}}])", own,
+        json_string(fmt::format("{} of {}.", helps[static_cast<std::size_t>(meaning.figure)], metric->name)),
+        json_string(is_count ? "" : metric->unit)));
   }
   return fmt::format("{{{}}}", fmt::join(entries, ","));
 }

@@ -2,7 +2,8 @@
 
 namespace grove {
 
-LabelledRounds::LabelledRounds(const Timeline& timeline, const CampusLabels& labels, const VisibleSeries& visible)
+LabelledRounds::LabelledRounds(const Timeline& timeline, const CampusLabels& labels,
+                               const VisibleSeries& visible)
     : labels_(labels), visible_(visible) {
   for (const auto& column : labels.columns) tags_.emplace_back(timeline, column, visible);
   std::vector<SeriesId> shown;
@@ -35,10 +36,12 @@ std::vector<Round> LabelledRounds::edges_of(std::span<const SeriesId> row) const
 promql::Labels LabelledRounds::labels_in(Round round, std::span<const SeriesId> row) const {
   std::vector<SeriesId> staffed;
   for (const SeriesId id : row) {
-    if (row.size() > 1 && visible_.has_in(round, id) && labels_.service.at(id).contains(round)) staffed.push_back(id);
+    if (row.size() > 1 && visible_.has_in(round, id) && labels_.service.at(id).contains(round))
+      staffed.push_back(id);
   }
   if (!staffed.empty()) row = staffed;
-  const CampusLabels::Definition& definition = labels_.definitions[labels_.campus->series[row.front()].metric];
+  const CampusLabels::Definition& definition =
+      labels_.definitions[labels_.campus->series[row.front()].metric];
   promql::Labels found;
   found.emplace_back(promql::name_label, definition.name);
   promql::set_label(found, labels_.label_names.former_unit, definition.former_unit);

@@ -6,8 +6,8 @@
 
 namespace grove {
 
-// Cuts each series that a reader may see into the rounds in which it had the same labels: the tags in which all
-// sensors of its row agreed.
+// Cuts each series that a reader may see into the rounds in which it had the same labels: the tags in which
+// all sensors of its row agreed.
 class LabelledRounds {
  public:
   struct Part {

@@ -25,7 +25,8 @@ bool adds_up(Need need, Figure figure) {
 
 }  // namespace
 
-ReadPlan::ReadPlan(const promql::Read& read, const View& view, const CampusLabels& labels, promql::Budget& budget)
+ReadPlan::ReadPlan(const promql::Read& read, const View& view, const CampusLabels& labels,
+                   promql::Budget& budget)
     : read_(read),
       view_(view),
       labels_(labels),
@@ -53,7 +54,10 @@ ReadPlan::Way ReadPlan::way_for(const SeriesCatalog::Pick& pick) const {
 
 const ReadPlan::Stretches& ReadPlan::stretches(Way way) {
   std::optional<Stretches>& own = by_way_[static_cast<std::size_t>(way)];
-  if (!own) own = way == Way::each_sample ? all_samples() : way == Way::totals ? between_edges() : since_step_before();
+  if (!own)
+    own = way == Way::each_sample ? all_samples()
+          : way == Way::totals    ? between_edges()
+                                  : since_step_before();
   return *own;
 }
 
@@ -85,7 +89,8 @@ ReadPlan::Stretches ReadPlan::all_samples() const {
   return found;
 }
 
-// A campus may have been idle for years of rounds. Each pass leaves out the empty windows of those that are left.
+// A campus may have been idle for years of rounds. Each pass leaves out the empty windows of those that are
+// left.
 RoundSet ReadPlan::busy_rounds() const {
   RoundSet busy(span_);
   const ChosenColumns columns(store::Columns::sum_of(occupying_series(view_)));
@@ -130,7 +135,8 @@ ReadPlan::Stretches ReadPlan::since_step_before() const {
     if (rounds.end == before) continue;
     found.rounds.push_back({std::max(rounds.first, before), rounds.end});
     const bool is_one_round = rounds.end > view_.first_round;
-    found.cells += static_cast<double>(is_one_round ? std::min(rounds.end - before, cells_per_lone_round) : 1);
+    found.cells +=
+        static_cast<double>(is_one_round ? std::min(rounds.end - before, cells_per_lone_round) : 1);
     before = rounds.end;
   }
   found.rows = found.rounds.size();

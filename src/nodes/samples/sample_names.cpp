@@ -19,8 +19,8 @@ std::string with_allowed_letters(std::string_view text, bool allows_colon) {
   std::string name;
   for (const unsigned char byte : text) {
     if ((byte & continuation_bits) == continuation) continue;
-    const bool is_allowed =
-        absl::ascii_isalpha(byte) || (absl::ascii_isdigit(byte) && !name.empty()) || (byte == ':' && allows_colon);
+    const bool is_allowed = absl::ascii_isalpha(byte) || (absl::ascii_isdigit(byte) && !name.empty()) ||
+                            (byte == ':' && allows_colon);
     name += is_allowed ? static_cast<char>(byte) : '_';
   }
   return name.empty() ? "_" : name;

@@ -8,8 +8,8 @@
 #include "model/campus/campus.h"
 
 // The names under which Prometheus's query API knows a campus's metrics and tags. Characters that Prometheus
-// forbids become _. Of names that then clash, one that needed no change stays, and the others get _2, _3 and so
-// on.
+// forbids become _. Of names that then clash, one that needed no change stays, and the others get _2, _3 and
+// so on.
 namespace grove {
 
 // What a sample says of the readings in its round.

@@ -12,7 +12,8 @@ SampleRounds::SampleRounds(const View& view)
 
 RoundRange SampleRounds::between(promql::Millis first, promql::Millis last) const {
   const auto edge_at = [&](promql::Millis time) {
-    return edge_from(view_, std::clamp(view_.timeline->first_round_at(time * millisecond), stored_.first, stored_.end));
+    return edge_from(
+        view_, std::clamp(view_.timeline->first_round_at(time * millisecond), stored_.first, stored_.end));
   };
   return {edge_at(first), edge_at(last + 1)};
 }
@@ -34,8 +35,8 @@ Round SampleRounds::sample_count(RoundRange rounds) const {
     const Round each = std::max<Round>(1, length / view_.timeline->period);
     return (store::intersection(rounds, kept).size() + each - 1) / each;
   };
-  return count_in({0, minutes_from_}, store::hour) + count_in({minutes_from_, view_.first_round}, store::minute) +
-         single_rounds(rounds).size();
+  return count_in({0, minutes_from_}, store::hour) +
+         count_in({minutes_from_, view_.first_round}, store::minute) + single_rounds(rounds).size();
 }
 
 void SampleRounds::divide(RoundRange rounds, std::size_t count, std::vector<RoundRange>& out) const {

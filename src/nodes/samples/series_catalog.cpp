@@ -55,6 +55,28 @@ void SeriesCatalog::index_lines() {
   }
 }
 
+std::vector<SeriesId> SeriesCatalog::only_mixed(std::span<const Matcher> matchers) const {
+  const auto admits_all = [&](std::string_view label, std::string_view value) {
+    return std::ranges::all_of(matchers,
+                               [&](const Matcher& one) { return one.label() != label || one.admits(value); });
+  };
+  std::set<MetricId> metrics;
+  for (const auto& [name, meaning] : labels_->sample_names) {
+    if (!only_mixed_.empty() && admits_all(promql::name_label, name)) metrics.insert(meaning.metric);
+  }
+  const auto admits_tag = [&](const Tags::value_type& tag) {
+    const auto place = std::ranges::lower_bound(labels_->tags, tag.first) - labels_->tags.begin();
+    return admits_all(labels_->label_names.of_tags[place], tag.second);
+  };
+  std::vector<SeriesId> found;
+  std::ranges::copy_if(only_mixed_, std::back_inserter(found), [&](SeriesId id) {
+    const Series& series = labels_->campus->series[id];
+    return metrics.contains(labels_->definitions[series.metric].first) &&
+           std::ranges::all_of(series.group, admits_tag);
+  });
+  return found;
+}
+
 const Metric* SeriesCatalog::definition_of(const SampleName& name) const {
   const auto own = definitions_by_metric_.find(name.metric);
   if (own == definitions_by_metric_.end()) return nullptr;
@@ -67,7 +89,8 @@ const Metric* SeriesCatalog::definition_of(const SampleName& name) const {
 
 bool SeriesCatalog::is_label_of_lines(const Matcher& matcher) const {
   const std::string& label = matcher.label();
-  return label != promql::name_label && label != labels_->label_names.from && label != labels_->label_names.below;
+  return label != promql::name_label && label != labels_->label_names.from &&
+         label != labels_->label_names.below;
 }
 
 // The fewest lines that the index can name, among which are all that match.
@@ -123,7 +146,8 @@ SeriesCatalog::Places SeriesCatalog::matching_lines(MetricId metric, std::span<c
   return places;
 }
 
-void SeriesCatalog::add_picks(const Pick& pick, std::span<const Matcher> of_edges, std::vector<Pick>& picks) const {
+void SeriesCatalog::add_picks(const Pick& pick, std::span<const Matcher> of_edges,
+                              std::vector<Pick>& picks) const {
   const auto are_admitted = [&](std::string_view from, std::string_view below) {
     return std::ranges::all_of(of_edges, [&](const Matcher& matcher) {
       return matcher.admits(matcher.label() == labels_->label_names.from ? from : below);
@@ -146,7 +170,8 @@ void SeriesCatalog::add_picks(const Pick& pick, std::span<const Matcher> of_edge
 }
 
 template <class Visit>
-void SeriesCatalog::for_each_line(std::span<const Matcher> matchers, promql::Budget& budget, Visit visit) const {
+void SeriesCatalog::for_each_line(std::span<const Matcher> matchers, promql::Budget& budget,
+                                  Visit visit) const {
   std::ranges::subrange names(labels_->sample_names);
   std::vector<Matcher> of_edges;
   for (const Matcher& matcher : matchers) {
@@ -172,7 +197,8 @@ void SeriesCatalog::for_each_line(std::span<const Matcher> matchers, promql::Bud
   }
 }
 
-std::vector<SeriesCatalog::Pick> SeriesCatalog::select(std::span<const Matcher> matchers, promql::Budget& budget,
+std::vector<SeriesCatalog::Pick> SeriesCatalog::select(std::span<const Matcher> matchers,
+                                                       promql::Budget& budget,
                                                        promql::Budget::Hold& hold) const {
   std::vector<Pick> picks;
   for_each_line(matchers, budget, [&](const Pick& pick, std::span<const Matcher> of_edges) {
@@ -196,7 +222,8 @@ std::size_t SeriesCatalog::count(std::span<const Matcher> matchers, promql::Budg
 }
 
 void SeriesCatalog::sort(std::vector<Pick>& picks, promql::Budget& budget) const {
-  if (picks.empty() || (picks.front().name == picks.back().name && picks.front().figure() != Figure::band)) return;
+  if (picks.empty() || (picks.front().name == picks.back().name && picks.front().figure() != Figure::band))
+    return;
   promql::Labels one;
   promql::Labels other;
   const auto comes_first = [&](const Pick& left, const Pick& right) {

@@ -38,8 +38,9 @@ class SeriesCatalog {
   const CampusLabels& campus_labels() const { return *labels_; }
   const VisibleSeries& visible() const { return visible_; }
   std::span<const Line> lines() const { return lines_; }
-  // Series that have no line, since the reader's sensors were always added up with others.
-  std::span<const SeriesId> only_mixed() const { return only_mixed_; }
+  // The series that these may match, and that have no line because the reader's sensors were always added up
+  // with others. Only their metric and their group are known.
+  std::vector<SeriesId> only_mixed(std::span<const promql::Matcher> matchers) const;
   // The newest definition among the reader's lines that has this name's figure. Null if there is none.
   const Metric* definition_of(const SampleName& name) const;
 
@@ -60,7 +61,8 @@ class SeriesCatalog {
   bool is_label_of_lines(const promql::Matcher& matcher) const;
   Places candidates(const Places& of_metric, std::span<const promql::Matcher> matchers,
                     promql::Budget& budget) const;
-  Places matching_lines(MetricId metric, std::span<const promql::Matcher> matchers, promql::Budget& budget) const;
+  Places matching_lines(MetricId metric, std::span<const promql::Matcher> matchers,
+                        promql::Budget& budget) const;
   // Calls visit(pick, matchers of edges) for each name and line that match. The pick has no edges yet.
   template <class Visit>
   void for_each_line(std::span<const promql::Matcher> matchers, promql::Budget& budget, Visit visit) const;

@@ -18,7 +18,8 @@ constexpr double work_per_series = 256;
 
 bool has_round_among(const Line& line, RoundRange rounds) {
   return line.left_out.size() < line.series.size() ||
-         std::ranges::any_of(line.left_out, [&](const auto& own) { return !own.second.first_gap_in(rounds).empty(); });
+         std::ranges::any_of(
+             line.left_out, [&](const auto& own) { return !own.second.first_gap_in(rounds).empty(); });
 }
 
 Round complete_end(const View& view, const Line& line) {
@@ -26,7 +27,8 @@ Round complete_end(const View& view, const Line& line) {
 }
 
 // `kept` holds the result if that differs from `stretches`.
-std::span<const RoundRange> cut_at(Round end, std::span<const RoundRange> stretches, std::vector<RoundRange>& kept) {
+std::span<const RoundRange> cut_at(Round end, std::span<const RoundRange> stretches,
+                                   std::vector<RoundRange>& kept) {
   if (stretches.empty() || stretches.back().end <= end) return stretches;
   kept.assign(stretches.begin(), std::ranges::lower_bound(stretches, end, {}, &RoundRange::first));
   if (!kept.empty()) kept.back().end = std::min(kept.back().end, end);
@@ -42,10 +44,10 @@ promql::Millis StoredSamples::usual_lookback(const View& view) {
   return (2 * view.timeline->period + wait + spare_lookback) / millisecond;
 }
 
-void StoredSamples::require_own(std::span<const Pick> picks, RoundRange rounds) const try {
+void StoredSamples::require_own(const Read& read, std::span<const Pick> picks, RoundRange rounds) const try {
   const VisibleSeries& visible = catalog_.visible();
   if (!visible.is_limited || rounds.empty()) return;
-  std::vector<SeriesId> series(catalog_.only_mixed().begin(), catalog_.only_mixed().end());
+  std::vector<SeriesId> series = catalog_.only_mixed(*read.matchers);
   for (std::size_t i = 0; i < picks.size() && !visible.mixed.empty(); ++i)
     series.insert(series.end(), picks[i].line->series.begin(), picks[i].line->series.end());
   visible.require(rounds);
@@ -54,11 +56,12 @@ void StoredSamples::require_own(std::span<const Pick> picks, RoundRange rounds) 
   throw promql::Unanswerable(error.what());
 }
 
-std::vector<StoredSamples::Pick> StoredSamples::select(const Read& read, Budget& budget, Budget::Hold& hold) const {
+std::vector<StoredSamples::Pick> StoredSamples::select(const Read& read, Budget& budget,
+                                                       Budget::Hold& hold) const {
   const RoundRange rounds = SampleRounds(view_).of_all_steps(read);
   if (rounds.empty()) return {};
   std::vector<Pick> picks = catalog_.select(*read.matchers, budget, hold);
-  require_own(picks, rounds);
+  require_own(read, picks, rounds);
   std::erase_if(picks, [&](const Pick& pick) { return !has_round_among(*pick.line, rounds); });
   return picks;
 }
@@ -90,8 +93,9 @@ void StoredSamples::read(const Read& read, Budget& budget, promql::SampleSink si
   });
 }
 
-void StoredSamples::read_picks(const Read& read, std::span<const Pick> picks, Budget& budget,
-                               absl::FunctionRef<void(std::size_t, std::span<const promql::Sample>)> visit) const {
+void StoredSamples::read_picks(
+    const Read& read, std::span<const Pick> picks, Budget& budget,
+    absl::FunctionRef<void(std::size_t, std::span<const promql::Sample>)> visit) const {
   if (picks.empty()) return;
   ReadPlan plan(read, view_, catalog_.campus_labels(), budget);
   BatchReader reader(view_, catalog_.campus_labels(), budget);
@@ -107,7 +111,8 @@ void StoredSamples::read_picks(const Read& read, std::span<const Pick> picks, Bu
       rows += plan.stretches(way).rows;
       if (count != 0 && rows > BatchReader::table_cells) break;
       samples[count].clear();
-      alike[{way, std::min(plan.span().end, complete_end(view_, *pick.line))}].emplace_back(pick, &samples[count]);
+      alike[{way, std::min(plan.span().end, complete_end(view_, *pick.line))}].emplace_back(pick,
+                                                                                            &samples[count]);
     }
     for (const auto& [kind, jobs] : alike)
       reader.read(kind.first, cut_at(kind.second, plan.stretches(kind.first).rounds, kept), jobs);

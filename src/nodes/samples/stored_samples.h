@@ -5,8 +5,8 @@
 
 namespace grove {
 
-// The complete rounds of a view, as the samples of Prometheus's query API. Keeps the references. Its functions
-// throw Unanswerable, and what reading cells throws.
+// The complete rounds of a view, as the samples of Prometheus's query API. Keeps the references. Its
+// functions throw Unanswerable, and what reading cells throws.
 class StoredSamples : public promql::SampleSource {
  public:
   using Pick = SeriesCatalog::Pick;
@@ -14,8 +14,8 @@ class StoredSamples : public promql::SampleSource {
   // The catalog is that of the view's timeline and reader.
   StoredSamples(const View& view, const SeriesCatalog& catalog) : view_(view), catalog_(catalog) {}
 
-  // Long enough to find the newest complete round of a site whose gateway waits its whole lateness, or in which
-  // a sensor has just fallen silent.
+  // Long enough to find the newest complete round of a site whose gateway waits its whole lateness, or in
+  // which a sensor has just fallen silent.
   static promql::Millis usual_lookback(const View& view);
 
   struct Cost {
@@ -35,8 +35,9 @@ class StoredSamples : public promql::SampleSource {
 
  private:
   // Those of the matching series that have any of these rounds.
-  std::vector<Pick> select(const promql::Read& read, promql::Budget& budget, promql::Budget::Hold& hold) const;
-  void require_own(std::span<const Pick> picks, RoundRange rounds) const;
+  std::vector<Pick> select(const promql::Read& read, promql::Budget& budget,
+                           promql::Budget::Hold& hold) const;
+  void require_own(const promql::Read& read, std::span<const Pick> picks, RoundRange rounds) const;
 
   const View& view_;
   const SeriesCatalog& catalog_;

@@ -27,7 +27,13 @@ QUESTIONS = [
     "/v1/zones", "/v1/zones?tag=tenant=rival",
     "/v1/latest", "/v1/latest?group_by=", "/v1/rounds/3/missing", "/v1/rounds/35/missing?format=csv",
     "/v1/rounds/3/missing?metric=radon", "/v1/silent?search=f2", "/v1/sensors?search=f3", "/v1/ages",
-    "/v1/sensors?tag=vault=x", "/v1/ages?group_by=", "/v1/status", "/v1/status?map=true"]
+    "/v1/sensors?tag=vault=x", "/v1/ages?group_by=", "/v1/status", "/v1/status?map=true",
+    *(f"/api/v1/{path}" for path in [
+        f"query?query={{floor=~'.%2B'}}[1m]&time={ORIGIN + 50}",
+        f"query?query=absent(radon)&time={ORIGIN + 30}",
+        f"query_range?query=sum(temperature_count)&start={ORIGIN}&end={ORIGIN + 50}&step=1", "labels",
+        "label/__name__/values", "label/tenant/values", "label/vault/values", "series?match[]={floor!=''}",
+        "metadata", "metadata?metric=radon", "status/buildinfo", "rules", "query_exemplars"])]
 
 
 def fill(cluster: Cluster) -> None:
@@ -87,7 +93,7 @@ def test_every_other_path_is_closed(shared: tuple[Cluster, str]) -> None:
     cluster, token = shared
     opened = {re.sub(r"/\d+/", "/{round}/", question.partition("?")[0]) for question in QUESTIONS}
     paths = yaml.safe_load((ROOT / "docs" / "openapi.yaml").read_text())["paths"]
-    for path in paths.keys() - opened - {"/v1/zone", "/api/v1/read"}:
+    for path in paths.keys() - opened - {"/v1/zone", "/api/v1/read", "/api/v1/label/{name}/values"}:
         for method in paths[path]:
             status, _ = ask(cluster.api_urls()[0] + path, token, b"" if method == "post" else None)
             assert status in (403, 404), path

@@ -1,6 +1,5 @@
 """Grove's history through a real Prometheus, against sums made here from the readings themselves."""
 import itertools
-import json
 import re
 import select
 import socket
@@ -8,7 +7,7 @@ import time
 from contextlib import ExitStack
 from datetime import datetime, timezone
 from pathlib import Path
-from statistics import fmean, median, pstdev, pvariance
+from statistics import fmean, median, pvariance
 from typing import Callable, Iterator
 
 import pytest
@@ -117,25 +116,22 @@ def test_names_and_labels_are_those_of_a_scrape(prometheus: Prometheus, year: Cl
     assert {frozenset(series["metric"].items()) for series in read} == scraped
 
 
-def test_the_dashboard_shows_the_year(prometheus: Prometheus) -> None:
-    dashboard = json.loads((ROOT / "packaging" / "grafana" / "grove-history.json").read_text())
-    choices = {variable["name"]: variable["query"] for variable in dashboard["templating"]["list"]}
+def test_expressions_weigh_the_series_by_their_readings(prometheus: Prometheus) -> None:
     end, step = ORIGIN + 366 * DAY, 2 * DAY
+    mean = "(sum(grove_mean * grove_readings) / sum(grove_readings))"
     shown = []
-    for target in (target for panel in dashboard["panels"] for target in panel["targets"]):
-        query = re.sub(r"\$(\w+)", lambda variable: str(choices[variable[1]]), target["expr"])
+    for query in [
+            mean,
+            f"sum((grove_variance + grove_mean ^ 2) * grove_readings) / sum(grove_readings) - {mean} ^ 2",
+            "sum by (tag_building) (grove_mean * grove_readings) / sum by (tag_building) (grove_readings)",
+            "sum by (from, below) (grove_band_readings) / on () group_left () sum(grove_band_readings)",
+            "sum(grove_readings) / sum(grove_expected_readings)", "avg(grove_complete)"]:
         for series in prometheus.ask(query, start=ORIGIN + step, end=end, step=step):
             assert len(series["values"]) >= 182
             shown.append(float(series["values"][-1][1]))
     whole, north, south = (values_before(end, step, sensors) for sensors in (range(6), range(4), range(4, 6)))
-
-    def share(values: list[int], low: int, high: int) -> float:
-        return fmean(low <= value < high for value in values)
-
-    assert shown == pytest.approx([
-        fmean(whole), fmean(whole) + pstdev(whole), fmean(whole) - pstdev(whole), fmean(north), fmean(south),
-        share(whole, 24, 99), share(whole, 0, 20), share(whole, 20, 24), share(north, 20, 24),
-        share(south, 20, 24), share(north, 24, 99), share(south, 24, 99), 1, 1])
+    shares = [fmean(low <= value < high for value in whole) for low, high in [(24, 99), (0, 20), (20, 24)]]
+    assert shown == pytest.approx([fmean(whole), pvariance(whole), fmean(north), fmean(south), *shares, 1, 1])
 
 
 def test_a_filled_outage_leaves_no_hole(clusters: Clusters, cleanup: ExitStack, tmp_path: Path) -> None:

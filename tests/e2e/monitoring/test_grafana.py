@@ -1,4 +1,4 @@
-"""Every query of the Grafana dashboard, in Prometheus, while it scrapes a cluster and a gateway."""
+"""Every query of the dashboard of health, in Prometheus, while it scrapes a cluster and a gateway."""
 import json
 import re
 import urllib.error
@@ -7,15 +7,12 @@ import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
-
 from clusters import Clusters
 from gateway_harness import Gateway, free_port, is_listening, spawn
 from harness import ROOT, Json, small_campus, wait_until
 
 DASHBOARD = json.loads((ROOT / "packaging" / "grafana" / "grove.json").read_text())
-CHOICES = {"job": "grove", "metric": "temperature", "tag": "tag_floor", "building": ".*",
-           "__rate_interval": "1m"}
+CHOICES = {"job": "grove", "metric": "temperature", "building": ".*", "__rate_interval": "1m"}
 
 
 def filled(query: str, **choices: str) -> str:
@@ -40,7 +37,6 @@ def test_every_query_returns_data(clusters: Clusters, tmp_path: Path) -> None:
     for segment, building in zip(made["segments"], ["north", "north", "south", "south"]):
         segment["tags"]["building"] = building
     cluster = clusters.up(made)
-    # The floors have unequal numbers of readings, so an unweighted mean would differ.
     cluster.send([(0, "f2-t.0", 10), (0, "f2-t.1", "NaN"), (0, "f3-t.0", 20), (0, "f3-t.1", 30)])
     with ExitStack() as cleanup:
         gateway = Gateway(cleanup, cluster, "--influx", 0, "--lateness", 0, segment="bus[14]").ready()
@@ -79,13 +75,10 @@ def test_every_query_returns_data(clusters: Clusters, tmp_path: Path) -> None:
             if found := re.fullmatch(r"label_values\((.*), (\w+)\)", variable["query"]):
                 offered = {"north", "south"} if found[2] == "tag_building" else {CHOICES[variable["name"]]}
                 assert {row["metric"][found[2]] for row in ask(found[1])} == offered
-        south = [values(filled(panel["targets"][0]["expr"], building="south"))
-                 for panel in DASHBOARD["panels"] if panel["title"].startswith("$metric")]
-        assert south == [[25], [25]]
+        (expected,) = (panel["targets"][0]["expr"] for panel in DASHBOARD["panels"]
+                       if panel["title"] == "Share of the expected readings")
+        south = values(filled(expected, building="south"))
 
-    campus = "$metric: mean and deviation"
     assert answers["Leaders", ""] == [1]
     assert answers["Gateway spools", "{{segment}}"] == [0]
-    assert answers[campus, "mean"] == [20]
-    assert answers[campus, "mean + deviation"] == [pytest.approx(20 + (200 / 3) ** 0.5)]
-    assert answers["$metric: mean by $tag", "{{$tag}}"] == [10, 25]
+    assert south == [0.5]

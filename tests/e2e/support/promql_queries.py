@@ -1,8 +1,8 @@
 """Makes up queries in Prometheus's language, for the campus of promql_samples.py.
 
-Prometheus adds up the series of a range query in a random order, and its logarithms and powers differ from C's
-in the last bit. So each part knows whether its values are certain to the last bit, and only those go where a
-last bit could change the result by much: into comparisons, roundings, differences and rankings.
+Prometheus adds up the series of a range query in a random order, and its logarithms and powers differ from
+C's in the last bit. So each part knows whether its values are certain to the last bit, and only those go
+where a last bit could change the result by much: into comparisons, roundings, differences and rankings.
 """
 import random
 from dataclasses import dataclass, replace
@@ -71,9 +71,10 @@ class QueryMaker:
         if self.draw.random() < 0.1:
             names = self.one_of("co2.*", "temperature(_sum)?", "energy|co2", ".+_count", "temperature_m..")
             return Part("{%s}" % ",".join([f'__name__=~"{names}"', *matchers]), is_ordered=True)
-        return Part(name + ("{%s}" % ", ".join(matchers) if matchers else ""), True, name in WHOLE_NAMES, True)
+        braces = "{%s}" % ", ".join(matchers) if matchers else ""
+        return Part(name + braces, True, name in WHOLE_NAMES, True)
 
-    def selector(self, _: int = 0) -> Part:
+    def selector(self) -> Part:
         bare = self.bare_selector()
         return replace(bare, text=bare.text + self.modifiers())
 
@@ -108,7 +109,7 @@ class QueryMaker:
 
     def vector(self, depth: int) -> Part:
         if depth <= 0:
-            return self.draw.choice([self.selector, self.over_range])(0)
+            return self.selector() if self.draw.random() < 0.5 else self.over_range(0)
         makers: Sequence[Callable[[int], Part]] = [
             self.over_range, self.aggregation, self.ranking, self.with_scalar, self.with_vector, self.of_sets,
             self.of_values, self.of_labels, self.of_time]
@@ -139,7 +140,7 @@ class QueryMaker:
 
     def aggregation(self, depth: int) -> Part:
         name = self.one_of(*"sum sum sum avg min max count group stddev stdvar quantile count_values".split())
-        inner = self.vector(depth - 1) if name in ("min", "max", "count", "group") else self.certain(depth - 1)
+        inner = (self.vector if name in ("min", "max", "count", "group") else self.certain)(depth - 1)
         if inner.is_time and name.startswith("std"):
             name = "avg"
         first = {"quantile": self.one_of("0.5, ", "0.25, ", "1, ", "NaN, "),
@@ -218,7 +219,8 @@ class QueryMaker:
             f"sort({inner.text})", f"sort_desc({inner.text})", f"absent({inner.text})"))
 
     def of_time(self, depth: int) -> Part:
-        field = self.one_of(*"year month day_of_month day_of_week day_of_year days_in_month hour minute".split())
+        field = self.one_of("year", "month", "day_of_month", "day_of_week", "day_of_year", "days_in_month",
+                            "hour", "minute")
         could_anchor, self.may_anchor = self.may_anchor, False
         stamps = f"timestamp({self.vector(depth - 1).text})"
         self.may_anchor = could_anchor

@@ -23,9 +23,10 @@ LOOKBACK_S = 100
 LABELS = {"building": ["north", "south"], "floor": ["1", "2", "10"], "tenant": ["acme", "Bäcker"],
           "Wing": ["a", "b"]}
 # Each has the building, the floor, and the tags that its sensors share.
-FLOORS = [("north", "1", {"tenant": "acme", "Wing": "b"}), ("north", "2", {"tenant": "acme"}),
-          ("north", "10", {"tenant": "Bäcker", "Wing": "a"}), ("south", "1", {}),
-          ("south", "2", {"tenant": "Bäcker"})]
+FLOORS: list[tuple[str, str, dict[str, str]]] = [
+    ("north", "1", {"tenant": "acme", "Wing": "b"}), ("north", "2", {"tenant": "acme"}),
+    ("north", "10", {"tenant": "Bäcker", "Wing": "a"}), ("south", "1", {}),
+    ("south", "2", {"tenant": "Bäcker"})]
 SENSORS = {"temperature": 3, "co2": 2, "energy": 1}
 EDGES = [-math.inf, 20, 22.5, math.inf]
 
@@ -46,7 +47,8 @@ def campus() -> Json:
         "links": [{"a": "r", "b": "collector", "mbps": 100}],
         "metrics": [{"name": "temperature", "unit": "degC", "min": -40, "max": 125, "resolution": 0.01,
                      "extremes": True, "bands": EDGES[1:-1]},
-                    {"name": "co2", "unit": "ppm", "min": 0, "max": 5000, "resolution": 0.25, "extremes": True},
+                    {"name": "co2", "unit": "ppm", "min": 0, "max": 5000, "resolution": 0.25,
+                     "extremes": True},
                     {"name": "energy", "unit": "kWh", "min": 0, "max": 100000, "resolution": 1}],
         "segments": [{"name": f"bus{at}", "mbps": 100, "relays": ["r"], "sensors": list(sensors(at)),
                       "tags": {"building": building, "floor": floor, **tags}}
@@ -103,7 +105,7 @@ def prometheus_with(made: Readings, cleanup: ExitStack, folder: Path) -> Prometh
                 text = ",".join(f'{name}="{own}"' for name, own in labels.items())
                 lines.append(f"{metric}{suffix}{{{text}}} {value!r} {START_S + round_number}\n")
     (folder / "samples.txt").write_text("".join(lines) + "# EOF\n", encoding="utf-8")
-    subprocess.run(["promtool", "tsdb", "create-blocks-from", "openmetrics", "--quiet", folder / "samples.txt",
-                    folder / "tsdb"], check=True, timeout=300)
+    subprocess.run(["promtool", "tsdb", "create-blocks-from", "openmetrics", "--quiet",
+                    folder / "samples.txt", folder / "tsdb"], check=True, timeout=300)
     return Prometheus(cleanup, folder, {}, "--storage.tsdb.retention.time=100y",
                       f"--query.lookback-delta={LOOKBACK_S}s")

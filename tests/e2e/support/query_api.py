@@ -33,7 +33,8 @@ def data(url: str, path: str, parameters: Mapping[str, object] = {}, token: Opti
     return answer["data"]
 
 
-def values(url: str, query: str, time: float, label: str = "", token: Optional[str] = None) -> dict[str, float]:
+def values(url: str, query: str, time: float, label: str = "",
+           token: Optional[str] = None) -> dict[str, float]:
     """Of an instant query, by one label."""
     result = data(url, "query", {"query": query, "time": time}, token)["result"]
     by_label = {series["metric"].get(label, ""): float(series["value"][1]) for series in result}
