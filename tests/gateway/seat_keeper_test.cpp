@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "gateway/host/errand.h"
 #include "support/gateway_rig.h"
 
 namespace grove::gateway {
@@ -139,6 +140,25 @@ TEST_F(SeatKeeperTest, ARetirementGivesUpOnceJustWhatTheLogLacks) {
   settle(0);
   EXPECT_THAT(disk.undelivered, ElementsAre(Field(&Undelivered::round, 40)));
   EXPECT_EQ(spool().reading_count(), 0);
+}
+
+// It could prove the retry of a reading that it has given up, and would then give that a success.
+TEST_F(SeatKeeperTest, ARetiredJournalServesNoMoreThoughARestoreUndoesThatAndItsHostRestarts) {
+  ASSERT_EQ(offer("t.0", 40), "");
+  const Bytes with_lease = collector.checkpoint();
+  collector.commit(collector.ledger.retirement_of(sensor_range(0, 4)));
+  settle(0);
+  ASSERT_THAT(disk.undelivered, ElementsAre(Field(&Undelivered::round, 40)));
+  collector.restore(with_lease);
+  restart();
+  settle(0);
+  collector.retire_unheard();
+  settle(0);
+
+  const std::unique_ptr<SensorTable> table = new_table();
+  Batch retry(*table, now().unix_time);
+  retry.add({"t.0", "value", "1", now().unix_time - 60 * second});
+  EXPECT_THROW(Errand(*host, retry, retry.arrival()).advance(now()), NotServing);
 }
 
 TEST_F(SeatKeeperTest, AnOldCopyOfTheOnlySpoolStops) {

@@ -15,6 +15,7 @@ constexpr Micros answer_patience = 5 * second;
 constexpr std::size_t max_runs_ahead = 64;
 
 constexpr auto handovers_key = "handovers";
+constexpr auto retired_key = "retired";
 
 // By the tokens of its own leases.
 std::map<std::uint64_t, Handovers> handovers_in(const Spool& spool) {
@@ -178,6 +179,10 @@ bool SeatKeeper::has_delivered_all(Micros now) const {
   });
 }
 
+bool SeatKeeper::was_retired() const {
+  return spool_.all_notes().contains(retired_key) || spool_.all_notes().contains(Spool::given_up_key);
+}
+
 bool SeatKeeper::has_compared_all() const {
   bool has = history_.has_value();
   spool_.for_each_lease([&](const SpooledLease& lease) {
@@ -332,6 +337,7 @@ void SeatKeeper::give_up(SpooledLease& lease, const LeaseStanding& standing, Ins
 
 // Its seats reach past all that a log may have had of it.
 void SeatKeeper::close_retired(SpooledLease& lease, Instant now) {
+  spool_.add_note({retired_key, true});
   for (const SensorId id : lease.sensors()) holds_.follow_seats(spool_.number_of(id), true, now);
   const LeaseProgress& progress = lease.progress();
   const Round sent_below = std::max(progress.passed_below, progress.repeated_below);

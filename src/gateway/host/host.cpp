@@ -334,6 +334,7 @@ void Host::lead(Spool spool, Instant now) {
   admission_ =
       std::make_unique<Admission>(settings.intake, std::move(spool), report, admission_->term + 1, now);
   leads_ = true;
+  was_retired_ |= admission_->seats.was_retired();
   serve(now);
   if (!settings.lacks_inputs)
     take_over_sessions(admission_->spool, membership.record().name, settings.intake.sessions);
