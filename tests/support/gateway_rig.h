@@ -94,6 +94,12 @@ class GatewayRig {
     if (const auto question = host->membership.question())
       host->hear(question->number, ask({0, question->report}), now());
   }
+  GatewayAnswer ask(const GatewayReport& report) {
+    collector.now = now().unix_time;
+    auto answer = std::get<GatewayAnswer>(collector.commit(report));
+    if (backed_up_at) answer.news.backup_age = elapsed - *backed_up_at;
+    return answer;
+  }
   // One report of seats, and its answer.
   void exchange(SegmentId segment) {
     write();
@@ -135,13 +141,6 @@ class GatewayRig {
   std::unique_ptr<Host> host;
 
  private:
-  GatewayAnswer ask(const GatewayReport& report) {
-    collector.now = now().unix_time;
-    auto answer = std::get<GatewayAnswer>(collector.commit(report));
-    if (backed_up_at) answer.news.backup_age = elapsed - *backed_up_at;
-    return answer;
-  }
-
   JournalLimits limits_;
   testing::RecordingTransport transport_;
   std::unique_ptr<Scribe> scribe_;

@@ -155,7 +155,8 @@ Round RoundFeed::pass_and_seal(SpooledLease& lease, const RoundLimits& limits, M
                     : strands_waves ? rows.end_before(no_round)
                     : keeps_step    ? ripe
                                     : rows.end_before(ripe);
-  const Round filled = lease.terms().is_closed ? 0 : std::min(first_unfilled_round(lease), limits.complete);
+  full_below_ = lease.terms().is_closed ? 0 : std::min(first_unfilled_round(lease), limits.complete);
+  const Round filled = std::min(full_below_, limits.ceded);
   const Round sealable = std::min(std::max({filled, limits.sealable, *barred_below_}), lease.span().end);
   const Round settled = std::min(is_ending ? no_round : std::max(sealable, limits.quiet), lease.rows_end());
   progress.passed_below = std::max(progress.passed_below, limit_by_credit(lease, settled, due));

@@ -26,6 +26,7 @@ struct RoundLimits {
   Round quiet = 0;            // These may be passed even if they are empty.
   Round sealable = 0;         // These are overdue.
   Round complete = no_round;  // These may be sealed as soon as they are full.
+  Round ceded = no_round;     // No later ones may, since another gateway is to fill them.
   Round repeated = 0;         // Their repeats may be shown.
 };
 
@@ -56,6 +57,8 @@ class RoundFeed {
   // Requires an attached source. Returns the value of limits.ended at which it next has something to do, or
   // no_round. Call it at least once a second anyway.
   Round pass_and_seal(SpooledLease& lease, const RoundLimits& limits, Micros now);
+  // As of that call, the rounds before this can get no more readings, whether or not they are sealed.
+  Round full_below() const { return full_below_; }
   void feed_source(SpooledLease& lease);
   // These two need an attached source. The first shows that the spool is an old one.
   bool is_behind_log(const SpooledLease& lease) const;
@@ -95,6 +98,7 @@ class RoundFeed {
   ConvertedLease converted_;
   std::vector<Round> filled_below_;  // By position. Each sensor has filled its unsealed rounds before this.
   std::uint32_t least_filled_ = 0;   // The position of the lowest of those.
+  Round full_below_ = 0;
   // By position, if a restored log takes some sensor only from later on than its seat begins.
   std::vector<Round> starts_;
   std::optional<Round> barred_below_;  // The latest of those, once the source has been attached.

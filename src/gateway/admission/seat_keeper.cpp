@@ -246,6 +246,8 @@ void SeatKeeper::hear(SegmentId segment, const SeatAnswer& answer, std::uint64_t
   if (!answer.is_taken || answer.serial != account.serial) return;
   heard.serial = answer.serial;
   heard.held = answer.held;
+  with_held_.erase(segment);
+  if (!heard.held.empty()) with_held_.insert(segment);
   heard.is_contested = answer.is_contested;
   for (const LeaseStanding& standing : answer.leases) {
     if (SpooledLease* const lease = spool_.find(standing.token)) compare(*lease, standing, now);
@@ -506,7 +508,16 @@ Round SeatKeeper::next_row(const SpooledLease& lease, Instant now) const {
                   spool_.collector()->clock.round_at(sealer_.ended_before(now)));
 }
 
-void SeatKeeper::tend(SpooledLease& lease, Instant now) {
+Round SeatKeeper::first_ceded_round(const SpooledLease& lease) const {
+  Round first = no_round;
+  if (lease.all_open_from() != no_round) return first;
+  for (std::uint32_t position = 0; position < lease.seats().size(); ++position) {
+    if (!goes_on(lease.sensors()[position])) first = std::min(first, lease.seats()[position].rounds.end);
+  }
+  return first;
+}
+
+void SeatKeeper::tend(SpooledLease& lease, Instant now, Round full_below) {
   const SegmentId segment = lease.terms().segment;
   // Until the collector knows where a seat ends, only the seat itself keeps the sensor's next one from
   // overlapping.
@@ -523,7 +534,7 @@ void SeatKeeper::tend(SpooledLease& lease, Instant now) {
     const bool is_early = lease.seats()[position].ahead.overlaps(soon) ||
                           (!open.empty() && open.end > soon.first + 1 && open.end <= soon.end);
     const bool is_awaited = awaits_all || is_wanted(spool_.number_of(lease.sensors()[position]));
-    if (!is_early && (open.empty() || !is_awaited)) continue;
+    if (!is_early && (open.empty() || open.end <= full_below || !is_awaited)) continue;
     if (lease.rows_end() == no_round) end_seats(lease, {}, next_row(lease, now));
     return;
   }

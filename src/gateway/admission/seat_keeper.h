@@ -19,6 +19,8 @@ class SeatKeeper {
     std::map<std::uint64_t, LeaseStanding> leases;
     SensorSet held;  // These two are as in a SeatAnswer.
     bool is_contested = false;
+    Micros asked_at = 0;    // When the question went that those answer.
+    Micros doubted_at = 0;  // A writer awaits the answer to a question from after this.
     // Since when some sensor has lacked a seat under its present id, or `never`.
     Micros lacks_seats_since = never;
     Micros in_touch_at = 0;
@@ -53,6 +55,8 @@ class SeatKeeper {
   bool may_regain_sensors() const;
   // Some sensor is about to get one, or may be.
   bool expects_seats() const { return !lacking_.empty(); }
+  // By the last answers, another gateway or a binding sender keeps some sensor that it wants.
+  bool stands_by_for_any() const { return !with_held_.empty(); }
   Heard& heard(SegmentId segment) { return heard_[segment]; }
   const std::map<SegmentId, Heard>& all_heard() const { return heard_; }
 
@@ -86,8 +90,11 @@ class SeatKeeper {
   // Whether a restored log of an earlier release may have a repeat there, which no late value can replace.
   bool may_have_unknown_repeat(Spool::SeatRef seat, Round round);
 
-  // Closes the lease once it can get no more readings.
-  void tend(SpooledLease& lease, Instant now);
+  // The first round that the lease has left to the next gateway of one of its sensors, or no_round. Later
+  // rounds may look full, but a seal of them would hold for that gateway too.
+  Round first_ceded_round(const SpooledLease& lease) const;
+  // Closes the lease once it can get no more readings. The rounds before `full_below` need none.
+  void tend(SpooledLease& lease, Instant now, Round full_below = 0);
   void mark_delivered(SpooledLease& lease);
   // A bootstrap has numbered the rounds anew, so the collector will take none of these leases.
   bool has_other_rounds() const {
@@ -126,6 +133,7 @@ class SeatKeeper {
   IdTable<SensorId> wanted_;
   std::map<SegmentId, Heard> heard_;
   std::set<SegmentId> lacking_;
+  std::set<SegmentId> with_held_;
   bool awaits_departed_ = false;
   bool has_moved_sensor_ = false;  // As of the last want(), one with a seat is in service and not wanted.
   std::set<std::uint64_t>

@@ -3,17 +3,31 @@
 namespace grove::gateway {
 namespace {
 
-// Whether all its sensors are another's by answers from before this time. That one may have let go since.
-bool is_held_by_old_answers(const Batch& batch, Admission& admission, Micros since) {
-  return std::ranges::all_of(batch.offers, [&](const Batch::Offer& offer) {
-    const SensorId id = batch.table().id_of(offer.sensor);
-    const auto heard = admission.seats.all_heard().find(admission.campus().sensors[id].segment);
-    return heard != admission.seats.all_heard().end() && heard->second.held.contains(id) &&
-           heard->second.in_touch_at <= since;
-  });
-}
+// The collector is asked every second about sensors that another keeps. With an older answer it is out of
+// reach, and no writer should wait for it.
+constexpr Micros oldest_live_answer = 3 * second;
 
 }  // namespace
+
+// A writer would drop what is refused, and whoever kept a sensor may have let go since the last answer.
+bool Errand::asks_about_held_sensors() const {
+  SeatKeeper& seats = host_.admission().seats;
+  if (!seats.stands_by_for_any()) return false;
+  bool asks = false;
+  for (const Batch::Offer& offer : batch_.offers) {
+    const SensorId id = batch_.table().id_of(offer.sensor);
+    const SegmentId segment = host_.admission().campus().sensors[id].segment;
+    if (!seats.all_heard().contains(segment)) continue;
+    SeatKeeper::Heard& heard = seats.heard(segment);
+    if (heard.asked_at > began_at_ || began_at_ - heard.asked_at > oldest_live_answer || !heard.held.contains(id))
+      continue;
+    asks = true;
+    if (heard.doubted_at >= began_at_) continue;
+    heard.doubted_at = began_at_;
+    host_.around.wake_uplink(segment);
+  }
+  return asks;
+}
 
 Errand::Need Errand::advance(Instant now) {
   Admission& admission = host_.admission();
@@ -33,9 +47,7 @@ Errand::Need Errand::advance(Instant now) {
     if (!batch_.offers.empty()) {
       if (phase == Phase::handing_over) throw NotServing();
       if (phase == Phase::confirming || !admission.can_admit(batch_, now)) return Need::turn;
-      // Its writer would drop it after a refusal, and the collector is asked about such sensors every second.
-      if (batch_.can_be_resent && now.steady - began_at_ < patience / 2 &&
-          is_held_by_old_answers(batch_, admission, began_at_))
+      if (batch_.can_be_resent && now.steady - began_at_ < patience / 2 && asks_about_held_sensors())
         return Need::turn;
       if (admission.leaves_with_sender(batch_))
         throw NotServing("this gateway has no lease for these sensors yet");

@@ -52,6 +52,8 @@ class Errand {
  private:
   static constexpr Micros patience = 4 * second;
 
+  bool asks_about_held_sensors() const;
+
   Host& host_;
   const Batch& batch_;
   SensorRuns runs_;

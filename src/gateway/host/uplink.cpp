@@ -11,6 +11,8 @@ namespace {
 // A report is repeated so often while a seat is on its way, and while another keeps it.
 constexpr Micros eager_gap = 200 * millisecond;
 constexpr Micros patient_gap = second;
+// And so often while writers bring sensors that another keeps.
+constexpr Micros writers_gap = 50 * millisecond;
 // Each step of the previews is a command in the log.
 constexpr Micros preview_step = 100 * millisecond;
 // Each edit leaves a lease open for the lateness, and a relay takes only so many connections. Beside the one
@@ -122,7 +124,9 @@ void Uplink::take_replies(Instant now) {
       told_serial_ = *std::exchange(asked_serial_, std::nullopt);
       const bool lacked_cargo = host_.admission().spool.lacks_cargo();
       host_.hear_seats(segment_, reply.answer, now);
-      note_answer(std::get<SeatAnswer>(reply.answer.content), lacked_cargo);
+      const auto& answer = std::get<SeatAnswer>(reply.answer.content);
+      note_answer(answer, lacked_cargo);
+      if (answer.is_taken) host_.admission().seats.heard(segment_).asked_at = asked_at_;
       const Micros lacked_for = now.steady - host_.admission().seats.heard(segment_).lacks_seats_since;
       next_report_ =
           now.steady + (lacked_for >= 0 && lacked_for < Admission::stall_time ? eager_gap : patient_gap);
@@ -177,6 +181,7 @@ Micros Uplink::ask_for_seats(Instant now) {
                           std::ranges::any_of(account.leases, is_due_successor);
     line_.stay_connected(has_news || host_.asks_through(segment_));
     if (!has_news) return never;
+    if (heard.doubted_at >= asked_at_) next_report_ = std::min(next_report_, asked_at_ + writers_gap);
     if (now.steady < next_report_) return next_report_;
   }
   const bool awaits_keys = host_.withholds(segment_) && account.leases.empty() && !account.wanted.empty();
@@ -195,6 +200,7 @@ Micros Uplink::ask_for_seats(Instant now) {
   report->queue = asked_queue_ = host_.queue();
   if (way_ != segment_) report->former_segment = segment_;
   asked_serial_ = report->serial;
+  asked_at_ = now.steady;
   line_.ask(++last_number_, {segment_, std::move(*report)});
   return never;
 }
@@ -211,7 +217,8 @@ Micros Uplink::tend_leases(Instant now, bool passes_rounds) {
     const bool is_open = seats.is_undelivered(lease) && known != standings.end() &&
                          known->second.state == LeaseStanding::State::open;
     const bool has_rows_left = is_open && lease.progress().answered.row < lease.rows_end();
-    if (is_open) seats.tend(lease, now);
+    const auto begun = sessions_.find(lease.token());
+    if (is_open) seats.tend(lease, now, begun != sessions_.end() ? begun->second.feed.full_below() : 0);
     int& of_its_kind = lease.has_cargo() || lease.terms().is_closed ? with_news : without_news;
     if (is_open && !lease.lacks_cargo() &&
         (has_rows_left ? has_turn : ++of_its_kind <= sessions_of_each_kind) &&
@@ -286,16 +293,14 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, RoundFeed& feed, Instant now) 
   const bool awaits_values = sealer.kept_open_from() != never && !admission.spool.holds().empty();
   const Round complete =
       awaits_values ? std::min(ended + 1, clock.round_at(sealer.kept_open_from())) : ended + 1;
-  // A gateway that leaves has ended an idle sensor's seat early, so that the successor gets its open rounds.
-  // Those rounds then look full, but a seal of them would hold for the successor too.
-  const bool is_leaving = !admission.seats.wants_any() && !admission.seats.has_only_ended_seats();
   const RoundLimits limits{.ended = ended,
                            .quiet = has_kept_up ? clock.round_at(sealer.empty_before(now)) : 0,
                            .sealable = has_kept_up ? std::min(clock.round_at(sealer.sealable_before(now)),
                                                               admission.holds.told_below())
                                                    : 0,
                            // A sensor that moves in needs the rounds that are not overdue.
-                           .complete = admission.seats.expects_seats() || is_leaving ? 0 : complete,
+                           .complete = admission.seats.expects_seats() ? 0 : complete,
+                           .ceded = admission.seats.first_ceded_round(lease),
                            .repeated = std::min(std::max(repeated, lease.receipts_end()), repeats_end)};
   const Round sealed_before = lease.progress().sealed_below;
   const Round due = feed.pass_and_seal(lease, limits, now.steady);

@@ -69,6 +69,7 @@ class Uplink {
   std::map<std::uint64_t, Session> sessions_;  // By token.
   std::uint64_t last_number_ = 0;              // Of its reports on seats.
   std::optional<std::uint64_t> asked_serial_;  // While that one is unanswered.
+  Micros asked_at_ = 0;
   std::uint64_t told_serial_ = 0;
   BrokerQueue asked_queue_;
   Micros next_report_ = 0;
