@@ -166,6 +166,34 @@ TEST(Scribe, ASpoolFoldedFromItsJournalEqualsTheLiveOneThroughSnapshotsForgettin
   for (const char* kind : {"committed", "undone", "kept", "forgetful"}) EXPECT_GT(seen[kind], 30) << kind;
 }
 
+TEST(Scribe, ANewPrimaryTakesReadingsWhileItReadsALongBacklog) {
+  GatewayRig rig({.max_spooled_readings = 800}, two_floors_with(second),
+                 {.slack_bytes = 0, .bytes_per_read = 1, .backlog_bytes_before_service = 100});
+  const std::uint64_t token = rig.settle(0).token();
+  for (Micros round = 0; round < 150; ++round) {
+    ASSERT_EQ(rig.offer("t.0", round), "");
+    rig.write();
+  }
+  // Each crash loses the rest of that reading, but nothing that was committed meanwhile.
+  for (Micros round = 0; round < 6; ++round) {
+    if (round % 2 == 0) rig.start();
+    while (!rig.host->leads()) rig.answer_host(), rig.poll_scribe();
+    EXPECT_EQ(rig.offer("t.0", 149), "duplicate");
+    ASSERT_EQ(rig.offer("t.1", round), "");
+    while (rig.spool().writes_needed() > rig.spool().writes_ended()) rig.poll_scribe();
+    ASSERT_TRUE(rig.spool().has_unread_backlog());
+  }
+  Micros taken = 0;
+  while (rig.admission().would_have_room(rig.now())) ASSERT_EQ(rig.offer("t.2", taken++), "");
+  EXPECT_EQ(taken, 99) << "an eighth of the limit";
+  for (int count = 0; count < 2; ++count) {
+    rig.write();
+    EXPECT_EQ(readings_of(*rig.spool().find(token)).size(), 150 + 6 + 99);
+    EXPECT_TRUE(rig.admission().would_have_room(rig.now()));
+    rig.start();
+  }
+}
+
 TEST(Scribe, FindsEachReadingOnceForALogThatHasLostAll) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
     Churn churn(seed, {.slack_bytes = 0});

@@ -50,6 +50,11 @@ Site::Site(World& world, const SitePlan& plan, const CampusFile& file, std::uint
   await("the rounds have a clock", [&] { return scene_.leader() != nullptr && scene_.now() > 0; });
   gateway::JournalLimits limits{.slack_bytes = random_.pick<std::uint64_t>({300, 20'000, 1'000'000})};
   if (random_.one_in(4)) limits.kept_bytes = 0;
+  // Its backlogs then pass for long ones, which a new primary reads while it serves.
+  if (random_.one_in(3)) {
+    limits.bytes_per_read = 2000;
+    limits.backlog_bytes_before_service = 0;
+  }
   world.log("scenario",
             fmt::format("rounds of {} ms from {} ms on, a lateness of {} s, and journals that keep {} bytes",
                         scene_.clock.period / millisecond,

@@ -64,6 +64,11 @@ class GatewayRig {
   Spool& spool() const { return admission().spool; }
 
   void restart() {
+    start();
+    write();
+  }
+  // A new process, which has yet to read its journal.
+  void start() {
     const auto ignore = [](auto&&...) {};
     host = std::make_unique<Host>(
         settings, disk.record, collector.ledger.campus(), never,
@@ -71,7 +76,6 @@ class GatewayRig {
                      [this](std::string_view text) { lines += text; }, ignore, ignore, ignore},
         now());
     scribe_ = std::make_unique<Scribe>(disk.record, ++last_random_, limits_, transport_, disk, ignore);
-    write();
   }
 
   // Commits all changes, and reads any cargo that the spool lacks.

@@ -58,9 +58,14 @@ void Admission::await_senders(Instant now) {
   if (spool.collector()) sealer.await_senders(now);
 }
 
+// A backlog that is still being read may fill the spool by itself.
+std::size_t Admission::usable(std::size_t limit) const {
+  return spool.has_unread_backlog() ? limit / 8 + 1 : limit;
+}
+
 bool Admission::is_at_limit() const {
-  return spool.reading_count() >= settings.max_spooled_readings ||
-         spool.size_bytes() >= settings.max_spooled_bytes;
+  return spool.reading_count() >= usable(settings.max_spooled_readings) ||
+         spool.size_bytes() >= usable(settings.max_spooled_bytes);
 }
 
 // Each segment is sure of its share, so one that is stalled cannot crowd the others out.
@@ -76,8 +81,8 @@ bool Admission::is_full(SegmentId segment) const {
   const auto is_over = [&](std::size_t all, std::size_t own, std::size_t limit) {
     return all >= limit && (spool.accounts().size() == 1 || own * spool.accounts().size() >= limit);
   };
-  return is_over(spool.reading_count(), readings, settings.max_spooled_readings) ||
-         is_over(spool.size_bytes(), bytes, settings.max_spooled_bytes);
+  return is_over(spool.reading_count(), readings, usable(settings.max_spooled_readings)) ||
+         is_over(spool.size_bytes(), bytes, usable(settings.max_spooled_bytes));
 }
 
 std::optional<std::set<SegmentId>> Admission::stalled_segments(Instant now) const {

@@ -135,6 +135,7 @@ class Admission {
     Micros newest_stamp = 0;
   };
 
+  std::size_t usable(std::size_t limit) const;
   bool is_at_limit() const;
   // The full segments, if each is stalled and another flows. Senders need not wait for those.
   std::optional<std::set<SegmentId>> stalled_segments(Instant now) const;

@@ -1,15 +1,9 @@
 #include "gateway/host/fold.h"
 
 namespace grove::gateway {
-namespace {
 
-// The other hosts hear nothing of this one meanwhile.
-constexpr std::size_t bytes_per_read = std::size_t{2} << 20;
-
-}  // namespace
-
-void Fold::read(const journal::Copy& copy) {
-  for (const std::size_t limit = reader->read_bytes() + bytes_per_read;
+void Fold::read(const journal::Copy& copy, std::size_t bytes) {
+  for (const std::size_t limit = reader->read_bytes() + bytes;
        !reader->is_at_end(copy) && reader->read_bytes() < limit;) {
     const std::optional<Passage> passage = reader->read(copy);
     if (!passage) continue;

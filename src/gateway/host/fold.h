@@ -9,7 +9,7 @@ namespace grove::gateway {
 struct Fold {
   explicit Fold(const journal::Copy& copy) : reader(last_snapshot_index(copy)) {}
 
-  void read(const journal::Copy& copy);
+  void read(const journal::Copy& copy, std::size_t bytes = JournalLimits().bytes_per_read);
   void begin_reading_cargo(const Spool& spool, const journal::Copy& copy);
 
   std::optional<Spool> folded{std::in_place};  // Until it is taken.

@@ -482,7 +482,7 @@ void Host::review_primary(Instant now) {
   if (membership.is_retired()) {
     admission.spool.for_each_lease(
         [&](const SpooledLease& lease) { was_retired_ |= admission.seats.is_undelivered(lease); });
-    admission.seats.give_up_out_of_reach(membership.given_up(), now);
+    if (!admission.spool.has_unread_backlog()) admission.seats.give_up_out_of_reach(membership.given_up(), now);
   }
   const bool is_alone = !role_.another_stays && (role_.members == 1 || role_.can_write);
   const bool is_last = is_leaving_ && is_alone && (!awaits_successor || has_successor(now.steady));

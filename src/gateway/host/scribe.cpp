@@ -103,7 +103,7 @@ Micros Scribe::work(Micros now) {
     followings_ = journal_->followings();
   }
   if (!office_) return wake;
-  if (office_->reader) office_->read(journal_->copy());
+  if (office_->reader) office_->read(journal_->copy(), limits_.bytes_per_read);
   const bool has_more = (office_->reader && !office_->reader->is_at_end(journal_->copy())) ||
                         (!office_->unwritten.empty() && journal_->can_append() && undelivered_.size() == 0);
   return has_more ? now : wake;
@@ -296,9 +296,13 @@ bool Scribe::exchange(Host& host, Instant now) {
 
   Office& office = *office_;
   if (office.folded) {
-    if (!office.cargo || !office.reader->is_at_end(journal_->copy())) return has_work;
-    office.folded->take_cargo(*std::exchange(office.cargo, std::nullopt));
-    office.reader.reset();
+    if (!office.cargo) return has_work;
+    if (office.reader->is_at_end(journal_->copy())) {
+      office.folded->take_cargo(*std::exchange(office.cargo, std::nullopt));
+      office.reader.reset();
+    } else if (office.reader->read_bytes() < limits_.backlog_bytes_before_service) {
+      return has_work;
+    }
     office.time_offset = office.snapshots.last_time() - now.steady;
     office.refusals = refusals_in(*office.folded);
     office.snapshots.note_start(journal_->copy().outline().first_index(), *office.folded);
@@ -388,9 +392,11 @@ bool Scribe::begin_write(Office& office, Host& host, Instant now) {
   office.is_writing = true;
   office.snapshot_records = 0;
   const Micros time = now.steady + office.time_offset;
+  // A snapshot says where the cargo before it ends.
   office.ends_in_snapshot =
-      std::exchange(office.owes_snapshot, false) ||
-      (office.snapshots.is_due(limits_, time) && (journal_->all_have_room() || snapshot_index == 0));
+      !spool.has_unread_backlog() &&
+      (std::exchange(office.owes_snapshot, false) ||
+       (office.snapshots.is_due(limits_, time) && (journal_->all_have_room() || snapshot_index == 0)));
   if (!office.ends_in_snapshot) return true;
 
   spool.tidy();

@@ -97,8 +97,11 @@ Micros Uplink::exchange(Instant now, bool passes_rounds) {
   if (!host_.leads() || !host_.admission().spool.accounts().contains(segment_)) return never;
 
   Micros wake = host_.admission().holds.tend(now);
-  wake = std::min(host_.asks_through(segment_) ? wake : never, tend_leases(now, passes_rounds));
-  wake = std::min(wake, ask_for_seats(now));
+  if (!host_.asks_through(segment_)) wake = never;
+  if (!host_.admission().spool.has_unread_backlog()) {
+    wake = std::min(wake, tend_leases(now, passes_rounds));
+    wake = std::min(wake, ask_for_seats(now));
+  }
   host_.report.flush();
   host_.request_write();
   return wake;

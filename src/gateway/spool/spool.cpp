@@ -69,6 +69,7 @@ void Spool::set_wanted(SegmentId segment, const SensorSet& sensors) {
 }
 
 SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
+  GROVE_ASSERT(is_replaying_ || !has_unread_backlog_);
   Account& account = accounts_[terms.segment];
   SpooledLease*& lease = by_token_[terms.lease.token];
   if (lease == nullptr) {

@@ -150,6 +150,9 @@ class Spool {
   void load(ByteReader& in);
   void replay(ByteView changes);
   bool lacks_cargo() const { return !lacking_.empty(); }
+  // They have had none since then, and so lack even the rows that they have yet to pass. They can take
+  // readings, but their terms must not change.
+  bool has_unread_backlog() const { return has_unread_backlog_; }
   CargoReader cargo_reader() const;
   // The reader must have had every change so far, so call it just after begin_write().
   void take_cargo(CargoReader reader);
@@ -198,6 +201,7 @@ class Spool {
   std::set<SegmentId> changed_accounts_;
   std::vector<std::pair<std::uint64_t, SpooledLease::Durable>> leases_being_written_;
   std::vector<std::pair<SegmentId, std::uint64_t>> serials_being_written_;
+  bool has_unread_backlog_ = false;
   bool has_refusals_ = false;
   bool is_replaying_ = false;
   bool needs_write_ = false;

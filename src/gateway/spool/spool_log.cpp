@@ -118,7 +118,7 @@ SpooledLease& Spool::replay_terms(ByteReader& in) {
                                        before->terms().lease.seats.sensors() == terms.lease.seats.sensors()),
                  "a lease becomes another");
   SpooledLease& lease = set_terms(terms);
-  lease.lacks_cargo_ = true;
+  lease.lacks_cargo_ = has_unread_backlog_ = true;
   lacking_.insert(lease.token());
   return lease;
 }
@@ -192,6 +192,7 @@ CargoReader Spool::cargo_reader() const {
 }
 
 void Spool::take_cargo(CargoReader reader) {
+  has_unread_backlog_ = false;
   for (auto& [token, wish] : reader.wishes()) {
     SpooledLease* const lease = find(token);
     // Another restore may have come meanwhile.
