@@ -1,6 +1,7 @@
 #include "gateway_model/roster_model.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 namespace grove::model {
@@ -99,6 +100,9 @@ void RosterModel::for_each_next(const State& state, const Visit& visit) const {
     write(state, host, visit);
     sync(state, host, visit);
     change_roster(state, host, visit);
+    sign_over(state, host, visit);
+    inherit(state, host, visit);
+    pass_roster_on(state, host, visit);
     restart(state, host, visit);
     lose_disk(state, host, visit);
     report(state, host, visit);
@@ -116,7 +120,11 @@ const char* RosterModel::violation(const State& state, bool /*is_dead_end*/) {
     if ((self.is_current || leads(state, host)) && self.epoch == state.newest_epoch && !has_all(self))
       return "a copy that may lead lacks an acknowledged record";
   }
-  const bool is_kept = (complete & state.rosters[state.newest_epoch].members) != 0;
+  Hosts keepers = state.rosters[state.newest_epoch].members;
+  for (int host = 0; host < host_count; ++host) {
+    if (keepers == only(host)) keepers |= state.hosts[host].heir;
+  }
+  const bool is_kept = (complete & keepers) != 0;
   return is_kept ? nullptr : "an acknowledged record is on no member";
 }
 
@@ -129,6 +137,7 @@ void RosterModel::learn_roster(const State& state, int host, const Visit& visit)
                        (roster.since[host] <= self.epoch || fault_ == Fault::stays_current_through_absence);
     self.epoch = epoch;
     self.no_further = 0;
+    self.goes_on_alone = false;
     if (fault_ != Fault::follows_an_earlier_roster) leave_term(next, host);
     visit({"host {} hears of roster {}", host, epoch}, next);
   }
@@ -137,12 +146,13 @@ void RosterModel::learn_roster(const State& state, int host, const Visit& visit)
 void RosterModel::compare(const State& state, int host, const Visit& visit) const {
   const Host& self = state.hosts[host];
   const Hosts members = members_known_to(state, host);
-  if (self.is_current || !has(members, host)) return;
+  if (self.is_current || !has(members, host) || self.heir != 0) return;
   for (int other = 0; other < host_count; ++other) {
     const Host& peer = state.hosts[other];
-    const bool is_further = fault_ == Fault::compares_by_length
-                                ? peer.log.size > self.log.size
-                                : reach(state, peer.log) > reach(state, self.log);
+    const Log log = peer.heir != 0 ? first(peer.log, std::min(peer.log.size, peer.signed_size)) : peer.log;
+    const bool is_further =
+        fault_ == Fault::compares_by_length ? log.size > self.log.size : reach(state, log) > reach(state, self.log);
+    if (peer.goes_on_alone && fault_ != Fault::old_giver_compares_with_lone_heir) continue;
     if (!has(members, other) || peer.epoch != self.epoch || is_further) continue;
     // A primary speaks of what it has written, synced or not.
     if (leads(state, other) && reach(state, state.terms[peer.term].log) > reach(state, self.log)) continue;
@@ -166,6 +176,7 @@ void RosterModel::lead(State state, int host, const Visit& visit) const {
   term = {.epoch = self.epoch, .log = self.log, .followers = only(host)};
   term.turn = promised.epoch == self.epoch ? promised.turn + 1 : 1;
   term.primary = host;
+  term.is_alone = self.goes_on_alone;
   leave_term(state, host);
   self.promised = self.term = id;
   visit({"host {} begins term {}", host, id}, state);
@@ -175,7 +186,7 @@ void RosterModel::follow(const State& state, int host, const Visit& visit) const
   const Host& self = state.hosts[host];
   for (int id = 1; id <= limits_.terms - state.left.terms; ++id) {
     const Term& term = state.terms[id];
-    if (term.primary == host || self.term == id || has(term.out_of_reach, host)) continue;
+    if (term.primary == host || self.term == id || self.is_stopping || has(term.out_of_reach, host)) continue;
     if (has(term.followers, host) && fault_ != Fault::member_rejoins_its_term) continue;
     const bool is_wrongly_taken = fault_ == Fault::follows_an_earlier_roster && term.epoch < self.epoch;
     if ((term.epoch != self.epoch || rank(state, id) < rank(state, self.promised)) && !is_wrongly_taken)
@@ -197,7 +208,7 @@ void RosterModel::write(State state, int host, const Visit& visit) const {
   if (state.left.records == 0 || !leads(state, host)) return;
   const TermId id = state.hosts[host].term;
   Term& term = state.terms[id];
-  if (!includes(term.followers, state.rosters[term.epoch].members) &&
+  if (!includes(term.followers, state.rosters[term.epoch].members) && !term.is_alone &&
       fault_ != Fault::writes_before_all_follow)
     return;
   --state.left.records;
@@ -213,8 +224,10 @@ void RosterModel::sync(State state, int host, const Visit& visit) const {
   const int shared = shared_size(self.log, term.log);
   self.log = first(term.log, shared < self.log.size ? shared : std::min<int>(shared + 1, term.log.size));
   if (has(state.rosters[term.epoch].members, host)) {
-    if (self.log.size >= self.needs && term.epoch == self.epoch) {
+    const bool is_awaited = !term.is_alone || fault_ == Fault::giver_catches_up_with_lone_heir;
+    if (self.log.size >= self.needs && term.epoch == self.epoch && is_awaited) {
       self.is_current = true;
+      self.heir = self.signed_size = 0;
       self.no_further = self.needs = 0;
       if (self.epoch == state.newest_epoch && !has(state.alone, host)) state.alone = 0;
     }
@@ -230,7 +243,7 @@ void RosterModel::acknowledge(State& state, TermId id) const {
   const Term& term = state.terms[id];
   std::uint8_t size = term.synced[term.primary];
   for (int host = 0; host < host_count && fault_ != Fault::acknowledges_with_one_copy; ++host) {
-    if (has(state.rosters[term.epoch].members, host)) size = std::min(size, term.synced[host]);
+    if (has(state.rosters[term.epoch].members, host) && !term.is_alone) size = std::min(size, term.synced[host]);
   }
   if (size == 0 || term.log.records[size - 1] != id) return;
   const Log committed = first(term.log, size);
@@ -260,6 +273,47 @@ void RosterModel::change_roster(const State& state, int host, const Visit& visit
   }
 }
 
+// It stops in order, and its partner has all of its records.
+void RosterModel::sign_over(State state, int host, const Visit& visit) {
+  Host& self = state.hosts[host];
+  const Hosts partners = members_known_to(state, host) & ~only(host);
+  if (state.left.sign_overs == 0 || !self.is_current || !std::has_single_bit(partners)) return;
+  const Host& heir = state.hosts[std::countr_zero(partners)];
+  if (!heir.is_current || heir.epoch != self.epoch || !starts_with(heir.log, self.log)) return;
+  --state.left.sign_overs;
+  leave_term(state, host);
+  self.is_current = false;
+  self.is_stopping = true;
+  self.heir = partners;
+  self.signed_size = self.log.size;
+  state.alone |= partners;
+  visit({"host {} signs the journal over", host}, state);
+}
+
+void RosterModel::inherit(State state, int host, const Visit& visit) {
+  Host& self = state.hosts[host];
+  const auto giver = std::ranges::find_if(state.hosts, [&](const Host& other) {
+    return other.is_stopping && other.heir == only(host) && other.epoch == self.epoch;
+  });
+  if (!self.goes_on_alone && (giver == state.hosts.end() || !self.is_current)) return;
+  leave_term(state, host);
+  self.goes_on_alone = !self.goes_on_alone;
+  if (self.goes_on_alone && rank(state, giver->promised) > rank(state, self.promised))
+    self.promised = giver->promised;
+  visit({"host {} has the right to go on alone: {}", host, self.goes_on_alone}, state);
+}
+
+// An earlier request has left the giver as the only member.
+void RosterModel::pass_roster_on(State state, int host, const Visit& visit) {
+  const Host& self = state.hosts[host];
+  if (state.left.changes == 0 || self.heir == 0 || members_known_to(state, host) != only(host) ||
+      self.epoch != state.keepers_epoch || state.is_restored)
+    return;
+  --state.left.changes;
+  issue_roster(state, self.heir, 0);
+  visit({"host {} gets a roster of its heir", host}, state);
+}
+
 void RosterModel::restart(State state, int host, const Visit& visit) const {
   if (state.left.restarts == 0) return;
   --state.left.restarts;
@@ -280,6 +334,7 @@ void RosterModel::lose_disk(const State& state, int host, const Visit& visit) co
       self.epoch = term.epoch;
       self.promised = id;
       self.log = first(term.log, size);
+      self.heir = self.signed_size = 0;
       start_anew(next, host);
       visit({"host {} returns with a disk of {} records", host, size}, next);
     }
@@ -302,6 +357,8 @@ void RosterModel::start_anew(State& state, int host) const {
       answered = 0;
   }
   self.no_further = 0;
+  self.is_stopping = self.goes_on_alone = false;
+  if (fault_ == Fault::giver_forgets_its_signature) self.heir = self.signed_size = 0;
   self.is_current = fault_ == Fault::restart_trusts_its_copy && has(members_known_to(state, host), host);
 }
 

@@ -29,6 +29,9 @@ class RosterModel {
     keeper_takes_stale_request,
     restore_believes_one_member,
     restore_keeps_copies_current,
+    giver_forgets_its_signature,
+    giver_catches_up_with_lone_heir,
+    old_giver_compares_with_lone_heir,
   };
 
   struct Limits {
@@ -38,6 +41,7 @@ class RosterModel {
     std::uint8_t restarts = 0;
     std::uint8_t old_disks = 0;  // At most 1.
     std::uint8_t restores = 0;
+    std::uint8_t sign_overs = 0;
     std::uint8_t first_members = 2;
   };
 
@@ -61,12 +65,17 @@ class RosterModel {
     Hosts followers = 0;
     Hosts out_of_reach = 0;  // They have restarted since it ended, so its last messages cannot come.
     std::array<std::uint8_t, host_count> synced{};
+    bool is_alone = false;
   };
   struct Host {
     std::uint8_t epoch = 0;
     TermId promised = 0;
     Log log;
+    Hosts heir = 0;  // It has signed the journal over to that host, when its log had this many records.
+    std::uint8_t signed_size = 0;
     // A restart loses the rest.
+    bool is_stopping = false;
+    bool goes_on_alone = false;
     bool is_current = false;
     TermId term = 0;         // That it leads or follows.
     std::uint8_t needs = 0;  // The records that make it current in that term.
@@ -102,6 +111,9 @@ class RosterModel {
   void sync(State state, int host, const Visit& visit) const;
   void acknowledge(State& state, TermId id) const;
   void change_roster(const State& state, int host, const Visit& visit) const;
+  static void sign_over(State state, int host, const Visit& visit);
+  static void inherit(State state, int host, const Visit& visit);
+  static void pass_roster_on(State state, int host, const Visit& visit);
   void restart(State state, int host, const Visit& visit) const;
   void lose_disk(const State& state, int host, const Visit& visit) const;
   void start_anew(State& state, int host) const;

@@ -183,6 +183,16 @@ TEST_F(JournalFilesTest, AFlippedBitInThePromisesCostsNoRecord) {
   }
 }
 
+TEST_F(JournalFilesTest, ASignatureLastsUntilItIsTakenBack) {
+  commit(3);
+  for (const auto& signature : {std::optional(Signature{term.roster, "b", copy->last()}), {}}) {
+    copy->set_signature(signature);
+    reopen();
+    EXPECT_EQ(copy->signature(), signature);
+    EXPECT_EQ(copy->committed_index(), 3);
+  }
+}
+
 TEST_F(JournalFilesTest, OpensTheSampleOfFormat1) {
   reopen([&] {
     remove_all(folder);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "gateway/host/journal_campus.h"
+#include "gateway/journal/timing.h"
 #include "gateway/payloads/line_protocol.h"
 #include "model/campus/slice.h"
 #include "sim_gateway/tally.h"
@@ -176,6 +177,9 @@ void GatewayProcess::review() {
   }
   has_served_ |= phase == gateway::Phase::serving;
   if (phase == gateway::Phase::serving) machine_.disk.served_at = now().unix_time;
+  if (phase == gateway::Phase::serving && host_.role().goes_on_alone) tally(Sight::heir);
+  if (phase == gateway::Phase::serving && host_.admission().spool.has_unread_backlog())
+    tally(Sight::unread_backlog);
   if (phase == gateway::Phase::retired) machine_.disk.served_at.reset();
   if (steps.start_inputs && machine_.is_reserve) tally(Sight::serving_reserve);
   if (steps.stop_inputs) input_.reset();
@@ -216,11 +220,18 @@ void GatewayProcess::exit_when_done() {
   host_.admission().spool.flush();
   host_.request_write();
   later(3 * scene_.world.max_sync_time, [this, history = host_.membership.history()] {
-    machine_.log("exits");
-    // After a restore the person starts every host, unless it had heard of that before it began to exit.
-    machine_.has_left = steward_.order() == Order::hand_over && history == scene_.history;
-    machine_.kill();
+    host_.sign_off(now().steady);
+    exit_once_signed_off(now().steady + journal::max_time_to_sign_over, history);
   });
+}
+
+void GatewayProcess::exit_once_signed_off(Micros deadline, HistoryId history) {
+  if (!host_.has_signed_off() && now().steady < deadline)
+    return later(20 * millisecond, [=, this] { exit_once_signed_off(deadline, history); });
+  machine_.log(machine_.disk.journal.promises().signature ? "exits, and has signed its journal over" : "exits");
+  // After a restore the person starts every host, unless it had heard of that before it began to exit.
+  machine_.has_left = steward_.order() == Order::hand_over && history == scene_.history;
+  machine_.kill();
 }
 
 bool GatewayProcess::has_room(std::optional<std::uint64_t> term) {

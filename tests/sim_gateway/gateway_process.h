@@ -65,6 +65,7 @@ class GatewayProcess final : public Process, public std::enable_shared_from_this
   void review();
   void stop_taking();
   void exit_when_done();
+  void exit_once_signed_off(Micros deadline, HistoryId history);
   bool is_finished(Request& request);
 
   GatewayMachine& machine_;

@@ -63,6 +63,11 @@ std::vector<SiteFaults::Fault> SiteFaults::faults_of_campus() {
         for (GatewayMachine& each : machine.gateway.machines) cut_uplink(each, duration);
       },
       [this](GatewayMachine& machine, Micros duration) {
+        for (GatewayMachine& each : machine.gateway.machines)
+          cut_uplink(each, duration + random_.between(0, 3 * second));
+        if (keep_away(machine, duration, "is told to stop")) machine.process()->stop();
+      },
+      [this](GatewayMachine& machine, Micros duration) {
         cut_from_hosts(machine, duration, random_.one_in(2));
       },
       [this](GatewayMachine& machine, Micros duration) {

@@ -12,6 +12,8 @@ enum class Sight : std::uint8_t {
   takeover,
   lost_machine,
   old_disk,
+  heir,
+  unread_backlog,
   retirement,
   kept_copy,
   undelivered,

@@ -9,7 +9,7 @@ set(stall "intake does not resume|a site does not heal|rounds do not become fina
 set(loss "an acknowledged reading is|two readings of one cell|a result is not made of|a complete row changes|${stall}")
 
 plant_bug(commit_without_backup gateway/journal/primary.cpp
-          "if (copy_.roster().has(host)) index" "if (false) index"
+          "if (waits_for(host)) index" "if (false) index"
           "a record is committed before")
 plant_bug(commit_before_own_sync gateway/journal/primary.cpp
           "index = copy_.synced_index();" "index = copy_.last().index;"

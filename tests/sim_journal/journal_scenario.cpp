@@ -113,7 +113,7 @@ class JournalScenario : public Surroundings {
     for (SiteHost& one : site.hosts) {
       set_cut_off(site, one, false);
       one.install_key(0);
-      if (one.is_leaving) one.kill();
+      if (one.is_leaving || one.is_stopping()) one.kill();
       one.disk.fail_after(std::numeric_limits<unsigned>::max());
       one.disk.max_records = MemoryDisk().max_records;
       one.start();
@@ -158,7 +158,8 @@ class JournalScenario : public Surroundings {
       lose_disk(site, victim);
       victim.start();
     };
-    cause_one_of(victim, {{"is killed", [&] { victim.kill(); }},
+    cause_one_of(victim, {{"stops in an outage", [&] { stop_in_outage(site, victim, second); }},
+                          {"is killed", [&] { victim.kill(); }},
                           {"loses power", [&] { victim.cut_power(); }},
                           {"freezes", [&] { victim.host.set_paused(true); }},
                           {"is cut off", [&] { set_cut_off(site, victim, true); }},
@@ -171,6 +172,13 @@ class JournalScenario : public Surroundings {
     pass(random.between(0, 3 * second));
     heal();
     await_wholeness();
+  }
+
+  // Without a delay, a last answer of the keeper may still arrive, and the partner then waits for the uplink.
+  void stop_in_outage(Site& site, SiteHost& victim, Micros delay) {
+    for (SiteHost& one : site.hosts) one.is_uplink_cut = true;
+    pass(delay);
+    victim.stop_in_order();
   }
 
   static void leave(SiteHost& victim) {
@@ -199,6 +207,8 @@ class JournalScenario : public Surroundings {
          {"gets a new key", [&] { victim.install_key(random.below(3)); }},
          {"loses its uplink", [&] { victim.is_uplink_cut = true; }},
          {"leaves", [&] { leave(victim); }},
+         {"stops", [&] { victim.stop_in_order(); }},
+         {"stops in an outage", [&] { stop_in_outage(site, victim, 0); }},
          {"restarts", [&] { lose_disk(site, victim), victim.start(); }},
          {"is the only one down", [&] { heal(site), victim.cut_power(); }},
          {"is the only one cut off", [&] { heal(site), set_cut_off(site, victim, true); }},

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "gateway/journal/timing.h"
+
 namespace grove::sim {
 namespace {
 
@@ -24,6 +26,7 @@ void SiteHost::start() {
                    [this](const journal::RosterRequest& request) { ask_keeper(request); });
   gateway_.emplace(*journal_, around_.contract);
   is_leaving = false;
+  stops_by_ = never;
   host.start(*this);
 }
 
@@ -36,6 +39,13 @@ void SiteHost::stop(bool peers_notice) {
 }
 
 void SiteHost::kill() { stop(true); }
+
+void SiteHost::stop_in_order() {
+  if (!host.running() || stops_by_ != never) return;
+  stops_by_ = around_.network.now() + journal::max_time_to_sign_over;
+  journal_->stop();
+  host.wake();
+}
 
 void SiteHost::cut_power() {
   stop(false);
@@ -65,7 +75,7 @@ void SiteHost::unless_power_fails(const std::function<void()>& work) {
 }
 
 void SiteHost::take(const contract::Reading& reading, std::function<void()> on_success) {
-  if (!host.running() || !journal_->can_append()) return;
+  if (!host.running() || !journal_->can_append() || stops_by_ != never) return;
   unless_power_fails([&] { gateway_->take(reading, std::move(on_success)); });
   host.wake();
 }
@@ -88,10 +98,11 @@ void SiteHost::on_closed(ConnectionId connection, Micros now) {
 Micros SiteHost::poll(Micros now) {
   Micros due = never;
   unless_power_fails([&] {
-    if (has_chores && now >= chores_at_) do_chores();
+    if (has_chores && now >= chores_at_ && stops_by_ == never) do_chores();
     due = journal_->poll(now);
     check_commit();
     gateway_->follow_journal();
+    if (journal_->may_stop() || now >= stops_by_) kill();
   });
   site_.note_recovery();
   // A sync takes time, in which other hosts can get ahead.
@@ -104,6 +115,7 @@ void SiteHost::check_commit() {
   const journal::Copy& copy = journal_->copy();
   for (const SiteHost& other : site_.hosts) {
     if (journal_->is_serving() && copy.roster().has(other.name()) &&
+        !(journal_->goes_on_alone() && &other != this) &&
         other.most_synced_ < copy.committed_index())
       throw Violation("a record is committed before a member has synced it");
   }

@@ -33,8 +33,15 @@ class SiteHost final : public Machine {
   // Null while the process is down.
   journal::Journal* journal() { return journal_ ? &*journal_ : nullptr; }
 
+  bool has_signed_over_to(const SiteHost& heir) const {
+    return disk.promises().signature && disk.promises().signature->heir == heir.name();
+  }
+
   void start();
   void kill();
+  // As at SIGTERM.
+  void stop_in_order();
+  bool is_stopping() const { return stops_by_ != never; }
   void cut_power();
   // Only hosts with the same key share their copies.
   void install_key(unsigned key);
@@ -69,6 +76,7 @@ class SiteHost final : public Machine {
   unsigned key_ = 0;
   std::map<ConnectionId, const SiteHost*> connections_;
   Micros chores_at_ = 0;
+  Micros stops_by_ = never;
   LogIndex most_synced_ = 0;  // On any of its disks.
 };
 
@@ -80,7 +88,8 @@ struct Site {
   bool is_whole();
   // The promises cover one lost disk at a time, and not the only copy's.
   bool can_lose_disk_of(const SiteHost& host) const {
-    return hosts.size() > 1 && recovering == nullptr && !asked_to_be_alone.contains(host.name());
+    return hosts.size() > 1 && recovering == nullptr && !asked_to_be_alone.contains(host.name()) &&
+           std::ranges::none_of(hosts, [&](const SiteHost& other) { return other.has_signed_over_to(host); });
   }
   void note_recovery();
 

@@ -99,7 +99,7 @@ std::vector<SensorId> Host::departed_sensors() const {
 std::string Host::describe(Instant now) {
   switch (phase(now)) {
     case Phase::serving:
-      return role_.members > 1 ? "serving, with a second copy" : "serving";
+      return role_.copies() > 1 ? "serving, with a second copy" : "serving";
     case Phase::handing_over:
       if (leads_ && is_closing_ && awaits_clock(*admission_, now))
         return "handing over: no more readings are taken. It waits up to 60 s for the rounds of readings "
@@ -173,7 +173,7 @@ bool Host::is_in_touch(bool everywhere, Micros now) const {
 }
 
 bool Host::may_be_retired(Micros now) const {
-  return role_.members < 2 && !membership.has_lately_heard(now) &&
+  return role_.copies() < 2 && !membership.has_lately_heard(now) &&
          !(admission_->seats.history() && is_in_touch(false, now));
 }
 
@@ -484,7 +484,9 @@ void Host::review_primary(Instant now) {
         [&](const SpooledLease& lease) { was_retired_ |= admission.seats.is_undelivered(lease); });
     if (!admission.spool.has_unread_backlog()) admission.seats.give_up_out_of_reach(membership.given_up(), now);
   }
-  const bool is_alone = !role_.another_stays && (role_.members == 1 || role_.can_write);
+  // A partner that has signed the journal over may only be restarting.
+  const bool is_alone =
+      !role_.another_stays && (role_.members == 1 || (role_.can_write && !role_.goes_on_alone));
   const bool is_last = is_leaving_ && is_alone && (!awaits_successor || has_successor(now.steady));
   if (!is_closing_ && (was_retired_ || is_last)) {
     is_closing_ = true;
@@ -575,6 +577,14 @@ bool Host::has_left(Instant now) const {
   const bool may_be_awaited = leads_ ? !membership.record().others.empty() : role_.members > 0;
   const Micros patience = may_be_awaited ? journal::spare_memory : farewell_time;
   return finished_at_ != never && (now.steady - finished_at_ >= patience || membership.has_said_goodbye());
+}
+
+void Host::sign_off(Micros now) {
+  // A host that may have been retired has no right to pass on.
+  if (role_.members != 2 || !role_.is_current || !membership.allows_service(now)) return;
+  signs_off_ = true;
+  role_.may_stop = false;
+  around.wake_scribe();
 }
 
 bool Host::leaves_journal(Micros now) const {

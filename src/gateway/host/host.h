@@ -66,6 +66,10 @@ class Host {
     bool awaits_spare = false;
     OtherTasks tasks;
     bool one_has_unserved_sensors = false;
+    bool goes_on_alone = false;  // These two are as for a Journal.
+    bool may_stop = true;
+
+    std::size_t copies() const { return goes_on_alone ? 1 : members; }
   };
 
   // `absence` is how long ago this copy last served, or `never`.
@@ -143,6 +147,10 @@ class Host {
   // unless it wants no sensor. Its ended seats are then sealed at once, since it may not return.
   bool withdraw(Instant now);
   bool has_left(Instant now) const;
+  // The last step of a stop, once all is written. Its partner may need its word to go on alone.
+  void sign_off(Micros now);
+  bool signs_off() const { return signs_off_; }
+  bool has_signed_off() const { return !signs_off_ || role_.may_stop; }
   // Another host or gateway is there to take its sensors. Ask once a second until one is.
   bool has_successor(Micros now);
   bool polls_seats(Micros now) const { return now < polls_seats_until_ || !reads_brokers(); }
@@ -239,6 +247,7 @@ class Host {
   journal::Tenure tenure_ = journal::Tenure::stays;
   Micros dismissed_at_ = never;
   bool is_leaving_ = false;
+  bool signs_off_ = false;
   bool is_parting_ = false;   // It leaves the journal to another gateway, and then asks for its own.
   bool is_closing_ = false;   // It wants no sensors any more.
   bool gives_way_ = false;    // Likewise, for as long as its journal has an elder.

@@ -248,7 +248,9 @@ Host::Role Scribe::role() const {
           .awaits_spare = journal_->awaits_spare(),
           .tasks = tasks_in(*journal_),
           .one_has_unserved_sensors = journal_->any_other(
-              [](const journal::Stance& other) { return other.intent.has_unserved_sensors; })};
+              [](const journal::Stance& other) { return other.intent.has_unserved_sensors; }),
+          .goes_on_alone = journal_->goes_on_alone(),
+          .may_stop = journal_->may_stop()};
 }
 
 journal::Intent Scribe::intent(const Host& host) const {
@@ -285,6 +287,7 @@ bool Scribe::exchange(Host& host, Instant now) {
   journal_->set_retired(is_retired_);
   journal_->set_intent(intent(host));
   if (host.has_fresh_copy() && is_first_journal_) journal_->trust_disk();
+  if (host.signs_off()) journal_->stop();
   host.set_role(role(), now.steady);
   if (host.leaves_journal(now.steady)) journal_->leave();
   if (request_) {
@@ -309,7 +312,7 @@ bool Scribe::exchange(Host& host, Instant now) {
     refuse_foreign_spool(*office.folded, *host.campus());
     host.lead(*std::exchange(office.folded, std::nullopt), now);
   }
-  if (!end_write(office, host, now)) return has_work;
+  if (!end_write(office, host, now) || host.signs_off()) return has_work;
   make_room(office, host, now.steady);
   return begin_write(office, host, now) || has_work;
 }

@@ -31,6 +31,7 @@ Record Copy::read(LogIndex index) const {
 void Copy::set_roster(const Roster& later) {
   GROVE_ASSERT(later.revision > roster().revision);
   contents_.promises.roster = later;
+  if (signature() && signature()->roster < later.given_up_before) contents_.promises.signature.reset();
   disk_.save(contents_.promises);
   if (is_given_up(committed(), later)) contents_.committed = {};
 }
@@ -39,6 +40,11 @@ void Copy::promise(const Term& term) {
   GROVE_ASSERT(term >= promised() && term.roster == roster().revision);
   if (term == promised()) return;
   contents_.promises.term = term;
+  disk_.save(contents_.promises);
+}
+
+void Copy::set_signature(std::optional<Signature> signature) {
+  contents_.promises.signature = std::move(signature);
   disk_.save(contents_.promises);
 }
 

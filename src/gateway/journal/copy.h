@@ -14,6 +14,7 @@ class Copy {
 
   const Roster& roster() const { return contents_.promises.roster; }
   const Term& promised() const { return contents_.promises.term; }
+  const std::optional<Signature>& signature() const { return contents_.promises.signature; }
   const Outline& outline() const { return contents_.outline; }
   Position last() const { return outline().last(); }
   LogIndex synced_index() const { return synced_index_; }
@@ -29,6 +30,7 @@ class Copy {
 
   void set_roster(const Roster& later);
   void promise(const Term& term);
+  void set_signature(std::optional<Signature> signature);
   void note_committed(const Position& position);
 
   void append(LogIndex index, const Record& record);

@@ -8,7 +8,8 @@ Follower::Follower(Copy& copy, OtherHost& primary, const Invite& invite, Micros 
       primary_(primary),
       term_(invite.term),
       invited_at_(invite.outline.last().index),
-      next_(copy.outline().last_shared_with(invite.outline) + 1) {
+      next_(copy.outline().last_shared_with(invite.outline) + 1),
+      is_primary_alone_(invite.is_alone) {
   copy_.promise(term_);
   primary_.send(Follow{term_, next_ - 1}, now);
 }

@@ -14,8 +14,8 @@ class Follower {
   const HostName& primary() const { return primary_.peer().name; }
   // False once the connection has ended, or the primary has left the term.
   bool has_primary() const;
-  // It has synced all that the primary had at its invitation.
-  bool has_caught_up() const { return told_ && *told_ >= invited_at_; }
+  // It has synced all that the primary had at its invitation. If it is a member, that now waits for it.
+  bool has_caught_up() const { return !is_primary_alone_ && told_ && *told_ >= invited_at_; }
 
   void hear(const OtherHost& sender, const Append& append);
   // Syncs, and says how far.
@@ -27,6 +27,7 @@ class Follower {
   Term term_;
   LogIndex invited_at_;
   LogIndex next_;
+  bool is_primary_alone_;
   bool has_begun_ = false;
   std::optional<LogIndex> told_;
 };

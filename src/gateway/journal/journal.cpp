@@ -16,7 +16,8 @@ Journal::Journal(const JournalConfig& config, Transport& transport, JournalDisk&
       ask_keeper_(std::move(ask_keeper)),
       before_giving_up_(config.before_giving_up),
       copy_(disk, config.before_overruling),
-      standing_(self_.name, copy_, others_) {
+      standing_(self_.name, copy_, others_),
+      sign_over_(self_.name, copy_, others_) {
   set_others(config.others, 0);
   standing_.note_first_hosts();
 }
@@ -83,6 +84,10 @@ void Journal::forget_before(LogIndex index) {
   copy_.forget_before(index);
 }
 
+void Journal::stop() {
+  if (sign_over_.stop()) keeper_.ask_at_once();
+}
+
 void Journal::set_others(const std::vector<Peer>& others, Micros now) {
   const auto is_removed = [&](const auto& entry) {
     return std::ranges::count(others, entry.second.peer()) == 0;
@@ -101,6 +106,7 @@ void Journal::set_others(const std::vector<Peer>& others, Micros now) {
 
 void Journal::hear(const RosterAnswer& answer) {
   keeper_.on_answer();
+  sign_over_.on_keepers_answer();
   learn(answer.roster, answer.history);
   if (answer.run == run_) standing_.on_keepers_answer(answer.roster.revision.history == answer.history);
 }
@@ -130,6 +136,7 @@ void Journal::learn(const Roster& roster, HistoryId history) {
     standing_.on_roster(roster);
     copy_.set_roster(roster);
     gives_way_to_.reset();
+    sign_over_.end_right();
     follower_.reset();
     primary_.reset();
   }
@@ -174,6 +181,7 @@ void Journal::take(OtherHost& sender, const Message& message, Micros now) {
     learn(status->roster, status->stance.history);
     copy_.note_committed(status->committed);
     if (follower_ && !follower_->has_primary()) follower_.reset();
+    sign_over_.hear(sender.peer().name, *status, standing_.is_current());
   } else if (const auto* invite = std::get_if<Invite>(&message)) {
     take_invite(sender, *invite, now);
   } else if (const auto* append = std::get_if<Append>(&message)) {
@@ -191,7 +199,7 @@ void Journal::take(OtherHost& sender, const Message& message, Micros now) {
 }
 
 void Journal::take_invite(OtherHost& sender, const Invite& invite, Micros now) {
-  if (!standing_.knows_roster()) return;
+  if (!standing_.knows_roster() || sign_over_.has_withdrawn()) return;
   if (invite.term.roster != copy_.roster().revision || invite.term < copy_.promised()) return;
   step_down();
   ++followings_;
@@ -207,8 +215,7 @@ Micros Journal::poll(Micros now) {
   }
   if (is_sync_due_) copy_.sync();
   if (follower_) follower_->advance(now);
-  if (is_standing_by()) standing_.on_caught_up();
-  standing_.review(now - started_at_, history_);
+  review_standing(now);
   watch_disk(now);
   ask_for_patch(now);
   choose_role();
@@ -218,6 +225,22 @@ Micros Journal::poll(Micros now) {
   // What was sent leaves when the poll ends, so the next one syncs while the others do.
   is_sync_due_ = !copy_.is_synced();
   return is_sync_due_ && !copy_.awaits_room() ? now : now + tick;
+}
+
+void Journal::review_standing(Micros now) {
+  if (is_standing_by()) {
+    if (copy_.signature()) copy_.set_signature(std::nullopt);
+    standing_.on_caught_up();
+  }
+  sign_over_.review(standing_.is_current(), primary_.has_value(), keeper_.uplink(), now);
+  standing_.review(now - started_at_, history_);
+  if (sign_over_.has_withdrawn()) follower_.reset();
+  // The next term waits for the partner again, which only then can become current.
+  if (const std::optional<HostName> partner = goes_on_alone() ? sign_over_.partner() : std::nullopt;
+      partner && primary_ && primary_->is_alone() && primary_->is_close_behind(*partner) &&
+      others_.at(*partner).status()->stance.would_be_member())
+    sign_over_.end_right();
+  if (primary_ && primary_->is_alone() != goes_on_alone()) primary_.reset();
 }
 
 void Journal::ask_for_patch(Micros now) {
@@ -252,6 +275,7 @@ bool Journal::should_lead() const {
     const auto& [host, other] = entry;
     if (!other.status() || !other.status()->stance.is_current || !copy_.roster().has(host)) return false;
     const Stance& stance = other.status()->stance;
+    if (stance.signing != Signing::none) return false;
     if (stance.is_leaving == is_leaving_ && stance.intent.has_inputs != intent_.has_inputs)
       return stance.intent.has_inputs;
     if (stance.would_be_member() != (has_room_ && !is_leaving_)) return stance.would_be_member();
@@ -264,7 +288,7 @@ bool Journal::should_lead() const {
     return !choice_ && (stance.is_primary ||
                         std::pair(stance.uplink == Uplink::out, host) < std::pair(is_cut_off, self_.name));
   };
-  return standing_.is_current() && !follower_ && std::ranges::none_of(others_, goes_first);
+  return standing_.is_current() && !follower_ && !sign_over_.has_withdrawn() && std::ranges::none_of(others_, goes_first);
 }
 
 // A host has promised a later term, whose primary it has lost.
@@ -284,7 +308,7 @@ void Journal::begin_term() {
       latest = std::max(latest, other.status()->stance.promised);
   }
   copy_.promise({revision, latest.roster == revision ? latest.turn + 1 : 1, run_});
-  primary_.emplace(self_.name, copy_, others_);
+  primary_.emplace(self_.name, copy_, others_, goes_on_alone());
 }
 
 void Journal::step_down() {
@@ -293,7 +317,7 @@ void Journal::step_down() {
 }
 
 void Journal::tell_others(Micros now) {
-  const Status own{.stance = {.history = history_,
+  Status own{.stance = {.history = history_,
                               .promised = copy_.promised(),
                               .knows_roster = standing_.knows_roster(),
                               .is_current = standing_.is_current(),
@@ -310,12 +334,14 @@ void Journal::tell_others(Micros now) {
                    .committed = copy_.committed(),
                    .question = standing_.question(),
                    .journal = id_};
+  sign_over_.describe(own.stance);
   for (auto& [host, other] : others_) other.tell(own, now);
 }
 
 std::vector<HostName> Journal::wanted_change(Micros now) {
   const Roster& roster = copy_.roster();
   if (roster.members.empty() && standing_.knows_roster()) return first_members(now);
+  if (const std::optional<HostName> heir = sign_over_.rightful_member()) return {*heir};
   if (!primary_) return {};
   std::vector<HostName> wanted = choice_->wanted(roster, *primary_, others_, now);
   const bool can_begin_service = !roster.allows_service() && primary_->is_established();

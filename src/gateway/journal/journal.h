@@ -5,6 +5,7 @@
 #include "gateway/journal/follower.h"
 #include "gateway/journal/keeper_contact.h"
 #include "gateway/journal/roster_choice.h"
+#include "gateway/journal/sign_over.h"
 #include "gateway/journal/standing.h"
 
 namespace grove::journal {
@@ -44,6 +45,8 @@ class Journal final : public Machine {
   bool is_member() const { return copy_.roster().has(self_.name); }
   bool is_current() const { return standing_.is_current(); }
   bool has_lost_only_copy() const { return standing_.has_lost_only_copy(); }
+  // Its partner has signed the journal over, so this is the only copy though the roster has two.
+  bool goes_on_alone() const { return sign_over_.goes_on_alone(); }
   bool awaits_spare() const { return standing_.awaits_spare(); }
   // The host that it follows.
   std::optional<HostName> primary() const;
@@ -70,6 +73,10 @@ class Journal final : public Machine {
   void forget_before(LogIndex index);
   // Gives way to another host, if there is one, until it is no member.
   void leave() { is_leaving_ = true; }
+  // The process is about to end. If the keeper does not answer, this lets the other member go on alone.
+  // Append nothing more, and poll until may_stop(), or for max_time_to_sign_over.
+  void stop();
+  bool may_stop() const { return sign_over_.is_finished(); }
   // For the other hosts to hear.
   void set_intent(Intent intent) { intent_ = std::move(intent); }
   void set_overruled(bool was_overruled) { was_overruled_ = was_overruled; }
@@ -107,6 +114,7 @@ class Journal final : public Machine {
   }
   void ask_for_patch(Micros now);
   void watch_disk(Micros now);
+  void review_standing(Micros now);
   void choose_role();
   bool should_lead() const;
   bool is_outbid() const;
@@ -129,6 +137,7 @@ class Journal final : public Machine {
   Copy copy_;
   OtherHosts others_;
   Standing standing_;
+  SignOver sign_over_;
   HistoryId history_ = 0;
   bool is_leaving_ = false;
   Intent intent_;

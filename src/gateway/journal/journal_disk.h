@@ -15,12 +15,20 @@ struct Record {
   GROVE_FIELDS(term, content)
 };
 
-// A host takes no record of an earlier roster or term than these.
-struct Promises {
-  Roster roster;
-  Term term;
+// A member's word that its partner may go on without it.
+struct Signature {
+  Revision roster;
+  HostName heir;
+  Position last;  // Of its copy then. The heir had synced all of that.
 
-  GROVE_FIELDS(roster, term)
+  bool operator==(const Signature&) const = default;
+  GROVE_FIELDS(roster, heir, last)
+};
+
+struct Promises {
+  Roster roster;  // A host takes no record of an earlier roster or term than these two.
+  Term term;
+  std::optional<Signature> signature;  // With one, it is not current until it has caught up with a primary.
 };
 
 // Where one host keeps its copy. A failure throws, and the process must then end.

@@ -12,6 +12,7 @@ class KeeperContact {
   Micros answered_since() const { return answered_since_; }
 
   void on_answer() { unanswered_since_ = never; }
+  void ask_at_once() { asked_at_.reset(); }
   // Call it at every poll. True if a request is to go now.
   bool take_turn(Revision roster, bool is_urgent, Micros now);
 

@@ -10,6 +10,8 @@
 namespace grove::journal {
 
 enum class Uplink : std::uint8_t { unsure, works, out, last = out };
+// How far a member that is stopping has come in this run.
+enum class Signing : std::uint8_t { none, offers, has_signed, last = has_signed };
 
 // What others must hear at once when it changes.
 struct Stance {
@@ -25,11 +27,15 @@ struct Stance {
   Uplink uplink = Uplink::unsure;
   Intent intent;
   bool was_overruled = false;  // It had committed records that the primary lacks.
+  Signing signing = Signing::none;  // These four are a SignOver's.
+  std::optional<Signature> signature;
+  bool accepts_journal = false;
+  bool goes_on_alone = false;
 
   bool would_be_member() const { return has_room && !is_leaving; }
   bool operator==(const Stance&) const = default;
   GROVE_FIELDS(history, promised, knows_roster, is_current, is_primary, is_following, is_leaving, is_reserve,
-               has_room, uplink, intent, was_overruled)
+               has_room, uplink, intent, was_overruled, signing, signature, accepts_journal, goes_on_alone)
 };
 
 // The first message on a connection, and its sign of life.
@@ -48,8 +54,9 @@ struct Status {
 struct Invite {
   Term term;
   Outline outline;
+  bool is_alone = false;  // The term's commits wait for no other member.
 
-  GROVE_FIELDS(term, outline)
+  GROVE_FIELDS(term, outline, is_alone)
 };
 
 // The answer to an Invite, once its term is promised.

@@ -14,20 +14,21 @@ std::size_t bytes_of(const Record& record) { return sizeof record + record.conte
 
 }  // namespace
 
-Primary::Primary(HostName self, Copy& copy, OtherHosts& others)
+Primary::Primary(HostName self, Copy& copy, OtherHosts& others, bool is_alone)
     : self_(std::move(self)),
       copy_(copy),
       others_(others),
       term_(copy.promised()),
+      is_alone_(is_alone),
       uncommitted_(max_uncommitted_bytes) {}
 
 bool Primary::has_room() const {
-  const Roster& roster = copy_.roster();
+  const bool has_one_copy = is_alone_ || copy_.roster().members.size() == 1;
   const auto holds_up = [&](const auto& entry) {
     const auto& [host, other] = entry;
     if (!other.status()) return false;
-    if (roster.has(host)) return !other.status()->stance.has_room;
-    return roster.members.size() == 1 && lead_bytes_ < 0 && is_far_behind(host) &&
+    if (waits_for(host)) return !other.status()->stance.has_room;
+    return has_one_copy && lead_bytes_ < 0 && is_far_behind(host) &&
            other.status()->stance.would_be_member();
   };
   return uncommitted_.has_room() && std::ranges::none_of(others_, holds_up);
@@ -78,7 +79,7 @@ void Primary::hear(const HostName& host, const Synced& synced) {
 }
 
 void Primary::lose(const HostName& host) {
-  is_spent_ |= is_followed_by(host) && copy_.roster().has(host);
+  is_spent_ |= is_followed_by(host) && waits_for(host);
   feeds_.erase(host);
 }
 
@@ -86,7 +87,7 @@ void Primary::advance(Micros now) {
   invite(now);
   // A record of a term that some member has not promised could later pass for the furthest.
   const bool all_follow = std::ranges::all_of(copy_.roster().members, [&](const Roster::Member& member) {
-    return member.host == self_ || is_followed_by(member.host);
+    return member.host == self_ || is_alone_ || is_followed_by(member.host);
   });
   if (is_spent_) return;
   if (all_follow && copy_.last().term != term_) append({});
@@ -107,7 +108,7 @@ void Primary::invite(Micros now) {
       lose(host);
     } else if (!feeds_.contains(host)) {
       feeds_.emplace(host, Feed{ByteWindow(max_unanswered_bytes)});
-      other.send(Invite{term_, copy_.outline()}, now);
+      other.send(Invite{term_, copy_.outline(), is_alone_}, now);
     }
   }
 }
@@ -116,7 +117,7 @@ void Primary::invite(Micros now) {
 void Primary::commit() {
   LogIndex index = copy_.synced_index();
   for (const auto& [host, feed] : feeds_) {
-    if (copy_.roster().has(host)) index = std::min(index, feed.synced.value_or(0));
+    if (waits_for(host)) index = std::min(index, feed.synced.value_or(0));
   }
   if (!copy_.outline().holds({term_, index})) return;
   copy_.note_committed({term_, index});

@@ -9,10 +9,12 @@ namespace grove::journal {
 // One term, as its primary sees it: it feeds every other host, and commits what all members have synced.
 class Primary {
  public:
-  // The copy must be current, and have promised the term. Keeps the references.
-  Primary(HostName self, Copy& copy, OtherHosts& others);
+  // The copy must be current, and have promised the term. Keeps the references. It `is_alone` if the other
+  // member has signed the journal over.
+  Primary(HostName self, Copy& copy, OtherHosts& others, bool is_alone);
 
   const Term& term() const { return term_; }
+  bool is_alone() const { return is_alone_; }
   // All members follow, and all records from before the term are committed.
   bool is_established() const { return !is_spent_ && copy_.committed().term == term_; }
   bool has_room() const;
@@ -40,6 +42,7 @@ class Primary {
     LogIndex first_kept = 0;  // As it was last told.
   };
 
+  bool waits_for(const HostName& host) const { return !is_alone_ && copy_.roster().has(host); }
   void invite(Micros now);
   void commit();
   bool can_take_more(const OtherHost& other, const Feed& feed) const;
@@ -49,6 +52,7 @@ class Primary {
   Copy& copy_;
   OtherHosts& others_;
   Term term_;
+  bool is_alone_;
   std::map<HostName, Feed> feeds_;
   ByteWindow uncommitted_;
   // What an only member may write while a spare is far behind: half of what that has taken, so it catches up.

@@ -29,6 +29,7 @@ void Standing::review(Micros running_for, HistoryId history) {
   if (!is_current_ && knows_roster() && roster.has(self_))
     is_current_ = has_asked && (has_never_served || is_furthest());
   is_current_ &= copy_.last() >= copy_.committed() && copy_.promised().roster <= roster.revision;
+  is_current_ &= !copy_.signature();
   was_current_ |= is_current_;
 }
 
@@ -43,7 +44,7 @@ bool Standing::awaits_spare() const {
 
 bool Standing::has_lost_only_copy() const {
   return has_heard_keeper_ && knows_roster_ && copy_.roster().names() == std::vector{self_} &&
-         copy_.last() < copy_.committed();
+         copy_.last() < copy_.committed() && !copy_.signature();
 }
 
 void Standing::note_first_hosts() {
@@ -62,8 +63,10 @@ bool Standing::is_furthest() const {
     const auto other = others_.find(member.host);
     if (other == others_.end() || !other->second.status()) return false;
     const Status& status = *other->second.status();
+    // No record that a member has taken since it signed the journal over has been committed by its word.
+    const Position last = status.stance.signature ? status.stance.signature->last : status.last;
     return status.answers == question_ && status.roster.revision == copy_.roster().revision &&
-           status.last <= copy_.last();
+           last <= copy_.last() && !status.stance.goes_on_alone;
   });
 }
 

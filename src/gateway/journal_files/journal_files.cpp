@@ -91,10 +91,17 @@ void JournalFiles::load_state() {
         fmt::format("the journal in {} is in format {}, and this version of Grove reads format {}",
                     files_.folder.string(), format, journal_format));
   }
-  decode(in, state_);
+  decode_all(in, state_.promises.roster, state_.promises.term, state_.first_index);
+  if (!in.done()) decode(in, state_.promises.signature.emplace());
 }
 
-void JournalFiles::save_state() { state_file_.save(bytes_of(journal_format, state_)); }
+void JournalFiles::save_state() {
+  const Promises& promises = state_.promises;
+  Bytes content = bytes_of(journal_format, promises.roster, promises.term, state_.first_index);
+  ByteWriter out(content);
+  if (promises.signature) encode(out, *promises.signature);
+  state_file_.save(content);
+}
 
 // In both slots, so that damage to either costs no record.
 void JournalFiles::save_first_index(LogIndex index) {

@@ -46,8 +46,6 @@ class JournalFiles final : public JournalDisk {
   struct State {
     Promises promises;
     LogIndex first_index = 0;  // Tells a first file that has gone missing from one that was forgotten.
-
-    GROVE_FIELDS(promises, first_index)
   };
 
   LogIndex next_index() const { return tail_ ? tail_->end() : 1; }

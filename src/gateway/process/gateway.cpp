@@ -13,6 +13,7 @@
 #include "gateway/admission/recent_refusals.h"
 #include "gateway/admission/succession.h"
 #include "gateway/host/steward.h"
+#include "gateway/journal/timing.h"
 #include "gateway/modbus/modbus_input.h"
 #include "gateway/mqtt/side_reader.h"
 #include "gateway/payloads/aliases.h"
@@ -488,6 +489,8 @@ void Gateway::run() {
     run_until(EventLoop::now() + withdrawal_patience, has_left);
   intake_.flush();
   pass_on_refused_writes();
+  intake_.with_host([](Host& host) { host.sign_off(EventLoop::now()); });
+  run_until(EventLoop::now() + journal::max_time_to_sign_over, &Host::has_signed_off);
   log_summary();
 }
 

@@ -84,7 +84,7 @@ std::string format_metrics(const std::string& name, Host& host, const InputHealt
   text.sample(1, {{"segment", name}, {"phase", std::string(to_string(host.phase(now)))}});
   add("max_spooled_readings", capacity_of(admission), "At this many, senders are turned away.");
   add("undelivered_total", host.undelivered_count, "Acknowledged readings that went to undelivered.csv.");
-  add("copies", host.role().members, "The machines that have each acknowledged reading.");
+  add("copies", host.role().copies(), "The machines that have each acknowledged reading.");
   add("broker_connected", inputs.broker_connected, "1 while subscribed at every MQTT broker.");
   add("dead_modbus_devices", inputs.dead_modbus_devices, "Modbus devices that do not answer.");
   add("dead_bacnet_devices", inputs.dead_bacnet_devices, "BACnet devices that do not answer.");
