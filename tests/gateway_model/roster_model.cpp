@@ -186,7 +186,7 @@ void RosterModel::follow(const State& state, int host, const Visit& visit) const
   const Host& self = state.hosts[host];
   for (int id = 1; id <= limits_.terms - state.left.terms; ++id) {
     const Term& term = state.terms[id];
-    if (term.primary == host || self.term == id || self.is_stopping || has(term.out_of_reach, host)) continue;
+    if (term.primary == host || self.term == id || self.signs_in != 0 || has(term.out_of_reach, host)) continue;
     if (has(term.followers, host) && fault_ != Fault::member_rejoins_its_term) continue;
     const bool is_wrongly_taken = fault_ == Fault::follows_an_earlier_roster && term.epoch < self.epoch;
     if ((term.epoch != self.epoch || rank(state, id) < rank(state, self.promised)) && !is_wrongly_taken)
@@ -283,7 +283,7 @@ void RosterModel::sign_over(State state, int host, const Visit& visit) {
   --state.left.sign_overs;
   leave_term(state, host);
   self.is_current = false;
-  self.is_stopping = true;
+  self.signs_in = self.epoch;
   self.heir = partners;
   self.signed_size = self.log.size;
   state.alone |= partners;
@@ -293,7 +293,7 @@ void RosterModel::sign_over(State state, int host, const Visit& visit) {
 void RosterModel::inherit(State state, int host, const Visit& visit) {
   Host& self = state.hosts[host];
   const auto giver = std::ranges::find_if(state.hosts, [&](const Host& other) {
-    return other.is_stopping && other.heir == only(host) && other.epoch == self.epoch;
+    return other.signs_in == self.epoch && other.heir == only(host);
   });
   if (!self.goes_on_alone && (giver == state.hosts.end() || !self.is_current)) return;
   leave_term(state, host);
@@ -357,7 +357,8 @@ void RosterModel::start_anew(State& state, int host) const {
       answered = 0;
   }
   self.no_further = 0;
-  self.is_stopping = self.goes_on_alone = false;
+  self.signs_in = 0;
+  self.goes_on_alone = false;
   if (fault_ == Fault::giver_forgets_its_signature) self.heir = self.signed_size = 0;
   self.is_current = fault_ == Fault::restart_trusts_its_copy && has(members_known_to(state, host), host);
 }

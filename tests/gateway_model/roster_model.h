@@ -74,7 +74,7 @@ class RosterModel {
     Hosts heir = 0;  // It has signed the journal over to that host, when its log had this many records.
     std::uint8_t signed_size = 0;
     // A restart loses the rest.
-    bool is_stopping = false;
+    std::uint8_t signs_in = 0;  // The roster, while it is stopping.
     bool goes_on_alone = false;
     bool is_current = false;
     TermId term = 0;         // That it leads or follows.

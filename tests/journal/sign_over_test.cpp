@@ -8,6 +8,7 @@ namespace {
 // Two hosts whose uplink has just gone out. The parameter says whether the one that stops is the primary.
 struct SignOver : Surroundings, testing::TestWithParam<bool> {
   SignOver() : Surroundings(1) {
+    site.uplink_delay = 50 * millisecond;
     for (SiteHost& one : site.hosts) one.has_chores = false, one.start();
     pass(5 * second);
     giver = &site.hosts[(site.serving() == &site.hosts.front()) == GetParam() ? 0 : 1];

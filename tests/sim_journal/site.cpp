@@ -26,13 +26,13 @@ void SiteHost::start() {
                    [this](const journal::RosterRequest& request) { ask_keeper(request); });
   gateway_.emplace(*journal_, around_.contract);
   is_leaving = false;
-  stops_by_ = never;
   host.start(*this);
 }
 
 void SiteHost::stop(bool peers_notice) {
   most_synced_ = std::max(most_synced_, disk.synced_index());
   host.crash(peers_notice);
+  stops_by_ = never;
   connections_.clear();
   gateway_.reset();
   journal_.reset();

@@ -30,7 +30,7 @@ void SignOver::hear(const HostName& sender, const Status& status, bool is_curren
   goes_on_alone_ = true;
 }
 
-void SignOver::review(bool is_current, bool is_primary, Uplink uplink, Micros now) {
+void SignOver::review(bool is_current, bool is_primary, Micros now) {
   goes_on_alone_ &= is_current;
   const Status* const other = status_of_partner();
   // If it lacked any of the giver's records, it could not become current after a restart.
@@ -46,7 +46,7 @@ void SignOver::review(bool is_current, bool is_primary, Uplink uplink, Micros no
   } else if (!is_current) {
     is_finished_ = true;
   } else if (stage_ == Signing::none) {
-    const bool lacks_keeper = uplink == Uplink::out || now - stopping_since_ >= keepers_time_at_stop;
+    const bool lacks_keeper = now - stopping_since_ >= keepers_time_at_stop;
     if (lacks_keeper && (!is_primary || copy_.is_committed(copy_.last()))) stage_ = Signing::offers;
   } else if (other->stance.accepts_journal) {
     copy_.set_signature(Signature{copy_.roster().revision, *partner(), copy_.last()});

@@ -37,7 +37,7 @@ class SignOver {
   // Call it for each status, since the giver may be gone by the next poll.
   void hear(const HostName& sender, const Status& status, bool is_current);
   // Call it at every poll.
-  void review(bool is_current, bool is_primary, Uplink uplink, Micros now);
+  void review(bool is_current, bool is_primary, Micros now);
   void describe(Stance& own) const;
   // The heir, if it is to be asked for. A request from before the signing may have left the giver as the only
   // member.
