@@ -33,7 +33,7 @@ These are read from their stories only, and no test pins them.
 
 - **8074943 of c4725592 lacks an acknowledged reading.** A person had retired its gateway, which came back and gave the reading up as `refused:retired`. A restore then undid the retirement, and the reading was not sent again.
   It lies in the last round of the seat. `SeatKeeper::close_retired` ends the seat after the repeats that were sent, but the rows at the last that was passed, which may be a round earlier. That is the likely cause.
-  The reading was stamped four rounds early, and the story also shows a later `refused:duplicate` for its round, which that guess does not explain. Trace this one first.
+  The reading was stamped four rounds early, and the story also shows a later `refused:duplicate` for its round, which that guess does not explain. It has [since been traced](retired-journal-served-again.md), and the guess was wrong.
 - **7038809 of the code before that** ends with "this spool is older", though no disk went back. It is probably a courier whose copy is behind the one that has delivered.
 - **2007025409 of the same code** looks like 2000015968: a retired gateway reports late, and a binding sender has one of its sensors.
 
