@@ -55,8 +55,9 @@ TEST(Rosters, Restore) {
 }
 
 TEST(Rosters, SignOver) {
-  check<RosterModel>({.changes = 2, .terms = 2, .records = 1, .restarts = 1, .sign_overs = 1},
-                     {RosterFault::giver_forgets_its_signature, RosterFault::giver_catches_up_with_lone_heir});
+  check<RosterModel>(
+      {.changes = 2, .terms = 2, .records = 1, .restarts = 1, .sign_overs = 1},
+      {RosterFault::giver_forgets_its_signature, RosterFault::giver_catches_up_with_lone_heir});
   check<RosterModel>({.changes = 1, .terms = 2, .records = 1, .old_disks = 1, .sign_overs = 1},
                      {RosterFault::old_giver_compares_with_lone_heir});
 }
@@ -90,7 +91,8 @@ TEST(Deep, Rosters) {
   expect_sound<RosterModel>({.changes = 1, .terms = 2, .records = 1, .old_disks = 1, .restores = 1});
   expect_sound<RosterModel>({.changes = 1, .terms = 2, .records = 1, .restores = 2});
   expect_sound<RosterModel>({.changes = 1, .terms = 3, .records = 2, .restarts = 1, .sign_overs = 1});
-  expect_sound<RosterModel>({.changes = 1, .terms = 2, .records = 1, .restarts = 1, .restores = 1, .sign_overs = 1});
+  expect_sound<RosterModel>(
+      {.changes = 1, .terms = 2, .records = 1, .restarts = 1, .restores = 1, .sign_overs = 1});
 }
 
 TEST(Deep, Seats) {

@@ -150,8 +150,8 @@ void RosterModel::compare(const State& state, int host, const Visit& visit) cons
   for (int other = 0; other < host_count; ++other) {
     const Host& peer = state.hosts[other];
     const Log log = peer.heir != 0 ? first(peer.log, std::min(peer.log.size, peer.signed_size)) : peer.log;
-    const bool is_further =
-        fault_ == Fault::compares_by_length ? log.size > self.log.size : reach(state, log) > reach(state, self.log);
+    const bool is_further = fault_ == Fault::compares_by_length ? log.size > self.log.size
+                                                                : reach(state, log) > reach(state, self.log);
     if (peer.goes_on_alone && fault_ != Fault::old_giver_compares_with_lone_heir) continue;
     if (!has(members, other) || peer.epoch != self.epoch || is_further) continue;
     // A primary speaks of what it has written, synced or not.
@@ -186,7 +186,8 @@ void RosterModel::follow(const State& state, int host, const Visit& visit) const
   const Host& self = state.hosts[host];
   for (int id = 1; id <= limits_.terms - state.left.terms; ++id) {
     const Term& term = state.terms[id];
-    if (term.primary == host || self.term == id || self.signs_in != 0 || has(term.out_of_reach, host)) continue;
+    if (term.primary == host || self.term == id || self.signs_in != 0 || has(term.out_of_reach, host))
+      continue;
     if (has(term.followers, host) && fault_ != Fault::member_rejoins_its_term) continue;
     const bool is_wrongly_taken = fault_ == Fault::follows_an_earlier_roster && term.epoch < self.epoch;
     if ((term.epoch != self.epoch || rank(state, id) < rank(state, self.promised)) && !is_wrongly_taken)
@@ -243,7 +244,8 @@ void RosterModel::acknowledge(State& state, TermId id) const {
   const Term& term = state.terms[id];
   std::uint8_t size = term.synced[term.primary];
   for (int host = 0; host < host_count && fault_ != Fault::acknowledges_with_one_copy; ++host) {
-    if (has(state.rosters[term.epoch].members, host) && !term.is_alone) size = std::min(size, term.synced[host]);
+    if (has(state.rosters[term.epoch].members, host) && !term.is_alone)
+      size = std::min(size, term.synced[host]);
   }
   if (size == 0 || term.log.records[size - 1] != id) return;
   const Log committed = first(term.log, size);

@@ -228,7 +228,8 @@ void GatewayProcess::exit_when_done() {
 void GatewayProcess::exit_once_signed_off(Micros deadline, HistoryId history) {
   if (!host_.has_signed_off() && now().steady < deadline)
     return later(20 * millisecond, [=, this] { exit_once_signed_off(deadline, history); });
-  machine_.log(machine_.disk.journal.promises().signature ? "exits, and has signed its journal over" : "exits");
+  machine_.log(machine_.disk.journal.promises().signature ? "exits, and has signed its journal over"
+                                                          : "exits");
   // After a restore the person starts every host, unless it had heard of that before it began to exit.
   machine_.has_left = steward_.order() == Order::hand_over && history == scene_.history;
   machine_.kill();

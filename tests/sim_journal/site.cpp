@@ -115,8 +115,7 @@ void SiteHost::check_commit() {
   const journal::Copy& copy = journal_->copy();
   for (const SiteHost& other : site_.hosts) {
     if (journal_->is_serving() && copy.roster().has(other.name()) &&
-        !(journal_->goes_on_alone() && &other != this) &&
-        other.most_synced_ < copy.committed_index())
+        !(journal_->goes_on_alone() && &other != this) && other.most_synced_ < copy.committed_index())
       throw Violation("a record is committed before a member has synced it");
   }
 }

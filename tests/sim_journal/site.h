@@ -89,7 +89,9 @@ struct Site {
   // The promises cover one lost disk at a time, and not the only copy's.
   bool can_lose_disk_of(const SiteHost& host) const {
     return hosts.size() > 1 && recovering == nullptr && !asked_to_be_alone.contains(host.name()) &&
-           std::ranges::none_of(hosts, [&](const SiteHost& other) { return other.has_signed_over_to(host) || other.is_stopping(); });
+           std::ranges::none_of(hosts, [&](const SiteHost& other) {
+             return other.has_signed_over_to(host) || other.is_stopping();
+           });
   }
   void note_recovery();
 

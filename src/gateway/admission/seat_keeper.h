@@ -67,8 +67,8 @@ class SeatKeeper {
   // The log has all that it should, and knows it.
   // A segment that has long been silent is not waited for, if all that it lacks is that word.
   bool has_delivered_all(Micros now) const;
-  // A retirement has ended one of its leases. It may then lack readings that it can still prove to have taken,
-  // so it must acknowledge nothing more, even if a restore undoes the retirement.
+  // A retirement has ended one of its leases. It may then lack readings that it can still prove to have
+  // taken, so it must acknowledge nothing more, even if a restore undoes the retirement.
   bool was_retired() const;
   // It has heard the present log, which needs no lease again that was over.
   bool has_compared_all() const;

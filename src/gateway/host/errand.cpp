@@ -19,7 +19,8 @@ bool Errand::asks_about_held_sensors() const {
     const SegmentId segment = host_.admission().campus().sensors[id].segment;
     if (!seats.all_heard().contains(segment)) continue;
     SeatKeeper::Heard& heard = seats.heard(segment);
-    if (heard.asked_at > began_at_ || began_at_ - heard.asked_at > oldest_live_answer || !heard.held.contains(id))
+    if (heard.asked_at > began_at_ || began_at_ - heard.asked_at > oldest_live_answer ||
+        !heard.held.contains(id))
       continue;
     asks = true;
     if (heard.doubted_at >= began_at_) continue;

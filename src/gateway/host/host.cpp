@@ -482,7 +482,8 @@ void Host::review_primary(Instant now) {
   if (membership.is_retired()) {
     admission.spool.for_each_lease(
         [&](const SpooledLease& lease) { was_retired_ |= admission.seats.is_undelivered(lease); });
-    if (!admission.spool.has_unread_backlog()) admission.seats.give_up_out_of_reach(membership.given_up(), now);
+    if (!admission.spool.has_unread_backlog())
+      admission.seats.give_up_out_of_reach(membership.given_up(), now);
   }
   // A partner that has signed the journal over may only be restarting.
   const bool is_alone =

@@ -288,7 +288,8 @@ bool Journal::should_lead() const {
     return !choice_ && (stance.is_primary ||
                         std::pair(stance.uplink == Uplink::out, host) < std::pair(is_cut_off, self_.name));
   };
-  return standing_.is_current() && !follower_ && !sign_over_.has_withdrawn() && std::ranges::none_of(others_, goes_first);
+  return standing_.is_current() && !follower_ && !sign_over_.has_withdrawn() &&
+         std::ranges::none_of(others_, goes_first);
 }
 
 // A host has promised a later term, whose primary it has lost.
@@ -318,22 +319,22 @@ void Journal::step_down() {
 
 void Journal::tell_others(Micros now) {
   Status own{.stance = {.history = history_,
-                              .promised = copy_.promised(),
-                              .knows_roster = standing_.knows_roster(),
-                              .is_current = standing_.is_current(),
-                              .is_primary = primary_.has_value(),
-                              .is_following = follower_.has_value(),
-                              .is_leaving = is_leaving_,
-                              .is_reserve = is_reserve_,
-                              .has_room = has_room_,
-                              .uplink = keeper_.uplink(),
-                              .intent = intent_,
-                              .was_overruled = was_overruled_},
-                   .roster = copy_.roster(),
-                   .last = copy_.last(),
-                   .committed = copy_.committed(),
-                   .question = standing_.question(),
-                   .journal = id_};
+                        .promised = copy_.promised(),
+                        .knows_roster = standing_.knows_roster(),
+                        .is_current = standing_.is_current(),
+                        .is_primary = primary_.has_value(),
+                        .is_following = follower_.has_value(),
+                        .is_leaving = is_leaving_,
+                        .is_reserve = is_reserve_,
+                        .has_room = has_room_,
+                        .uplink = keeper_.uplink(),
+                        .intent = intent_,
+                        .was_overruled = was_overruled_},
+             .roster = copy_.roster(),
+             .last = copy_.last(),
+             .committed = copy_.committed(),
+             .question = standing_.question(),
+             .journal = id_};
   sign_over_.describe(own.stance);
   for (auto& [host, other] : others_) other.tell(own, now);
 }

@@ -26,7 +26,7 @@ struct Stance {
   bool has_room = false;
   Uplink uplink = Uplink::unsure;
   Intent intent;
-  bool was_overruled = false;  // It had committed records that the primary lacks.
+  bool was_overruled = false;       // It had committed records that the primary lacks.
   Signing signing = Signing::none;  // These four are a SignOver's.
   std::optional<Signature> signature;
   bool accepts_journal = false;

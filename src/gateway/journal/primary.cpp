@@ -28,8 +28,7 @@ bool Primary::has_room() const {
     const auto& [host, other] = entry;
     if (!other.status()) return false;
     if (waits_for(host)) return !other.status()->stance.has_room;
-    return has_one_copy && lead_bytes_ < 0 && is_far_behind(host) &&
-           other.status()->stance.would_be_member();
+    return has_one_copy && lead_bytes_ < 0 && is_far_behind(host) && other.status()->stance.would_be_member();
   };
   return uncommitted_.has_room() && std::ranges::none_of(others_, holds_up);
 }

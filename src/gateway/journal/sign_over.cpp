@@ -22,8 +22,8 @@ const Status* SignOver::status_of_partner() const {
 
 void SignOver::hear(const HostName& sender, const Status& status, bool is_current) {
   if (goes_on_alone_ || !is_current || has_withdrawn() || status.stance.signing != Signing::has_signed ||
-      sender != partner() || status.roster.revision != copy_.roster().revision ||
-      !status.stance.signature || status.stance.signature->roster != copy_.roster().revision)
+      sender != partner() || status.roster.revision != copy_.roster().revision || !status.stance.signature ||
+      status.stance.signature->roster != copy_.roster().revision)
     return;
   // Its next term must come after any that the giver has known.
   copy_.promise(std::max(copy_.promised(), status.stance.promised));
@@ -39,12 +39,11 @@ void SignOver::review(bool is_current, bool is_primary, Micros now) {
   if (!is_stopping_ || is_finished_) return;
   stopping_since_ = std::min(stopping_since_, now);
 
-  if (other == nullptr || !other->stance.is_current || other->stance.signing != Signing::none) {
+  if (other == nullptr || !other->stance.is_current || other->stance.signing != Signing::none ||
+      (!is_current && stage_ != Signing::has_signed)) {
     is_finished_ = true;
   } else if (stage_ == Signing::has_signed) {
     is_finished_ = other->stance.goes_on_alone;
-  } else if (!is_current) {
-    is_finished_ = true;
   } else if (stage_ == Signing::none) {
     const bool lacks_keeper = now - stopping_since_ >= keepers_time_at_stop;
     if (lacks_keeper && (!is_primary || copy_.is_committed(copy_.last()))) stage_ = Signing::offers;

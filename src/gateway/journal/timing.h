@@ -16,7 +16,8 @@ inline constexpr Micros max_time_to_join = 6 * second;
 // A reserve waits longer, so that a member which has only lost its way to the reserve asks the keeper first.
 inline constexpr Micros reserves_patience = 3500 * millisecond;
 inline constexpr Micros patience_without_inputs = 10 * second;
-// A member that stops in order asks the keeper once, and signs the journal over if that is silent for so long.
+// A member that stops in order asks the keeper once, and signs the journal over if that is silent for so
+// long.
 inline constexpr Micros keepers_time_at_stop = 500 * millisecond;
 // It stays no longer than this for all of that.
 inline constexpr Micros max_time_to_sign_over = 3 * second;
