@@ -99,7 +99,8 @@ std::vector<SensorId> Host::departed_sensors() const {
 std::string Host::describe(Instant now) {
   switch (phase(now)) {
     case Phase::serving:
-      return role_.copies() > 1 ? "serving, with a second copy" : "serving";
+      if (role_.goes_on_alone) return "serving with one copy, since the other host has stopped in order";
+      return role_.members > 1 ? "serving, with a second copy" : "serving";
     case Phase::handing_over:
       if (leads_ && is_closing_ && awaits_clock(*admission_, now))
         return "handing over: no more readings are taken. It waits up to 60 s for the rounds of readings "

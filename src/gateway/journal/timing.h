@@ -18,7 +18,7 @@ inline constexpr Micros reserves_patience = 3500 * millisecond;
 inline constexpr Micros patience_without_inputs = 10 * second;
 // A member that stops in order asks the keeper once, and signs the journal over if that is silent for so
 // long.
-inline constexpr Micros keepers_time_at_stop = 500 * millisecond;
+inline constexpr Micros keepers_time_at_stop = second;
 // It stays no longer than this for all of that.
 inline constexpr Micros max_time_to_sign_over = 3 * second;
 // A spare that is away for longer is struck off.

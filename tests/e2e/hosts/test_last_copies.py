@@ -6,10 +6,10 @@ from contextlib import ExitStack
 import pytest
 
 from clusters import Clusters
-from gateway_harness import Gateway, now_ms, readable
+from gateway_harness import Gateway, final_below, now_ms, readable
 from harness import Cluster, wait_until
 from journal_copies import NAMES, final_count, flip_bit, host, leave_alone, pair
-from site_steps import campus_of, pause, put
+from site_steps import campus_of, pause, present, put
 
 
 def acknowledge_unsent(site: Cluster, gateway: Gateway) -> None:
@@ -41,8 +41,10 @@ def test_a_former_member_that_is_behind_the_log_lists_its_readings(cleanup: Exit
     site, first, second = pair(cleanup, clusters)
     acknowledge_unsent(site, first)
     leave_alone(first, second)
+    left_in = present(site)
     site.fault("start", "r-s")
     wait_until(lambda: readable(site) == len(NAMES), "the readings")
+    wait_until(lambda: final_below(site) > left_in + 1, "a seal that the second copy lacks")
     first.crash()
     second.start()
     second.logged("does not answer")

@@ -4,9 +4,9 @@ from contextlib import ExitStack
 import pytest
 
 from clusters import Clusters
-from gateway_harness import Gateway, now_ms
+from gateway_harness import HTTP, Gateway, now_ms
 from harness import wait_until
-from second_hosts import SECOND_COPY, host
+from second_hosts import SECOND_COPY
 from site_steps import campus_of, end
 
 
@@ -19,8 +19,8 @@ def copies(gateway: Gateway) -> int:
 def test_a_host_that_stops_in_order_lets_its_partner_go_on(cleanup: ExitStack, clusters: Clusters,
                                                            stopped: str) -> None:
     site = clusters.up(campus_of({"s": ["meter"]}), "--replicas", 1)
-    first = host(cleanup, site, "first", "s", "--lateness", 300).ready()
-    second = host(cleanup, site, "second", "s", "--lateness", 300)
+    first = Gateway(cleanup, site, *HTTP, "--spool", site.dir.parent / "a", name="first", segment="s").ready()
+    second = Gateway(cleanup, site, *HTTP, "--spool", site.dir.parent / "b", name="second", segment="s")
     second.logged(SECOND_COPY)
     first.logged("with a second copy")
     giver, heir = (second, first) if stopped == "standby" else (first, second)
