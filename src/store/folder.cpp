@@ -13,6 +13,8 @@ namespace fs = std::filesystem;
 using storage::File;
 
 constexpr std::size_t write_bytes = 256 << 10;
+// The disk then works while the next bytes are made or arrive.
+constexpr std::size_t write_out_bytes = 2 << 20;
 // The log shares the disk, and its syncs must not queue behind a whole block.
 constexpr std::size_t sync_bytes = 32 << 20;
 
@@ -31,12 +33,16 @@ class DiskFile : public InputFile, public OutputFile {
   void append(ByteView bytes) override {
     file_.write_at(end_, bytes);
     end_ += bytes.size();
+    if (end_ - written_out_ < write_out_bytes) return;
+    file_.start_writing_out(written_out_, end_ - written_out_);
+    written_out_ = end_;
   }
   void sync() override { file_.sync(); }
 
  private:
   File file_;
   std::uint64_t end_ = 0;
+  std::uint64_t written_out_ = 0;
 };
 
 class DiskFolder : public Folder {
@@ -115,8 +121,13 @@ Draft::~Draft() {
 }
 
 void Draft::append(ByteView bytes) {
-  buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
-  if (buffer_.size() >= write_bytes) write_buffer();
+  if (buffer_.empty() && bytes.size() >= write_bytes) {
+    file_->append(bytes);
+    unsynced_bytes_ += bytes.size();
+  } else {
+    buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+    if (buffer_.size() >= write_bytes) write_buffer();
+  }
   if (unsynced_bytes_ < sync_bytes) return;
   file_->sync();
   unsynced_bytes_ = 0;

@@ -55,6 +55,12 @@ void File::write_at(std::uint64_t offset, ByteView bytes) {
 
 void File::resize(std::uint64_t size) { require(::ftruncate(descriptor_.get(), size) == 0, "resize"); }
 
+void File::start_writing_out(std::uint64_t offset, std::uint64_t size) {
+  // Without waiting, it leaves any failure of the disk for the sync to report.
+  std::ignore = ::sync_file_range(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                                  SYNC_FILE_RANGE_WRITE);
+}
+
 void File::sync() { require(::fdatasync(descriptor_.get()) == 0, "sync"); }
 
 bool File::try_lock() { return ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0; }

@@ -23,6 +23,8 @@ class File {
   Bytes read_all() const;
   void write_at(std::uint64_t offset, ByteView bytes);
   void resize(std::uint64_t size);
+  // Has the disk begin on these bytes, so that the next sync waits for less. It promises nothing.
+  void start_writing_out(std::uint64_t offset, std::uint64_t size);
   void sync();
   // Until the file is closed. False if someone else holds the lock.
   bool try_lock();

@@ -34,6 +34,8 @@ class Stream {
   const HttpResponse::Sink& sink_;
   std::stop_token cancellation_;
   Clock::time_point last_sent_ = Clock::now();
+  Clock::time_point proved_at_;  // The last read barrier began then, and after this entry.
+  LogIndex proved_through_ = 0;
   std::function<void()> speak_;
   Pace pace_{backend_.store.turns(), cancellation_, [this] {
                if (Clock::now() - last_sent_ >= heartbeat) speak_();  // Readers take silence for a failure.

@@ -103,34 +103,38 @@ void Replica::leave() {
 
 bool Replica::read_barrier(Micros timeout) {
   std::unique_lock lock(reads_.mutex);
-  const std::uint64_t read = ++reads_.begun;
-  wake_from_any_thread();
-  reads_.changed.wait_for(lock, std::chrono::microseconds(timeout),
-                          [&] { return reads_.passed >= read || reads_.stopped; });
-  return reads_.passed >= read;
+  if (reads_.stopped) return false;
+  const bool is_first = !reads_.next;
+  const std::shared_future<bool> has_passed = (is_first ? reads_.next.emplace() : *reads_.next).has_passed;
+  lock.unlock();
+  if (is_first) wake_from_any_thread();
+  return has_passed.wait_for(std::chrono::microseconds(timeout)) == std::future_status::ready && has_passed.get();
 }
 
 void Replica::serve_reads() {
-  const std::scoped_lock lock(reads_.mutex);
   if (consensus_.reads_passed() < reads_.ticket || !results_.is_current()) return;
   // Until the first entry after a restore, the backup would pass for the newest state of its history.
   if (collector_.ledger().campus() &&
       collector_.ledger().roll_call().history() < history_of(log_.last().term))
     return;
-  if (std::exchange(reads_.passed, reads_.ticket_serves) != reads_.ticket_serves) {
+  if (reads_.served) {
     results_.refresh_completeness(collector_.ledger());
-    reads_.changed.notify_all();
+    reads_.served->outcome.set_value(true);
   }
-  if (reads_.begun == reads_.passed) return;
+  std::unique_lock lock(reads_.mutex);
+  reads_.served = std::exchange(reads_.next, std::nullopt);
+  lock.unlock();
+  if (!reads_.served) return;
   reads_.ticket = consensus_.begin_read();
-  reads_.ticket_serves = reads_.begun;
   transport_.wake();
 }
 
 void Replica::stop_reads() {
   const std::scoped_lock lock(reads_.mutex);
   reads_.stopped = true;
-  reads_.changed.notify_all();
+  for (std::optional<Reads::Batch>* batch : {&reads_.served, &reads_.next}) {
+    if (auto ended = std::exchange(*batch, std::nullopt)) ended->outcome.set_value(false);
+  }
 }
 
 void Replica::finish() try {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
+#include <future>
 #include <future>
 #include <map>
 
@@ -86,16 +86,20 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void share_standing(const ReplicaStatus& status);
   void note_changes(const ReplicaStatus& status);
 
-  // Reads are numbered as they begin.
+  // One barrier at a time serves all the reads that began before it. They wake without a lock, since there may
+  // be hundreds.
   struct Reads {
+    struct Batch {
+      std::promise<bool> outcome;
+      std::shared_future<bool> has_passed = outcome.get_future();
+    };
+
     std::mutex mutex;
-    std::condition_variable changed;
-    std::uint64_t begun = 0;
-    std::uint64_t passed = 0;
+    std::optional<Batch> next;
     bool stopped = false;
-    // Used on the loop alone. One barrier at a time serves all the reads that began before it.
+    // Used on the loop alone.
+    std::optional<Batch> served;
     std::uint64_t ticket = 0;
-    std::uint64_t ticket_serves = 0;
   };
 
   EventLoop& loop_;
