@@ -107,8 +107,8 @@ class Estate:
         self.run("up", file, "--replicas", 1)
         self.run("down")
         return [str(word) for word in (
-            BUILD / "bench/history_bench", "--dir", self.blocks, "--campus", file, "--end", shape.end,
-            "--rounds-from", shape.rounds_from, "--minutes-from", shape.minutes_from,
+            self.options.grove.parent / "bench/history_bench", "--dir", self.blocks, "--campus", file,
+            "--end", shape.end, "--rounds-from", shape.rounds_from, "--minutes-from", shape.minutes_from,
             "--seed", self.options.seed, "--csv", "/dev/stdout")]
 
     def start(self) -> None:

@@ -47,6 +47,7 @@ void Turns::hand_out() {
     Waiter& next = *queue.begin()->second;
     queue.erase(queue.begin());
     ++taken_;
+    if (next.sleeps) --waiting_;
     next.has_turn = true;
     next.woken.notify_one();
   }
@@ -60,14 +61,14 @@ bool Turns::take(Clock::time_point rank, Clock::duration patience, bool is_long)
   Queue& queue = is_long ? long_ : short_;
   const auto place = queue.emplace(rank, &waiter);
   hand_out();
-  if (patience.count() > 0) waiter.woken.wait_for(lock, patience, [&] { return waiter.has_turn; });
+  if (!waiter.has_turn && patience.count() > 0) {
+    ++waiting_;
+    waiter.sleeps = true;
+    waiter.woken.wait_for(lock, patience, [&] { return waiter.has_turn; });
+    if (!waiter.has_turn) --waiting_;
+  }
   if (!waiter.has_turn) queue.erase(place);
   return waiter.has_turn;
-}
-
-std::size_t Turns::waiting() {
-  const std::lock_guard lock(mutex_);
-  return short_.size() + long_.size();
 }
 
 void Turns::run_soon(const std::function<void()>& work) {

@@ -1,12 +1,49 @@
 #include "store/block_sums.h"
 
 #include "store/block_cursor.h"
+#include "store/decoded_chunk.h"
+#include "store/shares.h"
 
 namespace grove::store {
 namespace {
 
 // A sheet with more cells than this for each series saves little, unless the next page needs it.
 constexpr std::size_t max_summary_cells = 4;
+
+void add_chunk(const DecodedChunk& chunk, Pieces pieces, const Share& share, std::size_t column) {
+  if (chunk.size() == 0) return;
+  for (const Piece& piece : ending_after(pieces, chunk.slot(0))) {
+    const std::size_t first = chunk.count_before(piece.slots.first);
+    if (first == chunk.size()) return;
+    const std::size_t end = chunk.count_before(piece.slots.end);
+    if (first == end) continue;
+    if (piece.has_row_per_slot) {
+      chunk.add_each(first, end, share.out, share.place(piece.row_of(chunk.slot(first)), column),
+                     share.width);
+    } else {
+      chunk.add_total(first, end, share.out, share.place(piece.row, column));
+    }
+  }
+}
+
+void read_share(const Block& block, Pieces pieces, const Share& share, Step step) {
+  BlockCursor cursor(block);
+  DecodedChunk chunk;
+  for (const auto [series, column] : share.members) {
+    SlotRange wanted{0, std::min(pieces.back().slots.end, block.info().slots.end)};
+    for (Pieces rest = pieces; !rest.empty(); rest = ending_after(rest, wanted.first)) {
+      wanted.first = std::max(wanted.first, rest.front().slots.first);
+      if (wanted.empty()) break;
+      step();
+      if (!cursor.seek(series, wanted)) break;
+      const auto starts_in_time = [&](const Piece& piece) { return piece.slots.first < cursor.slots().end; };
+      cursor.read({wanted.first, std::prev(std::ranges::partition_point(rest, starts_in_time))->slots.end},
+                  chunk);
+      add_chunk(chunk, rest, share, column);
+      wanted.first = cursor.slots().end;
+    }
+  }
+}
 
 }  // namespace
 
@@ -84,37 +121,8 @@ std::shared_ptr<const SumCache::Sheet> BlockSums::read_sheet(const Block& block,
 }
 
 void BlockSums::read(const Block& block, Pieces pieces, Cells& out) {
-  BlockCursor cursor(block);
-  for (const auto [series, column] : columns_.members()) {
-    SlotRange wanted{0, std::min(pieces.back().slots.end, block.info().slots.end)};
-    for (Pieces rest = pieces; !rest.empty(); rest = ending_after(rest, wanted.first)) {
-      wanted.first = std::max(wanted.first, rest.front().slots.first);
-      if (wanted.empty()) break;
-      step_();
-      if (!cursor.seek(series, wanted)) break;
-      const auto starts_in_time = [&](const Piece& piece) { return piece.slots.first < cursor.slots().end; };
-      cursor.read({wanted.first, std::prev(std::ranges::partition_point(rest, starts_in_time))->slots.end},
-                  chunk_);
-      add_chunk(rest, column, out);
-      wanted.first = cursor.slots().end;
-    }
-  }
-}
-
-void BlockSums::add_chunk(Pieces pieces, std::size_t column, Cells& out) const {
-  if (chunk_.size() == 0) return;
-  const std::size_t width = columns_.count();
-  for (const Piece& piece : ending_after(pieces, chunk_.slot(0))) {
-    const std::size_t first = chunk_.count_before(piece.slots.first);
-    if (first == chunk_.size()) return;
-    const std::size_t end = chunk_.count_before(piece.slots.end);
-    if (first == end) continue;
-    if (piece.has_row_per_slot) {
-      chunk_.add_each(first, end, out, piece.row_of(chunk_.slot(first)) * width + column, width);
-    } else {
-      chunk_.add_total(first, end, out, piece.row * width + column);
-    }
-  }
+  read_in_shares(columns_, out, reuse_.spare, step_,
+                 [&](const Share& share, Step step) { read_share(block, pieces, share, step); });
 }
 
 }  // namespace grove::store

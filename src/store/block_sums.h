@@ -1,7 +1,6 @@
 #pragma once
 
 #include "store/block.h"
-#include "store/decoded_chunk.h"
 #include "store/pieces.h"
 #include "store/reuse.h"
 #include "store/sum_cache.h"
@@ -23,7 +22,6 @@ class BlockSums {
   using Sheet = SumCache::Sheet;
 
   void read(const Block& block, Pieces pieces, Cells& out);
-  void add_chunk(Pieces pieces, std::size_t column, Cells& out) const;
 
   // Adds the piece if one of the sheets has it.
   bool add_cached(const Block& block, const Piece& piece, Cells& out) const;
@@ -35,7 +33,6 @@ class BlockSums {
   Reuse reuse_;
   Step step_;
   SumCache::Sheets sheets_;
-  DecodedChunk chunk_;
 };
 
 }  // namespace grove::store

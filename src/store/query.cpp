@@ -2,6 +2,7 @@
 
 #include "store/block_sums.h"
 #include "store/packed_run.h"
+#include "store/shares.h"
 
 namespace grove::store {
 namespace {
@@ -39,7 +40,12 @@ class Plan {
       for (const Block* block : snapshot_.blocks_in(level, hull(pieces.front().slots, pieces.back().slots)))
         blocks.add(*block, pieces, out_);
     }
-    for (const Tail& tail : snapshot_.tails()) read_tail(tail);
+    const RoundRange rounds = hull(in_tails_.front().slots, in_tails_.back().slots);
+    for (const Tail& tail : snapshot_.tails()) {
+      if (intersection(rounds, tail.rounds()).empty()) continue;
+      read_in_shares(columns_, out_, reuse.spare, step_,
+                     [&](const Share& share, Step step) { read_tail(tail, rounds, share, step); });
+    }
   }
 
  private:
@@ -68,37 +74,33 @@ class Plan {
     split(level - 1, {whole.end, rounds.end}, row);
   }
 
-  void read_tail(const Tail& tail) {
-    const RoundRange rounds = hull(in_tails_.front().slots, in_tails_.back().slots);
-    if (intersection(rounds, tail.rounds()).empty()) return;
+  void read_tail(const Tail& tail, RoundRange rounds, const Share& share, Step step) const {
     // A step reads the clock, which takes longer than a series with a few runs.
     constexpr std::size_t runs_per_step = 64;
     std::size_t runs = runs_per_step;
-    for (const Columns::Member member : columns_.members()) {
+    for (const Columns::Member member : share.members) {
       if (++runs >= runs_per_step) {
-        step_();
+        step();
         runs = 0;
       }
       tail.for_each_run(member.series, rounds, [&](const PackedRun& run, RoundRange found) {
         ++runs;
-        return add_run(run, found, member.column);
+        return add_run(run, found, share, member.column);
       });
     }
   }
 
   // Returns false, with nothing added, for a subtotal whose rounds do not all go to the same row.
-  bool add_run(const PackedRun& run, RoundRange found, std::size_t column) {
+  bool add_run(const PackedRun& run, RoundRange found, const Share& share, std::size_t column) const {
     for (const Piece& piece : ending_after(in_tails_, found.first)) {
       const RoundRange part = intersection(found, piece.slots);
       if (part.empty()) break;
       if (run.is_subtotal && (part != found || (piece.has_row_per_slot && found.size() > 1))) return false;
-      run.add_to(out_, part, place(piece.row_of(part.first), column),
-                 piece.has_row_per_slot ? columns_.count() : 0);
+      run.add_to(share.out, part, share.place(piece.row_of(part.first), column),
+                 piece.has_row_per_slot ? share.width : 0);
     }
     return true;
   }
-
-  std::size_t place(std::size_t row, std::size_t column) const { return row * columns_.count() + column; }
 
   const Snapshot& snapshot_;
   const Columns& columns_;

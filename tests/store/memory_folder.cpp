@@ -1,5 +1,7 @@
 #include "store/memory_folder.h"
 
+#include <atomic>
+
 namespace grove::store {
 
 class MemoryFolder::Input : public InputFile {
@@ -12,7 +14,7 @@ class MemoryFolder::Input : public InputFile {
     const ByteView rest = ByteView(inode_->bytes).subspan(std::min(offset, size()));
     const std::size_t count = std::min(rest.size(), into.size());
     std::copy_n(rest.begin(), count, into.begin());
-    folder_.bytes_read += count;
+    std::atomic_ref(folder_.bytes_read) += count;
     return count;
   }
 

@@ -71,7 +71,12 @@ void Reading::take_view() {
   pace_.step();
   view_ = backend_.store.view();
   view_.pace = &pace_;
-  if (view_.timeline) view_.reuse = {&backend_.sums, largest_cell_bytes(view_.campus()), forget_before_};
+  if (view_.timeline) {
+    view_.reuse = {.cache = &backend_.sums,
+                   .cell_bytes = largest_cell_bytes(view_.campus()),
+                   .forget_before = forget_before_,
+                   .spare = &backend_.store.turns()};
+  }
   keep_to_limit(view_, limit_.get());
 }
 

@@ -94,7 +94,8 @@ bool Stream::wait(View& view, std::chrono::milliseconds patience) {
   View next = backend_.store.wait_for_final(final_below, std::chrono::microseconds(patience).count());
   if (cancellation_.stop_requested() || next.final_below < final_below) return false;
   // The barrier also brings completeness up to date, which only a new entry can change.
-  if (next.final_below == final_below && (next.applied != proved_through_ || Clock::now() - proved_at_ >= heartbeat / 2)) {
+  if (next.final_below == final_below &&
+      (next.applied != proved_through_ || Clock::now() - proved_at_ >= heartbeat / 2)) {
     proved_at_ = Clock::now();
     proved_through_ = next.applied;
     if (!backend_.host.read_barrier(Backend::barrier_timeout)) return false;

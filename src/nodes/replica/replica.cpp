@@ -108,7 +108,8 @@ bool Replica::read_barrier(Micros timeout) {
   const std::shared_future<bool> has_passed = (is_first ? reads_.next.emplace() : *reads_.next).has_passed;
   lock.unlock();
   if (is_first) wake_from_any_thread();
-  return has_passed.wait_for(std::chrono::microseconds(timeout)) == std::future_status::ready && has_passed.get();
+  return has_passed.wait_for(std::chrono::microseconds(timeout)) == std::future_status::ready &&
+         has_passed.get();
 }
 
 void Replica::serve_reads() {

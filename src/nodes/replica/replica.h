@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <future>
-#include <future>
 #include <map>
 
 #include "io/deploy/backup_note.h"
@@ -86,8 +85,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void share_standing(const ReplicaStatus& status);
   void note_changes(const ReplicaStatus& status);
 
-  // One barrier at a time serves all the reads that began before it. They wake without a lock, since there may
-  // be hundreds.
+  // One barrier at a time serves all the reads that began before it. They wake without a lock, since there
+  // may be hundreds.
   struct Reads {
     struct Batch {
       std::promise<bool> outcome;
