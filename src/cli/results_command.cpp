@@ -102,6 +102,10 @@ const Command results([](CLI::App& grove) {
   query.add("--until", "until", "TIME", "Up to this time");
   query.add("--last", "last", "LENGTH", "The newest rounds, such as 90s, 15m, 1h or 7d")->excludes("--from");
   query.add_filters();
+  query
+      .add("--sensor", "sensor", "NAME",
+           "Only this sensor, if it has a series of its own; repeat it for each")
+      ->take_all();
   query.add("--group-by", "group_by", "TAGS",
             "Keep these tags, comma-separated, and add up over the rest; '' for none");
   query.add("--window", "window", "LENGTH", "Add up over windows such as 1h, 1d, 1w or 1mo, or over `all`");
@@ -111,6 +115,11 @@ const Command results([](CLI::App& grove) {
   query.add("--hours", "hours", "TIMES",
             "Only such as 'mon-fri 08:00-18:00', in each series' tag time_zone, or else in --time-zone");
   query.add("--quantile", "quantile", "SHARE", "Name the band that holds this quantile, such as 0.95");
+  query.add("--demand", "demand", "LENGTH",
+            "An additive metric's peak is the highest total of intervals such as 15m");
+  command->add_flag_callback(
+      "--no-meters", [options] { options->query.emplace_back("meters", "false"); },
+      "Leave out total, peak, integral and increase");
   command->add_flag_callback(
       "--final", [options] { options->query.emplace_back("status", "final"); },
       "Leave out provisional rounds, from windows and --last too");
@@ -120,7 +129,10 @@ const Command results([](CLI::App& grove) {
   CLI::Option* top =
       query.add("--top", "top", "N",
                 "Only the N highest rows of each metric, over the whole range or in each --window");
-  query.add("--by", "by", "mean|variance", "What --top ranks by; the default is mean")->needs(top);
+  query
+      .add("--by", "by", "FIGURE",
+           "What --top ranks by: mean (the default), variance, total, peak, integral or increase")
+      ->needs(top);
   command
       ->add_flag_callback(
           "--lowest", [options] { options->query.emplace_back("order", "lowest"); },
@@ -131,6 +143,7 @@ const Command results([](CLI::App& grove) {
       "  grove results --dir run --format jsonl --from 100 --follow\n"
       "  grove results --dir run --last 1h --window 1m --metric temperature --group-by building\n"
       "  grove results --dir run --window 1mo --hours 'mon-fri 08:00-18:00' --time-zone Europe/Brussels\n"
+      "  grove results --dir run --metric power --window 1mo --demand 15m --group-by building\n"
       "  grove results --dir run --last 7d --metric temperature --top 10 --by variance");
   command->callback([options] { print_results(*options); });
 });

@@ -33,8 +33,10 @@ store::Retention retention_of(const Campus& campus) {
 }
 
 store::Entry append_entry(store::Store& blocks, const AppliedEntry& applied, const LogEntry& entry,
-                          const Ledger& ledger, Round final_below) {
-  const store::Entry stored = store_entry(applied.index, entry.unix_time, ledger);
+                          const Ledger& ledger, Round final_below,
+                          std::shared_ptr<const store::Summarizer> summarizer) {
+  store::Entry stored = store_entry(applied.index, entry.unix_time, ledger);
+  stored.summarizer = std::move(summarizer);
   const bool is_taken = blocks.append(stored, [&](store::Batch& batch) {
     add_entry(batch, applied, entry, final_below);
     if (!applied.repeats.empty()) add_repeats(batch, applied.repeats, *ledger.campus());

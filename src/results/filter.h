@@ -18,6 +18,7 @@ struct Filter {
   std::optional<Hours> hours;                        // Unset: all.
   absl::TimeZone zone;                               // Of the hours, for a series without its own.
   std::shared_ptr<const TagChoice> limit;  // Of the reader's token. To it, other series do not exist.
+  std::set<std::string> sensors;           // Empty: all.
 
   bool admits(const std::string& metric, const Tags& tagged) const;
   // Throws UserError for a metric that the campus never had.

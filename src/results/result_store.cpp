@@ -10,6 +10,7 @@
 #include "results/block_exchange.h"
 #include "results/block_upkeep.h"
 #include "results/entry_cells.h"
+#include "results/meter_summaries.h"
 #include "results/recent_changes.h"
 #include "results/repeat_cells.h"
 #include "results/result_gauges.h"
@@ -103,6 +104,14 @@ struct ResultStore::Parts {
         timeline->campus != ledger.campus() || timeline->origin_unix != ledger.clock().origin_unix ||
         timeline->history != ledger.roll_call().history() || timeline->unknown != unknown)
       timeline = timeline_of(ledger, tag_history, forks, unknown, timeline.get());
+  }
+
+  // It knows no later entry, so a backup's summaries hold even if its log is cut short.
+  std::shared_ptr<const store::Summarizer> summarizer_after(const AppliedEntry& outcome,
+                                                            const Ledger& ledger) const {
+    if (!timeline || !timeline->campus->has_meters()) return nullptr;
+    return meter_summarizer(
+        {.final_below = ledger.final_below(), .timeline = timeline, .previews = outcome.previews});
   }
 
   void note_changes(const AppliedEntry& outcome, const LogEntry& entry) {
@@ -204,13 +213,14 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
   if (!parts.changes) parts.start_at({});  // The log is being replayed from its start.
   const LogIndex sealed_before = sealed();
   GROVE_ASSERT(is_whole());
-  const store::Entry stored = append_entry(parts.blocks, applied, entry, ledger, parts.final_below);
+  parts.follow_timeline(ledger);
+  const store::Entry stored = append_entry(parts.blocks, applied, entry, ledger, parts.final_below,
+                                           parts.summarizer_after(applied, ledger));
   parts.final_below = ledger.final_below();
   require_same_log(parts.blocks.snapshot().manifest(), std::exchange(parts.applied, applied.index), stored);
   if (sealed() != sealed_before) parts.upkeep.flush_soon();
   parts.log_clock_offset = entry.unix_time - EventLoop::now();
 
-  parts.follow_timeline(ledger);
   parts.note_changes(applied, entry);
   parts.views.update([&](View& view) {
     parts.advance(view, entry.unix_time, ledger);

@@ -11,6 +11,7 @@
 #include "io/tabular/cell_text.h"
 #include "model/campus/json_value.h"
 #include "results/extremes_columns.h"
+#include "results/meter_columns.h"
 #include "results/packed_row.h"
 
 namespace grove {
@@ -120,13 +121,16 @@ const std::string& tag_or_empty(const Tags& tags, const std::string& name) {
 }
 
 // A tag gives way to Grove's own columns, also to those that this query lacks.
-std::string csv_title_of(const std::string& tag, const std::vector<std::string>& tags) {
+std::string csv_title_of(const std::string& tag, const std::vector<std::string>& tags, bool has_meters) {
   constexpr std::string_view own_titles[] = {
       "round",    "end_round", "time",        "status",     "metric",        "count",
       "expected", "sum",       "sum_squares", "mean",       "variance",      "sample_variance",
       "missing",  "complete",  "min",         "max",        "min_sensor",    "max_sensor",
       "unit",     "time_zone", "bands",       "band_edges", "quantile_from", "quantile_below"};
-  if (std::ranges::count(own_titles, tag) == 0) return tag;
+  // Programs may already read tags of these names, in campuses without meters.
+  constexpr std::string_view meter_titles[] = {"total", "peak", "integral", "increase", "coverage"};
+  if (std::ranges::count(own_titles, tag) == 0 && (!has_meters || std::ranges::count(meter_titles, tag) == 0))
+    return tag;
   std::string title = tag;
   while (std::ranges::count(tags, title) != 0) title.insert(0, "tag.");
   return title;
@@ -160,14 +164,16 @@ RowWriter::RowWriter(Selection selection, Format format, bool windows, absl::Tim
                      const std::string& zone_name, RowChoice choice)
     : selection_(std::move(selection)), format_(format), windows_(windows), zone_(zone), choice_(choice) {
   for (const Metric& metric : timeline().campus->metrics) converters_.emplace_back(metric);
+  meters_ = MeterColumns::of(selection_, choice_, zone_);
   if (format == Format::packed) begin_packed();
   if (format == Format::csv) begin_csv(zone_name);
   if (format == Format::table) begin_table();
 }
 
 void RowWriter::begin_packed() {
-  header_ = fmt::format(R"({{"fields": [{}{}{}], "labels": [)", PackedRow::fields,
-                        has_extremes_ ? extremes_packed_fields : "", bands_.packed_fields());
+  header_ = fmt::format(R"({{"fields": [{}{}{}{}], "labels": [)", PackedRow::fields,
+                        has_extremes_ ? extremes_packed_fields : "", bands_.packed_fields(),
+                        meters_ ? meters_->titles(format_) : "");
   for (std::string_view opening = "{"; const Selection::Group& group : selection_.groups()) {
     append_json_label(*timeline().campus, group, header_ += std::exchange(opening, ", {"));
     header_ += '}';
@@ -178,13 +184,14 @@ void RowWriter::begin_packed() {
 void RowWriter::begin_csv(const std::string& zone_name) {
   header_ = windows_ ? "round,end_round,time,status,metric," : "round,time,status,metric,";
   for (const std::string& name : selection_.tag_names())
-    header_ += csv_text(csv_title_of(name, selection_.tag_names())) + ',';
+    header_ += csv_text(csv_title_of(name, selection_.tag_names(), timeline().campus->has_meters())) + ',';
   header_ += "count,expected,sum,sum_squares,mean,variance,sample_variance";
   header_ += windows_ ? ",missing,complete" : ",complete";
   if (has_extremes_) header_ += extremes_csv_titles;
   header_ += ",unit";  // Last, since programs may take the older columns by their places.
   if (!zone_name.empty()) header_ += ",time_zone";
   header_ += bands_.csv_titles();
+  if (meters_) header_ += meters_->titles(format_);
   const std::string zone = zone_name.empty() ? "" : ',' + csv_text(zone_name);
   for (const Metric& metric : timeline().campus->metrics)
     csv_units_.push_back(',' + csv_text(metric.unit) + zone);
@@ -211,6 +218,7 @@ void RowWriter::begin_table() {
   header_ += fmt::format(table_numbers, "count", "expected", "mean", "variance");
   if (windows_) header_ += fmt::format(table_missing, "missing");
   header_ += "  complete";
+  if (meters_) header_ += meters_->titles(format_);
   if (has_extremes_) header_ += extremes_table_titles();
   header_ += bands_.table_titles();
   for (std::size_t i = 0; i < groups.size(); ++i) {
@@ -330,7 +338,7 @@ void RowWriter::write_ending(std::uint64_t missing, bool complete, std::string& 
   if (format_ == Format::table) {
     if (windows_) out += fmt::format(table_missing, missing);
     out += fmt::format("  {:<{}}", complete ? "yes" : "no",
-                       has_extremes_ || bands_.any() ? std::size("complete") - 1 : 0);
+                       has_extremes_ || bands_.any() || meters_ ? std::size("complete") - 1 : 0);
     return;
   }
   const bool is_json = format_ == Format::json;
@@ -363,11 +371,12 @@ void RowWriter::choose_rows(const View& view, const Item& item) {
   rows_.clear();
   rows_.reserve(places_.size());
   std::uint32_t column = 0;
-  for (const std::uint32_t place : places_) {
+  for (std::uint32_t index = 0; index < places_.size(); ++index) {
+    const std::uint32_t place = places_[index];
     const Selection::Group& group = selection_.groups()[place];
     const bool complete =
         item.final || (item.rounds.end == item.closes_at && item.closes_at <= group.complete_end(view));
-    if (complete || !choice_.only_complete) rows_.push_back({place, column, complete});
+    if (complete || !choice_.only_complete) rows_.push_back({place, column, complete, index});
     column += group.definitions.size();
   }
   if (choice_.top != 0) keep_top(item);
@@ -382,9 +391,12 @@ void RowWriter::keep_top(const Item& item) {
     const Selection::Group& group = selection_.groups()[rows_[i].place];
     const store::Sums& sums = item.table->sums(item.row)[rows_[i].column];
     const std::optional<double> rank =
-        choice_.rank_of(group.definitions.size() == 1 && sums.sum_squares_carry == 0
-                            ? converters_[group.metric].statistics({sums.count, sums.sum, sums.sum_squares})
-                            : add_up_group(selection_, group, item, rows_[i].column).statistics(converters_));
+        choice_.ranks_meters()
+            ? choice_.rank_of(meters_->value_of(rows_[i].index, choice_.by))
+            : choice_.rank_of(
+                  group.definitions.size() == 1 && sums.sum_squares_carry == 0
+                      ? converters_[group.metric].statistics({sums.count, sums.sum, sums.sum_squares})
+                      : add_up_group(selection_, group, item, rows_[i].column).statistics(converters_));
     if (!rank) continue;
     const Metric& metric = timeline().campus->metrics[group.metric];
     if (ranks_by_metric[group.metric] == nullptr)
@@ -434,14 +446,21 @@ std::uint32_t RowWriter::digest_of(const Item& item) {
   return digest;
 }
 
+void RowWriter::prepare(const View& view, const Item& item) {
+  if (meters_) meters_->read(view, selection_, places_, item);
+}
+
+std::string_view RowWriter::hint() const { return meters_ ? meters_->hint() : ""; }
+
 std::size_t RowWriter::write(const View& view, const Item& item, std::string_view before,
                              std::string_view after, std::string& out,
                              const std::function<void()>& send_part) {
   if (format_ != Format::packed) append_opening(item, opening_ = before);
   const std::vector<std::uint64_t>& expected = selection_.expected(item.rounds);
   std::size_t row_count = 0;
+  prepare(view, item);
   choose_rows(view, item);
-  for (const auto [i, column, complete] : rows_) {
+  for (const auto [i, column, complete, index] : rows_) {
     const Selection::Group& group = selection_.groups()[i];
     const GroupTotals totals = add_up_group(selection_, group, item, column);
     if (totals.sums.count == 0 && expected[i] == 0) continue;
@@ -449,10 +468,14 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
       send_part();
       view.step();
     }
+    const auto write_meters = [&, index = index, complete = complete, i = i] {
+      if (meters_) meters_->append(index, format_, totals.sums.count, expected[i], complete, out);
+    };
     if (format_ == Format::packed) {
       write_packed(item, i, totals, expected[i], complete, out);
       if (has_extremes_) write_extremes(totals, out);
       if (bands_.any()) write_bands(totals, out);
+      write_meters();
       continue;
     }
     out += opening_;
@@ -460,9 +483,11 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
     write_numbers(totals, expected[i], out);
     // A sensor that an edit removed still counts until its gateway has heard of that.
     write_ending(expected[i] - std::min(expected[i], totals.sums.count), complete, out);
+    if (format_ == Format::table) write_meters();
     if (has_extremes_) write_extremes(totals, out);
     if (format_ == Format::csv) out += csv_units_[group.metric];
     if (bands_.any()) write_bands(totals, out);
+    if (format_ != Format::table) write_meters();
     if (format_ == Format::json) out += '}';
     out += after;
   }

@@ -10,6 +10,8 @@
 
 namespace grove {
 
+class MeterColumns;
+
 enum class Format : std::uint8_t { json, csv, table, packed };
 
 // Turns results into text or into PackedRows, one row for each group that has or expects a reading.
@@ -28,6 +30,10 @@ class RowWriter {
   // From now on, items have only the columns of the groups at these places. Keeps the reference.
   void narrow_to(std::span<const std::uint32_t> places) { places_.assign(places.begin(), places.end()); }
 
+  // Does the reads that write() would do, and throws what those would. Only meters need any.
+  void prepare(const View& view, const Item& item);
+  // A warning about the rows so far. Mostly empty.
+  std::string_view hint() const;
   // Appends `before`, the row and `after` for each row, and returns how many there were. Packed rows go bare.
   // Among many rows it calls `send_part`, which may empty `out`.
   std::size_t write(
@@ -41,6 +47,7 @@ class RowWriter {
     std::uint32_t place = 0;  // Of its group.
     std::uint32_t column = 0;
     bool complete = false;
+    std::uint32_t index = 0;  // Into places_.
   };
 
   void choose_rows(const View& view, const Item& item);
@@ -68,6 +75,7 @@ class RowWriter {
   std::vector<Row> rows_;                   // Of the item at hand.
   bool has_extremes_ = selection_.has_extremes();
   BandColumns bands_{selection_, choice_.quantile};
+  std::shared_ptr<MeterColumns> meters_;   // Null if no row has them.
   std::vector<UnitConverter> converters_;  // By metric.
   std::vector<std::string> csv_units_;     // By metric: the end of its rows.
   // The labels that rows have needed, since a ranking needs few of them. By group: where each is in that

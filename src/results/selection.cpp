@@ -9,6 +9,8 @@
 #include <unordered_map>
 #include <utility>
 
+#include "results/meter_layout.h"
+#include "results/sensor_series.h"
 #include "results/series_index.h"
 
 namespace grove {
@@ -52,16 +54,6 @@ void split_groups(std::span<const Part> parts, std::vector<std::uint32_t>& place
   }
 }
 
-// Metrics of the same name and unit share the id of the first of them.
-std::vector<MetricId> quantities_of(const Campus& campus) {
-  std::map<std::pair<std::string_view, std::string_view>, MetricId> first;
-  std::vector<MetricId> quantities;
-  quantities.reserve(campus.metrics.size());
-  for (const Metric& metric : campus.metrics)
-    quantities.push_back(first.try_emplace({metric.name, metric.unit}, quantities.size()).first->second);
-  return quantities;
-}
-
 // The place of each part's group.
 std::vector<std::uint32_t> places_of(const SeriesParts& chosen, const Timeline& timeline,
                                      const Filter& filter) {
@@ -97,7 +89,11 @@ Round Selection::Group::complete_end(const View& view) const {
   Round end = no_round;
   Round furthest = 0;
   for (const SeriesId id : series) {
-    const Round own = view.complete_end(id);
+    Round own = view.complete_end(id);
+    if (meters != nullptr) {
+      for (const SeriesId other : meters->series_of_counter(id))
+        own = std::min(own, view.complete_end(other));
+    }
     furthest = std::max(furthest, own);
     end = std::min(end, settled_end_of_gap(left_out_of(id), own));
   }
@@ -106,6 +102,7 @@ Round Selection::Group::complete_end(const View& view) const {
 
 void Selection::require_exact_from(Round first, Round end) const {
   visible_.require({first, end});
+  require_own_series(shared_rounds_, {first, end});
   for (const auto& [name, split] : split_rounds_) {
     const RoundSet met = intersection(split, RoundSet({first, end}));
     if (met.empty()) continue;
@@ -161,8 +158,13 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
   if (hint_.empty()) hint_ = visible_.hint();
   add_groups(filter, chosen);
   split_rounds_ = std::move(chosen.split_rounds);
+  shared_rounds_ = std::move(chosen.shared_rounds);
   only_mixed_ = std::move(chosen.only_mixed);
   if (filter.hours) choose_hours(filter);
+  if (const Campus& campus = *timeline_->campus; campus.has_meters()) {
+    const MeterLayout& meters = timeline_->index->meters(campus);
+    for (Group& group : groups_) group.meters = &meters;
+  }
 }
 
 void Selection::add_groups(const Filter& filter, SeriesParts& chosen) {

@@ -13,6 +13,8 @@
 
 namespace grove {
 
+class MeterLayout;
+
 // A filter applied to a campus. All definitions of a metric that have the same unit add up in one group.
 class Selection {
  public:
@@ -23,6 +25,8 @@ class Selection {
     std::span<const MetricId> definitions;  // Those of its series, in order. Each has a column.
     // By series: the rounds in which it had other tags, or that the reader may not read. Mostly null.
     const HiddenRounds* left_out = nullptr;
+    // If the campus has any. A counter's rise also depends on its readings in the series that it had before.
+    const MeterLayout* meters = nullptr;
 
     const RoundSet& left_out_of(SeriesId id) const;
     // Whether the present sensors of one of its series belong to it.
@@ -102,9 +106,10 @@ class Selection {
   std::vector<Group> groups_;
   std::shared_ptr<const LocalHours> hours_;
   std::string hint_;
-  std::map<std::string, RoundSet> split_rounds_;  // By tag: a series mixed its values in these.
-  std::vector<SeriesId> only_mixed_;              // As in SeriesParts.
-  std::set<Round> edges_;                         // Where a group begins or ends to leave a series out.
+  std::map<std::string, RoundSet> split_rounds_;   // By tag: a series mixed its values in these.
+  std::map<std::string, RoundSet> shared_rounds_;  // As in SeriesParts.
+  std::vector<SeriesId> only_mixed_;               // As in SeriesParts.
+  std::set<Round> edges_;                          // Where a group begins or ends to leave a series out.
   std::vector<std::string> tag_names_;
   std::uint32_t counted_version_ = 0;
   std::shared_ptr<const std::vector<std::uint32_t>> sensor_counts_;  // In that version.

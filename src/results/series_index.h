@@ -12,6 +12,9 @@ namespace grove {
 std::shared_ptr<const std::vector<std::uint32_t>> name_checks(const Campus& campus,
                                                               std::span<const SeriesId> ids);
 
+class MeterLayout;
+class SensorSeries;
+
 // What queries need to know of a whole campus, so that each costs only as much as the series that it reads.
 // The first reader that needs a part makes it. For any thread. All calls must give the same campus.
 class SeriesIndex {
@@ -31,6 +34,8 @@ class SeriesIndex {
   std::shared_ptr<const std::vector<std::uint32_t>> all_name_checks(const Campus& campus);
   // How many series version 1, 2 and so on had.
   std::span<const SeriesId> series_ends(const Campus& campus);
+  const MeterLayout& meters(const Campus& campus);
+  const SensorSeries& sensor_series(const Campus& campus);
 
  private:
   // Readers choose the keys, so it forgets them all once it is full.
@@ -64,6 +69,10 @@ class SeriesIndex {
   std::shared_ptr<const std::vector<std::uint32_t>> name_checks_;
   std::once_flag ended_;
   std::vector<SeriesId> series_ends_;
+  std::once_flag laid_out_;
+  std::shared_ptr<const MeterLayout> meters_;
+  std::once_flag named_;
+  std::shared_ptr<const SensorSeries> sensor_series_;
 };
 
 }  // namespace grove

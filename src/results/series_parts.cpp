@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "base/nearest_word.h"
+#include "results/sensor_series.h"
+#include "results/series_index.h"
 
 namespace grove {
 namespace {
@@ -59,6 +61,12 @@ SeriesParts::SeriesParts(const Timeline& timeline, const Filter& filter, const V
         std::ranges::none_of(tag.column().series_by_value, std::bind_front(is_known, std::cref(tag))))
       throw UserError(fmt::format("no sensor has a tag '{}'", name));
   }
+  if (!filter.sensors.empty()) {
+    SensorSeries::Found found =
+        timeline.index->sensor_series(campus_).find(filter.sensors, timeline, visible);
+    of_sensors_ = std::move(found.own);
+    shared_rounds = std::move(found.shared_rounds);
+  }
   const std::vector<SeriesId> series = candidates();
   parts.reserve(series.size());
   const bool are_whole = visible.hidden.empty() && std::ranges::all_of(tags_, [](const auto& each) {
@@ -68,9 +76,10 @@ SeriesParts::SeriesParts(const Timeline& timeline, const Filter& filter, const V
 }
 
 std::vector<SeriesId> SeriesParts::candidates() const {
-  std::vector<SeriesId> series(filter_.tags.empty() ? campus_.series.size() : 0);
+  std::vector<SeriesId> series(filter_.tags.empty() && filter_.sensors.empty() ? campus_.series.size() : 0);
   std::iota(series.begin(), series.end(), 0);
-  for (bool is_first = true; const auto& [name, values] : filter_.tags) {
+  if (!filter_.sensors.empty()) series = of_sensors_;
+  for (bool is_first = filter_.sensors.empty(); const auto& [name, values] : filter_.tags) {
     std::vector<SeriesId> tagged = tag(name).column().series_with(values);
     if (!std::exchange(is_first, false))
       std::erase_if(tagged, [&](SeriesId id) { return !std::ranges::binary_search(series, id); });

@@ -26,6 +26,8 @@ class SeriesParts {
   std::vector<Part> parts;  // In order of series.
   // By tag: the rounds in which a series added up values that the filter keeps apart. No part has them.
   std::map<std::string, RoundSet> split_rounds;
+  // By sensor of the filter: the rounds in which it shared a series. No part has them.
+  std::map<std::string, RoundSet> shared_rounds;
   // Series that have no part, although the filter may want the reader's readings in their mixed rounds.
   std::vector<SeriesId> only_mixed;
 
@@ -45,6 +47,7 @@ class SeriesParts {
   const VisibleSeries& visible_;
   std::vector<std::string> kept_;  // The filter's group_by.
   std::map<std::string, TagRounds> tags_;
+  std::vector<SeriesId> of_sensors_;  // In order.
 };
 
 }  // namespace grove

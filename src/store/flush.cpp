@@ -104,14 +104,20 @@ struct Task {
   std::array<CodedChunks, max_levels> chunks;
 };
 
+void encode(SeriesId series, const Run& rounds, const Levels& levels, const std::deque<LevelWriter>& writers,
+            std::array<Run, max_levels>& coarser, Task& task) {
+  writers[0].encode(series, rounds, task.chunks[0]);
+  for (std::size_t level = 1; level < levels.count() && !is_mark(series); ++level) {
+    roll_up(levels, level, level == 1 ? rounds : coarser[level - 1], coarser[level]);
+    writers[level].encode(series, coarser[level], task.chunks[level]);
+  }
+}
+
 void encode(const Tail& tail, const Levels& levels, const std::deque<LevelWriter>& writers, Task& task) {
   std::array<Run, max_levels> runs;
   for (const SeriesId series : task.series) {
-    const std::size_t level_count = is_mark(series) ? 1 : levels.count();
-    for (std::size_t level = 0; level < level_count; ++level) {
-      level == 0 ? tail.read(series, runs[0]) : roll_up(levels, level, runs[level - 1], runs[level]);
-      writers[level].encode(series, runs[level], task.chunks[level]);
-    }
+    tail.read(series, runs[0]);
+    encode(series, runs[0], levels, writers, runs, task);
   }
 }
 
@@ -128,7 +134,7 @@ Slot partition_slots(const Manifest& manifest, std::size_t level, const Retentio
 
 std::vector<BlockInfo> write_blocks(Folder& folder, const Tail& tail, LogIndex after,
                                     const Manifest& manifest, const Retention& retention,
-                                    const Tuning& tuning) {
+                                    const Tuning& tuning, Summarize summarize) {
   const Levels levels(manifest.clock);
   const Retention kept = stretched(retention, tail, manifest);
   std::deque<LevelWriter> writers;
@@ -137,17 +143,28 @@ std::vector<BlockInfo> write_blocks(Folder& folder, const Tail& tail, LogIndex a
         .level = static_cast<std::uint8_t>(level), .after = after, .through = manifest.flushed};
     writers.emplace_back(manifest, scope, partition_slots(manifest, level, kept, tuning), tuning);
   }
-  const std::vector<SeriesId> all = tail.series();
+  const auto add = [&](const Task& task) {
+    for (std::size_t level = 0; level < levels.count(); ++level) writers[level].add(task.chunks[level]);
+  };
+  std::vector<SeriesId> all = tail.series();
+  std::erase(all, all_series);  // It comes after the summaries.
   const std::size_t series_per_task = 1 + all.size() * tuning.task_cells() / (tail.cell_count() + 1);
   for (std::span<const SeriesId> rest = all; !rest.empty();) {
     std::vector<Task> tasks;
     for (; !rest.empty() && tasks.size() < max_tasks_at_once; rest = rest.subspan(tasks.back().series.size()))
       tasks.push_back({rest.first(std::min(rest.size(), series_per_task))});
     do_tasks(tasks, tuning.threads, [&](Task& task) { encode(tail, levels, writers, task); });
-    for (const Task& task : tasks) {
-      for (std::size_t level = 0; level < levels.count(); ++level) writers[level].add(task.chunks[level]);
-    }
+    std::ranges::for_each(tasks, add);
   }
+  std::array<Run, max_levels> runs;
+  const auto add_series = [&](SeriesId series, const Run& rounds) {
+    Task task;
+    encode(series, rounds, levels, writers, runs, task);
+    add(task);
+  };
+  summarize(add_series);
+  tail.read(all_series, runs[0]);
+  add_series(all_series, runs[0]);
 
   std::vector<BlockInfo> published;
   for (LevelWriter& writer : writers) writer.publish(folder, published);

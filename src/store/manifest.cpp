@@ -36,6 +36,11 @@ Bytes encode_manifest(const Manifest& manifest) {
   return bytes;
 }
 
+void Manifest::fill_gaps() {
+  if (summaries && !hours_kept_for) hours_kept_for = never;
+  if (hours_kept_for && !seams) seams.emplace();
+}
+
 void Manifest::add_milestone(Milestone newest) {
   if (!milestones.empty() && newest.present <= milestones.back().present) return;
   milestones.push_back(newest);
@@ -104,6 +109,7 @@ Manifest decode_manifest(ByteView bytes) {
                      std::ranges::is_sorted(manifest.kept_from, std::greater()),
                  "the retention is impossible");
   require_format(!manifest.seams || std::ranges::is_sorted(*manifest.seams), "the seams are out of order");
+  require_format(!manifest.summaries || manifest.summaries->end <= no_round, "the summaries end too late");
   check_blocks(manifest);
   return manifest;
 }

@@ -4,6 +4,7 @@
 #include "store/block_format.h"
 #include "store/folder.h"
 #include "store/levels.h"
+#include "store/summary.h"
 
 namespace grove::store {
 
@@ -36,7 +37,11 @@ struct Manifest {
   Trailing<std::vector<Round>> seams;
   // The retention by which hours last went. A replica that was away may never have known it.
   Trailing<Micros> hours_kept_for;
+  // Absent until a flush has had a summarizer.
+  Trailing<SummaryProgress> summaries;
 
+  // Only the last fields can be absent, so this gives those before a present one a value without effect.
+  void fill_gaps();
   void add_milestone(Milestone newest);
   // A round that the campus had reached before this time. A milestone after `now` is a wrong clock's.
   Round present_before(Micros unix_time, Micros now = never) const;
@@ -47,7 +52,7 @@ struct Manifest {
   // Whether retention has dropped the whole partition.
   bool has_dropped(const BlockScope& scope) const;
   GROVE_FIELDS(clock, flushed, flushed_unix, series_end, families, horizon, kept_from, blocks, milestones,
-               seams, hours_kept_for)
+               seams, hours_kept_for, summaries)
 };
 
 // For the disk, or for a peer.

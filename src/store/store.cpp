@@ -211,6 +211,7 @@ void Store::commit(absl::FunctionRef<void(Manifest&)> change) {
   const auto before = blocks();
   Manifest manifest = before->manifest;
   change(manifest);
+  manifest.fill_gaps();
   // With the new ones, since retention may have passed them while they were written.
   std::vector<BlockInfo> on_disk = before->manifest.blocks;
   std::ranges::copy_if(manifest.blocks, std::back_inserter(on_disk),
@@ -242,12 +243,25 @@ bool Store::flush() {
       manifest.families |= sealed.tail.series_end(family) == 0 ? 0 : 1 << family;
     manifest.add_milestone({sealed.last.unix_time, sealed.last.present});
   };
-  Manifest planned = blocks()->manifest;
+  const Snapshot through_tail(blocks(), {sealed.tail}, sealed.last.index, sealed.last.clock);
+  Manifest planned = through_tail.manifest();
   const LogIndex after = planned.flushed;
   advance(planned);
-  const auto written = write_blocks(folder_, sealed.tail, after, planned, sealed.last.retention, tuning_);
+  const auto write = [&](Summarize summarize) {
+    return write_blocks(folder_, sealed.tail, after, planned, sealed.last.retention, tuning_, summarize);
+  };
+  std::vector<BlockInfo> written;
+  try {
+    written = write([&](Summarizer::Add add) {
+      if (sealed.last.summarizer) planned.summaries = sealed.last.summarizer->summarize(through_tail, add);
+    });
+  } catch (const DamagedBlock&) {
+    // Readings must go on being saved. A later flush makes up for it, once the block is mended.
+    written = write(no_summaries);
+  }
   commit([&](Manifest& manifest) {
     advance(manifest);
+    manifest.summaries = planned.summaries;
     manifest.blocks.insert(manifest.blocks.end(), written.begin(), written.end());
   });
   return true;
@@ -298,8 +312,12 @@ void Store::expire(const Horizon& horizon, const Retention& retention, std::span
   const std::lock_guard lock(flush_mutex_);  // So that it removes no block that install() counts on.
   const auto set = blocks();
   const Horizon& before = set->manifest.horizon;
-  const Horizon moved{std::max(before.rounds, horizon.rounds), std::max(before.minutes, horizon.minutes),
-                      std::max(before.hours, horizon.hours)};
+  const Round summarized = set->manifest.summaries ? set->manifest.summaries->end : no_round;
+  const auto move = [&](Round Horizon::* end, Round most) {
+    return std::max(before.*end, std::min(horizon.*end, most));
+  };
+  const Horizon moved{move(&Horizon::rounds, summarized), move(&Horizon::minutes, summarized),
+                      move(&Horizon::hours, horizon.hours <= summarized ? no_round : 0)};
   // Until a cell is flushed, the manifest's clock may not be the lasting one.
   if (set->manifest.families == 0 || moved == before) return;
   commit([&](Manifest& manifest) {
@@ -307,7 +325,6 @@ void Store::expire(const Horizon& horizon, const Retention& retention, std::span
     manifest.horizon = moved;
     renew_seams(manifest, seams);
     if (moved.hours > before.hours && retention.hours != never) manifest.hours_kept_for = retention.hours;
-    if (manifest.hours_kept_for && !manifest.seams) manifest.seams.emplace();  // Only the last can be absent.
     for (std::size_t level = 0; level < levels.count(); ++level)
       manifest.kept_from[level] = levels.kept_from(level, moved);
     drop_abandoned_partitions(manifest, retention, tuning_);

@@ -17,6 +17,8 @@ struct Entry {
   RoundClock clock;  // It cannot change once the store has a cell.
   Retention retention;
   Round present = 0;  // The campus has passed the rounds before it, so their retention has begun.
+  // For a flush that ends with this entry. Null if the campus needs none.
+  std::shared_ptr<const Summarizer> summarizer;
 };
 
 // Takes one entry's cells, in any order. Several for the same series and round add up.

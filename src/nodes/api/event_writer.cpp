@@ -39,6 +39,7 @@ void EventWriter::write(Stream& stream) {
                             first_in_doubt()));
     }
     write_rows();
+    if (!rows_.hint().empty()) add_event("hint", rows_.hint());
     add_event("end", "");
   } catch (const Cancelled&) {
     return;
@@ -116,6 +117,7 @@ void EventWriter::check_sent(std::span<const CompleteCursor::Batch> sent) {
 }
 
 void EventWriter::add_rows(std::string_view opening, const Item& item) {
+  rows_.prepare(view_, item);
   is_inside_item_ = true;
   const std::size_t start = out_.size();
   if (!is_event_open_) out_.append(opening).append(query_.as_array ? "data: [" : "");

@@ -170,12 +170,26 @@ RowChoice choice_of(const HttpRequest& request) {
   if (top == 0U) throw UserError("top must be at least 1");
   if (!top && (request.params.contains("by") || request.params.contains("order")))
     throw UserError("by and order say how to rank rows, so give top too");
-  const bool by_mean = choice_parameter(request, "by", {"mean", "variance"}) == "mean";
-  return {.only_complete = flag_parameter(request, "complete", false),
-          .top = top.value_or(0),
-          .by = by_mean ? RowChoice::By::mean : RowChoice::By::variance,
-          .lowest_first = choice_parameter(request, "order", {"highest", "lowest"}) == "lowest",
-          .quantile = quantile_of(request)};
+  // In the order of RowChoice::By.
+  const std::initializer_list<std::string_view> ranks{"mean", "variance", "total",
+                                                      "peak", "integral", "increase"};
+  const auto demand = text_parameter(request, "demand");
+  const RowChoice choice{
+      .only_complete = flag_parameter(request, "complete", false),
+      .top = top.value_or(0),
+      .by = static_cast<RowChoice::By>(std::ranges::find(ranks, choice_parameter(request, "by", ranks)) -
+                                       ranks.begin()),
+      .lowest_first = choice_parameter(request, "order", {"highest", "lowest"}) == "lowest",
+      .quantile = quantile_of(request),
+      .with_meters = flag_parameter(request, "meters", true),
+      .demand = demand ? parse_duration(*demand, "demand") : 0,
+      .demand_counts_from_monday = demand && demand->ends_with('w')};
+  if (demand && !top && !request.params.contains("window"))
+    throw UserError(
+        "a demand is the highest of a window's intervals, so give a window too, such as 1mo or all");
+  if (!choice.with_meters && (demand || choice.ranks_meters()))
+    throw UserError("meters=false leaves out the figures that demand and by ask for");
+  return choice;
 }
 
 }  // namespace
@@ -273,6 +287,7 @@ Filter filter_of(const HttpRequest& request, const Campus& campus) {
   TagNames known(campus, request.limit != nullptr);
   for (const auto& [name, value] : request.params) {
     if (name == "metric") filter.metrics.insert(value);
+    if (name == "sensor") filter.sensors.insert(value);
     if (name != "tag") continue;
     const auto [tag, wanted] = parse_condition(value, known);
     filter.tags[tag].insert(wanted);
@@ -297,9 +312,9 @@ Query::Query(const HttpRequest& request, const View& view, std::initializer_list
       calendar{zone_of(request).value_or(absl::UTCTimeZone())},
       only_final(choice_parameter(request, "status", {"any", "final"}) == "final"),
       choice(choice_of(request)) {
-  allow_only(request,
-             {"from", "to", "since", "until", "last", "metric", "tag", "group_by", "window", "time_zone",
-              "status", "format", "complete", "top", "by", "order", "hours", "quantile"},
+  allow_only(request, {"from",     "to",     "since",     "until",    "last",   "metric",   "tag",
+                       "group_by", "window", "time_zone", "status",   "format", "complete", "top",
+                       "by",       "order",  "hours",     "quantile", "sensor", "demand",   "meters"},
              more_names);
   const std::string name = choice_parameter(request, "format", {"json", "jsonl", "csv", "table", "packed"});
   if (name == "csv") format = Format::csv;

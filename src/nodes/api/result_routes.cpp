@@ -135,7 +135,8 @@ class Page {
 
   // In JSON it still lacks its ending.
   void send(Response& response) {
-    const std::string hint = printable(selection().hint());
+    const std::string hint =
+        selection().hint().empty() ? std::string(writer_.hint()) : printable(selection().hint());
     if (!hint.empty()) response.set_header("Grove-Hint", hint);
     const char* type = "application/x-ndjson";
     if (query_.format == Format::csv) type = csv_type;
@@ -262,7 +263,7 @@ ResultsPage results_page(const Backend& backend, const Request& request, Respons
 }
 
 void latest(const Backend& backend, const Request& request, Response& response) {
-  allow_only(request, {"metric", "tag", "group_by", "format"});
+  allow_only(request, {"metric", "tag", "sensor", "group_by", "format"});
   backend.require_current();
   Reading reading(backend, request);
   const View& view = reading.view();

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "model/campus/decimal.h"
+
+namespace grove {
+
+// Turns one meter's readings, in order, into its rises. docs/meters.md gives the rules.
+struct CounterState {
+  bool has_reading = false;
+  Decimal highest;
+  Decimal previous;
+
+  // Returns what the reading adds, with at least its decimals.
+  Decimal take(Decimal reading);
+};
+
+// Exact, with the decimals of the finer. Throws UserError if it has too many digits.
+Decimal exact_sum(Decimal one, Decimal other);
+// Without the zeros at its end, down to this scale.
+Decimal shortened(Decimal number, std::uint32_t least_scale);
+
+}  // namespace grove
