@@ -31,6 +31,9 @@ paths:
         - $ref: "#/components/parameters/order"
         - $ref: "#/components/parameters/hours"
         - $ref: "#/components/parameters/quantile"
+        - $ref: "#/components/parameters/sensor"
+        - $ref: "#/components/parameters/demand"
+        - $ref: "#/components/parameters/meters"
         - $ref: "#/components/parameters/format"
         - name: limit
           in: query
@@ -80,6 +83,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/metric"
         - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/sensor"
         - $ref: "#/components/parameters/group_by"
         - $ref: "#/components/parameters/format"
       responses:
@@ -119,6 +123,9 @@ paths:
         - $ref: "#/components/parameters/order"
         - $ref: "#/components/parameters/hours"
         - $ref: "#/components/parameters/quantile"
+        - $ref: "#/components/parameters/sensor"
+        - $ref: "#/components/parameters/demand"
+        - $ref: "#/components/parameters/meters"
         - $ref: "#/components/parameters/format"
         - name: follow
           in: query
@@ -729,7 +736,7 @@ components:
       description: Only so many rows of each metric and unit in each window, in order of rank. It makes `all` the default `window`.
       schema: {type: integer, minimum: 1}
     by:
-      {name: by, in: query, description: What `top` ranks by., schema: {type: string, enum: [mean, variance], default: mean}}
+      {name: by, in: query, description: What `top` ranks by., schema: {type: string, enum: [mean, variance, total, peak, integral, increase], default: mean}}
     order:
       {name: order, in: query, description: Which rows `top` keeps., schema: {type: string, enum: [highest, lowest], default: highest}}
     hours:
@@ -739,6 +746,21 @@ components:
       schema: {type: string}
     quantile:
       {name: quantile, in: query, description: Name the band that holds it., schema: {type: number, minimum: 0, maximum: 1}}
+    sensor:
+      name: sensor
+      in: query
+      description: Only these sensors. It is an error if one shares its series with others.
+      schema: {type: array, items: {type: string}}
+    demand:
+      name: demand
+      in: query
+      description: A length such as `15m`. `peak` is then the highest `total` of the intervals of that length. It needs a `window`.
+      schema: {type: string}
+    meters:
+      name: meters
+      in: query
+      description: If false, rows have no `total`, `peak`, `integral`, `increase` or `coverage`, and are never refused for them.
+      schema: {type: boolean, default: true}
     format:
       name: format
       in: query
@@ -822,6 +844,14 @@ components:
         band_edges: {type: array, nullable: true, items: {type: number}}
         quantile_from: {type: number, nullable: true, description: The lower edge of the band that holds `quantile`.}
         quantile_below: {type: number, nullable: true, description: Its upper edge.}
+        total: {type: number, nullable: true, description: "For an additive metric: the mean of the rounds' sums, over those with a reading."}
+        peak: {type: number, nullable: true, description: "The highest of those sums, or with `demand` the highest total of an interval."}
+        integral: {type: number, nullable: true, description: "`sum` times a round's length in hours."}
+        increase: {type: string, nullable: true, description: "For a counter: the sum of its meters' rises, as an exact decimal."}
+        coverage:
+          type: number
+          nullable: true
+          description: The share of the expected readings that came, or for a counter the share of its meters that had any.
     Names:
       type: object
       description: How many there are, and the first 100.
@@ -918,7 +948,14 @@ components:
             group_by: {type: array, items: {type: string}}
             metrics:
               type: array
-              items: {type: object, properties: {name: {type: string}, unit: {type: string}, band_edges: {type: array, items: {type: number}}}}
+              items:
+                type: object
+                properties:
+                  name: {type: string}
+                  unit: {type: string}
+                  kind: {type: string, enum: [additive, counter]}
+                  per_sensor: {type: boolean}
+                  band_edges: {type: array, items: {type: number}}
             series: {type: integer}
             origin_unix_us: {type: integer, description: When round 0 starts.}
             round_us: {type: integer}

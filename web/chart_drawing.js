@@ -1,6 +1,6 @@
 // Draws one chart: the mean inside a band of one standard deviation, over bars of the readings that came.
 
-import { deviationOf, isOpen, surfaceOf } from "./display.js";
+import { deviationOf, isOpen, levelOf, surfaceOf } from "./display.js";
 import { startOf, timeFormat } from "./time.js";
 
 const MARGIN = { left: 44, right: 6, top: 8, bottom: 30 };
@@ -29,8 +29,8 @@ export function timeAt(canvas, { start, end }, place) {
 }
 
 function valueScale(height, windows) {
-  const least = Math.min(...windows.map((row) => row.mean - deviationOf(row)));
-  const most = Math.max(...windows.map((row) => row.mean + deviationOf(row)));
+  const least = Math.min(...windows.map((row) => levelOf(row) - deviationOf(row)));
+  const most = Math.max(...windows.map((row) => levelOf(row) + deviationOf(row)));
   const padding = most > least ? 0.15 * (most - least) : Math.abs(most) / 100 || 1;
   const [low, high] = [least - padding, most + padding];
   const yOf = (value) => MARGIN.top + ((height - MARGIN.top - MARGIN.bottom) * (high - value)) / (high - low);
@@ -58,7 +58,7 @@ function drawAxes({ pen, width, height, colors, yOf }, { start, end }, ticks) {
 function drawWindow({ pen, height, colors, xOf, yOf }, row, before) {
   const color = isOpen(row) ? colors.warn : colors.good;
   const [left, right] = [row.round, row.end_round].map((round) => xOf(startOf(round)));
-  const at = (one, deviations) => [xOf(middleOf(one)), yOf(one.mean + deviations * deviationOf(one))];
+  const at = (one, deviations) => [xOf(middleOf(one)), yOf(levelOf(one) + deviations * deviationOf(one))];
   Object.assign(pen, { fillStyle: color, strokeStyle: color, lineWidth: 2, lineCap: "round", globalAlpha: 0.15 });
   const [top, bottom] = [at(row, 1)[1], at(row, -1)[1]];
   pen.fillRect(Math.round(left), top, Math.max(1, Math.round(right) - Math.round(left)), bottom - top);
@@ -78,7 +78,7 @@ function drawWindow({ pen, height, colors, xOf, yOf }, row, before) {
   Object.assign(pen, { fillStyle: colors.idle }).fillRect(...barOf(Math.max(1 / BAR_PX, row.count / row.expected)));
 }
 
-// `windows` all have a mean. `pointed` is one of them, or undefined. `drag` is two places, or null.
+// `windows` all have a level. `pointed` is one of them, or undefined. `drag` is two places, or null.
 export function drawChart(canvas, axis, windows, pointed, drag) {
   const surface = surfaceOf(canvas);
   if (windows.length === 0) return;

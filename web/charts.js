@@ -1,10 +1,10 @@
-// A figure for each metric: its mean over the chosen time, and a chart that the pointer and the arrow keys can read.
+// A figure for each metric: its mean, total or increase over the chosen time, and a chart that the pointer and the arrow keys can read.
 // Dragging over it with a mouse or a pen zooms to that time.
 
 import { drawChart, middleOf, timeAt, timeScale } from "./chart_drawing.js";
 import {
-  bandTexts, countText, element, extremesText, find, holdsPresent, isOld, isOpen, lagText, meanAndDeviation, quantitiesOf,
-  setText, statusText,
+  bandTexts, countText, coverageText, element, extremesText, figureText, find, holdsPresent, isOld, isOpen, lagText, levelOf,
+  loadText, quantitiesOf, setText, statusText,
 } from "./display.js";
 import { noteShownAxis, zoomTo } from "./period.js";
 import { ageText, clock, coverText, startOf } from "./time.js";
@@ -92,10 +92,10 @@ class MetricFigure {
   #draw() {
     const { axis, windows, total, edges } = this.#shown;
     const row = this.#pointed() ?? total;
-    setText(find("b", this.node), meanAndDeviation(row));
+    setText(find("b", this.node), figureText(row));
     setText(find(".status", this.node), statusText(row));
     find(".status", this.node).classList.toggle("warn", isOpen(row));
-    setText(find(".bands", this.node), bandTexts(row, edges).join(", "));
+    setText(find(".bands", this.node), [...bandTexts(row, edges), loadText(row), coverageText(row)].filter(Boolean).join(", "));
     const caption = row ? [extremesText(row), coverText(row), countText(row)] : ["no readings in this time"];
     setText(find("figcaption", this.node), caption.filter(Boolean).join(" · "));
     if (extremesText(row)) find("figcaption", this.node).classList.add("long"); // For good, so that nothing jumps.
@@ -135,7 +135,7 @@ export function showCharts(metrics, { conditions, totals, ages, windows, period 
   const axis = axisOf(windows, period);
   noteShownAxis(axis);
   quantities.forEach((quantity, index) => {
-    const own = windows.filter((row) => quantity.owns(row) && row.mean !== null);
+    const own = windows.filter((row) => quantity.owns(row) && levelOf(row) !== null);
     const total = totals.find(quantity.owns);
     const hasOneUnit = quantities.filter(({ name }) => name === quantity.name).length === 1;
     figures[index].show(quantity, {

@@ -56,14 +56,38 @@ export function quantitiesOf(metrics, rows) {
 export const wholeText = ({ limited_to: limit }) =>
   (limit ? Object.entries(limit).map(([tag, values]) => `${tag} ${values.join(" or ")}`).join(", ") : "whole campus");
 
-export const deviationOf = (row) => Math.sqrt(row.variance ?? 0);
+const isMeter = (row) => Object.hasOwn(row, "coverage");
 
-export function meanAndDeviation(row) {
-  if (!row || row.mean === null) return "–";
+// The figure that is shown and drawn: a counter's increase, an additive metric's total, or else the mean. It may be null.
+export function levelOf(row) {
+  if (!isMeter(row) || row.count === 0) return row.mean;
+  if (!Object.hasOwn(row, "increase")) return row.total;
+  return row.increase === null ? null : Number(row.increase);
+}
+
+export const deviationOf = (row) => (isMeter(row) ? 0 : Math.sqrt(row.variance ?? 0));
+
+function unitTimesHours(unit) {
+  if (unit.endsWith("/h")) return unit.slice(0, -2);
+  return /^[kMG]?(W|VA|var|VAr)$/.test(unit) ? `${unit}h` : `${unit} × h`;
+}
+
+// An additive metric's further figures.
+export const loadText = (row) =>
+  (typeof row?.peak === "number" ? `peak ${rounded(row.peak)} · ${rounded(row.integral)} ${unitTimesHours(row.unit)}` : "");
+
+export function coverageText(row) {
+  if (!row?.count || (row.coverage ?? 1) === 1) return "";
+  return `may be too low: ${shareText(row.coverage, 1)} of the ${Object.hasOwn(row, "increase") ? "meters" : "readings"} came`;
+}
+
+export function figureText(row) {
+  if (!row || levelOf(row) === null) return "–";
+  if (Object.hasOwn(row, "increase")) return `${row.increase} increase`;
   // An exact sum has as many decimals as the metric.
   const decimals = Math.min(12, Math.max(1, row.sum.split(".")[1]?.length ?? 0));
-  const mean = row.mean.toFixed(decimals).replace(/^-(?=[0.]+$)/, "");
-  return `${mean} ± ${deviationOf(row).toFixed(decimals)}`;
+  const level = levelOf(row).toFixed(decimals).replace(/^-(?=[0.]+$)/, "");
+  return isMeter(row) ? `${level} total` : `${level} ± ${deviationOf(row).toFixed(decimals)}`;
 }
 
 // Only a metric with extremes has them.

@@ -1,8 +1,8 @@
 // The table of the chosen time: a row for each group and a column for each metric.
 
 import {
-  bandTexts, deviationOf, element, extremesText, find, holdsPresent, isOld, isOpen, lagText, meanAndDeviation, naturalOrder,
-  quantitiesOf, rangeText, setText, statusText, whole,
+  bandTexts, coverageText, deviationOf, element, extremesText, figureText, find, holdsPresent, isOld, isOpen, lagText, levelOf,
+  loadText, naturalOrder, quantitiesOf, rangeText, setText, statusText, whole,
 } from "./display.js";
 import { coverText, lengthText } from "./time.js";
 import { view } from "./view.js";
@@ -31,11 +31,11 @@ function gatherGroups({ tags, quantities, totals, ages, period, wholeLabel }) {
 
 // Places a row's mean and deviation on a scale that all rows of its metric share.
 function spreadPainter(rows) {
-  const low = rows.reduce((least, row) => Math.min(least, row.mean - deviationOf(row)), Infinity);
-  const high = rows.reduce((most, row) => Math.max(most, row.mean + deviationOf(row)), -Infinity);
+  const low = rows.reduce((least, row) => Math.min(least, levelOf(row) - deviationOf(row)), Infinity);
+  const high = rows.reduce((most, row) => Math.max(most, levelOf(row) + deviationOf(row)), -Infinity);
   return (row) => {
-    if (!row || row.mean === null) return "none";
-    const at = (deviations) => (100 * (row.mean + deviations * deviationOf(row) - low)) / (high - low || 1);
+    if (!row || levelOf(row) === null) return "none";
+    const at = (deviations) => (100 * (levelOf(row) + deviations * deviationOf(row) - low)) / (high - low || 1);
     const band = "color-mix(in srgb, var(--good) 35%, var(--card))";
     return `linear-gradient(90deg, transparent ${at(0) - 2}%, var(--good) 0 ${at(0) + 2}%, transparent 0),
             linear-gradient(90deg, var(--rule) ${at(-1)}%, ${band} 0 ${at(1)}%, var(--rule) 0)`;
@@ -45,17 +45,17 @@ function spreadPainter(rows) {
 function warningsOf(total, age, period) {
   if (!age && !total?.count) return "";
   if (age?.age_s === null && !total?.count) return "no reading yet";
-  const missing = total?.missing ? `${whole(total.missing)} missing` : "";
+  const missing = coverageText(total) || (total?.missing ? `${whole(total.missing)} missing` : "");
   const when = age && (lagText(total, period) || (holdsPresent(period) && age.age_s !== null && `${lengthText(age.age_s)} ago`));
   return [when, statusText(total), missing, !age && "before an edit of the campus"].filter(Boolean).join(" · ");
 }
 
 function showCell(cell, total, age, { paintSpread, period, edges }) {
   const [value, spread, note] = cell.children;
-  setText(value, meanAndDeviation(total));
+  setText(value, figureText(total));
   spread.style.background = paintSpread(total);
   setText(note.firstChild, warningsOf(total, age, period));
-  setText(note.lastChild, [bandTexts(total, edges)[0], rangeText(total)].filter(Boolean).join(" · "));
+  setText(note.lastChild, [loadText(total), bandTexts(total, edges)[0], rangeText(total)].filter(Boolean).join(" · "));
   cell.title = [...bandTexts(total, edges), extremesText(total)].filter(Boolean).join(", ");
   note.classList.toggle("warn", isOpen(total));
   cell.classList.toggle("old", isOld(total, age, period));
@@ -78,8 +78,8 @@ function newRow({ key, label, conditions }, quantities) {
 // By name, or the highest mean or deviation first. Groups without a reading come last either way.
 function inChosenOrder(groups) {
   const [metric, sign] = [view.get("sort"), view.get("reverse") ? -1 : 1];
-  const figure = view.get("sort_by") === "deviation" ? "variance" : "mean";
-  const rank = ({ totals }) => -sign * (totals.get(metric)?.[figure] ?? -sign * Infinity);
+  const figure = view.get("sort_by") === "deviation" ? (row) => row.variance : levelOf;
+  const rank = ({ totals }) => -sign * ((totals.has(metric) ? figure(totals.get(metric)) : null) ?? -sign * Infinity);
   const byName = (one, other) => naturalOrder(one.label, other.label);
   return groups.sort((one, other) =>
     metric === null ? sign * byName(one, other) : rank(one) - rank(other) || byName(one, other));
@@ -164,7 +164,7 @@ export class GroupTable {
     const { quantities, totals, period } = this.#latest;
     const cover = totals.length ? coverText(totals[0]) : "no readings in this time";
     setText(find("#shown"), `${whole(this.#body.rows.length)} of ${whole(this.#groups.size)} · ${cover}`);
-    const painters = quantities.map(({ owns }) => spreadPainter(totals.filter((row) => owns(row) && row.mean !== null)));
+    const painters = quantities.map(({ owns }) => spreadPainter(totals.filter((row) => owns(row) && levelOf(row) !== null)));
     const chosen = JSON.stringify(view.all("tag"));
     for (const row of this.#body.rows) {
       const group = this.#groups.get(row.dataset.key);

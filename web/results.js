@@ -27,12 +27,22 @@ function chosenGrouping({ group_by: tags }) {
   return chosen;
 }
 
+// Where retention has dropped what the figures of meters need, the means remain.
+async function askForRows(query) {
+  try {
+    return await get("v1/results", [...query, ALL_ROWS]);
+  } catch (error) {
+    if (!error.message.includes("meters=false")) throw error;
+    return get("v1/results", [...query, ["meters", "false"], ALL_ROWS]);
+  }
+}
+
 // A tenant is not told the rate.
 async function askForTotals(scope, period, { highest, final_below: finalBelow, per_s: rate = 1000 / clock.period }) {
   // Rounds that are final in a moment would only make every figure flicker as provisional.
   const status = period.isLive && highest - finalBelow <= MOMENT_S * rate ? "final" : "any";
   const [{ results: totals }, { ages }] = await Promise.all([
-    get("v1/results", [...scope, ...period.range, ["window", "all"], ["status", status], ALL_ROWS]),
+    askForRows([...scope, ...period.range, ["window", "all"], ["status", status]]),
     get("v1/ages", scope),
   ]);
   return { totals, ages };
@@ -42,7 +52,7 @@ const between = (first, end) => [["from", first], ["to", end]];
 
 // A page of windows ends early if it is long, or takes long to read.
 async function askForAllPages(query) {
-  const { results, next_from: first, next_to: end } = await get("v1/results", [...query, ALL_ROWS]);
+  const { results, next_from: first, next_to: end } = await askForRows(query);
   if (first === null) return results;
   return results.concat(await askForAllPages([...query.filter(([name]) => name !== "from" && name !== "to"), ...between(first, end)]));
 }
@@ -93,7 +103,9 @@ async function askForTrend(status) {
   find("#whole-campus").hidden = conditions.length === 0;
   const group = scopeOf(conditions, status.campus);
   const { totals, ages } = await askForTotals(group, period, status.rounds);
-  const scope = [...group, ["time_zone", zone()]];
+  // A chart must draw the same figure as stands above it.
+  const lacksMeters = status.campus.metrics.some(({ kind }) => kind) && !totals.some((row) => Object.hasOwn(row, "coverage"));
+  const scope = [...group, ["time_zone", zone()], ...(lacksMeters ? [["meters", "false"]] : [])];
   // The same rounds as the totals, so that the figure, the chart and the CSV agree.
   const { query, windows } = totals.length
     ? await askForWindows(scope, totals[0], period.window, status.rounds.first_kept)

@@ -43,8 +43,8 @@ class CampusOutput {
   }
 
   // Writes only what loads.
-  void write(const std::string& json) const {
-    const Campus campus = parse_campus(json);
+  Campus write(const std::string& json) const {
+    Campus campus = parse_campus(json);
     for (const std::string& note : admin::GatewayPlan(campus).notes())
       fmt::print(stderr, "grove: {}\n", note);
     std::ofstream named;
@@ -53,10 +53,11 @@ class CampusOutput {
       throw UserError(
           fmt::format("cannot write {}: {}", path_.empty() ? "the campus" : path_, std::strerror(errno)));
     }
-    if (path_.empty()) return;
+    if (path_.empty()) return campus;
     fmt::print("{}: {} sensors in {} series, on {} segments, with {} relays and {} links\n", path_,
                campus.sensors.size(), campus.series.size(), campus.segments.size(), campus.nodes.size() - 1,
                campus.links.size());
+    return campus;
   }
 
  private:

@@ -8,8 +8,10 @@
 #include "admin/import/merge.h"
 #include "cli/campus_output.h"
 #include "cli/choice.h"
+#include "cli/grouping_cost.h"
 #include "io/deploy/files.h"
 #include "model/campus/json_value.h"
+#include "model/campus/limits.h"
 
 namespace grove::cli {
 namespace {
@@ -75,8 +77,17 @@ void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& 
     options.keeps_earlier_rounds = !options.round_period || options.round_period == before.round_period;
     if (!options.round_period) options.round_period = before.round_period.value_or(Campus().round_period);
   }
-  for (const CampusFile::MetricEntry& metric : before.metrics)
+  for (const CampusFile::MetricEntry& metric : before.metrics) {
     options.earlier_units.emplace(folded(metric.name), metric.unit);
+    if (metric.kind == MetricKind::counter) options.earlier_counters.insert(folded(metric.name));
+  }
+  options.earlier_relays = before.relays;
+  options.earlier_links = before.links;
+  for (CampusFile::LinkEntry& link : options.earlier_links) {
+    for (std::string* end : {&link.a, &link.b}) *end = *end == before.collector ? options.collector : *end;
+    if (app.count("--link-mbps") > 0 && (link.a == options.collector || link.b == options.collector))
+      link.mbps = options.link_mbps;
+  }
   options.origin = before.origin;
   if (app.count("--origin") > 0) options.origin = parse_origin(app["--origin"]->as<std::string>());
   if (app.count("--hold-amounts") > 0) options.holds_amounts = app["--hold-amounts"]->as<bool>();
@@ -92,8 +103,10 @@ void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& 
     fmt::print(stderr, "grove: an import cannot keep comments, so the earlier file is now {}~\n",
                output.path());
   }
-  output.write(merge_campus_files(earlier, imported, listed));
+  const Campus campus = output.write(merge_campus_files(earlier, imported, listed));
   for (const std::string& note : listed.notes) fmt::print(stderr, "grove: {}\n", note);
+  for (const std::string& sentence : GroupingCost(campus).sentences())
+    fmt::print(output.path().empty() ? stderr : stdout, "{}\n", sentence);
 }
 
 const Command command([](CLI::App& grove) {
@@ -103,13 +116,20 @@ const Command command([](CLI::App& grove) {
       "import", "Make or update a campus file from lists of points, links and machines in CSV");
   app.add_option(
          "points,--points", options->points_file,
-         "A row for each sensor: sensor, metric, relay, and for each metric min, max, resolution. "
-         "Optional: period, hold_s, unit, scale, offset, error_codes, bands, count, segment, backup, mbps. "
+         "A row for each sensor: sensor, metric, relay or site, and for each metric min, max, resolution. "
+         "Optional: period, hold_s, unit, scale, offset, error_codes, bands, kind, per_sensor, count, "
+         "segment, backup, mbps. "
          "Other columns become tags")
       ->required();
-  app.add_option("links,--links", options->links_file,
-                 "A row for each link: a, b, mbps. Optional: a_address, b_address")
-      ->required();
+  CLI::Option* links =
+      app.add_option("links,--links", options->links_file,
+                     "A row for each link: a, b, mbps. Optional: a_address, b_address. Without this list, "
+                     "each site gets a relay with a link to the collector");
+  app.add_option("--link-mbps", options->link_mbps,
+                 "Without a list of links, the rate of each link to the collector")
+      ->capture_default_str()
+      ->check(CLI::Range(min_mbps, max_mbps))
+      ->excludes(links);
   app.add_option(
       "machines,--machines", options->machines_file,
       "A row for each relay, replica and gateway: name, address, and a gateway's segments and options");
@@ -133,7 +153,9 @@ const Command command([](CLI::App& grove) {
       ->type_name("DATE");
   add_decimal_mark(app, options->decimal_mark);
   output->add_options(app);
-  app.footer("Example:\n  grove import points.csv links.csv --group-by building,floor -o campus.json");
+  app.footer(
+      "Examples:\n  grove import points.csv --group-by site -o campus.json\n  grove import points.csv "
+      "links.csv --group-by building,floor -o campus.json");
   app.callback([&app, options, output] { run_import(app, *options, *output); });
 });
 

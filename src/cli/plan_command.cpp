@@ -4,9 +4,11 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <tuple>
+#include <utility>
 
 #include "admin/provision/gateway_plan.h"
 #include "cli/command.h"
+#include "cli/grouping_cost.h"
 #include "nodes/api/phrases.h"
 #include "planner/assessment.h"
 #include "results/disk_estimate.h"
@@ -73,6 +75,19 @@ Json to_json(const Case& studied) {
     json["trees"].push_back({{"share", tree.share}, {"parent", std::move(parent)}});
   }
   return json;
+}
+
+Json to_json(const GroupingCost& cost) {
+  const auto json_of = [](const GroupingCost::Size& size) {
+    return Json{{"series", size.series},
+                {"disk_bytes_per_day", std::llround(size.disk_bytes_per_day)},
+                {"mbps", size.mbps}};
+  };
+  return {{"sharing_sensors", cost.sharing_sensors},
+          {"metrics", cost.metrics},
+          {"mixed_tags", cost.mixed_tags},
+          {"now", json_of(cost.now)},
+          {"per_sensor", json_of(cost.per_sensor)}};
 }
 
 Json to_json(const Case& studied, const WeakPoint& point) {
@@ -160,9 +175,11 @@ void run(const Options& options) {
   const auto points =
       names_weak_points ? single_points_of_failure(last.campus, last.rates) : std::vector<WeakPoint>();
   const auto gateways = names_weak_points ? admin::GatewayPlan(last.campus).weak_points() : WeakGateways();
+  const GroupingCost grouping(stated.campus);
 
   if (options.json) {
     Json json = to_json(stated);
+    json["grouping"] = to_json(grouping);
     if (changed) json["what_if"] = to_json(*changed);
     if (names_weak_points) json["single_points_of_failure"] = Json::array();
     for (const WeakPoint& point : points) json["single_points_of_failure"].push_back(to_json(last, point));
@@ -174,6 +191,8 @@ void run(const Options& options) {
     return fmt::print("{}\n", json.dump());
   }
   print(stated);
+  for (std::string_view title = "Grouping:"; const std::string& sentence : grouping.sentences())
+    fmt::print("{:<10}{}\n", std::exchange(title, ""), sentence);
   if (changed) {
     fmt::print("\nWith the changes:\n");
     print(*changed);

@@ -25,7 +25,8 @@ Step step_to(Int128 reading, Int128 previous, Int128 highest) {
 
 }  // namespace
 
-Decimal CounterState::take(Decimal reading) {
+Decimal CounterState::take(Decimal reading, bool is_held) {
+  if (is_held && has_reading && reading == previous) return {0, reading.scale};
   Step step{.is_highest = true};
   std::uint32_t scale = reading.scale;
   if (has_reading && highest.scale == scale && previous.scale == scale) {

@@ -12,8 +12,9 @@ struct CounterState {
   Decimal highest;
   Decimal previous;
 
-  // Returns what the reading adds, with at least its decimals.
-  Decimal take(Decimal reading);
+  // Returns what the reading adds, with at least its decimals. A held value comes again in every round, and
+  // those repeats must not confirm a spike.
+  Decimal take(Decimal reading, bool is_held);
 };
 
 // Exact, with the decimals of the finer. Throws UserError if it has too many digits.

@@ -27,9 +27,17 @@ double cell_bytes(const Metric& metric, double sensors, double rounds, bool has_
   return bytes;
 }
 
+// A counter's rises take at most as much as its readings. A load's summary has a peak of 64 bits, which is
+// stored twice at level 1, and the wider circuits have fewer cells than the series together.
+double summary_bytes(const Metric& metric, std::size_t level, double own_bytes) {
+  constexpr double load_bytes = 16;
+  if (metric.kind == MetricKind::counter) return own_bytes;
+  return metric.kind == MetricKind::additive && level > 0 ? (level == 1 ? 2 : 1) * load_bytes : 0;
+}
+
 }  // namespace
 
-DiskEstimate estimate_disk(const Campus& campus) {
+DiskEstimate estimate_disk(const Campus& campus, bool per_sensor) {
   const store::Levels levels({0, campus.round_period});
   const double rounds = store::day / static_cast<double>(campus.round_period);
   DiskEstimate estimate;
@@ -40,8 +48,10 @@ DiskEstimate estimate_disk(const Campus& campus) {
     for (std::size_t level = 0; level < levels.count(); ++level) {
       const double slots = store::day / static_cast<double>(levels.length(level));
       const auto bytes = [&](bool has_gaps) {
-        return slots *
-               cell_bytes(campus.metrics[series.metric], series.sensor_count, rounds / slots, has_gaps);
+        const Metric& metric = campus.metrics[series.metric];
+        const double copies = per_sensor ? series.sensor_count : 1;
+        const double own = cell_bytes(metric, series.sensor_count / copies, rounds / slots, has_gaps);
+        return slots * copies * (own + summary_bytes(metric, level, own));
       };
       estimate.tidy += bytes(false);
       estimate.untidy += bytes(true);

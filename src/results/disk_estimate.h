@@ -13,6 +13,7 @@ struct DiskEstimate {
   double hours = 0;    // And the minutes.
 };
 
-DiskEstimate estimate_disk(const Campus& campus);
+// With `per_sensor`, it is as if every metric had that.
+DiskEstimate estimate_disk(const Campus& campus, bool per_sensor = false);
 
 }  // namespace grove

@@ -168,7 +168,8 @@ class IncreaseReader::Batch {
                                         [](const Run& one) { return one.rounds.end; });
     for (const SparseReader::Cell& cell : cells) {
       if (cell.count != 1) continue;
-      const Decimal rise = replay.next.state.take(scale_of(cell.series).reading(cell.sum));
+      const Decimal rise = replay.next.state.take(scale_of(cell.series).reading(cell.sum),
+                                                  rows_.layout().is_held(cell.series));
       while (run->rounds.end <= cell.round) ++run;
       if (cell.round < run->rounds.first) continue;
       for (const Member& member : replay.members) {

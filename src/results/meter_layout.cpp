@@ -36,12 +36,16 @@ std::vector<MetricId> quantities_of(const Campus& campus) {
 MeterLayout::MeterLayout(const Campus& campus)
     : circuits_of_(campus.series.size()),
       counter_of_(campus.series.size(), no_counter),
-      most_sensors_(campus.series.size()) {
+      most_sensors_(campus.series.size()),
+      is_held_(campus.series.size()) {
   static_assert(max_ids * summaries_per_series <= store::in_family(1, 0));
   const std::vector<MetricId> quantities = quantities_of(campus);
   add_circuits(campus, quantities);
   add_counters(campus, quantities);
-  for (const Sensor& sensor : campus.sensors) ++most_sensors_[sensor.series];
+  for (const Sensor& sensor : campus.sensors) {
+    ++most_sensors_[sensor.series];
+    if (sensor.hold != 0) is_held_[sensor.series] = true;
+  }
   std::vector<bool> by_quantity(campus.metrics.size());
   for (const Series& series : campus.series) {
     if (series.sensor_count != 0 && campus.metrics[series.metric].kind == MetricKind::additive)

@@ -42,6 +42,7 @@ class MeterLayout {
 
   // Whether the metric of this name and unit is additive now, so that its earlier definitions add up too.
   bool is_additive_now(MetricId metric) const { return is_additive_now_[metric]; }
+  bool is_held(SeriesId series) const { return is_held_[series]; }
   // The most sensors that can have a reading in one round of the series.
   std::uint32_t most_sensors(SeriesId series) const { return most_sensors_[series]; }
 
@@ -58,10 +59,11 @@ class MeterLayout {
   std::vector<Circuit> circuits_;
   std::vector<std::vector<SeriesId>> counters_;
   std::vector<bool> is_additive_now_;
-  // These three are by series.
+  // These four are by series.
   std::vector<std::vector<std::uint32_t>> circuits_of_;
   std::vector<std::uint32_t> counter_of_;
   std::vector<std::uint32_t> most_sensors_;
+  std::vector<bool> is_held_;
 };
 
 // By metric: the first one of the same name and unit.

@@ -89,7 +89,7 @@ class Pass {
       for (; cell != cells_.end() && cell->series == series; ++cell) {
         // Two sensors that have had one name. Queries find that the readings have no rise, and refuse.
         if (cell->count != 1) continue;
-        Decimal rise = state.take(scale.reading(cell->sum));
+        Decimal rise = state.take(scale.reading(cell->sum), layout_.is_held(series));
         if (rise.scale != scale.scale) {
           const Int128 finer = power_of_ten(rise.scale - scale.scale);
           const Int128 remainder = rise.units % finer * power_of_ten(remainder_scale - rise.scale);

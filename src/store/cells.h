@@ -13,7 +13,7 @@ namespace grove::store {
 using Slot = Round;
 using SlotRange = RoundRange;
 
-// The top bits of an id name its family. Family 0 has the readings, and families 1 and 2 have marks.
+// The top bits of an id name its family. Family 0 has the readings, families 1 and 2 marks, and 3 summaries.
 inline constexpr unsigned family_shift = 30;
 inline constexpr std::size_t family_count = 4;
 constexpr SeriesId in_family(std::size_t family, SeriesId number) {

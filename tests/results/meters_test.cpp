@@ -186,6 +186,8 @@ class Site {
 
  private:
   void report(SegmentId segment, RoundRange rounds, const ValueOf& value_of) {
+    for (const Round most = 900; rounds.size() > most; rounds.first += most)
+      report(segment, {rounds.first, rounds.first + most}, value_of);
     logged.report(segment, rounds, [&](SensorId id, Round round) -> std::optional<std::uint64_t> {
       const std::string& name = logged.ledger().campus()->sensors[id].name;
       const std::optional<std::int64_t> value = value_of(name, round);

@@ -41,6 +41,8 @@ void suit_holds(const std::vector<Reporting>& rows, Micros round, std::string_vi
   for (const Reporting& row : rows) {
     if (row.hold) {
       row.sensor->hold = row.hold;
+    } else if (row.is_counter && row.period) {
+      row.sensor->hold.reset();  // Its rises count across any gap.
     } else if (!row.period || (row.is_polled && *row.period <= round)) {
       continue;
     } else if (!may_be_amount(row) || options.holds_amounts == true) {

@@ -39,7 +39,7 @@ bool look_alike(std::string_view one, std::string_view other) {
 CampusFile import_campus(const ImportOptions& options, Listed& listed) {
   CampusFile file;
   file.name = "campus";
-  const Spellings nodes = read_link_list(options, file);
+  Spellings nodes = options.links_file.empty() ? Spellings() : read_link_list(options, file);
   read_point_list(options, nodes, file, listed);
   if (!options.machines_file.empty()) read_machine_list(options, nodes, file, listed);
   return file;

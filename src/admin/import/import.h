@@ -13,7 +13,7 @@ namespace grove {
 
 struct ImportOptions {
   std::string points_file;
-  std::string links_file;
+  std::string links_file;     // If it is empty, each site gets a relay.
   std::string machines_file;  // May be empty.
   std::string collector = "collector";
   std::vector<std::string> group_by;  // Columns of the point list.
@@ -25,6 +25,11 @@ struct ImportOptions {
   std::optional<Micros> origin;
   std::map<std::string, std::string> earlier_units;  // In that file, by the metric's folded name.
   std::optional<bool> holds_amounts;  // Whether values in a unit such as kWh stand until the next.
+  double link_mbps = 10;              // For the links that are assumed without a list of them.
+  // These are from an earlier campus file.
+  std::vector<std::string> earlier_relays;
+  std::vector<CampusFile::LinkEntry> earlier_links;
+  std::set<std::string> earlier_counters;  // The metrics' folded names.
 };
 
 // What the lists can speak of beyond their required columns. A new import leaves the rest of a campus file

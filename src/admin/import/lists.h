@@ -28,8 +28,8 @@ class Spellings {
 // Fills in the collector, the relays, the links and any addresses, and returns the names of them all.
 Spellings read_link_list(const ImportOptions& options, CampusFile& file);
 
-// Fills in the metrics, the segments and group_by.
-void read_point_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file, Listed& listed);
+// Fills in the metrics, the segments and group_by. Without a list of links, it also does what that would.
+void read_point_list(const ImportOptions& options, Spellings& nodes, CampusFile& file, Listed& listed);
 
 // Fills in addresses and gateways.
 void read_machine_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file,

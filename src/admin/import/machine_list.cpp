@@ -83,8 +83,9 @@ void read_machine_list(const ImportOptions& options, const Spellings& nodes, Cam
       read_address(table, row, columns.address, *replica, file);
     } else {
       table.fail(row,
-                 fmt::format("{} is no replica, has no link in {}, and lists no segments as a gateway would",
-                             shown(name), options.links_file));
+                 fmt::format("{} is no replica, has no {} in {}, and lists no segments as a gateway would",
+                             shown(name), options.links_file.empty() ? "sensor" : "link",
+                             options.links_file.empty() ? options.points_file : options.links_file));
     }
   }
 }

@@ -30,7 +30,7 @@ constexpr const char* slave_titles = "(modbus)?(slave(id|addr|address)?|unitid)"
 
 }  // namespace
 
-PointColumns::PointColumns(Cells header)
+PointColumns::PointColumns(Cells header, bool has_links)
     : sensor(
           find_column(header, {"sensor", "sensor_name", "point", "point_name", "name", "sensor_id", "id"})),
       metric(find_column(header, {"metric", "measurement", "quantity", "type"})),
@@ -44,21 +44,27 @@ PointColumns::PointColumns(Cells header)
       max(find_column(header, {"max", "maximum"})),
       resolution(find_column(header, {"resolution", "step"})),
       error_codes(find_column(header, {"error_codes", "error_code"})),
-      period(missing().empty() ? find_length(header, period_titles) : std::nullopt),
-      hold(missing().empty() ? find_length(header, "hold(time|period|duration)?") : std::nullopt),
+      period(sensor && metric ? find_length(header, period_titles) : std::nullopt),
+      hold(sensor && metric ? find_length(header, "hold(time|period|duration)?") : std::nullopt),
       sensor_unit(find_column(header, {"sensor_unit", "device_unit"})),
       scale(find_column(header, {"scale", "multiplier"})),
       offset(find_column(header, {"offset"})),
       bands(find_column(header, {"bands"})),
-      modbus_register(find_column(header, {"modbus_register"})) {}
+      kind(find_column(header, {"kind"})),
+      per_sensor(find_column(header, {"per_sensor", "per-sensor", "persensor"})),
+      modbus_register(find_column(header, {"modbus_register"})),
+      site(find_column(header, {"site", "site_name", "building", "building_name"})),
+      needs_relay(has_links) {}
 
 std::string PointColumns::missing() const {
+  if (!needs_relay) return missing_columns({{"sensor", sensor}, {"metric", metric}});
   return missing_columns({{"sensor", sensor}, {"metric", metric}, {"relay", relay}});
 }
 
 bool PointColumns::has(Column column) const {
-  const std::array all{sensor, metric,     relay,       count,  segment,     backup, rate,   unit,  min,
-                       max,    resolution, error_codes, period, sensor_unit, scale,  offset, bands, hold};
+  const std::array all{sensor, metric, relay, count,      segment,     backup,    rate,
+                       unit,   min,    max,   resolution, error_codes, period,    sensor_unit,
+                       scale,  offset, bands, hold,       kind,        per_sensor};
   return std::ranges::find(all, column) != all.end();
 }
 

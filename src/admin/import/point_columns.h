@@ -11,14 +11,16 @@ namespace grove {
 struct PointColumns {
   using Column = std::optional<std::size_t>;
 
-  explicit PointColumns(Cells header);
+  // Without a list of links, the column of relays may be missing.
+  PointColumns(Cells header, bool has_links);
 
   std::string missing() const;
   bool has(Column column) const;
 
   Column sensor, metric, relay, count, segment, backup, rate, unit, min, max, resolution, error_codes, period;
-  Column hold, sensor_unit, scale, offset, bands;
-  Column modbus_register;  // It stays a tag.
+  Column hold, sensor_unit, scale, offset, bands, kind, per_sensor;
+  Column modbus_register, site;  // They stay tags.
+  bool needs_relay;
 };
 
 // The tag that a column becomes: its folded title, or the Modbus setting that device manuals call so.

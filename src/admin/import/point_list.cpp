@@ -7,8 +7,10 @@
 
 #include "admin/import/lists.h"
 #include "admin/import/point_columns.h"
+#include "admin/import/site_relays.h"
 #include "admin/import/timing.h"
 #include "base/errors.h"
+#include "base/nearest_word.h"
 #include "io/tabular/title.h"
 #include "model/campus/bacnet_point.h"
 #include "model/campus/limits.h"
@@ -36,6 +38,8 @@ struct MetricRows {
   Stated<std::string> first_unit;
   Stated<Decimal> min, max, resolution;
   Stated<std::vector<Decimal>> error_codes, bands;
+  Stated<MetricKind> kind;
+  Stated<bool> per_sensor;
 };
 
 struct SegmentRows {
@@ -89,12 +93,15 @@ void hoist_tags(CampusFile::SegmentEntry& segment) {
 
 class PointList {
  public:
-  PointList(const ImportOptions& options, const Spellings& nodes)
+  // `sites` is null if there is a list of links.
+  PointList(const ImportOptions& options, const Spellings& nodes, SiteRelays* sites)
       : options_(options),
         nodes_(nodes),
+        sites_(sites),
         table_(
-            options.points_file, [](Cells row) { return PointColumns(row).missing(); }, options.decimal_mark),
-        columns_(table_.header()) {}
+            options.points_file, [sites](Cells row) { return PointColumns(row, sites == nullptr).missing(); },
+            options.decimal_mark),
+        columns_(table_.header(), sites == nullptr) {}
 
   void read(CampusFile& file, Listed& listed) {
     if (table_.rows() == 1) table_.fail(0, "there are no points below the header");
@@ -103,6 +110,11 @@ class PointList {
     for (const Column column : {columns_.min, columns_.max, columns_.resolution, columns_.period,
                                 columns_.hold, columns_.rate, columns_.scale, columns_.offset})
       table_.study_numbers(column);
+    if (columns_.kind && is_kind_a_tag()) {
+      columns_.kind.reset();
+      listed.notes.emplace_back(
+          R"(the column "kind" has neither "additive" nor "counter", so it is only a tag)");
+    }
     find_tags(file, listed);
     for (const auto& [name, tag] : tags_) {
       if (holds_number(name)) table_.study_numbers(tag.column);
@@ -122,6 +134,7 @@ class PointList {
     suit_timing(reporting, options_, file, listed);
     for (SegmentRows& segment : segments_.entries) file.segments.push_back(finish(segment));
     describe(listed);
+    if (sites_ != nullptr) listed.notes.push_back(sites_->note(origin_of_relays()));
   }
 
  private:
@@ -131,6 +144,53 @@ class PointList {
     Spellings values;
   };
 
+  // Lists from before there were kinds of metrics may use the title for what sort of device each row is.
+  bool is_kind_a_tag() const {
+    if (std::ranges::any_of(options_.group_by,
+                            [](const std::string& name) { return folded(name) == "kind"; }))
+      return true;
+    bool has_other_word = false;
+    for (std::size_t row = 1; row < table_.rows(); ++row) {
+      const std::string word = folded(table_.cell(row, columns_.kind).substr(0, max_text_bytes));
+      for (const std::string_view known : {"additive", "counter"}) {
+        if (edit_distance(word, known) <= 2) return false;
+      }
+      has_other_word |= !word.empty() && !metric_kind_named(word);
+    }
+    return has_other_word;
+  }
+
+  std::string origin_of_relays() const {
+    const Column column = columns_.relay ? columns_.relay : columns_.site;
+    if (!column) return R"(that all sensors are at one site, as the list has no column "site" or "building")";
+    return fmt::format("a relay for each value of the column {}", shown(table_.cell(0, column)));
+  }
+
+  std::string read_home() {
+    if (columns_.relay) return relay_named(required(*columns_.relay));
+    return sites_->relay_of_site(columns_.site ? tag_value(required(*columns_.site)) : "site");
+  }
+
+  MetricKind read_kind(std::size_t column) const {
+    const std::optional<MetricKind> kind = metric_kind_named(folded(cell(column)));
+    if (!kind)
+      table_.fail(row_,
+                  fmt::format("the kind {} is none of additive, counter and plain", shown(cell(column))));
+    return *kind;
+  }
+
+  bool read_flag(std::size_t column) const {
+    const std::string word = folded(tag_value(cell(column)));
+    // With the words that spreadsheets write for true and false in the commonest languages.
+    static const std::set<std::string> yes{"yes", "y", "true", "1", "x", "wahr", "vrai", "verdadero", "waar"};
+    static const std::set<std::string> no{"no", "n", "false", "0", "falsch", "faux", "falso", "onwaar"};
+    if (!yes.contains(word) && !no.contains(word)) {
+      table_.fail(row_, fmt::format("column {} must have yes or no, not {}", shown(table_.cell(0, column)),
+                                    shown(cell(column))));
+    }
+    return yes.contains(word);
+  }
+
   std::array<Column, 5> columns_in_metrics_unit() const {
     return {columns_.min, columns_.max, columns_.resolution, columns_.error_codes, columns_.bands};
   }
@@ -139,6 +199,8 @@ class PointList {
     for (const auto& [field, column] : {std::pair{"metrics.unit", columns_.unit},
                                         {"metrics.error_codes", columns_.error_codes},
                                         {"metrics.bands", columns_.bands},
+                                        {"metrics.kind", columns_.kind},
+                                        {"metrics.per_sensor", columns_.per_sensor},
                                         {"segments.mbps", columns_.rate},
                                         {"sensors.count", columns_.count},
                                         {"sensors.hold_s", columns_.period},
@@ -198,10 +260,12 @@ class PointList {
     if (!is_new)
       table_.fail(row_, fmt::format("line {} already has the sensor {}", table_.line(first->second),
                                     shown(sensor.name)));
-    const std::string home = relay_named(required(*columns_.relay));
+    const std::string home = read_home();
     SegmentRows& segment = segments_.at(
         cell(columns_.segment).empty() ? home + "-bus" : std::string(cell(columns_.segment)), row_);
-    state(segment.home, columns_.relay, segment.name, [&](std::size_t) { return std::string(home); });
+    state(segment.home, columns_.relay ? columns_.relay : columns_.site, segment.name,
+          [&](std::size_t) { return std::string(home); });
+    if (!segment.home.value) segment.home.value = home;
     state(segment.mbps, columns_.rate, segment.name,
           [&](std::size_t column) { return read_mbps(table_, row_, column); });
     state(segment.backups, columns_.backup, segment.name, [&](std::size_t column) {
@@ -244,6 +308,8 @@ class PointList {
 
   Reporting read_reporting(CampusFile::SensorEntry& sensor, const CampusFile::MetricEntry& metric) {
     Reporting reporting{.sensor = &sensor, .period = options_.period, .unit = metric.unit};
+    reporting.is_counter = columns_.kind ? metric.kind == MetricKind::counter
+                                         : options_.earlier_counters.contains(folded(metric.name));
     // A list without units leaves those of the campus file.
     if (const auto earlier = options_.earlier_units.find(folded(metric.name));
         metric.unit.empty() && !columns_.unit && earlier != options_.earlier_units.end())
@@ -286,6 +352,8 @@ class PointList {
           std::bind_front(&PointList::read_numbers, this, "error codes"));
     state(metric.bands, columns_.bands, metric.name,
           std::bind_front(&PointList::read_numbers, this, "bands"));
+    state(metric.kind, columns_.kind, metric.name, std::bind_front(&PointList::read_kind, this));
+    state(metric.per_sensor, columns_.per_sensor, metric.name, std::bind_front(&PointList::read_flag, this));
     return metric.name;
   }
 
@@ -404,7 +472,9 @@ class PointList {
             metric.error_codes.value.value_or(std::vector<Decimal>{}),
             std::nullopt,
             false,
-            bands};
+            bands,
+            metric.kind.value.value_or(MetricKind::plain),
+            metric.per_sensor.value.value_or(false)};
   }
 
   CampusFile::SegmentEntry finish(SegmentRows& rows) const {
@@ -427,6 +497,7 @@ class PointList {
   }
 
   const std::string& relay_named(std::string_view name) const {
+    if (sites_ != nullptr) return sites_->relay_named(name);
     const std::string* relay = nodes_.find(name);
     if (relay == nullptr)
       table_.fail(row_, fmt::format("the relay {} has no link in {}", shown(name), options_.links_file));
@@ -435,6 +506,7 @@ class PointList {
 
   const ImportOptions& options_;
   const Spellings& nodes_;
+  SiteRelays* sites_;
   Table table_;
   PointColumns columns_;
   std::size_t row_ = 0;
@@ -453,8 +525,10 @@ std::vector<std::string> split_list(std::string_view text, const char* separator
   return items;
 }
 
-void read_point_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file, Listed& listed) {
-  PointList(options, nodes).read(file, listed);
+void read_point_list(const ImportOptions& options, Spellings& nodes, CampusFile& file, Listed& listed) {
+  std::optional<SiteRelays> sites;
+  if (options.links_file.empty()) sites.emplace(options, file, nodes);
+  PointList(options, nodes, sites ? &*sites : nullptr).read(file, listed);
 }
 
 }  // namespace grove

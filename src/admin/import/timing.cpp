@@ -80,7 +80,7 @@ void require_whole_days(const LocalDays& days, Micros round, const ImportOptions
 }
 
 void note_unknown_periods(const std::vector<Reporting>& rows, Micros round, Listed& listed) {
-  const auto is_unknown = [](const Reporting& row) { return !row.period; };
+  const auto is_unknown = [](const Reporting& row) { return !row.period && !row.is_counter; };
   const auto count = std::ranges::count_if(rows, is_unknown);
   if (count == 0 || std::cmp_equal(count, rows.size())) return;
   listed.notes.push_back(fmt::format(

@@ -14,6 +14,7 @@ struct Reporting {
   bool is_read_from_device = false;  // By Modbus or BACnet.
   std::optional<Micros> hold;        // If the row states it.
   std::string_view unit;             // Of its metric.
+  bool is_counter = false;
 };
 
 // Sets round_ms, unless it is settled, and the grace and the holds, so that each sensor counts once a round.

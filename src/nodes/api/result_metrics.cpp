@@ -3,6 +3,7 @@
 #include "nodes/api/metrics.h"
 #include "nodes/api/series_figures.h"
 #include "results/kept_rounds.h"
+#include "results/meter_figures.h"
 
 namespace grove {
 namespace {
@@ -23,12 +24,13 @@ class Windows {
     RoundRange rounds;
     store::Table table;                   // One row, for all of the rounds.
     std::vector<std::uint64_t> expected;  // By group.
+    std::vector<MeterFigures> meters;     // Likewise, once a group has asked for them.
   };
 
   Windows(const View& view, Selection& selection, Round end)
       : view_(view), selection_(selection), end_(end) {}
 
-  const Window& covering(Micros span) {
+  Window& covering(Micros span) {
     Micros length = shortest_window;
     while (length < span) length *= 2;
     const Round first = end_ - std::min<Round>(end_, (length - 1) / view_.timeline->period + 1);
@@ -43,9 +45,9 @@ class Windows {
   }
 
   // Longer ones until these columns have a reading, since a source may trail the others.
-  const Window& with_reading(Micros span, std::size_t column, std::size_t column_count) {
+  Window& with_reading(Micros span, std::size_t column, std::size_t column_count) {
     for (Micros length = std::max(span, shortest_window); length <= longest_trail; length *= 2) {
-      const Window& window = covering(length);
+      Window& window = covering(length);
       if (std::ranges::any_of(window.table.sums(0).subspan(column, column_count),
                               [](const store::Sums& sums) { return sums.count != 0; }))
         return window;
@@ -63,6 +65,7 @@ class Windows {
 std::vector<SeriesResult> gather(const Health& health, const View& view, Selection& selection, Round end) {
   const std::vector<UnitConverter> converters(view.campus().metrics.begin(), view.campus().metrics.end());
   Windows windows(view, selection, end);
+  const std::unique_ptr<MeterTable> meters = MeterTable::of(selection, {});
   std::vector<SeriesResult> results;
   for (std::size_t i = 0, next_column = 0; i < selection.groups().size(); ++i) {
     view.step();
@@ -71,16 +74,19 @@ std::vector<SeriesResult> gather(const Health& health, const View& view, Selecti
     Freshness freshness;
     for (const SeriesId series : group.series) freshness += health.sensors.series[series];
     if (freshness.sensors == 0) continue;
-    const Windows::Window& window =
-        freshness.silent < freshness.sensors && freshness.age
-            ? windows.with_reading(freshness.span, column, group.definitions.size())
-            : windows.covering(freshness.span);
+    Windows::Window& window = freshness.silent < freshness.sensors && freshness.age
+                                  ? windows.with_reading(freshness.span, column, group.definitions.size())
+                                  : windows.covering(freshness.span);
     // Windows follow the newest round, which stands still on a silent campus: its old means are no news.
     const bool is_stale = freshness.silent == freshness.sensors && freshness.age > shortest_window;
     const Item item{&window.table};
     SeriesFigures figures(view, group, item,
                           is_stale ? GroupTotals() : add_up_group(selection, group, item, column),
                           window.expected[i], converters);
+    if (meters && window.meters.empty())
+      std::ranges::copy(meters->figures(view, selection, selection.places(), item),
+                        std::back_inserter(window.meters));
+    if (meters && !is_stale) figures.add(window.meters[i]);
     if (freshness.age) figures.age_s = *freshness.age / second;
     results.push_back({labels_of(view.campus(), group), std::move(figures)});
   }
@@ -111,7 +117,8 @@ void add_result_metrics(const Health& health, View view, Pace& pace, PrometheusT
   out.single("grove_result_round", "The newest round with a reading, with which the windows end.", *newest);
   out.single("grove_result_timestamp_seconds", "When that round starts.",
              static_cast<double>(health.view.timeline->start_of(*newest)) / second);
-  for (const auto& [name, help, field] : SeriesFigures::kinds) {
+  for (const auto& [name, help, field, needs_meters] : SeriesFigures::kinds) {
+    if (needs_meters && !view.campus().has_meters()) continue;
     out.metric(name, help);
     for (const auto& [labels, figures] : results) {
       view.step();

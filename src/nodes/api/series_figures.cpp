@@ -1,8 +1,10 @@
 #include "nodes/api/series_figures.h"
 
+#include "results/meter_figures.h"
+
 namespace grove {
 
-const std::array<SeriesFigures::Kind, 10> SeriesFigures::kinds{{
+const std::array<SeriesFigures::Kind, 15> SeriesFigures::kinds{{
     {"grove_window_seconds", "The length of the series' window.", &SeriesFigures::window_s},
     {"grove_reading_age_seconds", "Since its last reading was saved.", &SeriesFigures::age_s},
     {"grove_readings", "Readings of the series in the window.", &SeriesFigures::count},
@@ -13,6 +15,12 @@ const std::array<SeriesFigures::Kind, 10> SeriesFigures::kinds{{
     {"grove_variance", "Their population variance.", &SeriesFigures::variance},
     {"grove_min", "The lowest of them, for a metric with extremes.", &SeriesFigures::min},
     {"grove_max", "The highest of them, for a metric with extremes.", &SeriesFigures::max},
+    {"grove_total", "What the sensors of an additive metric add up to, on average.", &SeriesFigures::total,
+     true},
+    {"grove_peak", "The most that they add up to in one round.", &SeriesFigures::peak, true},
+    {"grove_integral", "Their sum times a round's length in hours.", &SeriesFigures::integral, true},
+    {"grove_increase", "What the meters of a counter rose by in the window.", &SeriesFigures::increase, true},
+    {"grove_coverage", "Under 1 if those figures lack readings or meters.", &SeriesFigures::coverage, true},
 }};
 
 SeriesFigures::SeriesFigures(const View& view, const Selection::Group& group, const Item& item,
@@ -30,6 +38,15 @@ SeriesFigures::SeriesFigures(const View& view, const Selection::Group& group, co
   if (!totals.extremes) return;
   min = nearest_double(to_string(totals.extremes->min));
   max = nearest_double(to_string(totals.extremes->max));
+}
+
+void SeriesFigures::add(const MeterFigures& meters) {
+  total = meters.total;
+  peak = meters.peak;
+  integral = meters.integral;
+  if (meters.increase) increase = to_double(*meters.increase);
+  coverage = meters.coverage(static_cast<std::uint64_t>(count.value()),
+                             static_cast<std::uint64_t>(expected.value()));
 }
 
 PrometheusText::Labels labels_of(const Campus& campus, const Selection::Group& group) {

@@ -8,13 +8,16 @@
 // What Prometheus is told of a series' window, in a scrape and in a remote read alike.
 namespace grove {
 
+struct MeterFigures;
+
 struct SeriesFigures {
   struct Kind {
     const char* name;
     const char* help;
     std::optional<double> SeriesFigures::* field;
+    bool needs_meters = false;  // A campus without any does not have it.
   };
-  static const std::array<Kind, 10> kinds;
+  static const std::array<Kind, 15> kinds;
   static constexpr const char* bands_name = "grove_band_readings";
   static constexpr const char* units_name = "grove_metric_info";
 
@@ -22,6 +25,9 @@ struct SeriesFigures {
   SeriesFigures(const View& view, const Selection::Group& group, const Item& item, GroupTotals totals,
                 std::uint64_t expected_count, std::span<const UnitConverter> converters);
 
+  void add(const MeterFigures& meters);
+
+  std::optional<double> total, peak, integral, increase, coverage;
   std::optional<double> window_s, age_s, count, expected, provisional, complete, mean, variance, min, max;
   RowBands bands;
 };

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/release.h"
+#include "model/campus/campus_file.h"
 #include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
 #include "nodes/api/sensor_list.h"
@@ -357,6 +358,8 @@ std::string list_answer_text(Json fields, const std::string& list_name, std::siz
 
 Json metric_json(const Metric& metric) {
   Json fields = {{"name", metric.name}, {"unit", metric.unit}};
+  if (metric.kind != MetricKind::plain) fields["kind"] = name_of(metric.kind);
+  if (metric.per_sensor) fields["per_sensor"] = true;
   for (const Decimal& edge : metric.bands) fields["band_edges"].push_back(nearest_double(to_string(edge)));
   return fields;
 }

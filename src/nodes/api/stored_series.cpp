@@ -4,6 +4,7 @@
 
 #include "model/moments/bands.h"
 #include "results/kept_rounds.h"
+#include "results/meter_figures.h"
 
 namespace grove {
 namespace {
@@ -23,7 +24,9 @@ bool ignores_steps(std::string_view function, std::string_view name) {
       {"sum_over_time", "grove_readings"},      {"sum_over_time", "grove_expected_readings"},
       {"sum_over_time", "grove_band_readings"}, {"sum_over_time", "grove_window_seconds"},
       {"max_over_time", "grove_max"},           {"max_over_time", "grove_provisional"},
-      {"min_over_time", "grove_min"},           {"min_over_time", "grove_complete"}};
+      {"min_over_time", "grove_min"},           {"min_over_time", "grove_complete"},
+      {"sum_over_time", "grove_integral"},      {"sum_over_time", "grove_increase"},
+      {"max_over_time", "grove_peak"}};
   return function == "present_over_time" || function == "absent_over_time" ||
          exact.contains({function, name});
 }
@@ -52,8 +55,11 @@ StoredSeries::StoredSeries(const remote_read::ReadQuery& query, Micros lookback,
                  view.timeline->start_of(stored_.end));
   }
   for (const SeriesFigures::Kind& kind : SeriesFigures::kinds) {
-    if (query.admits(name_label, kind.name)) kinds_.push_back(kind);
+    if (query.admits(name_label, kind.name) && (!kind.needs_meters || view.campus().has_meters()))
+      kinds_.push_back(kind);
   }
+  if (std::ranges::any_of(kinds_, &SeriesFigures::Kind::needs_meters))
+    meters_ = MeterTable::of(selection, {});
   find_units();
   for (const std::uint32_t place : selection.places()) {
     view.step();
@@ -189,11 +195,15 @@ void StoredSeries::read_table(std::span<const std::uint32_t> places, const Chose
     view_.step();
     const Item item{.table = &table, .row = row, .closes_at = windows_[row].closes_at};
     const std::vector<std::uint64_t> expected = selection_.expected(item.rounds, places);
+    const auto meters =
+        meters_ ? meters_->figures(view_, selection_, places, item) : std::span<const MeterFigures>();
     for (std::size_t i = 0, column = 0; i < places.size(); ++i) {
       const Selection::Group& group = selection_.groups()[places[i]];
-      add_point(windows_[row].time,
-                {view_, group, item, add_up_group(selection_, group, item, column), expected[i], converters_},
-                lines[i]);
+      SeriesFigures figures(view_, group, item, add_up_group(selection_, group, item, column), expected[i],
+                            converters_);
+      if (meters_ && !meters[i].refusal.empty()) throw UserError(std::string(meters[i].refusal));
+      if (meters_) figures.add(meters[i]);
+      add_point(windows_[row].time, figures, lines[i]);
       column += group.definitions.size();
     }
   }

@@ -6,6 +6,8 @@
 
 namespace grove {
 
+class MeterTable;
+
 // Answers one query of a remote read from the stored results. Keeps the references.
 class StoredSeries {
  public:
@@ -65,6 +67,7 @@ class StoredSeries {
   std::vector<SeriesFigures::Kind> kinds_;
   std::map<std::string, std::string> newest_units_;          // By metric.
   std::map<remote_read::Labels, RoundSet> rounds_of_units_;  // If the query wants them.
+  std::shared_ptr<MeterTable> meters_;                       // Null unless the query wants their figures.
   bool wants_bands_;
   bool is_by_round_ = false;  // Each round is a point, and not each step.
   std::vector<std::uint32_t> places_;

@@ -28,10 +28,13 @@ class Query:
     final_only: bool = False
     complete_only: bool = False
     top: Optional[int] = None  # Only so many rows of each metric, over the whole range or in each window.
-    by: Optional[Literal["mean", "variance"]] = None
+    by: Optional[Literal["mean", "variance", "total", "peak", "integral", "increase"]] = None
     order: Optional[Literal["highest", "lowest"]] = None
     hours: Optional[str] = None  # Such as "mon-fri 08:00-18:00".
     quantile: Optional[float] = None
+    sensor: Names = ()  # Only sensors that have a series of their own.
+    demand: Optional[str] = None  # Such as "15m": `peak` is then the highest total of those intervals.
+    meters: bool = True  # False leaves out `total`, `peak`, `integral`, `increase` and `coverage`.
 
     def _time_parameter(self, when: Union[datetime, str, float, None]) -> Union[str, float, None]:
         if not isinstance(when, datetime):
@@ -54,7 +57,8 @@ class Query:
             "status": "final" if self.final_only else None,
             "complete": "true" if self.complete_only else None,
             "top": self.top, "by": self.by, "order": self.order, "hours": self.hours,
-            "quantile": self.quantile}
+            "quantile": self.quantile, "sensor": list(_listed(self.sensor)) or None, "demand": self.demand,
+            "meters": None if self.meters else "false"}
         return {name: value for name, value in given.items() if value is not None}
 
 
@@ -87,6 +91,12 @@ class Row:
     # The edges of the band that holds the query's `quantile`. An open end is None.
     quantile_from: Optional[float] = None
     quantile_below: Optional[float] = None
+    # For an additive metric, unless the count is 0.
+    total: Optional[float] = None
+    peak: Optional[float] = None
+    integral: Optional[float] = None
+    increase: Optional[Decimal] = None  # For a counter.
+    coverage: Optional[float] = None  # For both. Under 1, those figures may be too low.
 
     @property
     def missing(self) -> int:
@@ -128,11 +138,17 @@ def _extremes(row: dict[str, Any]) -> tuple[Any, Any, Any, Any]:
     return Decimal(row["min"]), Decimal(row["max"]), row["min_sensor"], row["max_sensor"]
 
 
+def _later_fields(row: dict[str, Any]) -> tuple[Any, ...]:
+    increase = row.get("increase")
+    return (*map(row.get, (*_BAND_FIELDS, "total", "peak", "integral")), increase and Decimal(increase),
+            row.get("coverage"))
+
+
 def read_rows(objects: list[dict[str, Any]]) -> list[Row]:
     return [Row(row["round"], row["status"], row["metric"], row["group"], row["count"], row["expected"],
                 Decimal(row["sum"]), Decimal(row["sum_squares"]), row["mean"], row["variance"],
                 row["sample_variance"], row.get("end_round"),
                 datetime.fromisoformat(row["time"].replace("Z", "+00:00")) if "time" in row else None,
                 row["complete"], *_extremes(row), row.get("unit", ""),
-                *(map(row.get, _BAND_FIELDS) if "bands" in row else ()))
+                *(_later_fields(row) if "bands" in row or "coverage" in row else ()))
             for row in objects]
