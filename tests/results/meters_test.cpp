@@ -22,7 +22,7 @@ struct Settings {
   bool are_meters = true;
   int step = 10;  // In hundredths.
   std::array<int, places> building{0, 0, 0, 1, 1, 1};
-  std::array<int, places> tenant{0, 1, 0, 1, 0, 1};
+  std::array<int, places> tenant{0, 0, 1, 1, 0, 1};
 
   Tags tags_of(const std::string& name) const {
     const int place = name.back() - '0';

@@ -22,8 +22,7 @@ from tenants import add_token, ask
 
 FLOORS = (1, 2, 3)
 TENANTS = {"a": "acme", "b": "bolt"}
-# The counts of two rounds in a row, and what the second adds.
-STEPS = {7: (0, 0), 20: (999_999, 0), 30: (1, 0), 31: (4, 4)}
+ODD_ROUNDS = {0: (1000, 0), 7: (0, 0), 8: (1016, 4), 20: (999_999, 0), 21: (1042, 4), 30: (1, 0), 31: (4, 4)}
 
 
 def metered(**more: object) -> Json:
@@ -33,8 +32,8 @@ def metered(**more: object) -> Json:
          "per_sensor": True},
         {"name": "energy", "unit": "kWh", "min": 0, "max": 1e6, "resolution": 1, "kind": "counter"}]
     for floor, segment in zip(FLOORS, campus["segments"]):
-        segment["sensors"] = [{"name": f"{metric}-{floor}{side}", "metric": metric, "tags": {"tenant": tenant}}
-                              for metric in ("power", "energy") for side, tenant in TENANTS.items()]
+        segment["sensors"] = [{"name": f"{metric}-{floor}{side}", "metric": metric, "tags": {"tenant": name}}
+                              for metric in ("power", "energy") for side, name in TENANTS.items()]
     return campus
 
 
@@ -43,11 +42,12 @@ def power(number: int, place: str) -> Decimal:
 
 
 def count_and_rise(number: int) -> tuple[int, int]:
-    """Each meter gains 2 a round. It reads 0 in round 7, has a spike in round 20, and restarts in round 30."""
-    if number in STEPS:
-        return STEPS[number]
-    return (1000 + 2 * number, 4 if number in (8, 21) else 2 * (number > 0)) if number < 30 else (
-        2 * number - 58, 2)
+    """A meter gains 2 a round, apart from its first reading, a 0, a spike and a restart."""
+    return ODD_ROUNDS.get(number, (2 * number + (1000 if number < 30 else -58), 2))
+
+
+def rise_in(rounds: range) -> int:
+    return sum(count_and_rise(number)[1] for number in rounds)
 
 
 def send(cluster: Cluster, rounds: range) -> None:
@@ -68,12 +68,12 @@ def check(rows: list[Json], tenant: str = "", demand: int = 1) -> None:
         rounds = range(row["round"], row.get("end_round", row["round"] + 1))
         assert (row["count"], row["coverage"]) == (len(rounds) * len(places), 1), row
         if row["metric"] == "energy":
-            assert row["increase"] == str(len(places) * sum(count_and_rise(number)[1] for number in rounds)), row
+            assert row["increase"] == str(len(places) * rise_in(rounds)), row
             continue
         sums = [sum(power(number, place) for place in places) for number in rounds]
         peak = max(Decimal(sum(sums[first:first + demand])) / demand for first in range(0, len(sums), demand))
-        wanted = [Decimal(sum(sums)) / len(sums), peak, Decimal(sum(sums)) / 3600]
-        assert [row["total"], row["peak"], row["integral"]] == pytest.approx(list(map(float, wanted)), 1e-14), row
+        wanted = [float(Decimal(sum(sums)) / len(sums)), float(peak), float(Decimal(sum(sums)) / 3600)]
+        assert [row["total"], row["peak"], row["integral"]] == pytest.approx(wanted, 1e-14), row
 
 
 @pytest.fixture(scope="module")
@@ -142,7 +142,7 @@ def test_a_bad_request_is_refused(building: Cluster, query: str, words: str) -> 
             assert answer.status == 400 and words in answer.read().decode()
 
 
-def test_python_and_prometheus_get_the_same(building: Cluster) -> None:
+def test_python_gets_the_same(building: Cluster) -> None:
     url = building.api_urls()[0]
     load, counter = get_json(f"{url}/v1/results?window=all&group_by=&demand=10s")["results"]
     query = Query(window="all", group_by=[], demand="10s")
@@ -153,13 +153,20 @@ def test_python_and_prometheus_get_the_same(building: Cluster) -> None:
     assert (arrays["peak"][0], arrays["increase"][1]) == (load["peak"], float(counter["increase"]))
     assert [row.group["sensor"] for row in Reader(url).latest(Query(sensor="power-1a"))] == ["power-1a"]
 
-    # A scrape's window is the last minute or a multiple, and it has no figures once all sensors are silent.
-    send(building, range(120, 121))
-    scrape = dict(line.rsplit(" ", 1) for line in get_text(f"{url}/metrics").splitlines() if line[:1] == "g")
+
+def test_prometheus_gets_those_of_its_window(clusters: Clusters) -> None:
+    cluster = clusters.up(metered(), "--replicas", 1)
+    send(cluster, range(121))
+    lines = wait_until(lambda: "grove_increase{" in (text := get_text(f"{cluster.api_urls()[0]}/metrics"))
+                       and 'grove_result_round 120' in text and text.splitlines(), "the figures")
+    scrape = dict(line.rsplit(" ", 1) for line in lines if line.startswith("grove_"))
     sensor, floor = '{metric="power",tag_floor="1",tag_sensor="power-1a"}', '{metric="energy",tag_floor="1"}'
-    rounds = {labels: range(121 - int(scrape[f"grove_window_seconds{labels}"]), 121) for labels in (sensor, floor)}
-    assert float(scrape[f"grove_peak{sensor}"]) == float(max(power(number, "1a") for number in rounds[sensor]))
-    assert int(scrape[f"grove_increase{floor}"]) == 2 * sum(count_and_rise(number)[1] for number in rounds[floor])
+
+    def window_of(labels: str) -> range:
+        return range(121 - int(scrape[f"grove_window_seconds{labels}"]), 121)
+    peak = max(power(number, "1a") for number in window_of(sensor))
+    assert Decimal(scrape[f"grove_peak{sensor}"]) == peak
+    assert int(scrape[f"grove_increase{floor}"]) == 2 * rise_in(window_of(floor))
 
 
 def test_a_silent_meter_is_noticed_by_the_command_and_the_page(browser: Browser, clusters: Clusters) -> None:
@@ -171,7 +178,7 @@ def test_a_silent_meter_is_noticed_by_the_command_and_the_page(browser: Browser,
     assert printed.stdout.count(" 50%\n") == 2 and "slow or silent" in printed.stderr
     visit(browser, cluster)
     expect(browser, "#charts figure:nth-child(1) b", "158.3 total")
-    expect(browser, "#charts figure:nth-child(1) .bands", "peak 450 · 1.58 kWh, may be too low: 50% of the readings")
+    expect(browser, "#charts .bands", "peak 450 · 1.58 kWh, may be too low: 50% of the readings")
     expect(browser, "#charts figure:nth-child(2) b", "105 increase")
     expect(browser, "#groups tbody tr:nth-child(2)", "35 increase")
     expect(browser, "#groups tbody tr:nth-child(2)", "50% of the meters came")
@@ -179,7 +186,8 @@ def test_a_silent_meter_is_noticed_by_the_command_and_the_page(browser: Browser,
 
 def test_the_manuals_example_prints_what_it_says(tmp_path: Path) -> None:
     try:
-        printed = subprocess.run(["bash", "-ec", "".join(code_blocks("meters.md", "sh"))], cwd=tmp_path, text=True,
+        script = "".join(code_blocks("meters.md", "sh"))
+        printed = subprocess.run(["bash", "-ec", script], cwd=tmp_path, text=True,
                                  env={**os.environ, "PATH": f"{GROVE.parent}:{os.environ['PATH']}"},
                                  capture_output=True, timeout=180)
     finally:

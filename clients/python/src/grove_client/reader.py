@@ -61,7 +61,7 @@ class Reader:
         return pandas.DataFrame({**categories, **numbers, "time": times}, copy=False)
 
     def latest(self, query: Query = Query()) -> list[Row]:
-        """The newest final round, then the newest provisional. Takes `metric`, `tags`, `sensor`, `group_by`."""
+        """The newest final round, then the newest provisional. Takes the filters and `group_by`."""
         answer = self._replicas.get_json("/v1/latest", query.parameters())
         _warn(answer.get("hint", ""))
         return read_rows(answer["results"])
