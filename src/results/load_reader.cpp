@@ -179,7 +179,8 @@ class PieceReader {
         run.first = first_occupied(view_, run).value_or(run.end);
       end = std::min(run.end, run.first + most);
       taken.add({run.first, end});
-      if ((most -= end - run.first) == 0) break;
+      most -= end - run.first;
+      if (most == 0) break;
     }
     rest.drop_before(end);
     return taken;

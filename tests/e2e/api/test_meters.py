@@ -115,7 +115,7 @@ def test_the_command_gives_them_in_every_format(building: Cluster) -> None:
     check(building.results("--window", "7s", "--from", 14, "--sensor", "power-2b"))
     rows = building.results("--window", "all", "--group-by", "sensor", "--metric", "power")
     assert building.results("--group-by", "sensor", "--top", 2, "--by", "peak") == sorted(
-        rows, key=lambda row: -row["peak"])[:2]
+        rows, key=lambda row: -float(row["peak"]))[:2]
     options = "results", "--window", "all", "--group-by", ""
     load, counter = building.results(*options[1:])
     first, second = csv.DictReader(building.run(*options, "--format", "csv").stdout.splitlines())
