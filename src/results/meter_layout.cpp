@@ -3,6 +3,7 @@
 #include <map>
 
 #include "model/campus/limits.h"
+#include "results/series_index.h"
 
 namespace grove {
 namespace {
@@ -95,6 +96,11 @@ std::optional<SeriesId> MeterLayout::summary_around(std::span<const SeriesId> se
   if (common.empty()) return std::nullopt;
   const auto size_of = [&](std::uint32_t place) { return circuits_[place].series.size(); };
   return circuits_[std::ranges::min(common, {}, size_of)].summary;
+}
+
+const MeterLayout& SeriesIndex::meters(const Campus& campus) {
+  std::call_once(laid_out_, [&] { meters_ = std::make_shared<MeterLayout>(campus); });
+  return *meters_;
 }
 
 }  // namespace grove

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "model/campus/names.h"
+#include "results/series_index.h"
 
 namespace grove {
 namespace {
@@ -79,6 +80,11 @@ void require_own_series(const std::map<std::string, RoundSet>& shared_rounds, Ro
         R"(the sensor '{}' shares its series with others: give its metric "per_sensor": true to keep it apart)",
         name));
   }
+}
+
+const SensorSeries& SeriesIndex::sensor_series(const Campus& campus) {
+  std::call_once(named_, [&] { sensor_series_ = std::make_shared<SensorSeries>(campus); });
+  return *sensor_series_;
 }
 
 }  // namespace grove

@@ -5,8 +5,6 @@
 #include <ranges>
 
 #include "base/codec.h"
-#include "results/meter_layout.h"
-#include "results/sensor_series.h"
 
 namespace grove {
 
@@ -112,16 +110,6 @@ std::span<const SeriesId> SeriesIndex::series_ends(const Campus& campus) {
     std::partial_sum(series_ends_.begin(), series_ends_.end(), series_ends_.begin(), std::ranges::max);
   });
   return series_ends_;
-}
-
-const MeterLayout& SeriesIndex::meters(const Campus& campus) {
-  std::call_once(laid_out_, [&] { meters_ = std::make_shared<MeterLayout>(campus); });
-  return *meters_;
-}
-
-const SensorSeries& SeriesIndex::sensor_series(const Campus& campus) {
-  std::call_once(named_, [&] { sensor_series_ = std::make_shared<SensorSeries>(campus); });
-  return *sensor_series_;
 }
 
 }  // namespace grove
