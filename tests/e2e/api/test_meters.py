@@ -170,8 +170,10 @@ def test_prometheus_gets_those_of_its_window(clusters: Clusters) -> None:
 
 
 def test_a_silent_meter_is_noticed_by_the_command_and_the_page(browser: Browser, clusters: Clusters) -> None:
-    cluster = clusters.up(metered(grace_s=0.1), "--replicas", 1)
-    cluster.send((number, f"{metric}-{floor}a", value) for number in range(36) for floor in FLOORS
+    cluster = clusters.up(metered(), "--replicas", 1)
+    out_of_range = 10**7
+    cluster.send((number, f"{metric}-{floor}{side}", value if side == "a" else out_of_range)
+                 for number in range(36) for floor in FLOORS for side in TENANTS
                  for metric, value in (("power", 50 + 100 * (number == 9)), ("energy", 100 + number)))
     wait_until(lambda: final_below(cluster) >= 36, "the rounds to be final")
     printed = cluster.run("results", "--window", "all", "--group-by", "")
