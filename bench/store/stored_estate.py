@@ -91,7 +91,16 @@ def fetch(server: HTTPConnection, path: str, is_fresh: bool = False) -> list[byt
 class Estate:
     def __init__(self, folder: Path, shape: Shape, options: argparse.Namespace) -> None:
         self.folder, self.shape, self.options = folder, shape, options
-        self.blocks = folder / "run/data/c-1/blocks"
+        self.blocks = self.blocks_of("c-1")
+
+    def blocks_of(self, replica: str) -> Path:
+        return self.folder / "run/data" / replica / "blocks"
+
+    def history_writer(self, replica: str) -> list[str]:
+        return [str(word) for word in (
+            self.options.grove.parent / "bench/history_bench", "--dir", self.blocks_of(replica),
+            "--campus", self.folder / "campus.json", "--end", self.shape.end, "--seed", self.options.seed,
+            "--rounds-from", self.shape.rounds_from, "--minutes-from", self.shape.minutes_from)]
 
     def command(self, *words: object) -> list[str]:
         return [str(word) for word in (self.options.grove, *words, "--dir", self.folder / "run")]
@@ -102,14 +111,11 @@ class Estate:
     def found(self) -> list[str]:
         """Returns the command that writes the history, and its cells as CSV."""
         self.folder.mkdir(parents=True)
-        file, shape = self.folder / "campus.json", self.shape
-        file.write_text(json.dumps(campus(shape)))
+        file = self.folder / "campus.json"
+        file.write_text(json.dumps(campus(self.shape)))
         self.run("up", file, "--replicas", 1)
         self.run("down")
-        return [str(word) for word in (
-            self.options.grove.parent / "bench/history_bench", "--dir", self.blocks, "--campus", file,
-            "--end", shape.end, "--rounds-from", shape.rounds_from, "--minutes-from", shape.minutes_from,
-            "--seed", self.options.seed, "--csv", "/dev/stdout")]
+        return [*self.history_writer("c-1"), "--csv", "/dev/stdout"]
 
     def start(self) -> None:
         self.run("up", self.folder / "campus.json")

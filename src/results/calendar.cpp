@@ -49,10 +49,11 @@ RoundRange short_window_of(const Timeline& timeline, Round round, Micros length,
 RoundRange Calendar::window_of(const Timeline& timeline, Round round, Micros length) const {
   const Micros time = timeline.start_of(round);
   if (months != 0 && time <= never / 2) return months_around(timeline, time, months, zone);
+  const Micros phase = counts_from_monday && length > hour ? first_monday : 0;
+  if (zone == absl::UTCTimeZone()) return timeline.window_of(round, length, phase);
   // Short windows keep their length, so the hour that comes twice is two windows.
   if (length <= hour) return short_window_of(timeline, round, length, zone);
-  const Micros phase = counts_from_monday ? first_monday : 0;
-  if (zone == absl::UTCTimeZone() || time > never / 2) return timeline.window_of(round, length, phase);
+  if (time > never / 2) return timeline.window_of(round, length, phase);
 
   const Micros local_time = time + offset_at(zone, time);
   Micros opens = local_time - ((local_time - phase) % length + length) % length;

@@ -34,13 +34,22 @@ void Block::read_bytes(std::uint64_t offset, std::span<std::uint8_t> into) const
   if (count != into.size()) fail("the file ends early");
 }
 
-void Block::read_page(PagePlace place, Bytes& content) const {
+bool Block::read_without_waiting(std::uint64_t offset, std::span<std::uint8_t> into) const try {
+  return file_ && offset <= info_.bytes && into.size() <= info_.bytes - offset &&
+         file_->read_without_waiting(offset, into);
+} catch (const UserError& error) {
+  fail(error.what());
+}
+
+bool Block::read_page(PagePlace place, Bytes& content) const {
   constexpr std::size_t max_page_bytes = 16 << 20;
   try {
     require_format(place.size <= max_page_bytes, "a page is too long");
     content.resize(place.size);
-    read_bytes(place.offset, content);
+    const bool waits = !read_without_waiting(place.offset, content);
+    if (waits) read_bytes(place.offset, content);
     content.resize(checked_content(content, seed_ + place.offset).size());
+    return waits;
   } catch (const MalformedInput& error) {
     fail(error.what());
   }

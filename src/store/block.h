@@ -31,8 +31,12 @@ class Block {
   std::uint64_t serial() const { return serial_; }
   bool is_damaged() const { return is_damaged_; }
 
-  // Replaces `content`.
-  void read_page(PagePlace place, Bytes& content) const;
+  // Replaces `content`. Returns whether it had to wait for the disk.
+  bool read_page(PagePlace place, Bytes& content) const;
+  // Has the disk begin to read them.
+  void start_reading(std::uint64_t offset, std::uint64_t size) const {
+    if (file_ && size != 0) file_->start_reading(offset, size);
+  }
   // Unchecked, for a copy, whose receiver checks the digest.
   void read_bytes(std::uint64_t offset, std::span<std::uint8_t> into) const;
   // Gives the whole file in pieces, and then checks its digest.
@@ -43,6 +47,8 @@ class Block {
   [[noreturn]] void fail(const std::string& cause) const;
 
  private:
+  bool read_without_waiting(std::uint64_t offset, std::span<std::uint8_t> into) const;
+
   BlockInfo info_;
   std::uint64_t serial_;
   std::uint64_t seed_;

@@ -25,17 +25,24 @@ bool BlockCursor::next() {
   return true;
 }
 
-bool BlockCursor::find_page(CellKey key) {
+std::optional<PagePlace> BlockCursor::page_of(CellKey key) {
+  sought_.reset();
   PagePlace place = block_.info().root;
   page_last_ = {all_series, no_round};
   for (IndexPage& index : path_) {
     if (index.place != place) load(place, index);
     const auto entry = std::ranges::lower_bound(index.entries, key, {}, &IndexEntry::last);
-    if (entry == index.entries.end()) return false;
+    if (entry == index.entries.end()) return std::nullopt;
     place = entry->place();
     page_last_ = entry->last();
   }
-  if (page_place_ != place) block_.read_page(place, page_);
+  return place;
+}
+
+bool BlockCursor::find_page(CellKey key) {
+  const std::optional<PagePlace> place = page_of(key);
+  if (!place) return false;
+  if (page_place_ != place) has_waited_ |= block_.read_page(*place, page_);
   page_place_ = place;
   parsed_bytes_ = 0;
   series_ = 0;

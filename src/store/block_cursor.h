@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "store/block.h"
 #include "store/coded_chunks.h"
 
@@ -21,6 +23,10 @@ class BlockCursor {
     return !slots.empty() && seek({series, slots.first}) && series_ == series && slots_.first < slots.end;
   }
   bool next();
+  // The page that seek() would read. It reads only the index, and the next call must be a seek() or this.
+  std::optional<PagePlace> page_of(CellKey key);
+  // Whether it has waited for the disk since the last call.
+  bool has_just_waited() { return std::exchange(has_waited_, false); }
 
   const Block& block() const { return block_; }
   // Of the chunk that was found.
@@ -56,6 +62,7 @@ class BlockCursor {
   std::optional<CellKey> sought_;  // No chunk before the present one reaches it. Unset if there is none.
   std::size_t parsed_bytes_ = 0;   // Of the page, up to the end of the present chunk.
   std::size_t chunk_bytes_ = 0;
+  bool has_waited_ = false;
   SeriesId series_ = 0;
   SlotRange slots_;
 };

@@ -9,6 +9,8 @@ namespace {
 
 // A sheet with more cells than this for each series saves little, unless the next page needs it.
 constexpr std::size_t max_summary_cells = 4;
+// While the disk has been asked for so many later series, it is asked for no more.
+constexpr std::size_t series_ahead = 64;
 
 void add_chunk(const DecodedChunk& chunk, Pieces pieces, const Share& share, std::size_t column) {
   if (chunk.size() == 0) return;
@@ -26,10 +28,40 @@ void add_chunk(const DecodedChunk& chunk, Pieces pieces, const Share& share, std
   }
 }
 
+// A disk gives many scattered pages far sooner together than one after another. Returns the members that it
+// has left for later.
+std::span<const Columns::Member> start_reading(BlockCursor& scout, Pieces pieces,
+                                               std::span<const Columns::Member> members) {
+  constexpr std::size_t most_lookups = 256;
+  constexpr std::size_t most_pieces = 4;  // Of a series. With more, the system's own read-ahead does as well.
+  pieces = pieces.first(std::min(pieces.size(), most_pieces));
+  const std::size_t count = std::min(members.size(), most_lookups / pieces.size());
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
+  for (const Columns::Member member : members.first(count)) {
+    for (const Piece& piece : pieces) {
+      const std::optional<PagePlace> page = scout.page_of({member.series, piece.slots.first});
+      if (!page) break;
+      if (page->offset < first || page->offset > end) {
+        scout.block().start_reading(first, end - first);
+        first = page->offset;
+      }
+      end = page->offset + page->size;
+    }
+  }
+  scout.block().start_reading(first, end - first);
+  return members.subspan(count);
+}
+
 void read_share(const Block& block, Pieces pieces, const Share& share, Step step) {
   BlockCursor cursor(block);
+  BlockCursor scout(block);
   DecodedChunk chunk;
-  for (const auto [series, column] : share.members) {
+  auto unannounced = share.members;
+  for (auto left = share.members; !left.empty(); left = left.subspan(1)) {
+    if (cursor.has_just_waited() && left.size() <= unannounced.size() + series_ahead)
+      unannounced = start_reading(scout, pieces, left.last(std::min(left.size(), unannounced.size())));
+    const auto [series, column] = left.front();
     SlotRange wanted{0, std::min(pieces.back().slots.end, block.info().slots.end)};
     for (Pieces rest = pieces; !rest.empty(); rest = ending_after(rest, wanted.first)) {
       wanted.first = std::max(wanted.first, rest.front().slots.first);

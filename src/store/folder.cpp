@@ -30,6 +30,12 @@ class DiskFile : public InputFile, public OutputFile {
   std::size_t read_at(std::uint64_t offset, std::span<std::uint8_t> into) const override {
     return file_.read_at(offset, into);
   }
+  bool read_without_waiting(std::uint64_t offset, std::span<std::uint8_t> into) const override {
+    return file_.read_without_waiting(offset, into);
+  }
+  void start_reading(std::uint64_t offset, std::uint64_t size) const override {
+    file_.start_reading(offset, size);
+  }
   void append(ByteView bytes) override {
     file_.write_at(end_, bytes);
     end_ += bytes.size();

@@ -17,6 +17,12 @@ class InputFile {
   virtual std::uint64_t size() const = 0;
   // Returns how many bytes there were.
   virtual std::size_t read_at(std::uint64_t offset, std::span<std::uint8_t> into) const = 0;
+  // False if it would have to wait for the disk, or the file ends early.
+  virtual bool read_without_waiting(std::uint64_t offset, std::span<std::uint8_t> into) const {
+    return read_at(offset, into) == into.size();
+  }
+  // Has the disk begin to read these bytes.
+  virtual void start_reading(std::uint64_t /*offset*/, std::uint64_t /*size*/) const {}
 };
 
 class OutputFile {

@@ -9,6 +9,11 @@ namespace {
 constexpr std::array<Micros, max_levels - 1> rollup_lengths{5 * second, minute, hour, day};
 constexpr Micros min_rounds_per_slot = 16;
 
+// A query does several of these for each window, and one of 128 bits takes many times as long.
+Uint128 divide(Uint128 number, std::uint64_t divisor) {
+  return number >> 64 == 0 ? static_cast<std::uint64_t>(number) / divisor : number / divisor;
+}
+
 }  // namespace
 
 Levels::Levels(RoundClock clock)
@@ -19,13 +24,13 @@ Levels::Levels(RoundClock clock)
 }
 
 Slot Levels::slot_of(std::size_t level, Round round) const {
-  return level == 0 ? round : static_cast<Slot>((Uint128{round} * period_ + phase_) / length(level));
+  return level == 0 ? round : static_cast<Slot>(divide(Uint128{round} * period_ + phase_, length(level)));
 }
 
 Round Levels::first_round(std::size_t level, Slot slot) const {
   if (level == 0) return slot;
   const Uint128 time = std::max<Uint128>(Uint128{slot} * length(level), phase_) - phase_;
-  return static_cast<Round>(std::min<Uint128>((time + period_ - 1) / period_, no_round));
+  return static_cast<Round>(std::min<Uint128>(divide(time + period_ - 1, period_), no_round));
 }
 
 SlotRange Levels::whole_slots(std::size_t level, RoundRange rounds) const {

@@ -23,7 +23,12 @@ class Plan {
       throw RoundsDropped(rounds.slots.first, horizon.rounds);
     in_tails_.push_back(rounds);
     if (rounds.has_row_per_slot) return add_piece(0, rounds);
-    split(snapshot_.levels().count() - 1, rounds.slots, rounds.row);
+    // Only the campus's first slot of a level can be whole in half of the level's length.
+    std::size_t level = snapshot_.levels().count() - 1;
+    const Uint128 length = Uint128{rounds.slots.size()} * snapshot_.levels().length(0);
+    while (level > 0 && rounds.slots.first != 0 && 2 * length < Uint128(snapshot_.levels().length(level)))
+      --level;
+    split(level, rounds.slots, rounds.row);
   }
 
   void run(std::size_t row_count, Reuse reuse = {}) {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <charconv>
 
@@ -37,6 +38,17 @@ std::size_t File::read_at(std::uint64_t offset, std::span<std::uint8_t> into) co
     done += count;
   }
   return done;
+}
+
+bool File::read_without_waiting(std::uint64_t offset, std::span<std::uint8_t> into) const {
+  const iovec all{into.data(), into.size()};
+  const ssize_t count = ::preadv2(descriptor_.get(), &all, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+  return count < 0 && errno != EAGAIN ? read_at(offset, into) == into.size() : count == std::ssize(into);
+}
+
+void File::start_reading(std::uint64_t offset, std::uint64_t size) const {
+  ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                  POSIX_FADV_WILLNEED);
 }
 
 Bytes File::read_all() const {

@@ -20,6 +20,11 @@ class File {
   std::uint64_t size() const;
   // Returns how many bytes there were.
   std::size_t read_at(std::uint64_t offset, std::span<std::uint8_t> into) const;
+  // False if it would have to wait for the disk, or the file ends early. Where the system cannot tell, it
+  // waits.
+  bool read_without_waiting(std::uint64_t offset, std::span<std::uint8_t> into) const;
+  // Has the disk begin to read these bytes.
+  void start_reading(std::uint64_t offset, std::uint64_t size) const;
   Bytes read_all() const;
   void write_at(std::uint64_t offset, ByteView bytes);
   void resize(std::uint64_t size);
