@@ -13,6 +13,18 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down or has not caught up."}
+      - alert: GroveReplicaBehind
+        expr: grove_replica_lag_seconds > 30
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Replica {{ $labels.replica }} is {{ $value | humanizeDuration }} behind the leader."}
+      - alert: GroveSlowPart
+        # A gateway's host with a slow disk raises GroveGatewayTrouble.
+        expr: grove_slow_part == 1 and on (instance) grove_leader == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} {{ $labels.name }} is far slower than its peers. Check its {{ $labels.cause }}."
       - alert: GroveDiskFull
         expr: grove_disk_full == 1
         labels: {severity: critical}

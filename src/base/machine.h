@@ -50,6 +50,8 @@ class Transport {
   virtual Transit transit(ConnectionId /*connection*/) const { return {}; }
   // How long input has lately waited on this machine before it was read: the measure of a busy processor.
   virtual Micros lag() const { return 0; }
+  // What this process has used so far. It costs a system call.
+  virtual Micros processor_time() const { return 0; }
 };
 
 // Protocol logic without I/O. The real processes and the simulator drive it in the same way: they

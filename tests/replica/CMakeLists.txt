@@ -1,1 +1,1 @@
-grove_test(replica grove_moments)
+grove_test(replica grove_collector)

@@ -5,6 +5,7 @@ add_executable(grove-sim main.cpp)
 target_link_libraries(grove-sim PRIVATE grove_sim)
 add_test(NAME sim COMMAND grove-sim 1 3000)
 add_test(NAME sim_bands COMMAND grove-sim 1000000000 200)
+add_test(NAME sim_among_slow_parts COMMAND grove-sim 9000000000 200)
 
 # Writes <name>.cpp: a copy of one file with one line changed, or with a second as well.
 function(change_line name file right wrong)

@@ -65,6 +65,24 @@ void Faults::cut_off(const Peer& peer, bool inbound, bool outbound, Micros time)
   cut(paths, time);
 }
 
+void Faults::slow_down() {
+  const Micros time = random_.between(8 * second, 30 * second);
+  if (random_.one_in(4)) {
+    ReplicaNode& replica = any_replica();
+    world_.log(replica.host.identity().name, "has a slow disk");
+    replica.set_disk_delay(random_.between(100, 3000) * millisecond);
+    return later(time, [&replica] { replica.set_disk_delay(0); });
+  }
+  Host& host = random_.one_in(3) ? any_replica().host : any(world_.relays).host;
+  const bool is_starved = random_.one_in(2);
+  world_.log(host.identity().name, is_starved ? "is starved" : "loses packets");
+  is_starved ? host.set_stall(random_.between(200, 900) * millisecond) : world_.set_loss(host, 3);
+  later(time, [this, &host] {
+    host.set_stall(0);
+    world_.set_loss(host, 0);
+  });
+}
+
 void Faults::spoil_path() {
   auto& [ends, path] =
       *std::next(world_.network.paths().begin(), random_.below(world_.network.paths().size()));

@@ -15,6 +15,8 @@ class Faults {
 
   void strike();
   void edit();
+  // For long enough that the part is passed over.
+  void slow_down();
   void cut_off(const Peer& peer, bool inbound, bool outbound, Micros time);
   // Each disk is put back to this copy of one, and the replicas restart.
   void restore(const testing::MemoryStorage& backup);

@@ -51,7 +51,10 @@ void Host::set_timer() {
   });
 }
 
+Micros Host::processor_time() const { return is_busy_ ? network_.now() : 0; }
+
 Micros Host::next_turn() {
+  if (stall_ > 0) return turn_ = (network_.now() + stall_ - 1) / stall_ * stall_;
   if (processor_wait_ == 0) return network_.now();
   if (turn_ < network_.now()) {
     Random& random = network_.random_;
@@ -199,7 +202,8 @@ void Network::deliver(ConnectionId id) {
     }
     if (owner.next_turn() > now_) return at(owner.turn_, [this, id] { deliver(id); });
     const Delivery delivery = std::move(end.inbox.front());
-    if (owner.processor_wait_ > 0) owner.lag_ += (now_ - delivery.due - owner.lag_) / 8;
+    const bool waits = owner.processor_wait_ > 0 || owner.stall_ > 0;
+    owner.lag_ += ((waits ? now_ - delivery.due : 0) - owner.lag_) / 8;
     end.inbox.pop_front();
     end.inbox_bytes -= delivery.bytes.size();
     if (delivery.kind == Kind::connected) {

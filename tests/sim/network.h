@@ -67,6 +67,11 @@ class Host final : public Transport {
   // then several times as long.
   void set_processor_wait(Micros mean) { processor_wait_ = mean; }
 
+  // As under a small quota: it runs for a moment once in this time. 0 ends that.
+  void set_stall(Micros time) { stall_ = time; }
+  // Whether its waits for a processor are due to its own work.
+  void set_busy(bool is_busy) { is_busy_ = is_busy; }
+
   bool up() const { return machine_ != nullptr; }
   bool running() const { return up() && !paused_; }
   const Peer& identity() const { return identity_; }
@@ -78,6 +83,7 @@ class Host final : public Transport {
   void note_protocol_error(ConnectionId connection, std::string_view reason) override;
   Transit transit(ConnectionId connection) const override;
   Micros lag() const override { return lag_; }
+  Micros processor_time() const override;
 
  private:
   friend class Network;
@@ -91,6 +97,8 @@ class Host final : public Transport {
   Machine* machine_ = nullptr;
   bool paused_ = false;
   Micros processor_wait_ = 0;
+  Micros stall_ = 0;
+  bool is_busy_ = false;
   Micros turn_ = 0;
   Micros lag_ = 0;
   Micros poll_at_ = never;

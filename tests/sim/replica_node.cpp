@@ -17,6 +17,8 @@ ReplicaNode::ReplicaNode(Stage& stage, ReplicaId id, std::uint32_t replica_count
 void ReplicaNode::start() {
   if (destroyed_) return;
   planned_in_.reset();
+  forget_vitals();
+  syncs_ = {};
   settings_.seed = stage_.random.bits();
   must_reach_ = stage_.auditor.committed_index();
   consensus_.emplace(settings_, host, disk);
@@ -38,6 +40,21 @@ void ReplicaNode::crash(bool power_loss) {
 void ReplicaNode::hand_over() {
   if (!host.running()) return;
   consensus_->hand_over({1, 2, 3, 4}, stage_.network.now());
+  host.wake();
+}
+
+void ReplicaNode::compare_with(std::deque<ReplicaNode>& replicas) {
+  if (!host.running()) return;
+  const Micros now = stage_.network.now();
+  std::vector<ReplicaCheck::Rival> rivals;
+  for (ReplicaNode& other : replicas) {
+    if (&other != this && other.host.running() &&
+        !stage_.network.path(other.host.identity(), host.identity()).cut)
+      rivals.push_back({other.settings_.id, other.vitals(), other.links_to_offer(now)});
+  }
+  const bool gave_way = gives_way();
+  ReplicaMachine::compare_with(rivals, replicas.size(), syncs_, /*is_outdone=*/false, now);
+  if (gives_way() != gave_way) note(gave_way ? "may lead again" : "gives way for being slow");
   host.wake();
 }
 
@@ -99,9 +116,13 @@ Micros ReplicaNode::poll(Micros now) {
   if (may_begin_term) check_first_survey(restarts);
   if (leads()) stage_.auditor.on_leading(consensus_->leading_term(), clock_offset_);
   if (disk.has_unsynced() && disk.has_room() && !std::exchange(syncing_, true)) {
-    stage_.network.after(stage_.random.between(100, stage_.max_sync_time), [this] {
+    const Micros time = disk_delay_ + stage_.random.between(100, stage_.max_sync_time);
+    // A slow sync covers only what was written before it began.
+    const LogIndex entries = disk_delay_ > 0 ? disk.last().index - disk.synced_index() : no_round;
+    stage_.network.after(time, [this, time, entries] {
       syncing_ = false;
-      disk.sync();
+      syncs_.add(time);
+      disk.sync(entries);
       host.wake();
     });
   }

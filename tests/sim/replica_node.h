@@ -57,6 +57,11 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   // What the status asks of the operator when an empty disk and a restart coincide.
   void override_if_empty();
   void set_disk_full(bool full);
+  // Each sync takes this much longer.
+  void set_disk_delay(Micros delay) { disk_delay_ = delay; }
+  // What a real replica does with the others' bulletins.
+  void compare_with(std::deque<ReplicaNode>& replicas);
+  Ailment ailment() const { return vitals().ailment; }
   // Its Unix time is the network's plus this. Call it before it first leads.
   Micros clock() const { return clock_offset_ + stage_.network.now(); }
   void set_clock_offset(Micros offset) { clock_offset_ = offset; }
@@ -104,6 +109,8 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   std::uint64_t life_ = 0;
   bool destroyed_ = false;
   bool syncing_ = false;
+  Micros disk_delay_ = 0;
+  TimeSpent syncs_;
   LogIndex must_reach_ = 0;
   std::optional<HistoryId> planned_in_;  // By the last plan that it has applied.
   std::uint64_t checked_term_ = 0;

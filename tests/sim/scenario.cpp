@@ -83,6 +83,7 @@ void demand_calm_progress(World& world) {
 }
 
 constexpr std::uint64_t first_seed_with_bands = 1'000'000'000;
+constexpr std::uint64_t first_seed_with_slow_parts = 9'000'000'000;
 
 void add_bands(CampusFile& file, Random& random) {
   const Campus campus = build_campus(file);
@@ -147,7 +148,9 @@ std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
                     .rounds_between_gaps = random.pick<Round>({no_round, no_round, 40}),
                     .skip_one_in = random.pick<std::uint64_t>({no_round, 100, 4}),
                     .binding_one_in = random.pick<std::uint64_t>({no_round, no_round, 3, 1})};
-  const Micros faults_end = world.workload.start + fault_time;
+  const bool has_slow_parts = seed >= first_seed_with_slow_parts;
+  if (has_slow_parts) world.workload.period = std::max(world.workload.period, 60 * millisecond);
+  const Micros faults_end = world.workload.start + (has_slow_parts ? 6 * fault_time : fault_time);
   const std::uint64_t end_tick = world.workload.tick_at(faults_end + second);
   add_clients(world, end_tick);
 
@@ -155,9 +158,12 @@ std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   for (std::int64_t left = random.between(1, 20); left > 0; --left) {
     world.network.at(random.between(0, faults_end - 1), [&] { faults.strike(); });
   }
+  for (std::int64_t left = has_slow_parts ? random.between(1, 4) : 0; left > 0; --left)
+    world.network.at(random.between(0, faults_end / 2), [&] { faults.slow_down(); });
   if (replica_count == 4 && random.one_in(2))
     world.network.at(random.between(0, faults_end / 2), [&] { faults.destroy_replica(); });
-  for (std::int64_t left = choices.pick({0, 0, 0, 2}); left > 0; --left)
+  // In a long run, such a source's clock would be so far ahead that it passed the last sources' rounds.
+  for (std::int64_t left = has_slow_parts ? 0 : choices.pick({0, 0, 0, 2}); left > 0; --left)
     world.network.at(choices.between(0, faults_end / 2),
                      [&] { faults.leap_ahead(world.workload.tick_at(faults_end)); });
   world.network.run_until(faults_end);

@@ -15,6 +15,14 @@ World::World(std::uint64_t seed, Campus campus_file, std::uint32_t replica_count
   add_new_relays();
   on_campus_changed = [this] { hand_out_settings(); };
   heal();
+  compare_replicas();
+}
+
+void World::compare_replicas() {
+  network.after(500 * millisecond, [this] {
+    for (ReplicaNode& replica : replicas) replica.compare_with(replicas);
+    compare_replicas();
+  });
 }
 
 void World::add_new_relays() {
@@ -56,6 +64,7 @@ void World::lay_paths(const RelayNode& node) {
 void World::heal() {
   for (auto& [ends, path] : network.paths()) {
     path.cut = false;
+    path.loses_one_in = 0;
     path.delay = 100;
   }
   for (const RelayNode& node : relays) lay_paths(node);
@@ -63,12 +72,27 @@ void World::heal() {
     for (auto& node : nodes) {
       if (!node.host.up()) node.start();
       node.host.set_paused(false);
+      node.host.set_stall(0);
     }
   };
   revive(relays);
   revive(replicas);
   revive(clients);
-  for (ReplicaNode& replica : replicas) replica.set_disk_full(false);
+  for (ReplicaNode& replica : replicas) {
+    replica.set_disk_full(false);
+    replica.set_disk_delay(0);
+  }
+}
+
+void World::set_loss(const Host& one, const Host& other, std::uint64_t one_in) {
+  network.path(one.identity(), other.identity()).loses_one_in = one_in;
+  network.path(other.identity(), one.identity()).loses_one_in = one_in;
+}
+
+void World::set_loss(const Host& host, std::uint64_t one_in) {
+  for (auto& [ends, path] : network.paths()) {
+    if (ends.first == host.identity() || ends.second == host.identity()) path.loses_one_in = one_in;
+  }
 }
 
 double World::rounds_per_s_without(std::initializer_list<NodeId> lost) {

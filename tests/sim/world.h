@@ -28,12 +28,15 @@ LinkRates rates_without(const Campus& campus, std::initializer_list<NodeId> lost
 struct World : Stage {
   World(std::uint64_t seed, Campus campus_file, std::uint32_t replica_count, Micros link_delay);
 
-  // Every path at its stated rate and uncut, and every node up, running and with room on its disk.
+  // Every path at its stated rate and uncut, and every node up, running, quick and with room on its disk.
   void heal();
   // Of the highest term, if a deposed one has yet to hear of it.
   ReplicaNode* leader();
   // Its relays still reach it, so a leader is deposed with all of its links up.
   void cut_from_replicas(const ReplicaNode& replica, bool cut);
+  // Both ways, between two hosts or on all the paths of one.
+  void set_loss(const Host& one, const Host& other, std::uint64_t one_in);
+  void set_loss(const Host& host, std::uint64_t one_in);
   // What the leader's plan would carry without these relays, once it is mended.
   double rounds_per_s_without(std::initializer_list<NodeId> lost);
 
@@ -46,6 +49,7 @@ struct World : Stage {
  private:
   void add_new_relays();
   void hand_out_settings();
+  void compare_replicas();
   void lay_paths(const RelayNode& node);
 };
 

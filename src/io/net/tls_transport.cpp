@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ctime>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -309,5 +310,10 @@ Transit TlsTransport::transit(ConnectionId connection) const { return state_->tr
 Bytes TlsTransport::binding(ConnectionId connection) const { return state_->binding(connection); }
 
 Micros TlsTransport::lag() const { return state_->lag; }
+
+Micros TlsTransport::processor_time() const {
+  static_assert(CLOCKS_PER_SEC == second);
+  return std::clock();
+}
 
 }  // namespace grove

@@ -57,6 +57,7 @@ class TlsTransport final : public Transport {
   // A secret that only its two ends have. Empty unless it is open.
   Bytes binding(ConnectionId connection) const;
   Micros lag() const override;
+  Micros processor_time() const override;
 
  private:
   class State;

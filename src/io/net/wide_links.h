@@ -33,6 +33,7 @@ class WideLinks final : public Transport, public Machine {
   void doze(ConnectionId awaited, Micros until) override { network_.doze(awaited, until); }
   Transit transit(ConnectionId connection) const override;
   Micros lag() const override { return network_.lag(); }
+  Micros processor_time() const override { return network_.processor_time(); }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;

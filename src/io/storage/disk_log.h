@@ -36,6 +36,7 @@ class DiskLog final : public LogStorage, public LogReader {
   // Writes nothing more but what it has been given, and waits for that. Throws UserError.
   void finish() { writer_->finish(); }
   std::size_t unsynced_bytes() const override { return writer_->unsynced_bytes(); }
+  TimeSpent syncs() const { return writer_->syncs(); }
   bool has_room() const override { return writer_->has_room(); }
   void append(StoredEntry entry) override;
   void truncate_after(LogIndex index) override;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string_view>
 #include <vector>
@@ -40,6 +41,14 @@ class File {
   std::filesystem::path path_;
   Descriptor descriptor_;
 };
+
+// By the steady clock.
+template <class Work>
+Micros time_of(Work work) {
+  const auto began = std::chrono::steady_clock::now();
+  work();
+  return (std::chrono::steady_clock::now() - began) / std::chrono::microseconds(1);
+}
 
 void sync_folder(const std::filesystem::path& folder);
 

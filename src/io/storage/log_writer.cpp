@@ -29,6 +29,11 @@ LogWriter::LogWriter(std::filesystem::path data_dir, Segments& segments, LogPosi
 
 bool LogWriter::enough_space_is_free() const { return room_left(data_dir_) > 0; }
 
+TimeSpent LogWriter::syncs() const {
+  const std::scoped_lock lock(queue_mutex_);
+  return syncs_;
+}
+
 void LogWriter::become_founder() {
   const std::scoped_lock lock(disk_mutex_);
   founding_file_.set(true);
@@ -84,13 +89,14 @@ void LogWriter::write_batch() {
   }
   if (batch.empty()) return;
   if (new_segment_wanted_.exchange(false)) segments_.start_new_segment();
-  segments_.append(batch, [&] { founding_file_.set(false); });
+  const Micros took = time_of([&] { segments_.append(batch, [&] { founding_file_.set(false); }); });
   const LogPosition synced{batch.back().term, synced_index_ + batch.size()};
   {
     const std::scoped_lock lock(queue_mutex_);
     waiting_.erase(waiting_.begin(), waiting_.begin() + std::ssize(batch));
     unsynced_bytes_ -= batch_bytes;
     synced_index_ = synced.index;
+    syncs_.add(took);
   }
   callbacks_.on_change();
   synced_file_.raise(synced);

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/delays.h"
 #include "io/storage/segments.h"
 #include "io/storage/state_files.h"
 
@@ -27,6 +28,9 @@ class LogWriter {
   std::size_t unsynced_bytes() const { return unsynced_bytes_; }
   bool has_room() const { return has_room_; }
   bool is_founder() const { return founding_file_.is_set(); }
+
+  // Each is the writing of one batch.
+  TimeSpent syncs() const;
 
   void become_founder();
   void append(StoredEntry entry);
@@ -54,9 +58,10 @@ class LogWriter {
   std::atomic<bool> new_segment_wanted_ = false;
 
   std::mutex disk_mutex_;  // Taken before queue_mutex_.
-  std::mutex queue_mutex_;
+  mutable std::mutex queue_mutex_;
   std::condition_variable_any queue_changed_;
   std::deque<StoredEntry> waiting_;  // Every entry after synced_index_.
+  TimeSpent syncs_;
   std::jthread thread_;
 };
 

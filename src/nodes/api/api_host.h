@@ -5,12 +5,12 @@
 #include <vector>
 
 #include "base/clock_doubt.h"
+#include "nodes/api/replica_times.h"
 
 namespace grove {
 
 struct Campus;
 class Collector;
-struct ReplicaStatus;
 
 // What the API needs from the replica process. Calls come from the API's threads, several at once.
 class ApiHost {
@@ -28,6 +28,7 @@ class ApiHost {
   // Only for work that runs on the event loop.
   virtual ClockDoubt clock_doubt() { return {}; }
   virtual std::string backup_trouble() { return {}; }
+  virtual ReplicaTimes times() { return {}; }
   // The longest turn of the event loop in each of the last seconds, the present one first.
   virtual std::vector<Micros> longest_turns() const { return {}; }
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "nodes/api/replica_times.h"
 #include "protocol/collector/leader.h"
 #include "protocol/wire/samples.h"
 
@@ -19,13 +20,16 @@ struct Bulletin {
   Micros backup_began = 0;            // As in a BackupNote.
   std::string backup_trouble;
   std::string results_trouble;
+  LogIndex applied_index = 0;
+  ReplicaTimes times;
   // Only a leader has these.
   std::vector<UseNews> link_use;
   LeaderFindings findings;
   Trailing<SampleNews> samples;  // A part of them.
 
   GROVE_FIELDS(api_url, release, unix_time, own_clock, clock_is_confirmed, settled_time, doubt_left,
-               linked_relays, backup_began, backup_trouble, results_trouble, link_use, findings, samples)
+               linked_relays, backup_began, backup_trouble, results_trouble, applied_index, times, link_use,
+               findings, samples)
 };
 
 }  // namespace grove

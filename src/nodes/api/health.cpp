@@ -10,6 +10,7 @@
 #include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
 #include "nodes/api/phrases.h"
+#include "nodes/api/slow_parts.h"
 #include "results/cell_reader.h"
 #include "results/row_writer.h"
 
@@ -228,6 +229,7 @@ void list_failed_relays(Health& health) {
     if (has_failed(health, link.a) != has_failed(health, link.b)) bordering.insert({link.a, link.b});
   }
   std::vector<NodeId> failed = health.network.failed_relays;
+  std::erase_if(failed, [&](NodeId relay) { return is_passed_over(health, relay); });
   std::ranges::sort(failed, {}, [&](NodeId relay) { return std::pair(!bordering.contains(relay), relay); });
   report(health, names_of(failed, campus.nodes), "relay", "down or cut off");
 }
@@ -367,6 +369,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
     problems.push_back(fmt::format("Replica {}: {}", id, trouble));
   for (const auto& [id, trouble] : backup_troubles)
     problems.push_back(fmt::format("The daily backup of replica {} {}.", id, trouble));
+  std::ranges::move(slowness_problems(*this), std::back_inserter(problems));
   if (!view.timeline) return;
   if (bound) bound_rounds_per_s = bound->rounds_per_s;
   network = NetworkHealth(view.campus(), plan, link_rates, link_use, bound);

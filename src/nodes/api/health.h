@@ -9,6 +9,7 @@
 #include "base/clock_doubt.h"
 #include "nodes/api/copy_health.h"
 #include "nodes/api/network_health.h"
+#include "nodes/api/replica_times.h"
 #include "nodes/api/sensor_health.h"
 #include "protocol/collector/detours.h"
 #include "protocol/collector/leader.h"
@@ -37,7 +38,8 @@ struct LoopState {
   std::map<ReplicaId, std::string> peer_urls;
   std::map<ReplicaId, std::string> peer_releases;
   std::map<ReplicaId, std::string> backup_troubles;
-  std::map<ReplicaId, std::string> peer_troubles;  // With their results.
+  std::map<ReplicaId, std::string> peer_troubles;   // With their results.
+  std::map<ReplicaId, ReplicaTimes> replica_times;  // Its own, and those of the replicas in reach.
 
   View view;  // The rest is empty until it has a timeline.
   Plan plan;  // No trees while a new campus waits for its first plan.

@@ -22,6 +22,7 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const R
   state.view.snapshot.reset();  // It would keep freed blocks for as long as nobody asks again.
   if (std::string trouble = host.backup_trouble(); !trouble.empty())
     state.backup_troubles[replica.id] = std::move(trouble);
+  state.replica_times[replica.id] = host.times();
   const Ledger& ledger = collector.ledger();
   // While it copies blocks, the view is from before the leader's checkpoint, whose ids do not fit it.
   if (state.view.timeline && state.view.timeline->campus != ledger.campus()) state.view.timeline.reset();
@@ -53,6 +54,7 @@ void read_bulletins(LoopState& state) {
       if (!bulletin.backup_trouble.empty()) state.backup_troubles[peer.id] = bulletin.backup_trouble;
       if (peer.connected && !bulletin.results_trouble.empty())
         state.peer_troubles[peer.id] = bulletin.results_trouble;
+      if (peer.connected) state.replica_times[peer.id] = std::move(bulletin.times);
       if (peer.id != state.replica.leader || !peer.connected) continue;
       state.now = bulletin.unix_time;
       state.link_use = std::move(bulletin.link_use);

@@ -4,6 +4,7 @@
 #include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
 #include "nodes/api/pulse.h"
+#include "nodes/api/slow_parts.h"
 
 namespace grove {
 namespace {
@@ -168,6 +169,7 @@ void add_health_metrics(const Health& health, PrometheusText& out) {
   if (!health.longest_turns.empty())
     out.sample(static_cast<double>(std::ranges::max(health.longest_turns)) / second);
   add_disk_metrics(health.disk, out);
+  add_slowness_metrics(health, out);
   if (!health.view.timeline) return;
   add_round_metrics(health, out);
   add_network_metrics(health, out);

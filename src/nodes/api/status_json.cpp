@@ -10,6 +10,7 @@
 #include "nodes/api/absences.h"
 #include "nodes/api/gateway_troubles.h"
 #include "nodes/api/sensor_list.h"
+#include "nodes/api/slow_parts.h"
 #include "results/row_writer.h"
 
 namespace grove {
@@ -57,6 +58,9 @@ Json replica_json(const Health& health) {
     replicas.back()["url"] = health.peer_urls.at(peer.id);
     replicas.back()["release"] = health.peer_releases.at(peer.id);
   }
+  for (Json& one : replicas) {
+    if (const auto lag = lag_of(health, one["number"])) one["lag_s"] = static_cast<double>(*lag) / second;
+  }
   std::ranges::sort(replicas.get_ref<Json::array_t&>(), {},
                     [](const Json& one) { return one["number"].get<ReplicaId>(); });
   return {{"number", replica.id},
@@ -70,6 +74,17 @@ Json replica_json(const Health& health) {
           {"longest_turns_us", health.longest_turns},
           {"disk", disk_json(health)},
           {"replicas", std::move(replicas)}};
+}
+
+Json slow_parts_json(const Health& health) {
+  Json list = Json::array();
+  for (const SlowPart& part : slow_parts(health)) {
+    list.push_back({{"kind", part.kind},
+                    {"name", part.name},
+                    {"cause", part.cause},
+                    {"passed_over", part.is_passed_over}});
+  }
+  return list;
 }
 
 Json campus_json(const Timeline& timeline) {
@@ -380,6 +395,7 @@ std::string status_json(const Health& health, bool with_map) {
   Json status = {{"ready", health.ready()},
                  {"problems", health.problems},
                  {"replica", replica_json(health)},
+                 {"slow_parts", slow_parts_json(health)},
                  {"unix_us", health.now}};
   if (health.clock_doubt.is_worth_telling()) status["doubted_leap_us"] = health.clock_doubt.leap;
   if (health.view.timeline) {

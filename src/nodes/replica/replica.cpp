@@ -88,6 +88,7 @@ void Replica::send_aside(ReplicaId peer, Bytes message) {
 
 Micros Replica::poll(Micros now) {
   const Micros due = ReplicaMachine::poll(now);
+  log_times_.follow(log_.last().index, consensus_.applied_index(), consensus_.leading_term() != 0, now);
   serve_reads();
   if (is_leaving_ && !consensus_.is_handing_over()) loop_.stop();
   return due;
@@ -266,8 +267,11 @@ void Replica::read_bulletins(Micros now) {
   const auto& campus = collector_.ledger().campus();
   std::vector<std::vector<NodeId>> rivals;
   std::map<std::size_t, std::vector<ReplicaId>> rivals_by_links;
+  std::vector<ReplicaCheck::Rival> rivals_in_speed;
+  applied_by_peers_.clear();
   backups_began_[status.id] = backup_note_.read();
   for (const ReplicaStatus::PeerStatus& peer : status.peers) {
+    applied_by_peers_[peer.id] = peer.stored_index;
     if (peer.bulletin.empty()) continue;
     try {
       ByteReader in(peer.bulletin);
@@ -275,7 +279,9 @@ void Replica::read_bulletins(Micros now) {
       clock_.note_peer(peer.id, bulletin.own_clock, bulletin.clock_is_confirmed, EventLoop::now());
       sealing_clock_.note_peer(peer.id, bulletin.settled_time, bulletin.doubt_left, EventLoop::now());
       backups_began_[peer.id] = bulletin.backup_began;
+      applied_by_peers_[peer.id] = bulletin.applied_index;
       if (peer.connected) {
+        rivals_in_speed.push_back({peer.id, bulletin.times.vitals, bulletin.linked_relays});
         rivals.push_back(bulletin.linked_relays);
         rivals_by_links[bulletin.linked_relays.size()].push_back(peer.id);
       }
@@ -287,12 +293,29 @@ void Replica::read_bulletins(Micros now) {
   }
   heirs_ = rivals_by_links.empty() ? std::vector<ReplicaId>() : rivals_by_links.rbegin()->second;
   compare_reach(rivals, now);
+  compare_speed(rivals_in_speed, status, now);
+}
+
+void Replica::compare_speed(std::span<const ReplicaCheck::Rival> rivals, const ReplicaStatus& status,
+                            Micros now) {
+  const bool gave_way = gives_way();
+  compare_with(rivals, status.peers.size() + 1, log_.syncs(), is_outdone_, now);
+  if (gave_way == gives_way()) return;
+  log_line(gave_way ? "it no longer leaves the lead to others for being slow"
+                    : "it is far slower than the other replicas, so it leaves the lead to them");
+}
+
+ReplicaTimes Replica::times() {
+  ReplicaTimes times{vitals(), gives_way(), log_.syncs(), log_times_.commits()};
+  if (consensus_.leading_term() == 0) return times;
+  for (const auto& [id, applied] : applied_by_peers_)
+    times.lags[id] = log_times_.lag_of(applied, EventLoop::now());
+  return times;
 }
 
 void Replica::compare_reach(std::span<const std::vector<NodeId>> rivals, Micros now) {
   const bool is_outdone =
       reach_.is_outdone(collector_.linked_relays(now), collector_.reached_relays(), rivals, now);
-  consensus_.set_outdone(is_outdone);
   if (!std::exchange(is_outdone_, is_outdone) && is_outdone)
     log_line("another replica reaches relays that this one does not, so it leaves the lead to others");
 }
@@ -355,9 +378,8 @@ void Replica::post_bulletin() {
       out,
       Bulletin{api_url_, release(), unix_time(), own_clock, clock_.is_confirmed(own_clock, EventLoop::now()),
                sealing_clock_.own_time(EventLoop::now()), sealing_clock_.own_doubt_left(),
-               consensus_.could_lead() ? collector_.linked_relays(EventLoop::now()) : std::vector<NodeId>(),
-               backup_note_.read(), backup_trouble(), results_.trouble(), collector_.link_use(),
-               leader.findings,
+               links_to_offer(EventLoop::now()), backup_note_.read(), backup_trouble(), results_.trouble(),
+               consensus_.applied_index(), times(), collector_.link_use(), leader.findings,
                leader.leading ? Trailing<SampleNews>(collector_.samples().next_part()) : std::nullopt});
   consensus_.post_bulletin(std::move(bytes));
   transport_.wake();

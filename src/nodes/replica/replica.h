@@ -14,6 +14,7 @@
 #include "nodes/replica/agreed_clock.h"
 #include "nodes/replica/clock_file.h"
 #include "nodes/replica/log_margin.h"
+#include "nodes/replica/log_times.h"
 #include "nodes/replica/lost_log_file.h"
 #include "nodes/replica/reach_watch.h"
 #include "nodes/replica/replica_machine.h"
@@ -40,6 +41,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
     return {unsettled_leap(), sealing_clock_.doubt_left(), !sealing_clock_.has_seen_leap()};
   }
   std::string backup_trouble() override;
+  ReplicaTimes times() override;
   std::vector<Micros> longest_turns() const override { return turns_.longest_by_second(EventLoop::now()); }
   // Ends the loop, once a leader has handed over to the replica that reaches the most relays.
   void leave();
@@ -76,6 +78,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void compare_clocks();
   void watch_for_leaps();
   void compare_reach(std::span<const std::vector<NodeId>> rivals, Micros now);
+  void compare_speed(std::span<const ReplicaCheck::Rival> rivals, const ReplicaStatus& status, Micros now);
   void post_bulletin();
   Micros retention() const;
   void enforce_retention(Micros now);
@@ -127,6 +130,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   bool is_outdone_ = false;
   std::vector<ReplicaId> heirs_;  // The peers that could lead with the most links to relays.
   bool is_leaving_ = false;
+  LogTimes log_times_;
+  std::map<ReplicaId, LogIndex> applied_by_peers_;
   DiskLog log_;
   ClockFile clock_file_{data_dir_};
   SealingClock sealing_clock_{clock_file_.load(), EventLoop::unix_time(), EventLoop::now()};

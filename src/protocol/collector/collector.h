@@ -59,6 +59,7 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   std::vector<NodeId> linked_relays(Micros now) { return mesh_.responsive_neighbours(now); }
   // By any path. Empty unless this replica leads.
   RoundSet reached_relays() const { return leads() ? mesh_.findings().members : RoundSet(); }
+  SelfCheck& self_check() { return mesh_.self_check(); }
   const Detours& detours() const { return detours_; }
   SampleBoard& samples() { return samples_; }
   OutlierWatch& outlier_watch() { return outlier_watch_; }
@@ -68,6 +69,9 @@ class Collector final : public Machine, public LogApplication, public CollectorS
   void on_link_live(MeshLink& link) override;
   void on_session_end(MeshLink& link, Micros now) override;
   void on_surveyed(Micros /*now*/) override { ++epochs_started_; }
+  void on_complaint(const Complaint& complaint, Micros now) override {
+    if (leader_) leader_->on_complaint(complaint, now);
+  }
   void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) override;
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
   void follow_campus(Micros now);

@@ -36,7 +36,7 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
   const std::optional<Alarm>& alarm = mesh_.alarm();
   Micros due = never;
   Micros wake = never;
-  if (campus_version_ != campus.version) {
+  if (campus_version_ != campus.version || review_slow_relays(ledger, now)) {
     due = now;
   } else if (!mesh_.surveyed()) {
     due = started_ + survey_patience_;
@@ -81,6 +81,20 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
   return now;
 }
 
+// Returns whether a survey must begin. One that a slow relay holds up is not waited for. And no orders follow
+// from findings in which a relay that is passed over has become the only way for some sensors.
+bool Epochs::review_slow_relays(const Ledger& ledger, Micros now) {
+  const bool has_new_findings = state_ == State::surveying && mesh_.surveyed();
+  if (!has_orders() || !(has_new_findings || slow_relays_.is_due(now))) return false;
+  if (!slow_relays_.review({*ledger.campus(), mesh_.findings(), ledger.plan(), flow_.rounds_per_s()}, now))
+    return false;
+  std::string names;
+  for (const SlowRelay& slow : slow_relays_.all())
+    names += slow.is_passed_over ? " " + ledger.campus()->nodes[slow.relay].name : "";
+  host_.note("relays that are passed over as slow:" + (names.empty() ? " none" : names));
+  return true;
+}
+
 // A replica can win an election before the relays have noticed that it is back. Orders without them would
 // make them drop all that they hold.
 bool Epochs::awaits_links(Micros now) const {
@@ -120,7 +134,9 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
   // The relays that a whole survey has moved ask their questions at once, so its findings must be in use
   // first.
   const bool has_findings = has_orders() && mesh_.surveyed() && campus_version_ == campus.version &&
-                            (state_ == State::ordered || mesh_.survey_is_local());
+                            (state_ == State::ordered || mesh_.survey_is_local()) &&
+                            passed_over_ == slow_relays_.passed_over();
+  passed_over_ = slow_relays_.passed_over();
   state_ = State::surveying;
   campus_version_ = campus.version;
   started_ = now;
@@ -132,7 +148,8 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
                 .suspect = has_suspect ? alarm->neighbour : collector_node,
                 .since_orders = epoch_.number - orders_.last_epoch(),
                 .members = carries_data() ? members_ : RoundSet(),
-                .last_ms = static_cast<std::uint32_t>(survey_time() / millisecond)};
+                .last_ms = static_cast<std::uint32_t>(survey_time() / millisecond),
+                .passed_over = passed_over_};
   if (has_findings && campus.nodes.size() > most_nodes_surveyed_whole)
     survey.local = scope_for(alarm, campus);
   if (survey.local || campus.round_period > between_nodes.answer_time)

@@ -7,6 +7,7 @@
 #include "protocol/collector/order_book.h"
 #include "protocol/collector/plan_choice.h"
 #include "protocol/collector/rate_watch.h"
+#include "protocol/collector/slow_relays.h"
 
 namespace grove {
 
@@ -59,8 +60,11 @@ class Epochs {
   Micros survey_time() const { return std::max(survey_time_, whole_survey_time_); }
   bool wants_change() const { return pace_.change_is_wanted(); }
   const std::vector<NodeId>& twins() const { return twins_; }
+  SlowRelays& slow_relays() { return slow_relays_; }
+  const SlowRelays& slow_relays() const { return slow_relays_; }
 
  private:
+  bool review_slow_relays(const Ledger& ledger, Micros now);
   bool awaits_links(Micros now) const;
   bool is_worth_repeating(const Campus& campus) const;
   LocalScope scope_for(const std::optional<Alarm>& alarm, const Campus& campus);
@@ -81,6 +85,8 @@ class Epochs {
   OrderBook orders_;
   RateWatch rate_watch_;
   ChangePace pace_;
+  SlowRelays slow_relays_;
+  RoundSet passed_over_;  // By the last survey.
 
   State state_ = State::surveying;
   Epoch epoch_;

@@ -243,7 +243,9 @@ LeaderStatus Leader::status() const {
                        around_.mesh.other_releases(),
                        {},
                        {},
-                       troubles_.all()}};
+                       troubles_.all(),
+                       false,
+                       epochs_.slow_relays().all()}};
 }
 
 }  // namespace grove

@@ -24,9 +24,10 @@ struct LeaderFindings {
   std::vector<AwaitedSpare> awaited_spares;
   std::vector<TroubleNews> gateways;
   bool is_overloaded = false;
+  std::vector<SlowRelay> slow_relays;
 
   GROVE_FIELDS(twins, slow_segments, refusing_segments, grace_is_paused, release, other_releases,
-               segments_with_survivor, awaited_spares, gateways, is_overloaded)
+               segments_with_survivor, awaited_spares, gateways, is_overloaded, slow_relays)
 };
 
 struct LeaderStatus {
@@ -71,6 +72,9 @@ class Leader final : private Epochs::Listener {
   void on_partial(LinkId link, const Partial& partial);
   void on_message(LinkId link, MessageType type, ByteReader& in, Micros now);
   void on_link_live();
+  void on_complaint(const Complaint& complaint, Micros now) {
+    if (ahead().campus()) epochs_.slow_relays().hear(complaint, *ahead().campus(), now);
+  }
   void on_session_end(LinkId link) { feedback_.on_session_end(link); }
   // For each of this term's entries, with the outcome of each command.
   void on_applied(std::vector<Ledger::Outcome> outcomes);

@@ -193,7 +193,9 @@ bool Consensus::should_step_down() const {
   const std::size_t needed = peers_in_majority(settings_.replica_count);
   // Until its first entry is committed, no other may have a log that could win.
   const bool replays_in_vain = is_catching_up() && commit_index_ >= tenure_.opening_index;
-  if ((is_outdone_ || replays_in_vain) && now_ - tenure_.elected_at >= shortest_outdone_tenure) return true;
+  if (((is_outdone_ && !handover_) || replays_in_vain) &&
+      now_ - tenure_.elected_at >= shortest_outdone_tenure)
+    return true;
   if (!storage_.has_room() || applier_->is_stuck() || application_hangs()) return peers_with_room() > needed;
   const auto is_ahead = [&](const Member& member) {
     return member.link.peer_has_room() && member.feed->stored_index() > storage_.synced_index();

@@ -18,9 +18,10 @@ void Consensus::tend_handover() {
   const bool has_successor = !leads() && tenure_.leader != 0;
   if (has_successor || now_ >= handover_->deadline || std::ranges::none_of(members_, is_heir))
     return handover_.reset();
-  // Once all is applied, the answers are on their way to the relays, and nothing is left in doubt.
+  // Once all is applied, the answers are on their way to the relays, and nothing is left in doubt. But a
+  // leader that is outdone may be so because that takes it long.
   const LogIndex last = storage_.last().index;
-  if (!leads() || handover_->is_told || applied_index() < last) return;
+  if (!leads() || handover_->is_told || (applied_index() < last && !is_outdone_)) return;
   const auto heir = std::ranges::find_if(
       members_, [&](const Member& member) { return is_heir(member) && member.feed->stored_index() == last; });
   if (heir == members_.end()) return;

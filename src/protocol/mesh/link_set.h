@@ -43,6 +43,8 @@ struct MeshLink {
   bool has_alarmed = false;             // Since the neighbour was last surveyed.
   bool is_unasked = false;              // This epoch's survey has left it as it was.
   Micros twin_seen_at = never;
+  Micros heard_at = 0;     // On any connection.
+  Micros complain_at = 0;  // When the neighbour's complaint is next passed on.
 
   bool removed = false;
   ConnectionId dialling = 0;

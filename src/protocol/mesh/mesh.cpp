@@ -11,6 +11,8 @@ using Cause = Alarm::Cause;
 using Event = LinkState::Event;
 
 constexpr Micros twin_memory = 5 * second;
+// By then, the connections of sources that have left a relay have closed, even if their goodbyes were lost.
+constexpr Micros time_to_leave = 2 * (idle_probe_gap + mending_time + silence_before_closing);
 
 namespace {
 
@@ -38,6 +40,7 @@ void Mesh::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
 void Mesh::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   MeshLink* link = links_.find(connection);
   if (link == nullptr || !link->channel) return;
+  self_check_.on_bytes(*link, now);
   try {
     link->channel->receive(bytes, now,
                            [&](MessageType type, ByteReader& in) { handle(*link, type, in, now); });
@@ -78,6 +81,12 @@ void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) 
       return is_of_this_epoch(link) || survey_.local ? pass_up(decoded<RateNews>(in)) : void();
     case MessageType::use_news:
       return pass_up(decoded<UseNews>(in));
+    case MessageType::check:
+      return on_check(link, decoded<Check>(in), now);
+    case MessageType::check_answer:
+      return self_check_.on_answer(link, decoded<CheckAnswer>(in), now);
+    case MessageType::complaint:
+      return pass_up(decoded<Complaint>(in), now);
     default:
       return handle_in_session(link, type, in, now);
   }
@@ -162,7 +171,7 @@ bool Mesh::must_move(const MeshLink& from, const Survey& survey, Micros now) {
   // Or control would stay on a spare link for good. A neighbour that was away itself is seldom a way up.
   return std::ranges::any_of(links_, [&](MeshLink& link) {
     return link.state.is_outside() && link.responsive(now) && (!link.to_collector() || &link == &from) &&
-           link.neighbour.mbps > links_[*parent_].neighbour.mbps &&
+           link.neighbour.mbps > links_[*parent_].neighbour.mbps && !is_passed_over(link) &&
            (survey.members.contains(link.neighbour.id) || former_parents_.contains(link.id));
   });
 }
@@ -286,7 +295,8 @@ void Mesh::place_in_epoch(MeshLink& link, Micros now) {
   // The leader asks its own links, and one that it has asked before works until it is lost.
   if (link.id == parent_ || (link.to_collector() && link.state.is_live())) return admit(link);
   if (link.to_collector() || link.is_unasked) return;
-  if (!link.responsive(now)) return end_session(link, Event::lost, /*tells_neighbour=*/true, now);
+  if (!link.responsive(now) || is_passed_over(link))
+    return end_session(link, Event::lost, /*tells_neighbour=*/true, now);
   link.state.on(Event::survey_began);
   link.ask_at = now + std::max<Micros>(ask_delay(link) - (parent_ ? ask_delay(links_[*parent_]) : 0), 0);
   if (link.neighbour.id == survey_.suspect) link.channel->suspect(now);
@@ -323,6 +333,29 @@ void Mesh::pass_up(UseNews news) {
   if (self_ == collector_node && (news.node == self_ || channel_down_to(news.node) != nullptr)) {
     link_use_[news.node] = std::move(news);
   }
+}
+
+void Mesh::pass_up(const Complaint& complaint, Micros now) {
+  require_format(complaint.ailment != Ailment::none, "a complaint of nothing");
+  if (self_ == collector_node) return listener_.on_complaint(complaint, now);
+  if (Channel* up = channel_up()) up->send(complaint);
+}
+
+void Mesh::on_check(MeshLink& link, const Check& check, Micros now) {
+  self_check_.on_check(link, check, now);
+  if (!check.complaint || now < link.complain_at) return;
+  require_format(check.complaint->relay == link.neighbour.id, "a check with another relay's complaint");
+  link.complain_at = now + Complaint::repeat_period;
+  pass_up(*check.complaint, now);
+}
+
+Micros Mesh::check_self(Micros now) {
+  const Micros due = self_check_.tend(survey_.passed_over, now);
+  if (!self_check_.complaint() || now < complain_at_) return due;
+  complain_at_ = now + Complaint::repeat_period;
+  self_check_.set_needed(orphaned_at_ != never && listener_.has_stranded_source(now - time_to_leave));
+  pass_up(*self_check_.complaint(), now);
+  return due;
 }
 
 void Mesh::finish_survey(Micros now) {
@@ -410,7 +443,7 @@ void Mesh::send_alarm(Micros now) {
 }
 
 Micros Mesh::tend(Micros now) {
-  Micros wake = never;
+  Micros wake = check_self(now);
   bool awaiting_answers = false;
   for (MeshLink& link : links_) {
     if (link.channel && link.channel->dead(now)) on_closed(link.channel->connection(), now);
@@ -433,7 +466,8 @@ Micros Mesh::tend(Micros now) {
       awaiting_answers = true;
       link.channel->expect_traffic(now);
     }
-    if (link.state.is_outside() && !link.to_collector()) raise(Cause::link_returned, link.neighbour.id);
+    if (link.state.is_outside() && !link.to_collector() && !is_passed_over(link))
+      raise(Cause::link_returned, link.neighbour.id);
   }
   if (!surveyed_ && !awaiting_answers && epoch() != Epoch{}) finish_survey(now);
   if (surveyed_ && twins(now) != twins_told_) raise(Cause::link_returned);
@@ -455,6 +489,9 @@ Micros Mesh::no_route_at() const {
   // One survey may be under way, and around a failure the next takes slower links.
   constexpr Micros surveys_to_wait = 4;
   if (orphaned_at_ == never) return never;
+  // It has most likely been passed over, and no survey will come.
+  if (complain_at_ != 0 && orphaned_at_ < complain_at_ + Complaint::effect_time)
+    return orphaned_at_ + orphan_patience;
   const Micros least =
       collector_lost_ || epoch() == Epoch{} ? election_patience : std::max(orphan_patience, round_patience());
   return orphaned_at_ + std::max(least, surveys_to_wait * Micros{survey_.last_ms} * millisecond);

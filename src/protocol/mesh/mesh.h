@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "protocol/mesh/routes.h"
+#include "protocol/mesh/self_check.h"
 #include "protocol/mesh/use_meter.h"
 
 namespace grove {
@@ -23,6 +24,10 @@ class MeshListener {
   virtual void describe(const Survey& /*survey*/, Echo& /*echo*/, LinkReport& /*own*/) {}
   // The echo has gone. If the node has moved, questions and answers from before may have been lost.
   virtual void on_surveyed(Micros /*now*/) {}
+  // Only at the collector.
+  virtual void on_complaint(const Complaint& /*complaint*/, Micros /*now*/) {}
+  // Only at a relay: a source that was told to find another before this time has not.
+  virtual bool has_stranded_source(Micros /*told_before*/) const { return false; }
   virtual void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) = 0;
   virtual void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) = 0;
 };
@@ -94,6 +99,7 @@ class Mesh {
   Channel* channel_up() { return parent_ ? channel(*parent_) : nullptr; }
   Channel* channel_down_to(NodeId relay);
   UseMeter& use_meter() { return use_meter_; }
+  SelfCheck& self_check() { return self_check_; }
   MeshLink& link(LinkId id) { return links_[id]; }
   std::optional<LinkId> live_link_to(NodeId neighbour);
   // A replica that does not lead has these too.
@@ -130,6 +136,10 @@ class Mesh {
   std::vector<NodeId> twins(Micros now);
   void pass_up(const RateNews& news);
   void pass_up(UseNews news);
+  void pass_up(const Complaint& complaint, Micros now);
+  void on_check(MeshLink& link, const Check& check, Micros now);
+  Micros check_self(Micros now);
+  bool is_passed_over(const MeshLink& link) const { return survey_.passed_over.contains(link.neighbour.id); }
   void end_session(MeshLink& link, LinkState::Event how, bool tells_neighbour, Micros now);
   void lose(MeshLink& link, Alarm::Cause cause, Micros now, bool tells_neighbour = true);
   bool is_in_use(const MeshLink& link) const;
@@ -140,6 +150,8 @@ class Mesh {
   Transport& transport_;
   MeshListener& listener_;
   LinkSet links_;
+  SelfCheck self_check_{self_, transport_, links_};
+  Micros complain_at_ = 0;
   Partial partial_;
   std::set<NodeId> planned_;
 

@@ -31,6 +31,9 @@ class Relay final : public Machine, private MeshListener {
     forwarder_->describe(survey, echo, own);
   }
   void on_surveyed(Micros now) override;
+  bool has_stranded_source(Micros told_before) const override {
+    return sources_.has_stranded_source(told_before);
+  }
   void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) override;
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
   void on_word_from_leader(MessageType type, ByteReader& in, Micros now);

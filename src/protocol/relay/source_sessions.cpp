@@ -288,7 +288,7 @@ void SourceSessions::ask_again(Micros now) {
   reporter_.on_surveyed(now);
   unanswered_.clear();
   for (auto& [connection, session] : sessions_) {
-    session.told_no_route = false;
+    session.told_no_route_at = never;
     if (session.standing == Standing::asked) session.standing = Standing::to_ask;
     if (session.supplement) repeat_supplement(session, now);
   }
@@ -483,12 +483,20 @@ void SourceSessions::request_grant(Session& session, Micros now) {
   session.standing = Standing::asked;
 }
 
+bool SourceSessions::has_stranded_source(Micros told_before) const {
+  return std::ranges::any_of(sessions_,
+                             [&](const auto& entry) { return entry.second.told_no_route_at < told_before; });
+}
+
 Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   if (session.standing == Standing::challenged && session.channel.delivered_bytes() > session.challenged_at)
     session.standing = Standing::to_ask;
   if (session.hello && session.standing == Standing::to_ask) request_grant(session, now);
-  if (now >= no_route_at && !std::exchange(session.told_no_route, true)) session.channel.send(NoRoute{});
-  const Micros wake = session.told_no_route ? never : no_route_at;
+  if (now >= no_route_at && session.told_no_route_at == never) {
+    session.told_no_route_at = now;
+    session.channel.send(NoRoute{});
+  }
+  const Micros wake = session.told_no_route_at == never ? no_route_at : never;
 
   if (!session.stream) return wake;
   session.channel.set_quiet_time(forwarder_->credit().framing.quiet_time());

@@ -51,6 +51,8 @@ class SourceSessions {
   void on_saved(InputId input, RoundRange rounds);
   void on_refused(InputId input);
   Micros poll(Micros now);
+  // One that was told to find another relay before this time is still here.
+  bool has_stranded_source(Micros told_before) const;
   // 0 if the input is void.
   ConnectionId connection_of(InputId input) const;
 
@@ -73,7 +75,7 @@ class SourceSessions {
     Micros next_progress = 0;
     Micros next_trouble_news = 0;
     bool just_acked = false;  // Since the last poll.
-    bool told_no_route = false;
+    Micros told_no_route_at = never;
     std::optional<SupplementRequest> supplement;  // Until it is answered.
     Micros ride_ends_at = 0;                      // If that has a ride.
 

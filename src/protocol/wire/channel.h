@@ -66,6 +66,7 @@ class Channel {
   void expect_traffic(Micros now) { liveness_.expect_traffic(now); }
   void expect_more(Micros now) { liveness_.expect_more(now); }
   Micros last_heard() const { return liveness_.last_heard(); }
+  Micros answer_delay(Micros now) const { return liveness_.answer_delay(now); }
   Patience& patience() { return liveness_.patience(); }
   // Probes now, with little patience.
   void suspect(Micros now) { probe(true, now); }

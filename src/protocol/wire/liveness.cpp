@@ -17,7 +17,7 @@ void Liveness::on_heard(const Pacer& pacer, Micros now) {
     // An answer that comes after all may have crossed a link far slower than stated. Without more patience it
     // would keep passing for dead, and never stay up long enough to be measured.
     if (!peer_has_stopped_ && now + extra_patience(pacer, now) >= answer_due_) wary_until_ = now + wary_time;
-    const Micros delay = std::max<Micros>(now - answer_possible_, 0);
+    const Micros delay = answer_delay(now);
     if (now < answer_due_) round_trip_ += (delay - round_trip_) / 8;
     patience_.on_delay(delay, now);
   }

@@ -49,6 +49,8 @@ class Liveness {
   Micros probe_gap(const Pacer& pacer, Micros now) const;
   Micros next_probe(const Pacer& pacer, Micros now) const;
   bool awaits_answer() const { return answer_due_ != never; }
+  // How much later than an idle peer's an answer would be if it came now.
+  Micros answer_delay(Micros now) const { return std::max<Micros>(now - answer_possible_, 0); }
   // `never` unless a probe is unanswered.
   Micros silent_at() const { return answer_due_; }
   Micros dead_at() const;

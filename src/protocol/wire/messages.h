@@ -7,6 +7,7 @@
 #include "model/moments/supplement.h"
 #include "protocol/seats/reports.h"
 #include "protocol/tuning.h"
+#include "protocol/wire/ailment.h"
 #include "protocol/wire/trouble.h"
 
 namespace grove {
@@ -76,7 +77,12 @@ enum class MessageType : std::uint8_t {
   gateway_request = 41,
   campus_request = 42,
   campus_reply = 43,
-  last = campus_reply,
+  // Between neighbours, one of which may be slow.
+  check = 44,
+  check_answer = 45,
+  // From a slow relay or its neighbour to the leader.
+  complaint = 46,
+  last = complaint,
 };
 
 // Asks for a Received at once.
@@ -210,12 +216,13 @@ struct Survey {
   RoundSet members;
   std::string release;               // The leader's.
   std::uint32_t last_ms = 0;         // How long the last survey took.
+  RoundSet passed_over;              // Slow relays. No node takes a link to one for working.
   Trailing<std::uint32_t> round_ms;  // It may be left out if it is too short to lengthen any wait.
   Trailing<LocalScope> local;
 
   Micros round_period() const { return Micros{round_ms.value_or(0)} * millisecond; }
   Epoch last_ordered() const { return {epoch.term, epoch.number - std::min(since_orders, epoch.number)}; }
-  GROVE_FIELDS(version, epoch, suspect, since_orders, members, release, last_ms, round_ms, local)
+  GROVE_FIELDS(version, epoch, suspect, since_orders, members, release, last_ms, passed_over, round_ms, local)
 };
 
 struct SlowLink {
@@ -306,6 +313,35 @@ struct RateNews {
   NodeId node = 0;
   std::vector<SlowLink> slow_links;
   GROVE_FIELDS(node, slow_links)
+};
+
+// A relay has found that it is far slower than its neighbours. It is repeated for as long as that is so.
+struct Complaint {
+  static constexpr auto type = MessageType::complaint;
+  static constexpr Micros repeat_period = second;
+  // The leader begins to pass the relay over within this time of one, or not at all.
+  static constexpr Micros effect_time = 3 * repeat_period;
+  NodeId relay = 0;
+  Ailment ailment = Ailment::none;
+  RoundSet unheard;        // Its neighbours that are gone.
+  bool is_needed = false;  // It is passed over, but some of its sources have found no other relay.
+  GROVE_FIELDS(relay, ailment, unheard, is_needed)
+};
+
+// Asks for a CheckAnswer at once, whatever the link's state.
+struct Check {
+  static constexpr auto type = MessageType::check;
+  bool wants_comparison = false;       // The neighbour should measure itself too.
+  std::optional<Complaint> complaint;  // For the leader, to which the sender may have no way.
+  GROVE_FIELDS(wants_comparison, complaint)
+};
+
+struct CheckAnswer {
+  static constexpr auto type = MessageType::check_answer;
+  // These are absent unless the sender has measured them.
+  std::optional<Delays> stalls;
+  std::optional<Delays> waits;  // On its other links.
+  GROVE_FIELDS(stalls, waits)
 };
 
 struct LinkUse {

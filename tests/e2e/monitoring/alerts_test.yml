@@ -57,6 +57,27 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: The busiest link is 90% used. About 52 rounds/s would fill the links.}
 
+  - name: a slow part is named once, by the leader, and so is a replica that stays behind
+    interval: 1m
+    input_series:
+      - {series: 'grove_leader{instance="a"}', values: 1x9}
+      - {series: 'grove_leader{instance="b"}', values: 0x9}
+      - {series: 'grove_slow_part{instance="a", kind="relay", name="core0", cause="network"}', values: 1x9}
+      - {series: 'grove_slow_part{instance="b", kind="relay", name="core0", cause="network"}', values: 1x9}
+      - {series: 'grove_replica_lag_seconds{instance="a", replica="2"}', values: 0.4 90 0.4x7}
+      - {series: 'grove_replica_lag_seconds{instance="a", replica="3"}', values: 0+30x9}
+    alert_rule_test:
+      - alertname: GroveSlowPart
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, kind: relay, name: core0, cause: network, severity: warning}
+            exp_annotations: {summary: The relay core0 is far slower than its peers. Check its network.}
+      - alertname: GroveReplicaBehind
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, replica: "3", severity: warning}
+            exp_annotations: {summary: Replica 3 is 2m 0s behind the leader.}
+
   - name: rounds of 15 minutes, each open until the next, raise nothing
     interval: 1m
     input_series:

@@ -18,14 +18,6 @@ def names(site: Cluster, *words: str) -> bool:
     return any(all(word in problem for word in words) for problem in site.status()["problems"])
 
 
-@pytest.mark.xfail(reason="nothing measures a replica's syncs")
-def test_a_leader_with_a_slow_disk(cleanup: ExitStack, clusters: Clusters) -> None:
-    site = clusters.up(campus_of({"s": ["meter"]}))
-    gateway = host(cleanup, site, "first", "s").ready()
-    tamper(cleanup, site.nodes()[site.leader()]["pid"], SYNCS, A_SECOND_LATER, "-o", os.devnull)
-    wait_until(lambda: takes(gateway, "meter") and names(site, "slow", "disk"), "its name", PATIENCE_S)
-
-
 @pytest.mark.xfail(reason="nothing measures a host's syncs")
 def test_a_gateways_host_with_a_slow_disk(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(campus_of({"s": ["meter"]}), "--replicas", 1)
@@ -34,13 +26,3 @@ def test_a_gateways_host_with_a_slow_disk(cleanup: ExitStack, clusters: Clusters
     second.logged(SECOND_COPY)
     tamper(cleanup, second.process.pid, SYNCS, A_SECOND_LATER, "-o", os.devnull)
     wait_until(lambda: takes(first, "meter") and names(site, "slow", "disk"), "its name", PATIENCE_S)
-
-
-@pytest.mark.xfail(reason="a relay's peers only learn to wait longer for it", strict=False)
-def test_a_relay_that_is_short_of_processor_time(cleanup: ExitStack, clusters: Clusters) -> None:
-    campus = campus_of({"s": ["meter"]})
-    site = clusters.up(campus, "--replicas", 1)
-    gateway = host(cleanup, site, "first", "s").ready()
-    relay = campus["segments"][0]["relays"][0]
-    tamper(cleanup, site.nodes()[relay]["pid"], "epoll_pwait2", "delay_exit=400000", "-o", os.devnull)
-    wait_until(lambda: takes(gateway, "meter") and names(site, "slow", relay), "its name", PATIENCE_S)
