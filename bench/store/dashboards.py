@@ -5,6 +5,9 @@ peer: queries a second beside VictoriaMetrics, on the same cells and cores, with
 The peer is asked only for the sums. Both are timed with their caches and without.
 Needs victoria-metrics and wrk.
 portfolio: the waits of 200 queries a second and 500 streams, while a million sensors report.
+
+--api chooses how Grove is asked: through /v1/results, or through Prometheus's query API. There a range
+includes both its ends, so `promql` adds "offset 1ms" as the shipped dashboard does, and `plain-promql` does not.
 """
 import argparse
 import asyncio
@@ -31,6 +34,7 @@ from stored_estate import (CITIES, ORIGIN_S, ROOMS_PER_BUILDING, Estate, Shape, 
 DAY = 86_400
 SHAPES = {"peer": Shape(10_000, 1000, DAY, DAY - 1800),
           "portfolio": Shape(50_000, 1000, 396 * DAY, 396 * DAY - 600, 395 * DAY)}
+MODIFIERS = {"promql": " offset 1ms", "plain-promql": ""}
 WRK_SCRIPT = """
 local requests, at = {}, 0
 function init()
@@ -57,10 +61,25 @@ class Panel(NamedTuple):
     def live_path(self) -> str:
         return re.sub(r"from=\d+&to=\d+", f"last={self.length}s", self.path(self.length))
 
-    def peer_path(self, end: int) -> str:
-        query = f'sum by ({self.group_by}) (sum_over_time(s{{{self.tag}="{self.value}"}}[{self.window}s]))'
+    def sums(self, name: str, modifier: str = "") -> str:
+        choice = f'{{{self.tag}="{self.value}"}}' if self.tag else ""
+        return f"sum by ({self.group_by}) (sum_over_time({name}{choice}[{self.window}s]{modifier}))"
+
+    def query_path(self, query: str, end: int) -> str:
         return "/api/v1/query_range?" + urlencode({"query": query, "step": self.window, "end": ORIGIN_S + end,
                                                    "start": ORIGIN_S + end - self.length + self.window})
+
+    def peer_path(self, end: int) -> str:
+        return self.query_path(self.sums("s"), end)
+
+    def own_path(self, end: int, api: str) -> str:
+        return self.path(end) if api == "results" else self.query_path(self.sums("t_sum", MODIFIERS[api]), end)
+
+    def live_query_path(self, now: int, api: str) -> str:
+        """As in Grafana, a graph ends on a whole step, and a table or a ranking at the present."""
+        mean = " / ".join(self.sums(name, MODIFIERS[api]) for name in ("t_sum", "t_count"))
+        return self.query_path(mean if self.tag else f"topk(10, {mean})",
+                               now if self.window == self.length else now - now % self.window)
 
 
 def panels(shape: Shape, draw: random.Random, count: int) -> Iterator[Panel]:
@@ -106,11 +125,13 @@ def peer_lines(writer: list[str]) -> Iterator[bytes]:
 def check_equal(panel: Panel, estate: Estate, peer: HTTPConnection) -> None:
     (page,) = fetch(estate.server, panel.path(estate.shape.end).replace("=csv", "=json"))
     ours = {(row["round"], row["group"]["building"]): int(row["sum"]) for row in json.loads(page)["results"]}
-    (page,) = fetch(peer, panel.peer_path(estate.shape.end))
-    theirs = {(end - ORIGIN_S - panel.window, series["metric"]["building"]): int(value)
-              for series in json.loads(page)["data"]["result"] for end, value in series["values"]}
-    if ours != theirs:
-        raise SystemExit(f"the answers differ for {panel}")
+    for server, path in ((peer, panel.peer_path(estate.shape.end)),
+                         (estate.server, panel.own_path(estate.shape.end, "promql"))):
+        (page,) = fetch(server, path)
+        theirs = {(end - ORIGIN_S - panel.window, series["metric"]["building"]): int(value)
+                  for series in json.loads(page)["data"]["result"] for end, value in series["values"]}
+        if ours != theirs:
+            raise SystemExit(f"the answers differ for {path}")
 
 
 def hammer(pid: int, server: HTTPConnection, paths: list[str], readers: int, is_fresh: bool,
@@ -144,7 +165,8 @@ def compare(estate: Estate, options: argparse.Namespace, stack: ExitStack) -> No
     print("| --- " * 6 + "|")
     end = estate.shape.end
     for is_fresh, readers in options.repeats * [(False, 50), (False, 200), (True, 50), (True, 200)]:
-        ours = hammer(estate.pid, estate.server, [one.path(end) for one in mix], readers, is_fresh, options)
+        ours = hammer(estate.pid, estate.server, [one.own_path(end, options.api) for one in mix], readers,
+                      is_fresh, options)
         theirs = hammer(pid, peer, [one.peer_path(end) + is_fresh * "&nocache=1" for one in mix], readers,
                         False, options)
         print(f"| {'off' if is_fresh else 'on'} | {readers} | {ours} | {theirs} |", flush=True)
@@ -165,13 +187,18 @@ async def browse(estate: Estate, options: argparse.Namespace) -> None:
 
     async def show(panel: Panel, due_s: float) -> None:
         await asyncio.sleep(due_s - time.monotonic())
-        is_answered = (await ask(panel.live_path(), 30)).endswith(b",ppm\n")
+        if options.api == "results":
+            is_answered = (await ask(panel.live_path(), 30)).endswith(b",ppm\n")
+        else:
+            now = newest + int(time.monotonic() - start_s)
+            is_answered = (await ask(panel.live_query_path(now, options.api), 30)).endswith(b'"]]}]}}')
         waits_ms[panel.kind].append(1e3 * (time.monotonic() - due_s) if is_answered else float("inf"))
 
     mix = list(panels(estate.shape, random.Random(options.seed), 200 * options.seconds))
     sites = [panel.value for panel in mix if panel.tag == "building"][:500]
     streams = asyncio.gather(*(ask(f"/v1/events?last=1s&tag=building={site}", options.seconds + 1)
                                for site in sites))
+    newest = json.loads(fetch(estate.server, "/v1/latest?tag=room=0")[0])["newest_round"] + 1
     start_s = time.monotonic() + 1
     await asyncio.gather(*(show(panel, start_s + at / 200) for at, panel in enumerate(mix)))
     print("| kind | queries | unanswered | median, ms | p99 |\n" + "| --- " * 5 + "|")
@@ -204,6 +231,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("case", choices=SHAPES)
+    parser.add_argument("--api", choices=["results", *MODIFIERS], default="results")
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--repeats", type=int, default=3, help="of the peer case")
     parser.add_argument("--fresh", action="store_true", help="the portfolio's queries refuse Grove's caches")

@@ -28,7 +28,7 @@ class Asker {
 
   Answer ask(std::string_view text, promql::Steps steps, promql::Millis lookback = 1) {
     const promql::Query query{promql::parse(text), steps, lookback, /*is_instant=*/false};
-    StoredSamples samples(view_, *catalog_);
+    StoredSamples samples(view_, *catalog_, budget_);
     const auto json = nlohmann::json::parse(promql::answer_to(query, samples, budget_));
     Answer answer;
     for (const auto& series : json["data"]["result"]) {
@@ -50,7 +50,12 @@ class Asker {
 
   StoredSamples::Cost cost_at(Round round, std::string_view text) {
     const promql::Query query{promql::parse(text), {time_of(round)}, 1};
-    return StoredSamples(view_, *catalog_).cost_of(query.reads().front(), budget_);
+    return StoredSamples(view_, *catalog_, budget_).cost_of(query.reads().front());
+  }
+
+  bool is_final_at(Round round, std::string_view text) {
+    const promql::Query query{promql::parse(text), {time_of(round)}, 1};
+    return StoredSamples(view_, *catalog_, budget_).is_final(query.reads().front());
   }
 
   std::string label_names(const LabelLists::Scope& scope = {}) {

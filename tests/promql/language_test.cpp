@@ -22,7 +22,7 @@ class Floors : public SampleSource {
     for (std::size_t floor = 0; floor < count; ++floor) names_.push_back(std::to_string(100'000 + floor));
   }
 
-  void read(const Read& read, Budget& budget, SampleSink sink) override {
+  void read(const Read& read, SampleSink sink) override {
     reads.push_back(read);
     for (const std::string_view name : {"a", "b"}) {
       for (std::size_t floor = 0; floor < names_.size(); ++floor) {
@@ -36,7 +36,6 @@ class Floors : public SampleSource {
           if (time >= read.ends.first - read.range)
             samples.push_back({time, static_cast<double>(floor) + static_cast<double>(time) / 1000});
         }
-        budget.spend(samples.size());
         if (!samples.empty()) sink(labels, samples);
       }
     }

@@ -146,6 +146,29 @@ TEST(StoredSamples, EachSeriesHasOnlyItsCompleteRounds) {
   EXPECT_THAT(values("t"), ElementsAre(Pair(",floor=1", 8), Pair(",floor=2", 8)));
 }
 
+TEST(StoredSamples, AMinuteThatASiteIsStillFillingIsNoSampleYet) {
+  LoggedCampus logged(two_floors(plain_metric, 2, R"("round_ms": 1000, "origin": "2023-11-14T22:00:00Z", "retention_s": 3600,)"),
+                      scratch_folder());
+  logged.store().set_expiry({});
+  logged.attach_all();
+  const auto one = [](SensorId, Round) { return 1; };
+  logged.report(1, {0, 90}, one);
+  for (Round first = 0; first < 7200; first += 900) {
+    logged.unix_time += 900 * second;
+    logged.report(0, {first, first + 900}, one);
+    logged.store().keep_up();
+  }
+  logged.store().set_expiry({logged.unix_time - 3600 * second});
+  logged.store().keep_up();
+  Asker asker(logged);
+  ASSERT_GT(asker.view().first_round, 120);
+  EXPECT_THAT(asker.at(100, "sum by (floor) (sum_over_time(t_count[1h]))"),
+              ElementsAre(Pair(",floor=1", 360), Pair(",floor=2", 120)));
+  EXPECT_THAT(asker.at(100, "sum(sum_over_time(t_count[1h]))"), ElementsAre(Pair("", 480)));
+  EXPECT_TRUE(asker.is_final_at(59, "t"));
+  EXPECT_FALSE(asker.is_final_at(60, "t"));
+}
+
 TEST(StoredSamples, YearsOfIdleRoundsCostLittle) {
   LoggedCampus logged(two_floors(plain_metric, 2, R"("origin": "2020-01-01T00:00:00Z",)"), scratch_folder());
   constexpr Round first = Round{40} * 86'400 * 1000;

@@ -42,23 +42,25 @@ void AnswerCache::drop(Entries::iterator entry) {
   entries_.erase(entry);
 }
 
-std::shared_ptr<const AnswerCache::Answer> AnswerCache::find(const HttpRequest& request, const View& view) {
+std::shared_ptr<const AnswerCache::Answer> AnswerCache::find(const HttpRequest& request, const View& view,
+                                                             std::int64_t setting) {
   if (refuses_cached(request)) return nullptr;
   const std::string key = key_of(request);
   const std::lock_guard lock(mutex_);
   const auto found = by_key_.find(key);
   if (found == by_key_.end()) return nullptr;
   const Entry& entry = *found->second;
-  if (entry.timeline.lock() != view.timeline || entry.horizon != view.snapshot->manifest().horizon)
+  if (entry.timeline.lock() != view.timeline || entry.horizon != view.snapshot->manifest().horizon ||
+      entry.setting != setting)
     return nullptr;
   entries_.splice(entries_.begin(), entries_, found->second);
   return entry.answer;
 }
 
 void AnswerCache::keep(const HttpRequest& request, const View& view, const HttpHeaders& headers,
-                       std::string_view text) {
+                       std::string_view text, std::int64_t setting) {
   if (text.size() > max_answer_bytes) return;
-  Entry entry{key_of(request), view.timeline, view.snapshot->manifest().horizon,
+  Entry entry{key_of(request), view.timeline, view.snapshot->manifest().horizon, setting,
               std::make_shared<const Answer>(headers, std::string(text))};
   entry.bytes = bytes_per_entry + entry.key.size() + text.size();
   for (const auto& [name, value] : headers) entry.bytes += name.size() + value.size();

@@ -27,16 +27,18 @@ class AnswerCache {
 
   explicit AnswerCache(std::size_t max_bytes) : max_bytes_(max_bytes) {}
 
-  // The view must be current. Null if there is none.
-  std::shared_ptr<const Answer> find(const HttpRequest& request, const View& view);
+  // The view must be current. Null if there is none. `setting` is anything else that the answer depends on.
+  std::shared_ptr<const Answer> find(const HttpRequest& request, const View& view, std::int64_t setting = 0);
   // The caller has made sure that no new reading can change it. One that is too long is not kept.
-  void keep(const HttpRequest& request, const View& view, const HttpHeaders& headers, std::string_view text);
+  void keep(const HttpRequest& request, const View& view, const HttpHeaders& headers, std::string_view text,
+            std::int64_t setting = 0);
 
  private:
   struct Entry {
     std::string key;
     std::weak_ptr<const Timeline> timeline;
     store::Horizon horizon;
+    std::int64_t setting = 0;
     std::shared_ptr<const Answer> answer;
     std::size_t bytes = 0;
   };

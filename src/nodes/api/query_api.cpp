@@ -33,7 +33,8 @@ struct Context {
   Budget& budget;
 };
 
-// Makes one answer within the memory and the turns that all readers share. Keeps the references.
+// Makes one answer within the memory and the turns that all readers share. The replica must be current. Keeps
+// the references.
 class Attempts {
  public:
   using Estimating = absl::FunctionRef<Estimate(const Context&)>;
@@ -47,7 +48,6 @@ class Attempts {
 
   // `estimate` may refuse a query that is too large.
   void answer(Estimating estimate, Making make, HttpResponse& response) try {
-    backend_.require_current();
     std::optional<std::string> text = try_as_estimated(estimate, make);
     response.set_content(text ? std::move(*text) : with_all_room(estimate, make), routes::json_type);
   } catch (const promql::Unanswerable& error) {
@@ -99,22 +99,24 @@ Estimate estimate_of(const promql::Query& query, const Context& context) {
   constexpr double bytes_per_series = 2048;
   constexpr double bytes_per_cell = 128;
   constexpr double most_cells_at_once = 1 << 14;
+  constexpr double bytes_per_pick = 96;
   constexpr double bytes_per_sample = 48;
   constexpr double bytes_per_step = 256;
-  const StoredSamples samples(context.view, context.catalog);
+  const StoredSamples samples(context.view, context.catalog, context.budget);
   Estimate all{static_cast<double>(query.steps.count) * bytes_per_step};
   double work = 0;
   std::size_t series = 0;
   double cells = 0;
   for (const promql::Read& read : query.reads()) {
-    const StoredSamples::Cost cost = samples.cost_of(read, context.budget);
+    const StoredSamples::Cost cost = samples.cost_of(read);
     Budget::require_affordable(work += cost.work);
-    const auto count = static_cast<double>(cost.series);
+    const auto count = static_cast<double>(cost.given_series);
     const auto rows = static_cast<double>(cost.rows);
     const auto steps = static_cast<double>(read.ends.count);
     const double values = query.expression.type == promql::Type::range ? std::max(rows, steps) : steps;
     all.bytes += count * (bytes_per_series + values * bytes_per_value) + steps * bytes_per_step +
                  std::min(count * rows, most_cells_at_once) * bytes_per_cell + rows * bytes_per_sample;
+    all.bytes += static_cast<double>(cost.series) * bytes_per_pick;
     series = std::max(series, cost.series);
     cells += cost.cells;
   }
@@ -123,18 +125,34 @@ Estimate estimate_of(const promql::Query& query, const Context& context) {
   return all;
 }
 
-void answer_query(promql::Query query, Attempts attempts, HttpResponse& response) {
+void answer_query(promql::Query (QueryApiForm::*parse)() const, const Backend& backend,
+                  const HttpRequest& request, Catalogs& catalogs, HttpResponse& response) {
+  if (const View view = backend.current_view();
+      const auto kept = backend.answers.find(request, view, StoredSamples::usual_lookback(view))) {
+    response.headers = kept->headers;
+    response.shared_body = {kept, &kept->text};
+    return;
+  }
+  const QueryApiForm form(request);
+  promql::Query query = (form.*parse)();
   const promql::Millis asked_lookback = query.lookback;
   const auto for_view = [&](const View& view) -> const promql::Query& {
     query.lookback = asked_lookback > 0 ? asked_lookback : StoredSamples::usual_lookback(view);
     return query;
   };
-  attempts.answer([&](const Context& context) { return estimate_of(for_view(context.view), context); },
-                  [&](const Context& context) {
-                    StoredSamples samples(context.view, context.catalog);
-                    return promql::answer_to(for_view(context.view), samples, context.budget);
-                  },
-                  response);
+  const auto estimate = [&](const Context& context) { return estimate_of(for_view(context.view), context); };
+  const auto make = [&](const Context& context) {
+    StoredSamples samples(context.view, context.catalog, context.budget);
+    std::string text = promql::answer_to(for_view(context.view), samples, context.budget);
+    const bool has_fixed_time = !query.is_instant || !form.text("time").empty();
+    if (has_fixed_time &&
+        std::ranges::all_of(query.reads(), std::bind_front(&StoredSamples::is_final, &samples))) {
+      backend.answers.keep(request, context.view, {{"Content-Type", routes::json_type}}, text,
+                           StoredSamples::usual_lookback(context.view));
+    }
+    return text;
+  };
+  Attempts(backend, request, form, catalogs).answer(estimate, make, response);
 }
 
 void answer_list(const LabelLists::Scope& scope, bool reads_all, Attempts attempts, HttpResponse& response,
@@ -161,16 +179,15 @@ bool is_own_path(const HttpRequest& request) {
 }  // namespace
 
 void QueryApi::query(const Backend& backend, const Request& request, Response& response) {
-  const QueryApiForm form(request);
-  answer_query(form.instant_query(), {backend, request, form, catalogs_}, response);
+  answer_query(&QueryApiForm::instant_query, backend, request, catalogs_, response);
 }
 
 void QueryApi::query_range(const Backend& backend, const Request& request, Response& response) {
-  const QueryApiForm form(request);
-  answer_query(form.range_query(), {backend, request, form, catalogs_}, response);
+  answer_query(&QueryApiForm::range_query, backend, request, catalogs_, response);
 }
 
 void QueryApi::series(const Backend& backend, const Request& request, Response& response) {
+  backend.require_current();
   const QueryApiForm form(request);
   const LabelLists::Scope scope = form.scope();
   if (scope.selectors.empty()) throw UserError("give at least one selector as match[]");
@@ -178,12 +195,14 @@ void QueryApi::series(const Backend& backend, const Request& request, Response& 
 }
 
 void QueryApi::labels(const Backend& backend, const Request& request, Response& response) {
+  backend.require_current();
   const QueryApiForm form(request);
   answer_list(form.scope(), /*reads_all=*/false, {backend, request, form, catalogs_}, response,
               &LabelLists::label_names);
 }
 
 void QueryApi::label_values(const Backend& backend, const Request& request, Response& response) {
+  backend.require_current();
   const QueryApiForm form(request);
   const std::string& label = request.wildcards.front();
   if (!promql::is_label_name(label)) throw UserError(shown(label) + " cannot be the name of a label");
@@ -192,6 +211,7 @@ void QueryApi::label_values(const Backend& backend, const Request& request, Resp
 }
 
 void QueryApi::metadata(const Backend& backend, const Request& request, Response& response) {
+  backend.require_current();
   const QueryApiForm form(request);
   const std::size_t limit = form.limit();
   const auto make = [&](const Context& context) {

@@ -131,7 +131,7 @@ void Evaluator::vector_at_each(const Expression& expression, Steps steps, Series
 
 void Evaluator::samples(const Expression& selection, Steps steps, SampleSink sink) {
   if (selection.kind == Kind::selector) {
-    if (steps.count != 0) source_.read(query_.read_of(selection, steps), budget_, sink);
+    if (steps.count != 0) source_.read(query_.read_of(selection, steps), sink);
     return;
   }
   const Steps within = query_.steps_within(selection, steps);

@@ -77,6 +77,7 @@ struct Expression {
   Millis offset = 0;
   std::optional<Anchor> anchor;
   Need need = Need::latest;
+  std::optional<LabelChoice> summed_by;  // As in a Read.
 
   // Of an aggregation, an operator or a sign.
   Aggregator aggregator = Aggregator::sum;

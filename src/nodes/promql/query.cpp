@@ -64,11 +64,15 @@ Steps Query::steps_within(const Expression& subquery, Steps own) const {
         fmt::format("a subquery would have {} steps, past the limit of {}: give it a longer step", count,
                     max_subquery_steps));
   }
+  const Millis in_each_range = subquery.range / subquery.step;
+  if (subquery.need != Need::latest && subquery.need != Need::presence)
+    Budget::require_affordable(static_cast<double>(own.count) * static_cast<double>(in_each_range));
   return {first, subquery.step, static_cast<std::size_t>(count), ends.end};
 }
 
 Read Query::read_of(const Expression& selector, Steps own) const {
-  return {&selector.matchers, ends_of(selector, own), range_of(selector), selector.need};
+  return {&selector.matchers, ends_of(selector, own), range_of(selector), selector.need,
+          selector.summed_by ? &*selector.summed_by : nullptr};
 }
 
 std::vector<Read> Query::reads() const {

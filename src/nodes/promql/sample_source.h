@@ -16,6 +16,9 @@ struct Read {
   Steps ends;
   Millis range = 0;
   Need need = Need::all;
+  // If set, the query only adds up the sums of the series that agree in these labels. A source may then give
+  // several of those as one, with the labels of any, if the groups keep their order.
+  const LabelChoice* summed_by = nullptr;
 };
 
 // Takes one series with its samples in order of time. It may change the labels or move from them.
@@ -26,7 +29,7 @@ class SampleSource {
   virtual ~SampleSource() = default;
 
   // Gives the series in order of their labels, whose text lasts as long as the source.
-  virtual void read(const Read& read, Budget& budget, SampleSink sink) = 0;
+  virtual void read(const Read& read, SampleSink sink) = 0;
 };
 
 }  // namespace grove::promql

@@ -86,6 +86,10 @@ void check_aggregation(Expression& aggregation) {
   // As in Prometheus, the parameter has no say in this.
   aggregation.is_alike_at_all_steps = aggregation.operands.back().is_alike_at_all_steps;
   aggregation.may_mix_names = kind == Aggregator::count_values || aggregation.operands.back().may_mix_names;
+  Expression& operand = aggregation.operands.back();
+  if (kind == Aggregator::sum && operand.function != nullptr && operand.function->need == Need::sum &&
+      !operand.operands.front().may_mix_names)
+    operand.operands.front().summed_by = aggregation.grouping;
 }
 
 void check_call(Expression& call) {

@@ -1,7 +1,5 @@
 #include "nodes/samples/batch_reader.h"
 
-#include "results/listing.h"
-
 namespace grove {
 namespace {
 
@@ -26,23 +24,8 @@ void BatchReader::read(ReadPlan::Way way, std::span<const RoundRange> stretches,
 
 void BatchReader::choose(std::span<const Job> jobs) {
   picks_.clear();
-  column_count_ = 0;
-  std::size_t bands = 0;
-  for (const auto& [pick, samples] : jobs) {
-    picks_.push_back(pick);
-    column_count_ += pick.line->definitions.size();
-    for (const MetricId id : pick.line->definitions)
-      bands = std::max(bands, labels_.definitions[id].edges.size());
-  }
-  cell_bytes_ = Listing::cell_bytes + bands * sizeof(std::uint64_t);
+  for (const auto& [pick, samples] : jobs) picks_.push_back(pick);
   table_.choose(picks_);
-}
-
-template <class Rows>
-void BatchReader::read_table(const Rows& rows, std::size_t count) {
-  of_table_.raise_to(count * (column_count_ * cell_bytes_ + 4 * sizeof(RoundRange)));
-  budget_.spend(count * column_count_ * work_per_cell);
-  table_.read(rows);
 }
 
 void BatchReader::add(Samples& samples, RoundRange rounds, double value) {
@@ -69,7 +52,7 @@ void BatchReader::add_rows(std::span<const Job> jobs) {
 void BatchReader::read_totals(std::span<const RoundRange> windows, std::span<const Job> jobs) {
   while (!windows.empty()) {
     const std::size_t count = std::clamp<std::size_t>(table_cells / jobs.size(), 1, windows.size());
-    read_table(windows.first(count), count);
+    table_.read(windows.first(count));
     add_rows(jobs);
     windows = windows.subspan(count);
   }
@@ -89,7 +72,8 @@ void BatchReader::read_each(std::span<const RoundRange> stretches, std::span<con
   RoundSet rounds;
   std::size_t rows = 0;
   const auto read_rounds = [&] {
-    read_table(std::exchange(rounds, {}), std::exchange(rows, 0));
+    table_.read(std::exchange(rounds, {}));
+    rows = 0;
     add_rows(jobs);
   };
   for (const RoundRange stretch : stretches) {
@@ -126,7 +110,7 @@ void BatchReader::search(std::span<const RoundRange> stretches, std::span<const 
     starts.push_back(windows.size());
   }
   choose(jobs);
-  read_table(std::span<const RoundRange>(windows), windows.size());
+  table_.read(windows);
 
   std::map<std::vector<RoundRange>, std::vector<Job>, InOrder> left;
   std::vector<RoundRange> own;

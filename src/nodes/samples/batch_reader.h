@@ -15,24 +15,15 @@ class BatchReader {
 
   // A table has at most so many cells, so that it stays in the processor's cache.
   static constexpr std::size_t table_cells = 1 << 14;
-  // In a budget's units.
-  static constexpr std::size_t work_per_cell = 8;
 
-  BatchReader(const View& view, const CampusLabels& labels, promql::Budget& budget)
-      : labels_(labels),
-        samples_(view),
-        budget_(budget),
-        table_(view, labels),
-        of_table_(budget),
-        of_samples_(budget) {}
+  BatchReader(const View& view, const CampusLabels& labels, FigureTable& table, promql::Budget& budget)
+      : labels_(labels), samples_(view), budget_(budget), table_(table), of_samples_(budget) {}
 
   // Appends the samples in order of time. The memory of their lists counts for as long as the reader lasts.
   void read(ReadPlan::Way way, std::span<const RoundRange> stretches, std::span<const Job> jobs);
 
  private:
   void choose(std::span<const Job> jobs);
-  template <class Rows>
-  void read_table(const Rows& rows, std::size_t count);
   void add_rows(std::span<const Job> jobs);
   void add(Samples& samples, RoundRange rounds, double value);
   void read_totals(std::span<const RoundRange> windows, std::span<const Job> jobs);
@@ -44,12 +35,9 @@ class BatchReader {
   const CampusLabels& labels_;
   SampleRounds samples_;
   promql::Budget& budget_;
-  FigureTable table_;
+  FigureTable& table_;
   std::vector<Pick> picks_;
-  std::size_t column_count_ = 0;
-  std::size_t cell_bytes_ = 0;
   std::size_t sample_bytes_ = 0;
-  promql::Budget::Hold of_table_;
   promql::Budget::Hold of_samples_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "model/campus/exact_sums.h"
 #include "nodes/promql/arithmetic.h"
+#include "results/listing.h"
 
 namespace grove {
 namespace {
@@ -16,12 +17,13 @@ double figure_of(const Statistics& statistics, Figure figure) {
 
 }  // namespace
 
-FigureTable::FigureTable(const View& view, const CampusLabels& labels)
-    : view_(view), labels_(labels), converters_(labels.definitions.size()) {}
+FigureTable::FigureTable(const View& view, const CampusLabels& labels, promql::Budget& budget)
+    : view_(view), labels_(labels), budget_(budget), hold_(budget), converters_(labels.definitions.size()) {}
 
 void FigureTable::choose(std::span<const Pick> picks) {
   picks_ = picks;
   first_columns_.clear();
+  most_bands_ = 0;
   std::vector<store::Columns::Member> members;
   members.reserve(picks.size());
   ChosenColumns::LeftOut left_out;
@@ -39,8 +41,37 @@ void FigureTable::choose(std::span<const Pick> picks) {
         left_out[{id, column}] = own->second;
     }
     count += line.definitions.size();
+    for (const MetricId id : line.definitions)
+      most_bands_ = std::max(most_bands_, labels_.definitions[id].edges.size());
   }
-  columns_ = {{std::move(members), count}, std::move(left_out)};
+  ChosenColumns chosen{{std::move(members), count}, std::move(left_out)};
+  const auto key = [](store::Columns::Member member) { return std::pair(member.series, member.column); };
+  is_of_columns_ = is_of_columns_ && chosen.count() == columns_.count() &&
+                   chosen.left_out == columns_.left_out &&
+                   std::ranges::equal(chosen.members(), columns_.members(), {}, key, key);
+  columns_ = std::move(chosen);
+}
+
+void FigureTable::pay_for(std::size_t rows) {
+  const std::size_t cell_bytes = Listing::cell_bytes + most_bands_ * sizeof(std::uint64_t);
+  // The store's plan has a few ranges for each row.
+  hold_.raise_to(rows * (columns_.count() * cell_bytes + 4 * sizeof(RoundRange)));
+  budget_.spend(rows * columns_.count() * work_per_cell);
+}
+
+void FigureTable::read(const RoundSet& rounds) {
+  pay_for(rounds.size());
+  const auto is_wanted = [&](RoundRange row) { return row.size() == 1 && rounds.contains(row.first); };
+  if (std::exchange(is_of_columns_, true) && rows().size() == rounds.size() &&
+      std::ranges::all_of(rows(), is_wanted))
+    return;
+  read_rounds(view_, columns_, rounds, table_);
+}
+
+void FigureTable::read(std::span<const RoundRange> windows) {
+  pay_for(windows.size());
+  if (std::exchange(is_of_columns_, true) && std::ranges::equal(rows(), windows)) return;
+  read_windows(view_, columns_, windows, table_);
 }
 
 const UnitConverter& FigureTable::converter(MetricId definition) {

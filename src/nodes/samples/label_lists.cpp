@@ -25,7 +25,7 @@ constexpr std::size_t copies_of_text = 3;
 
 LabelLists::LabelLists(const Scope& scope, const View& view, const SeriesCatalog& catalog,
                        promql::Budget& budget)
-    : scope_(scope), catalog_(catalog), samples_(view, catalog), budget_(budget), hold_(budget) {
+    : scope_(scope), catalog_(catalog), samples_(view, catalog, budget), budget_(budget), hold_(budget) {
   if (scope.start > scope.end) return;
   if (scope.selectors.size() <= 1) {
     picks_ =
@@ -53,11 +53,11 @@ std::size_t LabelLists::most_series(const Scope& scope, const SeriesCatalog& cat
   return count;
 }
 
-std::vector<LabelLists::Pick> LabelLists::with_samples(std::span<const Pick> picks) const {
+std::vector<LabelLists::Pick> LabelLists::with_samples(std::span<const Pick> picks) {
   const promql::Read read{
       .ends = {scope_.end}, .range = scope_.end - scope_.start, .need = promql::Need::presence};
   std::vector<Pick> found;
-  samples_.read_picks(read, picks, budget_, [&](std::size_t place, std::span<const promql::Sample>) {
+  samples_.read_picks(read, picks, [&](std::size_t place, std::span<const promql::Sample>) {
     found.push_back(picks[place]);
   });
   return found;

@@ -28,7 +28,7 @@ class LabelLists {
  private:
   using Pick = SeriesCatalog::Pick;
 
-  std::vector<Pick> with_samples(std::span<const Pick> picks) const;
+  std::vector<Pick> with_samples(std::span<const Pick> picks);
   // The distinct texts that texts_of(labels, add) names for the series.
   template <class TextsOf>
   std::string list(TextsOf texts_of);

@@ -17,13 +17,13 @@ constexpr Round cells_per_lone_round = 64;
 constexpr std::size_t most_unprobed_rows = 1 << 16;
 constexpr std::size_t probes = 256;
 
+}  // namespace
+
 bool adds_up(Need need, Figure figure) {
   if (need == Need::sum) return figure == Figure::count || figure == Figure::sum || figure == Figure::band;
   return need == Need::presence || (need == Need::min && figure == Figure::min) ||
          (need == Need::max && figure == Figure::max);
 }
-
-}  // namespace
 
 ReadPlan::ReadPlan(const promql::Read& read, const View& view, const CampusLabels& labels,
                    promql::Budget& budget)

@@ -5,6 +5,9 @@
 
 namespace grove {
 
+// Whether the figure of several rounds together serves that need as well as those of each.
+bool adds_up(promql::Need need, Figure figure);
+
 // The rounds that one selector reads, in each of the ways that its series may need. Keeps the references.
 class ReadPlan {
  public:

@@ -221,6 +221,14 @@ std::size_t SeriesCatalog::count(std::span<const Matcher> matchers, promql::Budg
   return count;
 }
 
+std::size_t SeriesCatalog::likely_groups(const promql::LabelChoice& grouping) const {
+  std::size_t groups = 1;
+  for (const auto& [name, values] : by_label_) {
+    if (grouping.lists(name) != grouping.leaves_out) groups = std::min(lines_.size(), groups * values.size());
+  }
+  return groups;
+}
+
 void SeriesCatalog::sort(std::vector<Pick>& picks, promql::Budget& budget) const {
   if (picks.empty() || (picks.front().name == picks.back().name && picks.front().figure() != Figure::band))
     return;

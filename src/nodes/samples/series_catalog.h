@@ -48,6 +48,8 @@ class SeriesCatalog {
   std::vector<Pick> select(std::span<const promql::Matcher> matchers, promql::Budget& budget,
                            promql::Budget::Hold& hold) const;
   std::size_t count(std::span<const promql::Matcher> matchers, promql::Budget& budget) const;
+  // A guess at how many groups these labels make of all lines.
+  std::size_t likely_groups(const promql::LabelChoice& grouping) const;
   // Puts the result of select() in order of labels.
   void sort(std::vector<Pick>& picks, promql::Budget& budget) const;
   // Replaces `out`.

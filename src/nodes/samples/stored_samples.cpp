@@ -1,7 +1,8 @@
 #include "nodes/samples/stored_samples.h"
 
 #include "nodes/samples/batch_reader.h"
-#include "results/selection.h"
+#include "nodes/samples/summed_lines.h"
+#include "results/kept_rounds.h"
 
 namespace grove {
 namespace {
@@ -22,8 +23,8 @@ bool has_round_among(const Line& line, RoundRange rounds) {
              line.left_out, [&](const auto& own) { return !own.second.first_gap_in(rounds).empty(); });
 }
 
-Round complete_end(const View& view, const Line& line) {
-  return Selection::Group{.series = line.series, .left_out = &line.left_out}.complete_end(view);
+bool is_summed(const Read& read, std::span<const SeriesCatalog::Pick> picks) {
+  return read.summed_by != nullptr && !picks.empty() && adds_up(read.need, picks.front().figure());
 }
 
 // `kept` holds the result if that differs from `stretches`.
@@ -56,49 +57,58 @@ void StoredSamples::require_own(const Read& read, std::span<const Pick> picks, R
   throw promql::Unanswerable(error.what());
 }
 
-std::vector<StoredSamples::Pick> StoredSamples::select(const Read& read, Budget& budget,
-                                                       Budget::Hold& hold) const {
+std::vector<StoredSamples::Pick> StoredSamples::select(const Read& read, Budget::Hold& hold) const {
   const RoundRange rounds = SampleRounds(view_).of_all_steps(read);
   if (rounds.empty()) return {};
-  std::vector<Pick> picks = catalog_.select(*read.matchers, budget, hold);
+  std::vector<Pick> picks = catalog_.select(*read.matchers, budget_, hold);
   require_own(read, picks, rounds);
   std::erase_if(picks, [&](const Pick& pick) { return !has_round_among(*pick.line, rounds); });
   return picks;
 }
 
-StoredSamples::Cost StoredSamples::cost_of(const Read& read, Budget& budget) const {
-  Budget::Hold hold(budget);
-  const std::vector<Pick> picks = select(read, budget, hold);
-  Cost cost{.series = picks.size()};
+bool StoredSamples::is_final(const Read& read) const {
+  return read.ends.last() * millisecond + millisecond <= view_.timeline->start_of(edge_until(view_, view_.final_below));
+}
+
+StoredSamples::Cost StoredSamples::cost_of(const Read& read) const {
+  Budget::Hold hold(budget_);
+  const std::vector<Pick> picks = select(read, hold);
+  Cost cost{picks.size(), picks.size()};
+  if (is_summed(read, picks))
+    cost.given_series = std::min(picks.size(), catalog_.likely_groups(*read.summed_by));
   if (picks.empty()) return cost;
-  ReadPlan plan(read, view_, catalog_.campus_labels(), budget);
+  ReadPlan plan(read, view_, catalog_.campus_labels(), budget_);
   for (const Pick& pick : picks) {
     const ReadPlan::Stretches& own = plan.stretches(plan.way_for(pick));
     cost.rows = std::max(cost.rows, own.rows);
     cost.cells += own.cells * static_cast<double>(pick.line->series.size());
     cost.work += work_per_series + own.uses + static_cast<double>(read.ends.count);
   }
-  cost.work += cost.cells * BatchReader::work_per_cell;
+  cost.work += cost.cells * FigureTable::work_per_cell;
   return cost;
 }
 
-void StoredSamples::read(const Read& read, Budget& budget, promql::SampleSink sink) {
-  Budget::Hold hold(budget);
-  std::vector<Pick> picks = select(read, budget, hold);
-  catalog_.sort(picks, budget);
+void StoredSamples::read(const Read& read, promql::SampleSink sink) {
+  Budget::Hold hold(budget_);
+  std::vector<Pick> picks = select(read, hold);
+  if (!is_summed(read, picks) || read.ends.count == 1) catalog_.sort(picks, budget_);
+  std::optional<SummedLines> summed;
+  if (is_summed(read, picks)) {
+    summed.emplace(read, picks, SampleRounds(view_).of_all_steps(read).end, view_, catalog_, budget_);
+    picks.assign(summed->picks().begin(), summed->picks().end());
+  }
   promql::Labels labels;
-  read_picks(read, picks, budget, [&](std::size_t place, std::span<const promql::Sample> samples) {
+  read_picks(read, picks, [&](std::size_t place, std::span<const promql::Sample> samples) {
     catalog_.labels_of(picks[place], labels);
     sink(labels, samples);
   });
 }
 
-void StoredSamples::read_picks(
-    const Read& read, std::span<const Pick> picks, Budget& budget,
-    absl::FunctionRef<void(std::size_t, std::span<const promql::Sample>)> visit) const {
+void StoredSamples::read_picks(const Read& read, std::span<const Pick> picks,
+                               absl::FunctionRef<void(std::size_t, std::span<const promql::Sample>)> visit) {
   if (picks.empty()) return;
-  ReadPlan plan(read, view_, catalog_.campus_labels(), budget);
-  BatchReader reader(view_, catalog_.campus_labels(), budget);
+  ReadPlan plan(read, view_, catalog_.campus_labels(), budget_);
+  BatchReader reader(view_, catalog_.campus_labels(), table_, budget_);
   std::vector<BatchReader::Samples> samples(std::min(picks.size(), most_batched_series));
   std::vector<RoundRange> kept;
   for (std::size_t first = 0, count = 0; first < picks.size(); first += count) {

@@ -165,6 +165,26 @@ def test_an_edit_of_the_bands_keeps_each_bands_own_rounds(clusters: Clusters) ->
         "20 24": sum(20 <= value < 24 for value in before), "24 +Inf": sum(value >= 24 for value in before)}
 
 
+def test_the_same_request_follows_new_rounds_edits_and_its_token(clusters: Clusters) -> None:
+    campus = hourly_campus()
+    cluster = clusters.up(campus, "--replicas", 1)
+    token = cluster.run("token", "add", "south", "--tag", "building=south").stdout.split()[-1]
+
+    def counts(label: str = "building", token: Optional[str] = None) -> dict[str, float]:
+        return values(cluster.api_urls()[0], f"sum by ({label}) (sum_over_time(temperature_count[1d]))",
+                      ORIGIN + 9 * HOUR, label, token)
+
+    for end in 9, 10, 11:
+        send_hours(cluster, range(0 if end == 9 else end - 1, end))
+        north, south = (len(readings(range(min(end, 10)), own)) for own in (NORTH, SOUTH))
+        assert counts() == counts() == {"north": north, "south": south}
+        assert counts(token=token) == {"south": south}
+    assert counts("use") == {"": north + south}
+    campus["segments"][2]["tags"]["use"] = "shop"
+    apply(cluster, campus)
+    assert counts("use") == {"": north, "shop": south}
+
+
 def test_an_empty_replica_first_catches_up_and_one_without_a_majority_refuses(clusters: Clusters) -> None:
     cluster = clusters.up(hourly_campus())
     send_hours(cluster, range(500))

@@ -49,7 +49,7 @@ class QueryMaker:
         return self.vector(depth).text
 
     def label_list(self, least: int = 0) -> str:
-        names = self.draw.sample([*LABELS, *LABELS, "__name__", "other"], self.draw.randint(least, 3))
+        names = self.draw.sample([*LABELS, *LABELS, "__name__", "from"], self.draw.randint(least, 3))
         return f"({', '.join(names)})"
 
     def matcher(self) -> str:
@@ -112,8 +112,8 @@ class QueryMaker:
             return self.selector() if self.draw.random() < 0.5 else self.over_range(0)
         makers: Sequence[Callable[[int], Part]] = [
             self.over_range, self.aggregation, self.ranking, self.with_scalar, self.with_vector, self.of_sets,
-            self.of_values, self.of_labels, self.of_time]
-        return self.draw.choices(makers, [5, 5, 2, 3, 5, 2, 3, 2, 1])[0](depth)
+            self.of_values, self.of_labels, self.of_time, self.sum_of_sums]
+        return self.draw.choices(makers, [5, 5, 2, 3, 5, 2, 3, 2, 1, 3])[0](depth)
 
     def certain(self, depth: int) -> Part:
         while not (part := self.vector(depth)).is_certain:
@@ -150,8 +150,16 @@ class QueryMaker:
         return Part(self.grouped(name, first + inner.text), is_certain, is_whole,
                     self.is_instant and inner.is_ordered, inner.is_time)
 
+    def sum_of_sums(self, _: int) -> Part:
+        """Grove adds these up in its store."""
+        name = self.one_of("temperature_count", "temperature_band", "temperature_sum", "co2_sum", "co2_count")
+        matcher, length = self.maybe(0.4, self.matcher()), self.draw.choice(DURATIONS)
+        is_whole = name in WHOLE_NAMES
+        return Part(self.grouped("sum", f"sum_over_time({name}{{{matcher}}}[{length}]{self.modifiers()})"),
+                    is_whole, is_whole, self.is_instant)
+
     def ranking(self, depth: int) -> Part:
-        while not (inner := self.certain(self.draw.randint(0, depth - 1))).is_ordered:
+        while not (inner := self.certain(self.draw.randint(0, depth))).is_ordered:
             pass
         count = self.one_of("1", "2", "3", "5", "0", "2.9", "100", "time() % 3")
         return replace(inner, text=self.grouped(self.one_of("topk", "bottomk"), f"{count}, {inner.text}"),
