@@ -11,10 +11,10 @@ using promql::Millis;
 using testing::ElementsAre;
 using testing::Pair;
 
-// Floor 1 has gaps of all lengths, and floor 2 reports seldom.
+// Floor 1 has gaps of all lengths, and the one sensor of floor 2 reports seldom.
 std::optional<std::uint64_t> uneven_value(SensorId sensor, Round round) {
   const bool is_away =
-      sensor < 3 ? round % 997 < round / 997 * 41 % 700 : round % 397 != 5 || round / 3600 == 1;
+      sensor < 3 ? round % 997 < round / 997 * 41 % 700 : round % 397 % 200 > 2 || round / 3600 == 1;
   return is_away ? std::nullopt : mixed_value(sensor, round);
 }
 
@@ -62,7 +62,7 @@ class KeptHistory : public testing::Test {
   }
 
   LoggedCampus logged{
-      two_floors(metric_with_extremes, 2,
+      two_floors(metric_with_extremes, 1,
                  R"("round_ms": 1000, "origin": "2023-11-14T22:10:07.25Z", "retention_s": 3600,)"),
       scratch_folder()};
 };
@@ -77,7 +77,7 @@ TEST_F(KeptHistory, EachRoundMinuteOrHourThatIsLeftIsOneSample) {
   ASSERT_LT(0, first_kept(asker.view(), store::hour));
   ASSERT_LT(first_kept(asker.view(), store::hour) + 3600, first_kept(asker.view(), store::minute));
   ASSERT_LT(first_kept(asker.view(), store::minute) + 600, asker.view().first_round);
-  const std::array samples{samples_of(asker, 0, 3), samples_of(asker, 3, 5)};
+  const std::array samples{samples_of(asker, 0, 3), samples_of(asker, 3, 4)};
 
   // Each takes the value so far, which starts at 0, how many samples that is of, and the next sample.
   using Take = double (*)(double, double, const Readings&);
@@ -87,6 +87,9 @@ TEST_F(KeptHistory, EachRoundMinuteOrHourThatIsLeftIsOneSample) {
       {"sum_over_time(t_sum[{}ms])",
        [](double all, double, const Readings& next) { return all + sum_of(next); }},
       {"count_over_time(t_count[{}ms])", [](double all, double, const Readings&) { return all + 1; }},
+      {"count_over_time(t[{}ms])", [](double all, double, const Readings&) { return all + 1; }},
+      {"sum_over_time(t[{}ms])",
+       [](double all, double, const Readings& next) { return all + mean_of(next); }},
       {"present_over_time(t[{}ms])", [](double, double, const Readings&) { return 1.0; }},
       {"avg_over_time(t[{}ms])",
        [](double all, double count, const Readings& next) {
@@ -123,8 +126,8 @@ TEST_F(KeptHistory, EachRoundMinuteOrHourThatIsLeftIsOneSample) {
 
 TEST_F(KeptHistory, SumsCountsAndExtremesReadNoSingleRoundsBetweenTheirEnds) {
   Asker asker(logged);
-  for (const char* const text :
-       {"sum_over_time(t_sum[1h])", "sum_over_time(t_count[1h])", "min_over_time(t_min[1h])"})
+  for (const char* const text : {"sum_over_time(t_sum[1h])", "sum_over_time(t_count[1h])",
+                                 "min_over_time(t_min[1h])", "avg_over_time(t{floor='2'}[1h])"})
     EXPECT_EQ(asker.cost_at(end - 1, text).rows, 1) << text;
   EXPECT_EQ(asker.cost_at(end - 1, "sum_over_time(t[1h])").rows, 3601);
 }
@@ -147,8 +150,10 @@ TEST(StoredSamples, EachSeriesHasOnlyItsCompleteRounds) {
 }
 
 TEST(StoredSamples, AMinuteThatASiteIsStillFillingIsNoSampleYet) {
-  LoggedCampus logged(two_floors(plain_metric, 2, R"("round_ms": 1000, "origin": "2023-11-14T22:00:00Z", "retention_s": 3600,)"),
-                      scratch_folder());
+  LoggedCampus logged(
+      two_floors(plain_metric, 2,
+                 R"("round_ms": 1000, "origin": "2023-11-14T22:00:00Z", "retention_s": 3600,)"),
+      scratch_folder());
   logged.store().set_expiry({});
   logged.attach_all();
   const auto one = [](SensorId, Round) { return 1; };

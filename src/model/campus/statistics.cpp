@@ -70,6 +70,8 @@ UnitConverter::UnitConverter(const Metric& metric)
   constexpr auto max_64 = std::numeric_limits<std::uint64_t>::max();
   const Int128 largest = std::max(-min_units_, value_of(metric, metric.steps).units);
   if (largest > max_64 / 2) return;
+  max_exact_count_ = static_cast<std::uint64_t>((Int128{1} << 53) / std::max(largest, power_of_ten(scale_)));
+  units_per_one_ = static_cast<std::int64_t>(power_of_ten(scale_));
   // count * largest^2 must fit for the sum of squares, and (count * steps)^2 for the variance.
   const Int128 for_squares = (Int128{1} << 126) / (largest * largest);
   max_narrow_count_ = static_cast<std::uint64_t>(std::min<Int128>(for_squares, max_64 / metric.steps));

@@ -40,6 +40,14 @@ class UnitConverter {
   double nearest_sum_squares(const StepSums& sums) const;
 
   Statistics statistics(const StepSums& sums) const;
+  // The same mean, for a reader of millions. It needs a reading, and no squares.
+  double nearest_mean(const StepSums& sums) const {
+    if (sums.count > max_exact_count_) return *statistics(sums).mean;
+    const auto count = static_cast<std::int64_t>(sums.count);
+    return static_cast<double>(count * static_cast<std::int64_t>(min_units_) +
+                               static_cast<std::int64_t>(sums.sum) * static_cast<std::int64_t>(step_units_)) /
+           static_cast<double>(count * units_per_one_);
+  }
 
  private:
   Int128 sum_units(const StepSums& sums) const;
@@ -50,6 +58,8 @@ class UnitConverter {
   Int128 min_units_;
   Int128 step_units_;
   std::uint64_t max_narrow_count_ = 0;  // Up to this count, nothing overflows.
+  std::uint64_t max_exact_count_ = 0;   // Up to this one, doubles hold both terms of a mean exactly.
+  std::int64_t units_per_one_ = 1;
 };
 
 }  // namespace grove

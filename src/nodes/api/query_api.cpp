@@ -100,7 +100,7 @@ Estimate estimate_of(const promql::Query& query, const Context& context) {
   constexpr double bytes_per_cell = 128;
   constexpr double most_cells_at_once = 1 << 14;
   constexpr double bytes_per_pick = 96;
-  constexpr double bytes_per_sample = 48;
+  constexpr double bytes_per_sample = 72;
   constexpr double bytes_per_step = 256;
   const StoredSamples samples(context.view, context.catalog, context.budget);
   Estimate all{static_cast<double>(query.steps.count) * bytes_per_step};

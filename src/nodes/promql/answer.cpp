@@ -94,11 +94,19 @@ std::string answer_at_instant(const Query& query, Evaluator& evaluator, Budget& 
 }
 
 std::string answer_over_range(const Query& query, Evaluator& evaluator, Budget& budget) {
-  SeriesList all(budget, [&](SeriesSink sink) {
-    if (query.expression.type == Type::vector) return evaluator.vector(query.expression, query.steps, sink);
+  SeriesList all(budget);
+  if (query.expression.type == Type::vector) {
+    // So that an answer whose text cannot fit fails before all of it is worked out.
+    constexpr std::size_t least_bytes_per_point = 24;
+    Budget::Hold for_text(budget);
+    evaluator.vector(query.expression, query.steps, [&](Series& series) {
+      for_text.add(std::ranges::count_if(series.values, has_value) * least_bytes_per_point);
+      all.add(series);
+    });
+  } else {
     Series only{{}, evaluator.scalar(query.expression, query.steps)};
-    sink(only);
-  });
+    all.add(only);
+  }
   std::ranges::sort(all.series, {}, &Series::labels);
   ResultText out("matrix", budget);
   for (const auto& [labels, values] : all.series) {

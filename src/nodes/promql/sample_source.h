@@ -8,7 +8,7 @@ namespace grove::promql {
 
 // What a query takes from the samples of each range. A source may give fewer samples if that stays the same,
 // such as one with the sum of an hour.
-enum class Need : std::uint8_t { all, latest, sum, min, max, presence };
+enum class Need : std::uint8_t { all, latest, mean, sum, min, max, presence };
 
 // The samples that one selector needs. Each range includes both its ends.
 struct Read {

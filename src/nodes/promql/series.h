@@ -29,6 +29,7 @@ struct Steps {
 struct Sample {
   Millis time = 0;
   double value = 0;
+  double count = 1;  // For Need::mean, it may be the mean of so many.
 };
 
 // Stands where a series has no value. It is a NaN that no arithmetic on other numbers gives.

@@ -12,6 +12,12 @@ double seconds(Millis time) { return static_cast<double>(time) / 1000; }
 double present(const Window& /*window*/) { return 1; }
 double count(const Window& window) { return static_cast<double>(window.samples.size()); }
 
+double count_of_all(const Window& window) {
+  double all = 0;
+  for (const Sample& sample : window.samples) all += sample.count;
+  return all;
+}
+
 double sum(const Window& window) {
   CarefulSum all;
   for (const Sample& sample : window.samples) all.add(sample.value);
@@ -21,7 +27,7 @@ double sum(const Window& window) {
 double mean(const Window& window) {
   CarefulSum so_far;
   for (double seen = 0; const Sample& sample : window.samples)
-    so_far.add(change_of_mean(so_far.rough, sample.value, ++seen));
+    so_far.add(change_of_mean(so_far.rough, sample.value, (seen += sample.count) / sample.count));
   return so_far.total();
 }
 
@@ -168,8 +174,8 @@ constexpr std::array functions{
     over("min_over_time", extreme<lower_of>, Need::min),
     over("max_over_time", extreme<higher_of>, Need::max),
     over("present_over_time", present, Need::presence),
-    over("count_over_time", count),
-    over("avg_over_time", mean),
+    over("count_over_time", count_of_all, Need::mean),
+    over("avg_over_time", mean, Need::mean),
     over("stdvar_over_time", variance),
     over("stddev_over_time", deviation),
     over("quantile_over_time", quantile, Need::all, "sr"),

@@ -3,6 +3,8 @@
 namespace grove {
 namespace {
 
+using Way = ReadPlan::Way;
+
 // Each pass of a search cuts what is left of a stretch into so many windows.
 constexpr std::size_t windows_per_pass = 32;
 
@@ -15,11 +17,17 @@ struct InOrder {
 
 }  // namespace
 
-void BatchReader::read(ReadPlan::Way way, std::span<const RoundRange> stretches, std::span<const Job> jobs) {
+void BatchReader::read(Way way, std::span<const RoundRange> stretches, std::span<const Job> jobs) {
   if (stretches.empty()) return;
-  if (way == ReadPlan::Way::latest) return read_latest(stretches, jobs);
+  if (way == Way::latest) return read_latest(stretches, jobs);
   choose(jobs);
-  way == ReadPlan::Way::totals ? read_totals(stretches, jobs) : read_each(stretches, jobs);
+  if (way == Way::totals) return read_totals(stretches, jobs, way);
+  read_minutes_and_hours(stretches, jobs);
+  std::vector<RoundRange> rest;
+  for (const RoundRange stretch : stretches) {
+    if (const RoundRange rounds = samples_.single_rounds(stretch); !rounds.empty()) rest.push_back(rounds);
+  }
+  way == Way::each_sample ? read_single_rounds(rest, jobs) : read_totals(rest, jobs, way);
 }
 
 void BatchReader::choose(std::span<const Job> jobs) {
@@ -28,64 +36,79 @@ void BatchReader::choose(std::span<const Job> jobs) {
   table_.choose(picks_);
 }
 
-void BatchReader::add(Samples& samples, RoundRange rounds, double value) {
-  if (samples.size() == samples.capacity()) {
-    const std::size_t more = samples.size() / 2 + 2;
-    // They are there twice while they move.
-    of_samples_.raise_to(sample_bytes_ + (samples.size() + more) * sizeof(promql::Sample));
-    sample_bytes_ += more * sizeof(promql::Sample);
-    samples.reserve(samples.size() + more);
-  }
-  samples.push_back({samples_.time_of(rounds.first), value});
+void BatchReader::make_room(Samples& samples, std::size_t more) {
+  if (samples.size() + more <= samples.capacity()) return;
+  const std::size_t capacity = samples.size() + std::max(more, samples.size() / 2);
+  const std::size_t added_bytes = (capacity - samples.capacity()) * sizeof(promql::Sample);
+  // They are there twice while they move.
+  of_samples_.raise_to(sample_bytes_ + capacity * sizeof(promql::Sample));
+  sample_bytes_ += added_bytes;
+  samples.reserve(capacity);
 }
 
-void BatchReader::add_rows(std::span<const Job> jobs) {
-  const std::span<const RoundRange> rows = table_.rows();
+void BatchReader::note_times() {
+  times_.clear();
+  for (const RoundRange row : table_.rows()) times_.push_back(samples_.time_of(row.first));
+}
+
+void BatchReader::add_rows(std::span<const Job> jobs, Way way) {
+  note_times();
   for (std::size_t job = 0; job < jobs.size(); ++job) {
-    for (std::size_t row = 0; row < rows.size(); ++row) {
-      if (const double value = table_.at(row, job); promql::has_value(value))
-        add(*jobs[job].second, rows[row], value);
+    const Figure figure = way == Way::sums_of_one_sensor ? Figure::sum : jobs[job].first.figure();
+    Samples& samples = *jobs[job].second;
+    make_room(samples, times_.size());
+    for (std::size_t row = 0; row < times_.size(); ++row) {
+      const double value = table_.at(row, job, figure);
+      if (!promql::has_value(value)) continue;
+      samples.push_back(
+          {times_[row], value, way == Way::means_of_one_sensor ? table_.at(row, job, Figure::count) : 1});
     }
   }
 }
 
-void BatchReader::read_totals(std::span<const RoundRange> windows, std::span<const Job> jobs) {
+void BatchReader::read_totals(std::span<const RoundRange> windows, std::span<const Job> jobs, Way way) {
   while (!windows.empty()) {
     const std::size_t count = std::clamp<std::size_t>(table_cells / jobs.size(), 1, windows.size());
     table_.read(windows.first(count));
-    add_rows(jobs);
+    add_rows(jobs, way);
     windows = windows.subspan(count);
   }
 }
 
-void BatchReader::read_each(std::span<const RoundRange> stretches, std::span<const Job> jobs) {
-  const std::size_t most_rows = std::max<std::size_t>(1, table_cells / jobs.size());
+void BatchReader::read_minutes_and_hours(std::span<const RoundRange> stretches, std::span<const Job> jobs) {
   std::vector<RoundRange> windows;
   for (RoundRange rest : stretches) {
     for (rest.end = samples_.single_rounds(rest).first; !rest.empty();) {
       rest.first = windows.emplace_back(samples_.first_sample(rest)).end;
-      if (windows.size() == most_rows) read_totals(std::exchange(windows, {}), jobs);
+      if (windows.size() == table_cells) read_totals(std::exchange(windows, {}), jobs, Way::each_sample);
     }
   }
-  read_totals(windows, jobs);
+  read_totals(windows, jobs, Way::each_sample);
+}
 
+void BatchReader::read_single_rounds(std::span<const RoundRange> stretches, std::span<const Job> jobs) {
+  const std::size_t most_rows = std::max<std::size_t>(1, table_cells / jobs.size());
+  Round unread = 0;
+  for (const RoundRange stretch : stretches) unread += stretch.size();
   RoundSet rounds;
   std::size_t rows = 0;
-  const auto read_rounds = [&] {
-    table_.read(std::exchange(rounds, {}));
-    rows = 0;
-    add_rows(jobs);
-  };
-  for (const RoundRange stretch : stretches) {
-    for (RoundRange rest = samples_.single_rounds(stretch); !rest.empty();) {
+  for (RoundRange rest : stretches) {
+    while (!rest.empty()) {
       const Round count = std::min<Round>(rest.size(), most_rows - rows);
       rounds.add({rest.first, rest.first + count});
       rest.first += count;
       rows += count;
-      if (rows == most_rows) read_rounds();
+      unread -= count;
+      if (rows < most_rows && unread != 0) continue;
+      const std::size_t before = jobs.front().second->size();
+      table_.read(std::exchange(rounds, {}));
+      add_rows(jobs, Way::each_sample);
+      // A long series that has had a sample in each round takes its room at once, and so never moves.
+      if (jobs.size() == 1 && jobs.front().second->size() - before == rows)
+        make_room(*jobs.front().second, unread);
+      rows = 0;
     }
   }
-  if (rows != 0) read_rounds();
 }
 
 void BatchReader::read_latest(std::span<const RoundRange> stretches, std::span<const Job> jobs) {
@@ -111,6 +134,7 @@ void BatchReader::search(std::span<const RoundRange> stretches, std::span<const 
   }
   choose(jobs);
   table_.read(windows);
+  note_times();
 
   std::map<std::vector<RoundRange>, std::vector<Job>, InOrder> left;
   std::vector<RoundRange> own;
@@ -119,11 +143,13 @@ void BatchReader::search(std::span<const RoundRange> stretches, std::span<const 
     for (std::size_t i = 0; i < stretches.size(); ++i) {
       std::size_t row = starts[i + 1];
       double value = promql::no_value;
-      while (row > starts[i] && !promql::has_value(value)) value = table_.at(--row, job);
+      while (row > starts[i] && !promql::has_value(value))
+        value = table_.at(--row, job, jobs[job].first.figure());
       if (!promql::has_value(value)) {
         if (stretches[i].first < windows[row].first) own.push_back({stretches[i].first, windows[row].first});
       } else if (is_first || samples_.last_sample(windows[row]) == windows[row]) {
-        add(*jobs[job].second, windows[row], value);
+        make_room(*jobs[job].second, stretches.size() - i);
+        jobs[job].second->push_back({times_[row], value});
       } else {
         own.push_back(windows[row]);
       }

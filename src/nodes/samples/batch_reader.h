@@ -24,10 +24,12 @@ class BatchReader {
 
  private:
   void choose(std::span<const Job> jobs);
-  void add_rows(std::span<const Job> jobs);
-  void add(Samples& samples, RoundRange rounds, double value);
-  void read_totals(std::span<const RoundRange> windows, std::span<const Job> jobs);
-  void read_each(std::span<const RoundRange> stretches, std::span<const Job> jobs);
+  void note_times();
+  void add_rows(std::span<const Job> jobs, ReadPlan::Way way);
+  void make_room(Samples& samples, std::size_t more);
+  void read_totals(std::span<const RoundRange> windows, std::span<const Job> jobs, ReadPlan::Way way);
+  void read_minutes_and_hours(std::span<const RoundRange> stretches, std::span<const Job> jobs);
+  void read_single_rounds(std::span<const RoundRange> stretches, std::span<const Job> jobs);
   void read_latest(std::span<const RoundRange> stretches, std::span<const Job> jobs);
   void search(std::span<const RoundRange> stretches, std::span<const Job> jobs, bool is_first);
   void search_on(std::span<const RoundRange> stretches, std::span<const Job> jobs);
@@ -37,6 +39,7 @@ class BatchReader {
   promql::Budget& budget_;
   FigureTable& table_;
   std::vector<Pick> picks_;
+  std::vector<promql::Millis> times_;  // By row.
   std::size_t sample_bytes_ = 0;
   promql::Budget::Hold of_samples_;
 };

@@ -82,6 +82,13 @@ CampusLabels::CampusLabels(const Timeline& timeline)
   for (const std::string& tag : tags)
     columns.push_back(std::make_shared<TagColumn>(timeline, tag, always_differing(timeline, tag)));
 
+  has_one_sensor.resize(campus->series.size());
+  std::vector<bool> has_any(campus->series.size());
+  for (const Sensor& sensor : campus->sensors) {
+    has_one_sensor[sensor.series] = !has_any[sensor.series];
+    has_any[sensor.series] = true;
+  }
+
   const std::span<const Tags* const> groups = timeline.index->groups(*campus);
   absl::flat_hash_map<std::pair<MetricId, const Tags*>, std::size_t> places;
   for (SeriesId id = 0; id < campus->series.size(); ++id) {

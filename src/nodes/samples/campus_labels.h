@@ -24,6 +24,8 @@ struct CampusLabels {
   };
   std::vector<Definition> definitions;
 
+  std::vector<bool> has_one_sensor;  // By series, through all edits.
+
   // The series that share their rows in the results. Only a counter's rows have several, one for each meter.
   std::vector<std::vector<SeriesId>> rows;
   // Of each series of such rows: the rounds in which it had a sensor.

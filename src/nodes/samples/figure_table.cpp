@@ -22,7 +22,7 @@ FigureTable::FigureTable(const View& view, const CampusLabels& labels, promql::B
 
 void FigureTable::choose(std::span<const Pick> picks) {
   picks_ = picks;
-  first_columns_.clear();
+  places_.clear();
   most_bands_ = 0;
   std::vector<store::Columns::Member> members;
   members.reserve(picks.size());
@@ -30,7 +30,12 @@ void FigureTable::choose(std::span<const Pick> picks) {
   std::uint32_t count = 0;
   for (const Pick& pick : picks) {
     const Line& line = *pick.line;
-    first_columns_.push_back(count);
+    for (const MetricId id : line.definitions) {
+      if (!converters_[id]) converters_[id] = std::make_unique<UnitConverter>(labels_.campus->metrics[id]);
+      most_bands_ = std::max(most_bands_, labels_.definitions[id].edges.size());
+    }
+    places_.push_back(
+        {count, line.definitions.size() == 1 ? converters_[line.definitions.front()].get() : nullptr});
     for (const SeriesId id : line.series) {
       std::uint32_t column = count;
       if (line.definitions.size() > 1)
@@ -41,8 +46,6 @@ void FigureTable::choose(std::span<const Pick> picks) {
         left_out[{id, column}] = own->second;
     }
     count += line.definitions.size();
-    for (const MetricId id : line.definitions)
-      most_bands_ = std::max(most_bands_, labels_.definitions[id].edges.size());
   }
   ChosenColumns chosen{{std::move(members), count}, std::move(left_out)};
   const auto key = [](store::Columns::Member member) { return std::pair(member.series, member.column); };
@@ -74,24 +77,19 @@ void FigureTable::read(std::span<const RoundRange> windows) {
   read_windows(view_, columns_, windows, table_);
 }
 
-const UnitConverter& FigureTable::converter(MetricId definition) {
-  std::unique_ptr<UnitConverter>& own = converters_[definition];
-  if (!own) own = std::make_unique<UnitConverter>(labels_.campus->metrics[definition]);
-  return *own;
-}
-
-double FigureTable::of_one(const Pick& pick, MetricId definition, const store::Cell& cell) {
+double FigureTable::of_one(const Pick& pick, Figure figure, MetricId definition,
+                           const store::Cell& cell) const {
+  const UnitConverter& converter = *converters_[definition];
   const StepSums sums{cell.sums.count, cell.sums.sum, cell.sums.sum_squares};
-  switch (pick.figure()) {
+  switch (figure) {
     case Figure::count:
       return static_cast<double>(sums.count);
     case Figure::sum:
-      return converter(definition).nearest_sum(sums);
+      return converter.nearest_sum(sums);
     case Figure::min:
     case Figure::max:
       if (cell.extremes.empty()) return promql::no_value;
-      return converter(definition)
-          .nearest_sum({1, pick.figure() == Figure::min ? cell.extremes.min : cell.extremes.max});
+      return converter.nearest_sum({1, figure == Figure::min ? cell.extremes.min : cell.extremes.max});
     case Figure::band: {
       const std::vector<std::string>& edges = labels_.definitions[definition].edges;
       const auto found = std::search(edges.begin(), edges.end(), pick.edges, pick.edges + 2);
@@ -101,14 +99,15 @@ double FigureTable::of_one(const Pick& pick, MetricId definition, const store::C
     }
     default:
       return figure_of(cell.sums.sum_squares_carry == 0
-                           ? converter(definition).statistics(sums)
+                           ? converter.statistics(sums)
                            : exact_sums(labels_.campus->metrics[definition], cell.sums).statistics(),
-                       pick.figure());
+                       figure);
   }
 }
 
 // Extremes and bands of only a part of the readings would pass for those of all, so such a row has none.
-double FigureTable::of_several(const Pick& pick, std::size_t row, std::size_t first_column) {
+double FigureTable::of_several(const Pick& pick, Figure figure, std::size_t row,
+                               std::size_t first_column) const {
   const auto& definitions = pick.line->definitions;
   absl::InlinedVector<std::pair<MetricId, store::Cell>, 2> parts;
   for (std::size_t i = 0; i < definitions.size(); ++i) {
@@ -116,7 +115,6 @@ double FigureTable::of_several(const Pick& pick, std::size_t row, std::size_t fi
       parts.emplace_back(definitions[i], table_.at(row, first_column + i));
   }
   if (parts.empty()) return promql::no_value;
-  const Figure figure = pick.figure();
   if (parts.size() > 1 && (figure == Figure::mean || figure == Figure::sum || figure == Figure::stddev)) {
     ExactSums all;
     for (const auto& [id, cell] : parts) all += exact_sums(labels_.campus->metrics[id], cell.sums);
@@ -124,7 +122,7 @@ double FigureTable::of_several(const Pick& pick, std::size_t row, std::size_t fi
   }
   double all = promql::no_value;
   for (const auto& [id, cell] : parts) {
-    const double own = of_one(pick, id, cell);
+    const double own = of_one(pick, figure, id, cell);
     if (!promql::has_value(own)) return own;
     if (figure == Figure::min || figure == Figure::max) {
       all = (figure == Figure::min ? promql::lower_of : promql::higher_of)(all, own);

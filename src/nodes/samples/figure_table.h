@@ -26,21 +26,29 @@ class FigureTable {
   void read(std::span<const RoundRange> windows);
 
   std::span<const RoundRange> rows() const { return table_.rows; }
-  // The figure of all readings in the row, or promql::no_value.
-  double at(std::size_t row, std::size_t pick) {
-    const Line& line = *picks_[pick].line;
-    if (line.definitions.size() > 1) return of_several(picks_[pick], row, first_columns_[pick]);
-    if (table_.sums(row)[first_columns_[pick]].count == 0) return promql::no_value;
-    return of_one(picks_[pick], line.definitions.front(), table_.at(row, first_columns_[pick]));
+  // A figure of all readings in the row, or promql::no_value.
+  double at(std::size_t row, std::size_t pick, Figure figure) const {
+    const Place& place = places_[pick];
+    if (place.converter == nullptr) return of_several(picks_[pick], figure, row, place.column);
+    const store::Sums& sums = table_.sums(row)[place.column];
+    if (sums.count == 0) return promql::no_value;
+    if (figure == Figure::mean) return place.converter->nearest_mean({sums.count, sums.sum});
+    if (figure == Figure::count) return static_cast<double>(sums.count);
+    if (figure == Figure::sum) return place.converter->nearest_sum({sums.count, sums.sum});
+    return of_one(picks_[pick], figure, picks_[pick].line->definitions.front(), table_.at(row, place.column));
   }
 
  private:
   using Line = SeriesCatalog::Line;
 
+  struct Place {
+    std::uint32_t column = 0;                  // The first. Each of the line's definitions has one.
+    const UnitConverter* converter = nullptr;  // Null if it has several.
+  };
+
   void pay_for(std::size_t rows);
-  const UnitConverter& converter(MetricId definition);
-  double of_one(const Pick& pick, MetricId definition, const store::Cell& cell);
-  double of_several(const Pick& pick, std::size_t row, std::size_t first_column);
+  double of_one(const Pick& pick, Figure figure, MetricId definition, const store::Cell& cell) const;
+  double of_several(const Pick& pick, Figure figure, std::size_t row, std::size_t first_column) const;
 
   const View& view_;
   const CampusLabels& labels_;
@@ -49,7 +57,7 @@ class FigureTable {
   std::size_t most_bands_ = 0;                              // Of the picks.
   std::vector<std::unique_ptr<UnitConverter>> converters_;  // By definition, once they are needed.
   std::span<const Pick> picks_;
-  std::vector<std::uint32_t> first_columns_;  // By pick. Each of its definitions has a column.
+  std::vector<Place> places_;  // By pick.
   ChosenColumns columns_{store::Columns({}, 0)};
   store::Table table_;
   bool is_of_columns_ = false;  // Whether table_ was read with columns_.

@@ -25,7 +25,12 @@ constexpr std::size_t copies_of_text = 3;
 
 LabelLists::LabelLists(const Scope& scope, const View& view, const SeriesCatalog& catalog,
                        promql::Budget& budget)
-    : scope_(scope), catalog_(catalog), samples_(view, catalog, budget), budget_(budget), hold_(budget) {
+    : scope_(scope),
+      view_(view),
+      catalog_(catalog),
+      samples_(view, catalog, budget),
+      budget_(budget),
+      hold_(budget) {
   if (scope.start > scope.end) return;
   if (scope.selectors.size() <= 1) {
     picks_ =
@@ -53,13 +58,36 @@ std::size_t LabelLists::most_series(const Scope& scope, const SeriesCatalog& cat
   return count;
 }
 
+// Most series have a sample in the scope's last whole day, hour or minute, which is one stored cell. Only the
+// others are read with the scope's own ends.
 std::vector<LabelLists::Pick> LabelLists::with_samples(std::span<const Pick> picks) {
-  const promql::Read read{
-      .ends = {scope_.end}, .range = scope_.end - scope_.start, .need = promql::Need::presence};
+  std::vector<bool> has_sample(picks.size());
+  const auto look = [&](promql::Millis first, promql::Millis last) {
+    std::vector<std::size_t> places;
+    std::vector<Pick> rest;
+    for (std::size_t place = 0; place < picks.size(); ++place) {
+      if (has_sample[place]) continue;
+      places.push_back(place);
+      rest.push_back(picks[place]);
+    }
+    samples_.read_picks(
+        {.ends = {last}, .range = last - first, .need = promql::Need::presence}, rest,
+        [&](std::size_t place, std::span<const promql::Sample>) { has_sample[places[place]] = true; });
+  };
+  const Timeline& timeline = *view_.timeline;
+  const promql::Millis end = std::min(scope_.end, timeline.start_of(view_.final_below) / millisecond);
+  for (const Micros length : {store::day, store::hour, store::minute}) {
+    const promql::Millis each = length / millisecond;
+    const promql::Millis start = end - end % each - each;
+    if (start < std::max(scope_.start, timeline.origin_unix / millisecond)) continue;
+    look(start, start + each - 1);
+    break;
+  }
+  look(scope_.start, scope_.end);
   std::vector<Pick> found;
-  samples_.read_picks(read, picks, [&](std::size_t place, std::span<const promql::Sample>) {
-    found.push_back(picks[place]);
-  });
+  for (std::size_t place = 0; place < picks.size(); ++place) {
+    if (has_sample[place]) found.push_back(picks[place]);
+  }
   return found;
 }
 

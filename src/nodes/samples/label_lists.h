@@ -34,6 +34,7 @@ class LabelLists {
   std::string list(TextsOf texts_of);
 
   const Scope& scope_;
+  const View& view_;
   const SeriesCatalog& catalog_;
   StoredSamples samples_;
   promql::Budget& budget_;

@@ -49,16 +49,25 @@ ReadPlan::Way ReadPlan::way_for(const SeriesCatalog::Pick& pick) const {
       return Way::each_sample;
   }
   if (read_.need == Need::latest) return Way::latest;
-  return adds_up(read_.need, pick.figure()) ? Way::totals : Way::each_sample;
+  if (adds_up(read_.need, pick.figure())) return Way::totals;
+  if ((read_.need == Need::sum || read_.need == Need::mean) && pick.figure() == Figure::mean &&
+      has_one_sensor(*pick.line))
+    return read_.need == Need::sum ? Way::sums_of_one_sensor : Way::means_of_one_sensor;
+  return Way::each_sample;
+}
+
+bool ReadPlan::has_one_sensor(const SeriesCatalog::Line& line) const {
+  return (line.series.size() == 1 && labels_.has_one_sensor[line.series.front()]) ||
+         std::ranges::all_of(line.definitions,
+                             [&](MetricId id) { return labels_.campus->metrics[id].per_sensor; });
 }
 
 const ReadPlan::Stretches& ReadPlan::stretches(Way way) {
   std::optional<Stretches>& own = by_way_[static_cast<std::size_t>(way)];
-  if (!own)
-    own = way == Way::each_sample ? all_samples()
-          : way == Way::totals    ? between_edges()
-                                  : since_step_before();
-  return *own;
+  if (own) return *own;
+  if (way == Way::each_sample) return own.emplace(all_samples());
+  if (way == Way::latest) return own.emplace(since_step_before());
+  return own.emplace(way == Way::totals ? between_edges() : between_edges_of_rounds());
 }
 
 double ReadPlan::cells_at(Round edge, Round edge_before) const {
@@ -125,6 +134,19 @@ ReadPlan::Stretches ReadPlan::between_edges() const {
     ++(later == ranges_[open].end ? open : next);
   }
   found.rows = found.rounds.size();
+  return found;
+}
+
+ReadPlan::Stretches ReadPlan::between_edges_of_rounds() const {
+  Stretches found = between_edges();
+  const auto coarse_samples = [&](RoundRange rounds) {
+    return samples_.sample_count({rounds.first, samples_.single_rounds(rounds).first});
+  };
+  for (const RoundRange rounds : found.rounds) {
+    found.rows += coarse_samples(rounds);
+    found.cells += static_cast<double>(coarse_samples(rounds));
+  }
+  for (const RoundRange rounds : ranges_) found.uses += static_cast<double>(coarse_samples(rounds));
   return found;
 }
 

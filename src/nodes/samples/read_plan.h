@@ -15,6 +15,11 @@ class ReadPlan {
     each_sample,
     // Each stretch is added up, from the stored minutes and hours where they fit, and passes for one sample.
     totals,
+    // For the means of a series with one sensor. A round's mean is then its only reading, so single rounds
+    // can be added up, and the readings are as many as the samples. Each minute or hour is still read by
+    // itself.
+    sums_of_one_sensor,
+    means_of_one_sensor,
     // Only the last sample of each stretch.
     latest,
   };
@@ -37,7 +42,9 @@ class ReadPlan {
  private:
   Stretches all_samples() const;
   Stretches between_edges() const;
+  Stretches between_edges_of_rounds() const;
   Stretches since_step_before() const;
+  bool has_one_sensor(const SeriesCatalog::Line& line) const;
   RoundSet busy_rounds() const;
   double cells_at(Round edge, Round edge_before) const;
 
@@ -48,7 +55,7 @@ class ReadPlan {
   RoundRange span_;
   promql::Budget::Hold hold_;
   std::vector<RoundRange> ranges_;  // Those of the steps that have any round.
-  std::array<std::optional<Stretches>, 3> by_way_;
+  std::array<std::optional<Stretches>, 5> by_way_;
 };
 
 }  // namespace grove

@@ -131,7 +131,9 @@ class QueryMaker:
                      "predict_linear": f"{inner.text}, {self.number()}",
                      "holt_winters": f"{inner.text}, 0.3, {self.one_of('0.1', '0.6', '0.6', '1')}"}
         is_sum = name == "sum_over_time"
-        return Part(f"{name}({arguments.get(name, inner.text)})", inner.is_whole or not is_sum,
+        # Grove works out the mean of the one sensor of `energy` from sums.
+        is_rounded = not inner.is_whole if is_sum else name == "avg_over_time" and "energy" in inner.text
+        return Part(f"{name}({arguments.get(name, inner.text)})", not is_rounded,
                     inner.is_whole and is_sum, inner.is_ordered, inner.is_time)
 
     def grouped(self, name: str, arguments: str) -> str:
