@@ -7,7 +7,8 @@ Needs victoria-metrics and wrk.
 portfolio: the waits of 200 queries a second and 500 streams, while a million sensors report.
 
 --api chooses how Grove is asked: through /v1/results, or through Prometheus's query API. There a range
-includes both its ends, so `promql` adds "offset 1ms" as the shipped dashboard does, and `plain-promql` does not.
+includes both its ends, so `promql` adds "offset 1ms" as the shipped dashboard does, and `plain-promql`
+does not.
 """
 import argparse
 import asyncio
@@ -73,7 +74,9 @@ class Panel(NamedTuple):
         return self.query_path(self.sums("s"), end)
 
     def own_path(self, end: int, api: str) -> str:
-        return self.path(end) if api == "results" else self.query_path(self.sums("t_sum", MODIFIERS[api]), end)
+        if api == "results":
+            return self.path(end)
+        return self.query_path(self.sums("t_sum", MODIFIERS[api]), end)
 
     def live_query_path(self, now: int, api: str) -> str:
         """As in Grafana, a graph ends on a whole step, and a table or a ranking at the present."""
@@ -174,7 +177,7 @@ def compare(estate: Estate, options: argparse.Namespace, stack: ExitStack) -> No
 
 async def browse(estate: Estate, options: argparse.Namespace) -> None:
     """A wait runs from when the query was due, and a refusal is an endless one."""
-    waits_ms = defaultdict(list)
+    waits_ms: dict[str, list[float]] = defaultdict(list)
 
     async def ask(path: str, patience_s: float) -> bytes:
         reader, writer = await asyncio.open_connection(estate.server.host, estate.server.port)

@@ -61,7 +61,8 @@ def requests(now: int) -> Iterator[tuple[str, str, dict[str, object]]]:
 def ask(estate: Estate, path: str, parameters: dict[str, object]) -> tuple[float, float, int, int]:
     """Processor and wall milliseconds, the status, and the answer's bytes."""
     before_ms, start_s = processor_ms(estate.pid), time.monotonic()
-    estate.server.request("GET", f"/api/v1/{path}?{urlencode(parameters)}", headers={"Cache-Control": "no-cache"})
+    estate.server.request("GET", f"/api/v1/{path}?{urlencode(parameters)}",
+                          headers={"Cache-Control": "no-cache"})
     answer = estate.server.getresponse()
     text = answer.read()
     times = processor_ms(estate.pid) - before_ms, 1e3 * (time.monotonic() - start_s)

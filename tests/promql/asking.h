@@ -20,7 +20,7 @@ class Asker {
 
   explicit Asker(LoggedCampus& logged, const std::optional<TagChoice>& limit = {}) : view_(logged.view()) {
     keep_to_limit(view_, limit ? &*limit : nullptr);
-    catalog_ = Catalogs().of(view_.timeline, limit ? &*limit : nullptr);
+    catalog_ = Catalogs().of(view_, limit ? &*limit : nullptr);
   }
 
   const View& view() const { return view_; }

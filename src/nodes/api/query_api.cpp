@@ -61,7 +61,7 @@ class Attempts {
 
   template <class Result>
   Result run(absl::FunctionRef<Result(const Context&)> work, const View& view, std::size_t bytes) {
-    const auto catalog = catalogs_.of(view.timeline, request_.limit.get());
+    const auto catalog = catalogs_.of(view, request_.limit.get());
     Budget budget(bytes, [&] {
       view.step();
       if (deadline_ && Clock::now() > *deadline_) throw HttpError(503, "the query has passed its timeout");

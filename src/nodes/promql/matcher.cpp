@@ -10,7 +10,7 @@ namespace grove::promql {
 
 std::shared_ptr<const RE2> compile_pattern(const std::string& pattern, std::string_view purpose) {
   // A dashboard's variable may list thousands of buildings.
-  constexpr std::int64_t least_bytes = 1 << 20;
+  constexpr std::int64_t least_bytes = 1 << 18;
   constexpr std::int64_t bytes_per_letter = 32;
   RE2::Options options(RE2::Quiet);
   options.set_max_mem(least_bytes + bytes_per_letter * std::ssize(pattern));

@@ -16,8 +16,8 @@ class BatchReader {
   // A table has at most so many cells, so that it stays in the processor's cache.
   static constexpr std::size_t table_cells = 1 << 14;
 
-  BatchReader(const View& view, const CampusLabels& labels, FigureTable& table, promql::Budget& budget)
-      : labels_(labels), samples_(view), budget_(budget), table_(table), of_samples_(budget) {}
+  BatchReader(const View& view, FigureTable& table, promql::Budget& budget)
+      : samples_(view), table_(table), of_samples_(budget) {}
 
   // Appends the samples in order of time. The memory of their lists counts for as long as the reader lasts.
   void read(ReadPlan::Way way, std::span<const RoundRange> stretches, std::span<const Job> jobs);
@@ -34,9 +34,7 @@ class BatchReader {
   void search(std::span<const RoundRange> stretches, std::span<const Job> jobs, bool is_first);
   void search_on(std::span<const RoundRange> stretches, std::span<const Job> jobs);
 
-  const CampusLabels& labels_;
   SampleRounds samples_;
-  promql::Budget& budget_;
   FigureTable& table_;
   std::vector<Pick> picks_;
   std::vector<promql::Millis> times_;  // By row.

@@ -73,14 +73,17 @@ std::vector<CampusLabels::Definition> definitions_of(const Campus& campus, const
 
 }  // namespace
 
-CampusLabels::CampusLabels(const Timeline& timeline)
-    : campus(timeline.campus),
+CampusLabels::CampusLabels(const View& view)
+    : campus(view.timeline->campus),
       sample_names(grove::sample_names(*campus)),
-      tags(all_tags(timeline)),
+      tags(all_tags(*view.timeline)),
       label_names(tags),
       definitions(definitions_of(*campus, sample_names)) {
-  for (const std::string& tag : tags)
+  const Timeline& timeline = *view.timeline;
+  for (const std::string& tag : tags) {
     columns.push_back(std::make_shared<TagColumn>(timeline, tag, always_differing(timeline, tag)));
+    view.step();
+  }
 
   has_one_sensor.resize(campus->series.size());
   std::vector<bool> has_any(campus->series.size());

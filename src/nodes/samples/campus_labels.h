@@ -2,12 +2,13 @@
 
 #include "nodes/samples/sample_names.h"
 #include "results/tag_column.h"
+#include "results/view.h"
 
 namespace grove {
 
 // What the labels of all readers are made from. It holds for one version of the campus.
 struct CampusLabels {
-  explicit CampusLabels(const Timeline& timeline);
+  explicit CampusLabels(const View& view);
 
   std::shared_ptr<const Campus> campus;
   SampleNames sample_names;

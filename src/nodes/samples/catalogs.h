@@ -10,15 +10,15 @@ namespace grove {
 // For any thread.
 class Catalogs {
  public:
-  // Throws SplitSeries.
-  std::shared_ptr<const SeriesCatalog> of(const std::shared_ptr<const Timeline>& timeline,
-                                          const TagChoice* limit);
+  // It takes the view's steps, and holds no turn while it waits for another reader. Throws SplitSeries and
+  // Cancelled.
+  std::shared_ptr<const SeriesCatalog> of(const View& view, const TagChoice* limit);
 
  private:
   template <class Value>
   struct Lazy {
     std::mutex making;
-    std::shared_ptr<const Value> value;
+    std::shared_ptr<const Value> value;  // A catalog is set under both locks, and may be read under either.
   };
 
   std::mutex mutex_;

@@ -2,15 +2,17 @@
 
 namespace grove {
 
-LabelledRounds::LabelledRounds(const Timeline& timeline, const CampusLabels& labels,
+LabelledRounds::LabelledRounds(const View& view, const CampusLabels& labels,
                                const VisibleSeries& visible)
     : labels_(labels), visible_(visible) {
-  for (const auto& column : labels.columns) tags_.emplace_back(timeline, column, visible);
+  for (const auto& column : labels.columns) tags_.emplace_back(*view.timeline, column, visible);
   std::vector<SeriesId> shown;
   for (const std::vector<SeriesId>& row : labels.rows) {
     shown.clear();
     std::ranges::copy_if(row, std::back_inserter(shown), [&](SeriesId id) { return visible.has(id); });
-    if (!shown.empty()) add_row(shown);
+    if (shown.empty()) continue;
+    view.step();
+    add_row(shown);
   }
 }
 

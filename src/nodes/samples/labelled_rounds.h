@@ -16,7 +16,7 @@ class LabelledRounds {
     RoundSet left_out;  // The series' other rounds, and those that the reader may not read. Mostly empty.
   };
 
-  LabelledRounds(const Timeline& timeline, const CampusLabels& labels, const VisibleSeries& visible);
+  LabelledRounds(const View& view, const CampusLabels& labels, const VisibleSeries& visible);
 
   std::vector<Part> parts;
 

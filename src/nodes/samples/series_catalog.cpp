@@ -28,18 +28,19 @@ void add_part(const LabelledRounds::Part& part, MetricId definition, SeriesCatal
 
 }  // namespace
 
-SeriesCatalog::SeriesCatalog(const Timeline& timeline, std::shared_ptr<const CampusLabels> labels,
+SeriesCatalog::SeriesCatalog(const View& view, std::shared_ptr<const CampusLabels> labels,
                              const TagChoice* limit)
-    : labels_(std::move(labels)), visible_(timeline, limit) {
-  LabelledRounds labelled(timeline, *labels_, visible_);
+    : labels_(std::move(labels)), visible_(*view.timeline, limit) {
+  LabelledRounds labelled(view, *labels_, visible_);
   std::ranges::sort(labelled.parts, {}, [](const auto& part) { return std::tie(part.labels, part.series); });
   std::set<SeriesId> shown;
   for (LabelledRounds::Part& part : labelled.parts) {
     if (lines_.empty() || lines_.back().labels != part.labels) lines_.push_back({std::move(part.labels)});
-    add_part(part, timeline.campus->series[part.series].metric, lines_.back());
+    add_part(part, view.campus().series[part.series].metric, lines_.back());
     if (visible_.mixed.contains(part.series)) shown.insert(part.series);
   }
   std::ranges::set_difference(std::views::keys(visible_.mixed), shown, std::back_inserter(only_mixed_));
+  view.step();
   index_lines();
 }
 

@@ -32,7 +32,7 @@ class SeriesCatalog {
   };
 
   // Throws SplitSeries.
-  SeriesCatalog(const Timeline& timeline, std::shared_ptr<const CampusLabels> labels, const TagChoice* limit);
+  SeriesCatalog(const View& view, std::shared_ptr<const CampusLabels> labels, const TagChoice* limit);
   SeriesCatalog(const SeriesCatalog&) = delete;
 
   const CampusLabels& campus_labels() const { return *labels_; }

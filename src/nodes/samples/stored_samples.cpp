@@ -67,7 +67,8 @@ std::vector<StoredSamples::Pick> StoredSamples::select(const Read& read, Budget:
 }
 
 bool StoredSamples::is_final(const Read& read) const {
-  return read.ends.last() * millisecond + millisecond <= view_.timeline->start_of(edge_until(view_, view_.final_below));
+  return read.ends.last() * millisecond + millisecond <=
+         view_.timeline->start_of(edge_until(view_, view_.final_below));
 }
 
 StoredSamples::Cost StoredSamples::cost_of(const Read& read) const {
@@ -108,7 +109,7 @@ void StoredSamples::read_picks(const Read& read, std::span<const Pick> picks,
                                absl::FunctionRef<void(std::size_t, std::span<const promql::Sample>)> visit) {
   if (picks.empty()) return;
   ReadPlan plan(read, view_, catalog_.campus_labels(), budget_);
-  BatchReader reader(view_, catalog_.campus_labels(), table_, budget_);
+  BatchReader reader(view_, table_, budget_);
   std::vector<BatchReader::Samples> samples(std::min(picks.size(), most_batched_series));
   std::vector<RoundRange> kept;
   for (std::size_t first = 0, count = 0; first < picks.size(); first += count) {

@@ -8,9 +8,10 @@ namespace grove {
 using Line = SeriesCatalog::Line;
 
 Round complete_end(const View& view, const Line& line) {
-  const Round end = line.series.size() == 1 && line.left_out.empty()
-                        ? view.complete_end(line.series.front())
-                        : Selection::Group{.series = line.series, .left_out = &line.left_out}.complete_end(view);
+  const Round end =
+      line.series.size() == 1 && line.left_out.empty()
+          ? view.complete_end(line.series.front())
+          : Selection::Group{.series = line.series, .left_out = &line.left_out}.complete_end(view);
   // Retention does not wait for a site that is away.
   return end >= view.first_round ? end : edge_until(view, end);
 }

@@ -14,9 +14,9 @@ from typing import Optional
 import pytest
 
 from api_calls import get_json, request
-from clusters import Clusters
+from clusters import Clusters, Machines
 from gateway_harness import free_port, is_listening, spawn
-from harness import ROOT, SERVERS, Cluster, Json, sensor_names, small_campus, wait_until
+from harness import ROOT, SERVERS, Cluster, Json, sensor_names, small_campus, wait_until, with_addresses
 from query_api import call, data, settled_call, values
 from remote_reads import DAY, HOUR, ORIGIN
 from site_steps import apply
@@ -201,50 +201,71 @@ def test_an_empty_replica_first_catches_up_and_one_without_a_majority_refuses(cl
         assert (status, answer["errorType"]) == (503, "unavailable")
 
 
-def behind_haproxy(cleanup: ExitStack, cluster: Cluster, folder: Path) -> str:
-    """As the manual sets it up, except that a lab has no TLS."""
+def example(kind: str, site: Cluster) -> str:
+    """From the manual, with the site's own addresses and authority."""
+    text = MANUAL.partition(f"```{kind}\n")[2].partition("```")[0]
+    for number, replica in enumerate(site.api_urls(), start=1):
+        text = text.replace(f"10.0.0.{number}:7401", replica.removeprefix("https://"))
+    return re.sub(r"authority\.pem|read\.token", lambda name: f"{site.dir}/keys/{name[0]}", text)
+
+
+def behind_haproxy(cleanup: ExitStack, site: Cluster, folder: Path) -> str:
     port = free_port()
-    text = MANUAL.partition("```haproxy\n")[2].partition("```")[0].replace(":7400", f":{port}")
-    for number, replica in enumerate(cluster.api_urls(), start=1):
-        text = text.replace(f"10.0.0.{number}:7401", replica.removeprefix("http://"))
-    (folder / "haproxy.cfg").write_text(re.sub(" ssl .*", "", text))
+    (folder / "haproxy.cfg").write_text(example("haproxy", site).replace(":9401", f":{port}"))
     spawn(cleanup, [SERVERS / "haproxy/usr/sbin/haproxy", "-q", "-n", "100", "-f", folder / "haproxy.cfg"])
-    wait_until(lambda: is_listening(port), "HAProxy")
+    wait_until(lambda: is_listening(port), "HAProxy", 120)
     return f"http://127.0.0.1:{port}"
 
 
-def test_vmalert_follows_a_tenants_rooms_through_the_loss_of_the_leader(
-        clusters: Clusters, cleanup: ExitStack, tmp_path: Path) -> None:
+class Vmalert:
+    def __init__(self, cleanup: ExitStack, folder: Path, *source: str) -> None:
+        port = free_port()
+        self.url = f"http://127.0.0.1:{port}"
+        # It needs somewhere to send its alerts, and goes on when its own address refuses them.
+        spawn(cleanup, ["vmalert", f"-rule={folder}/rules.yml", *source, "-evaluationInterval=1s",
+                        f"-notifier.url={self.url}/none", f"-httpListenAddr=127.0.0.1:{port}",
+                        f"-external.url={self.url}", "-loggerLevel=FATAL"])
+        wait_until(lambda: is_listening(port), "vmalert", 120)
+
+    def firing(self) -> dict[str, float]:
+        alerts = get_json(f"{self.url}/api/v1/alerts")["data"]["alerts"] or []
+        return {one["labels"]["floor"]: float(one["value"]) for one in alerts if one["state"] == "firing"}
+
+
+def test_alerts_and_logins_hold_through_the_loss_of_the_leader(clusters: Clusters, machines: Machines,
+                                                               cleanup: ExitStack, tmp_path: Path) -> None:
     origin = datetime.fromtimestamp(int(time.time()) - 2 * HOUR, timezone.utc)
-    cluster = clusters.up({**hourly_campus(), "origin": origin.isoformat()})
-    token = cluster.run("token", "add", "north", "--tag", "building=north").stdout.split()[-1]
+    site = clusters.prepare(with_addresses({**hourly_campus(), "origin": origin.isoformat()}))
+    site.run("init", site.campus_file)
+    for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
+        machines.start(folder)
+    site.first_status()
+
+    def send(hour: int, *by_floor: int) -> None:
+        site.send((hour, name, by_floor[int(name[1]) - 1]) for name in sensor_names(site.campus()))
+
+    # The newest round is an hour old, which is far past Prometheus's own lookback.
+    send(0, 27, 21, 31)
+    send(1, 28, 21, 30)
+    token = site.run("token", "add", "north", "--tag", "building=north").stdout.split()[-1]
     (tmp_path / "token").write_text(token)
     (tmp_path / "rules.yml").write_text(json.dumps(
         {"groups": [{"name": "rooms", "rules": [{"alert": "TooWarm", "expr": "temperature > 26"}]}]}))
-    proxy, port = behind_haproxy(cleanup, cluster, tmp_path), free_port()
-    # It needs somewhere to send alerts, and ignores the refusals of its own address.
-    spawn(cleanup, ["vmalert", f"-rule={tmp_path}/rules.yml", f"-datasource.url={proxy}",
-                    f"-datasource.bearerTokenFile={tmp_path}/token", "-evaluationInterval=1s",
-                    f"-notifier.url=http://127.0.0.1:{port}/none", f"-httpListenAddr=127.0.0.1:{port}",
-                    "-external.url=http://127.0.0.1", "-loggerLevel=FATAL"])
-    wait_until(lambda: is_listening(port), "vmalert", 120)
-
-    def firing() -> dict[str, float]:
-        alerts = get_json(f"http://127.0.0.1:{port}/api/v1/alerts")["data"]["alerts"] or []
-        return {one["labels"]["floor"]: float(one["value"]) for one in alerts if one["state"] == "firing"}
-
-    def send(hour: int, *by_floor: int) -> None:
-        cluster.send((hour, name, by_floor[int(name[1]) - 1]) for name in sensor_names(cluster.campus()))
-
-    # The newest round is an hour old, which is far past Prometheus's own lookback.
-    send(0, 27, 21, 30)
-    send(1, 28, 21, 30)
-    wait_until(lambda: firing() == {"1": 28}, "the first alert", 120)
-    cluster.fault("kill", cluster.leader())
+    proxy = behind_haproxy(cleanup, site, tmp_path)
+    operators = Vmalert(cleanup, tmp_path, *example("sh", site).replace("\\", "").split()[5:])
+    tenants = Vmalert(cleanup, tmp_path, f"-datasource.url={proxy}",
+                      f"-datasource.bearerTokenFile={tmp_path}/token")
+    wait_until(lambda: operators.firing() == {"1": 28, "3": 30}, "the operator's alerts", 120)
+    wait_until(lambda: tenants.firing() == {"1": 28}, "the tenant's alert", 120)
+    machines.processes[site.leader().removeprefix("collector-")].kill()
     send(2, 22, 29, 30)
-    wait_until(lambda: firing() == {"2": 29}, "the alert to move", 120)
+    wait_until(lambda: tenants.firing() == {"2": 29}, "the alert to move", 120)
 
-    login = {"Authorization": "Basic " + b64encode(f"grafana:{token}".encode()).decode()}
-    answer = wait_until(lambda: json.load(request(f"{proxy}/api/v1/label/floor/values", login)).get("data"),
-                        "the floors", 120)
-    assert answer == ["1", "2"]
+    def floors(password: str) -> Json:
+        login = {"Authorization": "Basic " + b64encode(f"grafana:{password}".encode()).decode()}
+        with request(f"{proxy}/api/v1/label/floor/values", login) as answer:
+            return None if answer.status >= 500 else json.load(answer).get("data", answer.status)
+
+    for password, expected in [(token, ["1", "2"]), ("wrong", 401),
+                               ((site.dir / "keys" / "read.token").read_text().strip(), ["1", "2", "3"])]:
+        assert wait_until(lambda: floors(password), "an answer", 120) == expected
