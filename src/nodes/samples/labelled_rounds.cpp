@@ -2,8 +2,7 @@
 
 namespace grove {
 
-LabelledRounds::LabelledRounds(const View& view, const CampusLabels& labels,
-                               const VisibleSeries& visible)
+LabelledRounds::LabelledRounds(const View& view, const CampusLabels& labels, const VisibleSeries& visible)
     : labels_(labels), visible_(visible) {
   for (const auto& column : labels.columns) tags_.emplace_back(*view.timeline, column, visible);
   std::vector<SeriesId> shown;
