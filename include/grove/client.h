@@ -50,6 +50,7 @@ class Client {
  private:
   friend class Feed;
   friend class LeaseSearch;
+  friend class NewIds;
   struct State;
   std::unique_ptr<State> state_;
 };
@@ -211,6 +212,9 @@ class Feed {
   std::uint64_t token() const;
 
  private:
+  friend class NewIds;
+  Feed(Client& client, std::span<const std::uint32_t> ids, FeedOptions options);
+
   class State;
   std::unique_ptr<State> state_;
 };

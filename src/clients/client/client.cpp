@@ -33,6 +33,13 @@ void Client::State::follow_edit() {
   }
 }
 
+void Client::State::take_campus(Campus edited) {
+  campus = std::move(edited);
+  sensors = SensorIndex(campus);
+  while (parsers.size() < campus.metrics.size())
+    parsers.emplace_back(&all_parsers.emplace_back(campus.metrics[parsers.size()]));
+}
+
 Client::Client(const std::filesystem::path& directory) : state_(std::make_unique<State>(directory)) {}
 
 Client::~Client() = default;

@@ -34,6 +34,8 @@ struct Client::State {
 
   // Takes the error codes of any edit that has reached its directory. It looks a few times a second at most.
   void follow_edit();
+  // For feeds that are yet to be made. It must keep the ids of the present one.
+  void take_campus(Campus edited);
 
   Deployment deployment;
   CampusWatch watch{deployment};

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr auto attachment_patience = 2s;
 // A lane with no verdict for this long no longer sets the pace of the others.
 constexpr auto stall_time = 500ms;
+// `grove apply` writes the campus to its directory just after the collector has taken it.
+constexpr auto edit_patience = 5s;
 constexpr std::uint32_t usual_lanes_per_segment = 8;
 // Each is a connection.
 constexpr std::size_t most_lanes_for_pauses = 4096;
@@ -23,7 +25,7 @@ Micros unix_time_of(std::chrono::system_clock::time_point time) {
 }  // namespace
 
 Dispatcher::Dispatcher(Client& client, const Campus& campus, Report& report)
-    : client_(client),
+    : ids_(client, campus),
       campus_(campus),
       report_(report),
       places_(campus.sensors.size()),
@@ -33,7 +35,7 @@ Dispatcher::Dispatcher(Client& client, const Campus& campus, Report& report)
 Lane& Dispatcher::new_lane_of(SegmentId segment) {
   Lane*& lane = new_lanes_[segment];
   if (lane == nullptr) {
-    lane = &lanes_.emplace_back(segment);
+    lane = &lanes_.emplace_back(segment, follows_edits_);
     if (++lane_counts_[segment] > lane_limits_[segment]) crowded_.insert(segment);
   }
   return *lane;
@@ -41,7 +43,7 @@ Lane& Dispatcher::new_lane_of(SegmentId segment) {
 
 void Dispatcher::start_lanes(Round first_round) {
   for (const auto& [segment, lane] : std::exchange(new_lanes_, {})) {
-    lane->start(client_, campus_, report_, std::min(first_round, vouched_), history_);
+    lane->start(ids_, campus_, report_, std::min(first_round, vouched_), history_);
     if (is_dated_) lane->feed().round_at(std::chrono::system_clock::now());  // That is how a feed says so.
     if (is_replay_) lane->state_replay();
     attaching_.push_back(lane);
@@ -83,7 +85,7 @@ void Dispatcher::release_open_rows(bool split_partial_rows) {
   for (std::size_t next = 0; next < touched_.size();) {
     Lane* const lane = touched_[next++];
     if (lane == nullptr || lane->open_readings() == 0) continue;
-    if (lane->open_readings() == lane->sensors().size() || lane->feed().stopped()) {
+    if (lane->open_readings() == lane->sensors().size() || lane->has_stopped()) {
       lane->close_row(open_round_);
     } else if (split_partial_rows && lane->replaceable()) {
       split(*lane);
@@ -136,6 +138,47 @@ void Dispatcher::remove(Lane& lane) {
   lanes_.remove_if([&](const Lane& other) { return &other == &lane; });
 }
 
+void Dispatcher::follow_edit(Clock::time_point now) {
+  std::vector<Lane*> outdated;
+  for (Lane& lane : lanes_) {
+    if (lane.is_outdated() && !lane.is_succeeded()) outdated.push_back(&lane);
+  }
+  if (outdated.empty()) return outdated_since_.reset();
+  outdated_since_ = outdated_since_.value_or(now);
+  ids_.refresh();
+  for (Lane* const lane : outdated) {
+    if (std::ranges::any_of(lane->ids(), [&](SensorId id) { return ids_.is_retired(id); })) {
+      succeed(*lane);
+    } else if (lane->holds_back() && now - *outdated_since_ > edit_patience) {
+      lane->release(std::vector(lane->sensors().size(), false), open_round_);
+    }
+  }
+}
+
+// The lane stays only to refuse the readings of the sensors that cannot go on.
+void Dispatcher::succeed(Lane& lane) {
+  start_lanes(open_round_);
+  std::vector<bool> go_on;
+  for (const SensorId sensor : lane.sensors()) {
+    go_on.push_back(!ids_.is_retired(ids_.present_id(sensor)));
+    if (go_on.back()) place(sensor, new_lane_of(ids_.segment_of(sensor)));
+  }
+  const std::vector<Lane::Reading> readings = lane.release(go_on, open_round_);
+  lane.note_succeeded();
+  if (std::ranges::count(go_on, false) == 0) remove(lane);
+  for (auto next = readings.begin(); next != readings.end();) {
+    const auto [round, sensor, steps] = *next++;
+    if (round == open_round_ && !ended_) {
+      add(sensor, steps);
+      continue;
+    }
+    places_[sensor].lane->set(round, places_[sensor].index, steps);
+    if (next != readings.end() && next->round == round) continue;
+    for (const auto& [segment, successor] : new_lanes_) successor->close_row(round);
+  }
+  start_lanes(readings.empty() ? open_round_ : readings.front().round);
+}
+
 std::vector<std::pair<SensorId, Feed::ClosedRounds>> Dispatcher::take_grants() {
   std::vector<std::pair<SensorId, Feed::ClosedRounds>> grants;
   std::erase_if(ungranted_, [&](const Lane* lane) {
@@ -181,6 +224,7 @@ void Dispatcher::pump(Batch::Then input) {
     if (ended_ && queued == 0) lane.say_goodbye();
   }
   room_ = std::min(max_backlog - backlog, max_moving_backlog - moving_backlog);
+  if (follows_edits_) follow_edit(now);
 }
 
 bool Dispatcher::drained() const { return ended_ && std::ranges::all_of(lanes_, &Lane::drained); }

@@ -22,12 +22,14 @@ class Dispatcher {
   Dispatcher(Client& client, const Campus& campus, Report& report);
 
   void enlist(SensorId sensor) {
-    if (places_[sensor].lane == nullptr) place(sensor, new_lane_of(campus_.sensors[sensor].segment));
+    if (places_[sensor].lane == nullptr) place(sensor, new_lane_of(ids_.segment_of(sensor)));
   }
   bool is_enlisted(SensorId sensor) const { return places_[sensor].lane != nullptr; }
   // Starts the lanes of the sensors enlisted since the last call. No lane submits until they are attached,
   // or it would make rounds final without them.
   void start_lanes(Round first_round);
+  // Before any sensor is enlisted. Sensors to which an edit gives new ids then go on in new lanes.
+  void follow_edits() { follows_edits_ = true; }
   // Before any lane starts: the times that an unused deployment is to make room for.
   void ask_for(Span history) { history_ = history; }
   // Before any lane starts. The rounds are those of the rows' own times.
@@ -90,8 +92,10 @@ class Dispatcher {
   void split(Lane& lane);
   void merge_crowded_segments();
   void remove(Lane& lane);
+  void follow_edit(Clock::time_point now);
+  void succeed(Lane& lane);
 
-  Client& client_;
+  NewIds ids_;
   const Campus& campus_;
   Report& report_;
   std::list<Lane> lanes_;
@@ -106,6 +110,8 @@ class Dispatcher {
   std::vector<Lane*> ungranted_;  // For take_grants().
   Clock::time_point last_attachment_;
   std::optional<Span> history_;
+  bool follows_edits_ = false;
+  std::optional<Clock::time_point> outdated_since_;  // Some lane is, and its edit is not in the directory.
   bool is_dated_ = false;
   bool is_replay_ = false;
   Round open_round_ = 0;

@@ -84,12 +84,17 @@ void EntryParser::follow_edit() {
   std::optional<Campus> next = watch_.edited();
   if (!next || next->sensors.size() < campus_.sensors.size() || next->metrics.size() < parsers_.size())
     return;
+  present_ids_ = successors_in(*next, campus_);
+  std::vector<MetricId> present_metrics(parsers_.size());
   for (MetricId id = 0; id < parsers_.size(); ++id) {
-    const Metric& metric = next->metrics[id];
-    if (has_same_steps(metric, campus_.metrics[id]) &&
-        metric.error_codes != (edited_ ? *edited_ : campus_).metrics[id].error_codes)
-      parsers_[id] = MeasurementParser(metric);
+    const auto is_alike = [&](MetricId other) { return has_same_steps(next->metrics[other], campus_.metrics[id]); };
+    MetricId& present = present_metrics[id] = next->metrics.size() - 1;
+    while (present > id && !is_alike(present)) --present;
+    const Metric& last = edited_ ? edited_->metrics[present_metrics_[id]] : campus_.metrics[id];
+    if (is_alike(present) && next->metrics[present].error_codes != last.error_codes)
+      parsers_[id] = MeasurementParser(next->metrics[present]);
   }
+  present_metrics_ = std::move(present_metrics);
   edited_ = std::move(next);
 }
 
@@ -105,12 +110,14 @@ const std::pair<const Micros, Value>* EntryParser::of_rows_time(
 }
 
 inline const Calibration* EntryParser::calibration_of(Batch& batch, SensorId sensor) {
-  const bool follows_edit = edited_ && !edited_->sensors[sensor].retired() &&
-                            edited_->sensors[sensor].name == campus_.sensors[sensor].name;
+  const bool follows_edit = edited_ && !edited_->sensors[present_ids_[sensor]].retired() &&
+                            (present_ids_[sensor] != sensor ||
+                             edited_->sensors[sensor].name == campus_.sensors[sensor].name);
   const Campus& newest = follows_edit ? *edited_ : campus_;
-  const auto* const former = of_rows_time(newest.former_calibrations, sensor);
+  const SensorId id = follows_edit ? present_ids_[sensor] : sensor;
+  const auto* const former = of_rows_time(newest.former_calibrations, id);
   if (former == nullptr || columns_.are_calibrated) [[likely]]
-    return newest.sensors[sensor].calibration.get();
+    return newest.sensors[id].calibration.get();
   if (!dialect_.takes_former_settings) check_former_calibration(batch, sensor, former->first);
   return former->second == Calibration() ? nullptr : &former->second;
 }
@@ -137,8 +144,9 @@ void EntryParser::check_former_calibration(Batch& batch, SensorId sensor, Micros
 
 // A code that an edit has added is refused in earlier rows too, since it may have been added for those.
 bool EntryParser::was_error_code(MetricId metric, const Measurement& measurement) {
-  const bool follows_edit = edited_ && has_same_steps(edited_->metrics[metric], campus_.metrics[metric]);
-  const auto* const former = of_rows_time((follows_edit ? *edited_ : campus_).former_error_codes, metric);
+  const bool follows_edit = edited_ && has_same_steps(edited_->metrics[present_metrics_[metric]], campus_.metrics[metric]);
+  const auto* const former = follows_edit ? of_rows_time(edited_->former_error_codes, present_metrics_[metric])
+                                          : of_rows_time(campus_.former_error_codes, metric);
   if (former == nullptr) [[likely]]
     return false;
   auto parser = former_parsers_.find({metric, former->first});
@@ -701,8 +709,8 @@ void EntryParser::check_date_of_stream(std::string_view text) {
 
 [[gnu::always_inline]] inline void EntryParser::add_entry(Batch& batch, SensorId sensor,
                                                           const Columns::Values& values) {
-  if (edited_ && !dialect_.hold && !edited_->sensors[sensor].retired() &&
-      edited_->sensors[sensor].hold != campus_.sensors[sensor].hold) [[unlikely]] {
+  if (edited_ && !dialect_.hold && !edited_->sensors[present_ids_[sensor]].retired() &&
+      edited_->sensors[present_ids_[sensor]].hold != campus_.sensors[sensor].hold) [[unlikely]] {
     reader_->fail(fmt::format("an edit has changed the hold_s of {}, so start the command again",
                               shown(campus_.sensors[sensor].name)));
   }

@@ -114,6 +114,8 @@ class alignas(128) EntryParser {
   Dialect dialect_;
   CampusWatch& watch_;
   std::optional<Campus> edited_;  // The newest, once a stream has met an edit.
+  std::vector<SensorId> present_ids_;  // These two lead from the ids of `campus_` to its own.
+  std::vector<MetricId> present_metrics_;
   std::set<std::string> in_service_;
   std::map<std::pair<MetricId, Micros>, MeasurementParser> former_parsers_;
   SensorNames sensors_;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "clients/client/new_ids.h"
 #include "clients/send/report.h"
 #include "clients/send/timeline.h"
 #include "grove/client.h"
@@ -18,21 +19,28 @@ using Clock = std::chrono::steady_clock;
 // Some sensors of one segment: their feed, the round being gathered, and the rounds that wait for credit.
 class Lane {
  public:
-  explicit Lane(SegmentId segment) : segment_(segment) {}
+  struct Reading {
+    Round round = 0;
+    SensorId sensor = 0;
+    std::uint64_t steps = 0;
+  };
+
+  // One that `follows_edits` holds its readings back when an edit stops it, so that another lane can send them.
+  Lane(SegmentId segment, bool follows_edits) : segment_(segment), follows_edits_(follows_edits) {}
 
   SegmentId segment() const { return segment_; }
   const std::vector<SensorId>& sensors() const { return sensors_; }
 
   // Only before start(). Returns the sensor's place in a row.
   std::uint32_t add_sensor(SensorId sensor);
-  void start(Client& client, const Campus& campus, Report& report, Round first_round,
+  void start(NewIds& ids, const Campus& campus, Report& report, Round first_round,
              const std::optional<Span>& history);
   // Right after start().
   void state_replay() {
     is_replay_ = true;
     feed_->set_replay();
   }
-  bool started() const { return feed_.has_value(); }
+  bool started() const { return feed_ != nullptr; }
   const Feed& feed() const { return *feed_; }
 
   // False if the sensor already has a reading in this round.
@@ -54,32 +62,62 @@ class Lane {
   void pump(Round open_round, Round vouched, Clock::time_point now);
   void say_goodbye();
 
+  // The ids under which it sends, by place.
+  const std::vector<SensorId>& ids() const { return ids_; }
+  bool is_outdated() const { return feed_ && feed_->stop_reason() == Verdict::retired; }
+  bool holds_back() const { return follows_edits_ && is_outdated(); }
+  // New lanes have taken those of its sensors that can go on.
+  void note_succeeded() { is_succeeded_ = true; }
+  bool is_succeeded() const { return is_succeeded_; }
+  // It answers each further row at once, with the reason.
+  bool has_stopped() const { return feed_ && feed_->stopped() && !holds_back(); }
+  // Returns the readings without a verdict of the places that `go_on`, in order of rounds, and refuses the rest.
+  // It holds nothing back from then on.
+  std::vector<Reading> release(const std::vector<bool>& go_on, Round open_round);
+
   bool had_rows() const { return closed_below_ > 0; }
   std::size_t queued_values() const { return queue_.size() - head_; }
-  bool drained() const { return queued_values() == 0 && (!feed_ || feed_->settled()); }
+  bool drained() const { return queued_values() == 0 && held_back_.empty() && (!feed_ || feed_->settled()); }
   // Whether new lanes could take over its sensors now, at no cost to any reading.
   bool replaceable() const { return drained() && (!feed_ || feed_->attached()); }
   // When it last had a verdict, or nothing to wait for.
   Clock::time_point last_progress() const { return last_progress_; }
 
  private:
+  struct HeldBack {
+    Round round = 0;
+    std::size_t place = 0;
+    std::uint64_t steps = 0;
+  };
+
   void come_to(Round round, Round vouched);
+  void take_verdict(Round round, std::size_t place, Verdict verdict);
+  void print(Round round, std::size_t place, Verdict verdict);
+  std::uint64_t sent_steps(Round round, std::size_t place) const;
+  void forget_sent_rows();
 
   SegmentId segment_;
+  bool follows_edits_;
+  Report* report_ = nullptr;
   std::vector<SensorId> sensors_;
+  std::vector<SensorId> ids_;
+  std::vector<bool> is_held_;  // By place, or empty if no sensor has a hold.
   std::vector<std::string> labels_;
   std::vector<std::uint64_t> open_row_;
   std::size_t open_readings_ = 0;
   Round closed_below_ = 0;
   Round offered_below_ = 0;
   Round unvouched_ = no_round;        // Where the last gap ended, if nobody has vouched for it.
-  std::vector<std::uint64_t> queue_;  // From head_ on: a round, its row, the next round, and so on.
-  std::size_t head_ = 0;
+  std::vector<std::uint64_t> queue_;  // A round, its row, the next round, and so on.
+  std::size_t head_ = 0;      // The rows from here on have not been submitted.
+  std::size_t needed_ = 0;    // Those from here on may have to be sent again.
+  std::vector<HeldBack> held_back_;
   bool heard_verdict_ = false;
   bool leaving_ = false;
+  bool is_succeeded_ = false;
   bool is_replay_ = false;
   Clock::time_point last_progress_ = Clock::now();
-  std::optional<Feed> feed_;
+  std::unique_ptr<Feed> feed_;
 };
 
 }  // namespace grove::send

@@ -211,6 +211,7 @@ class Sender {
   }
 
   void attach(const Survey& survey, bool whole) {
+    if (!whole) dispatcher_.follow_edits();
     for (const SensorId sensor : survey.sensors) dispatcher_.enlist(sensor);
     const TimelineOptions& wanted = options_.timeline;
     const bool follows_clock = !wanted.replay && !wanted.origin;

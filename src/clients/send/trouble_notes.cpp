@@ -38,7 +38,7 @@ void TroubleNotes::note_unreached(const std::filesystem::path& dir) {
 void TroubleNotes::note_waits() {
   const Clock::time_point now = Clock::now();
   for (const Lane& lane : dispatcher_.lanes()) {
-    if (!lane.started()) continue;
+    if (!lane.started() || lane.holds_back()) continue;
     if (const auto reason = lane.feed().stop_reason()) {
       note(lane, fmt::format("has stopped: {}", explain(*reason)));
     } else if (!lane.drained() && now - lane.last_progress() > quiet_wait) {

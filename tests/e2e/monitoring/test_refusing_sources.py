@@ -55,7 +55,7 @@ def test_a_stream_that_an_edit_has_stopped_is_a_problem(clusters: Clusters, clea
 
     write("round,sensor,value\n")
     wait_until(lambda: status_after_a_row()["sensors"]["age_s"] is not None, "a reading")
-    campus["metrics"][0]["bands"] = [21]
+    campus["metrics"][0]["resolution"] = 0.1
     edit = cleanup.enter_context(ThreadPoolExecutor(1)).submit(apply, site, campus, "--force")
     wait_until(lambda: "refused:retired" in str(status_after_a_row()["problems"]), "word of the refusals")
     edit.result()
