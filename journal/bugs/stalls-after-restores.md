@@ -41,6 +41,7 @@ These are read from their stories only, and no test pins them.
 
 The gateway that stands by asks about another's sensors once a second, and refused writes by its last answer. A write that has only such sensors now waits for the next answer, for 2 s at most.
 `test_writes_in_a_merger.py` failed without that. A write that also has the gateway's own sensors does not wait: where a neighbour keeps its sensors for good, each such write would take a second.
+[It now does](retired-journal-served-again.md#a-mergers-mixed-write), and costs one round trip.
 
 ## Three refusals that stay
 
@@ -49,3 +50,5 @@ Each tells its sender the truth, and has a strict expected failure.
 - **A retry after a newer write.** Ending it means to hold finality for 3 minutes after every 503 that is never retried. It concerns only a lateness that is shorter than the writer's back-off.
 - **An upload that ended before the others.** Ending it leaves the last rounds of the last upload provisional, with nothing to tell the last upload from one that others will follow.
 - **`grove send -` after an edit of bands.** The sensors have new ids. The stream would need a second client for the new campus, and would have to send again the rows that were on their way. That was not built.
+
+They [have since ended](three-refusals.md).

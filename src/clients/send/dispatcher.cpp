@@ -143,13 +143,12 @@ void Dispatcher::follow_edit(Clock::time_point now) {
   for (Lane& lane : lanes_) {
     if (lane.is_outdated() && !lane.is_succeeded()) outdated.push_back(&lane);
   }
-  if (outdated.empty()) return outdated_since_.reset();
-  outdated_since_ = outdated_since_.value_or(now);
+  if (outdated.empty()) return;
   ids_.refresh();
   for (Lane* const lane : outdated) {
     if (std::ranges::any_of(lane->ids(), [&](SensorId id) { return ids_.is_retired(id); })) {
       succeed(*lane);
-    } else if (lane->holds_back() && now - *outdated_since_ > edit_patience) {
+    } else if (lane->holds_back() && now - lane->last_progress() > edit_patience) {
       lane->release(std::vector(lane->sensors().size(), false), open_round_);
     }
   }

@@ -111,7 +111,6 @@ class Dispatcher {
   Clock::time_point last_attachment_;
   std::optional<Span> history_;
   bool follows_edits_ = false;
-  std::optional<Clock::time_point> outdated_since_;  // Some lane is, and its edit is not in the directory.
   bool is_dated_ = false;
   bool is_replay_ = false;
   Round open_round_ = 0;

@@ -42,9 +42,9 @@ inline void Lane::print(Round round, std::size_t place, Verdict verdict) {
 inline void Lane::take_verdict(Round round, std::size_t place, Verdict verdict) {
   heard_verdict_ = true;
   const std::uint64_t steps =
-      verdict == Verdict::retired && follows_edits_ ? sent_steps(round, place) : Feed::skip;
+      verdict != Verdict::saved && follows_edits_ && may_be_for_edit(verdict) ? sent_steps(round, place) : Feed::skip;
   if (steps == Feed::skip) return print(round, place, verdict);
-  held_back_.push_back({round, place, steps});
+  held_back_.push_back({round, place, steps, verdict});
 }
 
 std::uint64_t Lane::sent_steps(Round round, std::size_t place) const {
@@ -58,8 +58,8 @@ std::vector<Lane::Reading> Lane::release(const std::vector<bool>& go_on, Round o
   follows_edits_ = false;
   std::vector<Reading> readings;
   std::ranges::sort(held_back_, {}, [](const HeldBack& each) { return std::pair(each.round, each.place); });
-  for (const auto& [round, place, steps] : std::exchange(held_back_, {}))
-    go_on[place] ? readings.push_back({round, sensors_[place], steps}) : print(round, place, Verdict::retired);
+  for (const auto& [round, place, steps, verdict] : std::exchange(held_back_, {}))
+    go_on[place] ? readings.push_back({round, sensors_[place], steps}) : print(round, place, verdict);
   const auto take_from = [&](Round round, std::span<std::uint64_t> row) {
     for (std::size_t place = 0; place < row.size(); ++place) {
       if (go_on[place] && row[place] != Feed::skip)

@@ -64,7 +64,8 @@ class Lane {
 
   // The ids under which it sends, by place.
   const std::vector<SensorId>& ids() const { return ids_; }
-  bool is_outdated() const { return feed_ && feed_->stop_reason() == Verdict::retired; }
+  // The collector has refused those, as it does after an edit.
+  bool is_outdated() const { return feed_ && may_be_for_edit(feed_->stop_reason()); }
   bool holds_back() const { return follows_edits_ && is_outdated(); }
   // New lanes have taken those of its sensors that can go on.
   void note_succeeded() { is_succeeded_ = true; }
@@ -88,8 +89,13 @@ class Lane {
     Round round = 0;
     std::size_t place = 0;
     std::uint64_t steps = 0;
+    Verdict verdict = Verdict::retired;
   };
 
+  // A lease ends as `retired`, and the request for a new one is `not_allowed`.
+  static bool may_be_for_edit(std::optional<Verdict> verdict) {
+    return verdict == Verdict::retired || verdict == Verdict::not_allowed;
+  }
   void come_to(Round round, Round vouched);
   void take_verdict(Round round, std::size_t place, Verdict verdict);
   void print(Round round, std::size_t place, Verdict verdict);

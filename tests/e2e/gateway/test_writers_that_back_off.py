@@ -7,11 +7,11 @@ from urllib.parse import urlsplit
 import pytest
 
 from clusters import Clusters
-from gateway_harness import Gateway, now_ms
+from gateway_harness import Gateway, final_below, now_ms
 from harness import Cluster, wait_until
 from host_pairs import await_ready
 from second_hosts import SECOND_COPY, host, takes
-from site_steps import campus_of, end, final_rows, pause, present
+from site_steps import await_round, campus_of, end, final_rows, pause, present
 
 CAMPUS = campus_of({"s": ["meter", "other"]})
 FULL = "--spool-readings", 3
@@ -98,15 +98,18 @@ def test_repeats_of_a_held_value_close_no_refused_round(cleanup: ExitStack, clus
     assert gateway.write(line) == 204
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a newer write of the sensor passes for the retry")
-def test_a_newer_write_does_not_end_the_wait(cleanup: ExitStack, clusters: Clusters) -> None:
+def test_a_retry_long_after_a_newer_write_is_told_that_it_is_late(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(CAMPUS, "--replicas", 1)
     gateway = host(cleanup, site, "first", "s", *FULL).ready()
     fill_spool(site, gateway)
-    line = f"meter value=7 {now_ms()}"
+    line, end_of_round = f"meter value=7 {now_ms()}", present(site) + 1
     refuse(gateway, line)
     site.fault("start", "r-s")
     await_ready(gateway)
-    wait_until(lambda: takes(gateway, "meter"), "a newer write")
-    pause(30)
-    assert gateway.write(line) == 204
+    await_round(site, 2)
+    wait_until(lambda: takes(gateway, "meter") and takes(gateway, "other"), "newer writes")
+    wait_until(lambda: final_below(site) >= end_of_round, "the wait to end", timeout_s=90)
+    await_ready(gateway)
+    status, answer = gateway.request("/write?precision=ms", line)
+    assert status == 400 and "refused:late" in answer
+    assert 7 not in [row["mean"] for row in site.results()]

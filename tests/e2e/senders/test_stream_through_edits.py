@@ -36,6 +36,14 @@ def test_a_stream_goes_on_after_an_edit(cleanup: ExitStack, clusters: Clusters, 
     wait_until(lambda: (means(site, "x"), means(site, "y")) == ([20, 21], [30, 31]), "the readings")
 
 
+def test_so_does_a_sensor_that_it_first_meets_afterwards(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of(SEGMENTS), "--replicas", 1)
+    sender = open_stream(cleanup, site)
+    send_row(site, sender, x=20)
+    apply(site, campus_of({"s": ["x", "y", "z"], "t": []}), "--force")
+    assert send_row(site, sender, x=21, z=40) == {"x": "saved", "z": "saved"}
+
+
 def test_it_follows_later_edits_of_the_new_ids(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(campus_of(SEGMENTS), "--replicas", 1)
     sender = open_stream(cleanup, site)
@@ -58,7 +66,7 @@ def test_only_a_sensor_whose_steps_have_changed_is_refused(cleanup: ExitStack, c
         segment["sensors"][0]["metric"] = "coarse"
     apply(site, edited, "--force")
     assert send_row(site, sender, x=2, y=31) == {"x": "refused:retired", "y": "saved"}
-    assert send_row(site, sender, y=32, z=2) == {"y": "saved", "z": "refused:retired"}
+    assert send_row(site, sender, y=32, z=2) == {"y": "saved", "z": "refused:not_allowed"}
     wait_until(lambda: means(site, "y") == [30, 31, 32], "the other sensor's readings")
     assert (means(site, "x"), means(site, "z")) == ([20], [])
 

@@ -19,7 +19,7 @@ def test_a_row_for_a_round_that_has_become_final_is_refused_and_changes_nothing(
     upload(site, "x", now - 1)
     assert upload(site, "y", now) == "saved"
     ended = site.status()["rounds"]["highest"]
-    wait_until(lambda: final_below(site) > ended, "the last upload to be final")
-    before = site.results("--to", ended + 1)
+    wait_until(lambda: final_below(site) >= ended, "the last upload to be final")
+    before = site.results("--to", ended)
     assert upload(site, "x", now) == "refused:late"
-    assert site.results("--to", ended + 1) == before
+    assert site.results("--to", ended) == before
