@@ -412,7 +412,8 @@ Feed::Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions 
 Feed::Feed(Client& client, std::span<const SensorId> ids, FeedOptions options) {
   std::vector<std::string> names;
   for (const SensorId id : ids) names.push_back(client.state_->campus.sensors[id].name);
-  state_ = std::make_unique<State>(*client.state_, names, std::vector<std::optional<SensorId>>(ids.begin(), ids.end()),
+  state_ = std::make_unique<State>(*client.state_, names,
+                                   std::vector<std::optional<SensorId>>(ids.begin(), ids.end()),
                                    std::move(options), LeaseKind::ordinary);
 }
 

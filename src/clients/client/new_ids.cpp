@@ -18,8 +18,9 @@ void NewIds::refresh() {
     if (segment == first_.sensors[sensor].segment) continue;
     const auto [known, is_new] = is_in_reach.try_emplace(segment);
     if (is_new) {
-      known->second = segment < first_.segments.size() &&
-                      exists(state.deployment.settings_file({Peer::Role::source, edited->segments[segment].name}));
+      known->second =
+          segment < first_.segments.size() &&
+          exists(state.deployment.settings_file({Peer::Role::source, edited->segments[segment].name}));
     }
     if (!known->second) ids_[sensor] = sensor;
   }

@@ -7,8 +7,8 @@
 
 namespace grove {
 
-// Lets a program go on with the sensors to which an edit has given new ids. It knows each sensor by the id that
-// the client read at its start, and follows only those whose values keep their steps.
+// Lets a program go on with the sensors to which an edit has given new ids. It knows each sensor by the id
+// that the client read at its start, and follows only those whose values keep their steps.
 class NewIds {
  public:
   // Keeps the client, which has just read this campus. Use it on the thread that polls the client.

@@ -87,7 +87,9 @@ void EntryParser::follow_edit() {
   present_ids_ = successors_in(*next, campus_);
   std::vector<MetricId> present_metrics(parsers_.size());
   for (MetricId id = 0; id < parsers_.size(); ++id) {
-    const auto is_alike = [&](MetricId other) { return has_same_steps(next->metrics[other], campus_.metrics[id]); };
+    const auto is_alike = [&](MetricId other) {
+      return has_same_steps(next->metrics[other], campus_.metrics[id]);
+    };
     MetricId& present = present_metrics[id] = next->metrics.size() - 1;
     while (present > id && !is_alike(present)) --present;
     const Metric& last = edited_ ? edited_->metrics[present_metrics_[id]] : campus_.metrics[id];
@@ -110,9 +112,9 @@ const std::pair<const Micros, Value>* EntryParser::of_rows_time(
 }
 
 inline const Calibration* EntryParser::calibration_of(Batch& batch, SensorId sensor) {
-  const bool follows_edit = edited_ && !edited_->sensors[present_ids_[sensor]].retired() &&
-                            (present_ids_[sensor] != sensor ||
-                             edited_->sensors[sensor].name == campus_.sensors[sensor].name);
+  const bool follows_edit =
+      edited_ && !edited_->sensors[present_ids_[sensor]].retired() &&
+      (present_ids_[sensor] != sensor || edited_->sensors[sensor].name == campus_.sensors[sensor].name);
   const Campus& newest = follows_edit ? *edited_ : campus_;
   const SensorId id = follows_edit ? present_ids_[sensor] : sensor;
   const auto* const former = of_rows_time(newest.former_calibrations, id);
@@ -144,9 +146,11 @@ void EntryParser::check_former_calibration(Batch& batch, SensorId sensor, Micros
 
 // A code that an edit has added is refused in earlier rows too, since it may have been added for those.
 bool EntryParser::was_error_code(MetricId metric, const Measurement& measurement) {
-  const bool follows_edit = edited_ && has_same_steps(edited_->metrics[present_metrics_[metric]], campus_.metrics[metric]);
-  const auto* const former = follows_edit ? of_rows_time(edited_->former_error_codes, present_metrics_[metric])
-                                          : of_rows_time(campus_.former_error_codes, metric);
+  const bool follows_edit =
+      edited_ && has_same_steps(edited_->metrics[present_metrics_[metric]], campus_.metrics[metric]);
+  const auto* const former = follows_edit
+                                 ? of_rows_time(edited_->former_error_codes, present_metrics_[metric])
+                                 : of_rows_time(campus_.former_error_codes, metric);
   if (former == nullptr) [[likely]]
     return false;
   auto parser = former_parsers_.find({metric, former->first});

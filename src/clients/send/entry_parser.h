@@ -113,7 +113,7 @@ class alignas(128) EntryParser {
   InputFile& input_;
   Dialect dialect_;
   CampusWatch& watch_;
-  std::optional<Campus> edited_;  // The newest, once a stream has met an edit.
+  std::optional<Campus> edited_;       // The newest, once a stream has met an edit.
   std::vector<SensorId> present_ids_;  // These two lead from the ids of `campus_` to its own.
   std::vector<MetricId> present_metrics_;
   std::set<std::string> in_service_;

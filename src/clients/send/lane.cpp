@@ -41,8 +41,9 @@ inline void Lane::print(Round round, std::size_t place, Verdict verdict) {
 
 inline void Lane::take_verdict(Round round, std::size_t place, Verdict verdict) {
   heard_verdict_ = true;
-  const std::uint64_t steps =
-      verdict != Verdict::saved && follows_edits_ && may_be_for_edit(verdict) ? sent_steps(round, place) : Feed::skip;
+  const std::uint64_t steps = verdict != Verdict::saved && follows_edits_ && may_be_for_edit(verdict)
+                                  ? sent_steps(round, place)
+                                  : Feed::skip;
   if (steps == Feed::skip) return print(round, place, verdict);
   held_back_.push_back({round, place, steps, verdict});
 }
@@ -50,7 +51,8 @@ inline void Lane::take_verdict(Round round, std::size_t place, Verdict verdict) 
 std::uint64_t Lane::sent_steps(Round round, std::size_t place) const {
   const std::size_t width = sensors_.size() + 1;
   const auto rows = std::views::iota(std::size_t{0}, queue_.size() / width);
-  const auto row = std::ranges::lower_bound(rows, round, {}, [&](std::size_t each) { return queue_[each * width]; });
+  const auto row =
+      std::ranges::lower_bound(rows, round, {}, [&](std::size_t each) { return queue_[each * width]; });
   return row != rows.end() && queue_[*row * width] == round ? queue_[*row * width + 1 + place] : Feed::skip;
 }
 

@@ -25,7 +25,8 @@ class Lane {
     std::uint64_t steps = 0;
   };
 
-  // One that `follows_edits` holds its readings back when an edit stops it, so that another lane can send them.
+  // One that `follows_edits` holds its readings back when an edit stops it, so that another lane can send
+  // them.
   Lane(SegmentId segment, bool follows_edits) : segment_(segment), follows_edits_(follows_edits) {}
 
   SegmentId segment() const { return segment_; }
@@ -72,8 +73,8 @@ class Lane {
   bool is_succeeded() const { return is_succeeded_; }
   // It answers each further row at once, with the reason.
   bool has_stopped() const { return feed_ && feed_->stopped() && !holds_back(); }
-  // Returns the readings without a verdict of the places that `go_on`, in order of rounds, and refuses the rest.
-  // It holds nothing back from then on.
+  // Returns the readings without a verdict of the places that `go_on`, in order of rounds, and refuses the
+  // rest. It holds nothing back from then on.
   std::vector<Reading> release(const std::vector<bool>& go_on, Round open_round);
 
   bool had_rows() const { return closed_below_ > 0; }
@@ -115,8 +116,8 @@ class Lane {
   Round offered_below_ = 0;
   Round unvouched_ = no_round;        // Where the last gap ended, if nobody has vouched for it.
   std::vector<std::uint64_t> queue_;  // A round, its row, the next round, and so on.
-  std::size_t head_ = 0;      // The rows from here on have not been submitted.
-  std::size_t needed_ = 0;    // Those from here on may have to be sent again.
+  std::size_t head_ = 0;              // The rows from here on have not been submitted.
+  std::size_t needed_ = 0;            // Those from here on may have to be sent again.
   std::vector<HeldBack> held_back_;
   bool heard_verdict_ = false;
   bool leaving_ = false;

@@ -7,7 +7,8 @@
 namespace grove {
 
 bool keeps_ids_of(const Campus& edited, const Campus& earlier) {
-  if (edited.sensors.size() < earlier.sensors.size() || edited.metrics.size() < earlier.metrics.size()) return false;
+  if (edited.sensors.size() < earlier.sensors.size() || edited.metrics.size() < earlier.metrics.size())
+    return false;
   for (SensorId id = 0; id < earlier.sensors.size(); ++id) {
     const Sensor& sensor = earlier.sensors[id];
     if (edited.sensors[id].name != sensor.name || edited.sensors[id].segment != sensor.segment ||
@@ -25,7 +26,8 @@ std::vector<SensorId> successors_in(const Campus& edited, const Campus& first) {
     if (!edited.sensors[id].retired() || first.sensors[id].retired()) continue;
     if (!index) index.emplace(edited);
     const std::optional<SensorId> next = index->find(first.sensors[id].name);
-    if (next && !edited.sensors[*next].retired() && has_same_steps(edited.metric_of(*next), first.metric_of(id)))
+    if (next && !edited.sensors[*next].retired() &&
+        has_same_steps(edited.metric_of(*next), first.metric_of(id)))
       id = *next;
   }
   return ids;

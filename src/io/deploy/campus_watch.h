@@ -49,7 +49,8 @@ inline bool has_same_steps(const Metric& one, const Metric& other) {
 // An edit only adds ids, but a restore may give them to other sensors.
 bool keeps_ids_of(const Campus& edited, const Campus& earlier);
 
-// By id of `first`: the sensor's id in `edited`, if its values have the same steps there, or else the same id.
+// By id of `first`: the sensor's id in `edited`, if its values have the same steps there, or else the same
+// id.
 std::vector<SensorId> successors_in(const Campus& edited, const Campus& first);
 
 }  // namespace grove
