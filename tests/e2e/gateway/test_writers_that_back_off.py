@@ -98,7 +98,7 @@ def test_repeats_of_a_held_value_close_no_refused_round(cleanup: ExitStack, clus
     assert gateway.write(line) == 204
 
 
-def test_a_retry_long_after_a_newer_write_is_told_that_it_is_late(cleanup: ExitStack, clusters: Clusters) -> None:
+def test_a_retry_long_after_a_newer_write_is_late(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(CAMPUS, "--replicas", 1)
     gateway = host(cleanup, site, "first", "s", *FULL).ready()
     fill_spool(site, gateway)

@@ -1,4 +1,4 @@
-"""`grove send -` goes on when an edit gives its sensors new ids, unless their values would mean something else."""
+"""`grove send -` goes on when an edit gives its sensors new ids."""
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -97,5 +97,6 @@ def test_rows_on_their_way_get_one_true_verdict_each(cleanup: ExitStack, cluster
     # An edit of a metric closes the earlier rounds.
     assert {verdict for _, _, verdict in lines} <= {"saved", "refused:already_reported"}
     assert lines[-1][2] == "saved"
-    assert {(row["round"], row["group"]["id"], row["count"], row["mean"]) for row in final_rows(site, first, end)} == {
+    rows = final_rows(site, first, end)
+    assert {(row["round"], row["group"]["id"], row["count"], row["mean"]) for row in rows} == {
         (int(number), name, 1, int(number) % 100) for number, name, verdict in lines if verdict == "saved"}

@@ -7,9 +7,10 @@ from harness import Cluster, wait_until
 from site_steps import await_round, campus_of
 
 
-def upload(site: Cluster, sensor: str, unix_s: int) -> str:
+def upload(site: Cluster, sensor: str, unix_s: int) -> list[str]:
+    """Returns the row's round, sensor and verdict."""
     done = site.run("send", "-", stdin=f"time,sensor,value\n{unix_s},{sensor},7\n")
-    return str(done.stdout.splitlines()[1].split(",")[2])
+    return str(done.stdout).splitlines()[1].split(",")
 
 
 def test_a_row_for_a_round_that_has_become_final_is_refused_and_changes_nothing(clusters: Clusters) -> None:
@@ -17,9 +18,10 @@ def test_a_row_for_a_round_that_has_become_final_is_refused_and_changes_nothing(
     await_round(site, 3)
     now = int(time.time())
     upload(site, "x", now - 1)
-    assert upload(site, "y", now) == "saved"
-    ended = site.status()["rounds"]["highest"]
+    last, _, verdict = upload(site, "y", now)
+    assert verdict == "saved"
+    ended = int(last) + 1
     wait_until(lambda: final_below(site) >= ended, "the last upload to be final")
     before = site.results("--to", ended)
-    assert upload(site, "x", now) == "refused:late"
+    assert upload(site, "x", now)[2] == "refused:late"
     assert site.results("--to", ended) == before
