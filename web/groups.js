@@ -9,6 +9,8 @@ import { view } from "./view.js";
 
 // The filter and the order apply to all groups, so any of them can be brought into view.
 const MAX_ROWS = 1000;
+// Each row is laid out again at every update, so further ones are made only when the reader gets to the last.
+const ROWS_AT_A_TIME = 100;
 
 // The totals have the groups of their time, and the ages those of today, whether or not they have readings.
 function gatherGroups({ tags, quantities, totals, ages, period, wholeLabel }) {
@@ -98,6 +100,8 @@ export class GroupTable {
   #shape = "";
   #latest = { tags: [], quantities: [], totals: [], ages: [] };
   #groups = new Map();
+  #rowLimit = ROWS_AT_A_TIME;
+  #endWatch = new IntersectionObserver((rows) => rows.some(({ isIntersecting }) => isIntersecting) && this.#addRows());
   #isTouched = matchMedia("(pointer: coarse)").matches;
 
   constructor() {
@@ -107,7 +111,10 @@ export class GroupTable {
     view.bind(find("#sort-by"), "sort_by");
     // The choice would show nothing while the rows are by name.
     find("#sort-by").addEventListener("input", () => view.get("sort") ?? view.set({ sort: this.#latest.quantities[0]?.id, reverse: null }));
-    view.watch(["filter", "sort", "sort_by", "reverse"], () => this.#draw({ arranges: true }));
+    view.watch(["filter", "sort", "sort_by", "reverse"], () => {
+      this.#rowLimit = ROWS_AT_A_TIME;
+      this.#draw({ arranges: true });
+    });
     view.watch(["tag"], () => this.#draw({ arranges: false }));
   }
 
@@ -130,6 +137,11 @@ export class GroupTable {
     this.#draw({ arranges: isNew || isOtherTime || !isAimedAt });
   }
 
+  #addRows() {
+    this.#rowLimit = Math.min(MAX_ROWS, this.#rowLimit + ROWS_AT_A_TIME);
+    this.#draw({ arranges: true });
+  }
+
   #newHeading({ label, id }) {
     const heading = element("th", "", element("button", "", label));
     heading.addEventListener("click", () => {
@@ -144,12 +156,14 @@ export class GroupTable {
   #arrange({ movesRows }) {
     const { quantities } = this.#latest;
     const matching = filtered([...this.#groups.values()]);
-    const wanted = inChosenOrder(matching).slice(0, MAX_ROWS);
+    const wanted = inChosenOrder(matching).slice(0, this.#rowLimit);
     const present = new Map([...this.#body.rows].map((row) => [row.dataset.key, row]));
     const isInOrder = JSON.stringify(wanted.map(({ key }) => key)) === JSON.stringify([...present.keys()]);
     if (movesRows && !isInOrder) {
       this.#body.replaceChildren(...wanted.map((group) => present.get(group.key) ?? newRow(group, quantities)));
     }
+    this.#endWatch.disconnect();
+    if (wanted.length < Math.min(MAX_ROWS, matching.length) && this.#body.lastChild) this.#endWatch.observe(this.#body.lastChild);
     const isHeld = !movesRows && !isInOrder;
     const column = 1 + quantities.findIndex(({ id }) => id === view.get("sort"));
     const direction = (column === 0) === !view.get("reverse") ? "ascending" : "descending";
@@ -172,7 +186,16 @@ export class GroupTable {
       quantities.forEach(({ id, edges }, column) =>
         showCell(row.cells[column + 1], group.totals.get(id), group.ages.get(id), { paintSpread: painters[column], period, edges }));
     }
+    this.#widenColumns();
     this.#keepNoteHeight();
+  }
+
+  // A column has room for its longest value, and keeps it.
+  #widenColumns() {
+    for (const { cellIndex, style } of document.querySelectorAll("#groups th:not(:first-child)")) {
+      const lengths = [...this.#body.rows].map(({ cells }) => cells[cellIndex].firstChild.textContent.length);
+      style.setProperty("--longest", Math.max(style.getPropertyValue("--longest"), ...lengths));
+    }
   }
 
   // No note is cut short. All get the room of the longest, and keep it, so that rows seldom move.

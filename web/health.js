@@ -18,6 +18,7 @@ function showFigure(id, value, note, tone = "") {
   card.className = `card ${tone}`;
   setText(find("b", card), value);
   setText(find("p", card), note);
+  find("p", card).title = note;
 }
 
 function showState(word, tone, problems) {
@@ -48,7 +49,7 @@ function busiestText({ busiest: [link], busiest_segment: segment, highest_load: 
 
 function showRate({ arriving_per_s: rate, filling_per_s: filling }, links) {
   const { highest_load: load, full } = links;
-  const room = filling === null || full ? "" : `; about ${rounded(filling)} rounds/s would fill the links`;
+  const room = filling === null || full ? "" : `; links fill at ${rounded(filling)} rounds/s`;
   showFigure("#rate", `${rounded(rate)} rounds/s`, busiestText(links) + room, full ? "warn" : "");
   find("#rate meter").value = load;
 }
@@ -130,6 +131,8 @@ export function showHealth({ problems, unix_us: now, replica, campus, rounds, re
   else if (sensors.total > 0 && sensors.silent.count === sensors.total) showState("Silent", "bad", problems);
   else if (problems.length > 0) showState("Degraded", "warn", problems);
   else showState("Healthy", "good", problems);
+  // An open API passes over a token that it does not know.
+  if (API_IS_OPEN && hasToken()) showProblems(["That token is not a tenant's, so this page shows the whole campus.", ...problems]);
   if (!campus) return;
 
   showCampus(campus, now);

@@ -15,6 +15,28 @@ const KEY_STEP_PX = 40;
 const CAMERA_REST_MS = 200;
 const WHOLE_DISC = { x: 0, y: 0, zoom: 1 };
 
+// The leader cannot tell a dead relay from one that it cannot reach. But one whose neighbours have all failed too may
+// well be running, and is only known to be cut off.
+function withReach(nodes, links) {
+  const isAtEdge = new Set(links.flatMap(({ from, to }) => [[from, to], [to, from]])
+    .filter(([, other]) => nodes[other].state === "up").map(([one]) => one));
+  return nodes.map((node, index) => (node.state === "failed" && !isAtEdge.has(index) ? { ...node, state: "cut off" } : node));
+}
+
+function behindText(nodes, links, index) {
+  const cutLinks = links.filter(({ from, to }) => [from, to].some((end) => nodes[end].state === "cut off"));
+  const found = new Set([index]);
+  for (const node of found) {
+    for (const { from, to } of cutLinks) {
+      const other = from === node ? to : to === node ? from : node;
+      if (nodes[other].state === "cut off") found.add(other);
+    }
+  }
+  found.delete(index);
+  const sensors = [...found].reduce((sum, node) => sum + nodes[node].sensors, 0);
+  return found.size === 0 ? [] : [`cut off behind it: ${whole(found.size)} relays with ${whole(sensors)} sensors`];
+}
+
 function describe({ nodes, links, failovers, detours }, index, remark) {
   const { name, state, sensors, silent } = nodes[index];
   const own = links.filter(({ from, to }) => from === index || to === index);
@@ -29,7 +51,8 @@ function describe({ nodes, links, failovers, detours }, index, remark) {
   if (own.length > lines.length) lines.push(`and ${whole(own.length - lines.length)} more`);
   const moves = failovers.filter(({ from, to }) => from === name || to === name).map(failoverText);
   moves.push(...detours.filter(({ around }) => around === name).map(detourText));
-  return [name + remark, `${state}, ${whole(sensors)} sensors, ${whole(silent)} silent`, ...moves, ...lines].join("\n");
+  if (state === "failed") moves.unshift(...behindText(nodes, links, index));
+  return [name + remark, `${state}, ${whole(sensors)} sensors of its own, ${whole(silent)} silent`, ...moves, ...lines].join("\n");
 }
 
 const searched = () => (view.get("relay") ?? "").trim();
@@ -78,7 +101,7 @@ export class CampusMap {
     if (!map) return;
     const indexOf = new Map(map.nodes.map(({ name }, index) => [name, index]));
     const links = map.links.map((link) => ({ ...link, from: indexOf.get(link.a), to: indexOf.get(link.b) }));
-    this.#map = { ...map, links, failovers: relays.failovers, detours: relays.detours };
+    this.#map = { ...map, nodes: withReach(map.nodes, links), links, failovers: relays.failovers, detours: relays.detours };
     if (this.#version !== campus.version) {
       this.#version = campus.version;
       this.#positions = layOut(map.nodes, links);

@@ -64,6 +64,11 @@ function drawNode({ pen, colors }, { x, y, state, silent, sensors }, size) {
       pen.lineTo(x + 5, y - side);
     }
     Object.assign(pen, { strokeStyle: colors.bad, lineWidth: 3 }).stroke();
+  } else if (state === "cut off") {
+    pen.arc(x, y, size + 1, 0, TURN);
+    pen.setLineDash([2, 2]);
+    Object.assign(pen, { strokeStyle: colors.bad, lineWidth: 1.3 }).stroke();
+    pen.setLineDash([]);
   } else if (silent > 0) {
     // A silent floor must stand out among the odd dead sensors that every campus has.
     const fillStyle = 2 * silent > sensors ? colors.warn : colors.card;

@@ -1,6 +1,6 @@
 // Starts the panels once the status has named the campus.
 
-import { get, setToken } from "./api.js";
+import { get, hasToken, setToken } from "./api.js";
 import { find } from "./display.js";
 import { showHealth, showOwnPart, showUnreachable } from "./health.js";
 import { watchLists } from "./lists.js";
@@ -9,6 +9,7 @@ import { poll } from "./poll.js";
 import { watchResults } from "./results.js";
 
 const STATUS_OVERDUE_MS = 2500;
+const LATE_TIMER_MS = 250;
 const AGE_TICK_MS = 1000;
 
 let latestStatus = null;
@@ -39,7 +40,12 @@ function keepShowingUnreachable(error) {
 // request, so that only one timer can be late on a busy machine.
 function expectStatus() {
   clearTimeout(overdue);
-  overdue = setTimeout(() => document.hidden || keepShowingUnreachable(new Error()), STATUS_OVERDUE_MS);
+  const due = performance.now() + STATUS_OVERDUE_MS;
+  overdue = setTimeout(() => {
+    // The page itself was busy, so it may not have asked yet, or an answer may be waiting its turn.
+    if (performance.now() > due + LATE_TIMER_MS) return expectStatus();
+    if (!document.hidden) keepShowingUnreachable(new Error());
+  }, STATUS_OVERDUE_MS);
 }
 
 document.addEventListener("visibilitychange", expectStatus);
@@ -61,8 +67,14 @@ poll({
   },
 });
 
+function signIn(token) {
+  setToken(token);
+  location.reload();
+}
+
 find("#login").addEventListener("submit", (event) => {
   event.preventDefault();
-  setToken(find("#login input").value.trim());
-  location.reload();
+  signIn(find("#login input").value.trim());
 });
+find("#logout").hidden = !hasToken();
+find("#logout").addEventListener("click", () => signIn(""));

@@ -62,6 +62,51 @@ def test_a_failed_head_comes_first_and_names_whom_it_rerouted(browser: Browser, 
     assert cluster.status()["relays"]["detours"] == []
 
 
+def test_a_failed_head_names_the_sensors_that_are_cut_off_behind_it(browser: Browser,
+                                                                    clusters: Clusters) -> None:
+    campus = tower()
+    campus["links"].pop()
+    cluster = clusters.up(campus, "--replicas", 1)
+    cluster.fault("kill", "head")
+    visit(browser, cluster, relay="head")
+    expect(browser, "#tip", "cut off behind it: 2 relays with 4 sensors")
+    visit(browser, cluster, relay="f1")
+    expect(browser, "#tip", "cut off, 2 sensors")
+
+
+def test_long_values_keep_to_their_column_and_further_rows_come_by_scrolling(
+    browser: Browser, clusters: Clusters, cleanup: ExitStack
+) -> None:
+    campus = small_campus(floors=1)
+    campus["metrics"] = [{"name": name, "min": 0, "max": 1e8, "resolution": 0.001} for name in "ab"]
+    names = [f"{metric}{room}" for room in range(150) for metric in "ab"]
+    campus["segments"][0]["sensors"] = [
+        {"name": name, "metric": name[0], "tags": {"room": name[1:]}} for name in names]
+    cluster = clusters.up({**campus, "group_by": ["room"]}, "--replicas", 1)
+    cluster.send((number, name, 99_999_999 * number) for number in (0, 1) for name in names)
+    visit(browser, cluster)
+    expect(browser, "#groups .value", "49999999")
+    assert cut_off(browser, "#groups td") == []
+    become_phone(browser, cleanup)
+    assert cut_off(browser, "#groups td") == []
+    expect(browser, "#shown", "100 of 150")
+    browser.execute_script("document.querySelector('#groups tbody').lastChild.scrollIntoView()")
+    expect(browser, "#shown", "150 of 150")
+
+
+def test_an_unknown_token_is_named_and_can_be_dropped(browser: Browser, clusters: Clusters) -> None:
+    cluster = clusters.up(small_campus(), "--replicas", 1)
+    visit(browser, cluster)
+    wait_until(find(browser, "#login").is_displayed, "the field for a token")
+    assert not find(browser, "#logout").is_displayed()
+    find(browser, "#login input").send_keys("guess\n")
+    expect(browser, "#problems", "That token is not a tenant's")
+    find(browser, "#logout").click()
+    wait_until(lambda: browser.execute_script("return sessionStorage.getItem('token')") is None, "no token")
+    expect(browser, "#replicas", "from replica")
+    assert not find(browser, "#logout").is_displayed()
+
+
 def test_the_silent_list_follows_and_the_busiest_link_is_named(
     browser: Browser, clusters: Clusters, cleanup: ExitStack
 ) -> None:
