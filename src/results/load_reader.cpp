@@ -1,6 +1,5 @@
 #include "results/load_reader.h"
 
-#include <numeric>
 #include <utility>
 
 #include "results/meter_summaries.h"
@@ -8,11 +7,11 @@
 namespace grove {
 namespace {
 
-// Bounds the memory of each table.
-constexpr std::size_t max_cells = 1 << 17;
+// A table of about so many cells stays in the processor's cache.
+constexpr std::size_t usual_cells = 1 << 14;
 // A read decodes whole chunks, so it should take about as many rounds as one of them has.
 constexpr std::size_t least_rounds_at_once = 512;
-constexpr std::size_t most_rounds_at_once = 1 << 14;
+constexpr std::size_t least_pieces_at_once = 256;
 
 using Ranges = std::span<const RoundRange>;
 using Places = std::span<const std::uint32_t>;
@@ -22,53 +21,70 @@ class PieceReader {
  public:
   PieceReader(const MeterRows& rows, bool needs_peak)
       : rows_(rows), view_(rows.view()), levels_(view_.snapshot->levels()), needs_peak_(needs_peak) {
-    for (const Selection::Group* group : rows.groups()) scales_.emplace_back(view_.campus(), group->series);
-    all_.resize(scales_.size());
-    std::iota(all_.begin(), all_.end(), 0);
+    // Countless small pieces would only push other readers' sums out of it.
+    view_.reuse.cache = nullptr;
+    for (const Selection::Group* group : rows.groups()) {
+      all_.push_back(scales_.size());
+      scales_.emplace_back(view_.campus(), group->series);
+      std::uint64_t& sensors = most_sensors_.emplace_back();
+      for (const SeriesId series : group->series) sensors += rows.layout().most_sensors(series);
+    }
   }
 
   const LoadScale& scale(std::size_t group) const { return scales_[group]; }
 
-  // By piece, and within that by group. Those marked are whole slots of level 1, and have been summarized.
-  std::vector<Load> read(Ranges pieces, const std::vector<bool>& is_summarized) {
-    std::vector<Load> loads(pieces.size() * all_.size());
-    std::vector<RoundRange> whole;
-    for (std::size_t piece = 0; piece < pieces.size(); ++piece) {
-      if (is_summarized[piece]) whole.push_back(pieces[piece]);
+  // Replaces `loads`: by piece, and within that by group. The marked pieces are whole slots of level 1 that
+  // have been summarized.
+  void read(Ranges pieces, const std::vector<bool>& is_summarized, std::vector<Load>& loads) {
+    loads.assign(pieces.size() * all_.size(), unknown);
+    std::vector<std::uint32_t> chosen;
+    for (std::uint32_t piece = 0; piece < pieces.size(); ++piece) {
+      if (is_summarized[piece] || !needs_peak_) chosen.push_back(piece);
     }
-    const std::vector<Load> summarized = from_summaries(whole);
+    take_counts(loads, pieces, chosen);
+    std::erase_if(chosen, [&](std::uint32_t piece) {
+      return !is_summarized[piece] || std::ranges::none_of(row_of(loads, piece), &Load::lacks_rounds);
+    });
+    take_summaries(loads, pieces, chosen);
+
+    std::vector<std::vector<std::uint32_t>> unread(all_.size());
+    std::vector<std::vector<std::uint32_t>> dropped(all_.size());
+    for (std::uint32_t piece = 0; piece < pieces.size(); ++piece) {
+      const bool is_dropped = is_summarized[piece] && pieces[piece].first < view_.snapshot->kept_from();
+      for (const std::uint32_t group : all_) {
+        if (row_of(loads, piece)[group].lacks_rounds) (is_dropped ? dropped : unread)[group].push_back(piece);
+      }
+    }
     // Most groups lack the same pieces, and are then read together.
     std::map<std::vector<std::uint32_t>, std::vector<std::uint32_t>> groups_by_lack;
     for (const std::uint32_t group : all_) {
-      std::vector<std::uint32_t> unread;
-      std::vector<std::uint32_t> dropped;
-      for (std::uint32_t piece = 0, row = 0; piece < pieces.size(); ++piece) {
-        Load& load = loads[piece * all_.size() + group];
-        if (is_summarized[piece]) load = summarized[row++ * all_.size() + group];
-        if (is_summarized[piece] && !load.lacks_rounds) continue;
-        const bool is_kept = pieces[piece].first >= view_.snapshot->kept_from();
-        (is_kept || !is_summarized[piece] ? unread : dropped).push_back(piece);
-      }
-      if (!unread.empty()) groups_by_lack[unread].push_back(group);
-      if (!dropped.empty()) fill(loads, pieces, dropped, {&group, 1}, &PieceReader::from_parts);
+      if (!unread[group].empty()) groups_by_lack[std::move(unread[group])].push_back(group);
+      if (!dropped[group].empty()) fill(loads, pieces, dropped[group], {&group, 1}, &PieceReader::from_parts);
     }
-    for (const auto& [unread, groups] : groups_by_lack)
-      fill(loads, pieces, unread, groups, &PieceReader::from_rounds);
-    return loads;
+    for (const auto& [lacked, groups] : groups_by_lack)
+      fill(loads, pieces, lacked, groups, &PieceReader::from_rounds);
   }
 
  private:
   using Method = std::vector<Load> (PieceReader::*)(Ranges, Places);
 
-  void fill(std::vector<Load>& loads, Ranges pieces, Places chosen, Places groups, Method method) {
+  static constexpr Load unknown{.lacks_rounds = true, .lacks_peak = true};
+
+  static std::vector<RoundRange> ranges_of(Ranges pieces, Places chosen) {
     std::vector<RoundRange> ranges;
+    ranges.reserve(chosen.size());
     for (const std::uint32_t piece : chosen) ranges.push_back(pieces[piece]);
-    constexpr std::size_t at_once = max_cells / least_rounds_at_once;
-    for (Places some; !groups.empty(); groups = groups.subspan(some.size())) {
-      some = groups.first(std::min(groups.size(), at_once));
-      const std::vector<Load> found = (this->*method)(ranges, some);
-      for (std::size_t i = 0; i < found.size(); ++i)
-        loads[chosen[i / some.size()] * all_.size() + some[i % some.size()]] = found[i];
+    return ranges;
+  }
+
+  std::span<Load> row_of(std::vector<Load>& loads, std::size_t piece) const {
+    return std::span(loads).subspan(piece * all_.size(), all_.size());
+  }
+
+  void fill(std::vector<Load>& loads, Ranges pieces, Places chosen, Places groups, Method method) {
+    const std::vector<Load> found = (this->*method)(ranges_of(pieces, chosen), groups);
+    for (auto next = found.begin(); const std::uint32_t piece : chosen) {
+      for (const std::uint32_t group : groups) row_of(loads, piece)[group] = *next++;
     }
   }
 
@@ -97,11 +113,33 @@ class PieceReader {
     return load;
   }
 
+  // False if retention has dropped any of the pieces.
+  bool read_table(const ChosenColumns& columns, Ranges pieces, store::Table& table) const try {
+    read_windows(needs_peak_ ? rows_.view() : view_, columns, pieces, table);
+    return true;
+  } catch (const store::RoundsDropped&) {
+    return false;
+  }
+
+  // The number of readings alone tells the rounds of one sensor, and of sensors that hardly ever skip.
+  void take_counts(std::vector<Load>& loads, Ranges pieces, Places chosen) {
+    if (chosen.empty() || !read_table(columns_of(all_), ranges_of(pieces, chosen), sums_)) return;
+    for (const store::Sums* next = sums_.cells.sums.data(); const std::uint32_t piece : chosen) {
+      for (const std::uint32_t group : all_) {
+        Load& load = row_of(loads, piece)[group] = take_sum(group, next);
+        if (load.readings == 0) continue;
+        const Round size = pieces[piece].size();
+        const bool is_full = load.readings > Uint128{size - 1} * most_sensors_[group];
+        load.rounds = is_full ? size : load.readings;
+        load.lacks_rounds = needs_peak_ || !(is_full || most_sensors_[group] == 1 || load.readings == 1);
+      }
+    }
+  }
+
   // The circuit around a group has all of the group's readings. If it has no more, its summary is the
   // group's.
-  std::vector<Load> from_summaries(Ranges pieces) {
-    std::vector<Load> loads;
-    if (pieces.empty()) return loads;
+  void take_summaries(std::vector<Load>& loads, Ranges pieces, Places chosen) const {
+    if (chosen.empty()) return;
     MeterRows::ColumnList circuits;
     MeterRows::ColumnList outsiders;
     for (const std::uint32_t place : all_) {
@@ -112,33 +150,25 @@ class PieceReader {
           outsiders.add(series, place, rows_.left_out(group, series));
       }
     }
-    store::Table sums;
+    const std::vector<RoundRange> ranges = ranges_of(pieces, chosen);
     store::Table summaries;
     store::Table outside;
-    try {
-      read_windows(view_, columns_of(all_), pieces, sums);
-      read_windows(view_, std::move(circuits).finish(all_.size()), pieces, summaries);
-      read_windows(view_, std::move(outsiders).finish(all_.size()), pieces, outside);
-    } catch (const store::RoundsDropped&) {
-      return std::vector<Load>(pieces.size() * all_.size(), {.lacks_rounds = true, .lacks_peak = true});
-    }
-    for (std::size_t row = 0; row < pieces.size(); ++row) {
-      const store::Sums* next = sums.sums(row).data();
+    if (!read_table(std::move(circuits).finish(all_.size()), ranges, summaries) ||
+        !read_table(std::move(outsiders).finish(all_.size()), ranges, outside))
+      return;
+    for (std::size_t row = 0; row < chosen.size(); ++row) {
       for (const std::uint32_t group : all_) {
-        Load& load = loads.emplace_back(take_sum(group, next));
-        if (load.readings == 0) continue;
+        Load& load = row_of(loads, chosen[row])[group];
         const LoadSummary summary = LoadSummary::of(summaries.at(row, group));
-        load.lacks_rounds = summary.readings != load.readings || outside.at(row, group).sums.count != 0;
-        load.rounds = summary.rounds;
-        load.peak = summary.peak;
+        if (load.readings != 0 && summary.readings == load.readings && outside.at(row, group).sums.count == 0)
+          load = {load.units, load.readings, summary.rounds, summary.peak};
       }
     }
-    return loads;
   }
 
   std::vector<Load> from_rounds(Ranges pieces, Places groups) {
     const ChosenColumns columns = columns_of(groups);
-    const std::size_t most = std::min(most_rounds_at_once, 1 + max_cells / columns.count());
+    const std::size_t most = std::max(least_rounds_at_once, usual_cells / columns.count());
     std::vector<Load> loads(pieces.size() * groups.size());
     std::vector<long double> peaks(loads.size(), -INFINITY);
     RoundSet rest;
@@ -149,7 +179,7 @@ class PieceReader {
       try {
         read_rounds(view_, columns, rounds, table);
       } catch (const store::RoundsDropped&) {
-        return std::vector<Load>(loads.size(), {.lacks_rounds = true, .lacks_peak = true});
+        return std::vector<Load>(loads.size(), unknown);
       }
       for (std::size_t row = 0; row < table.rows.size(); ++row) {
         while (pieces[piece].end <= table.rows[row].first) ++piece;
@@ -217,11 +247,10 @@ class PieceReader {
     std::vector<Load> loads;
     std::array<store::Table, 3> tables;
     for (Ranges some; !pieces.empty(); pieces = pieces.subspan(some.size())) {
-      some = pieces.first(std::min(pieces.size(), 1 + max_cells / 8 / parts.size()));
-      try {
-        for (std::size_t i = 0; i < tables.size(); ++i) read_windows(view_, columns[i], some, tables[i]);
-      } catch (const store::RoundsDropped&) {
-        loads.resize(loads.size() + some.size(), {.lacks_rounds = true, .lacks_peak = true});
+      some = pieces.first(std::min(pieces.size(), 1 + usual_cells / parts.size()));
+      if (!read_table(columns[0], some, tables[0]) || !read_table(columns[1], some, tables[1]) ||
+          !read_table(columns[2], some, tables[2])) {
+        loads.resize(loads.size() + some.size(), unknown);
         continue;
       }
       for (std::size_t row = 0; row < some.size(); ++row) {
@@ -286,10 +315,12 @@ class PieceReader {
   }
 
   const MeterRows& rows_;
-  const View& view_;
+  View view_;
   const store::Levels& levels_;
   bool needs_peak_;
-  std::vector<LoadScale> scales_;   // By group.
+  std::vector<LoadScale> scales_;            // By group.
+  std::vector<std::uint64_t> most_sensors_;  // Likewise: with a reading in one round.
+  store::Table sums_;
   std::vector<std::uint32_t> all_;  // The places of all groups.
 };
 
@@ -349,7 +380,8 @@ class WindowReader {
     add_piece({whole.first, kept}, true, owner);
     add_piece({kept, whole.end}, true, owner);
     add_piece({whole.end, run.end}, false, owner);
-    if (pieces_.size() * interval_.size() >= max_cells) read_pieces();
+    if (pieces_.size() >= least_pieces_at_once && pieces_.size() * interval_.size() >= usual_cells)
+      read_pieces();
   }
 
   void add_piece(RoundRange rounds, bool is_summarized, Owner owner) {
@@ -360,8 +392,8 @@ class WindowReader {
   }
 
   void read_pieces() {
-    const std::vector<Load> loads = reader_.read(pieces_, is_summarized_);
-    auto next = loads.begin();
+    reader_.read(pieces_, is_summarized_, piece_loads_);
+    auto next = piece_loads_.begin();
     for (const Owner owner : owners_) {
       if (owner != open_) close_interval();
       open_ = owner;
@@ -374,12 +406,13 @@ class WindowReader {
 
   void close_interval() {
     for (std::size_t group = 0; group < interval_.size(); ++group) {
-      Load load = std::exchange(interval_[group], {});
+      Load& load = interval_[group];
       if (has_intervals_) {
-        load.peak = load.rounds == 0 ? -INFINITY : reader_.scale(group).value(load.units / load.rounds);
+        load.peak = load.rounds == 0 ? -INFINITY : reader_.scale(group).mean(load.units, load.rounds);
         load.lacks_peak = load.lacks_rounds;
       }
       loads_[open_.window * interval_.size() + group] += load;
+      load = {};
     }
   }
 
@@ -394,6 +427,7 @@ class WindowReader {
   std::vector<RoundRange> pieces_;
   std::vector<bool> is_summarized_;
   std::vector<Owner> owners_;
+  std::vector<Load> piece_loads_;
   Owner open_;
   std::vector<Load> interval_;  // By group: the pieces of open_ so far.
 };

@@ -9,7 +9,7 @@ namespace {
 // These bound the memory.
 constexpr std::size_t max_figures = 1 << 17;
 constexpr std::size_t max_series_rows = 1 << 24;
-constexpr std::size_t max_groups_at_once = 512;
+constexpr std::size_t max_groups_at_once = 128;
 
 constexpr std::string_view peak_is_dropped =
     "retention has dropped the rounds that give the peak of this grouping: ask for a demand of whole "
@@ -150,7 +150,7 @@ void MeterTable::add_loads(const View& view, const Selection& selection, const I
         figures.refusal = lacks_total ? total_is_dropped : peak_is_dropped;
         continue;
       }
-      figures.total = scale.value(own.units / load.rounds);
+      figures.total = scale.mean(own.units, load.rounds);
       figures.peak = load.peak;
       figures.integral = scale.value(own.units * selection.timeline().period / store::hour);
     }

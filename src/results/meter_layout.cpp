@@ -1,5 +1,7 @@
 #include "results/meter_layout.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "model/campus/limits.h"
@@ -43,10 +45,14 @@ MeterLayout::MeterLayout(const Campus& campus)
   const std::vector<MetricId> quantities = quantities_of(campus);
   add_circuits(campus, quantities);
   add_counters(campus, quantities);
-  for (const Sensor& sensor : campus.sensors) {
-    ++most_sensors_[sensor.series];
+  // The ids that edits have given to one sensor never count in the same round.
+  absl::flat_hash_set<std::pair<SeriesId, std::string_view>> retired;
+  campus.sensors.for_each([&](SensorId id, const Sensor& sensor) {
+    const std::pair key(sensor.series, campus.lasting_name(id));
+    if (sensor.retired() ? retired.insert(key).second : !retired.contains(key))
+      ++most_sensors_[sensor.series];
     if (sensor.hold != 0) is_held_[sensor.series] = true;
-  }
+  });
   std::vector<bool> by_quantity(campus.metrics.size());
   for (const Series& series : campus.series) {
     if (series.sensor_count != 0 && campus.metrics[series.metric].kind == MetricKind::additive)

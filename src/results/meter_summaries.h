@@ -34,6 +34,9 @@ class LoadScale {
                                       : static_cast<long double>(sum);
     return own.min * static_cast<std::int64_t>(count) + own.step * steps;
   }
+  double mean(long double units, std::uint64_t rounds) const {
+    return static_cast<double>(units / (units_in_one_ * static_cast<std::int64_t>(rounds)));
+  }
   double value(long double units) const { return static_cast<double>(units / units_in_one_); }
 
  private:

@@ -30,6 +30,7 @@ class RowWriter {
   // From now on, items have only the columns of the groups at these places. Keeps the reference.
   void narrow_to(std::span<const std::uint32_t> places) { places_.assign(places.begin(), places.end()); }
 
+  bool has_meters() const { return meters_ != nullptr; }
   // Does the reads that write() would do, and throws what those would. Only meters need any.
   void prepare(const View& view, const Item& item);
   // A warning about the rows so far. Mostly empty.

@@ -117,6 +117,8 @@ void EventWriter::check_sent(std::span<const CompleteCursor::Batch> sent) {
 }
 
 void EventWriter::add_rows(std::string_view opening, const Item& item) {
+  // A peak may need every round of thousands of series.
+  if (rows_.has_meters()) view_.reuse.spare = &backend_.store.turns();
   rows_.prepare(view_, item);
   is_inside_item_ = true;
   const std::size_t start = out_.size();
