@@ -32,9 +32,10 @@ class MeterLayout {
   std::span<const std::vector<SeriesId>> counters() const { return counters_; }
   // The place among those, for a series of a counter.
   std::uint32_t counter_of(SeriesId series) const { return counter_of_[series]; }
-  // All series of that counter. It is empty for a series of any other metric.
+  // All series of that counter. It is empty for any other id.
   std::span<const SeriesId> series_of_counter(SeriesId series) const {
-    return counter_of_[series] == no_counter ? std::span<const SeriesId>() : counters_[counter_of_[series]];
+    if (series >= counter_of_.size() || counter_of_[series] == no_counter) return {};
+    return counters_[counter_of_[series]];
   }
   // A rise is stored in the decimals of its series. What is left after an edit to fewer decimals is apart.
   static SeriesId rises_of(SeriesId series) { return summary_of(series, 0); }

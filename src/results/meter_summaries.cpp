@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "results/cell_reader.h"
+#include "results/counter_states.h"
 #include "results/repeat_cells.h"
 #include "results/series_index.h"
 #include "results/sparse_reader.h"
@@ -17,32 +18,6 @@ namespace {
 constexpr std::size_t max_rounds_at_once = 5 << 18;
 constexpr std::size_t max_cells_at_once = 1 << 28;
 constexpr std::uint64_t sign_bit = std::uint64_t{1} << 63;
-
-void put_decimal(ByteWriter& out, Decimal number) {
-  const auto bits = static_cast<Uint128>(number.units);
-  encode_all(out, static_cast<std::uint64_t>(bits), static_cast<std::uint64_t>(bits >> 64), number.scale);
-}
-
-Decimal take_decimal(ByteReader& in) {
-  const std::uint64_t low = in.number();
-  const auto units = static_cast<Int128>(Uint128{in.number()} << 64 | low);
-  const Int128 limit = power_of_ten(max_decimal_digits);
-  require_format(-limit < units && units < limit, "a counter's stored reading has too many digits");
-  return {units, in.number<std::uint32_t>(max_decimal_digits)};
-}
-
-// Each is stored under the counter's newest series.
-Bytes encoded(std::span<const CounterState> states, const MeterLayout& layout) {
-  Bytes bytes;
-  ByteWriter out(bytes);
-  for (std::size_t counter = 0; counter < states.size(); ++counter) {
-    if (!states[counter].has_reading) continue;
-    out.number(layout.counters()[counter].back());
-    put_decimal(out, states[counter].highest);
-    put_decimal(out, states[counter].previous);
-  }
-  return bytes;
-}
 
 // The sum of squares is that of a single reading, which takes no room in a block.
 store::Cell cell_of_rise(Int128 units) {
@@ -71,7 +46,7 @@ class Pass {
         if (const auto made = rises_.extract(summary)) add(summary, made.mapped());
       }
     });
-    return encoded(states, layout_);
+    return encode_counter_states(states, layout_);
   }
 
  private:
@@ -224,18 +199,8 @@ LoadSummary LoadSummary::of(const store::Cell& cell) {
 }
 
 std::vector<CounterState> stored_counter_states(const View& view, const MeterLayout& layout) {
-  std::vector<CounterState> states(layout.counters().size());
   const auto& progress = view.snapshot->manifest().summaries;
-  if (!progress) return states;
-  const Campus& campus = view.campus();
-  for (ByteReader in(progress->state); !in.done();) {
-    const auto series = in.number<SeriesId>();
-    require_format(series < campus.series.size() &&
-                       campus.metrics[campus.series[series].metric].kind == MetricKind::counter,
-                   "a stored state is of no counter");
-    states[layout.counter_of(series)] = {true, take_decimal(in), take_decimal(in)};
-  }
-  return states;
+  return decode_counter_states(progress ? ByteView(progress->state) : ByteView(), layout);
 }
 
 Round summaries_end(const View& view) {

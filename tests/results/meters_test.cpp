@@ -1,7 +1,9 @@
 // The figures of meters, against a plain list of readings, through edits, restarts and retention.
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "results/counter_states.h"
 #include "results/row_writer.h"
 #include "results/two_floors.h"
 
@@ -380,6 +382,61 @@ TEST(Meters, TheManualsExamplesOfRisesHoldBeforeAndAfterAFlush) {
   EXPECT_THAT(increases_of({1000, 65535, 65536}), ElementsAre("64536", "64536"));
   EXPECT_THAT(increases_of({1000, 10000, 899, 900, 9000}), ElementsAre("18000", "18000"));
   EXPECT_THAT(increases_of({1000, 899, 900, 1001}), ElementsAre("1", "1"));
+}
+
+TEST(Meters, RepeatsOfAHeldSpikeDoNotConfirmIt) {
+  CounterState state;
+  Decimal sum;
+  for (const int value : {1000, 1000, 65535, 65535, 65535, 1002})
+    sum = exact_sum(sum, state.take({value}, /*is_held=*/true));
+  EXPECT_EQ(sum, Decimal{2});
+}
+
+TEST(Meters, DamagedStatesAreRefusedOrSafeToGoOnFrom) {
+  const MeterLayout layout(Settings().campus());
+  const Bytes whole =
+      encode_counter_states(std::vector(places, CounterState{true, {-12345, 2}, {7, 30}}), layout);
+  EXPECT_EQ(decode_counter_states(whole, layout).back().highest, (Decimal{-12345, 2}));
+  std::mt19937 random(1);
+  std::map<bool, int> outcomes;
+  for (int trial = 0; trial < 20'000; ++trial) {
+    Bytes bytes = whole;
+    for (unsigned left = 1 + random() % 3; left > 0; --left) bytes[random() % bytes.size()] = random();
+    if (trial % 4 == 0) bytes.resize(random() % bytes.size());
+    try {
+      for (CounterState& state : decode_counter_states(bytes, layout))
+        ASSERT_TRUE(state.take({5000, 1}, /*is_held=*/false).units >= 0);
+      ++outcomes[true];
+    } catch (const MalformedInput&) {
+      ++outcomes[false];
+    }
+  }
+  EXPECT_GT(std::min(outcomes[true], outcomes[false]), 100);
+}
+
+TEST(Meters, ADamagedBlockDelaysTheSummariesAndNoReading) {
+  Site site({});
+  site.pass(600, steady(1000), /*is_late=*/true);
+  site.logged.store().keep_up();
+  // Its first page has readings of rounds that are not final.
+  const std::string name = site.logged.view().snapshot->manifest().blocks.front().name();
+  const auto flip_a_bit = [&](const std::filesystem::path& folder) {
+    std::fstream file(folder / name, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = file.seekg(60).get();
+    file.seekp(60).put(static_cast<char>(byte ^ 1));
+  };
+  const auto summaries_end = [&] { return site.logged.view().snapshot->manifest().summaries->end; };
+  site.logged.restart(std::nullopt, flip_a_bit);
+  site.catch_up();
+  site.logged.store().flush();
+  EXPECT_EQ(site.logged.store().flushed(), site.logged.view().applied);
+  EXPECT_EQ(summaries_end(), 0U);
+
+  site.logged.restart(std::nullopt, flip_a_bit);
+  site.pass(60, steady(2000));
+  site.expire(true);
+  EXPECT_EQ(summaries_end(), 660U);
+  site.check({{.group_by = Names{}}});
 }
 
 TEST(Meters, ATenantsTotalOutlastsRetentionAndItsPeakNeedsADemand) {

@@ -6,6 +6,7 @@ import random
 import re
 import signal
 import subprocess
+from contextlib import ExitStack
 from decimal import Decimal
 from pathlib import Path
 
@@ -14,10 +15,15 @@ import pytest
 from api_calls import following, get_json, get_text, request
 from browser_harness import Browser, expect, visit
 from clusters import Clusters
+from gateway_harness import Gateway
 from grove_client import Query, Reader
 from harness import GROVE, Cluster, Json, grove, small_campus, wait_until
 from manual_pages import code_blocks
-from replica_checks import data_dir, final_below, get, replicas_of
+from plain_restores import restore_and_wait
+from prometheus_harness import Prometheus
+from remote_reads import ORIGIN, remote_read
+from replica_checks import data_dir, final_below, get, replica_status, replicas_of
+from site_steps import await_round, put
 from tenants import add_token, ask
 
 FLOORS = (1, 2, 3)
@@ -58,6 +64,11 @@ def send(cluster: Cluster, rounds: range) -> None:
     wait_until(lambda: final_below(cluster) >= rounds.stop, "the rounds to be final")
 
 
+def await_retention(cluster: Cluster, end: int, replica: str = "collector-1") -> None:
+    wait_until(lambda: replica_status(cluster, replica)["rounds"]["first_kept"] >= end,
+               f"{replica} to drop the rounds", 120)
+
+
 def check(rows: list[Json], tenant: str = "", demand: int = 1) -> None:
     assert rows
     for row in rows:
@@ -95,10 +106,7 @@ def test_the_figures_outlast_the_leader_an_empty_disk_and_retention(clusters: Cl
     data_dir(cluster, leader).rename(cluster.dir / "lost")
     cluster.run("start", leader)
     for replica in replicas_of(cluster):
-        def is_dropped() -> bool:
-            status = get(cluster, replica, "/v1/status")
-            return status is not None and status["rounds"]["first_kept"] >= 180
-        wait_until(is_dropped, f"{replica} to drop the rounds", 120)
+        await_retention(cluster, 180, replica)
         for query, demand in (("window=1m", 1), ("window=all&group_by=floor", 1), ("window=1m&group_by=", 1),
                               ("window=all&group_by=tenant&demand=1m", 60)):
             rows = wait_until(lambda: get(cluster, replica, f"/v1/results?to=180&{query}"), query)["results"]
@@ -167,6 +175,45 @@ def test_prometheus_gets_those_of_its_window(clusters: Clusters) -> None:
     peak = max(power(number, "1a") for number in window_of(sensor))
     assert Decimal(scrape[f"grove_peak{sensor}"]) == peak
     assert int(scrape[f"grove_increase{floor}"]) == 2 * rise_in(window_of(floor))
+
+
+def test_a_remote_read_gives_them_by_the_step(building: Cluster, cleanup: ExitStack, tmp_path: Path) -> None:
+    prometheus = Prometheus(cleanup, tmp_path, remote_read(building))
+    steps = ORIGIN + 60, ORIGIN + 120, 60
+    minutes = {ORIGIN + 60: range(60), ORIGIN + 120: range(60, 120)}
+    assert prometheus.points('grove_increase{tag_floor="1"}', *steps) == {
+        end: 2 * rise_in(rounds) for end, rounds in minutes.items()}
+    assert prometheus.points('grove_peak{tag_sensor="power-1a"}', *steps) == {
+        end: float(max(power(number, "1a") for number in rounds)) for end, rounds in minutes.items()}
+
+
+def test_a_counter_goes_on_from_a_backup(clusters: Clusters, tmp_path: Path) -> None:
+    cluster = clusters.up(metered(retention_s=2), "--replicas", 1)
+    send(cluster, range(21))
+    await_retention(cluster, 21)
+    send(cluster, range(21, 31))
+    cluster.run("backup", tmp_path / "backup")
+    restore_and_wait(cluster, tmp_path / "backup")
+    send(cluster, range(31, 60))
+    await_retention(cluster, 60)
+    check(cluster.results("--window", "1m", "--group-by", "floor"))
+
+
+def test_held_values_add_up_and_confirm_no_spike(clusters: Clusters, cleanup: ExitStack) -> None:
+    campus: Json = {**metered(), "round_ms": 100, "retention_s": 2}
+    del campus["origin"], campus["segments"][1:]
+    for metric in campus["metrics"]:
+        metric["hold_s"] = 3600
+    cluster = clusters.up(campus, "--replicas", 1)
+    gateway = Gateway(cleanup, cluster, "--influx", 0, "--lateness", 1).ready()
+    for load, count in (10, 1000), (50, 65535), (20, 1002):
+        put(gateway, **{"power-1a": load, "power-1b": 20, "energy-1a": count, "energy-1b": 7})
+        end = await_round(cluster, 4)
+    wait_until(lambda: final_below(cluster) >= end, "the rounds to be final", 120)
+    for first_kept in (0, end):
+        await_retention(cluster, first_kept)
+        rows = cluster.results("--final", "--window", "all", "--group-by", "")
+        assert (rows[0]["peak"], rows[1]["increase"]) == (70, "2")
 
 
 def test_a_silent_meter_is_noticed_by_the_command_and_the_page(browser: Browser, clusters: Clusters) -> None:
