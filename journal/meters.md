@@ -39,7 +39,7 @@ A guess that was wrong: that check alone does not make it safe to read part of a
 | --- | --- | --- | --- |
 | Summaries of circuits | peaks of 100 sites | about 1,400 ms, as for a grouping without one | 12 ms |
 | The same | peaks of each meter, 60,000 rows | not measured | 199 ms, of which 66 are the plain rows |
-| Stored rises | increases of each meter | not built | 138 ms; 25 to 34 ms by site, by another tag, or for all |
+| Stored rises | increases of each meter | not built | 158 ms; 42 to 54 ms by site, by another tag, or for all |
 | Tables of 16,384 cells in place of 131,072, and no use of the cache of sums | peaks by a tag outside `group_by`, one thread | 1,840 ms of processor | 1,370 to 1,610 ms |
 | Those tables are small enough for idle processors to share | the same | 1,580 ms | 483 ms |
 | Counts give the rounds of one sensor or of full intervals, so a demand reads intervals and not rounds; with the smaller tables | the top 5 meters by hourly demand | 10.3 s | 2.9 to 3.3 s |
