@@ -18,7 +18,9 @@ class Asker {
   // By their labels, such as t,floor=1.
   using Answer = std::map<std::string, Points>;
 
-  explicit Asker(LoggedCampus& logged, const std::optional<TagChoice>& limit = {}) : view_(logged.view()) {
+  explicit Asker(LoggedCampus& logged, const std::optional<TagChoice>& limit = {},
+                 std::size_t max_bytes = std::size_t{128} << 20)
+      : view_(logged.view()), budget_(max_bytes, [] {}) {
     keep_to_limit(view_, limit ? &*limit : nullptr);
     catalog_ = Catalogs().of(view_, limit ? &*limit : nullptr);
   }
@@ -69,7 +71,7 @@ class Asker {
  private:
   View view_;
   std::shared_ptr<const SeriesCatalog> catalog_;
-  promql::Budget budget_{std::size_t{128} << 20, [] {}};
+  promql::Budget budget_;
 };
 
 }  // namespace grove

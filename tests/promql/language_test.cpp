@@ -41,7 +41,10 @@ class Floors : public SampleSource {
     }
   }
 
+  std::size_t steps_at_once(const Read& /*read*/) override { return most_steps; }
+
   std::vector<Read> reads;
+  std::size_t most_steps = SIZE_MAX;
 
  private:
   std::vector<std::string> names_;
@@ -165,12 +168,15 @@ TEST(Fuzz, AChangedQueryGetsAnAnswerOrAReason) {
       const std::vector<Read> planned = query.reads();
       Floors source(3);
       Budget budget(1 << 20, [] {});
-      ASSERT_TRUE(nlohmann::json::accept(answer_to(query, source, budget))) << text;
+      const std::string answer = answer_to(query, source, budget);
+      ASSERT_TRUE(nlohmann::json::accept(answer)) << text;
       // The limits go by the plan.
       const auto key = [](const Read& read) {
         return std::tuple(read.matchers, read.ends.first, read.ends.count, read.range);
       };
       ASSERT_TRUE(std::ranges::is_permutation(planned, source.reads, {}, key, key)) << text;
+      source.most_steps = 2;
+      ASSERT_EQ(answer_to(query, source, budget), answer) << text;
       ++answered;
     } catch (const UserError& error) {
       ASSERT_TRUE(nlohmann::json::accept(failure_with(400, error.what()))) << text;

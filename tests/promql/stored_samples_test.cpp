@@ -174,6 +174,23 @@ TEST(StoredSamples, AMinuteThatASiteIsStillFillingIsNoSampleYet) {
   EXPECT_FALSE(asker.is_final_at(60, "t"));
 }
 
+TEST(StoredSamples, AGraphHoldsOnlyAPartOfALongSeriesAtATime) {
+  LoggedCampus logged(two_floors(), scratch_folder());
+  logged.attach_all();
+  constexpr Round minute = 2400;
+  constexpr Round minutes = 250;
+  for (Round first = 0; first < minutes * minute; first += 800) logged.report(1, {first, first + 800},
+                  [](SensorId, Round round) { return 4000 + round / minute * 10; });
+  Asker asker(logged, {}, /*max_bytes=*/10 << 20);
+  const promql::Steps steps{asker.time_of(minute), 60'000, minutes};
+  const Asker::Answer answer = asker.ask("avg_over_time(t[1m] offset 1ms)", steps);
+  ASSERT_EQ(answer.size(), 1);
+  ASSERT_EQ(answer.begin()->second.size(), minutes);
+  for (std::size_t step = 0; step < minutes; ++step)
+    ASSERT_EQ(answer.begin()->second.at(steps.at(step)), static_cast<double>(step) / 10);
+  EXPECT_THROW(asker.at(minutes * minute, "avg_over_time(t[1d])"), promql::OutOfRoom);
+}
+
 TEST(StoredSamples, YearsOfIdleRoundsCostLittle) {
   LoggedCampus logged(two_floors(plain_metric, 2, R"("origin": "2020-01-01T00:00:00Z",)"), scratch_folder());
   constexpr Round first = Round{40} * 86'400 * 1000;

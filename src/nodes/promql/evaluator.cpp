@@ -147,21 +147,39 @@ void Evaluator::samples(const Expression& selection, Steps steps, SampleSink sin
 
 void Evaluator::apply_to_windows(const Expression& selection, Steps steps, OfWindow function,
                                  const Arguments& arguments, SeriesSink sink) {
+  const bool may_divide = selection.kind == Kind::selector && !selection.anchor && steps.count > 1;
+  const std::size_t most = may_divide ? source_.steps_at_once(query_.read_of(selection, steps)) : steps.count;
+  if (most >= steps.count)
+    return apply_to_some_windows(selection, steps, 0, steps.count, function, arguments, sink);
+  SeriesMerger all(budget_);
+  for (std::size_t first = 0; first < steps.count; first += most) {
+    apply_to_some_windows(selection, steps, first, std::min(steps.count, first + most), function, arguments,
+                          [&](Series& series) { all.add(series); });
+  }
+  all.sort_by_labels();
+  all.pour_into(sink);
+}
+
+void Evaluator::apply_to_some_windows(const Expression& selection, Steps steps, std::size_t first,
+                                      std::size_t end, OfWindow function, const Arguments& arguments,
+                                      SeriesSink sink) {
   const Steps ends = query_.ends_of(selection, steps);
   const Millis range = query_.range_of(selection);
   const bool reads_each = selection.need != Need::latest && selection.need != Need::presence;
   Series series;
-  samples(selection, steps, [&](Labels& labels, std::span<const Sample> all) {
+  const Steps some{steps.at(first), steps.length, end - first,
+                   end == steps.count ? steps.end : steps.at(end - 1)};
+  samples(selection, some, [&](Labels& labels, std::span<const Sample> all) {
     budget_.spend_on_series(steps.count);
     series.values.assign(steps.count, no_value);
-    for (std::size_t step = 0, first = 0, end = 0; step < steps.count; ++step) {
+    for (std::size_t step = first, oldest = 0, after = 0; step < end; ++step) {
       const Millis last = ends.at(selection.anchor ? 0 : step);
-      while (end < all.size() && all[end].time <= last) ++end;
-      while (first < end && all[first].time < last - range) ++first;
-      if (first == end) continue;
-      if (reads_each) budget_.spend(end - first);
-      series.values[step] =
-          function({all.subspan(first, end - first), last - range, last, steps.at(step), arguments.at(step)});
+      while (after < all.size() && all[after].time <= last) ++after;
+      while (oldest < after && all[oldest].time < last - range) ++oldest;
+      if (oldest == after) continue;
+      if (reads_each) budget_.spend(after - oldest);
+      series.values[step] = function(
+          {all.subspan(oldest, after - oldest), last - range, last, steps.at(step), arguments.at(step)});
     }
     series.labels.swap(labels);
     if (series.has_any()) sink(series);

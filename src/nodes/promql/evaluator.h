@@ -24,6 +24,9 @@ class Evaluator {
   void vector_at_each(const Expression& expression, Steps steps, SeriesSink sink);
   void apply_to_windows(const Expression& selection, Steps steps, OfWindow function,
                         const Arguments& arguments, SeriesSink sink);
+  // For the steps `first` to before `end`. The series have no value at the others.
+  void apply_to_some_windows(const Expression& selection, Steps steps, std::size_t first, std::size_t end,
+                             OfWindow function, const Arguments& arguments, SeriesSink sink);
   // `change` sets the value of a step from the one that it has.
   template <class Change>
   void change_values(const Expression& operand, Steps steps, bool keeps_name, bool clashes_at_any_steps,

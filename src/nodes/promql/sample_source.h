@@ -30,6 +30,8 @@ class SampleSource {
 
   // Gives the series in order of their labels, whose text lasts as long as the source.
   virtual void read(const Read& read, SampleSink sink) = 0;
+  // How many of a read's steps to ask for at a time, so that the samples of one series fit in memory.
+  virtual std::size_t steps_at_once(const Read& read) { return read.ends.count; }
 };
 
 }  // namespace grove::promql

@@ -55,6 +55,8 @@ class SeriesMerger {
 
   // Throws Unanswerable at a clash.
   void add(Series& one);
+  // Nothing may be added after these.
+  void sort_by_labels() { std::ranges::sort(list_.series, {}, &Series::labels); }
   void pour_into(SeriesSink sink) { list_.pour_into(sink); }
 
  private:

@@ -15,6 +15,7 @@ using Way = ReadPlan::Way;
 // As long as Prometheus's. Here it is what an alert may be late by, on top of what the campus explains.
 constexpr Micros spare_lookback = 300 * second;
 constexpr std::size_t most_batched_series = 4096;
+constexpr Round most_rows_at_once = 1 << 18;
 constexpr double work_per_series = 256;
 
 bool has_round_among(const Line& line, RoundRange rounds) {
@@ -87,6 +88,16 @@ StoredSamples::Cost StoredSamples::cost_of(const Read& read) const {
   }
   cost.work += cost.cells * FigureTable::work_per_cell;
   return cost;
+}
+
+std::size_t StoredSamples::steps_at_once(const Read& read) {
+  const SampleRounds samples(view_);
+  if (samples.sample_count(samples.of_all_steps(read)) <= most_rows_at_once ||
+      cost_of(read).rows <= most_rows_at_once)
+    return read.ends.count;
+  // Each part reads one range again, which is thus at most half of it.
+  const auto length = static_cast<promql::Millis>(most_rows_at_once) * view_.timeline->period / millisecond;
+  return 1 + std::max(length, read.range) / read.ends.length;
 }
 
 void StoredSamples::read(const Read& read, promql::SampleSink sink) {

@@ -31,6 +31,7 @@ class StoredSamples : public promql::SampleSource {
   // It reads next to nothing, so a query that is too large is refused at once.
   Cost cost_of(const promql::Read& read) const;
   void read(const promql::Read& read, promql::SampleSink sink) override;
+  std::size_t steps_at_once(const promql::Read& read) override;
 
   // Calls visit(place, samples) for each of the picks that has a sample, in their order. It ignores the
   // read's matchers, and passes over rounds that the reader may not read.

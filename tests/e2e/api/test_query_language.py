@@ -50,7 +50,7 @@ def points_of(result: Json) -> dict[tuple[object, float], str]:
     if result["resultType"] in ("scalar", "string"):
         return {((), result["result"][0]): result["result"][1]}
     points = [((tuple(sorted(series["metric"].items())), time), value) for series in result["result"]
-              for time, value in ([series["value"]] if "value" in series else series["values"] or [])]
+              for time, value in ([series["value"]] if "value" in series else series.get("values", []))]
     assert len(dict(points)) == len(points)
     return dict(points)
 
