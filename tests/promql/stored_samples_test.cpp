@@ -179,8 +179,8 @@ TEST(StoredSamples, AGraphHoldsOnlyAPartOfALongSeriesAtATime) {
   logged.attach_all();
   constexpr Round minute = 2400;
   constexpr Round minutes = 250;
-  for (Round first = 0; first < minutes * minute; first += 800) logged.report(1, {first, first + 800},
-                  [](SensorId, Round round) { return 4000 + round / minute * 10; });
+  for (Round first = 0; first < minutes * minute; first += 800)
+    logged.report(1, {first, first + 800}, [](SensorId, Round round) { return 4000 + round / minute * 10; });
   Asker asker(logged, {}, /*max_bytes=*/10 << 20);
   const promql::Steps steps{asker.time_of(minute), 60'000, minutes};
   const Asker::Answer answer = asker.ask("avg_over_time(t[1m] offset 1ms)", steps);
