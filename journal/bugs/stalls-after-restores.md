@@ -19,7 +19,7 @@ Any change of a message gives a seed another story, so a pinned seed would soon 
 | seed | cause | why it stays |
 | --- | --- | --- |
 | 2000015968 | A gateway that a person had given up as unheard reports late, and a binding sender now has one of its sensors. Rounds wait until that sender leaves, or until `grove retire --gateway`. | The ledger cannot tell that sender from one that the backup brought back, which must be awaited. It would need each sender's history in its lease. |
-| 24267, 2000084189 | A journal holds no rounds, and the copies that are left are behind the log's serial. One host refuses its spool. Two hosts each expect the other to know more, and wait. | The log cannot tell an old copy from a late duplicate of a report. The refusal of the spool names the remedy. |
+| 24267, 2000084189 | A journal holds no rounds, and the copies that are left are behind the log's serial. One host refuses its spool. Two hosts each expect the other to know more, and wait. | It [has since ended](../a-site-goes-on-by-itself.md): the host, which can tell, begins a new journal. |
 
 ## Seeds that were run, and three that are not traced to the end
 

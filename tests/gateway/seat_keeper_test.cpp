@@ -161,6 +161,25 @@ TEST_F(SeatKeeperTest, ARetiredJournalServesNoMoreThoughARestoreUndoesThatAndIts
   EXPECT_THROW(Errand(*host, retry, retry.arrival()).advance(now()), NotServing);
 }
 
+TEST_F(SeatKeeperTest, AnOldCopyOfAJournalThatHoldsNoRoundsListsItsReadingsAndBeginsAnew) {
+  offer("t.0", 40);
+  write();
+  const sim::MemoryDisk old = disk.journal;
+  const JournalId journal = disk.record.journal;
+  want({1, 2, 3});
+  settle(0);
+  collector.commit(collector.ledger.retirement_of(sensor_range(0, 4)));
+  disk.journal = old;
+  restart();
+  exchange(0);
+  for (int turn = 0; turn < 10 && disk.record.journal == journal; ++turn, elapsed += second) {
+    answer_host();
+    poll_scribe();
+  }
+  EXPECT_NE(disk.record.journal, journal);
+  EXPECT_THAT(disk.undelivered, ElementsAre(Field(&Undelivered::round, 40)));
+}
+
 TEST_F(SeatKeeperTest, AnOldCopyOfTheOnlySpoolStops) {
   write();
   const sim::MemoryDisk old = disk.journal;

@@ -307,8 +307,8 @@ TEST_F(JournalsTest, ASuccessorRemindsARestoredLogOfARetirement) {
   EXPECT_TRUE(journal.tell().is_retired);
 }
 
-// This pins a known issue. The log has nothing that the old copy lacks, so the gateway could go on.
-TEST_F(JournalsTest, KnownIssueAJournalThatHoldsNoRoundsGetsNoSeatOnceEveryCopyHasGoneBack) {
+// It looks like a late duplicate of a report. Its host begins a new journal instead.
+TEST_F(JournalsTest, AJournalThatHoldsNoRoundsGetsNoSeatOnceEveryCopyHasGoneBack) {
   const SeatReport of_old_disk = journal.want(sensor_range(4, 6)).told;
   journal.want({}).tell();
   ASSERT_FALSE(ledger.seats().holds_rounds(1));

@@ -229,6 +229,7 @@ bool Host::has_left_no_seat(Micros now) const {
   const auto is_heard = [&](SegmentId segment) {
     return !admission_->spool.accounts().contains(segment) || has_taken_leave_of(segment);
   };
+  if (membership.is_outdated()) return true;
   return is_closing_ && admission_->seats.has_delivered_all(now) &&
          (membership.is_retired() || std::ranges::all_of(segments_, is_heard));
 }
@@ -347,6 +348,7 @@ void Host::lead(Spool spool, Instant now) {
 }
 
 void Host::step_down() {
+  membership.forget_old_copy();
   if (std::exchange(leads_, false)) list_segments();
 }
 
@@ -443,10 +445,13 @@ void Host::hear(std::uint64_t number, const GatewayAnswer& answer, Instant now) 
 
 // A log that is ahead of this spool may have had that from the other member, which this one is about to hear
 // of.
-void Host::unless_deposed(const std::function<void()>& compare) const try {
+void Host::unless_deposed(const std::function<void()>& compare) try {
   compare();
 } catch (const OldSpool&) {
-  if (role_.members == 1) throw;
+  const bool was_outdated = membership.is_outdated();
+  if (!membership.note_old_copy() && role_.members == 1) throw;
+  if (membership.is_outdated() && !was_outdated)
+    around.note("this spool is older than what the collector has had from it, so the gateway begins anew");
 }
 
 void Host::hear_seats(SegmentId segment, const GatewayAnswer& answer, Instant now) {
@@ -511,6 +516,7 @@ void Host::review_primary(Instant now) {
 
 bool Host::is_free(Instant now) const {
   if (is_leaving_) return false;
+  if (membership.is_outdated()) return true;
   if (leads_) return admission_->seats.has_delivered_all(now.steady) && admission_->seats.history();
   return now.steady - followed_at_ > Membership::asking_time;
 }
@@ -527,7 +533,7 @@ void Host::review_question(Instant now) {
       .is_free = is_free(now),
       .is_doubtful = awaits_partner || (membership.is_retired() && !role_.is_current && !role_.is_following)};
   own.copy_end = role_.copy_end;
-  own.was_retired = was_retired_;
+  own.was_retired = was_retired_ || membership.is_outdated();
   if (!is_leaving_) own.reach = role_.reach;
   for (const auto& [host, since] : absent_since_) {
     if (role_.is_current && now.steady - since > journal::spare_memory) own.gone.push_back(host);

@@ -194,7 +194,7 @@ class Host {
 
  private:
   bool hear(const CollectorNews& news, Instant now);
-  void unless_deposed(const std::function<void()>& compare) const;
+  void unless_deposed(const std::function<void()>& compare);
   Phase phase_with_seats(Micros now);
   bool wants_sensors() const;
   void serve(Instant now);

@@ -24,7 +24,7 @@ void Membership::note_running(Instant now) {
 }
 
 bool Membership::allows_service(Micros now) const {
-  if (is_retired_ || (is_unsure_ && !has_partner_)) return false;
+  if (is_retired_ || is_outdated_ || (is_unsure_ && !has_partner_)) return false;
   return !doubt_ || (now - doubt_->since >= asking_time && !doubt_->was_long);
 }
 
@@ -71,6 +71,7 @@ void Membership::change_journal(JournalId journal, Micros now) {
   record_.journal = journal;
   request_ = {};
   founded_in_ = 0;
+  is_idle_ = is_outdated_ = false;
   answers_.clear();
   leased_segments_.clear();
   doubt(now, never);
@@ -92,11 +93,13 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
   if (answer.journal != record_.journal) {
     if (free_since_ == 0 || number < free_since_) return true;
     has_left_retired_ =
-        is_retired_ || std::ranges::count(answer.predecessors, record_.journal, &RetiredPart::journal) > 0;
+        is_retired_ || is_outdated_ || std::ranges::count(answer.predecessors, record_.journal, &RetiredPart::journal) > 0;
     change_journal(answer.journal, now);
   }
   heard_at_ = now;
   is_retired_ = answer.is_retired;
+  is_idle_ = answer.is_idle;
+  is_outdated_ &= is_idle_;
   given_up_ = answer.given_up;
   leased_segments_.insert(answer.leased_segments.begin(), answer.leased_segments.end());
   has_elder_ = answer.has_elder;

@@ -33,7 +33,14 @@ class Membership {
 
   const HostRecord& record() const { return record_; }
   bool is_retired() const { return is_retired_; }
-  // Whether the journal that it has left last was.
+  // The log has had more of its journal than its copy has, and needs nothing more of any copy. So the host is
+  // to leave that journal as if it were retired.
+  bool is_outdated() const { return is_outdated_; }
+  // The log has had more. False if that journal may still hold rounds.
+  bool note_old_copy() { return is_outdated_ = is_idle_; }
+  // Another member's copy has since replaced it.
+  void forget_old_copy() { is_outdated_ = false; }
+  // Whether the journal that it has left last was either.
   bool has_left_retired() const { return has_left_retired_; }
   // As in a HostAnswer.
   const std::set<SegmentId>& given_up() const { return given_up_; }
@@ -98,6 +105,8 @@ class Membership {
 
   HostRecord record_;
   bool is_retired_ = false;
+  bool is_idle_ = false;
+  bool is_outdated_ = false;
   bool has_left_retired_ = false;
   bool has_elder_ = false;
   bool is_unsure_ = false;

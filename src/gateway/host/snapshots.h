@@ -14,7 +14,8 @@ struct JournalLimits {
   std::uint64_t kept_bytes = std::uint64_t{256} << 20;
   // A snapshot comes once the changes since the last have outgrown twice its size by this.
   std::uint64_t slack_bytes = std::uint64_t{4} << 20;
-  // So much is read at a time. The other hosts hear nothing of this one meanwhile, and no write ends.
+  // So much of a backlog is read at a time. The other hosts hear nothing of this one meanwhile, and no write
+  // ends.
   std::size_t bytes_per_read = std::size_t{2} << 20;
   // A new primary reads so much of its backlog before it serves, and any more while it does.
   std::size_t backlog_bytes_before_service = std::size_t{32} << 20;
