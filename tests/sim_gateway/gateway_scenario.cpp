@@ -121,13 +121,15 @@ void Site::log_state() {
   for (const auto& [journal, entry] : ledger.journals().all()) {
     world_.log("the leader",
                fmt::format("journal {} has {} hosts; holds rounds {}, unsure {}, retired {}", journal % 1000,
-                           entry.hosts.size(), ledger.seats().holds_rounds(journal), ledger.seats().is_unsure(journal),
-                           ledger.seats().is_retired(journal)));
+                           entry.hosts.size(), ledger.seats().holds_rounds(journal),
+                           ledger.seats().is_unsure(journal), ledger.seats().is_retired(journal)));
   }
-  world_.log("the leader", fmt::format("awaits gateways {}, {} parts; unheard {}, of which it names {}; roll call {}",
-                                       ledger.seats().awaits_gateways(), ledger.seats().awaited().size(),
-                                       !ledger.seats().unheard().empty(),
-                                       ledger.seats().unheard_sensors(ledger.seat_view()).size(), ledger.roll_call().is_open()));
+  world_.log(
+      "the leader",
+      fmt::format("awaits gateways {}, {} parts; unheard {}, of which it names {}; roll call {}",
+                  ledger.seats().awaits_gateways(), ledger.seats().awaited().size(),
+                  !ledger.seats().unheard().empty(),
+                  ledger.seats().unheard_sensors(ledger.seat_view()).size(), ledger.roll_call().is_open()));
   for (const auto& [id, rounds] : ledger.stand_ins().rounds()) {
     if (rounds->end() > scene_.round()) world_.log("the leader", fmt::format("still expects #{}", id));
   }

@@ -445,9 +445,7 @@ void Host::hear(std::uint64_t number, const GatewayAnswer& answer, Instant now) 
 
 // A log that is ahead of this spool may have had that from the other member, which this one is about to hear
 // of.
-void Host::unless_deposed(const std::function<void()>& compare) try {
-  compare();
-} catch (const OldSpool&) {
+void Host::unless_deposed(const std::function<void()>& compare) try { compare(); } catch (const OldSpool&) {
   const bool was_outdated = membership.is_outdated();
   if (!membership.note_old_copy() && role_.members == 1) throw;
   if (membership.is_outdated() && !was_outdated)

@@ -92,8 +92,8 @@ bool Membership::hear(std::uint64_t number, const HostAnswer& answer, Micros now
 
   if (answer.journal != record_.journal) {
     if (free_since_ == 0 || number < free_since_) return true;
-    has_left_retired_ =
-        is_retired_ || is_outdated_ || std::ranges::count(answer.predecessors, record_.journal, &RetiredPart::journal) > 0;
+    has_left_retired_ = is_retired_ || is_outdated_ ||
+                        std::ranges::count(answer.predecessors, record_.journal, &RetiredPart::journal) > 0;
     change_journal(answer.journal, now);
   }
   heard_at_ = now;

@@ -103,7 +103,8 @@ Micros Scribe::work(Micros now) {
     followings_ = journal_->followings();
   }
   if (!office_) return wake;
-  if (office_->reader) office_->read(journal_->copy(), (office_->cargo ? limits_ : JournalLimits()).bytes_per_read);
+  if (office_->reader)
+    office_->read(journal_->copy(), (office_->cargo ? limits_ : JournalLimits()).bytes_per_read);
   const bool has_more = (office_->reader && !office_->reader->is_at_end(journal_->copy())) ||
                         (!office_->unwritten.empty() && journal_->can_append() && undelivered_.size() == 0);
   return has_more ? now : wake;
